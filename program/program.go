@@ -1,0 +1,45 @@
+// Package program defines what twinstep runs: a deterministic function from one
+// state to the next.
+//
+// State 0 comes from a job's input, and step s makes state s from state s-1.
+// A state is plain bytes, of one size throughout a job, and holds everything
+// that the next step depends on. That is what lets a referee take one state
+// from a stranger and re-run one step.
+package program
+
+import "errors"
+
+// ErrRefused marks an input that a program will never accept.
+var ErrRefused = errors.New("input refused")
+
+// A Program starts machines. It is safe for concurrent use.
+type Program interface {
+	// StateSize checks an input cheaply, and returns the size of its states.
+	StateSize(input []byte) (int, error)
+
+	// Start returns a machine at state 0.
+	Start(input []byte) (Machine, error)
+}
+
+// A Machine holds one state and steps it in place.
+type Machine interface {
+	// State returns the machine's own memory: the same bytes for its whole
+	// life. Writing to them sets the state, to anything at all, so Step must
+	// survive hostile bytes.
+	State() []byte
+
+	// Step takes one step.
+	Step() error
+
+	// Sums returns the values of the last step that depend on the order of a
+	// summation: always the same number of bytes, which may be none. They are
+	// valid until the next step.
+	Sums() []byte
+
+	// StepWith takes one step using the given sums in place of its own, and
+	// reports whether some order of summation could have given them.
+	StepWith(sums []byte) (plausible bool, err error)
+
+	// Close frees the machine.
+	Close()
+}
