@@ -1,0 +1,47 @@
+// Package content decides how bytes travel: in a message if they are few, and
+// as a blob beside it otherwise.
+package content
+
+import (
+	"crypto/sha256"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// MaxInlineBytes is the most that a message, and so the log, carries itself.
+const MaxInlineBytes = 32 << 10
+
+// Of names data, and holds on to it if it is small enough.
+func Of(data []byte) *pb.Content {
+	digest := sha256.Sum256(data)
+	c := &pb.Content{Sha256: digest[:], Size: uint64(len(data))}
+	if !IsBlob(c) {
+		c.Inline = data
+	}
+	return c
+}
+
+// IsBlob reports whether the bytes that c names are kept apart from it.
+func IsBlob(c *pb.Content) bool { return c.GetSize() > MaxInlineBytes }
+
+// Valid reports whether c is well formed and, unless it is a blob, holds the
+// bytes that it names.
+func Valid(c *pb.Content) bool {
+	switch {
+	case len(c.GetSha256()) != sha256.Size:
+		return false
+	case IsBlob(c):
+		return len(c.Inline) == 0
+	default:
+		return Names(c, c.Inline)
+	}
+}
+
+// Names reports whether data is what c names.
+func Names(c *pb.Content, data []byte) bool {
+	digest := sha256.Sum256(data)
+	return c.GetSize() == uint64(len(data)) && string(c.GetSha256()) == string(digest[:])
+}
+
+// Digest returns the digest of a valid c.
+func Digest(c *pb.Content) [sha256.Size]byte { return [sha256.Size]byte(c.Sha256) }
