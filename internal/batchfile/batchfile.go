@@ -1,0 +1,184 @@
+// Package batchfile reads the file that a lab submits: one job per line, in JSON.
+//
+//	{"name": "m00001", "program": "ocean", "steps": 200000, "input": "nx=16 ny=16 seed=7 wind=100"}
+//
+// It is strict, because a mistyped field that is ignored costs a night. Every
+// complaint is an [Error], with the file and the line.
+package batchfile
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+)
+
+const (
+	// MaxJobs is the most jobs in one batch.
+	MaxJobs = 1_000_000
+	// MaxRequestBytes bounds the encoded request that submits a batch. Inputs
+	// that travel as blobs do not count.
+	MaxRequestBytes = 128 << 20
+
+	maxLineBytes = 16 << 20
+	maxFileBytes = 1 << 30
+)
+
+// A Job is one line of a batch file.
+type Job struct {
+	Line    int // counted from 1
+	Name    string
+	Program string
+	Steps   uint64
+	Input   []byte
+	// InputFile, if set, is a path that can be opened from the working directory.
+	InputFile string
+}
+
+// An Error is a fault in a batch file.
+type Error struct {
+	File string
+	Line int // 0 if it is about the whole file
+	Err  error
+}
+
+func (e *Error) Error() string {
+	if e.Line == 0 {
+		return fmt.Sprintf("%s: %v", e.File, e.Err)
+	}
+	return fmt.Sprintf("%s:%d: %v", e.File, e.Line, e.Err)
+}
+
+func (e *Error) Unwrap() error { return e.Err }
+
+// Read returns the jobs in r, or the first fault. path names r in errors, and
+// is what an input_file is relative to.
+func Read(r io.Reader, path string) ([]Job, error) {
+	var jobs []Job
+	byName := map[string]int{}
+	lines := bufio.NewScanner(r)
+	lines.Buffer(make([]byte, 64<<10), maxLineBytes)
+	line, readBytes := 0, 0
+	for lines.Scan() {
+		line++
+		if readBytes += len(lines.Bytes()) + 1; readBytes > maxFileBytes {
+			return nil, &Error{path, line, fmt.Errorf("the file is over %d MiB: split it into several batches", maxFileBytes>>20)}
+		}
+		// Editors on Windows put a byte order mark in front.
+		text := bytes.TrimSpace(bytes.TrimPrefix(lines.Bytes(), []byte("\uFEFF")))
+		if len(text) == 0 {
+			continue
+		}
+		if len(jobs) == MaxJobs {
+			return nil, &Error{path, line, fmt.Errorf("a batch holds at most %d jobs: split it into several", MaxJobs)}
+		}
+		job, err := parse(text)
+		if err != nil {
+			return nil, &Error{path, line, err}
+		}
+		// On macOS and Windows, "A" would overwrite the output of "a".
+		key := strings.ToLower(job.Name)
+		if i, taken := byName[key]; taken {
+			return nil, &Error{path, line, repeated(job.Name, jobs[i])}
+		}
+		byName[key] = len(jobs)
+		job.Line = line
+		if job.InputFile != "" && !filepath.IsAbs(job.InputFile) {
+			job.InputFile = filepath.Join(filepath.Dir(path), job.InputFile)
+		}
+		jobs = append(jobs, job)
+	}
+	switch err := lines.Err(); {
+	case errors.Is(err, bufio.ErrTooLong):
+		return nil, &Error{path, line + 1, fmt.Errorf(`the line is over %d MiB: put a large input in an "input_file"`, maxLineBytes>>20)}
+	case err != nil:
+		return nil, &Error{path, 0, err}
+	case len(jobs) == 0:
+		return nil, &Error{path, 0, errors.New("the file has no jobs")}
+	}
+	return jobs, nil
+}
+
+func repeated(name string, first Job) error {
+	if name == first.Name {
+		return fmt.Errorf("the job name %q is already used on line %d", name, first.Line)
+	}
+	return fmt.Errorf("the job name %q differs only in case from %q on line %d, so their output files could clash", name, first.Name, first.Line)
+}
+
+func parse(text []byte) (Job, error) {
+	fields, err := decode(text)
+	if err != nil {
+		return Job{}, err
+	}
+	job := Job{Name: fields["name"], Program: fields["program"], Input: []byte(fields["input"]), InputFile: fields["input_file"]}
+	if err := CheckJobName(job.Name); err != nil {
+		return Job{}, err
+	}
+	_, hasInput := fields["input"]
+	_, hasFile := fields["input_file"]
+	switch {
+	case job.Program == "":
+		return Job{}, errors.New(`the job has no "program"`)
+	case fields["steps"] == "":
+		return Job{}, errors.New(`the job has no "steps"`)
+	case hasInput && hasFile:
+		return Job{}, errors.New(`the job has both "input" and "input_file": keep one`)
+	case !hasInput && job.InputFile == "":
+		return Job{}, errors.New(`the job needs an "input" or an "input_file"`)
+	}
+	if job.Steps, err = strconv.ParseUint(fields["steps"], 10, 64); err != nil || job.Steps < 1 {
+		return Job{}, fmt.Errorf(`"steps" must be a whole number of at least 1, not %.30s`, fields["steps"])
+	}
+	return job, nil
+}
+
+// decode returns the fields of one line as text. It goes token by token, since
+// decoding into a struct would let a repeated field replace the first.
+func decode(text []byte) (map[string]string, error) {
+	if !utf8.Valid(text) {
+		return nil, errors.New(`the line is not UTF-8: put a binary input in an "input_file"`)
+	}
+	if !json.Valid(text) {
+		return nil, fmt.Errorf("broken JSON (each job takes exactly one line): %w", json.Unmarshal(text, new(any)))
+	}
+	if text[0] != '{' {
+		return nil, errors.New(`each line must be one object, such as {"name": "a", "program": "ocean", "steps": 1000, "input": "..."}`)
+	}
+	// The line is valid, so Token cannot fail.
+	tokens := json.NewDecoder(bytes.NewReader(text))
+	tokens.UseNumber()
+	tokens.Token()
+	fields := map[string]string{}
+	for tokens.More() {
+		token, _ := tokens.Token()
+		key := token.(string)
+		if _, seen := fields[key]; seen {
+			return nil, fmt.Errorf("the field %q appears twice", key)
+		}
+		value, _ := tokens.Token()
+		switch key {
+		case "name", "program", "input", "input_file":
+			s, ok := value.(string)
+			if !ok {
+				return nil, fmt.Errorf("%q must be a string", key)
+			}
+			fields[key] = s
+		case "steps":
+			n, ok := value.(json.Number)
+			if !ok {
+				return nil, errors.New(`"steps" must be a number, without quotes`)
+			}
+			fields[key] = n.String()
+		default:
+			return nil, fmt.Errorf("unknown field %.40q: a job has name, program, steps, and input or input_file", key)
+		}
+	}
+	return fields, nil
+}
