@@ -1,0 +1,22 @@
+//go:build !windows
+
+package blob
+
+import (
+	"errors"
+	"os"
+	"syscall"
+)
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+func isFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}

@@ -1,0 +1,157 @@
+package blob
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"sync"
+	"time"
+)
+
+const (
+	repairers      = 8 // fetches at once
+	minRepairDelay = 200 * time.Millisecond
+	maxRepairDelay = 30 * time.Second
+
+	// forgetGrace protects a blob between its Spread and the entry that names
+	// it. An entry that drops the same bytes, for an older batch, may come first.
+	forgetGrace = time.Hour
+)
+
+// A want is a blob to be fetched in the background. Cluster.mu guards it.
+type want struct {
+	digest Digest
+	size   int64
+	named  bool // by the log; otherwise only a corrupt copy suggests that it matters
+	delay  time.Duration
+	cancel context.CancelFunc // of the latest fetch, if any
+}
+
+// Want makes [Cluster.Run] fetch d, and keep trying, unless it is here already.
+// It waits for no network and writes nothing. Call it on applying an entry that
+// names d, and at start for every blob that the ledger names.
+func (c *Cluster) Want(d Digest, size int64) {
+	if !c.store.Has(d) {
+		c.add(d, size, true)
+	}
+}
+
+// replace is told of every copy that the store finds corrupt.
+func (c *Cluster) replace(d Digest) {
+	c.log.Warn("a blob was corrupt on disk; fetching another copy", "blob", hex.EncodeToString(d[:]))
+	c.add(d, UnknownSize, false)
+}
+
+func (c *Cluster) add(d Digest, size int64, named bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w := c.wants[d]
+	if w == nil {
+		w = &want{digest: d, size: size, delay: minRepairDelay}
+		c.wants[d] = w
+		c.enqueue(w)
+	}
+	w.named = w.named || named
+}
+
+func (c *Cluster) enqueue(w *want) {
+	c.due = append(c.due, w)
+	c.nudge()
+}
+
+func (c *Cluster) nudge() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Forget undoes [Cluster.Want] and deletes this node's copy, unless that was
+// stored or spread within the last hour: then [Store.Sweep] will decide.
+func (c *Cluster) Forget(d Digest) {
+	c.mu.Lock()
+	if w := c.wants[d]; w != nil && w.cancel != nil {
+		w.cancel()
+	}
+	delete(c.wants, d)
+	c.mu.Unlock()
+	if err := c.store.removeOlder(d, "", forgetGrace); err != nil {
+		c.log.Warn("cannot delete a blob", "error", err)
+	}
+}
+
+// Missing returns how many wanted blobs have yet to be fetched.
+func (c *Cluster) Missing() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.wants)
+}
+
+// Run fetches wanted blobs until ctx ends, and then returns nil. If an fsync
+// fails anywhere in the store, it returns that [ErrDisk]: the node should stop,
+// since it will acknowledge nothing more.
+func (c *Cluster) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.store.healthy, cancel)()
+	var running sync.WaitGroup
+	for range repairers {
+		running.Go(func() {
+			for ctx.Err() == nil {
+				if !c.repairNext(ctx) {
+					select {
+					case <-c.wake:
+					case <-ctx.Done():
+					}
+				}
+			}
+		})
+	}
+	running.Wait()
+	return context.Cause(c.store.healthy)
+}
+
+// repairNext tries the first want that is due, and reports whether there was one.
+func (c *Cluster) repairNext(ctx context.Context) bool {
+	fetching, cancel := context.WithCancel(ctx)
+	defer cancel()
+	w := c.take(cancel)
+	if w == nil {
+		return false
+	}
+	err := c.Fetch(fetching, w.digest, w.size)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.wants[w.digest] != w || ctx.Err() != nil:
+	case err == nil || !w.named && errors.Is(err, ErrMissing):
+		delete(c.wants, w.digest)
+	default:
+		time.AfterFunc(jitter(w.delay), func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.enqueue(w)
+		})
+		if w.delay < maxRepairDelay && 2*w.delay >= maxRepairDelay {
+			c.log.Warn("cannot fetch a blob; still trying", "error", err)
+		}
+		w.delay = min(2*w.delay, maxRepairDelay)
+	}
+	return true
+}
+
+func (c *Cluster) take(cancel context.CancelFunc) *want {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.due) > 0 {
+		w := c.due[0]
+		c.due[0], c.due = nil, c.due[1:]
+		if c.wants[w.digest] == w {
+			w.cancel = cancel
+			c.nudge() // there may be more, for another repairer
+			return w
+		}
+	}
+	return nil
+}

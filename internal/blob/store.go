@@ -1,0 +1,287 @@
+// Package blob keeps the inputs, programs, states and outputs that are too
+// large for the Raft log. The log names each by its SHA-256; the bytes travel
+// beside it, always streamed, and are checked against that name at every hop.
+//
+// There are three layers:
+//
+//   - A [Store] is one node's directory of blobs.
+//   - A [Server] offers a store over HTTP, to [Upload] and [Download].
+//   - A [Cluster] puts a blob on a majority of nodes before the log may name
+//     it, and afterwards fetches whatever the log names and this node lacks.
+//
+// Nothing records who holds what, because such a record would outlive the disk
+// it describes. A node is asked each time, and reads its copy before it answers.
+package blob
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// A Digest is the SHA-256 of a blob, and its only name.
+type Digest = [32]byte
+
+var (
+	// ErrMissing means that there is no intact copy. It matches [fs.ErrNotExist].
+	ErrMissing = fmt.Errorf("no such blob: %w", fs.ErrNotExist)
+	// ErrMismatch means that some bytes do not have the digest or size claimed for them.
+	ErrMismatch = errors.New("the bytes do not match the blob's digest and size")
+	// ErrDisk means that this machine's disk failed to store a blob.
+	ErrDisk = errors.New("cannot store a blob")
+	// ErrFull is the [ErrDisk] of a disk with no room; it matches both.
+	ErrFull = fmt.Errorf("%w: the disk is full", ErrDisk)
+)
+
+const (
+	draftsDir     = "drafts"
+	corruptSuffix = ".corrupt"
+)
+
+// A Store is a directory of blobs. It is safe for concurrent use.
+//
+// A blob lies at ab/abcdef..., and gets that name only once its bytes are
+// checked and synced. Its modification time is when it was last acknowledged.
+type Store struct {
+	dir     string
+	names   [256]sync.Mutex // by first byte: orders an acknowledgement against a removal
+	uploads uploads
+
+	// After a failed fsync the kernel may drop the data and report success the
+	// next time, so the first failure ends all acknowledgements.
+	healthy context.Context
+	fail    context.CancelCauseFunc
+
+	onCorrupt atomic.Pointer[func(Digest)]
+}
+
+// Open opens the store in dir, creating it if need be. Only one process may
+// use dir at a time.
+func Open(dir string) (*Store, error) {
+	s := &Store{dir: dir}
+	s.healthy, s.fail = context.WithCancelCause(context.Background())
+	drafts := filepath.Join(dir, draftsDir)
+	if err := os.RemoveAll(drafts); err != nil {
+		return nil, diskError(err)
+	}
+	if err := os.MkdirAll(drafts, 0o700); err != nil {
+		return nil, diskError(err)
+	}
+	for i := range s.names {
+		if err := os.MkdirAll(s.shelf(Digest{byte(i)}), 0o700); err != nil {
+			return nil, diskError(err)
+		}
+	}
+	if err := errors.Join(syncDir(dir), syncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
+		return nil, diskError(err)
+	}
+	return s, nil
+}
+
+func (s *Store) shelf(d Digest) string { return filepath.Join(s.dir, hex.EncodeToString(d[:1])) }
+func (s *Store) path(d Digest) string  { return filepath.Join(s.shelf(d), hex.EncodeToString(d[:])) }
+
+func parseDigest(s string) (Digest, bool) {
+	b, err := hex.DecodeString(s)
+	if err != nil || len(b) != len(Digest{}) {
+		return Digest{}, false
+	}
+	return Digest(b), true
+}
+
+// Put stores what r holds, which must be size bytes with digest d. When it
+// returns nil, the blob survives a power loss and its age is zero.
+func (s *Store) Put(d Digest, size int64, r io.Reader) error {
+	draft, err := s.newDraft()
+	if err != nil {
+		return err
+	}
+	defer draft.discard()
+	if err := draft.fill(r, size); err != nil {
+		return err
+	}
+	return draft.commit(d, size)
+}
+
+// Add is [Store.Put] for a caller that does not know the digest yet.
+func (s *Store) Add(r io.Reader) (d Digest, size int64, err error) {
+	draft, err := s.newDraft()
+	if err != nil {
+		return Digest{}, 0, err
+	}
+	defer draft.discard()
+	if _, err := copyBuffered(draft, r); err != nil {
+		return Digest{}, 0, err
+	}
+	d = draft.digest()
+	return d, draft.size, draft.commit(d, draft.size)
+}
+
+// Has reports whether there is a copy of d, without reading it.
+func (s *Store) Has(d Digest) bool {
+	_, err := os.Stat(s.path(d))
+	return err == nil
+}
+
+// Open returns the blob d, after reading it once to check its digest: a referee
+// that replayed a rotten input would blame an honest worker. A corrupt copy is
+// set aside and reported as [ErrMissing].
+func (s *Store) Open(d Digest) (*os.File, error) {
+	f, err := s.openUnchecked(d)
+	if err != nil {
+		return nil, err
+	}
+	hash := sha256.New()
+	_, err = copyBuffered(hash, f)
+	if errors.Is(err, syscall.EIO) || err == nil && Digest(hash.Sum(nil)) != d {
+		s.setAside(d, f)
+		return nil, fmt.Errorf("%x: the copy was corrupt: %w", d, ErrMissing)
+	}
+	if err == nil {
+		_, err = f.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (s *Store) openUnchecked(d Digest) (*os.File, error) {
+	f, err := os.Open(s.path(d))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%x: %w", d, ErrMissing)
+	}
+	return f, err
+}
+
+// openSized is Open for a caller who also claims to know the size.
+func (s *Store) openSized(d Digest, size int64) (*os.File, error) {
+	f, err := s.Open(d)
+	if err != nil {
+		return nil, err
+	}
+	info, err := f.Stat()
+	if err == nil && size != UnknownSize && info.Size() != size {
+		err = fmt.Errorf("%w: %x has %d bytes, not %d", ErrMismatch, d, info.Size(), size)
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+// setAside closes a corrupt copy and takes its name away. The bytes stay: they
+// may be the last ones there are, and the fault may have been in memory.
+func (s *Store) setAside(d Digest, f *os.File) {
+	corrupt, err := f.Stat()
+	f.Close()
+	s.names[d[0]].Lock()
+	if now, _ := os.Stat(s.path(d)); err == nil && os.SameFile(corrupt, now) {
+		// If this fails, the next Open finds the same corruption.
+		_ = os.Rename(s.path(d), s.path(d)+corruptSuffix)
+	}
+	s.names[d[0]].Unlock()
+	if report := s.onCorrupt.Load(); report != nil {
+		(*report)(d)
+	}
+}
+
+// confirm does for a copy already here what Put does for a new one.
+func (s *Store) confirm(d Digest, size int64) error {
+	f, err := s.openSized(d, size)
+	if err != nil {
+		return err
+	}
+	f.Close()
+	return s.acknowledge(d)
+}
+
+// acknowledge resets the age of d and makes its name durable. Even an old name
+// needs that: whoever gave it may have been killed before syncing the directory.
+func (s *Store) acknowledge(d Digest) error {
+	s.names[d[0]].Lock()
+	err := os.Chtimes(s.path(d), time.Time{}, time.Now())
+	s.names[d[0]].Unlock()
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%x: %w", d, ErrMissing)
+	} else if err != nil {
+		return diskError(err)
+	}
+	return s.synced(syncDir(s.shelf(d)))
+}
+
+// synced takes the result of a sync, and returns nil if it may be believed.
+func (s *Store) synced(err error) error {
+	if err == nil {
+		return context.Cause(s.healthy)
+	}
+	// A directory that could not be opened, for want of descriptors say, lost nothing.
+	if path, ok := errors.AsType[*fs.PathError](err); !ok || path.Op != "open" {
+		s.fail(diskError(err))
+	}
+	return diskError(err)
+}
+
+func diskError(err error) error {
+	if isFull(err) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return fmt.Errorf("%w: %w", ErrDisk, err)
+}
+
+// Delete removes d, if it is here. Readers that have it open are not disturbed.
+func (s *Store) Delete(d Digest) error {
+	return errors.Join(s.removeOlder(d, "", 0), s.removeOlder(d, corruptSuffix, 0))
+}
+
+// removeOlder removes a file of d unless it was acknowledged within age.
+func (s *Store) removeOlder(d Digest, suffix string, age time.Duration) error {
+	s.names[d[0]].Lock()
+	defer s.names[d[0]].Unlock()
+	info, err := os.Stat(s.path(d) + suffix)
+	if err == nil && (age == 0 || time.Since(info.ModTime()) >= age) {
+		err = os.Remove(s.path(d) + suffix)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// Sweep removes abandoned uploads, and the blobs that keep does not want and
+// that nobody has stored or spread within olderThan. That must be longer than
+// a blob can wait for the log entry that names it, and keep must answer from a
+// ledger that has caught up.
+func (s *Store) Sweep(keep func(Digest) bool, olderThan time.Duration) error {
+	s.uploads.expire(idleUploadLifetime)
+	var first error
+	for i := range s.names {
+		entries, err := os.ReadDir(s.shelf(Digest{byte(i)}))
+		for _, entry := range entries {
+			name := strings.TrimSuffix(entry.Name(), corruptSuffix)
+			suffix := entry.Name()[len(name):]
+			if d, ok := parseDigest(name); ok && (!keep(d) || suffix != "" && s.Has(d)) {
+				if failed := s.removeOlder(d, suffix, olderThan); failed != nil {
+					err = failed
+				}
+			}
+		}
+		if first == nil {
+			first = err
+		}
+	}
+	return first
+}

@@ -1,0 +1,187 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+)
+
+const (
+	maxActiveUploadsEach = 256  // requests of one uploader that are writing
+	maxIdleUploadsEach   = 16   // broken uploads kept for one uploader
+	maxIdleUploads       = 2048 // and for all together; each holds a file open
+	idleUploadLifetime   = time.Hour
+)
+
+// errIncomplete is the answer to a part that did not finish its upload.
+var errIncomplete = errors.New("the upload is incomplete")
+
+// An uploadKey includes the uploader, because a wrong byte shows only at the
+// end: in a shared draft, anyone could spoil anyone's upload.
+type uploadKey struct {
+	uploader string
+	digest   Digest
+	size     int64
+}
+
+type idleUpload struct {
+	*draft
+	since time.Time
+}
+
+// uploads holds the drafts of resumable uploads between and during requests.
+type uploads struct {
+	mu         sync.Mutex
+	active     map[uploadKey]chan struct{} // closed on release
+	activeEach map[string]int
+	idle       map[uploadKey]idleUpload
+}
+
+// resume returns how many bytes of an upload are here, with errIncomplete, or
+// nil if the whole blob is durable. It waits for any part still being written.
+func (s *Store) resume(ctx context.Context, key uploadKey) (int64, error) {
+	for {
+		have, released := s.uploads.peek(key)
+		if released != nil {
+			select {
+			case <-released:
+				continue
+			case <-ctx.Done():
+				return 0, ctx.Err()
+			}
+		}
+		if err := s.confirm(key.digest, key.size); !errors.Is(err, ErrMissing) {
+			return key.size, err
+		}
+		return have, errIncomplete
+	}
+}
+
+// receive writes a part that starts at offset, and answers like resume. Offset
+// 0 starts the upload afresh. It never waits for another request, because its
+// unread body would use up the window of an HTTP/2 connection that they share.
+func (s *Store) receive(key uploadKey, offset int64, part io.Reader) (int64, error) {
+	w, err := s.uploads.claim(key)
+	if err != nil {
+		return 0, err
+	}
+	var resumable *draft
+	defer func() { s.uploads.release(key, resumable) }()
+
+	switch {
+	case offset == 0:
+		if w != nil {
+			w.discard()
+		}
+		if w, err = s.newDraft(); err != nil {
+			return 0, err
+		}
+	case w == nil:
+		return 0, errIncomplete
+	case offset != w.size:
+		resumable = w
+		return w.size, errIncomplete
+	}
+
+	err = w.fill(part, key.size)
+	if errors.Is(err, ErrDisk) || errors.Is(err, ErrMismatch) {
+		w.discard()
+		return 0, err
+	}
+	if w.size < key.size {
+		resumable = w
+		return w.size, errIncomplete
+	}
+	defer w.discard()
+	return w.size, w.commit(key.digest, key.size)
+}
+
+// peek returns the length of an idle upload, or the channel of an active one.
+func (u *uploads) peek(key uploadKey) (have int64, released <-chan struct{}) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if idle, ok := u.idle[key]; ok {
+		return idle.size, nil
+	}
+	return 0, u.active[key]
+}
+
+// claim makes the caller the upload's only writer, and returns its draft if it has one.
+func (u *uploads) claim(key uploadKey) (*draft, error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.active == nil {
+		u.active, u.activeEach, u.idle = map[uploadKey]chan struct{}{}, map[string]int{}, map[uploadKey]idleUpload{}
+	}
+	if u.active[key] != nil {
+		return nil, errIncomplete
+	}
+	if u.activeEach[key.uploader] >= maxActiveUploadsEach {
+		return nil, fmt.Errorf("%w: more than %d uploads at once", ErrUnavailable, maxActiveUploadsEach)
+	}
+	u.active[key] = make(chan struct{})
+	u.activeEach[key.uploader]++
+	w := u.idle[key].draft
+	delete(u.idle, key)
+	return w, nil
+}
+
+// release ends a claim, and keeps w, unless it is nil, for the uploader's return.
+func (u *uploads) release(key uploadKey, w *draft) {
+	if w != nil {
+		u.expire(idleUploadLifetime)
+	}
+	u.mu.Lock()
+	close(u.active[key])
+	delete(u.active, key)
+	if u.activeEach[key.uploader]--; u.activeEach[key.uploader] == 0 {
+		delete(u.activeEach, key.uploader)
+	}
+	var evicted *draft
+	if w != nil {
+		evicted = u.park(key, w)
+	}
+	u.mu.Unlock()
+	if evicted != nil {
+		evicted.discard()
+	}
+}
+
+// park adds an idle upload. Over a limit, it evicts one of the same uploader's.
+func (u *uploads) park(key uploadKey, w *draft) (evicted *draft) {
+	u.idle[key] = idleUpload{w, time.Now()}
+	own, oldest := 0, key
+	for other, idle := range u.idle {
+		if other.uploader == key.uploader {
+			own++
+			if other != key && (oldest == key || idle.since.Before(u.idle[oldest].since)) {
+				oldest = other
+			}
+		}
+	}
+	if own > maxIdleUploadsEach || len(u.idle) > maxIdleUploads {
+		evicted = u.idle[oldest].draft
+		delete(u.idle, oldest)
+	}
+	return evicted
+}
+
+// expire discards the uploads that have been idle for age or longer.
+func (u *uploads) expire(age time.Duration) {
+	var expired []*draft
+	u.mu.Lock()
+	now := time.Now()
+	for key, idle := range u.idle {
+		if now.Sub(idle.since) >= age {
+			expired = append(expired, idle.draft)
+			delete(u.idle, key)
+		}
+	}
+	u.mu.Unlock()
+	for _, w := range expired {
+		w.discard()
+	}
+}
