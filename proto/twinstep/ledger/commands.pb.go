@@ -1038,14 +1038,13 @@ func (x *Silence) GetSerial() uint32 {
 	return 0
 }
 
-// Counters are the last ids given out, and the ledger's clock.
+// Counters are the last ids given out.
 type Counters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Batch         uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	Worker        uint32                 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
 	Attempt       uint64                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Verdict       uint64                 `protobuf:"varint,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	NowMs         int64                  `protobuf:"varint,5,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,13 +1103,6 @@ func (x *Counters) GetAttempt() uint64 {
 func (x *Counters) GetVerdict() uint64 {
 	if x != nil {
 		return x.Verdict
-	}
-	return 0
-}
-
-func (x *Counters) GetNowMs() int64 {
-	if x != nil {
-		return x.NowMs
 	}
 	return 0
 }
@@ -1237,13 +1229,12 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\ttimed_out\x18\x02 \x01(\bR\btimedOut\";\n" +
 	"\aSilence\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\"\x83\x01\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\"l\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x18\n" +
-	"\averdict\x18\x04 \x01(\x04R\averdict\x12\x15\n" +
-	"\x06now_ms\x18\x05 \x01(\x03R\x05nowMs\"1\n" +
+	"\averdict\x18\x04 \x01(\x04R\averdict\"1\n" +
 	"\aBlobUse\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04uses\x18\x02 \x01(\x04R\x04usesB=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"

@@ -684,8 +684,8 @@ type Job struct {
 	Spec     *Spec                  `protobuf:"bytes,4,opt,name=spec,proto3" json:"spec,omitempty"`
 	Attempts []*Attempt             `protobuf:"bytes,5,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	Disputes []*Dispute             `protobuf:"bytes,6,rep,name=disputes,proto3" json:"disputes,omitempty"`
-	// It cannot be accepted without a trusted replay.
-	NeedsReplay bool `protobuf:"varint,7,opt,name=needs_replay,json=needsReplay,proto3" json:"needs_replay,omitempty"`
+	// It was drawn for a trusted replay, and is not accepted without one.
+	Drawn bool `protobuf:"varint,7,opt,name=drawn,proto3" json:"drawn,omitempty"`
 	// Absent until the job has its outcome.
 	Result        *Result `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -764,9 +764,9 @@ func (x *Job) GetDisputes() []*Dispute {
 	return nil
 }
 
-func (x *Job) GetNeedsReplay() bool {
+func (x *Job) GetDrawn() bool {
 	if x != nil {
-		return x.NeedsReplay
+		return x.Drawn
 	}
 	return false
 }
@@ -803,8 +803,10 @@ type Attempt struct {
 	// A stretch that the referee re-ran differs from its trace.
 	CheckFailed bool `protobuf:"varint,15,opt,name=check_failed,json=checkFailed,proto3" json:"check_failed,omitempty"`
 	// The verdict on it, if any.
-	Verdict       uint64      `protobuf:"varint,16,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	VerdictKind   VerdictKind `protobuf:"varint,17,opt,name=verdict_kind,json=verdictKind,proto3,enum=twinstep.v1.VerdictKind" json:"verdict_kind,omitempty"`
+	Verdict     uint64      `protobuf:"varint,16,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	VerdictKind VerdictKind `protobuf:"varint,17,opt,name=verdict_kind,json=verdictKind,proto3,enum=twinstep.v1.VerdictKind" json:"verdict_kind,omitempty"`
+	// How long the run took, by the worker's word.
+	RunUs         uint64 `protobuf:"varint,18,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -956,6 +958,13 @@ func (x *Attempt) GetVerdictKind() VerdictKind {
 		return x.VerdictKind
 	}
 	return VerdictKind_VERDICT_KIND_UNSPECIFIED
+}
+
+func (x *Attempt) GetRunUs() uint64 {
+	if x != nil {
+		return x.RunUs
+	}
+	return 0
 }
 
 type Dispute struct {
@@ -1613,16 +1622,16 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x06output\x18\x03 \x01(\v2\x14.twinstep.v1.ContentR\x06output\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12\x16\n" +
 	"\x06owners\x18\x05 \x03(\tR\x06owners\x12\x19\n" +
-	"\bended_ms\x18\x06 \x01(\x03R\aendedMs\"\xa0\x02\n" +
+	"\bended_ms\x18\x06 \x01(\x03R\aendedMs\"\x93\x02\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x04 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x120\n" +
 	"\battempts\x18\x05 \x03(\v2\x14.twinstep.v1.AttemptR\battempts\x120\n" +
-	"\bdisputes\x18\x06 \x03(\v2\x14.twinstep.v1.DisputeR\bdisputes\x12!\n" +
-	"\fneeds_replay\x18\a \x01(\bR\vneedsReplay\x12+\n" +
-	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\"\xb1\x04\n" +
+	"\bdisputes\x18\x06 \x03(\v2\x14.twinstep.v1.DisputeR\bdisputes\x12\x14\n" +
+	"\x05drawn\x18\a \x01(\bR\x05drawn\x12+\n" +
+	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\"\xc8\x04\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -1642,7 +1651,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x06silent\x18\x0e \x01(\bR\x06silent\x12!\n" +
 	"\fcheck_failed\x18\x0f \x01(\bR\vcheckFailed\x12\x18\n" +
 	"\averdict\x18\x10 \x01(\x04R\averdict\x12;\n" +
-	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\"\x90\x01\n" +
+	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\x12\x15\n" +
+	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\"\x90\x01\n" +
 	"\aDispute\x12\x12\n" +
 	"\x04left\x18\x01 \x01(\x04R\x04left\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x04R\x05right\x12/\n" +
