@@ -139,8 +139,8 @@ func parse(text []byte) (Job, error) {
 	return job, nil
 }
 
-// decode returns the fields of one line as text. It goes token by token, since
-// decoding into a struct would let a repeated field replace the first.
+// decode returns the fields of one line as text. Decoding into a struct would
+// let a repeated field replace the first, and json.Decoder's tokens are slow.
 func decode(text []byte) (map[string]string, error) {
 	if !utf8.Valid(text) {
 		return nil, errors.New(`the line is not UTF-8: put a binary input in an "input_file"`)
@@ -151,34 +151,50 @@ func decode(text []byte) (map[string]string, error) {
 	if text[0] != '{' {
 		return nil, errors.New(`each line must be one object, such as {"name": "a", "program": "ocean", "steps": 1000, "input": "..."}`)
 	}
-	// The line is valid, so Token cannot fail.
-	tokens := json.NewDecoder(bytes.NewReader(text))
-	tokens.UseNumber()
-	tokens.Token()
+	// The line is valid JSON, so punctuation can be skipped unseen.
+	const punctuation = " \t\r\n,:"
 	fields := map[string]string{}
-	for tokens.More() {
-		token, _ := tokens.Token()
-		key := token.(string)
+	for rest := string(text[1:]); ; {
+		if rest = strings.TrimLeft(rest, punctuation); rest == "}" {
+			return fields, nil
+		}
+		var key string
+		key, rest = cutString(rest)
 		if _, seen := fields[key]; seen {
 			return nil, fmt.Errorf("the field %q appears twice", key)
 		}
-		value, _ := tokens.Token()
+		rest = strings.TrimLeft(rest, punctuation)
 		switch key {
 		case "name", "program", "input", "input_file":
-			s, ok := value.(string)
-			if !ok {
+			if rest[0] != '"' {
 				return nil, fmt.Errorf("%q must be a string", key)
 			}
-			fields[key] = s
+			fields[key], rest = cutString(rest)
 		case "steps":
-			n, ok := value.(json.Number)
-			if !ok {
+			after := strings.TrimLeft(rest, "+-.0123456789eE")
+			if after == rest {
 				return nil, errors.New(`"steps" must be a number, without quotes`)
 			}
-			fields[key] = n.String()
+			fields[key], rest = rest[:len(rest)-len(after)], after
 		default:
 			return nil, fmt.Errorf("unknown field %.40q: a job has name, program, steps, and input or input_file", key)
 		}
 	}
-	return fields, nil
+}
+
+// cutString decodes the valid JSON string that s starts with.
+func cutString(s string) (value, rest string) {
+	end, escaped := 1, false
+	for ; s[end] != '"'; end++ {
+		if s[end] == '\\' {
+			escaped = true
+			end++
+		}
+	}
+	if !escaped {
+		return s[1:end], s[end+1:]
+	}
+	var unescaped string
+	json.Unmarshal([]byte(s[:end+1]), &unescaped) // valid, so it cannot fail
+	return unescaped, s[end+1:]
 }

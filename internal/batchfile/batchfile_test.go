@@ -1,6 +1,8 @@
 package batchfile
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -77,6 +79,25 @@ func TestAJobNameIsOneSafePathElementEverywhere(t *testing.T) {
 			t.Errorf("%q passed", name)
 		}
 	}
+}
+
+func FuzzALineReadsAsPlainJSONDoes(f *testing.F) {
+	f.Add(good)
+	f.Add(`{ "st\u0065ps" : 12 , "input":"a\"},\\\n\ud83c\udf0a","program":"p","name":"n" }`)
+	f.Fuzz(func(t *testing.T, line string) {
+		job, err := parse(bytes.TrimSpace([]byte(line)))
+		if err != nil {
+			return
+		}
+		var want struct {
+			Name, Program, Input string
+			Steps                uint64
+		}
+		err = json.Unmarshal(bytes.TrimSpace([]byte(line)), &want)
+		if err != nil || job.Name != want.Name || job.Program != want.Program || string(job.Input) != want.Input || job.Steps != want.Steps {
+			t.Errorf("got %+v; want %+v, %v", job, want, err)
+		}
+	})
 }
 
 func BenchmarkReadANight(b *testing.B) {
