@@ -98,18 +98,27 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, d Digest) {
 		writeError(w, err, http.StatusForbidden)
 		return
 	}
+	if strings.Contains(r.Header.Get("Range"), ",") {
+		// ServeContent would read these from a goroutine that outlives the
+		// request, and a deadline set from there panics an HTTP/2 server.
+		http.Error(w, "want one range at a time", http.StatusRequestedRangeNotSatisfiable)
+		return
+	}
 	open := s.store.Open
 	if r.Method == http.MethodHead || r.Header.Get("Range") != "" {
 		open = s.store.openUnchecked // a few bytes asked for must not cost a reading of them all
 	}
-	stop := pulse(w, r)
-	f, err := open(d)
-	if errors.Is(err, ErrMissing) && r.Method == http.MethodGet && s.fetch != nil && r.Header.Get(headerLocal) == "" {
-		if err = s.fetch(r.Context(), d); err == nil {
-			f, err = open(d)
+	mayFetch := s.fetch != nil && r.Method == http.MethodGet && r.Header.Get(headerLocal) == ""
+	f, err := pulse(w, r, func() (*os.File, error) {
+		f, err := open(d)
+		if !mayFetch || !errors.Is(err, ErrMissing) {
+			return f, err
 		}
-	}
-	stop()
+		if err := s.fetch(r.Context(), d); err != nil {
+			return nil, err
+		}
+		return open(d)
+	})
 	if err != nil {
 		writeError(w, err, http.StatusServiceUnavailable)
 		return
@@ -134,14 +143,13 @@ func (s *Server) put(w http.ResponseWriter, r *http.Request, d Digest) {
 		return
 	}
 	key := uploadKey{uploader, d, size}
-	var have int64
-	stop := pulse(w, r)
-	if r.ContentLength == 0 && size > 0 {
-		have, err = s.store.resume(r.Context(), key)
-	} else {
-		have, err = s.store.receive(key, offset, &incoming{server: s, key: key, received: offset, body: r.Body, conn: http.NewResponseController(w)})
-	}
-	stop()
+	have, err := pulse(w, r, func() (int64, error) {
+		if r.ContentLength == 0 && size > 0 {
+			return s.store.resume(r.Context(), key)
+		}
+		part := &incoming{server: s, key: key, received: offset, body: r.Body, conn: http.NewResponseController(w)}
+		return s.store.receive(key, offset, part)
+	})
 	switch {
 	case err == nil:
 		w.WriteHeader(http.StatusNoContent)
@@ -179,23 +187,21 @@ func writeError(w http.ResponseWriter, err error, status int) {
 	http.Error(w, err.Error(), status)
 }
 
-// pulse shows the client that this node is alive while it hashes, syncs or
-// fetches, which may take minutes. Until stop returns, w is not the caller's.
-func pulse(w http.ResponseWriter, r *http.Request) (stop func()) {
-	if r.Header.Get(headerPulse) == "" {
-		return func() {}
+// pulse shows the client that this node is alive during work, for hashing,
+// syncing or fetching a blob may take minutes. work must not write to w.
+func pulse[T any](w http.ResponseWriter, r *http.Request, work func() (T, error)) (T, error) {
+	if r.Header.Get(headerPulse) != "" {
+		ctx, cancel := context.WithTimeout(r.Context(), maxPulsing)
+		var pulsing sync.WaitGroup
+		defer pulsing.Wait()
+		defer cancel()
+		pulsing.Go(func() {
+			for sleep(ctx, pulseInterval) {
+				w.WriteHeader(http.StatusProcessing)
+			}
+		})
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), maxPulsing)
-	var pulsing sync.WaitGroup
-	pulsing.Go(func() {
-		for sleep(ctx, pulseInterval) {
-			w.WriteHeader(http.StatusProcessing)
-		}
-	})
-	return func() {
-		cancel()
-		pulsing.Wait()
-	}
+	return work()
 }
 
 // incoming is an upload's body. It gives up on a stalled client and reports progress.

@@ -142,3 +142,17 @@ func TestOrdinaryClientsNeedOnlyTheCAFile(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkHandshake counts both ends, and a loopback connection.
+func BenchmarkHandshake(b *testing.B) {
+	c := newTestCluster(b)
+	for name, cert := range map[string]*tls.Certificate{"client": nil, "worker": c.worker} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := handshake(b, c.api, ClientTLS(c.ca.Pin(), cert)); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
