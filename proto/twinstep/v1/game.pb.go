@@ -21,6 +21,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type QuestionKind int32
+
+const (
+	QuestionKind_QUESTION_KIND_UNSPECIFIED QuestionKind = 0
+	// The hashes of the parts of one subtree.
+	QuestionKind_QUESTION_KIND_SPLIT QuestionKind = 1
+	// The state before one step, and the trace's claim about the state after it.
+	QuestionKind_QUESTION_KIND_STEP QuestionKind = 2
+	// Stretches for the referee to re-run. The last one gives the output.
+	QuestionKind_QUESTION_KIND_DELIVERY QuestionKind = 3
+	// Stretches for the referee to re-run with the sums that the trace declares.
+	QuestionKind_QUESTION_KIND_SPOT_CHECK QuestionKind = 4
+)
+
+// Enum value maps for QuestionKind.
+var (
+	QuestionKind_name = map[int32]string{
+		0: "QUESTION_KIND_UNSPECIFIED",
+		1: "QUESTION_KIND_SPLIT",
+		2: "QUESTION_KIND_STEP",
+		3: "QUESTION_KIND_DELIVERY",
+		4: "QUESTION_KIND_SPOT_CHECK",
+	}
+	QuestionKind_value = map[string]int32{
+		"QUESTION_KIND_UNSPECIFIED": 0,
+		"QUESTION_KIND_SPLIT":       1,
+		"QUESTION_KIND_STEP":        2,
+		"QUESTION_KIND_DELIVERY":    3,
+		"QUESTION_KIND_SPOT_CHECK":  4,
+	}
+)
+
+func (x QuestionKind) Enum() *QuestionKind {
+	p := new(QuestionKind)
+	*p = x
+	return p
+}
+
+func (x QuestionKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (QuestionKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinstep_v1_game_proto_enumTypes[0].Descriptor()
+}
+
+func (QuestionKind) Type() protoreflect.EnumType {
+	return &file_twinstep_v1_game_proto_enumTypes[0]
+}
+
+func (x QuestionKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use QuestionKind.Descriptor instead.
+func (QuestionKind) EnumDescriptor() ([]byte, []int) {
+	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{0}
+}
+
 type VerdictKind int32
 
 const (
@@ -58,11 +117,11 @@ func (x VerdictKind) String() string {
 }
 
 func (VerdictKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_twinstep_v1_game_proto_enumTypes[0].Descriptor()
+	return file_twinstep_v1_game_proto_enumTypes[1].Descriptor()
 }
 
 func (VerdictKind) Type() protoreflect.EnumType {
-	return &file_twinstep_v1_game_proto_enumTypes[0]
+	return &file_twinstep_v1_game_proto_enumTypes[1]
 }
 
 func (x VerdictKind) Number() protoreflect.EnumNumber {
@@ -71,7 +130,7 @@ func (x VerdictKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use VerdictKind.Descriptor instead.
 func (VerdictKind) EnumDescriptor() ([]byte, []int) {
-	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{0}
+	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{1}
 }
 
 // Commitment is a worker's signed word that its trace has this root.
@@ -148,8 +207,11 @@ func (x *Commitment) GetRunUs() uint64 {
 type Question struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The states that the question is about, first to last.
-	FirstState    uint64 `protobuf:"varint,1,opt,name=first_state,json=firstState,proto3" json:"first_state,omitempty"`
-	LastState     uint64 `protobuf:"varint,2,opt,name=last_state,json=lastState,proto3" json:"last_state,omitempty"`
+	FirstState uint64       `protobuf:"varint,1,opt,name=first_state,json=firstState,proto3" json:"first_state,omitempty"`
+	LastState  uint64       `protobuf:"varint,2,opt,name=last_state,json=lastState,proto3" json:"last_state,omitempty"`
+	Kind       QuestionKind `protobuf:"varint,3,opt,name=kind,proto3,enum=twinstep.v1.QuestionKind" json:"kind,omitempty"`
+	// The states to re-run, in order, for a delivery or a spot check.
+	Reruns        []*Rerun `protobuf:"bytes,4,rep,name=reruns,proto3" json:"reruns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +260,74 @@ func (x *Question) GetLastState() uint64 {
 	return 0
 }
 
+func (x *Question) GetKind() QuestionKind {
+	if x != nil {
+		return x.Kind
+	}
+	return QuestionKind_QUESTION_KIND_UNSPECIFIED
+}
+
+func (x *Question) GetReruns() []*Rerun {
+	if x != nil {
+		return x.Reruns
+	}
+	return nil
+}
+
+// Rerun names states that the referee computes for itself. The worker opens
+// the state before the first, unless that comes from the input.
+type Rerun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstState    uint64                 `protobuf:"varint,1,opt,name=first_state,json=firstState,proto3" json:"first_state,omitempty"`
+	LastState     uint64                 `protobuf:"varint,2,opt,name=last_state,json=lastState,proto3" json:"last_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rerun) Reset() {
+	*x = Rerun{}
+	mi := &file_twinstep_v1_game_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rerun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rerun) ProtoMessage() {}
+
+func (x *Rerun) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_game_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rerun.ProtoReflect.Descriptor instead.
+func (*Rerun) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Rerun) GetFirstState() uint64 {
+	if x != nil {
+		return x.FirstState
+	}
+	return 0
+}
+
+func (x *Rerun) GetLastState() uint64 {
+	if x != nil {
+		return x.LastState
+	}
+	return 0
+}
+
 // Ask puts a question to one attempt. Asking again changes nothing.
 type Ask struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -213,7 +343,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_twinstep_v1_game_proto_msgTypes[2]
+	mi := &file_twinstep_v1_game_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +355,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_game_proto_msgTypes[2]
+	mi := &file_twinstep_v1_game_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +368,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{2}
+	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Ask) GetAttempt() uint64 {
@@ -276,7 +406,7 @@ type Answer struct {
 	Serial  uint32                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	// The worker no longer has a trace that fits the root.
 	Unavailable bool `protobuf:"varint,3,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
-	// The encoded reply, kept as bytes because they are what is signed.
+	// A Statement, kept as bytes because they are what is signed.
 	Statement []byte `protobuf:"bytes,4,opt,name=statement,proto3" json:"statement,omitempty"`
 	Signature []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The states that the statement opens. The worker uploads those that are
@@ -288,7 +418,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_twinstep_v1_game_proto_msgTypes[3]
+	mi := &file_twinstep_v1_game_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +430,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_game_proto_msgTypes[3]
+	mi := &file_twinstep_v1_game_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +443,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{3}
+	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Answer) GetAttempt() uint64 {
@@ -358,6 +488,117 @@ func (x *Answer) GetStates() []*Content {
 	return nil
 }
 
+// Statement is a trace's tree, pruned to what one question needs. The question
+// alone fixes its shape, and together its contents must give the root.
+type Statement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The subtrees that stay closed, left to right.
+	Hashes [][]byte `protobuf:"bytes,1,rep,name=hashes,proto3" json:"hashes,omitempty"`
+	// The leaves that are opened, left to right.
+	Leaves        []*Leaf `protobuf:"bytes,2,rep,name=leaves,proto3" json:"leaves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Statement) Reset() {
+	*x = Statement{}
+	mi := &file_twinstep_v1_game_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Statement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Statement) ProtoMessage() {}
+
+func (x *Statement) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_game_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Statement.ProtoReflect.Descriptor instead.
+func (*Statement) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Statement) GetHashes() [][]byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
+func (x *Statement) GetLeaves() []*Leaf {
+	if x != nil {
+		return x.Leaves
+	}
+	return nil
+}
+
+// Leaf is what a trace says of one state.
+type Leaf struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The state's SHA-256.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The sums of the step that made it. Zeros for state 0.
+	Sums          []byte `protobuf:"bytes,2,opt,name=sums,proto3" json:"sums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leaf) Reset() {
+	*x = Leaf{}
+	mi := &file_twinstep_v1_game_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leaf) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leaf) ProtoMessage() {}
+
+func (x *Leaf) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_game_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leaf.ProtoReflect.Descriptor instead.
+func (*Leaf) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Leaf) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Leaf) GetSums() []byte {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
 // Finding is what the referee makes of one answer by itself.
 type Finding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -377,7 +618,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_twinstep_v1_game_proto_msgTypes[4]
+	mi := &file_twinstep_v1_game_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +630,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_game_proto_msgTypes[4]
+	mi := &file_twinstep_v1_game_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +643,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Finding) GetUnavailable() bool {
@@ -459,7 +700,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_twinstep_v1_game_proto_msgTypes[5]
+	mi := &file_twinstep_v1_game_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +712,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_game_proto_msgTypes[5]
+	mi := &file_twinstep_v1_game_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +725,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ruling) GetKind() VerdictKind {
@@ -543,7 +784,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_twinstep_v1_game_proto_msgTypes[6]
+	mi := &file_twinstep_v1_game_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +796,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_game_proto_msgTypes[6]
+	mi := &file_twinstep_v1_game_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +809,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Evidence) GetTask() *Task {
@@ -609,8 +850,15 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x15\n" +
-	"\x06run_us\x18\x04 \x01(\x04R\x05runUs\"J\n" +
+	"\x06run_us\x18\x04 \x01(\x04R\x05runUs\"\xa5\x01\n" +
 	"\bQuestion\x12\x1f\n" +
+	"\vfirst_state\x18\x01 \x01(\x04R\n" +
+	"firstState\x12\x1d\n" +
+	"\n" +
+	"last_state\x18\x02 \x01(\x04R\tlastState\x12-\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x19.twinstep.v1.QuestionKindR\x04kind\x12*\n" +
+	"\x06reruns\x18\x04 \x03(\v2\x12.twinstep.v1.RerunR\x06reruns\"G\n" +
+	"\x05Rerun\x12\x1f\n" +
 	"\vfirst_state\x18\x01 \x01(\x04R\n" +
 	"firstState\x12\x1d\n" +
 	"\n" +
@@ -626,7 +874,13 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\vunavailable\x18\x03 \x01(\bR\vunavailable\x12\x1c\n" +
 	"\tstatement\x18\x04 \x01(\fR\tstatement\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12,\n" +
-	"\x06states\x18\x06 \x03(\v2\x14.twinstep.v1.ContentR\x06states\"\xc3\x01\n" +
+	"\x06states\x18\x06 \x03(\v2\x14.twinstep.v1.ContentR\x06states\"N\n" +
+	"\tStatement\x12\x16\n" +
+	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12)\n" +
+	"\x06leaves\x18\x02 \x03(\v2\x11.twinstep.v1.LeafR\x06leaves\"2\n" +
+	"\x04Leaf\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
+	"\x04sums\x18\x02 \x01(\fR\x04sums\"\xc3\x01\n" +
 	"\aFinding\x12 \n" +
 	"\vunavailable\x18\x01 \x01(\bR\vunavailable\x12+\n" +
 	"\x06ruling\x18\x02 \x01(\v2\x13.twinstep.v1.RulingR\x06ruling\x12\x18\n" +
@@ -644,7 +898,13 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\v2\x11.twinstep.v1.TaskR\x04task\x12\"\n" +
 	"\x03ask\x18\x02 \x01(\v2\x10.twinstep.v1.AskR\x03ask\x12+\n" +
 	"\x06answer\x18\x03 \x01(\v2\x13.twinstep.v1.AnswerR\x06answer\x12-\n" +
-	"\x12worker_certificate\x18\x04 \x01(\fR\x11workerCertificate*|\n" +
+	"\x12worker_certificate\x18\x04 \x01(\fR\x11workerCertificate*\x98\x01\n" +
+	"\fQuestionKind\x12\x1d\n" +
+	"\x19QUESTION_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13QUESTION_KIND_SPLIT\x10\x01\x12\x16\n" +
+	"\x12QUESTION_KIND_STEP\x10\x02\x12\x1a\n" +
+	"\x16QUESTION_KIND_DELIVERY\x10\x03\x12\x1c\n" +
+	"\x18QUESTION_KIND_SPOT_CHECK\x10\x04*|\n" +
 	"\vVerdictKind\x12\x1c\n" +
 	"\x18VERDICT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17VERDICT_KIND_WRONG_STEP\x10\x01\x12\x1a\n" +
@@ -663,35 +923,42 @@ func file_twinstep_v1_game_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_game_proto_rawDescData
 }
 
-var file_twinstep_v1_game_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_v1_game_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_twinstep_v1_game_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_twinstep_v1_game_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_twinstep_v1_game_proto_goTypes = []any{
-	(VerdictKind)(0),   // 0: twinstep.v1.VerdictKind
-	(*Commitment)(nil), // 1: twinstep.v1.Commitment
-	(*Question)(nil),   // 2: twinstep.v1.Question
-	(*Ask)(nil),        // 3: twinstep.v1.Ask
-	(*Answer)(nil),     // 4: twinstep.v1.Answer
-	(*Finding)(nil),    // 5: twinstep.v1.Finding
-	(*Ruling)(nil),     // 6: twinstep.v1.Ruling
-	(*Evidence)(nil),   // 7: twinstep.v1.Evidence
-	(*Content)(nil),    // 8: twinstep.v1.Content
-	(*Task)(nil),       // 9: twinstep.v1.Task
+	(QuestionKind)(0),  // 0: twinstep.v1.QuestionKind
+	(VerdictKind)(0),   // 1: twinstep.v1.VerdictKind
+	(*Commitment)(nil), // 2: twinstep.v1.Commitment
+	(*Question)(nil),   // 3: twinstep.v1.Question
+	(*Rerun)(nil),      // 4: twinstep.v1.Rerun
+	(*Ask)(nil),        // 5: twinstep.v1.Ask
+	(*Answer)(nil),     // 6: twinstep.v1.Answer
+	(*Statement)(nil),  // 7: twinstep.v1.Statement
+	(*Leaf)(nil),       // 8: twinstep.v1.Leaf
+	(*Finding)(nil),    // 9: twinstep.v1.Finding
+	(*Ruling)(nil),     // 10: twinstep.v1.Ruling
+	(*Evidence)(nil),   // 11: twinstep.v1.Evidence
+	(*Content)(nil),    // 12: twinstep.v1.Content
+	(*Task)(nil),       // 13: twinstep.v1.Task
 }
 var file_twinstep_v1_game_proto_depIdxs = []int32{
-	2, // 0: twinstep.v1.Ask.question:type_name -> twinstep.v1.Question
-	8, // 1: twinstep.v1.Answer.states:type_name -> twinstep.v1.Content
-	6, // 2: twinstep.v1.Finding.ruling:type_name -> twinstep.v1.Ruling
-	8, // 3: twinstep.v1.Finding.output:type_name -> twinstep.v1.Content
-	0, // 4: twinstep.v1.Ruling.kind:type_name -> twinstep.v1.VerdictKind
-	7, // 5: twinstep.v1.Ruling.evidence:type_name -> twinstep.v1.Evidence
-	9, // 6: twinstep.v1.Evidence.task:type_name -> twinstep.v1.Task
-	3, // 7: twinstep.v1.Evidence.ask:type_name -> twinstep.v1.Ask
-	4, // 8: twinstep.v1.Evidence.answer:type_name -> twinstep.v1.Answer
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: twinstep.v1.Question.kind:type_name -> twinstep.v1.QuestionKind
+	4,  // 1: twinstep.v1.Question.reruns:type_name -> twinstep.v1.Rerun
+	3,  // 2: twinstep.v1.Ask.question:type_name -> twinstep.v1.Question
+	12, // 3: twinstep.v1.Answer.states:type_name -> twinstep.v1.Content
+	8,  // 4: twinstep.v1.Statement.leaves:type_name -> twinstep.v1.Leaf
+	10, // 5: twinstep.v1.Finding.ruling:type_name -> twinstep.v1.Ruling
+	12, // 6: twinstep.v1.Finding.output:type_name -> twinstep.v1.Content
+	1,  // 7: twinstep.v1.Ruling.kind:type_name -> twinstep.v1.VerdictKind
+	11, // 8: twinstep.v1.Ruling.evidence:type_name -> twinstep.v1.Evidence
+	13, // 9: twinstep.v1.Evidence.task:type_name -> twinstep.v1.Task
+	5,  // 10: twinstep.v1.Evidence.ask:type_name -> twinstep.v1.Ask
+	6,  // 11: twinstep.v1.Evidence.answer:type_name -> twinstep.v1.Answer
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_game_proto_init() }
@@ -705,8 +972,8 @@ func file_twinstep_v1_game_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_game_proto_rawDesc), len(file_twinstep_v1_game_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   7,
+			NumEnums:      2,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

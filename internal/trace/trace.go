@@ -1,0 +1,85 @@
+// Package trace commits to every state of a run, answers questions about those
+// states later, and checks such answers.
+//
+// A trace is a Merkle tree in the shape of RFC 6962. Leaf s holds the SHA-256
+// of state s and the sums that step s declared. The tree's size comes from the
+// job, so a worker has no say in what stands where.
+//
+// A worker keeps the leaves and a few checkpoints on a [Tape]. That lets it
+// show what it committed to even where it cannot compute it again, as after a
+// flipped bit, and rebuild any other state at a small share of the run's cost.
+//
+// Every answer is the whole tree, pruned to what the question needs, so [Check]
+// needs only the question and the root. A [Prover] runs the same check before
+// it answers: whatever has happened to its disk, and whatever it is asked, an
+// honest worker never signs a bad proof.
+package trace
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/twinstep/twinstep/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Bounds on what can be traced. They keep every offset on a tape within int64.
+const (
+	MaxSteps      = 1 << 48
+	MaxStateBytes = 1 << 40
+	MaxSumsBytes  = 64
+)
+
+// ErrProgram marks a failure of the program, as opposed to the machine it ran on.
+var ErrProgram = errors.New("the program failed")
+
+// A Job is a task with the bytes of its input. Attempt 0 marks an admission probe.
+type Job struct {
+	Task  *pb.Task
+	Input []byte
+}
+
+// A Prover is a worker's side of the game. It is safe for concurrent use.
+type Prover interface {
+	// Run computes the job onto an empty tape and returns the root. It reports
+	// progress every few milliseconds, or every step if those take longer, and
+	// stops as promptly when ctx ends. Errors of the program wrap [ErrProgram].
+	Run(ctx context.Context, job Job, tape Tape, progress func(step uint64)) (root []byte, err error)
+
+	// Reply answers from a finished tape, whatever has become of it. The answer
+	// is unsigned, and states[i] are the bytes of answer.States[i]. If it would
+	// not fit ask.Root, the answer says only that it is unavailable.
+	Reply(ctx context.Context, job Job, ask *pb.Ask, tape Tape) (answer *pb.Answer, states [][]byte, err error)
+}
+
+// Honest returns the prover that runs p and tells the truth about it.
+func Honest(p program.Program) Prover { return honest{p} }
+
+type honest struct{ program program.Program }
+
+// Start returns a machine at the job's state 0, having checked that the job
+// can be traced and that the program fits it.
+func Start(p program.Program, job Job) (program.Machine, error) {
+	spec := job.Task.GetSpec()
+	if !traceable(spec) {
+		return nil, fmt.Errorf("%d steps on states of %d bytes are too much to trace", spec.GetSteps(), spec.GetStateBytes())
+	}
+	m, err := p.Start(job.Input)
+	if err != nil {
+		return nil, fmt.Errorf("%w at its start: %w", ErrProgram, err)
+	}
+	if size := len(m.State()); uint64(size) != spec.GetStateBytes() {
+		m.Close()
+		return nil, fmt.Errorf("%w: its state has %d bytes, not the job's %d", ErrProgram, size, spec.GetStateBytes())
+	}
+	if size := len(m.Sums()); size > MaxSumsBytes {
+		m.Close()
+		return nil, fmt.Errorf("%w: it declares %d bytes of sums, and the limit is %d", ErrProgram, size, MaxSumsBytes)
+	}
+	return m, nil
+}
+
+func traceable(spec *pb.Spec) bool {
+	return spec != nil && spec.Steps <= MaxSteps && spec.StateBytes <= MaxStateBytes
+}

@@ -1,0 +1,98 @@
+package trace
+
+import (
+	"crypto/sha256"
+	"math/bits"
+)
+
+// A Hash is a SHA-256 digest.
+type Hash = [sha256.Size]byte
+
+// A Span is the positions from First to Last, both included.
+type Span struct{ First, Last uint64 }
+
+// Len returns the number of positions in s.
+func (s Span) Len() uint64 { return s.Last - s.First + 1 }
+
+func (s Span) contains(t Span) bool { return s.First <= t.First && t.Last <= s.Last }
+func (s Span) overlaps(t Span) bool { return s.First <= t.Last && t.First <= s.Last }
+
+// halves returns the children of a node with several leaves. The left one is
+// the largest complete tree that leaves something for the right.
+func (s Span) halves() (left, right Span) {
+	middle := s.First + 1<<(bits.Len64(s.Len()-1)-1)
+	return Span{s.First, middle - 1}, Span{middle, s.Last}
+}
+
+// hasNode reports whether t is a node of the tree over s.
+func (s Span) hasNode(t Span) bool {
+	for s != t && s.Len() > 1 {
+		left, right := s.halves()
+		if s = right; left.contains(t) {
+			s = left
+		}
+	}
+	return s == t
+}
+
+// fold returns the hash of the tree over s. It descends into the nodes that
+// open chooses, and asks closed for the hashes of the rest, left to right.
+//
+// Proving and checking are both this one walk: a prover notes what closed
+// returns, and a checker plays that back.
+func fold(s Span, open func(Span) bool, closed func(Span) Hash) Hash {
+	if s.Len() == 1 || !open(s) {
+		return closed(s)
+	}
+	left, right := s.halves()
+	return nodeHash(fold(left, open, closed), fold(right, open, closed))
+}
+
+// Leaves and nodes are hashed apart, so that neither can pass for the other.
+const (
+	leafPrefix = 0
+	nodePrefix = 1
+)
+
+func leafHash(leaf []byte) Hash {
+	return sha256.Sum256(append(append(make([]byte, 0, 128), leafPrefix), leaf...))
+}
+
+func nodeHash(left, right Hash) Hash {
+	buf := [1 + 2*sha256.Size]byte{nodePrefix}
+	copy(buf[1:], left[:])
+	copy(buf[1+sha256.Size:], right[:])
+	return sha256.Sum256(buf[:])
+}
+
+// A frontier builds a tree from left to right, holding only the complete
+// subtrees that still lack a sibling.
+type frontier struct {
+	size  uint64
+	peaks []Hash // largest first
+}
+
+// add adds a hash at the bottom level, and appends to nodes that hash and
+// every node that it completes, lowest first.
+func (f *frontier) add(h Hash, nodes []byte) []byte {
+	nodes = append(nodes, h[:]...)
+	for range bits.TrailingZeros64(^f.size) {
+		last := len(f.peaks) - 1
+		h, f.peaks = nodeHash(f.peaks[last], h), f.peaks[:last]
+		nodes = append(nodes, h[:]...)
+	}
+	f.peaks = append(f.peaks, h)
+	f.size++
+	return nodes
+}
+
+// nodesBefore returns how many hashes add has appended after n calls.
+func nodesBefore(n uint64) uint64 { return 2*n - uint64(bits.OnesCount64(n)) }
+
+func (f *frontier) root() Hash {
+	h := f.peaks[len(f.peaks)-1]
+	for i := len(f.peaks) - 2; i >= 0; i-- {
+		h = nodeHash(f.peaks[i], h)
+	}
+	return h
+}
