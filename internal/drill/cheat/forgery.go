@@ -1,0 +1,76 @@
+package cheat
+
+import (
+	"crypto/sha256"
+
+	"github.com/twinstep/twinstep/program"
+)
+
+// A forgery is a program that goes wrong at one step.
+//
+// A run finds that step by counting. A replay starts from a checkpoint and does
+// not know where it is, so it looks out for the state that came before.
+type forgery struct {
+	program.Program
+	deed
+	lazy      bool
+	replaying bool
+	cue       [sha256.Size]byte // the digest of the state before the step
+}
+
+func (f *forgery) Start(input []byte) (program.Machine, error) {
+	m, err := f.Program.Start(input)
+	if err != nil {
+		return nil, err
+	}
+	if f.step == 0 {
+		flipBit(m.State(), f.bit)
+	}
+	return &forger{Machine: m, forgery: f}, nil
+}
+
+type forger struct {
+	program.Machine
+	forgery *forgery
+	taken   uint64
+}
+
+func (m *forger) Step() error { return m.step(m.Machine.Step) }
+
+func (m *forger) StepWith(sums []byte) (plausible bool, err error) {
+	err = m.step(func() (err error) {
+		plausible, err = m.Machine.StepWith(sums)
+		return err
+	})
+	return plausible, err
+}
+
+func (m *forger) step(honestly func() error) error {
+	due := m.due()
+	if due && m.forgery.lazy {
+		return nil
+	}
+	err := honestly()
+	if due {
+		flipBit(m.State(), m.forgery.bit)
+	}
+	return err
+}
+
+// due reports whether the next step is one to get wrong.
+func (m *forger) due() bool {
+	f := m.forgery
+	if f.replaying {
+		return sha256.Sum256(m.State()) == f.cue
+	}
+	if m.taken++; m.taken == f.step {
+		f.cue = sha256.Sum256(m.State())
+	}
+	return m.taken == f.step || f.lazy && m.taken > f.step
+}
+
+func flipBit(data []byte, bit uint64) {
+	if bit/8 < uint64(len(data)) {
+		data[bit/8] ^= 1 << (bit % 8)
+	}
+}

@@ -1,0 +1,112 @@
+// Package cheat makes a worker misbehave on purpose, for rehearsals.
+//
+// It wraps the honest prover and the program, neither of which knows of it.
+// What it does to a job depends only on its seed and the job's content, so two
+// workers with the same plan collude, and a restarted one keeps its story.
+package cheat
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// The kinds of misbehaviour.
+const (
+	lie       = "lie"       // flips a bit at a step, and defends that trace
+	flip      = "flip"      // suffers the same flip once, and cannot reproduce it
+	lazy      = "lazy"      // repeats the state before a step from there on
+	badProof  = "badproof"  // lies, and answers with hashes that do not fit its root
+	badOutput = "badoutput" // runs honestly, and hands over a damaged state
+	mute      = "mute"      // lies, and never answers
+	stall     = "stall"     // never finishes
+	slow      = "slow"      // is honest, but sleeps
+	reorder   = "reorder"   // is honest, but sums right to left
+)
+
+var kinds = []string{lie, flip, lazy, badProof, badOutput, mute, stall, slow, reorder}
+
+const maxFactor = 1e6
+
+// A Plan is one way to misbehave. The zero Plan affects no run.
+type Plan struct {
+	kind   string
+	rate   float64
+	step   *uint64 // nil: drawn for each job
+	seed   uint64
+	factor float64
+}
+
+// Parse reads a plan in the form KIND[:key=value,...].
+func Parse(spec string) (Plan, error) {
+	kind, options, hasOptions := strings.Cut(spec, ":")
+	if !slices.Contains(kinds, kind) {
+		return Plan{}, fmt.Errorf("unknown misbehaviour %q: choose from %s", kind, strings.Join(kinds, ", "))
+	}
+	p := Plan{kind: kind, rate: 1, factor: 2}
+	if !hasOptions {
+		return p, nil
+	}
+	for option := range strings.SplitSeq(options, ",") {
+		var err error
+		var want string
+		inRange := true
+		switch key, value, _ := strings.Cut(option, "="); key {
+		case "rate":
+			p.rate, err = strconv.ParseFloat(value, 64)
+			want, inRange = "a share from 0 to 1", p.rate >= 0 && p.rate <= 1
+		case "factor":
+			p.factor, err = strconv.ParseFloat(value, 64)
+			want, inRange = "a number from 1 to a million", p.factor >= 1 && p.factor <= maxFactor
+		case "step":
+			p.step = new(uint64)
+			*p.step, err = strconv.ParseUint(value, 10, 64)
+			want = "a whole number"
+		case "seed":
+			p.seed, err = strconv.ParseUint(value, 10, 64)
+			want = "a whole number"
+		default:
+			return Plan{}, fmt.Errorf("unknown option %q of %s: choose from rate, step, seed, factor", key, kind)
+		}
+		if err != nil || !inRange {
+			return Plan{}, fmt.Errorf("bad option %q of %s: want %s", option, kind, want)
+		}
+	}
+	return p, nil
+}
+
+// A deed is what a plan does to one job.
+type deed struct {
+	step uint64
+	bit  uint64 // counted from the start of the state, and in its second half
+}
+
+// deedFor returns false if the plan leaves this task alone.
+func (p Plan) deedFor(task *pb.Task) (deed, bool) {
+	spec := task.GetSpec()
+	if spec.GetSteps() == 0 || spec.GetStateBytes() == 0 || task.Attempt == 0 && p.kind != reorder {
+		return deed{}, false
+	}
+	key := slices.Concat(spec.Program, spec.Input.GetSha256())
+	key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, spec.Steps), p.seed)
+	random := rand.NewChaCha8(sha256.Sum256(key))
+
+	affected := float64(random.Uint64()>>11)/(1<<53) < p.rate
+	half := 4 * spec.StateBytes
+	d := deed{step: 1 + random.Uint64()%spec.Steps, bit: half + random.Uint64()%max(half, 1)}
+	switch {
+	case p.kind == reorder:
+		d.step = 1
+	case p.step != nil && p.kind == lazy:
+		d.step = min(max(*p.step, 1), spec.Steps) // state 0 has none before it to repeat
+	case p.step != nil:
+		d.step = min(*p.step, spec.Steps)
+	}
+	return d, affected
+}
