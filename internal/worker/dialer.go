@@ -1,0 +1,213 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/internal/blob"
+	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/identity"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
+)
+
+const (
+	// A paused node accepts connections and says nothing, so the first wait is
+	// short. It doubles once every node has run it out: then they are just busy.
+	firstDialTimeout = time.Second
+	maxDialTimeout   = 16 * time.Second
+	// An enrolment also waits for the log.
+	enrolTimeoutFactor = 4
+
+	maxOrdersBytes  = 64 << 20
+	blobIdleTimeout = 30 * time.Second
+)
+
+// A dialer is the [Uplink] of a worker with a token. One goroutine dials and
+// receives, and it alone touches the fields that are not atomic.
+type dialer struct {
+	cfg         Config
+	credentials *credentials
+
+	// Each worker has its own order, so a dead node's workers spread over the rest.
+	nodes     []string
+	dials     int
+	timeouts  int // dials that ran out of time since one succeeded
+	strangers int // nodes in a row that were of another cluster
+
+	blobs atomic.Pointer[blobRoute]
+}
+
+// A blobRoute leads to the current node on connections of its own, so that
+// reports never queue behind a large state.
+type blobRoute struct {
+	url    string
+	client *http.Client
+}
+
+func newDialer(cfg Config) *dialer {
+	nodes := slices.Clone(cfg.Token.Nodes)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return &dialer{cfg: cfg, credentials: loadCredentials(cfg), nodes: nodes}
+}
+
+func (d *dialer) Dial(ctx context.Context) (Link, error) {
+	node := d.nodes[d.dials%len(d.nodes)]
+	d.dials++
+	link, err := d.dial(ctx, node)
+
+	if d.strangers++; !errors.Is(err, identity.ErrWrongCluster) {
+		d.strangers = 0
+	}
+	switch {
+	case err == nil:
+		d.timeouts = 0
+		return link, nil
+	case d.strangers >= len(d.nodes):
+		return nil, fmt.Errorf("%w: %w; ask its operator for a new token", ErrRefused, err)
+	case errors.Is(err, context.DeadlineExceeded):
+		d.timeouts++
+	}
+	return nil, fmt.Errorf("%s: %w", node, err)
+}
+
+func (d *dialer) dial(ctx context.Context, node string) (Link, error) {
+	if d.credentials.certificate == nil {
+		if err := d.enrol(ctx, node); err != nil {
+			return nil, err
+		}
+	}
+	transport := d.transport(d.credentials.forTLS())
+	conn, fleet, err := d.connect(ctx, transport, node)
+	if err != nil {
+		return nil, err
+	}
+	d.close()
+	d.blobs.Store(&blobRoute{"https://" + node, &http.Client{Transport: transport}})
+
+	stream, err := fleet.Attend(ctx)
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return &nodeLink{d, node, conn, stream}, nil
+}
+
+func (d *dialer) enrol(ctx context.Context, node string) error {
+	conn, fleet, err := d.connect(ctx, d.transport(nil), node)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, enrolTimeoutFactor*d.timeout())
+	defer cancel()
+	ctx, call := connect.NewClientContext(ctx)
+	call.RequestHeader().Set("Authorization", "Bearer "+d.cfg.Token.Secret.String())
+	response, err := fleet.Enrol(ctx, &pb.EnrolRequest{Name: d.cfg.Name, Key: d.credentials.key.Public().(ed25519.PublicKey)})
+	if err != nil {
+		switch connect.CodeOf(err) {
+		case connect.CodeUnauthenticated, connect.CodePermissionDenied:
+			return fmt.Errorf("%w: %w; its operator gets a join token with `twinstep owner add`", ErrRefused, err)
+		case connect.CodeInvalidArgument, connect.CodeAlreadyExists:
+			return fmt.Errorf("%w: %w", ErrRefused, err)
+		}
+		return err
+	}
+	d.credentials.certificate = response.Certificate
+	d.cfg.Log.Info("enrolled", "name", d.cfg.Name, "owner", response.Owner)
+	if err := d.credentials.save(); err != nil {
+		d.cfg.Log.Warn("cannot save the worker's key, so it will enrol again at its next start", "error", err)
+	}
+	return nil
+}
+
+func (d *dialer) transport(certificate *tls.Certificate) *http.Transport {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP2(true)
+	return &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		TLSClientConfig:     identity.ClientTLS(d.cfg.Token.Pin, certificate),
+		TLSHandshakeTimeout: maxDialTimeout,
+		Protocols:           protocols,
+		DisableCompression:  true,
+		IdleConnTimeout:     blobIdleTimeout,
+		// A transfer that stalls on a dead connection must not be retried on it.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: blobIdleTimeout},
+	}
+}
+
+func (d *dialer) connect(ctx context.Context, transport *http.Transport, node string) (*http.ClientConn, twinstepv1connect.FleetServiceClient, error) {
+	ctx, cancel := context.WithTimeout(ctx, d.timeout())
+	defer cancel()
+	conn, err := transport.NewClientConn(ctx, "https", node)
+	if err != nil {
+		return nil, nil, err
+	}
+	return conn, twinstepv1connect.NewFleetServiceClient(&http.Client{Transport: conn}, "https://"+node,
+		connect.WithReadMaxBytes(maxOrdersBytes),
+		connect.WithAcceptCompression("gzip", nil, nil), // orders are small, and mostly hashes
+	), nil
+}
+
+func (d *dialer) timeout() time.Duration {
+	return min(firstDialTimeout<<min(d.timeouts/len(d.nodes), 8), maxDialTimeout)
+}
+
+func (d *dialer) close() {
+	if route := d.blobs.Load(); route != nil {
+		route.client.CloseIdleConnections()
+	}
+}
+
+// Upload and Download follow orders, so there has been a dial before them.
+
+func (d *dialer) Upload(ctx context.Context, c *pb.Content, data []byte) error {
+	route := d.blobs.Load()
+	return blob.Upload(ctx, route.client, route.url, content.Digest(c), int64(len(data)), bytes.NewReader(data))
+}
+
+func (d *dialer) Download(ctx context.Context, c *pb.Content) ([]byte, error) {
+	route := d.blobs.Load()
+	data := bytes.NewBuffer(make([]byte, 0, c.Size))
+	err := blob.Download(ctx, route.client, route.url, content.Digest(c), int64(c.Size), data)
+	return data.Bytes(), err
+}
+
+type nodeLink struct {
+	dialer *dialer
+	node   string
+	conn   io.Closer
+	stream *connect.BidiStreamForClientSimple[pb.Report, pb.Orders]
+}
+
+func (l *nodeLink) Send(r *pb.Report) error { return l.stream.Send(r) }
+
+func (l *nodeLink) Receive() (*pb.Orders, error) {
+	orders, err := l.stream.Receive()
+	if err == nil {
+		return orders, nil
+	}
+	switch connect.CodeOf(err) {
+	case connect.CodeUnauthenticated:
+		l.dialer.credentials.certificate = nil // the log has another key, or none
+	case connect.CodePermissionDenied:
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return nil, fmt.Errorf("%s: %w", l.node, err)
+}
+
+func (l *nodeLink) Close() error {
+	return errors.Join(l.conn.Close(), l.stream.CloseRequest())
+}

@@ -1,0 +1,100 @@
+package shelf
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A file is a head, the tape, a label (the task, then the commitment), and
+// whatever a longer trace left behind. The head is:
+//
+//	magic  tape's length  task's length  commitment's length  CRC-32
+//	4      8              4              4                    4
+//
+// The checksum covers the rest of the head, and the label.
+const (
+	magic         = "twt1"
+	headBytes     = 24
+	maxLabelBytes = 1 << 20
+)
+
+var errTorn = errors.New("the file holds no whole trace")
+
+// Seal turns a blank tape into a trace that [Open] will find. If it fails, the
+// tape has been discarded.
+func (t *Tape) Seal(task *pb.Task, c *pb.Commitment) (*Trace, error) {
+	tapeBytes := t.Size()
+	if err := t.writeLabel(task, c); err != nil {
+		t.Discard()
+		return nil, err
+	}
+	if err := t.Close(); err != nil {
+		t.shelf.release(t.file)
+		return nil, err
+	}
+	return &Trace{Task: task, Commitment: c, file: t.file, tapeBytes: tapeBytes}, nil
+}
+
+func (t *Tape) writeLabel(task *pb.Task, c *pb.Commitment) error {
+	label, err := proto.Marshal(task)
+	if err != nil {
+		return err
+	}
+	taskBytes := len(label)
+	if label, err = (proto.MarshalOptions{}).MarshalAppend(label, c); err != nil {
+		return err
+	}
+	head := binary.LittleEndian.AppendUint64([]byte(magic), uint64(t.Size()))
+	head = binary.LittleEndian.AppendUint32(head, uint32(taskBytes))
+	head = binary.LittleEndian.AppendUint32(head, uint32(len(label)-taskBytes))
+	head = binary.LittleEndian.AppendUint32(head, checksum(head, label))
+
+	// The head goes last: a crash before it leaves a file that Open deletes.
+	t.Write(label)
+	if t.flush(); t.writeFail == nil {
+		_, t.writeFail = t.f.WriteAt(head, 0)
+	}
+	return t.writeFail
+}
+
+func checksum(head, label []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(head[:headBytes-crc32.Size]), crc32.IEEETable, label)
+}
+
+func (s *Shelf) read(name uint64) (*Trace, error) {
+	f, err := os.Open(s.path(name))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	head := make([]byte, headBytes)
+	if _, err := f.ReadAt(head, 0); err != nil {
+		return nil, err
+	}
+	tapeBytes := binary.LittleEndian.Uint64(head[4:])
+	taskBytes := uint64(binary.LittleEndian.Uint32(head[12:]))
+	labelBytes := taskBytes + uint64(binary.LittleEndian.Uint32(head[16:]))
+	if !bytes.HasPrefix(head, []byte(magic)) || tapeBytes > uint64(info.Size()) || labelBytes > maxLabelBytes {
+		return nil, errTorn
+	}
+	label := make([]byte, labelBytes)
+	if _, err := f.ReadAt(label, headBytes+int64(tapeBytes)); err != nil {
+		return nil, err
+	}
+	if binary.LittleEndian.Uint32(head[20:]) != checksum(head, label) {
+		return nil, errTorn
+	}
+	t := &Trace{Task: new(pb.Task), Commitment: new(pb.Commitment), file: file{name, info.Size()}, tapeBytes: int64(tapeBytes)}
+	return t, errors.Join(proto.Unmarshal(label[:taskBytes], t.Task), proto.Unmarshal(label[taskBytes:], t.Commitment))
+}

@@ -1,0 +1,119 @@
+package shelf
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+)
+
+// Writes are whole, aligned buffers, so that the kernel never has to read an
+// old page in order to change part of it.
+const bufferBytes = 64 << 10
+
+var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
+
+var errSealed = errors.New("the tape is sealed")
+
+// A Tape is the append-only storage of one trace, for one goroutine at a time.
+type Tape struct {
+	shelf *Shelf
+	file
+	f         *os.File
+	flushed   int64  // bytes in the file, counting its head
+	buffer    []byte // the bytes after those; nil if sealed
+	writeFail error
+}
+
+// Blank returns an empty tape. The caller must Seal or Discard it.
+func (s *Shelf) Blank() (*Tape, error) {
+	t := &Tape{shelf: s, file: s.take()}
+	const flags = os.O_RDWR | os.O_CREATE
+	var err error
+	if t.f, err = os.OpenFile(s.path(t.name), flags, 0o600); errors.Is(err, fs.ErrNotExist) {
+		if err = os.MkdirAll(s.dir, 0o700); err == nil {
+			t.f, err = os.OpenFile(s.path(t.name), flags, 0o600)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The first write blanks the head, and with it the trace that was here.
+	t.buffer = buffers.Get().(*[bufferBytes]byte)[:headBytes]
+	clear(t.buffer)
+	return t, nil
+}
+
+// Read returns a trace's tape. The caller must Close it before freeing the trace.
+func (s *Shelf) Read(trace *Trace) (*Tape, error) {
+	f, err := os.Open(s.path(trace.name))
+	if err != nil {
+		return nil, err
+	}
+	return &Tape{f: f, flushed: headBytes + trace.tapeBytes, writeFail: errSealed}, nil
+}
+
+// Size returns how many bytes have been written.
+func (t *Tape) Size() int64 { return t.flushed + int64(len(t.buffer)) - headBytes }
+
+// Write appends p.
+func (t *Tape) Write(p []byte) (n int, err error) {
+	for n < len(p) && t.writeFail == nil {
+		end := len(t.buffer)
+		copied := copy(t.buffer[end:bufferBytes], p[n:])
+		t.buffer = t.buffer[:end+copied]
+		n += copied
+		if len(t.buffer) == bufferBytes {
+			t.flush()
+		}
+	}
+	return n, t.writeFail
+}
+
+func (t *Tape) flush() {
+	if t.writeFail == nil {
+		_, t.writeFail = t.f.WriteAt(t.buffer, t.flushed)
+		t.flushed += int64(len(t.buffer))
+		t.sizeBytes = max(t.sizeBytes, t.flushed)
+		t.buffer = t.buffer[:0]
+	}
+}
+
+// ReadAt reads what has been written, and nothing of the file's earlier life.
+func (t *Tape) ReadAt(p []byte, offset int64) (n int, err error) {
+	if offset < 0 || offset > t.Size() {
+		return 0, io.EOF
+	}
+	at := headBytes + offset
+	if at < t.flushed {
+		if n, err = t.f.ReadAt(p[:min(int64(len(p)), t.flushed-at)], at); err != nil {
+			return n, err
+		}
+	}
+	if n < len(p) {
+		n += copy(p[n:], t.buffer[at+int64(n)-t.flushed:])
+	}
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+// Discard gives up a blank tape that will not be sealed.
+func (t *Tape) Discard() {
+	t.Close()
+	t.shelf.release(t.file)
+	if t.writeFail != nil {
+		t.shelf.sweep(0) // the disk may be full
+	}
+}
+
+// Close ends a [Shelf.Read].
+func (t *Tape) Close() error {
+	if t.buffer != nil {
+		buffers.Put((*[bufferBytes]byte)(t.buffer[:bufferBytes]))
+		t.buffer = nil
+	}
+	return t.f.Close()
+}

@@ -1,0 +1,145 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/catalog"
+	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/internal/worker/agenda"
+	"github.com/twinstep/twinstep/internal/worker/shelf"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func (w *worker) fetch(ctx context.Context, a agenda.Fetch) ending {
+	if err := w.inputs.prefetch(ctx, a.Task.GetSpec().GetInput()); err != nil {
+		return w.failed(ctx, a.ID, a.Task, err)
+	}
+	return func(time.Time) { w.agenda.Fetched(a.ID) }
+}
+
+func (w *worker) run(ctx context.Context, a agenda.Run) ending {
+	t, err := w.compute(ctx, a)
+	if err != nil {
+		return w.failed(ctx, a.ID, a.Task, err)
+	}
+	return func(time.Time) {
+		w.traces[a.ID] = t
+		w.agenda.Finished(a.ID, t.Commitment)
+	}
+}
+
+func (w *worker) compute(ctx context.Context, a agenda.Run) (*shelf.Trace, error) {
+	prover, job, err := w.prepare(ctx, a.Task)
+	if err != nil {
+		return nil, err
+	}
+	tape, err := w.shelf.Blank()
+	if err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	root, err := prover.Run(ctx, job, tape, func(step uint64) {
+		if w.mu.TryLock() { // there will be another chance in a few milliseconds
+			w.agenda.Progressed(a.ID, step)
+			w.mu.Unlock()
+		}
+	})
+	if err != nil {
+		tape.Discard()
+		return nil, err
+	}
+	c := &pb.Commitment{Attempt: a.Task.Attempt, Root: root, RunUs: uint64(time.Since(began).Microseconds())}
+	trace.SignCommitment(w.key, a.Task, c)
+	return tape.Seal(a.Task, c)
+}
+
+func (w *worker) failed(ctx context.Context, id agenda.ID, task *pb.Task, err error) ending {
+	if ctx.Err() != nil {
+		return w.stopped(id)
+	}
+	w.cfg.Log.Warn("giving an attempt back", "attempt", task.Attempt, "error", err)
+	return func(now time.Time) { w.agenda.Failed(now, id, err.Error(), errors.Is(err, trace.ErrProgram)) }
+}
+
+func (w *worker) stopped(id agenda.ID) ending {
+	return func(time.Time) { w.agenda.Stopped(id) }
+}
+
+func (w *worker) probe(ctx context.Context, a agenda.Probe) ending {
+	var root []byte
+	prover, job, err := w.prepare(ctx, a.Task)
+	if err == nil {
+		root, err = prover.Run(ctx, job, new(trace.MemoryTape), func(uint64) {})
+	}
+	if err != nil {
+		if ctx.Err() != nil {
+			return w.stopped(a.ID)
+		}
+		w.cfg.Log.Warn("cannot run an admission test", "error", err)
+		root = nil
+	}
+	return func(time.Time) { w.agenda.Probed(a.ID, root) }
+}
+
+// reply answers from a trace, which may be nil. Whatever goes wrong, the worst
+// that it says is "unavailable".
+func (w *worker) reply(ctx context.Context, a agenda.Reply, from *shelf.Trace) ending {
+	answer, states, err := w.prove(ctx, a, from)
+	if ctx.Err() != nil {
+		return w.stopped(a.ID)
+	}
+	if err != nil {
+		w.cfg.Log.Warn("cannot answer the referee", "attempt", a.Ask.Attempt, "error", err)
+		answer, states = &pb.Answer{Unavailable: true}, nil
+	}
+	answer.Attempt, answer.Serial = a.Ask.Attempt, a.Ask.Serial
+	trace.SignAnswer(w.key, a.Task, a.Ask, answer)
+	return func(time.Time) { w.agenda.Replied(a.ID, answer, states) }
+}
+
+func (w *worker) prove(ctx context.Context, a agenda.Reply, from *shelf.Trace) (*pb.Answer, [][]byte, error) {
+	if from == nil {
+		return nil, nil, errors.New("its trace is gone")
+	}
+	prover, job, err := w.prepare(ctx, a.Task)
+	if err != nil {
+		return nil, nil, err
+	}
+	tape, err := w.shelf.Read(from)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer tape.Close()
+	return prover.Reply(ctx, job, a.Ask, tape)
+}
+
+func (w *worker) upload(ctx context.Context, a agenda.Upload) ending {
+	var err error
+	for i, c := range a.States {
+		if err == nil && content.IsBlob(c) {
+			err = w.up.Upload(ctx, c, a.Bytes[i])
+		}
+	}
+	if err != nil && ctx.Err() == nil {
+		w.cfg.Log.Warn("cannot upload a state; will try again", "error", err)
+	}
+	return func(now time.Time) { w.agenda.Uploaded(now, a.ID, err == nil) }
+}
+
+// prepare finds a task's program and its input.
+func (w *worker) prepare(ctx context.Context, task *pb.Task) (trace.Prover, trace.Job, error) {
+	digest := task.GetSpec().GetProgram()
+	p, ok := catalog.ByDigest(digest)
+	if !ok {
+		return nil, trace.Job{}, fmt.Errorf("this worker does not have the program %.8x: it may need upgrading", digest)
+	}
+	input, err := w.inputs.load(ctx, task.Spec.Input)
+	if err != nil {
+		return nil, trace.Job{}, err
+	}
+	return w.cfg.Prover(p), trace.Job{Task: task, Input: input}, nil
+}

@@ -1,0 +1,265 @@
+// Package worker is a machine that runs attempts for a cluster.
+//
+// Every decision is made by package agenda. This package gives it hands: a
+// goroutine for each piece of work, a shelf for traces, and one stream to one
+// node. Events reach the agenda under a single lock, and nothing that holds the
+// lock waits for the network or the disk.
+//
+// A worker's directory holds:
+//
+//	lock          keeps a second worker out
+//	identity.pem  its key and certificate, which the join token can replace
+//	traces/       one file for each attempt whose job is still open
+//	inputs/       a cache of large inputs
+//
+// Any of it may be lost at any time. That costs work, and never brings blame.
+package worker
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/internal/worker/agenda"
+	"github.com/twinstep/twinstep/internal/worker/shelf"
+	"github.com/twinstep/twinstep/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// ErrRefused means that the cluster will not have this worker, and that asking
+// again will not help.
+var ErrRefused = errors.New("the cluster refused this worker")
+
+// Config describes a worker.
+type Config struct {
+	Token     identity.Token
+	Name, Dir string
+	// Slots is how many attempts it runs at once. Zero means one for each core.
+	Slots int
+	// MaxStateBytes is the largest state that it takes on. Zero means any.
+	MaxStateBytes uint64
+	// Closing Drain makes it give back what it has not started, finish the
+	// rest, stay a little for questions, and return.
+	Drain <-chan struct{}
+
+	Log    *slog.Logger                       // nil: silent
+	Prover func(program.Program) trace.Prover // nil: trace.Honest
+	Wrap   func(Link) Link                    // nil: none
+}
+
+// A Link is one stream to one node. Send and Receive each have one caller at a
+// time. Close is called once, at any moment, and must interrupt both.
+type Link interface {
+	Send(*pb.Report) error
+	Receive() (*pb.Orders, error)
+	Close() error
+}
+
+// An Uplink is a worker's way to the cluster. The worker retries after any error
+// but an [ErrRefused] from a dial or a link.
+type Uplink interface {
+	// Dial opens a stream to the next node. ctx lasts as long as the stream.
+	Dial(ctx context.Context) (Link, error)
+	// Upload gives a blob to the node that was dialled last.
+	Upload(ctx context.Context, c *pb.Content, data []byte) error
+	// Download returns a blob, which the worker checks.
+	Download(ctx context.Context, c *pb.Content) ([]byte, error)
+}
+
+// Run enrols if need be, and works until ctx ends or it has drained, when it
+// returns nil. It outlasts any outage of the cluster.
+func Run(ctx context.Context, cfg Config) error {
+	cfg.setDefaults()
+	if err := identity.CheckName("worker", cfg.Name); err != nil {
+		return err
+	}
+	if len(cfg.Token.Nodes) == 0 {
+		return errors.New("the token names no coordinator")
+	}
+	unlock, err := lockDir(cfg)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	up := newDialer(cfg)
+	defer up.close()
+	return work(ctx, cfg, up.credentials.key, up)
+}
+
+// RunOn is [Run] for a worker that the cluster already knows by key, and that
+// has its own way to reach it. It uses no token.
+func RunOn(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) error {
+	cfg.setDefaults()
+	unlock, err := lockDir(cfg)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return work(ctx, cfg, key, up)
+}
+
+func (cfg *Config) setDefaults() {
+	if cfg.Slots <= 0 {
+		cfg.Slots = runtime.GOMAXPROCS(0)
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	if cfg.Prover == nil {
+		cfg.Prover = trace.Honest
+	}
+}
+
+func lockDir(cfg Config) (unlock func(), err error) {
+	lock := flock.New(filepath.Join(cfg.Dir, "lock"))
+	var locked bool
+	if err = os.MkdirAll(cfg.Dir, 0o700); err == nil {
+		locked, err = lock.TryLock()
+	}
+	switch {
+	case errors.Is(err, syscall.ENOSPC):
+		// Had another worker been here, there would be no file to create.
+		cfg.Log.Warn("the disk is full, so the directory is not locked", "dir", cfg.Dir)
+	case err != nil:
+		return nil, fmt.Errorf("cannot use the worker's directory: %w", err)
+	case !locked:
+		return nil, fmt.Errorf("another worker is using %s: give each its own directory", cfg.Dir)
+	}
+	return func() { lock.Close() }, nil
+}
+
+type worker struct {
+	cfg    Config
+	key    ed25519.PrivateKey
+	up     Uplink
+	shelf  *shelf.Shelf
+	inputs *inputs
+
+	ctx        context.Context
+	quit       context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mu     sync.Mutex
+	agenda *agenda.Agenda
+	alarm  *time.Timer
+	stops  map[agenda.ID]context.CancelFunc
+	traces map[agenda.ID]*shelf.Trace
+	stream *stream // nil between nodes
+}
+
+func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) error {
+	w := &worker{
+		cfg: cfg, key: key, up: up,
+		inputs: newInputs(filepath.Join(cfg.Dir, "inputs"), up),
+		agenda: agenda.New(agenda.Config{Slots: cfg.Slots, MaxStateBytes: cfg.MaxStateBytes, Seed: rand.Uint64()}),
+		stops:  make(map[agenda.ID]context.CancelFunc),
+		traces: make(map[agenda.ID]*shelf.Trace),
+	}
+	w.ctx, w.quit = context.WithCancel(ctx)
+	w.alarm = time.AfterFunc(time.Hour, func() { w.tell(func(time.Time) {}) })
+
+	var found []*shelf.Trace
+	w.shelf, found = shelf.Open(filepath.Join(cfg.Dir, "traces"))
+	for _, t := range found {
+		trace.SignCommitment(key, t.Task, t.Commitment) // the key may be new
+		w.traces[w.agenda.Found(t.Task, t.Commitment)] = t
+	}
+	if cfg.Drain != nil {
+		w.goroutines.Go(w.awaitDrain)
+	}
+
+	err := w.stayConnected()
+
+	w.mu.Lock()
+	w.quit() // under the lock, so that no goroutine starts after it
+	w.alarm.Stop()
+	w.mu.Unlock()
+	w.goroutines.Wait()
+	w.shelf.Close()
+	return err
+}
+
+func (w *worker) awaitDrain() {
+	select {
+	case <-w.cfg.Drain:
+		w.cfg.Log.Info("draining: finishing the runs in hand, and taking no more")
+		w.tell(func(time.Time) { w.agenda.Drain() })
+	case <-w.ctx.Done():
+	}
+}
+
+// tell gives the agenda an event, and sets going whatever follows from it.
+func (w *worker) tell(event func(now time.Time)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.ctx.Err() != nil {
+		return
+	}
+	now := time.Now()
+	event(now)
+	actions, wake := w.agenda.Next(now)
+	for _, action := range actions {
+		w.do(action)
+	}
+	if wake.IsZero() {
+		w.alarm.Stop()
+	} else {
+		w.alarm.Reset(wake.Sub(now))
+	}
+}
+
+func (w *worker) do(action agenda.Action) {
+	switch a := action.(type) {
+	case agenda.Fetch:
+		w.begin(a.ID, func(ctx context.Context) ending { return w.fetch(ctx, a) })
+	case agenda.Run:
+		w.begin(a.ID, func(ctx context.Context) ending { return w.run(ctx, a) })
+	case agenda.Probe:
+		w.begin(a.ID, func(ctx context.Context) ending { return w.probe(ctx, a) })
+	case agenda.Reply:
+		from := w.traces[a.Trace]
+		w.begin(a.ID, func(ctx context.Context) ending { return w.reply(ctx, a, from) })
+	case agenda.Upload:
+		w.begin(a.ID, func(ctx context.Context) ending { return w.upload(ctx, a) })
+	case agenda.Stop:
+		w.stops[a.ID]()
+	case agenda.Free:
+		w.shelf.Free(w.traces[a.Trace])
+		delete(w.traces, a.Trace)
+	case agenda.Send:
+		w.send(a.Report)
+	case agenda.Move:
+		w.stream.end(errSilent)
+	case agenda.Leave:
+		w.quit()
+	}
+}
+
+// An ending tells the agenda how a piece of work went.
+type ending func(now time.Time)
+
+func (w *worker) begin(id agenda.ID, work func(context.Context) ending) {
+	ctx, stop := context.WithCancel(w.ctx)
+	w.stops[id] = stop
+	w.goroutines.Go(func() {
+		defer stop()
+		end := work(ctx)
+		w.tell(func(now time.Time) {
+			delete(w.stops, id)
+			end(now)
+		})
+	})
+}
