@@ -55,7 +55,8 @@ const (
 // checked and synced. Its modification time is when it was last acknowledged.
 type Store struct {
 	dir     string
-	names   [256]sync.Mutex // by first byte: orders an acknowledgement against a removal
+	names   [256]sync.Mutex  // by first byte: orders an acknowledgement against a removal
+	shelved [256]atomic.Bool // by first byte: the subdirectory's own name is durable
 	uploads uploads
 
 	// After a failed fsync the kernel may drop the data and report success the
@@ -77,11 +78,6 @@ func Open(dir string) (*Store, error) {
 	}
 	if err := os.MkdirAll(drafts, 0o700); err != nil {
 		return nil, diskError(err)
-	}
-	for i := range s.names {
-		if err := os.MkdirAll(s.shelf(Digest{byte(i)}), 0o700); err != nil {
-			return nil, diskError(err)
-		}
 	}
 	if err := errors.Join(syncDir(dir), syncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
 		return nil, diskError(err)
@@ -220,6 +216,12 @@ func (s *Store) acknowledge(d Digest) error {
 	} else if err != nil {
 		return diskError(err)
 	}
+	if !s.shelved[d[0]].Load() {
+		if err := s.synced(syncDir(s.dir)); err != nil {
+			return err
+		}
+		s.shelved[d[0]].Store(true)
+	}
 	return s.synced(syncDir(s.shelf(d)))
 }
 
@@ -279,7 +281,7 @@ func (s *Store) Sweep(keep func(Digest) bool, olderThan time.Duration) error {
 				}
 			}
 		}
-		if first == nil {
+		if first == nil && !errors.Is(err, fs.ErrNotExist) {
 			first = err
 		}
 	}
