@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+)
+
+// engine is one run of Raft. Installing a snapshot ends it and starts another.
+type engine struct {
+	*raft.Raft
+	ctx    context.Context
+	cancel context.CancelFunc
+	inbox  chan raft.RPC
+}
+
+// Raft knows nodes by number alone, so their addresses are free to change.
+func raftID(node int) string { return strconv.Itoa(node) }
+
+func nodeOf(id raft.ServerID) int {
+	node, _ := strconv.Atoi(string(id)) // the empty id, for no node, gives 0
+	return node
+}
+
+// startRaft needs r.installing to be held.
+func (r *Replica) startRaft() {
+	e := &engine{inbox: make(chan raft.RPC)}
+	e.ctx, e.cancel = context.WithCancel(r.ctx)
+	config := &raft.Config{
+		ProtocolVersion:    raft.ProtocolVersionMax,
+		LocalID:            raft.ServerID(raftID(r.cfg.Node)),
+		HeartbeatTimeout:   r.tuning.silence,
+		LeaderLeaseTimeout: r.tuning.silence,
+		ElectionTimeout:    r.tuning.silence * 3 / 2, // room for two slow fsyncs in a row
+		CommitTimeout:      r.tuning.silence / 4,     // only a fallback for sendCommits
+		MaxAppendEntries:   maxBatchProposals,
+		BatchApplyCh:       true,
+		NoLegacyTelemetry:  true,
+		Logger:             hclog.New(&hclog.LoggerOptions{Level: hclog.Warn, Output: raftChatter{r}, DisableTime: true}),
+
+		SnapshotInterval:         time.Hour,
+		SnapshotThreshold:        math.MaxUint64,
+		NoSnapshotRestoreOnStart: true,
+	}
+	var err error
+	if e.Raft, err = raft.NewRaft(config, fsm{r}, r.disk.Log, r.disk.Log, snapshots{r}, transport{r, e}); err != nil {
+		e.cancel()
+		r.fail(err)
+		return
+	}
+	e.RegisterObserver(raft.NewObserver(nil, false, func(*raft.Observation) bool {
+		r.observed.send()
+		return false
+	}))
+	r.engine.Store(e)
+	r.observed.send()
+}
+
+func (r *Replica) stopRaft() {
+	if e := r.engine.Swap(nil); e != nil {
+		e.cancel()
+		_ = e.Shutdown().Error() // it only waits
+		r.observed.send()
+	}
+}
+
+// raftChatter demotes Raft's warnings, which repeat for as long as a node is down.
+type raftChatter struct{ *Replica }
+
+func (c raftChatter) Write(line []byte) (int, error) {
+	c.cfg.Log.Debug("raft: " + strings.TrimSpace(string(line)))
+	return len(line), nil
+}
+
+// reign is a stretch of time with one leader, or with none, as this node sees it.
+type reign struct {
+	leader int
+	term   uint64
+	ctx    context.Context // ends with the reign, and with it all calls to its leader
+	end    context.CancelCauseFunc
+}
+
+var errLeaderChanged = errors.New("the leader changed")
+
+func (r *Replica) beginReign(leader int, term uint64) *reign {
+	next := &reign{leader: leader, term: term}
+	next.ctx, next.end = context.WithCancelCause(r.ctx)
+	if previous := r.reign.Swap(next); previous != nil {
+		previous.end(errLeaderChanged)
+	}
+	return next
+}
+
+func (r *Replica) followReigns() {
+	for await(r.ctx, r, r.observed) == nil {
+		leader, term := 0, r.disk.Log.Term()
+		if e := r.engine.Load(); e != nil {
+			_, id := e.LeaderWithID()
+			if e.CurrentTerm() != term {
+				// The term is just changing, and the leader may belong to either.
+				pause(r.ctx, time.Millisecond)
+				r.observed.send()
+				continue
+			}
+			leader = nodeOf(id)
+		}
+		if current := r.reign.Load(); current.leader == leader && current.term == term {
+			continue
+		}
+		reign := r.beginReign(leader, term)
+		if leader == 0 {
+			r.bereaved.send()
+			continue
+		}
+		r.cfg.Log.Info("new leader", "leader", leader, "term", term)
+		if leader == r.cfg.Node {
+			// Once this is applied, so is everything from earlier terms. It fails
+			// only if the reign ends.
+			r.background.Go(func() { _, _ = r.barrier(reign.ctx) })
+		}
+	}
+}
+
+// hungUp notes that a connection has ended. The kernel closes those of a dead
+// process at once, long before any timeout could tell.
+func (r *Replica) hungUp(last *request) {
+	if last.From == r.reign.Load().leader {
+		r.contact.hungUp.Store(true)
+		r.bereaved.send()
+	}
+}
+
+func (r *Replica) leaderless() bool {
+	leader := r.reign.Load().leader
+	return leader == 0 || leader != r.cfg.Node && r.contact.hungUp.Load()
+}
+
+// replaceDeadLeaders calls an election without waiting for Raft's timeout when
+// a majority has lost its leader. It decides only when an election is held:
+// who may win is still up to Raft and the gate.
+func (r *Replica) replaceDeadLeaders() {
+	for {
+		for since := time.Now(); r.leaderless(); {
+			term := r.disk.Log.Term()
+			ctx, cancel := context.WithTimeout(r.ctx, r.tuning.silence/2)
+			reports := r.poll(ctx)
+			cancel()
+			if e := r.engine.Load(); e != nil && r.shouldStand(reports) && r.leaderless() && r.disk.Log.Term() == term {
+				_, _ = e.deliver(&raft.TimeoutNowRequest{RPCHeader: r.raftHeader()})
+			}
+			if !pause(r.ctx, min(retryPause+time.Since(since)/10, r.tuning.silence)) {
+				return
+			}
+		}
+		if await(r.ctx, r, r.bereaved) != nil {
+			return
+		}
+	}
+}
+
+// shouldStand picks one candidate, so that the vote is not split: the node with
+// the most recent log, and of those the one with the lowest number.
+func (r *Replica) shouldStand(reports map[int]report) bool {
+	own, supporters := reports[r.cfg.Node], 0
+	for node, other := range reports {
+		if !other.Voting || other.History != own.History {
+			continue
+		}
+		order := other.Last.Compare(own.Last)
+		if other.Leading || other.Standing || other.Term > own.Term || order > 0 || order == 0 && node < r.cfg.Node {
+			return false
+		}
+		if other.Leaderless {
+			supporters++
+		}
+	}
+	return supporters >= r.majority() && r.floor.Load().admitsPreVote(own.Last)
+}
+
+func (r *Replica) raftHeader() raft.RPCHeader {
+	id := []byte(raftID(r.cfg.Node))
+	return raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: id, Addr: id}
+}

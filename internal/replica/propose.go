@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/twinstep/twinstep/internal/replica/store"
+)
+
+// MaxProposalBytes is the most that one proposal may carry.
+const MaxProposalBytes = 4 << 20
+
+// These bound what a node has on its way into the log. Further callers wait.
+const (
+	forwarders        = 8 // batches at once
+	maxBatchProposals = 128
+	maxBatchBytes     = 1 << 20 // a batch closes once it has this much
+	forwardTimeout    = 30 * time.Second
+)
+
+// ErrTooLarge is returned for a proposal of more than MaxProposalBytes.
+var ErrTooLarge = errors.New("the proposal is too large")
+
+type proposal struct {
+	ctx  context.Context
+	data []byte
+
+	done    chan struct{}
+	outcome outcome
+	err     error
+}
+
+// outcome is where a proposal was committed, and what the machine made of it.
+type outcome struct {
+	Position store.Position
+	Result   []byte
+}
+
+// Propose commits data, from any node, and returns the machine's result once
+// this node has applied it too. It waits for a leader until ctx ends. After an
+// error the entry may or may not be applied, but never more than once.
+func (r *Replica) Propose(ctx context.Context, data []byte) ([]byte, error) {
+	if len(data) > MaxProposalBytes {
+		return nil, fmt.Errorf("%w: %d bytes, of at most %d", ErrTooLarge, len(data), MaxProposalBytes)
+	}
+	p := &proposal{ctx: ctx, data: bytes.Clone(data), done: make(chan struct{})}
+	select {
+	case r.proposals <- p:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case <-r.Done():
+		return nil, r.Err()
+	}
+	if err := await(ctx, r, p.done); err != nil {
+		return nil, err
+	}
+	if p.err != nil {
+		return nil, fmt.Errorf("the write may or may not have been committed: %w", p.err)
+	}
+	if err := r.awaitApplied(ctx, p.outcome.Position); err != nil {
+		return nil, err
+	}
+	return p.outcome.Result, nil
+}
+
+// forward takes proposals to the leader, as many at a time as are waiting.
+func (r *Replica) forward() {
+	for {
+		var batch []*proposal
+		select {
+		case p := <-r.proposals:
+			batch = append(batch, p)
+		case <-r.Done():
+			return
+		}
+	gather:
+		for sizeBytes := len(batch[0].data); len(batch) < maxBatchProposals && sizeBytes < maxBatchBytes; {
+			select {
+			case p := <-r.proposals:
+				batch, sizeBytes = append(batch, p), sizeBytes+len(p.data)
+			default:
+				break gather
+			}
+		}
+		r.forwardBatch(batch)
+	}
+}
+
+func (r *Replica) forwardBatch(batch []*proposal) {
+	for r.ctx.Err() == nil {
+		batch = slices.DeleteFunc(batch, func(p *proposal) bool { return p.ctx.Err() != nil })
+		if len(batch) == 0 {
+			return
+		}
+		reign := r.reign.Load()
+		outcomes, err := r.commitUnder(reign, batch)
+		if errors.Is(err, errRefused) {
+			pause(reign.ctx, redialPause)
+			continue
+		}
+		for i, p := range batch {
+			if p.err = err; err == nil {
+				p.outcome = outcomes[i]
+			}
+			close(p.done)
+		}
+		return
+	}
+}
+
+func (r *Replica) commitUnder(reign *reign, batch []*proposal) ([]outcome, error) {
+	if reign.leader == 0 || r.leaderless() {
+		return nil, errNotLeader // better to wait than to send it where it may vanish
+	}
+	data := make([][]byte, len(batch))
+	for i, p := range batch {
+		data[i] = p.data
+	}
+	if reign.leader == r.cfg.Node {
+		return r.commit(reign.ctx, data)
+	}
+	answer, err := r.link(reign.leader).callWithin(reign.ctx, forwardTimeout, &request{Propose: data})
+	if err != nil {
+		return nil, err
+	}
+	return answer.Outcomes, nil
+}
+
+// commit logs proposals, if this node leads, and waits until it has applied them.
+func (r *Replica) commit(ctx context.Context, data [][]byte) ([]outcome, error) {
+	entries := make([]raft.Log, len(data))
+	for i := range entries {
+		seed := make([]byte, len(Entry{}.Seed))
+		rand.Read(seed)
+		entries[i] = raft.Log{Data: data[i], Extensions: seed}
+	}
+	return r.log(ctx, entries)
+}
+
+// barrier commits an entry that the machine does not see.
+func (r *Replica) barrier(ctx context.Context) (store.Position, error) {
+	outcomes, err := r.log(ctx, make([]raft.Log, 1))
+	if err != nil {
+		return store.Position{}, err
+	}
+	return outcomes[0].Position, nil
+}
+
+func (r *Replica) log(ctx context.Context, entries []raft.Log) ([]outcome, error) {
+	e := r.engine.Load()
+	if e == nil || e.State() != raft.Leader {
+		return nil, errNotLeader
+	}
+	select {
+	case r.committing <- struct{}{}:
+		defer func() { <-r.committing }()
+	case <-ctx.Done():
+		return nil, errNotLeader
+	}
+	// Raft's futures take no context, and some never resolve once it shuts down.
+	outcomes, done := make([]outcome, len(entries)), make(chan error, 1)
+	go func() { done <- e.applyAll(entries, outcomes) }()
+	select {
+	case err := <-done:
+		return outcomes, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case <-e.ctx.Done():
+		return nil, context.Cause(e.ctx)
+	}
+}
+
+func (e *engine) applyAll(entries []raft.Log, outcomes []outcome) error {
+	futures := make([]raft.ApplyFuture, len(entries))
+	for i, entry := range entries {
+		futures[i] = e.ApplyLog(entry, 0)
+	}
+	for i, future := range futures {
+		if err := future.Error(); err != nil {
+			return err
+		}
+		var applied bool
+		if outcomes[i], applied = future.Response().(outcome); !applied {
+			return errors.New("the leader's disk has failed")
+		}
+	}
+	return nil
+}

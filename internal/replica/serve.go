@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/twinstep/twinstep/internal/replica/store"
+)
+
+var errRecovering = fmt.Errorf("%w: this node is recovering", errRefused)
+
+// handle answers another node.
+func (r *Replica) handle(q *request, body io.Reader) *reply {
+	answer, err := r.answer(q, body)
+	if errors.Is(err, errRefused) {
+		return &reply{Refused: err.Error()}
+	} else if err != nil {
+		return &reply{Failed: err.Error()}
+	}
+	return &answer
+}
+
+func (r *Replica) answer(q *request, body io.Reader) (a reply, err error) {
+	e := r.engine.Load()
+	switch {
+	case q.To != r.cfg.Node:
+		err = fmt.Errorf("%w: this is node %d, not node %d", errRefused, r.cfg.Node, q.To)
+	case q.Report:
+		a.Report = r.report()
+	case e == nil:
+		err = errRecovering
+	case q.History != r.disk.Log.Identity().History:
+		err = fmt.Errorf("%w: this node holds another cluster's data", errRefused)
+	case q.Barrier:
+		a.Position, err = r.barrier(r.ctx)
+	case q.ReadIndex:
+		a.Position, err = r.confirmLead()
+	case q.Propose != nil:
+		a.Outcomes, err = r.commit(r.ctx, q.Propose)
+	case q.Append != nil:
+		a.Append, err = r.receiveAppend(e, q.Append)
+	case q.PreVote != nil:
+		a.PreVote = &raft.RequestPreVoteResponse{Term: e.CurrentTerm()}
+		if r.floor.Load().admitsPreVote(store.Position{Term: q.PreVote.LastLogTerm, Index: q.PreVote.LastLogIndex}) {
+			a.PreVote, err = deliverFor[raft.RequestPreVoteResponse](e, q.PreVote)
+		}
+	case q.Vote != nil:
+		a.Vote = &raft.RequestVoteResponse{Term: e.CurrentTerm()}
+		if r.floor.Load().admitsVote(q.Vote.Term, store.Position{Term: q.Vote.LastLogTerm, Index: q.Vote.LastLogIndex}) {
+			a.Vote, err = deliverFor[raft.RequestVoteResponse](e, q.Vote)
+		}
+	case q.Snapshot != nil:
+		a.Snapshot, err = r.receiveSnapshot(q.Snapshot.Term, body)
+	default:
+		err = fmt.Errorf("%w: unknown request", errRefused)
+	}
+	return a, err
+}
+
+func (r *Replica) receiveAppend(e *engine, q *raft.AppendEntriesRequest) (*raft.AppendEntriesResponse, error) {
+	if q.Term >= e.CurrentTerm() {
+		r.contact.at.Store(new(time.Now()))
+		r.contact.hungUp.Store(false)
+		if q.LeaderCommitIndex > 0 {
+			r.contact.commit.Store(q.LeaderCommitIndex)
+		}
+	}
+	// The library would commit up to the end of this node's log, though only the
+	// part up to the end of this request is known to match the leader's.
+	q.LeaderCommitIndex = min(q.LeaderCommitIndex, endOf(q).Index)
+	return deliverFor[raft.AppendEntriesResponse](e, q)
+}
+
+// deliver passes a message to Raft's main loop and waits for the response.
+func (e *engine) deliver(message any) (any, error) {
+	responses := make(chan raft.RPCResponse, 1)
+	select {
+	case e.inbox <- raft.RPC{Command: message, RespChan: responses}:
+	case <-e.ctx.Done():
+		return nil, errRecovering
+	}
+	select {
+	case response := <-responses:
+		return response.Response, response.Error
+	case <-e.ctx.Done():
+		return nil, context.Cause(e.ctx)
+	}
+}
+
+func deliverFor[Response any](e *engine, message any) (*Response, error) {
+	response, err := e.deliver(message)
+	if err != nil {
+		return nil, err
+	}
+	return response.(*Response), nil
+}

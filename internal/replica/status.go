@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// State is a node's part in the cluster.
+type State int
+
+const (
+	// Recovering is a node that waits at the vote gate, or has yet to catch up.
+	Recovering State = iota
+	// Follower is a node that has caught up since it started, and may vote.
+	Follower
+	// Leader is a node that leads and has applied everything from earlier terms.
+	Leader
+)
+
+func (s State) String() string { return [...]string{"recovering", "follower", "leader"}[s] }
+
+// Status is a node's own view, which may be out of date. Only Sync and Propose
+// prove anything.
+type Status struct {
+	State   State
+	Leader  int // 0 if unknown
+	Term    uint64
+	Applied uint64
+	// InTouch is set if this node leads, or has heard from a leader within about
+	// a second and is not far behind it.
+	InTouch bool
+	// WaitingFor lists the nodes that keep this one at the vote gate. They do not
+	// answer, or hold another cluster's data, or are a majority that lost their disks.
+	WaitingFor []int
+}
+
+const maxLagEntries = 4096
+
+// contact is what a follower last heard from a leader.
+type contact struct {
+	at     atomic.Pointer[time.Time]
+	commit atomic.Uint64
+	hungUp atomic.Bool // the leader has closed a connection since
+}
+
+// Status is cheap enough to call for every request.
+func (r *Replica) Status() Status {
+	reign, applied := r.reign.Load(), r.disk.State.Applied()
+	s := Status{Leader: reign.leader, Term: reign.term, Applied: applied.Index}
+	if waiting := r.waitingFor.Load(); waiting != nil {
+		s.WaitingFor = *waiting
+	}
+	switch {
+	case r.ctx.Err() != nil:
+		s.Leader = 0
+	case reign.leader == r.cfg.Node && applied.Term == reign.term:
+		s.State, s.InTouch = Leader, true
+	case r.caughtUp.Load():
+		s.State = Follower
+		at := r.contact.at.Load()
+		s.InTouch = reign.leader != 0 && at != nil && time.Since(*at) < r.tuning.silence &&
+			r.contact.commit.Load() <= applied.Index+maxLagEntries
+	}
+	return s
+}

@@ -1,0 +1,156 @@
+// Package store is a node's disk: the Raft log in one Pebble database and the
+// machine's state in another.
+//
+// The log is synced before anything is acknowledged. The state has no
+// write-ahead log of its own: after a crash it falls back to its last flush,
+// which records how far it had applied, and the Raft log replays the rest.
+// One invariant ties the two together: the log always holds the entry at which
+// the flushed state stands.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Position names a log entry.
+type Position struct{ Term, Index uint64 }
+
+// Compare orders positions as Raft does when it asks whose log is more recent.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
+}
+
+// Reaches reports whether p is at least as recent as q.
+func (p Position) Reaches(q Position) bool { return p.Compare(q) >= 0 }
+
+// Disk is everything that a node keeps.
+type Disk struct {
+	Log   *Log
+	State *State
+
+	fs     vfs.FS
+	dir    string
+	logger *slog.Logger
+
+	failOnce sync.Once
+	failed   chan struct{}
+	err      error
+}
+
+// Open opens the disk in dir, creating it if need be.
+func Open(fs vfs.FS, dir string, logger *slog.Logger) (*Disk, error) {
+	d := &Disk{fs: fs, dir: dir, logger: logger, failed: make(chan struct{})}
+	if err := d.Guard(d.open); err != nil {
+		return nil, fmt.Errorf("open %s: %w", dir, err)
+	}
+	return d, nil
+}
+
+func (d *Disk) open() (err error) {
+	if d.Log, err = openLog(d); err != nil {
+		return err
+	}
+	if d.State, err = openState(d); err != nil {
+		return errors.Join(err, d.Log.db.Close())
+	}
+	applied := d.State.Applied()
+	if first, _ := d.Log.FirstIndex(); first > max(applied.Index, 1) {
+		err = fmt.Errorf("the state ends at entry %d but the log begins at %d: part of the directory is missing; empty it, and the node will catch up", applied.Index, first)
+	} else {
+		// A crash may have come between installing a snapshot and aligning the log.
+		err = d.Log.Align(applied)
+	}
+	if err != nil {
+		return errors.Join(err, d.State.db.Close(), d.Log.db.Close())
+	}
+	return nil
+}
+
+// Failed is closed once the disk has failed. A failed disk is never written to
+// again: after a failed fsync, a retry can report success for data that is gone.
+func (d *Disk) Failed() <-chan struct{} { return d.failed }
+
+// Err says why the disk failed, or is nil.
+func (d *Disk) Err() error {
+	select {
+	case <-d.failed:
+		return d.err
+	default:
+		return nil
+	}
+}
+
+func (d *Disk) fail(err error) error {
+	d.failOnce.Do(func() {
+		d.err = fmt.Errorf("storage in %s failed (is the disk full or broken?): %w", d.dir, err)
+		close(d.failed)
+	})
+	return d.err
+}
+
+// halt fails the disk and never returns. It serves callers, inside Raft and
+// Pebble, that would answer an error with a panic or carry on regardless.
+func (d *Disk) halt(err error) {
+	d.fail(err)
+	select {}
+}
+
+// Guard runs f, but stops waiting for it if the disk fails, since a goroutine
+// that meets the failure may never come back.
+func (d *Disk) Guard(f func() error) error {
+	if err := d.Err(); err != nil {
+		return err
+	}
+	done := make(chan error, 1)
+	go func() { done <- f() }()
+	select {
+	case err := <-done:
+		return err
+	case <-d.failed:
+		return d.err
+	}
+}
+
+// Close flushes the state, so that the next start has nothing to replay. A
+// failed disk is left as it is.
+func (d *Disk) Close() error {
+	return d.Guard(func() error {
+		return errors.Join(d.State.close(), d.Log.db.Close())
+	})
+}
+
+func (d *Disk) options() *pebble.Options {
+	return &pebble.Options{
+		FS:                 d.fs,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		Logger:             pebbleLogger{d},
+		MemTableSize:       16 << 20,
+		// Ride out a slow flush, and a burst of them, without stalling writes.
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       64,
+		// Left alone, Pebble retries a flush to a full disk for ever.
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { d.fail(err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(info.Details) },
+		},
+	}
+}
+
+type pebbleLogger struct{ disk *Disk }
+
+func (pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.disk.logger.Warn("storage: " + fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.disk.halt(fmt.Errorf(format, args...))
+}
