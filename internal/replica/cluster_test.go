@@ -196,7 +196,7 @@ func (c *testCluster) crash(numbers ...int) {
 	for _, number := range numbers {
 		n := c.nodes[number]
 		n.disk = c.copyDisk(number)
-		if err := n.Close(); err != nil && n.fault.Load() == nil && n.Err() == ErrClosed {
+		if err := n.Close(); err != nil && n.Replica.disk.Err() == nil {
 			c.Errorf("closing node %d: %v", number, err)
 		}
 		n.Replica = nil

@@ -205,6 +205,9 @@ func (r *Replica) stopIfDiskFails() {
 	select {
 	case <-r.disk.Failed():
 		r.fail(r.disk.Err())
+		if e := r.engine.Load(); e != nil {
+			e.Shutdown() // without waiting: its main loop may be stuck on the disk
+		}
 	case <-r.ctx.Done():
 	}
 }

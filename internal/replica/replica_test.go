@@ -1,11 +1,24 @@
 package replica
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
+// aWhile is how long a test watches for something that must not happen.
+const aWhile = 1500 * time.Millisecond
+
 func TestEveryNodeTakesWritesAndSurvivesLosingPowerTogether(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(size, " nodes"), func(t *testing.T) {
 			t.Parallel()
@@ -20,5 +33,193 @@ func TestEveryNodeTakesWritesAndSurvivesLosingPowerTogether(t *testing.T) {
 			c.start(c.all()...)
 			c.expect("last", fmt.Sprint(size))
 		})
+	}
+}
+
+func TestEachProposerGetsItsOwnResult(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	var proposers sync.WaitGroup
+	for i := range 200 {
+		proposers.Go(func() {
+			number, key := 1+i%3, fmt.Sprint(i)
+			c.put(number, key, "first of "+key)
+			previous, err := c.nodes[number].Propose(c.within(patience), []byte(key+"=second"))
+			if err == nil && string(previous) != "first of "+key {
+				t.Errorf("proposer %d got the result %q", i, previous)
+			}
+		})
+	}
+	proposers.Wait()
+	c.expect("absent", "")
+}
+
+func TestProposalsAreTakenUpToTheLimit(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	follower, value := c.others(c.settle())[0], strings.Repeat("v", MaxProposalBytes-len("k="))
+	c.put(follower, "k", value)
+	if _, err := c.nodes[follower].Propose(t.Context(), make([]byte, MaxProposalBytes+1)); !errors.Is(err, ErrTooLarge) {
+		t.Fatalf("got %v, want ErrTooLarge", err)
+	}
+	c.expect("k", value)
+}
+
+func TestBrowseSeesOneMomentAndHoldsNothingUp(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.put(1, "k", "before")
+	err := c.nodes[1].Browse(func(keys Reader) error {
+		c.put(1, "k", "after")
+		if value, _ := keys.Get([]byte("k/k")); string(value) != "before" {
+			return fmt.Errorf("saw %q", value)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAnotherNodesDiskIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.crash(c.all()...)
+	for want, adjust := range map[string]func(*Config){
+		"belongs to node 1 of 3, not node 2 of 3": func(cfg *Config) { cfg.Node = 2 },
+		"belongs to node 1 of 3, not node 1 of 1": func(cfg *Config) { cfg.Peers = cfg.Peers[:1] },
+		"belongs to another cluster":              func(cfg *Config) { cfg.Cluster = "other" },
+	} {
+		if err := c.open(1, adjust); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func (c *testCluster) expectStop(number int, reason string) {
+	c.Helper()
+	n := c.nodes[number]
+	c.eventually("the node stops", func() bool { return n.Err() != nil })
+	if !strings.Contains(n.Err().Error(), reason) {
+		c.Fatalf("node %d stopped with %q, want %q", number, n.Err(), reason)
+	}
+}
+
+var syncOps = []errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo}
+
+func (c *testCluster) breakDisk(number int, under string, kinds []errorfs.OpKind, err error) {
+	c.nodes[number].fault.Store(new(func(op errorfs.Op) error {
+		if slices.Contains(kinds, op.Kind) && strings.Contains(op.Path, under) {
+			return err
+		}
+		return nil
+	}))
+}
+
+func TestAFailedFsyncStopsTheNodeAndAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	for _, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3)
+			c.put(1, "k", "durable")
+			leader := c.settle()
+			broken, spare := leader, c.others(leader)[0]
+			if role == "follower" {
+				broken = c.others(leader)[1]
+			}
+			c.crash(spare) // so that a majority needs the broken disk
+			c.breakDisk(broken, "log", syncOps, syscall.EIO)
+			if _, err := c.nodes[leader].Propose(c.within(aWhile), []byte("other=lost")); err == nil {
+				t.Fatal("a write was confirmed that only one disk holds")
+			}
+			c.expectStop(broken, syscall.EIO.Error())
+
+			c.crash(broken)
+			c.nodes[broken].fault.Store(nil)
+			c.start(broken, spare)
+			c.expect("k", "durable")
+		})
+	}
+}
+
+func TestAFullDiskStopsTheNodeAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, under := range []string{"log", "state"} {
+		t.Run(under, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1)
+			c.tuning.windowEntries = 8
+			c.start(1)
+			c.put(1, "0", "v")
+			c.breakDisk(1, under, []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite}, syscall.ENOSPC)
+			confirmed := 0
+			for ctx := c.within(patience); ; confirmed++ {
+				if _, err := c.nodes[1].Propose(ctx, fmt.Appendf(nil, "%d=v", confirmed+1)); err != nil {
+					break
+				}
+			}
+			c.expectStop(1, "is the disk full")
+
+			c.crash(1)
+			c.nodes[1].fault.Store(nil)
+			c.start(1)
+			c.expect("0", "v")
+			c.expect(fmt.Sprint(confirmed), "v")
+		})
+	}
+}
+
+func TestABackupFoundsANewClusterThatOldDisksCannotJoin(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.put(1, "k", "backed up")
+	var backup bytes.Buffer
+	if err := c.nodes[2].Backup(c.within(patience), &backup); err != nil {
+		t.Fatal(err)
+	}
+	c.put(1, "k", "too late")
+	c.crash(c.all()...)
+	oldDisk := c.copyDisk(1)
+
+	c.wipe(c.all()...)
+	if err := restore(c.nodes[3].disk, "data", &backup); err != nil {
+		t.Fatal(err)
+	}
+	c.start(c.all()...)
+	c.expect("k", "backed up")
+	c.put(2, "k", "new")
+
+	c.crash(1)
+	c.nodes[1].disk = oldDisk
+	c.start(1)
+	c.expectStop(1, "belongs to another cluster")
+	c.crash(1)
+	c.wipe(1)
+	c.start(1)
+	c.expect("k", "new")
+}
+
+func TestRestoreRefusesDamageAndNeverOverwrites(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.put(1, "k", "v")
+	var backup bytes.Buffer
+	if err := c.nodes[1].Backup(c.within(patience), &backup); err != nil {
+		t.Fatal(err)
+	}
+	c.crash(1)
+	disk, whole := c.nodes[1].disk, backup.Bytes()
+	if restore(disk, "data", bytes.NewReader(whole)) == nil {
+		t.Error("restored over a node's data")
+	}
+	flipped := bytes.Replace(whole, []byte("k/k"), []byte("k/j"), 1)
+	for _, damaged := range [][]byte{nil, whole[:len(whole)/2], whole[:len(whole)-1], flipped} {
+		if restore(disk, "new", bytes.NewReader(damaged)) == nil {
+			t.Errorf("restored %q", damaged)
+		}
+	}
+	if err := restore(disk, "new", bytes.NewReader(whole)); err != nil {
+		t.Errorf("the failed attempts left something behind: %v", err)
 	}
 }

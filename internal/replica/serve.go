@@ -15,7 +15,7 @@ import (
 var errRecovering = fmt.Errorf("%w: this node is recovering", errRefused)
 
 // handle answers another node.
-func (r *Replica) handle(q *request, body io.Reader) *reply {
+func (r *Replica) handle(q *request, body io.ReadCloser) *reply {
 	answer, err := r.answer(q, body)
 	if errors.Is(err, errRefused) {
 		return &reply{Refused: err.Error()}
@@ -25,7 +25,7 @@ func (r *Replica) handle(q *request, body io.Reader) *reply {
 	return &answer
 }
 
-func (r *Replica) answer(q *request, body io.Reader) (a reply, err error) {
+func (r *Replica) answer(q *request, body io.ReadCloser) (a reply, err error) {
 	e := r.engine.Load()
 	switch {
 	case q.To != r.cfg.Node:
@@ -73,7 +73,13 @@ func (r *Replica) receiveAppend(e *engine, q *raft.AppendEntriesRequest) (*raft.
 	// The library would commit up to the end of this node's log, though only the
 	// part up to the end of this request is known to match the leader's.
 	q.LeaderCommitIndex = min(q.LeaderCommitIndex, endOf(q).Index)
-	return deliverFor[raft.AppendEntriesResponse](e, q)
+	response, err := deliverFor[raft.AppendEntriesResponse](e, q)
+	if err == nil && !response.Success && q.PrevLogEntry <= response.LastLog {
+		// The logs conflict. Send the leader straight back to where they must
+		// agree, or it would search one entry at a time.
+		response.LastLog = max(e.CommitIndex(), e.AppliedIndex())
+	}
+	return response, err
 }
 
 // deliver passes a message to Raft's main loop and waits for the response.

@@ -127,10 +127,13 @@ func (t transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, q *ra
 // receiveSnapshot installs a leader's image. Raft is stopped for that, and
 // starts afresh on a log that fits the new state. Its own way of installing
 // remembers an overruled tail, and asks for snapshots without end (hashicorp/raft#697).
-func (r *Replica) receiveSnapshot(term uint64, body io.Reader) (*raft.InstallSnapshotResponse, error) {
+func (r *Replica) receiveSnapshot(term uint64, body io.ReadCloser) (*raft.InstallSnapshotResponse, error) {
 	r.installing.Lock()
 	defer r.installing.Unlock()
+	arriving, arrived := context.WithCancel(r.ctx)
+	go r.closeIfDeposed(arriving, term, body)
 	staged, err := r.disk.State.Stage(body)
+	arrived()
 	if err != nil {
 		return nil, err
 	}
@@ -146,6 +149,19 @@ func (r *Replica) receiveSnapshot(term uint64, body io.Reader) (*raft.InstallSna
 	}
 	r.startRaft()
 	return &raft.InstallSnapshotResponse{Term: r.disk.Log.Term(), Success: true}, context.Cause(r.ctx)
+}
+
+// closeIfDeposed keeps a leader that froze in mid-stream from holding up the
+// snapshot of its successor.
+func (r *Replica) closeIfDeposed(ctx context.Context, term uint64, stream io.Closer) {
+	for reign := r.reign.Load(); reign.term <= term; reign = r.reign.Load() {
+		if await(ctx, r, reign.ctx.Done()) != nil || r.Err() != nil {
+			return
+		}
+	}
+	if ctx.Err() == nil {
+		stream.Close()
+	}
 }
 
 func (r *Replica) install(staged *store.Staged) error {

@@ -52,6 +52,8 @@ func (s stream) Read(p []byte) (int, error) {
 	return s.in.Read(p)
 }
 
+func (s stream) Close() error { return s.socket.Close() }
+
 func (s stream) Write(p []byte) (int, error) {
 	s.socket.SetWriteDeadline(time.Now().Add(stallTimeout))
 	defer s.socket.SetWriteDeadline(time.Time{})

@@ -18,8 +18,9 @@ const (
 // Server answers the other nodes.
 type Server[Request, Reply any] struct {
 	TLS *tls.Config
-	// Handle answers one request. It reads body only if the request has one.
-	Handle func(request *Request, body io.Reader) *Reply
+	// Handle answers one request. It reads body only if the request has one,
+	// and closes it only to hang up.
+	Handle func(request *Request, body io.ReadCloser) *Reply
 	// HungUp is told the last request on each connection that ends.
 	HungUp func(last *Request)
 }

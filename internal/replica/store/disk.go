@@ -89,7 +89,11 @@ func (d *Disk) Err() error {
 
 func (d *Disk) fail(err error) error {
 	d.failOnce.Do(func() {
-		d.err = fmt.Errorf("storage in %s failed (is the disk full or broken?): %w", d.dir, err)
+		if errors.Is(err, errDiverged) {
+			d.err = fmt.Errorf("%s %w", d.dir, err)
+		} else {
+			d.err = fmt.Errorf("storage in %s failed (is the disk full or broken?): %w", d.dir, err)
+		}
 		close(d.failed)
 	})
 	return d.err

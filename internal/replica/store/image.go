@@ -202,6 +202,9 @@ func (g *Staged) finishTable(end []byte) error {
 // the old state or the new. Nothing may update the state meanwhile.
 func (g *Staged) Install() error {
 	s := g.state
+	if g.Applied.Index < s.Applied().Index {
+		return s.disk.fail(errDiverged)
+	}
 	// With no write-ahead log, only tables that bypass the memtable are durable.
 	if err := s.Flush(); err != nil {
 		return err

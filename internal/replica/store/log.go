@@ -158,7 +158,7 @@ func (l *Log) DeleteRange(from, to uint64) error {
 	return nil
 }
 
-var errDiverged = errors.New("it holds entries that the cluster gave up in an override; empty the directory, and the node will catch up")
+var errDiverged = errors.New("holds entries that the cluster gave up in an override; empty the directory, and the node will catch up")
 
 // DropBefore frees the entries before index. The state must have been flushed
 // at or after index.

@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/hashicorp/raft"
+)
+
+func startWithoutTimeouts(t *testing.T) *testCluster {
+	c := newCluster(t, 3)
+	c.tuning.silence = 10 * patience
+	c.start(c.all()...)
+	c.settle()
+	return c
+}
+
+func TestASilentLeaderIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leader := c.settle()
+	c.isolate(leader, true)
+	c.put(c.others(leader)[0], "k", "v")
+	c.eventually("the old leader stands down", func() bool { return !c.nodes[leader].Status().InTouch })
+	c.isolate(leader, false)
+	c.expect("k", "v")
+}
+
+func TestADeadLeaderIsReplacedWithoutAnyTimeout(t *testing.T) {
+	t.Parallel()
+	c := startWithoutTimeouts(t)
+	leader := c.settle()
+	c.put(leader, "k", "v")
+	c.crash(leader)
+	c.put(c.others(leader)[0], "other", "v")
+}
+
+func TestFollowersLearnOfACommitWithoutAnyTimeout(t *testing.T) {
+	t.Parallel()
+	c := startWithoutTimeouts(t)
+	leader := c.settle()
+	c.put(leader, "k", "v")
+	for _, follower := range c.others(leader) {
+		c.eventually("the follower applies it", func() bool { return read(c.nodes[follower].Replica, "k") == "v" })
+	}
+}
+
+func TestACutOffLeaderNeitherWritesNorServesStaleReads(t *testing.T) {
+	t.Parallel()
+	// With no timeouts the leader goes on believing that it leads, as if it had been paused.
+	c := startWithoutTimeouts(t)
+	leader := c.settle()
+	old, successor := c.nodes[leader], c.nodes[c.others(leader)[0]]
+	c.put(leader, "k", "stale")
+	c.expect("k", "stale")
+	c.isolate(leader, true)
+	forwarded := make(chan struct{})
+	go func() {
+		defer close(forwarded)
+		c.put(successor.number, "k", "fresh") // must not hang on the old leader
+	}()
+	if _, err := successor.engine.Load().deliver(&raft.TimeoutNowRequest{RPCHeader: successor.raftHeader()}); err != nil {
+		t.Fatal(err)
+	}
+	<-forwarded
+
+	if old.Status().State != Leader {
+		t.Fatal("the old leader has noticed, so this proves nothing")
+	}
+	if old.Sync(c.within(aWhile/2)) == nil {
+		t.Fatal("the old leader served a read")
+	}
+	if _, err := old.Propose(c.within(aWhile/2), []byte("other=lost")); err == nil {
+		t.Fatal("the old leader confirmed a write")
+	}
+	c.isolate(leader, false) // which releases answers from before the election
+	c.expect("k", "fresh")
+}
+
+// hashicorp/raft#695: a heartbeat that is handled beside the main loop raises
+// the term under a leader that is about to append.
+func TestAHeartbeatFromANewLeaderCannotPutEntriesInItsTerm(t *testing.T) {
+	t.Parallel()
+	c := startWithoutTimeouts(t)
+	number := c.settle()
+	old, term := c.nodes[number], c.nodes[number].Status().Term
+	c.isolate(number, true)
+	stalled, resume := make(chan struct{}), make(chan struct{})
+	stall := sync.OnceFunc(func() { close(stalled); <-resume })
+	old.fault.Store(new(func(op errorfs.Op) error {
+		if slices.Contains(syncOps, op.Kind) {
+			stall()
+		}
+		return nil
+	}))
+	e := old.engine.Load()
+	e.ApplyLog(raft.Log{}, 0)
+	<-stalled // the main loop is inside an append
+	for range 50 {
+		e.ApplyLog(raft.Log{}, 0)
+	}
+	successor := c.nodes[c.others(number)[0]]
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		old.handle(&request{To: number, History: old.report().History,
+			Append: &raft.AppendEntriesRequest{RPCHeader: successor.raftHeader(), Term: term + 100}}, nil)
+	}()
+	if await(c.within(aWhile/5), old.Replica, answered) == nil || e.State() != raft.Leader {
+		t.Error("the heartbeat overtook the main loop")
+	}
+	close(resume)
+	<-answered
+	if last := old.report().Last; last.Term >= term+100 {
+		t.Fatalf("the old leader appended in its successor's term: %+v", last)
+	}
+}
+
+// hashicorp/raft#696.
+func TestLeadershipIsNeverTransferred(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leader := c.settle()
+	if c.nodes[leader].engine.Load().LeadershipTransfer().Error() == nil {
+		t.Fatal("the transfer went through")
+	}
+	c.put(leader, "k", "v")
+}
