@@ -1,0 +1,94 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/twinstep/twinstep/internal/blob"
+	"github.com/twinstep/twinstep/internal/content"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// fetch returns the bytes that a content names, checked against their digest.
+func (c *Client) fetch(ctx context.Context, of *pb.Content) ([]byte, error) {
+	if !content.IsBlob(of) {
+		return inline(of)
+	}
+	return call(ctx, c, shape{bytes: of.Size}, func(ctx context.Context, n *node) ([]byte, error) {
+		var data bytes.Buffer
+		err := n.getBlob(ctx, of, &data)
+		return data.Bytes(), err
+	})
+}
+
+// save is fetch into a file. A blob is streamed, and gets its name only once it
+// has been checked. Nothing is synced: the cluster still has it.
+func (c *Client) save(ctx context.Context, of *pb.Content, path string) error {
+	if !content.IsBlob(of) {
+		data, err := inline(of)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(path, data, 0o666)
+	}
+	_, err := call(ctx, c, shape{bytes: of.Size}, func(ctx context.Context, n *node) (struct{}, error) {
+		err := n.saveBlob(ctx, of, path)
+		_, onFile := errors.AsType[*fs.PathError](err)
+		_, onRename := errors.AsType[*os.LinkError](err)
+		if onFile || onRename {
+			err = &failure{err, err.Error()} // this disk's fault, not the node's
+		}
+		return struct{}{}, err
+	})
+	return err
+}
+
+func inline(c *pb.Content) ([]byte, error) {
+	if !content.Valid(c) {
+		return nil, ErrDamaged
+	}
+	return c.Inline, nil
+}
+
+func (n *node) saveBlob(ctx context.Context, c *pb.Content, path string) error {
+	partial, err := os.Create(filepath.Join(filepath.Dir(path), ".partial-"+rand.Text()))
+	if err != nil {
+		return err
+	}
+	defer os.Remove(partial.Name())
+	if err := n.getBlob(ctx, c, partial); err != nil {
+		partial.Close()
+		return err
+	}
+	if err := partial.Close(); err != nil {
+		return err
+	}
+	return os.Rename(partial.Name(), path)
+}
+
+func (n *node) getBlob(ctx context.Context, c *pb.Content, w io.Writer) error {
+	if !content.Valid(c) {
+		return ErrDamaged
+	}
+	return blobError(blob.Download(ctx, n.web, n.url, content.Digest(c), int64(c.Size), w))
+}
+
+func (n *node) putBlob(ctx context.Context, c *pb.Content, data io.ReaderAt) error {
+	return blobError(blob.Upload(ctx, n.web, n.url, content.Digest(c), int64(c.Size), data))
+}
+
+func blobError(err error) error {
+	switch {
+	case errors.Is(err, blob.ErrMismatch):
+		return ErrDamaged
+	case errors.Is(err, blob.ErrRefused):
+		return &failure{ErrDenied, err.Error()}
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/internal/identity"
+)
+
+// The kinds of error, for [errors.Is].
+var (
+	// ErrInvalid means that the request is at fault, and changed nothing.
+	ErrInvalid = errors.New("invalid request")
+	// ErrExists means that the name is taken by something different.
+	ErrExists = errors.New("already exists")
+	// ErrNotFound means that there is no such batch, job or verdict.
+	ErrNotFound = errors.New("not found")
+	// ErrDenied means that the token is unknown, or may not do this.
+	ErrDenied = errors.New("denied")
+	// ErrUnavailable means that no node could serve the call. A write may still
+	// have happened, and is safe to repeat.
+	ErrUnavailable = errors.New("cluster unavailable")
+	// ErrDamaged means that bytes do not match their digest.
+	ErrDamaged = errors.New("the bytes do not match their digest")
+)
+
+// A JobError says why one job, and so its whole batch, was refused. It is a
+// kind of [ErrInvalid].
+type JobError struct {
+	Index  int // its position among the submitted jobs, from 0
+	Reason string
+}
+
+func (e *JobError) Error() string { return fmt.Sprintf("job %d: %s", e.Index, e.Reason) }
+func (e *JobError) Unwrap() error { return ErrInvalid }
+
+// A failure is final: no other node would do better.
+type failure struct {
+	kind    error
+	message string
+}
+
+func (f *failure) Error() string { return f.message }
+func (f *failure) Unwrap() error { return f.kind }
+
+// final returns err as the caller should see it, or nil if another try may succeed.
+func final(err error) error {
+	if e, ok := errors.AsType[*failure](err); ok {
+		return e
+	}
+	if e, ok := errors.AsType[*JobError](err); ok {
+		return e
+	}
+	// Connect also makes up codes for a broken connection.
+	e, ok := errors.AsType[*connect.Error](err)
+	if !ok || !connect.IsWireError(e) {
+		return nil
+	}
+	switch e.Code() {
+	case connect.CodeInvalidArgument, connect.CodeOutOfRange:
+		return &failure{ErrInvalid, e.Message()}
+	case connect.CodeAlreadyExists:
+		return &failure{ErrExists, e.Message()}
+	case connect.CodeNotFound:
+		return &failure{ErrNotFound, e.Message()}
+	case connect.CodeUnauthenticated, connect.CodePermissionDenied:
+		return &failure{ErrDenied, "the cluster refused the token: " + e.Message()}
+	case connect.CodeFailedPrecondition:
+		return &failure{e, e.Message()}
+	}
+	return nil
+}
+
+// hopeless reports whether the node that gave err would only give it again.
+func hopeless(err error) bool {
+	return errors.Is(err, identity.ErrWrongCluster) || errors.Is(err, ErrDamaged) ||
+		connect.CodeOf(err) == connect.CodeUnimplemented
+}
+
+// cause returns what went wrong at one node, without the layers that carried it.
+func cause(err error) error {
+	for {
+		switch e := err.(type) {
+		case *connect.Error:
+			if e.Message() == "" {
+				return e
+			}
+			err = e.Unwrap()
+		case interface {
+			Timeout() bool
+			Unwrap() error
+		}: // those of net, url and os
+			if e.Timeout() {
+				return errNoAnswer
+			}
+			err = e.Unwrap()
+		default:
+			return err
+		}
+	}
+}

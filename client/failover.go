@@ -1,0 +1,179 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http/httptrace"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	hedgeAfter     = 300 * time.Millisecond
+	firstBackoff   = 20 * time.Millisecond
+	maxBackoff     = 500 * time.Millisecond
+	delayedAfter   = 2 * time.Second
+	minTryTimeout  = 30 * time.Second
+	minBytesPerSec = 32 << 10
+	pageBytes      = 4 << 20 // a guess, which only sets a timeout
+)
+
+var errNoAnswer = errors.New("no answer")
+
+// A shape says what a call costs, and so how soon to try it elsewhere as well.
+type shape struct {
+	// A read is hedged until its answer begins. A write is too dear to make
+	// twice at once, so it is hedged only until a node has shaken hands.
+	write bool
+	bytes uint64
+}
+
+// read makes one reading call of the API.
+func read[Q, A any](ctx context.Context, c *Client, method func(*node, context.Context, Q) (A, error), request Q) (A, error) {
+	return call(ctx, c, shape{bytes: pageBytes}, func(ctx context.Context, n *node) (A, error) { return method(n, ctx, request) })
+}
+
+// write makes one small writing call of the API.
+func write[Q, A any](ctx context.Context, c *Client, method func(*node, context.Context, Q) (A, error), request Q) (A, error) {
+	return call(ctx, c, shape{write: true}, func(ctx context.Context, n *node) (A, error) { return method(n, ctx, request) })
+}
+
+// A try is one call's standing with one node.
+type try struct {
+	running  bool
+	engaged  atomic.Bool // the node is at work on it, so there is no need to hedge
+	hopeless bool
+	err      error // the latest
+}
+
+// call runs do on one node after another until it succeeds, fails for good or
+// outlasts the client's patience. Runs on different nodes may overlap; all have
+// ended when call returns.
+func call[T any](ctx context.Context, c *Client, s shape, do func(context.Context, *node) (T, error)) (T, error) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	type answer struct {
+		node  int
+		value T
+		err   error
+	}
+	var (
+		none     T
+		answers  = make(chan answer, len(c.nodes))
+		tries    = make([]try, len(c.nodes))
+		next     = int(c.preferred.Load())
+		since    = time.Now()
+		failures int
+		told     bool
+	)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return none, ctx.Err()
+
+		case a := <-answers:
+			if a.err == nil {
+				c.preferred.Store(int32(a.node))
+				return a.value, nil
+			}
+			if err := ctx.Err(); err != nil {
+				return none, err
+			}
+			if err := final(a.err); err != nil {
+				return none, err
+			}
+			t := &tries[a.node]
+			if failures++; failures == 1 && t.engaged.Load() {
+				since = time.Now() // a long transfer that breaks deserves a second go
+			}
+			t.running, t.hopeless, t.err = false, hopeless(a.err), cause(a.err)
+			if !anyTry(tries, func(t *try) bool { return !t.hopeless }) {
+				return none, c.unavailable("no coordinator can serve this", tries)
+			}
+			timer.Reset(backoff(failures / len(tries)))
+
+		case <-timer.C:
+			timer.Reset(hedgeAfter)
+			if anyTry(tries, func(t *try) bool { return t.running && t.engaged.Load() }) {
+				continue
+			}
+			started := failures > 0 || anyTry(tries, func(t *try) bool { return t.running })
+			if waited := time.Since(since); started && waited > c.Patience {
+				return none, c.unavailable(fmt.Sprintf("no coordinator could serve this for %v", c.Patience), tries)
+			} else if waited > delayedAfter && !told && c.Delayed != nil {
+				told = true
+				c.Delayed(c.unavailable("no coordinator can serve this yet", tries))
+			}
+			for range tries {
+				i, t := next, &tries[next]
+				next = (next + 1) % len(tries)
+				if t.running || t.hopeless {
+					continue
+				}
+				t.running = true
+				t.engaged.Store(false)
+				running.Go(func() {
+					ctx, cancel := s.watch(ctx, &t.engaged)
+					defer cancel()
+					value, err := do(ctx, c.nodes[i])
+					answers <- answer{i, value, err}
+				})
+				break
+			}
+		}
+	}
+}
+
+// watch returns the context of one try, and sets engaged once its node is at work.
+func (s shape) watch(ctx context.Context, engaged *atomic.Bool) (context.Context, context.CancelFunc) {
+	trace := &httptrace.ClientTrace{GotFirstResponseByte: func() { engaged.Store(true) }}
+	if s.write {
+		trace.GotConn = func(httptrace.GotConnInfo) { engaged.Store(true) }
+	}
+	// Pings find a dead node sooner. This is for one that is alive but stuck.
+	timeout := minTryTimeout + time.Duration(s.bytes/minBytesPerSec)*time.Second
+	return context.WithTimeout(httptrace.WithClientTrace(ctx, trace), timeout)
+}
+
+func anyTry(tries []try, is func(*try) bool) bool {
+	for i := range tries {
+		if is(&tries[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// backoff returns the pause after so many fruitless passes over the nodes.
+func backoff(passes int) time.Duration {
+	if passes == 0 {
+		return 0
+	}
+	limit := min(firstBackoff<<min(passes-1, 8), maxBackoff)
+	return limit/2 + rand.N(limit/2)
+}
+
+// unavailable says what each node last said. It wraps that too, so that the
+// caller can tell damaged bytes from silence.
+func (c *Client) unavailable(summary string, tries []try) error {
+	kinds := []error{ErrUnavailable}
+	var reasons []string
+	for i := range tries {
+		err := tries[i].err
+		if err == nil {
+			err = errNoAnswer
+		}
+		kinds = append(kinds, err)
+		reasons = append(reasons, fmt.Sprintf("%s: %v", c.nodes[i].address, err))
+	}
+	return &failure{errors.Join(kinds...), fmt.Sprintf("%s (%s)", summary, strings.Join(reasons, "; "))}
+}

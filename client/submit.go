@@ -1,0 +1,180 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/batchfile"
+	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/identity"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const parallelUploads = 8
+
+// A Job is one run of a program, to be submitted.
+type Job struct {
+	// Name is unique in its batch, and safe as a file name.
+	Name    string
+	Program string
+	Steps   uint64
+	Input   []byte
+	// InputFile, if set, is read in place of Input. A large file is streamed,
+	// and uploaded once however many jobs use it.
+	InputFile string
+}
+
+// Submit durably stores all of the jobs as a batch, or none. options may be nil.
+//
+// The same jobs under the same name again change nothing and succeed; other jobs
+// under that name are [ErrExists]. A job that is refused is a [*JobError].
+func (c *Client) Submit(ctx context.Context, batch string, jobs []Job, options *pb.BatchOptions) (*pb.Batch, error) {
+	if err := identity.CheckName("batch", batch); err != nil {
+		return nil, &failure{ErrInvalid, err.Error()}
+	}
+	s := submission{
+		request: &pb.SubmitRequest{Batch: batch, Options: options},
+		files:   map[string]*pb.Content{},
+		blobs:   map[[sha256.Size]byte]upload{},
+	}
+	s.requestBytes = proto.Size(s.request)
+	for i, job := range jobs {
+		if err := s.add(job); err != nil {
+			return nil, &JobError{i, err.Error()}
+		}
+	}
+
+	return call(ctx, c, shape{write: true, bytes: uint64(s.requestBytes) + s.blobBytes}, func(ctx context.Context, n *node) (*pb.Batch, error) {
+		if err := s.upload(ctx, n); err != nil {
+			return nil, err
+		}
+		response, err := n.Submit(ctx, s.request)
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition && len(s.blobs) > 0 {
+			// The node has lost a blob since, perhaps with its disk. Start over.
+			return nil, cause(err)
+		}
+		return response.GetBatch(), refusal(err, len(jobs))
+	})
+}
+
+// refusal returns the job that err blames, or else err.
+func refusal(err error, jobs int) error {
+	if e, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range e.Details() {
+			value, _ := detail.Value() // nil for a detail from a later version
+			if refused, ok := value.(*pb.RefusedJob); ok && uint64(refused.Index) < uint64(jobs) {
+				return &JobError{int(refused.Index), refused.Reason}
+			}
+		}
+	}
+	return err
+}
+
+// A submission is a request, and the blobs that must reach a node before it.
+type submission struct {
+	request      *pb.SubmitRequest
+	requestBytes int
+	files        map[string]*pb.Content // by path
+	blobs        map[[sha256.Size]byte]upload
+	blobBytes    uint64
+}
+
+type upload struct {
+	content *pb.Content
+	index   int // of the first job that needs it
+	job     Job
+}
+
+func (s *submission) add(job Job) error {
+	index := len(s.request.Jobs)
+	if index == batchfile.MaxJobs {
+		return fmt.Errorf("a batch holds at most %d jobs: split it into several", batchfile.MaxJobs)
+	}
+	input, err := s.input(job)
+	if err != nil {
+		return err
+	}
+	message := &pb.NewJob{Name: job.Name, Program: job.Program, Steps: job.Steps, Source: &pb.NewJob_Input{Input: input.Inline}}
+	if content.IsBlob(input) {
+		message.Source = &pb.NewJob_InputBlob{InputBlob: input}
+		if _, known := s.blobs[content.Digest(input)]; !known {
+			s.blobs[content.Digest(input)] = upload{input, index, job}
+			s.blobBytes += input.Size
+		}
+	}
+	const tagBytes = 1
+	if s.requestBytes += tagBytes + protowire.SizeBytes(proto.Size(message)); s.requestBytes > batchfile.MaxRequestBytes {
+		return fmt.Errorf("with this job the batch is over %d MiB: split it into several", batchfile.MaxRequestBytes>>20)
+	}
+	s.request.Jobs = append(s.request.Jobs, message)
+	return nil
+}
+
+func (s *submission) input(job Job) (*pb.Content, error) {
+	if job.InputFile == "" {
+		return content.Of(job.Input), nil
+	}
+	if c, ok := s.files[job.InputFile]; ok {
+		return c, nil
+	}
+	// A pipe or a device could not be read again to upload it, or might never end.
+	if info, err := os.Stat(job.InputFile); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("the input %s is not a regular file", job.InputFile)
+	}
+	file, err := os.Open(job.InputFile)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	head, err := io.ReadAll(io.LimitReader(file, content.MaxInlineBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	c := content.Of(head)
+	if content.IsBlob(c) {
+		hash := sha256.New()
+		size, err := io.Copy(hash, io.MultiReader(bytes.NewReader(head), file))
+		if err != nil {
+			return nil, err
+		}
+		c = &pb.Content{Sha256: hash.Sum(nil), Size: uint64(size)}
+	}
+	s.files[job.InputFile] = c
+	return c, nil
+}
+
+// upload sends n only the bytes that it lacks, so a second go is cheap.
+func (s *submission) upload(ctx context.Context, n *node) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelUploads)
+	for _, u := range s.blobs {
+		group.Go(func() error { return u.send(ctx, n) })
+	}
+	return group.Wait()
+}
+
+func (u upload) send(ctx context.Context, n *node) error {
+	if u.job.InputFile == "" {
+		return n.putBlob(ctx, u.content, bytes.NewReader(u.job.Input))
+	}
+	file, err := os.Open(u.job.InputFile)
+	if err != nil {
+		return &JobError{u.index, err.Error()}
+	}
+	defer file.Close()
+	err = n.putBlob(ctx, u.content, file)
+	if errors.Is(err, ErrDamaged) {
+		return &JobError{u.index, "the input " + u.job.InputFile + " changed while it was being submitted"}
+	}
+	return err
+}

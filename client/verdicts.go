@@ -1,0 +1,28 @@
+package client
+
+import (
+	"context"
+	"io"
+	"iter"
+
+	"github.com/twinstep/twinstep/internal/referee"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Verdicts yields the verdicts on a batch's jobs, or on all jobs if batch is empty.
+func (c *Client) Verdicts(ctx context.Context, batch string) iter.Seq2[*pb.Verdict, error] {
+	return each(pages(ctx, func(ctx context.Context, page []byte) ([]*pb.Verdict, []byte, error) {
+		r, err := read(ctx, c, (*node).ListVerdicts, &pb.ListVerdictsRequest{Batch: batch, Page: page})
+		return r.GetVerdicts(), r.GetNextPage(), err
+	}))
+}
+
+// WriteEvidence writes a fault verdict's self-contained evidence, which
+// `twinstep verify` checks with no cluster.
+func (c *Client) WriteEvidence(ctx context.Context, w io.Writer, verdict uint64) error {
+	r, err := read(ctx, c, (*node).GetEvidence, &pb.GetEvidenceRequest{Verdict: verdict})
+	if err != nil {
+		return err
+	}
+	return referee.WriteEvidence(w, r.Evidence, r.CaCertificate, func(of *pb.Content) ([]byte, error) { return c.fetch(ctx, of) })
+}
