@@ -1,0 +1,121 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinstep/twinstep/internal/drill/cheat"
+	"github.com/twinstep/twinstep/internal/drill/lossy"
+	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/internal/worker"
+	"github.com/twinstep/twinstep/program"
+)
+
+func init() { register(forOwner, workerCommand) }
+
+func workerCommand(a *app) *cobra.Command {
+	var (
+		config    worker.Config
+		logs      logging
+		drop      float64
+		misbehave string
+	)
+	command := &cobra.Command{
+		Use:   "worker --name NAME --data DIR",
+		Short: "Lend this machine to a cluster",
+		Long: `Runs jobs until it is stopped. It needs a join token, and only dials out. The same
+token and name enrol again after the disk is lost. SIGTERM lets it finish the runs
+in hand; Ctrl-C, or a second SIGTERM, stops it at once.
+
+To rehearse faults, --misbehave takes KIND[:key=value,...]. The kinds are lie, flip,
+lazy, badproof, badoutput, mute, stall, slow and reorder; the keys are rate, step,
+seed and factor. The worker then confesses each misdeed on standard output.`,
+		Example: `  twinstep worker --name "$(hostname)" --data ~/.twinstep --token-file join.token
+  twinstep worker --name liar --data /tmp/liar --misbehave lie:rate=0.1,seed=7`,
+		Args: arguments(),
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.Name, "name", "", "this machine's `NAME` (required)")
+	flags.StringVar(&config.Dir, "data", "", "keep the key and the traces in `DIR` (required)")
+	flags.IntVar(&config.Slots, "slots", runtime.GOMAXPROCS(0), "run this many jobs at once")
+	flags.Uint64Var(&config.MaxStateBytes, "max-state", 0, "take no job whose state is over this many `BYTES` (default any)")
+	flags.Float64Var(&drop, "drop", 0, "rehearse: lose each request, and each reply, with probability `P`")
+	flags.StringVar(&misbehave, "misbehave", "", "rehearse: cheat or fail in the way of `KIND`")
+	command.MarkFlagRequired("name")
+	command.MarkFlagRequired("data")
+	command.MarkFlagDirname("data")
+	a.access.addTokenFlags(command)
+	logs.addFlags(command)
+
+	command.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := identity.CheckName("worker", config.Name); err != nil {
+			return badInput(err)
+		}
+		if config.Slots < 1 {
+			return badInput(errors.New("--slots must be at least 1"))
+		}
+		if err := rehearse(&config, drop, misbehave); err != nil {
+			return badInput(err)
+		}
+		token, err := a.access.readToken()
+		if err != nil {
+			return err
+		}
+		if config.Token, err = identity.ParseToken(token); err != nil {
+			return badInput(err)
+		}
+		config.Log = logs.logger()
+		err = work(cmd.Context(), config)
+		return withHint(err, worker.ErrRefused, "Ask the operator for a join token from `twinstep owner add`, and check that no other owner has a machine of this name.")
+	}
+	return command
+}
+
+// work runs a worker. SIGTERM drains it; Ctrl-C, or a second SIGTERM, stops it.
+func work(ctx context.Context, config worker.Config) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	signals, drain := make(chan os.Signal, 2), make(chan struct{})
+	config.Drain = drain
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() {
+		if <-signals == syscall.SIGTERM {
+			config.Log.Info("draining: finishing the runs in hand; signal again to stop now")
+			close(drain)
+			<-signals
+		}
+		signal.Stop(signals)
+		stop()
+	}()
+	return worker.Run(ctx, config)
+}
+
+// rehearse wraps the honest worker in the faults that the flags ask for.
+func rehearse(config *worker.Config, drop float64, misbehave string) error {
+	if !(0 <= drop && drop <= 1) {
+		return errors.New("--drop must be from 0 to 1")
+	}
+	if drop > 0 {
+		config.Wrap = lossy.Wrap(drop)
+	}
+	if misbehave == "" {
+		return nil
+	}
+	plan, err := cheat.Parse(misbehave)
+	if err != nil {
+		return fmt.Errorf("--misbehave: %w", err)
+	}
+	// One unbuffered write a line: the confession must be out before the
+	// commitment is, even if the process is killed next.
+	confess := func(m cheat.Misdeed) { writeJSON(os.Stdout, m) }
+	config.Prover = func(p program.Program) trace.Prover { return plan.Prover(p, confess, cheat.Sleep) }
+	return nil
+}
