@@ -1,0 +1,91 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinstep/twinstep/internal/drill/demo"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func init() { register(forAnyone, demoCommand) }
+
+func demoCommand(*app) *cobra.Command {
+	var steps uint64
+	command := &cobra.Command{
+		Use:   "demo",
+		Short: "Run a small night with cheats in it, on this machine",
+		Long: `Starts a whole cluster as separate processes on loopback, runs a small night with a
+liar and a flipped bit in it, kills the leader, shows who was caught, checks every
+claim, and cleans up. It takes less than a minute on two cores.`,
+		Args: arguments(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if steps < 1 {
+				return badInput(errors.New("--steps must be at least 1"))
+			}
+			binary, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			// A closed terminal or pipe must not stop it from cleaning up.
+			signal.Ignore(syscall.SIGPIPE)
+			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+			defer stop()
+
+			began := time.Now()
+			err = demo.Run(ctx, binary, steps, &narrator{})
+			eraseProgress()
+			if err == nil {
+				fmt.Printf("\nDone in %s, with nothing left behind. `twinstep init --help` starts a cluster of your own.\n", brief(time.Since(began)))
+			}
+			return err
+		},
+	}
+	command.Flags().Uint64Var(&steps, "steps", 100_000, "the length of each run")
+	return command
+}
+
+// A narrator tells a story on standard output, unbuffered.
+type narrator struct {
+	scenes int
+	bar    progress
+}
+
+func (n *narrator) print(prefix, format string, args ...any) {
+	eraseProgress()
+	fmt.Println(prefix + printable(fmt.Sprintf(format, args...)))
+}
+
+func (n *narrator) Scene(title string) {
+	if n.scenes++; n.scenes > 1 {
+		n.print("", "")
+	}
+	fmt.Println(paint(os.Stdout, bold, fmt.Sprintf("%d. %s", n.scenes, title)))
+}
+
+func (n *narrator) Say(format string, args ...any) { n.print("   ", format, args...) }
+
+func (n *narrator) Confirm(format string, args ...any) {
+	n.print("   "+paint(os.Stdout, green, "✓")+" ", format, args...)
+}
+
+func (n *narrator) Table(headers []string, rows [][]any) {
+	t := table{headers: headers}
+	for _, row := range rows {
+		t.add(row...)
+	}
+	n.print("", "")
+	t.write(os.Stdout, "     ")
+}
+
+func (n *narrator) Progress(b *pb.Batch) {
+	if escapes[os.Stderr] { // plain lines would only break up the story
+		n.bar.show(b)
+	}
+}
