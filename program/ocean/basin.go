@@ -27,14 +27,17 @@ const headerWords = 8
 // A basin is a [program.Machine].
 type basin struct {
 	// Views of the same memory.
-	state   []byte
-	header  *header
-	h, u, v []float32
+	state  []byte
+	header *header
+	h      []float32
+	rows   []row // and then the northern shore, where v is always zero
 
-	nx, ny int       // from the input, since the header's may be hostile
-	shore  []float32 // a row of zeros: no water crosses the northern edge
-	sums   [4]byte
+	ny   int // from the input, since the header's may be hostile
+	sums [4]byte
 }
+
+// A row is the three fields along one latitude.
+type row struct{ h, u, v []float32 }
 
 func (b *basin) State() []byte { return b.state }
 func (b *basin) Sums() []byte  { return b.sums[:] }
@@ -56,65 +59,60 @@ func (b *basin) StepWith(sums []byte) (plausible bool, err error) {
 	return couldBeEnergy(b.h, claimed), nil
 }
 
-// moveWater updates each field from the newest values of the others.
+// moveWater updates each field from the newest values of the others. Each loop
+// first cuts its rows to one length, which frees it of bounds checks.
 func (b *basin) moveWater() {
-	nx, ny := b.nx, b.ny
-	row := func(field []float32, j int) []float32 {
-		if j == ny {
-			return b.shore
+	b.raiseLevel()
+	b.flowEast()
+	b.flowNorth()
+}
+
+func (b *basin) raiseLevel() {
+	for j := range b.ny {
+		r, north := &b.rows[j], &b.rows[j+1]
+		n := len(r.h)
+		h, u, v, vNorth := r.h, r.u[:n], r.v[:n], north.v[:n]
+		var east float32
+		for i := n - 1; i >= 0; i-- {
+			west := u[i]
+			h[i] -= float32(depth * ((east - west) + (vNorth[i] - v[i])))
+			east = west
 		}
-		return field[j*nx:][:nx]
 	}
-	for j := range ny {
-		raiseLevel(row(b.h, j), row(b.u, j), row(b.v, j), row(b.v, j+1))
-	}
+}
+
+func (b *basin) flowEast() {
 	gust := b.header.wind * (1 + float32(b.header.x*0.03125))
-	for j := range ny {
-		lat := float32((float32(j) + 0.5) / float32(ny))
+	for j := range b.ny {
+		lat := float32((float32(j) + 0.5) / float32(b.ny))
+		f := coriolis(lat)
 		stress := float32(gust * (float32(lat*(1-lat)) - 0.125))
-		flowEast(row(b.u, j), row(b.h, j), row(b.v, j), row(b.v, j+1), coriolis(lat), stress)
+		r, north := &b.rows[j], &b.rows[j+1]
+		n := len(r.h)
+		h, u, v, vNorth := r.h, r.u[:n], r.v[:n], north.v[:n]
+		for i := 1; i < n; i++ {
+			around := (v[i-1] + v[i]) + (vNorth[i-1] + vNorth[i])
+			u[i] = ((float32(keep*u[i]) + float32(f*around)) - float32(gravity*(h[i]-h[i-1]))) + stress
+		}
 	}
-	for j := 1; j < ny; j++ {
-		lat := float32(j) / float32(ny)
-		flowNorth(row(b.v, j), row(b.h, j), row(b.h, j-1), row(b.u, j), row(b.u, j-1), coriolis(lat))
+}
+
+func (b *basin) flowNorth() {
+	for j := 1; j < b.ny; j++ {
+		f := coriolis(float32(j) / float32(b.ny))
+		r, south := &b.rows[j], &b.rows[j-1]
+		n := len(r.h)
+		h, u, v, hSouth, uSouth := r.h, r.u[:n], r.v[:n], south.h[:n], south.u[:n]
+		var east float32
+		for i := n - 1; i >= 0; i-- {
+			west := uSouth[i] + u[i]
+			v[i] = (float32(keep*v[i]) - float32(f*(west+east))) - float32(gravity*(h[i]-hSouth[i]))
+			east = west
+		}
 	}
 }
 
 func coriolis(lat float32) float32 { return 0.015625 + float32(0.03125*lat) }
-
-// The three row functions first cut their rows to one length, which frees their
-// loops of bounds checks.
-
-func raiseLevel(h, u, v, vNorth []float32) {
-	n := len(h)
-	u, v, vNorth = u[:n], v[:n], vNorth[:n]
-	for i := 0; i < n-1; i++ {
-		h[i] -= float32(depth * ((u[i+1] - u[i]) + (vNorth[i] - v[i])))
-	}
-	h[n-1] -= float32(depth * ((0 - u[n-1]) + (vNorth[n-1] - v[n-1])))
-}
-
-func flowEast(u, h, v, vNorth []float32, f, stress float32) {
-	n := len(u)
-	h, v, vNorth = h[:n], v[:n], vNorth[:n]
-	for i := 1; i < n; i++ {
-		around := (v[i-1] + v[i]) + (vNorth[i-1] + vNorth[i])
-		u[i] = ((float32(keep*u[i]) + float32(f*around)) - float32(gravity*(h[i]-h[i-1]))) + stress
-	}
-}
-
-func flowNorth(v, h, hSouth, u, uSouth []float32, f float32) {
-	n := len(v)
-	h, hSouth, u, uSouth = h[:n], hSouth[:n], u[:n], uSouth[:n]
-	push := func(i int, east float32) {
-		around := (uSouth[i] + u[i]) + east
-		v[i] = (float32(keep*v[i]) - float32(f*around)) - float32(gravity*(h[i]-hSouth[i]))
-	}
-	for i := 0; i < n-1; i++ {
-		push(i, uSouth[i+1]+u[i+1])
-	}
-	push(n-1, 0)
-}
 
 // moveAir ends the step: Lorenz's equations, heated by the ocean's energy.
 func (b *basin) moveAir(energy float32) {

@@ -47,17 +47,19 @@ func (Program) Start(input []byte) (program.Machine, error) {
 		return nil, errors.New("the ocean model needs a little-endian processor")
 	}
 	words := make([]float32, c.stateWords())
-	cells := int(c.nx * c.ny)
+	nx, cells := int(c.nx), int(c.nx*c.ny)
+	h, u, v := words[headerWords:], words[headerWords+cells:], words[headerWords+2*cells:]
 	b := &basin{
 		state:  unsafe.Slice((*byte)(unsafe.Pointer(&words[0])), 4*len(words)),
 		header: (*header)(unsafe.Pointer(&words[0])),
-		nx:     int(c.nx),
+		h:      h[:cells],
 		ny:     int(c.ny),
-		h:      words[headerWords:][:cells],
-		u:      words[headerWords+cells:][:cells],
-		v:      words[headerWords+2*cells:][:cells],
-		shore:  make([]float32, c.nx),
 	}
+	for west := 0; west < cells; west += nx {
+		b.rows = append(b.rows, row{h[west:][:nx], u[west:][:nx], v[west:][:nx]})
+	}
+	b.rows = append(b.rows, row{v: make([]float32, nx)})
+
 	// A linear congruential generator, in [-0.5, 0.5).
 	noise := func() float32 {
 		c.seed = c.seed*1664525 + 1013904223
