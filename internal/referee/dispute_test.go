@@ -1,0 +1,121 @@
+package referee
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+var update = flag.Bool("update", false, "rewrite the transcripts in testdata")
+
+func TestTranscripts(t *testing.T) {
+	var got strings.Builder
+	job := oceanJob(4, 200_000)
+	truth := commit(honest, job)
+	for _, plan := range []string{"lie:step=73211", "flip:step=200000", "reorder", "badproof:step=5"} {
+		fmt.Fprintf(&got, "# 200,000 steps: honest against %s\n%s\n", plan, &play(t, truth, commit(misbehaving("%s", plan), job)).transcript)
+	}
+	const file = "testdata/disputes.txt"
+	if *update {
+		must(0, os.WriteFile(file, []byte(got.String()), 0o644))
+	}
+	if want := strings.ReplaceAll(string(must(os.ReadFile(file))), "\r", ""); got.String() != want {
+		t.Errorf("the disputes went otherwise; if that is meant, pass -update\n%s", &got)
+	}
+}
+
+func TestEveryFaultIsNamedAtItsStep(t *testing.T) {
+	// The larger runs put faults on and around checkpoints.
+	for _, steps := range []uint64{1, 2, 3, 4, 5, 7, 8, 9, 33, 63, 64, 65, 130} {
+		job := oceanJob(3, steps)
+		truth := commit(honest, job)
+		for s := range steps + 1 {
+			expect(t, truth, commit(misbehaving("lie:step=%d,seed=%d", s, s), job), "none, wrong-step at %d", s)
+			expect(t, commit(misbehaving("flip:step=%d,seed=%d", s, s), job), truth, "wrong-step at %d, none", s)
+			expect(t, truth, commit(misbehaving("lazy:step=%d", s), job), "none, wrong-step at %d", max(s, 1))
+		}
+	}
+}
+
+func TestOnlyTheEarlierOfTwoLiesIsJudged(t *testing.T) {
+	job := oceanJob(4, 1000)
+	early := commit(misbehaving("lie:step=10"), job)
+	expect(t, early, commit(misbehaving("lie:step=11"), job), "wrong-step at 10, none")
+	expect(t, early, commit(misbehaving("lazy:step=10"), job), "wrong-step at 10, wrong-step at 10")
+}
+
+func TestATraceThatRejoinsTheTruthIsStillCaught(t *testing.T) {
+	job := oceanJob(4, 3000)
+	for _, s := range []uint64{1, 255, 1500, 2999} {
+		// The next step overwrites the energy without reading it.
+		rejoiner := commit(suffering(model, s, func(m program.Machine) { m.State()[28] ^= 1 }), job)
+		expect(t, commit(honest, job), rejoiner, "none, wrong-step at %d", s)
+	}
+}
+
+func TestABadProofIsAVerdictByItself(t *testing.T) {
+	for _, steps := range []uint64{1, 2, 100, 5000} {
+		job := oceanJob(2, steps)
+		expect(t, commit(misbehaving("mute"), job), commit(misbehaving("badproof:seed=1"), job), "none, bad-proof")
+	}
+}
+
+func TestSilenceNeitherLosesNorWins(t *testing.T) {
+	job := oceanJob(2, 100)
+	expect(t, commit(misbehaving("mute:step=90"), job), commit(misbehaving("lie:step=5"), job), "none, none")
+}
+
+// lastRound returns a liar's answer about the step at which it lied.
+func lastRound(t testing.TB, job trace.Job, step uint64) Case {
+	return expect(t, commit(honest, job), commit(misbehaving("lie:step=%d", step), job), "none, wrong-step at %d", step).last[1]
+}
+
+func TestRulingsWaitUntilBothSidesStandOnTheSameState(t *testing.T) {
+	job := oceanJob(2, 100)
+	c := lastRound(t, job, 50)
+	elsewhere := commit(misbehaving("lie:step=20"), job).answer(c.Ask.Question)
+	if _, l, r := Compare(job.Task.Spec, c.Ask.Question, examine(c), examine(elsewhere)); l != nil || r != nil {
+		t.Errorf("ruled %v and %v", l, r)
+	}
+}
+
+type broken struct{ program.Program }
+
+func (broken) Start([]byte) (program.Machine, error) { return nil, errors.New("out of memory") }
+
+func TestTheRefereesOwnFailureIsNeverAVerdict(t *testing.T) {
+	job := oceanJob(2, 100)
+	truthful := commit(honest, job).answer(lastRound(t, job, 50).Ask.Question)
+	flips := 0
+	flaky := tampered{model, func(_ uint64, m program.Machine) {
+		flips++
+		m.State()[40+flips] ^= 1
+	}}
+	for _, p := range []program.Program{broken{model}, flaky} {
+		if f, _, err := Examine(t.Context(), p, truthful); err != nil || !f.Unavailable || f.Ruling != nil {
+			t.Errorf("%T: %v, %v", p, f, err)
+		}
+	}
+}
+
+func TestBytesThatWereNotSignedCountAsLost(t *testing.T) {
+	inline := lastRound(t, oceanJob(2, 10), 5)
+	inline.Answer.States[0].Inline[0] ^= 1
+	blob := lastRound(t, oceanJob(64, 10), 5)
+	blob.Load = func(c *pb.Content) ([]byte, error) { return bytes.Repeat([]byte{1}, int(c.Size)), nil }
+	padded := lastRound(t, oceanJob(2, 10), 5)
+	padded.Answer.Statement = make([]byte, trace.MaxStatementBytes+1)
+	for i, c := range []Case{inline, blob, padded} {
+		if f, _, err := Examine(t.Context(), model, c); err == nil {
+			t.Errorf("case %d was judged: %v", i, f)
+		}
+	}
+}

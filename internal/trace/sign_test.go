@@ -1,0 +1,113 @@
+package trace
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// alterEachField changes every field of m in turn, however deep, calls try, and
+// changes it back. It follows the schema, so it also finds fields added later.
+func alterEachField(m protoreflect.Message, try func(protoreflect.Name)) {
+	fields := m.Descriptor().Fields()
+	for i := range fields.Len() {
+		field := fields.Get(i)
+		had, old := m.Has(field), m.Get(field)
+		switch {
+		case field.IsList():
+			list := m.Mutable(field).List()
+			for j := range list.Len() {
+				alterEachField(list.Get(j).Message(), try)
+			}
+			list.AppendMutable()
+			try(field.Name())
+			list.Truncate(list.Len() - 1)
+			continue
+		case field.Kind() == protoreflect.MessageKind:
+			inner := m.Mutable(field).Message()
+			if !had {
+				try(field.Name())
+			}
+			alterEachField(inner, try)
+		default:
+			m.Set(field, altered(old))
+			try(field.Name())
+		}
+		if m.Clear(field); had {
+			m.Set(field, old)
+		}
+	}
+}
+
+func altered(v protoreflect.Value) protoreflect.Value {
+	switch v := v.Interface().(type) {
+	case bool:
+		return protoreflect.ValueOf(!v)
+	case uint32:
+		return protoreflect.ValueOf(v + 1)
+	case uint64:
+		return protoreflect.ValueOf(v + 1)
+	case protoreflect.EnumNumber:
+		return protoreflect.ValueOf(v + 1)
+	case []byte:
+		if len(v) == 0 {
+			return protoreflect.ValueOf([]byte{1})
+		}
+		return protoreflect.ValueOf(append([]byte{v[0] ^ 1}, v[1:]...))
+	}
+	panic("a field of a new type")
+}
+
+func TestSignaturesCannotBeMovedOrForged(t *testing.T) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	stranger, _, _ := ed25519.GenerateKey(nil)
+	r := newRun(t, oceanJob(2, 5000))
+	task := r.job.Task
+	ask, answer, _ := r.reply(t, question(delivery, 0, 5000, Ending(task.Spec)))
+	commitment := &pb.Commitment{Root: bytes.Clone(r.root)}
+	SignAnswer(key, task, ask, answer)
+	SignCommitment(key, task, commitment)
+
+	// Inline bytes are checked against their digest, and a run's time is only a hint.
+	unsigned := []protoreflect.Name{"inline", "run_us"}
+	for _, test := range []struct {
+		name     string
+		messages []proto.Message
+		signed   func(ed25519.PublicKey) bool
+	}{
+		{"answer", []proto.Message{task, ask, answer}, func(k ed25519.PublicKey) bool { return AnswerSigned(k, task, ask, answer) }},
+		{"commitment", []proto.Message{task, commitment}, func(k ed25519.PublicKey) bool { return CommitmentSigned(k, task, commitment) }},
+	} {
+		for _, m := range test.messages {
+			alterEachField(m.ProtoReflect(), func(field protoreflect.Name) {
+				if test.signed(public) != slices.Contains(unsigned, field) {
+					t.Errorf("the %s's signature is wrong about a change to %s", test.name, field)
+				}
+			})
+		}
+		if !test.signed(public) || test.signed(stranger) || test.signed(nil) {
+			t.Errorf("the %s's signature is not for its key alone", test.name)
+		}
+	}
+}
+
+func TestACopiedCommitmentIsNotTheCopiersOwn(t *testing.T) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	r := newRun(t, oceanJob(2, 3))
+	c := &pb.Commitment{Root: r.root}
+	SignCommitment(key, r.job.Task, c)
+	c.Attempt = 2
+	if CommitmentSigned(public, &pb.Task{Attempt: 2, Spec: r.job.Task.Spec}, c) {
+		t.Error("it passed for another attempt")
+	}
+	short := &pb.Commitment{Root: r.root[1:]}
+	if SignCommitment(key, r.job.Task, short); CommitmentSigned(public, r.job.Task, short) {
+		t.Error("a short root passed")
+	}
+}
