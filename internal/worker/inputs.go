@@ -1,10 +1,12 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -33,13 +35,14 @@ var errBadInput = errors.New("the input does not match its digest")
 type inputs struct {
 	dir string
 	up  Uplink
+	log *slog.Logger
 
 	mu   sync.Mutex
 	busy map[string]chan struct{} // by path; closed when its holder is done
 }
 
-func newInputs(dir string, up Uplink) *inputs {
-	return &inputs{dir: dir, up: up, busy: make(map[string]chan struct{})}
+func newInputs(dir string, up Uplink, log *slog.Logger) *inputs {
+	return &inputs{dir: dir, up: up, log: log, busy: make(map[string]chan struct{})}
 }
 
 // prefetch gets a blob into the cache. It fails only if ctx ends or the disk does.
@@ -85,8 +88,12 @@ func (in *inputs) blob(ctx context.Context, c *pb.Content) ([]byte, error) {
 		return data, nil
 	}
 	for wait := firstDownloadRetry; ctx.Err() == nil; wait = min(2*wait, maxDownloadRetry) {
-		if data, err := in.up.Download(ctx, c); err == nil && content.Names(c, data) {
+		data, err := in.up.Download(ctx, c)
+		if err == nil && content.Names(c, data) {
 			return data, in.store(path, data)
+		}
+		if wait == firstDownloadRetry && ctx.Err() == nil {
+			in.log.Warn("cannot download an input; will keep trying", "error", cmp.Or(err, errBadInput))
 		}
 		sleep(ctx, wait/2+rand.N(wait))
 	}

@@ -163,7 +163,7 @@ type worker struct {
 func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) error {
 	w := &worker{
 		cfg: cfg, key: key, up: up,
-		inputs: newInputs(filepath.Join(cfg.Dir, "inputs"), up),
+		inputs: newInputs(filepath.Join(cfg.Dir, "inputs"), up, cfg.Log),
 		agenda: agenda.New(agenda.Config{Slots: cfg.Slots, MaxStateBytes: cfg.MaxStateBytes, Seed: rand.Uint64()}),
 		stops:  make(map[agenda.ID]context.CancelFunc),
 		traces: make(map[agenda.ID]*shelf.Trace),

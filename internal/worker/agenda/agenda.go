@@ -61,6 +61,7 @@ func New(cfg Config) *Agenda {
 // Next returns what to do now, in order, and when to call it again if no event
 // comes first. A zero time means that only an event can change anything.
 func (a *Agenda) Next(now time.Time) (actions []Action, wake time.Time) {
+	a.allowForPause(now)
 	a.wake = time.Time{}
 	a.planRest(now)
 	a.planReplies(now)

@@ -22,7 +22,7 @@ type attempt struct {
 	task *pb.Task // nil until orders bring it
 
 	wanted     bool      // it is in Agenda.wanted
-	listed     bool      // under run, in the latest orders
+	held       bool      // orders brought its task, and have listed it under run since
 	mentioned  bool      // scratch for matchAttempts
 	doubtUntil time.Time // zero unless it was known to be over
 
@@ -70,7 +70,7 @@ func (a *Agenda) matchAttempts(now time.Time, o *pb.Orders, tasks map[uint64]*pb
 	}
 	for _, t := range before {
 		if t.wanted && !t.mentioned && t.id >= o.Horizon {
-			t.listed = false
+			t.held = false
 			a.wanted = append(a.wanted, t)
 		}
 	}
@@ -102,24 +102,22 @@ func (a *Agenda) want(now time.Time, id uint64, task *pb.Task) {
 		return
 	}
 	t.mentioned = true
-	if t.task == nil {
-		t.task = task
-	} else if !t.wanted && task == nil {
-		// The trace may be of another job with the same id. Not holding the
-		// attempt makes the node send its task.
+	// What is here may be of another job with the same id. The node sends the
+	// task of an attempt that is not held, and that settles it.
+	if task == nil && !t.wanted && t.trace != None {
 		return
 	}
-	if !t.listed {
+	if task != nil && !t.held {
 		// A node that did not know the attempt had no use for its news.
-		t.news = news{}
+		t.task, t.held, t.news = task, true, news{}
 	}
-	t.wanted, t.listed = true, true
+	t.wanted = true
 	a.wanted = append(a.wanted, t)
 }
 
 func (a *Agenda) keep(id uint64) {
 	if t := a.attempt(id); t != nil && !t.mentioned {
-		t.mentioned, t.wanted, t.listed = true, false, false
+		t.mentioned, t.wanted, t.held = true, false, false
 	}
 }
 

@@ -13,11 +13,9 @@ const (
 	minTimeout   = 100 * time.Millisecond
 	maxTimeout   = 3 * time.Second
 
-	// A node is given up on after this much silence and this many reports. The
-	// count keeps a worker that was itself asleep from blaming its node.
+	// A node is given up on after this much silence.
 	minPatience = 2 * time.Second
 	maxPatience = 30 * time.Second
-	minTries    = 4
 
 	// A stream that is still acknowledged at these ages ends an outage, and
 	// shows that moving helped.
@@ -49,10 +47,9 @@ type stream struct {
 	awaited uint64 // the latest report that it should acknowledge
 	sent    []sent // reports that it should and has not, oldest first
 
-	changed     bool // the node should hear of something other than news
-	full        bool // the latest report left news behind
-	tries       int  // reports since the last acknowledgement, if one is awaited
-	silentSince time.Time
+	changed     bool      // the node should hear of something other than news
+	full        bool      // the latest report left news behind
+	silentSince time.Time // while waiting
 	lastAt      time.Time // of report awaited
 	repeatAt    time.Time
 	beatSkew    time.Duration
@@ -69,6 +66,7 @@ const maxTimed = 64
 
 // Connected begins a stream to a node.
 func (a *Agenda) Connected(now time.Time) {
+	a.allowForPause(now)
 	a.link.stream = stream{up: true, since: now, changed: true}
 	for _, t := range a.wanted {
 		t.news = news{}
@@ -94,8 +92,21 @@ func (a *Agenda) Disconnected(now time.Time) time.Duration {
 	return a.jitter(min(minRedial+now.Sub(l.downSince)/5, maxRedial))
 }
 
+// waiting reports whether the node owes an acknowledgement.
+func (l *link) waiting() bool { return l.awaited > l.acked }
+
+// allowForPause keeps the time that the worker itself slept through from
+// counting against its node or its network.
+func (a *Agenda) allowForPause(now time.Time) {
+	if late := now.Sub(a.wake); !a.wake.IsZero() && late >= overslept {
+		a.link.silentSince, a.link.sent = a.link.silentSince.Add(late), nil
+		a.wake = now
+	}
+}
+
 // hear takes in what orders say about the stream itself.
 func (a *Agenda) hear(now time.Time, o *pb.Orders) {
+	a.allowForPause(now)
 	l := &a.link
 	l.heard = o.Seq
 	if o.WantsReceipt && l.receiptAt.IsZero() {
@@ -106,15 +117,12 @@ func (a *Agenda) hear(now time.Time, o *pb.Orders) {
 	}
 	l.acked = o.Heard
 	for len(l.sent) > 0 && l.sent[0].seq <= l.acked {
-		if l.sent[0].seq == l.acked && now.Sub(a.wake) < overslept {
+		if l.sent[0].seq == l.acked {
 			l.measure(now.Sub(l.sent[0].at))
 		}
 		l.sent = l.sent[1:]
 	}
-	l.tries, l.silentSince = 0, now
-	if l.awaited > l.acked {
-		l.tries = 1
-	}
+	l.silentSince = now
 	if now.Sub(l.since) >= settledAge {
 		l.moves = 0
 	}
@@ -135,12 +143,11 @@ func (l *link) measure(sample time.Duration) {
 // await notes that the report just made needs an acknowledgement.
 func (a *Agenda) await(now time.Time) {
 	l := &a.link
-	if l.tries == 0 {
+	if !l.waiting() {
 		l.silentSince = now
 	}
 	// Counting time, not reports, keeps a busy worker from backing off sooner.
 	wait := l.timeout() + now.Sub(l.silentSince)/8
-	l.tries++
 	l.awaited, l.lastAt, l.repeatAt = l.seq, now, now.Add(a.jitter(min(wait, maxTimeout)))
 	l.beatSkew = a.jitter(minBeat) - minBeat
 	if len(l.sent) < maxTimed {
@@ -164,7 +171,7 @@ func (l *link) patience() time.Duration {
 // planMove gives up on a silent node, and reports whether it did.
 func (a *Agenda) planMove(now time.Time) bool {
 	l := &a.link
-	if l.tries < minTries || !a.due(now, l.silentSince.Add(l.patience())) {
+	if !l.waiting() || !a.due(now, l.silentSince.Add(l.patience())) {
 		return false
 	}
 	l.up = false

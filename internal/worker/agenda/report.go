@@ -84,13 +84,13 @@ func (a *Agenda) reportDue(now time.Time) bool {
 		return true
 	}
 	earliest, latest := now, l.lastAt.Add(a.beat()+l.beatSkew)
-	if l.tries > 0 {
+	if l.waiting() {
 		earliest, latest = l.lastAt.Add(newsGap), l.repeatAt
 	}
 	if a.due(now, latest) {
 		return true
 	}
-	if l.tries > 0 && l.full {
+	if l.waiting() && l.full {
 		return false
 	}
 	for n := range a.allNews {
@@ -130,7 +130,7 @@ func (a *Agenda) report(now time.Time) {
 func (a *Agenda) held(now time.Time) []*pb.Progress {
 	var held []*pb.Progress
 	for _, t := range a.wanted[:min(len(a.wanted), maxHeld)] {
-		if t.task == nil {
+		if !t.held {
 			continue
 		}
 		p := &pb.Progress{Attempt: t.id}

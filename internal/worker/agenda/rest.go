@@ -70,7 +70,7 @@ func (a *Agenda) planLeaving(now time.Time) {
 		d.leaveBy = now.Add(maxLinger)
 	}
 	// Until the node has heard of the drain, it may have more work on its way.
-	told := !a.link.up || a.link.tries == 0 && !a.link.changed
+	told := !a.link.up || !a.link.waiting() && !a.link.changed
 	if told && len(a.attempts) == 0 && len(a.questions) == 0 || a.due(now, d.leaveBy) {
 		d.left = true
 		a.do(Leave{})
