@@ -859,7 +859,8 @@ type Grant struct {
 	Batch uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	Index uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// How many attempts the job had when the leader decided.
-	After         uint32 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	After uint32 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// Zero only starts the job, so that those behind it can.
 	Worker        uint32 `protobuf:"varint,4,opt,name=worker,proto3" json:"worker,omitempty"`
 	Urgent        bool   `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -119,9 +119,9 @@ type Pulse struct {
 	Capacity *v1.Capacity           `protobuf:"bytes,3,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// Only the attempts that have started.
 	Progress []*v1.Progress `protobuf:"bytes,4,rep,name=progress,proto3" json:"progress,omitempty"`
-	// The node is receiving or examining an answer from the worker, so the wait
-	// is not the worker's doing.
-	Answering     bool `protobuf:"varint,5,opt,name=answering,proto3" json:"answering,omitempty"`
+	// Attempts whose answer the node is receiving, examining or logging: that
+	// wait is not the worker's doing.
+	Answering     []uint64 `protobuf:"varint,5,rep,packed,name=answering,proto3" json:"answering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,11 +184,11 @@ func (x *Pulse) GetProgress() []*v1.Progress {
 	return nil
 }
 
-func (x *Pulse) GetAnswering() bool {
+func (x *Pulse) GetAnswering() []uint64 {
 	if x != nil {
 		return x.Answering
 	}
-	return false
+	return nil
 }
 
 type ListPresentRequest struct {
@@ -286,7 +286,7 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\x121\n" +
 	"\bcapacity\x18\x03 \x01(\v2\x15.twinstep.v1.CapacityR\bcapacity\x121\n" +
 	"\bprogress\x18\x04 \x03(\v2\x15.twinstep.v1.ProgressR\bprogress\x12\x1c\n" +
-	"\tanswering\x18\x05 \x01(\bR\tanswering\"\x14\n" +
+	"\tanswering\x18\x05 \x03(\x04R\tanswering\"\x14\n" +
 	"\x12ListPresentRequest\"\x96\x01\n" +
 	"\x13ListPresentResponse\x12E\n" +
 	"\x05slots\x18\x01 \x03(\v2/.twinstep.ledger.ListPresentResponse.SlotsEntryR\x05slots\x1a8\n" +

@@ -1,0 +1,179 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// The states of an attempt, by shorter names.
+const (
+	Granted   = pb.AttemptState_ATTEMPT_STATE_RUNNING
+	Committed = pb.AttemptState_ATTEMPT_STATE_COMMITTED
+	cancelled = pb.AttemptState_ATTEMPT_STATE_CANCELLED
+	timedOut  = pb.AttemptState_ATTEMPT_STATE_TIMED_OUT
+	failed    = pb.AttemptState_ATTEMPT_STATE_FAILED
+)
+
+// grant starts an attempt. The leader chose the worker, but whether that worker
+// may have this job is decided here.
+func (t *tx) grant(c *ledgerpb.Grant) {
+	b := t.batches[c.Batch]
+	if b == nil || !Running(b.Batch) {
+		return
+	}
+	id := JobID{c.Batch, c.Index}
+	if c.Index == b.Started && c.Index < b.Jobs {
+		b.Started++
+		t.dirtyBatches.add(b)
+		t.store.Set(openJobs.key().job(id), nil)
+		t.open(ReadJob(t.store, id))
+		t.reconsider(t.jobs[id])
+	}
+	job, w := t.jobs[id], t.Worker(c.Worker)
+	if job == nil || job.Result != nil || len(job.Attempts) != int(c.After) || len(job.Attempts) >= MaxAttempts ||
+		w == nil || !t.MayWork(w) || t.Kinship(job, w, nil) == Barred {
+		return
+	}
+	t.counters.Attempt++
+	a := &pb.Attempt{
+		Id: t.counters.Attempt, Worker: w.Id, Owner: w.Party(), State: Granted, Urgent: c.Urgent, GrantedMs: t.nowMs,
+	}
+	job.Attempts = append(job.Attempts, a)
+	t.hold(Held{a, job})
+	t.told.add(w.Id)
+	t.reconsider(job)
+}
+
+// running is the fence: it returns an attempt only if it may still commit.
+func (t *tx) running(id uint64) (Held, bool) {
+	h, ok := t.attempts[id]
+	return h, ok && h.State == Granted
+}
+
+func (t *tx) commit(c *ledgerpb.Commit) {
+	h, ok := t.running(c.Attempt)
+	if !ok {
+		return
+	}
+	// The draw comes with the second commitment, when it is too late for a
+	// pair to choose honesty.
+	if count(h.Job.Attempts, committed) == 1 {
+		h.Job.Drawn = t.rand.Float64() < t.batches[h.Job.Batch].Options.GetTrustedShare()
+	}
+	h.State, h.Root, h.EndedMs = Committed, c.Root, t.nowMs
+	h.RunUs = min(c.RunUs, uint64(max(0, t.nowMs-h.GrantedMs)+1)*1000) // no claim can stretch a timeout
+	t.told.add(h.Worker)
+	t.reconsider(h.Job)
+}
+
+func (t *tx) fail(c *ledgerpb.Fail) {
+	h, ok := t.running(c.Attempt)
+	if !ok {
+		return
+	}
+	h.Error = c.Error
+	if c.InProgram {
+		t.takeBack(h, failed)
+		return
+	}
+	// Giving work back costs a little, or a worker could pick its jobs.
+	t.takeBack(h, cancelled)
+	t.suspect(h.Worker, forGivingBack)
+}
+
+func (t *tx) revoke(c *ledgerpb.Revoke) {
+	h, ok := t.running(c.Attempt)
+	if !ok {
+		return
+	}
+	if !c.TimedOut {
+		t.takeBack(h, cancelled)
+		return
+	}
+	t.takeBack(h, timedOut)
+	t.suspect(h.Worker, forTimeout)
+}
+
+// takeBack ends an attempt that has not committed.
+func (t *tx) takeBack(h Held, state pb.AttemptState) {
+	h.State, h.EndedMs = state, t.nowMs
+	t.release(h)
+	t.reconsider(h.Job)
+}
+
+// open brings a job into memory.
+func (l *Ledger) open(job *pb.Job) {
+	l.jobs[IDOf(job)] = job
+	l.batches[job.Batch].openJobs++
+	for _, a := range job.Attempts {
+		if a.State == Granted || a.State == Committed {
+			l.hold(Held{a, job})
+		}
+	}
+}
+
+// close moves a job to history, which frees its traces.
+func (t *tx) close(job *pb.Job) {
+	for _, a := range job.Attempts {
+		if committed(a) {
+			t.release(Held{a, job})
+		}
+	}
+	b := t.batches[job.Batch]
+	b.openJobs--
+	t.dirtyBatches.add(b)
+	delete(t.jobs, IDOf(job))
+	t.store.Delete(openJobs.key().job(IDOf(job)))
+}
+
+func (l *Ledger) hold(h Held) {
+	l.attempts[h.Id] = h
+	w := l.Worker(h.Worker)
+	at, _ := w.find(h.Id)
+	w.Held = slices.Insert(w.Held, at, h)
+}
+
+func (t *tx) release(h Held) {
+	delete(t.attempts, h.Id)
+	w := t.Worker(h.Worker)
+	at, _ := w.find(h.Id)
+	w.Held = slices.Delete(w.Held, at, at+1)
+	t.told.add(w.Id)
+}
+
+func (w *Worker) find(attempt uint64) (int, bool) {
+	return slices.BinarySearchFunc(w.Held, attempt, func(h Held, id uint64) int { return cmp.Compare(h.Id, id) })
+}
+
+// Queue returns the attempts that a worker has yet to commit, in the order in
+// which it should start them.
+func (w *Worker) Queue() []Held {
+	var urgent, rest []Held
+	for _, h := range w.Held {
+		switch {
+		case h.State != Granted:
+		case h.Urgent:
+			urgent = append(urgent, h)
+		default:
+			rest = append(rest, h)
+		}
+	}
+	if urgent == nil {
+		return rest
+	}
+	return append(urgent, rest...)
+}
+
+func committed(a *pb.Attempt) bool { return a.State == Committed }
+
+func count(attempts []*pb.Attempt, is func(*pb.Attempt) bool) (n int) {
+	for _, a := range attempts {
+		if is(a) {
+			n++
+		}
+	}
+	return n
+}

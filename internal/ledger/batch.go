@@ -1,0 +1,139 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Batch is live from its first staged job until its last job closes.
+type Batch struct {
+	*pb.Batch
+	openJobs int
+}
+
+// Whole reports whether all of a batch's jobs are in the ledger. Until then
+// nothing runs and nobody sees it, which is what makes a submission atomic.
+func Whole(b *pb.Batch) bool { return b.Staged == b.Jobs }
+
+// Running reports whether a batch has jobs that still need an outcome.
+func Running(b *pb.Batch) bool { return Whole(b) && b.EndedMs == 0 }
+
+// Batch returns a live batch, or nil.
+func (l *Ledger) Batch(id uint32) *Batch { return l.batches[id] }
+
+// Batches returns the live batches, oldest first.
+func (l *Ledger) Batches() []*Batch {
+	return slices.SortedFunc(maps.Values(l.batches), func(a, b *Batch) int { return cmp.Compare(a.Id, b.Id) })
+}
+
+// OpenJobs returns the jobs that have started and not closed, in order.
+func (l *Ledger) OpenJobs() []JobID {
+	return slices.SortedFunc(maps.Keys(l.jobs), func(a, b JobID) int {
+		return cmp.Or(cmp.Compare(a.Batch, b.Batch), cmp.Compare(a.Index, b.Index))
+	})
+}
+
+func (t *tx) stage(c *ledgerpb.Stage) {
+	b := t.staging(c)
+	if b == nil || c.First != b.Staged || len(c.Jobs) > int(b.Jobs-b.Staged) {
+		return
+	}
+	for _, staged := range c.Jobs {
+		job := &pb.Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec}
+		put(t.store, jobs.key().job(IDOf(job)), job)
+		t.store.Set(jobNames.key().u32(b.Id).name(job.Name), encodeID(job.Index))
+		t.useBlob(job.Spec.Input)
+		b.Staged++
+	}
+	b.SubmittedMs = t.nowMs
+	t.dirtyBatches.add(b)
+}
+
+// staging returns the batch that c adds to, or nil if there is none. Only a
+// whole batch holds on to its name.
+func (t *tx) staging(c *ledgerpb.Stage) *Batch {
+	name := batchNames.key().name(c.Batch.Name)
+	if id, ok := t.store.Get(name); ok {
+		b := t.batches[decodeID(id)]
+		switch {
+		case b == nil || Whole(b.Batch):
+			return nil
+		case bytes.Equal(b.Digest, c.Batch.Digest):
+			return b
+		case c.First == 0:
+			t.discard(b)
+		}
+	}
+	if c.First != 0 {
+		return nil
+	}
+	t.counters.Batch++
+	b := &Batch{Batch: &pb.Batch{
+		Id: t.counters.Batch, Name: c.Batch.Name, Digest: c.Batch.Digest,
+		Options: c.Batch.Options, Programs: c.Batch.Programs, Jobs: c.Batch.Jobs,
+	}}
+	t.batches[b.Id] = b
+	t.store.Set(name, encodeID(b.Id))
+	t.store.Set(liveBatches.key().u32(b.Id), nil)
+	t.dirtyBatches.add(b)
+	return b
+}
+
+func (t *tx) discard(b *Batch) {
+	if b == nil || Whole(b.Batch) {
+		return
+	}
+	for index := range b.Staged {
+		t.releaseBlob(ReadJob(t.store, JobID{b.Id, index}).Spec.Input)
+	}
+	for _, prefix := range []key{jobs.key().u32(b.Id), jobNames.key().u32(b.Id)} {
+		t.store.DeleteRange(prefix, prefix.end())
+	}
+	t.store.Delete(batchNames.key().name(b.Name))
+	t.store.Delete(batches.key().u32(b.Id))
+	t.retire(b)
+}
+
+// stop ends a batch early. Jobs that never started are only counted, however
+// many they are: their result follows from the batch's record when it is read.
+func (t *tx) stop(b *Batch, reason string) {
+	if b == nil || !Running(b.Batch) || b.Stopped != "" {
+		return
+	}
+	b.Stopped = cmp.Or(reason, "stopped")
+	b.Unresolved += b.Jobs - b.Started
+	for _, id := range t.OpenJobs() {
+		if job := t.jobs[id]; id.Batch == b.Id && job.Result == nil {
+			t.end(job, &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: b.Stopped})
+		}
+	}
+	t.tally(b)
+}
+
+// tally notes that a batch's counts have changed.
+func (t *tx) tally(b *Batch) {
+	if b.EndedMs == 0 && b.Accepted+b.BothWrong+b.Unresolved == b.Jobs {
+		b.EndedMs = t.nowMs
+	}
+	t.dirtyBatches.add(b)
+}
+
+func (t *tx) saveBatch(b *Batch) {
+	if t.batches[b.Id] == nil {
+		return // discarded
+	}
+	put(t.store, batches.key().u32(b.Id), b.Batch)
+	if b.EndedMs != 0 && b.openJobs == 0 {
+		t.retire(b)
+	}
+}
+
+func (t *tx) retire(b *Batch) {
+	delete(t.batches, b.Id)
+	t.store.Delete(liveBatches.key().u32(b.Id))
+}

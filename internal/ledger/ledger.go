@@ -1,0 +1,221 @@
+// Package ledger is the record of batches, jobs, attempts, disputes and
+// standing, and the rules by which it changes.
+//
+// Every coordinator applies the same log to its own Ledger, so the package
+// reads no clock, socket or random source: time and chance arrive in the Entry.
+// Commands say only what happened ("this attempt committed that root"). What
+// follows from it is decided here, in rules.go, which is the place to start.
+//
+// Open jobs, live batches and the fleet are held in memory and written through
+// to a store. Everything else is only in the store, so memory does not grow
+// with history.
+package ledger
+
+import (
+	"math/rand/v2"
+
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Ledger is not safe for concurrent use. The records that it hands out are
+// its own: read them, and only until the next Apply.
+type Ledger struct {
+	counters *ledgerpb.Counters
+	batches  map[uint32]*Batch
+	jobs     map[JobID]*pb.Job
+	attempts map[uint64]Held // running or committed, in an open job
+	workers  []*Worker       // by id, from 1
+	byName   map[workerName]*Worker
+	owners   map[string]*pb.Owner
+	tokens   map[string]*pb.Token
+}
+
+// JobID places a job in its batch.
+type JobID struct{ Batch, Index uint32 }
+
+// IDOf returns a job's id.
+func IDOf(job *pb.Job) JobID { return JobID{job.Batch, job.Index} }
+
+// Held is an attempt that a worker is running, or whose trace it must keep.
+type Held struct {
+	*pb.Attempt
+	Job *pb.Job
+}
+
+// Task returns what the attempt's worker may know of it.
+func (h Held) Task() *pb.Task { return &pb.Task{Attempt: h.Id, Spec: h.Job.Spec} }
+
+// Ask returns the question that the attempt has yet to answer, or nil.
+func (h Held) Ask() *pb.Ask {
+	if !Awaited(h.Attempt) {
+		return nil
+	}
+	return &pb.Ask{Attempt: h.Id, Serial: h.Serial, Root: h.Root, Question: h.Question}
+}
+
+// An Entry is a proposal, with what the log adds to it.
+type Entry struct {
+	Term     uint64
+	NowMs    int64
+	Seed     [32]byte
+	Proposal *ledgerpb.Proposal
+}
+
+// Changes says what an entry touched, so that nobody has to scan for it.
+type Changes struct {
+	// Jobs includes those that the entry closed.
+	Jobs []*pb.Job
+	// Workers whose record or orders may differ now.
+	Workers []uint32
+	// Blobs that the ledger did not name before.
+	Blobs []*pb.Content
+}
+
+// Load rebuilds the ledger from a store, which may be empty.
+func Load(r Reader) *Ledger {
+	l := &Ledger{
+		counters: &ledgerpb.Counters{},
+		batches:  map[uint32]*Batch{},
+		jobs:     map[JobID]*pb.Job{},
+		attempts: map[uint64]Held{},
+		byName:   map[workerName]*Worker{},
+		owners:   map[string]*pb.Owner{},
+		tokens:   map[string]*pb.Token{},
+	}
+	if c := get[ledgerpb.Counters](r, counters.key()); c != nil {
+		l.counters = c
+	}
+	for _, owner := range scan[pb.Owner](r, owners.key(), nil) {
+		l.owners[owner.Name] = owner
+	}
+	for _, token := range scan[pb.Token](r, tokens.key(), nil) {
+		l.tokens[token.Id] = token
+	}
+	for _, worker := range scan[pb.Worker](r, workers.key(), nil) {
+		l.addWorker(worker)
+	}
+	for k := range r.Scan(liveBatches.key(), liveBatches.key().end()) {
+		batch := get[pb.Batch](r, batches.key().bytes(k[1:]))
+		l.batches[batch.Id] = &Batch{Batch: batch}
+	}
+	for k := range r.Scan(openJobs.key(), openJobs.key().end()) {
+		l.open(get[pb.Job](r, jobs.key().bytes(k[1:])))
+	}
+	return l
+}
+
+// Apply carries out an entry's commands and everything that follows from them.
+// The caller commits w atomically, so a verdict, its blame and the job's next
+// state are saved together or not at all. A command that no longer fits, being
+// late or repeated, does nothing.
+func (l *Ledger) Apply(w Writer, e Entry) Changes {
+	if term := e.Proposal.Term; term != 0 && term != e.Term {
+		return Changes{} // decided by a leader that has since been deposed
+	}
+	t := &tx{Ledger: l, store: w, nowMs: e.NowMs, rand: rand.New(rand.NewChaCha8(e.Seed))}
+	for _, command := range e.Proposal.Commands {
+		t.do(command)
+		for len(t.unsettled) > 0 {
+			job := t.unsettled[0]
+			t.unsettled = t.unsettled[1:]
+			t.settle(job)
+		}
+	}
+	return t.save()
+}
+
+// tx is the ledger in the middle of one entry.
+type tx struct {
+	*Ledger
+	store Writer
+	nowMs int64
+	rand  *rand.Rand
+
+	unsettled    []*pb.Job
+	dirtyJobs    orderedSet[*pb.Job]
+	dirtyBatches orderedSet[*Batch]
+	dirtyWorkers orderedSet[*Worker]
+	told         orderedSet[uint32]
+	blobs        []*pb.Content
+}
+
+func (t *tx) do(command *ledgerpb.Command) {
+	switch c := command.Kind.(type) {
+	case *ledgerpb.Command_Stage:
+		t.stage(c.Stage)
+	case *ledgerpb.Command_Stop:
+		t.stop(t.batches[c.Stop.Batch], c.Stop.Reason)
+	case *ledgerpb.Command_Discard:
+		t.discard(t.batches[c.Discard.Batch])
+	case *ledgerpb.Command_AddToken:
+		t.addToken(c.AddToken)
+	case *ledgerpb.Command_Enrol:
+		t.enrol(c.Enrol)
+	case *ledgerpb.Command_Tested:
+		t.tested(c.Tested)
+	case *ledgerpb.Command_Grant:
+		t.grant(c.Grant)
+	case *ledgerpb.Command_Commit:
+		t.commit(c.Commit)
+	case *ledgerpb.Command_Fail:
+		t.fail(c.Fail)
+	case *ledgerpb.Command_Revoke:
+		t.revoke(c.Revoke)
+	case *ledgerpb.Command_Answered:
+		t.answered(c.Answered)
+	case *ledgerpb.Command_Silence:
+		t.silence(c.Silence)
+	}
+}
+
+// reconsider has the rules applied to a job once the current command is done.
+func (t *tx) reconsider(job *pb.Job) {
+	t.unsettled = append(t.unsettled, job)
+	t.dirtyJobs.add(job)
+}
+
+// save writes each record that the entry changed, once.
+func (t *tx) save() Changes {
+	for _, job := range t.dirtyJobs.items {
+		put(t.store, jobs.key().job(IDOf(job)), job)
+	}
+	for _, batch := range t.dirtyBatches.items {
+		t.saveBatch(batch)
+	}
+	for _, worker := range t.dirtyWorkers.items {
+		put(t.store, workers.key().u32(worker.Id), worker.Worker)
+		t.told.add(worker.Id)
+	}
+	put(t.store, counters.key(), t.counters)
+	return Changes{Jobs: t.dirtyJobs.items, Workers: t.told.items, Blobs: t.blobs}
+}
+
+// orderedSet remembers the order of insertion, because a map's order would
+// differ between nodes.
+type orderedSet[T comparable] struct {
+	items []T
+	has   map[T]bool
+}
+
+func (s *orderedSet[T]) add(item T) {
+	if s.has == nil {
+		s.has = map[T]bool{}
+	}
+	if !s.has[item] {
+		s.has[item] = true
+		s.items = append(s.items, item)
+	}
+}
+
+// Job returns an open job, or nil.
+func (l *Ledger) Job(id JobID) *pb.Job { return l.jobs[id] }
+
+// Attempt returns an attempt that its worker still holds.
+func (l *Ledger) Attempt(id uint64) (Held, bool) {
+	held, ok := l.attempts[id]
+	return held, ok
+}
+
+// Horizon returns the id that the next attempt will get.
+func (l *Ledger) Horizon() uint64 { return l.counters.Attempt + 1 }

@@ -1,0 +1,281 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/referee"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// Referee is the owner of every trusted replay.
+	Referee = "referee"
+
+	// MaxAttempts is where a job that keeps losing its workers is given up.
+	MaxAttempts = 64
+
+	// One delivery in this many also has a stretch drawn at random re-run.
+	sampleOneIn = 16
+
+	// A batch stops once this many jobs have failed and none is accepted.
+	hopelessFailures = 10
+)
+
+// settle takes every step that a job's attempts allow. It looks only at how
+// things stand, so the order in which they came about cannot matter.
+func (t *tx) settle(job *pb.Job) {
+	if t.jobs[IDOf(job)] == nil {
+		return
+	}
+	if job.Result == nil {
+		if reason := t.deadEnd(job); reason != "" {
+			t.end(job, &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: reason})
+			return
+		}
+		if vouchers := t.agreement(job); vouchers != nil {
+			t.askForOutput(job, vouchers)
+		}
+	}
+	// Disputes go on after acceptance, to name those who were only refuted.
+	if job.Result == nil || job.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED {
+		t.openDisputes(job)
+	}
+	if job.Result != nil && !slices.ContainsFunc(job.Attempts, questioned) {
+		t.credit(job)
+		t.close(job)
+	}
+}
+
+// stands reports whether an attempt has committed a root and is not refuted.
+// Only a ruling on it, a failed check or a trusted replay refutes it: never
+// silence, and never a majority.
+func stands(job *pb.Job, a *pb.Attempt) bool {
+	if !committed(a) || a.Verdict != 0 || a.CheckFailed {
+		return false
+	}
+	return trusted(a) || !slices.ContainsFunc(job.Attempts, func(replay *pb.Attempt) bool {
+		return trusted(replay) && stands(job, replay) && differ(a, replay)
+	})
+}
+
+// vouches reports whether an attempt counts in favour of its root. A convicted
+// machine's attempt does not, though it still blocks every other root.
+func (l *Ledger) vouches(job *pb.Job, a *pb.Attempt) bool {
+	return stands(job, a) && l.believed(l.Worker(a.Worker))
+}
+
+// agreement returns the attempts on whose word a job may be accepted, or nil.
+// It takes two owners, and that no other root stands: otherwise two colluders
+// would outvote an honest worker.
+func (l *Ledger) agreement(job *pb.Job) []*pb.Attempt {
+	var first *pb.Attempt
+	var vouchers []*pb.Attempt
+	for _, a := range job.Attempts {
+		if !stands(job, a) {
+			continue
+		}
+		if first == nil {
+			first = a
+		} else if differ(first, a) {
+			return nil
+		}
+		if l.vouches(job, a) {
+			vouchers = append(vouchers, a)
+		}
+	}
+	if len(vouchers) < 2 || len(ownersOf(vouchers)) < 2 || awaitsReplay(job) {
+		return nil
+	}
+	return vouchers
+}
+
+// awaitsReplay reports whether only a trusted replay can move a job on: it was
+// drawn for one, a worker says that its program fails, or a root that cannot
+// be disputed stands against another.
+func awaitsReplay(job *pb.Job) bool {
+	needed := job.Drawn
+	for _, a := range job.Attempts {
+		if trusted(a) && stands(job, a) {
+			return false
+		}
+		needed = needed || a.State == failed || deadlocked(job, a)
+	}
+	return needed
+}
+
+// deadlocked reports whether a stands, will not defend itself, and is opposed.
+func deadlocked(job *pb.Job, a *pb.Attempt) bool {
+	return a.Silent && stands(job, a) && slices.ContainsFunc(job.Attempts, func(b *pb.Attempt) bool {
+		return stands(job, b) && differ(a, b)
+	})
+}
+
+// A Need is the attempts that a job lacks.
+type Need struct {
+	// Runs on untrusted machines.
+	Runs int
+	// A run on a trusted one.
+	Replay bool
+	// Attempts under way beyond those needed: backups.
+	Spare int
+}
+
+// Needs returns what a job lacks, if every attempt under way goes well. In a
+// dispute that is one more run: winning proves a step, not a result.
+func (l *Ledger) Needs(job *pb.Job) Need {
+	if job.Result != nil {
+		return Need{}
+	}
+	if awaitsReplay(job) {
+		return Need{Replay: !slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool {
+			return trusted(a) && a.State == Granted
+		})}
+	}
+	lacking := 2
+	for _, a := range job.Attempts {
+		if !l.vouches(job, a) {
+			continue
+		}
+		lacking = min(lacking, 1)
+		// A pair is no use unless one of the two can hand over the output.
+		if !a.Silent && slices.ContainsFunc(job.Attempts, func(b *pb.Attempt) bool {
+			return b.Owner != a.Owner && !differ(a, b) && l.vouches(job, b)
+		}) {
+			lacking = 0
+		}
+	}
+	running := count(job.Attempts, func(a *pb.Attempt) bool { return a.State == Granted })
+	return Need{Runs: max(0, lacking-running), Spare: max(0, running-lacking)}
+}
+
+// Kinship is how close a worker is to a job's earlier attempts.
+type Kinship int
+
+const (
+	// Stranger: the worker's owner is new to the job.
+	Stranger Kinship = iota
+	// SameOwner: its owner has had an attempt, which no longer counts.
+	SameOwner
+	// SameWorker: so has the worker itself.
+	SameWorker
+	// Barred: its owner has an attempt that counts, and a second would not.
+	Barred
+)
+
+// Kinship says whether w may run a job, and how good a choice it is, if the
+// attempt replacing (which may be nil) is first revoked.
+func (l *Ledger) Kinship(job *pb.Job, w *Worker, replacing *pb.Attempt) Kinship {
+	kinship := Stranger
+	for _, a := range job.Attempts {
+		switch {
+		case a.Owner != w.Party():
+		case a.State == Granted && a != replacing, l.vouches(job, a) && !a.Silent:
+			return Barred
+		case a.Worker == w.Id:
+			kinship = SameWorker
+		default:
+			kinship = max(kinship, SameOwner)
+		}
+	}
+	return kinship
+}
+
+// deadEnd returns why a job can never be accepted, if that is so.
+func (l *Ledger) deadEnd(job *pb.Job) string {
+	for _, a := range job.Attempts {
+		if trusted(a) && a.State == failed {
+			return "the program failed: " + a.Error
+		}
+		if trusted(a) && deadlocked(job, a) {
+			return "two trusted replays disagree, and one has lost its trace"
+		}
+	}
+	if len(job.Attempts) < MaxAttempts || slices.ContainsFunc(job.Attempts, questioned) {
+		return ""
+	}
+	if need := l.Needs(job); need.Runs > 0 || need.Replay {
+		return fmt.Sprintf("no result after %d attempts", MaxAttempts)
+	}
+	return ""
+}
+
+// askForOutput has one of the vouchers deliver, unless one is at it.
+func (t *tx) askForOutput(job *pb.Job, vouchers []*pb.Attempt) {
+	var latest *pb.Attempt // the likeliest to be online
+	for _, a := range vouchers {
+		if a.Purpose == delivery {
+			return
+		}
+		if available(a) && (latest == nil || a.EndedMs >= latest.EndedMs) {
+			latest = a
+		}
+	}
+	if latest != nil {
+		t.ask(latest, delivery, referee.Delivery(job.Spec, t.rand.IntN(sampleOneIn) == 0, t.rand.Uint64()))
+	}
+}
+
+// delivered accepts a's output if a is still among those who agree.
+func (t *tx) delivered(job *pb.Job, a *pb.Attempt, output *pb.Content) {
+	vouchers := t.agreement(job)
+	if job.Result != nil || !slices.Contains(vouchers, a) {
+		return
+	}
+	if len(output.Inline) > 0 {
+		t.store.Set(outputs.key().job(IDOf(job)), output.Inline)
+	}
+	t.useBlob(output)
+	t.end(job, &pb.Result{
+		Outcome: pb.Outcome_OUTCOME_ACCEPTED,
+		Output:  &pb.Content{Sha256: output.Sha256, Size: output.Size},
+		Root:    a.Root,
+		Owners:  ownersOf(vouchers),
+	})
+}
+
+// end gives a job its one outcome, and stops the work that nobody needs now.
+func (t *tx) end(job *pb.Job, result *pb.Result) {
+	if job.Result != nil {
+		return
+	}
+	job.Result, result.EndedMs = result, t.nowMs
+	t.reconsider(job)
+	b := t.batches[job.Batch]
+	for _, a := range job.Attempts {
+		switch {
+		case a.State == Granted:
+			t.takeBack(Held{a, job}, cancelled)
+		case a.Purpose == delivery:
+			t.withdraw(a)
+		case trusted(a) && a.State == failed:
+			b.Failed++
+		}
+	}
+	switch result.Outcome {
+	case pb.Outcome_OUTCOME_ACCEPTED:
+		b.Accepted++
+	case pb.Outcome_OUTCOME_BOTH_WRONG:
+		b.BothWrong++
+	default:
+		b.Unresolved++
+	}
+	t.tally(b)
+	if b.Failed >= hopelessFailures && b.Accepted == 0 {
+		t.stop(b, fmt.Sprintf("the batch was stopped because its first %d jobs all failed", b.Failed))
+	}
+}
+
+func trusted(a *pb.Attempt) bool { return a.Owner == Referee }
+
+func differ(a, b *pb.Attempt) bool { return !bytes.Equal(a.Root, b.Root) }
+
+func ownersOf(attempts []*pb.Attempt) []string {
+	names := make([]string, len(attempts))
+	for i, a := range attempts {
+		names[i] = a.Owner
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// What earns suspicion, in thousandths of a timeout.
+const (
+	forGivingBack = 250
+	forTimeout    = 1000
+	forLostRoot   = 2000 // another root was accepted, and no dispute could say why
+	forGarbage    = 4000 // what followed a drift was no drift
+
+	// SuspectMilli is the suspicion from which a machine gets less work.
+	SuspectMilli = 3000
+	maxMilli     = 30_000
+
+	// One outage fails all that a machine holds. Timeouts this close together
+	// are taken for one spell, and those after the first count a tenth.
+	spellMs = 5000
+)
+
+// A machine's drift rate is a moving average over about this many runs. Past
+// one half it is benched, until it has passed this many tests in a row.
+const (
+	driftWindow       = 8
+	passesAfterBench  = 3
+	benchedDriftMilli = 500
+)
+
+// Admitted reports whether a machine's runs of a program count. The pool on the
+// coordinators is what the others are tested against.
+func (w *Worker) Admitted(program []byte) bool {
+	a := w.Admission(program)
+	return w.Owner == Referee || a != nil && a.PassesNeeded == 0
+}
+
+// Admission returns a machine's record for a program, or nil if it has never
+// been tested on it.
+func (w *Worker) Admission(program []byte) *pb.Admission {
+	for _, a := range w.Admissions {
+		if bytes.Equal(a.Program, program) {
+			return a
+		}
+	}
+	return nil
+}
+
+// Benched reports whether a machine is kept from a program because it drifts.
+func (w *Worker) Benched() bool {
+	return slices.ContainsFunc(w.Admissions, func(a *pb.Admission) bool { return a.PassesNeeded > 0 })
+}
+
+// Suspect reports whether a machine has earned enough suspicion to get less work.
+func (w *Worker) Suspect() bool { return w.SuspicionMilli >= SuspectMilli }
+
+func (t *tx) tested(c *ledgerpb.Tested) {
+	w := t.Worker(c.Worker)
+	if w == nil || w.Admission(c.Program).GetTestedMs() != c.AfterMs {
+		return
+	}
+	a := w.Admission(c.Program)
+	if a == nil {
+		a = &pb.Admission{Program: c.Program, PassesNeeded: 1}
+		w.Admissions = append(w.Admissions, a)
+	}
+	a.TestedMs = max(t.nowMs, a.TestedMs+1)
+	switch {
+	case !c.Passed:
+		// One failure is bad luck. After more, one pass would be too.
+		a.Failures++
+		a.PassesNeeded = max(a.PassesNeeded, min(a.Failures, passesAfterBench))
+	case a.PassesNeeded == 1:
+		a.PassesNeeded, a.Failures, a.DriftMilli = 0, 0, a.DriftMilli/2
+	case a.PassesNeeded > 1:
+		a.PassesNeeded--
+	}
+	t.dirtyWorkers.add(w)
+}
+
+func (t *tx) suspect(worker uint32, milli uint32) {
+	w := t.Worker(worker)
+	if since := t.nowMs - w.SuspectedMs; milli <= forTimeout && since >= 0 && since < spellMs {
+		milli /= 10
+	} else {
+		w.SuspectedMs = t.nowMs
+	}
+	w.SuspicionMilli = min(maxMilli, w.SuspicionMilli+milli)
+	t.dirtyWorkers.add(w)
+}
+
+func (t *tx) noteDrift(w *Worker, program []byte) {
+	w.Drifts++
+	if a := w.Admission(program); a != nil {
+		a.DriftMilli += (1000 - a.DriftMilli) / driftWindow
+		if a.DriftMilli > benchedDriftMilli {
+			a.PassesNeeded = passesAfterBench
+		}
+	}
+	t.dirtyWorkers.add(w)
+}
+
+func (t *tx) convict(w *Worker) {
+	w.Faults++
+	if w.Hold != pb.Hold_HOLD_CONVICTED {
+		w.Hold = pb.Hold_HOLD_CONVICTED
+		t.disbelieve(w)
+	}
+	t.dirtyWorkers.add(w)
+}
+
+// disbelieve takes a machine's work away, and has the jobs that leaned on its
+// word look for another. It is still asked to defend what it has committed.
+func (t *tx) disbelieve(w *Worker) {
+	for _, h := range slices.Clone(w.Held) {
+		if h.State == Granted {
+			t.takeBack(h, cancelled)
+		} else {
+			t.reconsider(h.Job)
+		}
+	}
+}
+
+// credit updates the standing of those who worked on a job, as it closes.
+func (t *tx) credit(job *pb.Job) {
+	if job.Result.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
+		return
+	}
+	for _, a := range job.Attempts {
+		switch {
+		case a.Verdict != 0:
+		case a.State == failed, committed(a) && !bytes.Equal(a.Root, job.Result.Root):
+			t.suspect(a.Worker, forLostRoot)
+		case committed(a) && !a.Silent:
+			w := t.Worker(a.Worker)
+			w.Vouched++
+			w.SuspicionMilli = w.SuspicionMilli * 15 / 16
+			if admission := w.Admission(job.Spec.Program); admission != nil {
+				admission.DriftMilli = admission.DriftMilli * (driftWindow - 1) / driftWindow
+			}
+			t.dirtyWorkers.add(w)
+		}
+	}
+}
