@@ -1,0 +1,155 @@
+// Package dispatch decides who runs what next, and when to stop waiting.
+//
+// Only the leader has a Dispatcher, and all that it knows is soft state: a new
+// leader starts a new one from the ledger, with every timeout afresh. That is
+// why time without a leader never counts against a worker. Its decisions are
+// mere proposals, which the ledger checks again, so a mistake here can waste
+// time but cannot accept a result or blame anyone.
+//
+// The caller alternates: Plan, have the commands applied, Plan again.
+package dispatch
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Patience is how long the leader waits on the shortest of jobs. It waits
+// longer in proportion to a job's measured run time.
+type Patience struct {
+	// For a running attempt to make progress.
+	Progress time.Duration
+	// For the answer to a question.
+	Answer time.Duration
+}
+
+// DefaultPatience allows dozens of retries over a link that loses a fifth of
+// its messages.
+var DefaultPatience = Patience{Progress: 10 * time.Second, Answer: 5 * time.Second}
+
+const (
+	// MaxTick is the most that one Plan advances the dispatcher's clock. If the
+	// leader is paused or overloaded, its timeouts slow down with it.
+	MaxTick = 100 * time.Millisecond
+
+	// maxCommands bounds a plan, and so an entry of the log.
+	maxCommands = 2048
+
+	// A batch that is half submitted for this long has lost its submitter.
+	abandonedAfterMs = 60 * 60 * 1000
+)
+
+// A Dispatcher is not safe for concurrent use.
+type Dispatcher struct {
+	ledger   *ledger.Ledger
+	patience Patience
+	rand     *rand.Rand
+	now      time.Duration // since this leader took over, less its own pauses
+	sweptAt  time.Duration
+
+	machines  []*machine               // by worker id, from 1
+	nodeHeard map[uint32]time.Duration // when each node last relayed
+	typical   map[string]float64       // the fleet's median pace, by program
+	slots     int                      // of present, untrusted machines
+	queued    int                      // attempts granted and not committed
+	hungry    []*machine
+
+	queues  map[uint32]*queue // by batch
+	replays pool              // jobs that wait for a trusted machine
+	virtual time.Duration     // the clock of fair queueing
+
+	staleJobs     []*pb.Job
+	staleMachines []*machine
+	plan          []*ledgerpb.Command
+}
+
+// New returns a dispatcher for l. Workers must not be able to guess the seed.
+func New(l *ledger.Ledger, patience Patience, seed [32]byte) *Dispatcher {
+	d := &Dispatcher{
+		ledger: l, patience: patience, rand: rand.New(rand.NewChaCha8(seed)),
+		nodeHeard: map[uint32]time.Duration{}, typical: map[string]float64{}, queues: map[uint32]*queue{},
+	}
+	for _, id := range l.OpenJobs() {
+		d.staleJobs = append(d.staleJobs, l.Job(id))
+	}
+	return d
+}
+
+// Notice takes note of what an entry of the log changed.
+func (d *Dispatcher) Notice(changes ledger.Changes) {
+	d.staleJobs = append(d.staleJobs, changes.Jobs...)
+	for _, id := range changes.Workers {
+		d.markStale(d.machine(id))
+	}
+}
+
+// Plan returns the commands that are due. elapsed is the time since the last
+// call, and wallMs serves only for the deadlines that users set.
+func (d *Dispatcher) Plan(store ledger.Reader, elapsed time.Duration, wallMs int64) []*ledgerpb.Command {
+	d.now += min(elapsed, MaxTick)
+	d.plan = nil
+	queues := d.openQueues(wallMs)
+
+	for _, job := range d.staleJobs {
+		d.learnFrom(job)
+		d.file(job)
+	}
+	d.staleJobs = nil
+
+	if d.now-d.sweptAt >= d.sweepInterval() {
+		d.sweep(queues)
+	}
+	for _, m := range d.staleMachines {
+		d.forecast(m)
+	}
+	d.staleMachines = d.staleMachines[:0]
+
+	d.feed(store, queues)
+	return d.plan
+}
+
+// openQueues returns a queue for each running batch, and ends overdue batches.
+func (d *Dispatcher) openQueues(wallMs int64) []*queue {
+	var queues []*queue
+	for _, b := range d.ledger.Batches() {
+		age, deadline := wallMs-b.SubmittedMs, b.Options.GetDeadlineAfterMs()
+		switch {
+		case !ledger.Whole(b.Batch) && age > abandonedAfterMs:
+			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Discard{Discard: &ledgerpb.Discard{Batch: b.Id}}})
+		case !ledger.Running(b.Batch):
+		case deadline > 0 && age >= deadline:
+			stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch's deadline passed"}
+			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Stop{Stop: stop}})
+		default:
+			if d.queues[b.Id] == nil {
+				d.queues[b.Id] = &queue{batch: b.Batch}
+			}
+			queues = append(queues, d.queues[b.Id])
+		}
+	}
+	for id, q := range d.queues {
+		if !ledger.Running(q.batch) {
+			delete(d.queues, id)
+		}
+	}
+	return queues
+}
+
+func (d *Dispatcher) propose(c *ledgerpb.Command) { d.plan = append(d.plan, c) }
+
+func (d *Dispatcher) full() bool { return len(d.plan) >= maxCommands }
+
+// Present returns the slots of each worker that is in touch, by id.
+func (d *Dispatcher) Present() map[uint32]uint32 {
+	present := map[uint32]uint32{}
+	for _, m := range d.machines {
+		if m.present {
+			present[m.id] = uint32(m.slots)
+		}
+	}
+	return present
+}

@@ -1,0 +1,211 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// How long a job holds out for an owner, and then a machine, that is new to it.
+const (
+	sameOwnerAfter  = 300 * time.Millisecond
+	sameWorkerAfter = 3 * time.Second
+)
+
+// A queue is a running batch's supply of work.
+//
+// A job's two attempts are granted apart: the first puts it in the pool of
+// halves, and any other owner's machine may draw it from there. An owner with
+// most of the fleet finds few halves of others, so it starts jobs until the
+// pool is full of its own, and then all other machines do nothing but finish
+// them. That is the best pairing there is, with no owner ever counted.
+type queue struct {
+	batch   *pb.Batch
+	halves  pool
+	repairs pool        // jobs that need another run, after a dispute or a timeout
+	late    []straggler // from the last sweep, latest first
+	service time.Duration
+
+	// Within one plan.
+	starting uint32         // jobs that it starts
+	misses   map[string]int // by owner
+	urgent   bool
+}
+
+// file puts a job in the pool that its needs call for.
+func (d *Dispatcher) file(job *pb.Job) {
+	var need ledger.Need
+	if len(job.Attempts) < ledger.MaxAttempts {
+		need = d.ledger.Needs(job)
+	}
+	d.replays.set(job, need.Replay, d.now)
+	if q := d.queues[job.Batch]; q != nil {
+		half := len(job.Attempts) == 0 || len(job.Attempts) == 1 && need.Runs == 1
+		q.halves.set(job, need.Runs > 0 && half, d.now)
+		q.repairs.set(job, need.Runs > 0 && !half, d.now)
+	}
+}
+
+// feed grants attempts to the machines that want them: in random order, idle
+// slots first, one each in turn.
+func (d *Dispatcher) feed(store ledger.Reader, queues []*queue) {
+	queues = d.rank(queues)
+	if len(queues) == 0 && len(d.replays.entries) == 0 {
+		return
+	}
+	d.rand.Shuffle(len(d.hungry), func(i, j int) { d.hungry[i], d.hungry[j] = d.hungry[j], d.hungry[i] })
+	for _, idleOnly := range []bool{true, false} {
+		for turn := slices.Clone(d.hungry); len(turn) > 0; {
+			turn = slices.DeleteFunc(turn, func(m *machine) bool {
+				return d.full() || idleOnly && m.queued >= m.slots || !d.wants(m) || !d.serve(store, queues, m)
+			})
+		}
+	}
+	d.hungry = slices.DeleteFunc(d.hungry, func(m *machine) bool {
+		m.listed = d.wants(m)
+		return !m.listed
+	})
+}
+
+// rank readies the queues that have work to give, and puts them in order.
+func (d *Dispatcher) rank(queues []*queue) []*queue {
+	if len(queues) == 0 {
+		return nil
+	}
+	lowest := slices.MinFunc(queues, func(a, b *queue) int { return cmp.Compare(a.priority(), b.priority()) }).priority()
+	queues = slices.DeleteFunc(queues, func(q *queue) bool {
+		q.starting, q.misses = 0, map[string]int{}
+		q.urgent = q.priority() > lowest || d.young(q)
+		return q.unstarted() == 0 && len(q.halves.entries)+len(q.repairs.entries)+len(q.late) == 0
+	})
+	slices.SortStableFunc(queues, d.compare)
+	return queues
+}
+
+// young batches go ahead of their equals, so that a small one need not wait
+// behind the night. A batch is young until it has started a job for each slot.
+func (d *Dispatcher) young(q *queue) bool { return int(q.batch.Started+q.starting) <= max(64, d.slots) }
+
+func (d *Dispatcher) compare(a, b *queue) int {
+	age := func(q *queue) int {
+		if d.young(q) {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Or(cmp.Compare(b.priority(), a.priority()), cmp.Compare(age(a), age(b)), cmp.Compare(a.service, b.service))
+}
+
+func (q *queue) priority() int32 { return q.batch.Options.GetPriority() }
+
+func (q *queue) unstarted() uint32 { return q.batch.Jobs - q.batch.Started - q.starting }
+
+// serve plans one grant for m, from the first queue that has one for it.
+func (d *Dispatcher) serve(store ledger.Reader, queues []*queue, m *machine) bool {
+	w := d.ledger.Worker(m.id)
+	if w.Trusted {
+		job := d.replays.take(d.rand, d.suits(m, w))
+		if job != nil {
+			d.grant(job, m, true)
+		}
+		return job != nil
+	}
+	// If a few of an owner's machines find nothing, so will its thousand others.
+	const enoughMisses = 8
+	for i, q := range queues {
+		if q.misses[w.Owner] >= enoughMisses || !slices.ContainsFunc(q.batch.Programs, w.Admitted) {
+			continue
+		}
+		job, urgent := d.offer(store, q, m, w)
+		if job == nil {
+			q.misses[w.Owner]++
+			continue
+		}
+		// Start-time fair queueing: a batch saves up no credit while it is idle.
+		d.virtual = max(d.virtual, q.service)
+		q.service = d.virtual + d.grant(job, m, urgent)
+		for ; i+1 < len(queues) && d.compare(queues[i], queues[i+1]) > 0; i++ {
+			queues[i], queues[i+1] = queues[i+1], queues[i]
+		}
+		return true
+	}
+	return false
+}
+
+// offer returns the job of q that m should run next, or nil.
+func (d *Dispatcher) offer(store ledger.Reader, q *queue, m *machine, w *ledger.Worker) (job *pb.Job, urgent bool) {
+	suits := d.suits(m, w)
+	if job := q.repairs.take(d.rand, suits); job != nil {
+		return job, true
+	}
+	// The pool is kept stocked: with only the latest job in it, two colluders
+	// could pair up by asking one after the other.
+	stock := len(q.halves.entries) + int(q.starting)
+	if stock < max(4, d.slots/2) {
+		job = d.start(store, q, m, w)
+	}
+	if job == nil {
+		job = q.halves.take(d.rand, suits)
+	}
+	if job == nil && stock < 8*d.slots+64 {
+		job = d.start(store, q, m, w)
+	}
+	if job == nil {
+		return d.relieve(q, m, w), true
+	}
+	return job, q.urgent
+}
+
+// start returns the batch's next job, if m can run it. One that m cannot run is
+// started for others to draw, lest it hold up those behind it.
+func (d *Dispatcher) start(store ledger.Reader, q *queue, m *machine, w *ledger.Worker) *pb.Job {
+	if q.unstarted() == 0 {
+		return nil
+	}
+	job := ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: q.batch.Started + q.starting})
+	q.starting++
+	if !m.fits(w, job.Spec) {
+		d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{Batch: job.Batch, Index: job.Index}}})
+		return nil
+	}
+	return job
+}
+
+func (d *Dispatcher) suits(m *machine, w *ledger.Worker) func(waiting) bool {
+	return func(e waiting) bool {
+		switch waited := d.now - e.since; d.ledger.Kinship(e.job, w, nil) {
+		case ledger.Stranger:
+		case ledger.SameOwner:
+			return waited >= sameOwnerAfter && m.fits(w, e.job.Spec)
+		case ledger.SameWorker:
+			return waited >= sameWorkerAfter && m.fits(w, e.job.Spec)
+		default:
+			return false
+		}
+		return m.fits(w, e.job.Spec)
+	}
+}
+
+// grant plans an attempt and returns its expected run time. The job and the
+// machine are looked at again in the next plan, in case the ledger says no.
+func (d *Dispatcher) grant(job *pb.Job, m *machine, urgent bool) time.Duration {
+	d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{
+		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Attempts)), Worker: m.id, Urgent: urgent,
+	}}})
+	if d.ledger.Job(ledger.IDOf(job)) != nil {
+		d.staleJobs = append(d.staleJobs, job)
+	}
+	d.markStale(m)
+	run := d.runTime(m, job.Spec)
+	d.queued++
+	m.queued++
+	m.cover += min(run, lead)
+	if w := d.ledger.Worker(m.id); w.Suspect() {
+		m.restUntil = d.now + run + rest(w, run)
+	}
+	return run
+}

@@ -1,0 +1,196 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// lead is the work kept queued for each slot: enough to ride out a lost
+	// message or an election. Being a time, it queues a dozen short runs, and
+	// nothing behind a long one until that is nearly done.
+	lead = 2 * time.Second
+
+	// Bounds on what is queued, whatever speed a machine claims.
+	maxDepthPerSlot = 64
+	maxAheadInFleet = 20_000
+
+	// MaxSlots is the most that one worker may offer.
+	MaxSlots = 1024
+)
+
+// A machine is what the leader has seen of a worker.
+type machine struct {
+	id      uint32
+	node    uint32 // that it is connected to
+	present bool
+	heardAt time.Duration
+
+	slots         int
+	maxStateBytes uint64
+	draining      bool
+
+	paces     map[string]*pace // by program
+	learnedTo uint64           // the last attempt that paces took in
+	watches   map[uint64]*watch
+	restUntil time.Duration
+
+	// From the last forecast, and the grants planned since.
+	queued int
+	cover  time.Duration // slot time within the lead that is spoken for
+
+	stale, listed bool // in staleMachines; in hungry
+}
+
+// A watch is what the leader has seen of one attempt.
+type watch struct {
+	// since is when it last advanced, reached a slot, or was asked a question.
+	since  time.Duration
+	serial uint32
+
+	started bool
+	step    uint64
+	ran     time.Duration // up to that step
+
+	left time.Duration // of its own work, at the last forecast
+	due  time.Duration // when it should commit
+}
+
+func (d *Dispatcher) machine(id uint32) *machine {
+	for len(d.machines) < int(id) {
+		d.machines = append(d.machines, &machine{id: uint32(len(d.machines) + 1), slots: 1, heardAt: d.now})
+	}
+	return d.machines[id-1]
+}
+
+func (d *Dispatcher) watch(m *machine, attempt uint64) *watch {
+	if m.watches[attempt] == nil {
+		if m.watches == nil {
+			m.watches = map[uint64]*watch{}
+		}
+		m.watches[attempt] = &watch{since: d.now}
+	}
+	return m.watches[attempt]
+}
+
+func (d *Dispatcher) markStale(m *machine) {
+	if !m.stale {
+		m.stale = true
+		d.staleMachines = append(d.staleMachines, m)
+	}
+}
+
+// Hear takes in what a node has heard from its workers. A node calls in even
+// with nothing to tell, to show that it is alive.
+func (d *Dispatcher) Hear(node uint32, pulses []*ledgerpb.Pulse) {
+	d.nodeHeard[node] = d.now
+	for _, p := range pulses {
+		if d.ledger.Worker(p.Worker) == nil {
+			continue
+		}
+		m := d.machine(p.Worker)
+		if p.Gone {
+			m.present = m.present && m.node != node // it may have moved already
+			continue
+		}
+		m.node, m.present, m.heardAt = node, true, d.now
+		m.slots = int(min(max(p.Capacity.GetSlots(), 1), MaxSlots))
+		m.maxStateBytes, m.draining = p.Capacity.GetMaxStateBytes(), p.Capacity.GetDraining()
+		for _, progress := range p.Progress {
+			d.hearProgress(m, progress)
+		}
+		for _, attempt := range p.Answering {
+			if w := m.watches[attempt]; w != nil {
+				w.since = d.now
+			}
+		}
+		d.markStale(m)
+	}
+}
+
+// hearProgress renews a lease only if the step has moved. It may move back,
+// when a restarted worker resumes from a checkpoint.
+func (d *Dispatcher) hearProgress(m *machine, p *pb.Progress) {
+	h, ok := d.ledger.Attempt(p.Attempt)
+	if !ok || h.Worker != m.id || h.State != ledger.Granted {
+		return
+	}
+	w, step := d.watch(m, p.Attempt), min(p.Step, h.Job.Spec.Steps)
+	if !w.started || step != w.step {
+		w.started, w.step, w.since = true, step, d.now
+		w.ran = time.Duration(min(p.RunUs, uint64(longest/time.Microsecond))) * time.Microsecond
+	}
+}
+
+// forecast works out when each of a machine's attempts should commit, and
+// whether it should have another. It returns them in the order they will run.
+func (d *Dispatcher) forecast(m *machine) []ledger.Held {
+	m.stale = false
+	queue := d.ledger.Worker(m.id).Queue()
+	d.queued += len(queue) - m.queued
+	m.queued, m.cover = len(queue), 0
+
+	started := 0
+	for i, h := range queue {
+		if d.watch(m, h.Id).started {
+			copy(queue[started+1:], queue[started:i])
+			queue[started] = h
+			started++
+		}
+	}
+	freeIn := make([]time.Duration, min(m.slots, len(queue))) // by slot
+	for i, h := range queue {
+		w := m.watches[h.Id]
+		if i >= m.slots && !w.started && m.present {
+			w.since = d.now // waiting for a slot is no lack of progress
+		}
+		w.left = d.timeLeft(m, h.Job.Spec, w)
+		slot := i
+		if i >= len(freeIn) {
+			slot = slices.Index(freeIn, slices.Min(freeIn))
+		}
+		freeIn[slot] += w.left
+		w.due = d.now + freeIn[slot]
+		m.cover += min(w.left, lead)
+	}
+	if !m.listed && d.wants(m) {
+		m.listed = true
+		d.hungry = append(d.hungry, m)
+	}
+	return queue
+}
+
+// wants reports whether a machine should be given another attempt now.
+func (d *Dispatcher) wants(m *machine) bool {
+	if !m.present || m.draining {
+		return false
+	}
+	switch w := d.ledger.Worker(m.id); {
+	case !d.ledger.MayWork(w):
+		return false
+	case w.Suspect():
+		return m.queued == 0 && d.now >= m.restUntil
+	case m.queued < m.slots:
+		return true
+	case m.paces == nil && m.queued >= 2*m.slots:
+		return false // it has yet to show that it finishes anything
+	}
+	return m.cover < time.Duration(m.slots)*lead && m.queued < m.slots*maxDepthPerSlot &&
+		d.queued < d.slots+maxAheadInFleet
+}
+
+// rest returns how long a suspect machine waits between attempts: from one run
+// time, growing with the square of its suspicion.
+func rest(w *ledger.Worker, run time.Duration) time.Duration {
+	over := time.Duration(w.SuspicionMilli-ledger.SuspectMilli)/1000 + 1
+	return min(max(run, 100*time.Millisecond), time.Hour) * over * over
+}
+
+// fits reports whether a machine can run a job at all.
+func (m *machine) fits(w *ledger.Worker, spec *pb.Spec) bool {
+	return w.Admitted(spec.Program) && (m.maxStateBytes == 0 || spec.StateBytes <= m.maxStateBytes)
+}

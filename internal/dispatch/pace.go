@@ -1,0 +1,95 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/twinstep/twinstep/internal/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// longest caps every estimate, so that sums of them cannot overflow.
+	longest = 30 * 24 * time.Hour
+
+	// A run's own progress is a better guide than its machine's past runs once
+	// it has gone on this long.
+	telling = 50 * time.Millisecond
+)
+
+// Work is a job's size, in units that only compare within one program.
+func Work(spec *pb.Spec) float64 { return float64(spec.Steps) * float64(max(spec.StateBytes, 1)) }
+
+// A pace is a machine's recent time per unit of work. Keeping the two sums apart
+// lets long runs outweigh short ones, which are mostly overhead.
+type pace struct{ ns, work float64 }
+
+func (p *pace) add(ran time.Duration, work float64) {
+	const kept = 0.75
+	p.ns, p.work = p.ns*kept+float64(ran), p.work*kept+work
+}
+
+// learnFrom takes in the run times of a job's newly committed attempts.
+func (d *Dispatcher) learnFrom(job *pb.Job) {
+	for _, a := range job.Attempts {
+		m := d.machine(a.Worker)
+		if a.State != ledger.Committed || a.Id <= m.learnedTo {
+			continue
+		}
+		m.learnedTo = a.Id
+		program := string(job.Spec.Program)
+		p := m.paces[program]
+		if p == nil {
+			if m.paces == nil {
+				m.paces = map[string]*pace{}
+			}
+			p = &pace{}
+			m.paces[program] = p
+		}
+		p.add(time.Duration(max(a.RunUs, 1))*time.Microsecond, Work(job.Spec))
+
+		// Nudging toward each sample finds the median, which no few machines
+		// can move by lying.
+		const nudge = 1.05
+		switch typical, sample := d.typical[program], p.ns/p.work; {
+		case typical == 0:
+			d.typical[program] = sample
+		case sample > typical:
+			d.typical[program] = min(sample, typical*nudge)
+		default:
+			d.typical[program] = max(sample, typical/nudge)
+		}
+	}
+}
+
+// typicalRun returns how long a job takes on the fleet's median machine, if
+// anything has been measured.
+func (d *Dispatcher) typicalRun(spec *pb.Spec) (time.Duration, bool) {
+	typical, known := d.typical[string(spec.Program)]
+	return duration(typical * Work(spec)), known
+}
+
+// runTime returns how long a job should take on m. With nothing measured it
+// guesses just long enough that nothing is queued behind the job.
+func (d *Dispatcher) runTime(m *machine, spec *pb.Spec) time.Duration {
+	if p := m.paces[string(spec.Program)]; p != nil {
+		return duration(p.ns / p.work * Work(spec))
+	}
+	if typical, known := d.typicalRun(spec); known {
+		return typical
+	}
+	return lead
+}
+
+// timeLeft estimates the rest of an attempt's run. One that should have ended
+// by now is expected to take as long again as it is overdue.
+func (d *Dispatcher) timeLeft(m *machine, spec *pb.Spec, w *watch) time.Duration {
+	share := float64(w.step) / float64(spec.Steps)
+	whole := d.runTime(m, spec)
+	if w.step > 0 && w.ran >= telling {
+		whole = duration(float64(w.ran) / share)
+	}
+	left := duration(float64(whole)*(1-share)) - (d.now - w.since)
+	return max(left, -left)
+}
+
+func duration(ns float64) time.Duration { return time.Duration(min(ns, float64(longest))) }

@@ -1,0 +1,118 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// Several heartbeats of an idle worker.
+	absentAfter = 15 * time.Second
+	// Several of a node's relays.
+	nodeLostAfter = 2 * time.Second
+	// A new leader times nobody out until workers have had time to find it.
+	settlingIn = 8 * time.Second
+	// One step of a program that has never been timed may take this long.
+	untimedStep = 5 * time.Minute
+	// The slowest download of an input that is waited for.
+	slowestBytesPerSecond = 256 << 10
+)
+
+// sweepInterval keeps sweeping to a few percent of a core, on any fleet.
+func (d *Dispatcher) sweepInterval() time.Duration {
+	return max(50*time.Millisecond, time.Duration(len(d.ledger.Workers()))*20*time.Microsecond)
+}
+
+// sweep visits every machine, for all that depends only on time passing.
+func (d *Dispatcher) sweep(queues []*queue) {
+	d.sweptAt, d.slots = d.now, 0
+	var tail []ledger.Held
+	for _, w := range d.ledger.Workers() {
+		m := d.machine(w.Id)
+		d.checkPresence(m)
+		if m.present && !w.Trusted && d.ledger.MayWork(w) {
+			d.slots += m.slots
+		}
+		for id := range m.watches {
+			if _, held := d.ledger.Attempt(id); !held {
+				delete(m.watches, id)
+			}
+		}
+		for _, h := range d.forecast(m) {
+			if d.overdue(m.watches[h.Id], d.progressPatience(h)) {
+				d.revoke(h, true)
+			} else if q := d.queues[h.Job.Batch]; q != nil && q.batch.Started == q.batch.Jobs && !w.Trusted {
+				tail = append(tail, h)
+			}
+		}
+		d.checkAnswers(m, w)
+	}
+	d.listStragglers(queues, tail)
+}
+
+// checkPresence notices a machine that has gone quiet. If its node went quiet
+// too, the fault is ours, and its timeouts start again.
+func (d *Dispatcher) checkPresence(m *machine) {
+	if !m.present {
+		return
+	}
+	if d.now-d.nodeHeard[m.node] > nodeLostAfter {
+		m.present = false
+		for _, w := range m.watches {
+			w.since = d.now
+		}
+	}
+	if d.now-m.heardAt > absentAfter {
+		m.present = false
+	}
+}
+
+func (d *Dispatcher) overdue(w *watch, patience time.Duration) bool {
+	return d.now-w.since > patience && d.now > settlingIn && !d.full()
+}
+
+// progressPatience lets a long run survive its worker's restart, and doubles
+// each time that a job times out, in case the job is to blame.
+func (d *Dispatcher) progressPatience(h ledger.Held) time.Duration {
+	spec := h.Job.Spec
+	patience := d.patience.Progress + time.Duration(spec.Input.GetSize()/slowestBytesPerSecond)*time.Second
+	if run, known := d.typicalRun(spec); known {
+		patience += run/4 + 4*run/time.Duration(spec.Steps)
+	} else {
+		patience += untimedStep
+	}
+	for _, a := range h.Job.Attempts {
+		if a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT {
+			patience = min(2*patience, longest)
+		}
+	}
+	return patience
+}
+
+// checkAnswers gives up on questions that have gone unanswered. An answer may
+// mean rebuilding states from a checkpoint, and may wait behind others.
+func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
+	var rebuilding time.Duration
+	for _, h := range worker.Held {
+		if !ledger.Awaited(h.Attempt) {
+			continue
+		}
+		w := d.watch(m, h.Id)
+		if w.serial != h.Serial {
+			w.serial, w.since = h.Serial, d.now
+		}
+		run := time.Duration(h.RunUs) * time.Microsecond
+		rebuilding += run/16 + 10*time.Millisecond
+		if d.overdue(w, d.patience.Answer+run/2+rebuilding) {
+			silence := &ledgerpb.Silence{Attempt: h.Id, Serial: h.Serial}
+			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: silence}})
+		}
+	}
+}
+
+func (d *Dispatcher) revoke(h ledger.Held, timedOut bool) {
+	d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Revoke{Revoke: &ledgerpb.Revoke{Attempt: h.Id, TimedOut: timedOut}}})
+}

@@ -1,0 +1,98 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// A change of plan must gain at least this, for what the messages cost.
+	worthMoving = 100 * time.Millisecond
+	// A run that has begun may merely have lost a report or two.
+	worthRacing = 400 * time.Millisecond
+	// Backups stop here, leaving a job's other attempts for real trouble.
+	maxAttemptsForBackup = ledger.MaxAttempts / 8
+)
+
+// A straggler is an attempt that its job is waiting for, in a batch that has
+// no jobs left to start.
+type straggler struct {
+	attempt uint64
+	due     time.Duration
+}
+
+func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
+	for _, q := range queues {
+		q.late = q.late[:0]
+	}
+	for _, h := range tail {
+		if len(h.Job.Attempts) >= maxAttemptsForBackup || !d.critical(h) {
+			continue
+		}
+		q := d.queues[h.Job.Batch]
+		q.late = append(q.late, straggler{h.Id, d.watchOf(h.Attempt).due})
+	}
+	for _, q := range queues {
+		slices.SortStableFunc(q.late, func(a, b straggler) int { return cmp.Compare(b.due, a.due) })
+	}
+}
+
+// critical reports whether a job would wait for h, given the backups it has.
+func (d *Dispatcher) critical(h ledger.Held) bool {
+	spare := d.ledger.Needs(h.Job).Spare
+	for _, a := range h.Job.Attempts {
+		if a.State == ledger.Granted && d.watchOf(a).due > d.watchOf(h.Attempt).due {
+			spare--
+		}
+	}
+	return spare <= 0
+}
+
+func (d *Dispatcher) watchOf(a *pb.Attempt) *watch { return d.watch(d.machine(a.Worker), a.Id) }
+
+// relieve returns a job that m would finish well before a straggler does, or
+// nil. A straggler still in a queue is moved. One that is running is raced, and
+// the ledger cancels the loser.
+func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) *pb.Job {
+	if len(q.late) == 0 || w.Suspect() || m.stale { // stale: it has just been given something
+		return nil
+	}
+	wait := d.waitAt(m, w, q)
+	const search = 16
+	for i, s := range q.late[:min(search, len(q.late))] {
+		h, ok := d.ledger.Attempt(s.attempt)
+		if !ok || h.State != ledger.Granted || !m.fits(w, h.Job.Spec) || d.ledger.Kinship(h.Job, w, h.Attempt) >= ledger.SameWorker {
+			continue
+		}
+		straggling := d.watchOf(h.Attempt)
+		theirs, ours := straggling.due-d.now, wait+d.runTime(m, h.Job.Spec)
+		if straggling.started && theirs < 2*ours+worthRacing || theirs < ours+ours/4+worthMoving {
+			continue
+		}
+		// One owner cannot have two attempts, so its own machine must take over.
+		if !straggling.started || h.Owner == w.Party() {
+			d.revoke(h, false)
+		}
+		q.late = slices.Delete(q.late, i, i+1)
+		return h.Job
+	}
+	return nil
+}
+
+// waitAt returns how long a job of q would wait at m if it went ahead of other
+// batches' jobs. Going ahead of its own batch's would gain that batch nothing.
+func (d *Dispatcher) waitAt(m *machine, w *ledger.Worker, q *queue) (wait time.Duration) {
+	if m.queued < m.slots {
+		return 0
+	}
+	for _, h := range w.Queue() {
+		if seen := d.watch(m, h.Id); seen.started || h.Urgent || h.Job.Batch == q.batch.Id {
+			wait += seen.left
+		}
+	}
+	return wait / time.Duration(m.slots)
+}
