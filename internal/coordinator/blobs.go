@@ -1,0 +1,220 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/internal/blob"
+	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/desk"
+	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	maxInputBytes = 4 << 30
+	// A blob that no record names is kept this long, for the entry that will.
+	orphanAge = 2 * time.Hour
+	// An answer opens no more states than this.
+	statesPerAnswer = 4
+)
+
+func (n *node) openBlobs(client *http.Client) (err error) {
+	if n.store, err = blob.Open(filepath.Join(n.dir, "blobs")); err != nil {
+		return err
+	}
+	var others []string
+	for i := range n.cfg.Nodes {
+		if i+1 != n.cfg.Node {
+			others = append(others, n.cfg.url(i+1))
+		}
+	}
+	n.blobs = blob.NewCluster(n.store, others, client, n.log)
+	return nil
+}
+
+// blobHandler serves blobs. A node is told only what this one holds, or two
+// that lacked a blob would ask each other for ever.
+func (n *node) blobHandler() http.Handler {
+	forNodes := blob.Handler(n.store, func(r *http.Request, _ blob.Digest, _ bool, _ int64) (string, error) {
+		peer, _ := identity.PeerOf(r.TLS)
+		return fmt.Sprint("node ", peer.Node), nil
+	}, nil)
+	forOthers := blob.Handler(n.store, n.authorizeBlob, func(ctx context.Context, d blob.Digest) error {
+		var named *pb.Content
+		n.view(func(_ *ledger.Ledger, r ledger.Reader) { named = ledger.ReadBlob(r, d[:]) })
+		if named == nil {
+			return blob.ErrMissing
+		}
+		return n.blobs.Fetch(ctx, d, int64(named.Size))
+	})
+	forOthers.Progress = func(uploader string, _ blob.Digest, _ int64) {
+		if id, err := strconv.ParseUint(uploader, 10, 32); err == nil {
+			if a := n.attendees.find(uint32(id)); a != nil {
+				a.uploading.Store(true)
+				a.wake()
+			}
+		}
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if peer, ok := identity.PeerOf(r.TLS); ok && !peer.IsWorker() {
+			forNodes.ServeHTTP(w, r)
+		} else {
+			forOthers.ServeHTTP(w, r)
+		}
+	})
+}
+
+func (n *node) authorizeBlob(r *http.Request, d blob.Digest, upload bool, size int64) (uploader string, err error) {
+	if peer, ok := identity.PeerOf(r.TLS); ok {
+		uploader, err = n.authorizeWorkerBlob(r.Context(), peer, d, upload, size)
+	} else {
+		uploader, err = n.authorizeLabBlob(r, upload, size)
+	}
+	if connect.CodeOf(err) == connect.CodeUnavailable {
+		err = errors.Join(blob.ErrUnavailable, err)
+	}
+	return uploader, err
+}
+
+func (n *node) authorizeLabBlob(r *http.Request, upload bool, size int64) (string, error) {
+	rule := mayRead
+	if upload {
+		rule = maySubmit
+	}
+	if size > maxInputBytes {
+		return "", fmt.Errorf("an input has at most %d bytes", int64(maxInputBytes))
+	}
+	c, err := n.admit(r, rule)
+	return "token " + c.token.GetId(), err
+}
+
+// authorizeWorkerBlob lets a worker read only the inputs of its own attempts,
+// and write only the states that it has been asked for.
+func (n *node) authorizeWorkerBlob(ctx context.Context, peer identity.Peer, d blob.Digest, upload bool, size int64) (string, error) {
+	if err := n.catchUp(ctx); err != nil {
+		return "", err
+	}
+	var worker uint32
+	var asked int
+	isInput := slices.ContainsFunc(n.admission.current(), func(t desk.Test) bool { return bytes.Equal(t.Probe.Spec.Input.Sha256, d[:]) })
+	n.view(func(l *ledger.Ledger, _ ledger.Reader) {
+		w := l.WorkerNamed(peer.Owner, peer.Name)
+		if !enrolled(w, peer) {
+			return
+		}
+		worker = w.Id
+		for _, h := range w.Held {
+			isInput = isInput || bytes.Equal(h.Job.Spec.Input.Sha256, d[:])
+			if ledger.Awaited(h.Attempt) && int64(h.Job.Spec.StateBytes) == size {
+				asked++
+			}
+		}
+	})
+	switch a := n.attendees.find(worker); {
+	case worker == 0:
+		return "", errEnrolAgain
+	case !upload && !isInput:
+		return "", errors.New("that is no input of yours")
+	case upload && a == nil:
+		return "", unavailable("upload to the node that you attend")
+	case upload && !a.uploads.allow(d, asked*statesPerAnswer):
+		return "", errors.New("no such state was asked for")
+	}
+	return strconv.Itoa(int(worker)), nil
+}
+
+// An uploadBudget keeps a worker from filling the disk with states that no
+// answer opens.
+type uploadBudget struct {
+	mu     sync.Mutex
+	unused map[blob.Digest]bool
+}
+
+func (b *uploadBudget) allow(d blob.Digest, limit int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if limit == 0 || !b.unused[d] && len(b.unused) >= limit {
+		return false
+	}
+	if b.unused == nil {
+		b.unused = map[blob.Digest]bool{}
+	}
+	b.unused[d] = true
+	return true
+}
+
+// refund is called when an answer has been judged.
+func (b *uploadBudget) refund() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	clear(b.unused)
+}
+
+// read returns content that the ledger names.
+func (n *node) read(ctx context.Context, c *pb.Content) ([]byte, error) {
+	if !content.IsBlob(c) {
+		return c.GetInline(), nil
+	}
+	f, err := n.blobs.Open(ctx, content.Digest(c), int64(c.Size))
+	return readAll(f, c, err)
+}
+
+// readUpload returns a blob that a worker or a client has sent to this node.
+func (n *node) readUpload(c *pb.Content) ([]byte, error) {
+	f, err := n.store.Open(content.Digest(c))
+	return readAll(f, c, err)
+}
+
+func readAll(f *os.File, c *pb.Content, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if info, err := f.Stat(); err != nil || uint64(info.Size()) != c.Size {
+		return nil, errors.Join(blob.ErrMismatch, err)
+	}
+	data := make([]byte, c.Size)
+	_, err = io.ReadFull(f, data)
+	return data, err
+}
+
+func (n *node) write(c *pb.Content, data []byte) error {
+	return n.store.Put(content.Digest(c), int64(c.Size), bytes.NewReader(data))
+}
+
+// spread returns once c, if it is a blob, is durable on a majority.
+func (n *node) spread(ctx context.Context, c *pb.Content) error {
+	if !content.IsBlob(c) {
+		return nil
+	}
+	return n.blobs.Spread(ctx, content.Digest(c), int64(c.Size))
+}
+
+func (n *node) sweepBlobs(ctx context.Context) {
+	for sleep(ctx, orphanAge/8) {
+		if n.catchUp(ctx) != nil {
+			continue
+		}
+		err := n.store.Sweep(func(d blob.Digest) (named bool) {
+			n.view(func(_ *ledger.Ledger, r ledger.Reader) { named = ledger.ReadBlob(r, d[:]) != nil })
+			return named
+		}, orphanAge)
+		if err != nil {
+			n.log.Warn("cannot sweep unused blobs", "error", err)
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/twinstep/twinstep/internal/catalog"
+	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/desk"
+	"github.com/twinstep/twinstep/internal/referee"
+	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// The bench is where answers wait for the referee. Large states have their own
+// line, bounded by memory, so that small jobs do not wait behind them.
+type bench struct{ small, large *semaphore.Weighted }
+
+// largeStatesBytes is the sum of the state sizes under examination. Each takes
+// a few times its state's size.
+const largeStatesBytes = 512 << 20
+
+func newBench() bench {
+	return bench{semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))), semaphore.NewWeighted(largeStatesBytes)}
+}
+
+func (b bench) enter(ctx context.Context, spec *pb.Spec) (leave func(), err error) {
+	line, weight := b.small, int64(1)
+	if spec.StateBytes > content.MaxInlineBytes {
+		line = b.large
+		weight = min(max(int64(spec.StateBytes), largeStatesBytes/int64(runtime.GOMAXPROCS(0))), largeStatesBytes)
+	}
+	return func() { line.Release(weight) }, line.Acquire(ctx, weight)
+}
+
+// examine has an answer judged and the finding logged. If anything goes wrong
+// on our side, the answer counts as lost and the worker sends it again.
+func (a *attendee) examine(ctx context.Context, answer desk.Answer) {
+	finding, err := a.node.judge(ctx, answer, a.peer.Certificate)
+	if err == nil {
+		a.uploads.refund()
+		a.node.outbox.add(answer.Found(finding))
+		return
+	}
+	a.node.log.Debug("an answer came to nothing", "worker", a.peer.Name, "attempt", answer.Attempt, "error", err)
+	select {
+	case a.dropped <- answer:
+	case <-ctx.Done():
+	}
+}
+
+func (n *node) judge(ctx context.Context, answer desk.Answer, certificate []byte) (*pb.Finding, error) {
+	spec := answer.Task.Spec
+	leave, err := n.bench.enter(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	p, err := n.program(spec.Program)
+	if err != nil {
+		return nil, err
+	}
+	input, err := n.read(ctx, spec.Input)
+	if err != nil {
+		return nil, err
+	}
+	finding, output, err := referee.Examine(ctx, p, referee.Case{
+		Job: trace.Job{Task: answer.Task, Input: input}, Ask: answer.Ask, Answer: answer.Answer,
+		Certificate: certificate, Load: n.readUpload,
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	// The log may name only blobs that are durable on a majority.
+	if content.IsBlob(finding.Output) {
+		if err := n.write(finding.Output, output); err != nil {
+			return nil, err
+		}
+	}
+	for _, c := range append([]*pb.Content{finding.Output}, finding.Ruling.GetEvidence().GetAnswer().GetStates()...) {
+		if err := n.spread(ctx, c); err != nil {
+			return nil, err
+		}
+	}
+	return finding, nil
+}
+
+func (n *node) program(digest []byte) (program.Program, error) {
+	p, ok := catalog.ByDigest(digest)
+	if !ok {
+		return nil, fmt.Errorf("this node has no program %x", digest)
+	}
+	return p, nil
+}

@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/replica"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// machine is a node as its replica sees it. Everything else that the node does
+// is set going from here, so nothing is shown to anyone before it is committed.
+type machine node
+
+func (m *machine) Load(r replica.Reader) error {
+	m.ledger = ledger.Load(r)
+	m.lead.resign()
+	for c := range ledger.ReadBlobs(r) {
+		m.blobs.Want(content.Digest(c), int64(c.Size))
+	}
+	m.attendees.each((*attendee).wake)
+	m.admission.bell.ring()
+	return nil
+}
+
+func (m *machine) Apply(w replica.Writer, e replica.Entry) []byte {
+	var proposal ledgerpb.Proposal
+	if err := proto.Unmarshal(e.Data, &proposal); err != nil {
+		panic(fmt.Sprintf("entry %d of the log is damaged: %v", e.Index, err))
+	}
+	changes := m.ledger.Apply(w, ledger.Entry{Term: e.Term, NowMs: e.Time.UnixMilli(), Seed: e.Seed, Proposal: &proposal})
+	for _, c := range changes.Blobs {
+		m.blobs.Want(content.Digest(c), int64(c.Size))
+	}
+	m.attendees.wake(changes.Workers)
+	m.lead.notice(changes)
+	if len(proposal.Commands) > 0 && proposal.Commands[0].GetStage() != nil {
+		m.admission.bell.ring()
+	}
+	return nil
+}

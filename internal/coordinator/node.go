@@ -1,0 +1,195 @@
+// Package coordinator wires the pure packages to the world, as one node.
+//
+// Every node keeps a replica of the ledger (machine.go), serves the lab and the
+// operator (lab.go, submit.go, operator.go), attends to the workers that dial it
+// (attend.go), referees their answers (examine.go), and runs a few trusted
+// replays (replay.go). What it learns goes to the log through its outbox. The
+// leader also runs the dispatcher (lead.go), which is the only work that is not
+// spread over all nodes.
+package coordinator
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinstep/twinstep/internal/blob"
+	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/replica"
+	"github.com/twinstep/twinstep/proto/twinstep/ledger/ledgerpbconnect"
+	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
+)
+
+// Bounds on one message from each kind of caller.
+const (
+	maxSubmitBytes  = 128 << 20
+	maxReportBytes  = 2 << 20
+	maxRelayBytes   = 64 << 20
+	maxRequestBytes = 64 << 10
+)
+
+type node struct {
+	cfg *Config
+	dir string
+	log *slog.Logger
+
+	replica *replica.Replica
+	ledger  *ledger.Ledger // reach it through view
+	ready   atomic.Bool    // it has caught up since it started, blobs included
+
+	store *blob.Store
+	blobs *blob.Cluster
+	peers []ledgerpbconnect.PeerServiceClient // by node, from 1
+
+	attendees roster
+	outbox    *outbox
+	pulses    *pulses
+	lead      leadership
+	admission admission
+	bench     bench
+	submits   chan struct{} // one token for each submission being read
+}
+
+// Run runs a node until ctx ends or its disk fails. The data directory may be
+// intact, old or empty.
+func Run(ctx context.Context, cfg *Config, dataDir string, log *slog.Logger) error {
+	apiTLS, peerServerTLS, peerClientTLS, err := cfg.CA.NodeTLS(cfg.Node, cfg.Nodes...)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", cfg.listenAddress())
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	n := &node{
+		cfg: cfg, dir: dataDir, log: log,
+		outbox: newOutbox(), pulses: newPulses(), lead: newLeadership(), admission: newAdmission(), bench: newBench(),
+		submits: make(chan struct{}, 4),
+	}
+	peerClient := newPeerClient(peerClientTLS)
+	defer peerClient.CloseIdleConnections()
+	if err := n.openBlobs(peerClient); err != nil {
+		return err
+	}
+	for i := range cfg.Nodes {
+		n.peers = append(n.peers, ledgerpbconnect.NewPeerServiceClient(peerClient, cfg.url(i+1), noCompression))
+	}
+	n.replica, err = replica.Open(replica.Config{
+		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.replicaAddresses(), Dir: filepath.Join(dataDir, "ledger"),
+		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost,
+	}, (*machine)(n))
+	if err != nil {
+		return err
+	}
+	log.Info("coordinator started", "node", cfg.Node, "address", cfg.Nodes[cfg.Node-1])
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.serve(ctx, listener, apiTLS) })
+	group.Go(func() error { return n.blobs.Run(ctx) })
+	group.Go(func() error { return n.runReplays(ctx) })
+	group.Go(func() error { return n.watch(ctx) })
+	for _, loop := range []func(context.Context){n.drainOutbox, n.relayPulses, n.dispatch, n.setTests, n.sweepBlobs} {
+		group.Go(func() error { loop(ctx); return nil })
+	}
+	return errors.Join(group.Wait(), n.replica.Close())
+}
+
+// Compression costs more than it saves on hashes and floats.
+var noCompression = connect.WithAcceptCompression("gzip", nil, nil)
+
+func newPeerClient(config *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig: config, ForceAttemptHTTP2: true, TLSHandshakeTimeout: 5 * time.Second,
+		DialContext: (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		HTTP2:       &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 3 * time.Second},
+	}}
+}
+
+func (n *node) serve(ctx context.Context, listener net.Listener, config *tls.Config) error {
+	mux := http.NewServeMux()
+	limit := func(bytes int) connect.HandlerOption {
+		return connect.WithHandlerOptions(connect.WithReadMaxBytes(bytes), connect.WithCompression("gzip", nil, nil))
+	}
+	mux.Handle(twinstepv1connect.NewLabServiceHandler(lab{n}, limit(maxRequestBytes)))
+	_, submit := twinstepv1connect.NewLabServiceHandler(lab{n}, limit(maxSubmitBytes))
+	mux.Handle(twinstepv1connect.LabServiceSubmitProcedure, n.inTurn(submit))
+	mux.Handle(twinstepv1connect.NewOperatorServiceHandler(operator{n}, limit(maxRequestBytes)))
+	mux.Handle(twinstepv1connect.NewFleetServiceHandler(fleet{n}, limit(maxReportBytes)))
+	mux.Handle(ledgerpbconnect.NewPeerServiceHandler(peer{n}, limit(maxRelayBytes)))
+
+	outer := http.NewServeMux()
+	outer.Handle("/", n.guard(mux))
+	outer.Handle(blob.PathPrefix, n.blobHandler())
+
+	var requests inFlight
+	server := &http.Server{
+		Handler: requests.track(outer), TLSConfig: config,
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: 64, MaxReadFrameSize: 16 << 10,
+			SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second,
+		},
+		ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
+	}
+	defer requests.wait() // the replica must outlive them
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		server.Close()
+		return err
+	}
+	return nil
+}
+
+// watch follows the replica's health. A node that cannot reach the log sends
+// its workers elsewhere, rather than leave them with orders that go stale.
+func (n *node) watch(ctx context.Context) error {
+	// A blob that no node has must not keep every node from serving the rest.
+	const blobPatience = time.Minute
+	// An election is no reason to move ten thousand workers.
+	const outOfTouchPatience = 2 * time.Second
+	missing, fetchedAt, touchedAt := 0, time.Now(), time.Now()
+	for sleep(ctx, 50*time.Millisecond) {
+		if err := n.replica.Err(); err != nil {
+			return fmt.Errorf("node %d has stopped: %w", n.cfg.Node, err)
+		}
+		status := n.replica.Status()
+		if status.InTouch {
+			touchedAt = time.Now()
+		} else if time.Since(touchedAt) > outOfTouchPatience {
+			n.attendees.each(func(a *attendee) { a.dismiss() })
+		}
+		if n.ready.Load() {
+			continue
+		}
+		if now := n.blobs.Missing(); now != missing || status.State == replica.Recovering {
+			missing, fetchedAt = now, time.Now()
+		}
+		if status.State != replica.Recovering && (missing == 0 || time.Since(fetchedAt) > blobPatience) {
+			n.log.Info("caught up", "applied", status.Applied, "missing_blobs", missing)
+			n.ready.Store(true)
+		}
+	}
+	return nil
+}
+
+// view runs f on the ledger as this node has it, which may lag behind the log.
+func (n *node) view(f func(*ledger.Ledger, ledger.Reader)) {
+	n.replica.View(func(r replica.Reader) { f(n.ledger, r) })
+}
+
+// browse runs f on a snapshot of the ledger's store, for as long as it takes.
+func (n *node) browse(f func(ledger.Reader) error) error {
+	return n.replica.Browse(func(r replica.Reader) error { return f(r) })
+}

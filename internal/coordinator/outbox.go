@@ -1,0 +1,89 @@
+package coordinator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+const (
+	// An entry of the log costs far more than a command in it, so a busy node
+	// proposes no more often than this.
+	proposalGap = 20 * time.Millisecond
+
+	// Well below the replica's limit, so that one more command always fits.
+	proposalBytes = 1 << 20
+
+	proposeTimeout = 10 * time.Second
+)
+
+// The outbox holds workers' news until it is in the log. It needs no bound of
+// its own: a desk hands over each thing that the ledger waits for only once.
+// If the node dies, the workers tell another.
+type outbox struct {
+	mu       sync.Mutex
+	commands []*ledgerpb.Command
+	bell     bell
+}
+
+func newOutbox() *outbox { return &outbox{bell: newBell()} }
+
+func (o *outbox) add(commands ...*ledgerpb.Command) {
+	if len(commands) == 0 {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.commands = append(o.commands, commands...)
+	o.bell.ring()
+}
+
+func (o *outbox) take() []*ledgerpb.Command {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	commands := o.commands
+	o.commands = nil
+	return commands
+}
+
+func (n *node) drainOutbox(ctx context.Context) {
+	for n.outbox.bell.wait(ctx, time.Hour) {
+		began := time.Now()
+		for commands := n.outbox.take(); len(commands) > 0 && ctx.Err() == nil; {
+			count := fitting(commands)
+			if err := n.propose(ctx, 0, commands[:count]...); err != nil {
+				sleep(ctx, proposalGap) // it may have been logged; twice does no harm
+				continue
+			}
+			commands = commands[count:]
+		}
+		sleep(ctx, proposalGap-time.Since(began))
+	}
+}
+
+// fitting returns how many of the messages make up one proposal.
+func fitting[M proto.Message](messages []M) (count int) {
+	for size := 0; count < len(messages) && size < proposalBytes; count++ {
+		size += proto.Size(messages[count])
+	}
+	return count
+}
+
+// propose returns nil once the commands are committed and applied here. A term
+// other than 0 makes them void unless they are logged in it.
+func (n *node) propose(ctx context.Context, term uint64, commands ...*ledgerpb.Command) error {
+	data, err := proto.Marshal(&ledgerpb.Proposal{Term: term, Commands: commands})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
+	defer cancel()
+	if _, err := n.replica.Propose(ctx, data); err != nil {
+		return unavailable("node %d could not write to the log: %w", n.cfg.Node, err)
+	}
+	return nil
+}

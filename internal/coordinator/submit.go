@@ -1,0 +1,191 @@
+package coordinator
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/internal/batchfile"
+	"github.com/twinstep/twinstep/internal/blob"
+	"github.com/twinstep/twinstep/internal/catalog"
+	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/dispatch"
+	"github.com/twinstep/twinstep/internal/identity"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	maxJobs  = 1_000_000
+	maxSteps = 1 << 40
+)
+
+// inTurn bounds the submissions that are in memory at once.
+func (n *node) inTurn(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case n.submits <- struct{}{}:
+			defer func() { <-n.submits }()
+			next.ServeHTTP(w, r)
+		case <-r.Context().Done():
+		}
+	})
+}
+
+func (s lab) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	if err := checkBatch(req); err != nil {
+		return nil, invalid("%w", err)
+	}
+	jobs, err := s.checkJobs(req.Jobs)
+	if err != nil {
+		return nil, err
+	}
+	header := describe(req, jobs)
+	batch := s.batch(req.Batch)
+	if batch == nil {
+		if err := s.stage(ctx, header, jobs); err != nil {
+			return nil, err
+		}
+		batch = s.batch(req.Batch)
+	}
+	switch {
+	case batch == nil:
+		return nil, unavailable("another submission named %q got in the way", req.Batch)
+	case !bytes.Equal(batch.Digest, header.Digest):
+		return nil, connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("batch %q already exists with other jobs", req.Batch))
+	}
+	return &pb.SubmitResponse{Batch: batch}, nil
+}
+
+func checkBatch(req *pb.SubmitRequest) error {
+	switch share := req.Options.GetTrustedShare(); {
+	case len(req.Jobs) == 0 || len(req.Jobs) > maxJobs:
+		return fmt.Errorf("a batch has 1 to %d jobs, not %d", maxJobs, len(req.Jobs))
+	case !(share >= 0 && share <= 1):
+		return errors.New("the trusted share lies between 0 and 1")
+	case req.Options.GetDeadlineAfterMs() < 0:
+		return errors.New("the deadline has passed already")
+	}
+	return identity.CheckName("batch", req.Batch)
+}
+
+func (s lab) checkJobs(jobs []*pb.NewJob) ([]*ledgerpb.StagedJob, error) {
+	staged := make([]*ledgerpb.StagedJob, len(jobs))
+	names := make(map[string]bool, len(jobs))
+	sizes := stateSizes{}
+	for i, job := range jobs {
+		spec, err := s.specify(job, sizes)
+		if names[job.Name] {
+			err = fmt.Errorf("the name %q is used twice", job.Name)
+		}
+		if errors.Is(err, blob.ErrMissing) {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the input of %q was not uploaded to this node", job.Name))
+		}
+		if err != nil {
+			refusal := connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("job %d: %w", i+1, err))
+			if detail, err := connect.NewErrorDetail(&pb.RefusedJob{Index: uint32(i), Reason: err.Error()}); err == nil {
+				refusal.AddDetail(detail)
+			}
+			return nil, refusal
+		}
+		names[job.Name] = true
+		staged[i] = &ledgerpb.StagedJob{Name: job.Name, Spec: spec}
+	}
+	return staged, nil
+}
+
+// stateSizes spares reading a large input once for every job that shares it.
+type stateSizes map[sharedInput]uint64
+
+type sharedInput struct {
+	program string
+	digest  blob.Digest
+	size    uint64
+}
+
+func (s lab) specify(job *pb.NewJob, sizes stateSizes) (*pb.Spec, error) {
+	if err := batchfile.CheckJobName(job.Name); err != nil {
+		return nil, err
+	}
+	if job.Steps < 1 || job.Steps > maxSteps {
+		return nil, fmt.Errorf("steps must be 1 to %d", uint64(maxSteps))
+	}
+	digest, known := catalog.ByName(job.Program)
+	if !known {
+		return nil, fmt.Errorf("unknown program %q", job.Program)
+	}
+	p, err := s.program(digest)
+	if err != nil {
+		return nil, err
+	}
+
+	input := job.GetInput()
+	spec := &pb.Spec{Program: digest, Steps: job.Steps, Input: cmp.Or(job.GetInputBlob(), content.Of(input))}
+	if !content.Valid(spec.Input) || content.IsBlob(spec.Input) != (job.GetInputBlob() != nil) {
+		return nil, fmt.Errorf("an input is uploaded as a blob if, and only if, it is over %d bytes", content.MaxInlineBytes)
+	}
+	shared := sharedInput{job.Program, content.Digest(spec.Input), spec.Input.Size}
+	if content.IsBlob(spec.Input) {
+		if spec.StateBytes, known = sizes[shared]; known {
+			return spec, nil
+		}
+		if input, err = s.readUpload(spec.Input); err != nil {
+			return nil, err
+		}
+		defer func() { sizes[shared] = spec.StateBytes }()
+	}
+	size, err := p.StateSize(input)
+	spec.StateBytes = uint64(size)
+	return spec, err
+}
+
+// describe returns the record that a batch starts with.
+func describe(req *pb.SubmitRequest, jobs []*ledgerpb.StagedJob) *pb.Batch {
+	batch := &pb.Batch{Name: req.Batch, Options: req.Options, Jobs: uint32(len(jobs))}
+	hash := sha256.New()
+	var line []byte
+	for _, job := range jobs {
+		line = append(append(line[:0], job.Name...), 0)
+		line = append(append(line, job.Spec.Program...), job.Spec.Input.Sha256...)
+		hash.Write(binary.BigEndian.AppendUint64(line, job.Spec.Steps))
+		if !slices.ContainsFunc(batch.Programs, func(p []byte) bool { return bytes.Equal(p, job.Spec.Program) }) {
+			batch.Programs = append(batch.Programs, job.Spec.Program)
+		}
+	}
+	batch.Digest = hash.Sum(nil)
+	return batch
+}
+
+// stage logs the jobs, longest first so that the night ends on short ones. If
+// the node dies midway, nobody has seen the batch, and a retry completes it.
+func (s lab) stage(ctx context.Context, batch *pb.Batch, jobs []*ledgerpb.StagedJob) error {
+	durable := map[blob.Digest]bool{}
+	for _, job := range jobs {
+		if input := job.Spec.Input; content.IsBlob(input) && !durable[content.Digest(input)] {
+			if err := s.spread(ctx, input); err != nil {
+				return unavailable("cannot store the input of %q: %w", job.Name, err)
+			}
+			durable[content.Digest(input)] = true
+		}
+	}
+	slices.SortStableFunc(jobs, func(a, b *ledgerpb.StagedJob) int {
+		return cmp.Compare(dispatch.Work(b.Spec), dispatch.Work(a.Spec))
+	})
+	for first := 0; first < len(jobs); {
+		count := fitting(jobs[first:])
+		stage := &ledgerpb.Stage{Batch: batch, First: uint32(first), Jobs: jobs[first : first+count]}
+		if err := s.propose(ctx, 0, &ledgerpb.Command{Kind: &ledgerpb.Command_Stage{Stage: stage}}); err != nil {
+			return err
+		}
+		first += count
+	}
+	return nil
+}
