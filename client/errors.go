@@ -3,6 +3,9 @@ package client
 import (
 	"errors"
 	"fmt"
+	"net"
+	"net/url"
+	"os"
 
 	"connectrpc.com/connect"
 
@@ -81,23 +84,17 @@ func hopeless(err error) bool {
 
 // cause returns what went wrong at one node, without the layers that carried it.
 func cause(err error) error {
-	for {
-		switch e := err.(type) {
-		case *connect.Error:
-			if e.Message() == "" {
-				return e
-			}
-			err = e.Unwrap()
-		case interface {
-			Timeout() bool
-			Unwrap() error
-		}: // those of net, url and os
-			if e.Timeout() {
-				return errNoAnswer
-			}
-			err = e.Unwrap()
-		default:
-			return err
-		}
+	if e, ok := errors.AsType[net.Error](err); ok && e.Timeout() {
+		return errNoAnswer
 	}
+	if e, ok := errors.AsType[*os.SyscallError](err); ok {
+		return e.Err
+	}
+	if e, ok := errors.AsType[*url.Error](err); ok {
+		return e.Err
+	}
+	if e, ok := err.(*connect.Error); ok && e.Message() != "" {
+		return e.Unwrap()
+	}
+	return err
 }

@@ -1,0 +1,196 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/internal/blob"
+	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/identity"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
+)
+
+// A fake is one node, with real TLS and a real blob store, but no ledger.
+type fake struct {
+	twinstepv1connect.UnimplementedLabServiceHandler
+	twinstepv1connect.UnimplementedOperatorServiceHandler
+
+	server *httptest.Server
+	store  *blob.Store
+	calls  atomic.Int32 // of the lab's API
+	puts   atomic.Int32 // that carry bytes
+	paused atomic.Bool
+	thaw   chan struct{}
+
+	// Set these before the first call.
+	refuse   func(ctx context.Context) error // runs before each call of the lab's API
+	results  []*pb.JobResult
+	pageSize int
+	blobs    http.Handler
+}
+
+func newCA(t testing.TB) *identity.CA {
+	ca, err := identity.NewCA()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return ca
+}
+
+// fakeCluster returns a client that tries the first node first.
+func fakeCluster(t testing.TB, size int) (*Client, []*fake) {
+	ca := newCA(t)
+	var nodes []*fake
+	for range size {
+		nodes = append(nodes, newFake(t, ca))
+	}
+	return clientOf(t, ca, nodes...), nodes
+}
+
+func clientOf(t testing.TB, ca *identity.CA, nodes ...*fake) *Client {
+	token := identity.Token{Pin: ca.Pin(), Secret: identity.NewSecret()}
+	for _, n := range nodes {
+		token.Nodes = append(token.Nodes, n.server.Listener.Addr().String())
+	}
+	c, err := New(token.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	c.preferred.Store(0)
+	return c
+}
+
+func newFake(t testing.TB, ca *identity.CA) *fake {
+	store, err := blob.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &fake{store: store, pageSize: 2, thaw: make(chan struct{}), refuse: func(context.Context) error { return nil }}
+	f.blobs = blob.Handler(store, func(r *http.Request, _ blob.Digest, upload bool, _ int64) (string, error) {
+		if r.Header.Get("Authorization") == "" {
+			return "", errors.New("no token")
+		}
+		if upload && r.ContentLength > 0 {
+			f.puts.Add(1)
+		}
+		return "lab", nil
+	}, nil)
+	mux := http.NewServeMux()
+	mux.Handle(twinstepv1connect.NewLabServiceHandler(f))
+	mux.Handle(twinstepv1connect.NewOperatorServiceHandler(f))
+	mux.HandleFunc(blob.PathPrefix, func(w http.ResponseWriter, r *http.Request) { f.blobs.ServeHTTP(w, r) })
+
+	var config *tls.Config
+	if config, _, _, err = ca.NodeTLS(1); err != nil {
+		t.Fatal(err)
+	}
+	f.server = httptest.NewUnstartedServer(mux)
+	f.server.Listener = pausableListener{f.server.Listener, f}
+	f.server.TLS, f.server.EnableHTTP2 = config, true
+	f.server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	f.server.StartTLS()
+	t.Cleanup(func() {
+		close(f.thaw)
+		f.server.CloseClientConnections()
+		f.server.Close()
+	})
+	return f
+}
+
+// A paused fake accepts connections and bytes, as a stopped process's kernel
+// does, but sends nothing.
+type pausableListener struct {
+	net.Listener
+	f *fake
+}
+
+func (l pausableListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return pausableConn{conn, l.f}, err
+}
+
+type pausableConn struct {
+	net.Conn
+	f *fake
+}
+
+func (c pausableConn) Write(b []byte) (int, error) {
+	if c.f.paused.Load() {
+		<-c.f.thaw
+	}
+	return c.Conn.Write(b)
+}
+
+func always(code connect.Code, message string) func(context.Context) error {
+	return func(context.Context) error { return connect.NewError(code, errors.New(message)) }
+}
+
+func (f *fake) enter(ctx context.Context) error {
+	f.calls.Add(1)
+	return f.refuse(ctx)
+}
+
+func (f *fake) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
+	return &pb.GetNodeResponse{State: pb.NodeState_NODE_STATE_FOLLOWER}, nil
+}
+
+// ListBatches ends one more job of three at each call.
+func (f *fake) ListBatches(ctx context.Context, r *pb.ListBatchesRequest) (*pb.ListBatchesResponse, error) {
+	if err := f.enter(ctx); err != nil {
+		return nil, err
+	}
+	return &pb.ListBatchesResponse{Batches: []*pb.Batch{{Name: r.Batch, Jobs: 3, Accepted: uint32(f.calls.Load())}}}, nil
+}
+
+func (f *fake) Submit(ctx context.Context, r *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	if err := f.enter(ctx); err != nil {
+		return nil, err
+	}
+	for i, job := range r.Jobs {
+		if c := job.GetInputBlob(); c != nil && !f.store.Has(content.Digest(c)) {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("a blob is missing"))
+		}
+		if job.Program == "unknown" {
+			err := connect.NewError(connect.CodeInvalidArgument, errors.New("refused"))
+			detail, _ := connect.NewErrorDetail(&pb.RefusedJob{Index: uint32(i), Reason: "no such program"})
+			err.AddDetail(detail)
+			return nil, err
+		}
+	}
+	return &pb.SubmitResponse{Batch: &pb.Batch{Name: r.Batch, Jobs: uint32(len(r.Jobs))}}, nil
+}
+
+func (f *fake) ListResults(ctx context.Context, r *pb.ListResultsRequest) (*pb.ListResultsResponse, error) {
+	if err := f.enter(ctx); err != nil {
+		return nil, err
+	}
+	from := len(r.Page) * f.pageSize // a page's token is its number, in unary
+	if to := from + f.pageSize; to < len(f.results) {
+		return &pb.ListResultsResponse{Results: f.results[from:to], NextPage: append(r.Page, 1)}, nil
+	}
+	return &pb.ListResultsResponse{Results: f.results[from:]}, nil
+}
+
+// accept adds an accepted job with this output.
+func (f *fake) accept(t testing.TB, name string, output []byte) {
+	c := content.Of(output)
+	if content.IsBlob(c) {
+		if _, _, err := f.store.Add(bytes.NewReader(output)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.results = append(f.results, &pb.JobResult{Name: name, Result: &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Output: c}})
+}
