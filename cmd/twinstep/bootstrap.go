@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinstep/twinstep/internal/coordinator"
+)
+
+func init() { register(forOperator, initCommand, coordinatorCommand) }
+
+func initCommand(a *app) *cobra.Command {
+	var nodes []string
+	command := &cobra.Command{
+		Use:   "init DIR --nodes HOST:PORT,...",
+		Short: "Write the configuration of a new cluster",
+		Long: `Makes a new cluster's CA, and writes node-1.conf, node-2.conf, ... and admin.token in
+DIR. All of them are secret. A cluster has 1, 3 or 5 nodes, and each may use its
+port and the nine after it.`,
+		Example: `  twinstep init config --nodes localhost:7400
+  twinstep init config --nodes a.lab.example:7400,b.lab.example:7400,c.lab.example:7400`,
+		Args: arguments("DIR"),
+		RunE: func(_ *cobra.Command, args []string) error {
+			dir := args[0]
+			if err := coordinator.Init(dir, nodes); errors.Is(err, coordinator.ErrBadConfig) || errors.Is(err, fs.ErrExist) {
+				return badInput(err)
+			} else if err != nil {
+				return err
+			}
+			a.line("Wrote the configuration of %s in %s. Start each on its machine:", count(len(nodes), "node"), dir)
+			for i, address := range nodes {
+				config := filepath.Join(dir, fmt.Sprintf("node-%d.conf", i+1))
+				a.line("  twinstep coordinator --config %s --data node-%d    # on %s", config, i+1, address)
+			}
+			a.line("Then:")
+			a.line("  export %s=$(cat %s)", tokenVariable, filepath.Join(dir, "admin.token"))
+			a.line("  twinstep cluster status")
+			return nil
+		},
+	}
+	command.Flags().StringSliceVar(&nodes, "nodes", nil, "where workers and clients reach each node, as `HOST:PORT,...` (required)")
+	command.MarkFlagRequired("nodes")
+	return command
+}
+
+func coordinatorCommand(*app) *cobra.Command {
+	var (
+		configFile, dataDir string
+		logs                logging
+	)
+	command := &cobra.Command{
+		Use:   "coordinator --config FILE --data DIR",
+		Short: "Run one node of the cluster",
+		Long: `Runs one node until it is stopped. The same command serves the first start, a
+restart, and a start on an empty or old disk.`,
+		Example: `  twinstep coordinator --config config/node-1.conf --data /var/lib/twinstep`,
+		Args:    arguments(),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := coordinator.LoadConfig(configFile)
+			if err != nil {
+				return exit{err, exitBadInput, "`twinstep init` writes each node's configuration."}
+			}
+			ctx, stop := interruptible(cmd.Context())
+			defer stop()
+			context.AfterFunc(ctx, stop) // so that a second signal kills at once
+			if err := coordinator.Run(ctx, config, dataDir, logs.logger()); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+				return err
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&configFile, "config", "", "this node's `FILE` from init (required)")
+	command.Flags().StringVar(&dataDir, "data", "", "keep the log, the ledger and the blobs in `DIR` (required)")
+	command.MarkFlagRequired("config")
+	command.MarkFlagRequired("data")
+	command.MarkFlagDirname("data")
+	logs.addFlags(command)
+	return command
+}

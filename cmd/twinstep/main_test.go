@@ -1,0 +1,80 @@
+package main
+
+import (
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"github.com/twinstep/twinstep/internal/drill/local"
+	"github.com/twinstep/twinstep/internal/identity"
+)
+
+const scriptPatience = time.Minute
+
+// TestMain puts this test binary on the PATH as twinstep.
+func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"twinstep": main}) }
+
+// TestScripts runs testdata/*.txtar. In each, $ADDRESS is free for a node, and
+// $STRANGER is the token of an unknown cluster at that address.
+func TestScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir:                 "testdata",
+		RequireExplicitExec: true,
+		Setup: func(env *testscript.Env) error {
+			addresses, err := local.FreeAddresses(1)
+			if err != nil {
+				return err
+			}
+			env.Setenv("ADDRESS", addresses[0])
+			env.Setenv("STRANGER", identity.Token{Nodes: addresses}.String())
+			env.Setenv("GORACE", "atexit_sleep_ms=0")
+			return nil
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"exits": exits, "until": until, "capture": capture, "write": write,
+		},
+	})
+}
+
+// exits STATUS COMMAND... requires that exit status.
+func exits(ts *testscript.TestScript, _ bool, args []string) {
+	got := "exit status 0"
+	if err := ts.Exec(args[1], args[2:]...); err != nil {
+		got = err.Error()
+	}
+	if want := "exit status " + args[0]; got != want {
+		ts.Fatalf("got %s, want %s", got, want)
+	}
+}
+
+// until PATTERN COMMAND... repeats the command until its output matches.
+func until(ts *testscript.TestScript, _ bool, args []string) {
+	pattern := regexp.MustCompile("(?m)" + args[0])
+	for began := time.Now(); time.Since(began) < scriptPatience; time.Sleep(100 * time.Millisecond) {
+		if ts.Exec(args[1], args[2:]...) == nil && pattern.MatchString(ts.ReadFile("stdout")) {
+			return
+		}
+	}
+	ts.Fatalf("no match for %s within %v", args[0], scriptPatience)
+}
+
+// capture VARIABLE FILE PATTERN sets the variable to the pattern's first group.
+func capture(ts *testscript.TestScript, _ bool, args []string) {
+	match := regexp.MustCompile("(?m)" + args[2]).FindStringSubmatch(ts.ReadFile(args[1]))
+	if match == nil {
+		ts.Fatalf("no match for %s in %s", args[2], args[1])
+	}
+	ts.Setenv(args[0], match[1])
+}
+
+// write FILE COUNT TEXT writes the text so many times, with no line break.
+func write(ts *testscript.TestScript, _ bool, args []string) {
+	n, err := strconv.Atoi(args[1])
+	ts.Check(err)
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), []byte(strings.Repeat(args[2], n)), 0o600))
+}

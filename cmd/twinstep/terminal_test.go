@@ -1,0 +1,58 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func TestControlCharactersFromTheClusterNeverReachTheTerminal(t *testing.T) {
+	const hostile = "a\x1b]0;owned\a\r\u009b2J\u202e\x7f\U000e0001"
+	result := &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: hostile, Owners: []string{hostile}}
+	for _, asJSON := range []bool{false, true} {
+		var out strings.Builder
+		a := &app{out: bufio.NewWriter(&out), json: asJSON}
+		if err := resultView.print(a, these(&pb.JobResult{Name: hostile, Result: result})); err != nil {
+			t.Fatal(err)
+		}
+		if !asJSON {
+			a.tellJob(hostile, &pb.GetJobResponse{Job: &pb.Job{Result: result, Attempts: []*pb.Attempt{{Error: hostile}}}})
+		}
+		a.out.Flush()
+		if strings.ContainsFunc(out.String(), func(r rune) bool { return r != '\n' && (r < ' ' || r > '~') }) {
+			t.Errorf("got %q", out.String())
+		}
+		var line resultLine
+		if asJSON && (json.Unmarshal([]byte(out.String()), &line) != nil || line.Reason != hostile) {
+			t.Errorf("a script would read %q", line.Reason)
+		}
+	}
+}
+
+func TestATableIsAlignedAndDropsEmptyColumns(t *testing.T) {
+	tab := table{headers: []string{"NAME", "NOTE", "JOBS", "STATE"}}
+	tab.add("Ålesund", "", 7, "done")
+	tab.add("b", "", 40000, "")
+	var got strings.Builder
+	tab.write(&got, "")
+	_, rows, _ := strings.Cut(got.String(), "\n") // the header may be bold
+	if want := "Ålesund      7  done\nb        40000\n"; rows != want {
+		t.Errorf("got\n%swant\n%s", rows, want)
+	}
+}
+
+func TestTheRateCountsOnlyWhatWasSeenToHappen(t *testing.T) {
+	var p progress
+	began := time.Unix(1e9, 0)
+	if got, want := p.describe(&pb.Batch{Jobs: 1000, Accepted: 500}, began), "50%  500/1000"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	got := p.describe(&pb.Batch{Jobs: 1000, Accepted: 598, Unresolved: 2, OpenDisputes: 1}, began.Add(10*time.Second))
+	if want := "60%  600/1000  10.0 jobs/s  41s left  2 not accepted  1 dispute"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
