@@ -43,10 +43,9 @@ func (w *worker) compute(ctx context.Context, a agenda.Run) (*shelf.Trace, error
 	}
 	began := time.Now()
 	root, err := prover.Run(ctx, job, tape, func(step uint64) {
-		if w.mu.TryLock() { // there will be another chance in a few milliseconds
-			w.agenda.Progressed(a.ID, step)
-			w.mu.Unlock()
-		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.agenda.Progressed(a.ID, step)
 	})
 	if err != nil {
 		tape.Discard()

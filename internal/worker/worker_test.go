@@ -127,6 +127,7 @@ func TestAWorkerThatCannotWriteGivesAttemptsBackUntilItCan(t *testing.T) {
 		t.Error("the disk's failure was put down to the program")
 	}
 	os.Remove(obstacle)
+	c.until(func(r *pb.Report) bool { return !r.Capacity.Draining })
 	task, _ = oceanTask(2, 16, 10)
 	c.commit(task)
 }

@@ -176,24 +176,23 @@ func TestAFullDiskGivesWorkBackAndRestsLongerEachTime(t *testing.T) {
 	s.orders(run(9, 1, 2))
 	s.Failed(s.now, s.ids["run 1"], strings.Repeat("é", 4000)[1:], false)
 	s.says("held 1, held 2, fail 1, fail 2")
-	if r := s.last(); r.Capacity.Slots != 0 || r.Failures[0].InProgram {
-		t.Errorf("the report offers slots, or blames the program: %v", r)
+	if r := s.last(); !r.Capacity.Draining || r.Failures[0].InProgram {
+		t.Errorf("the report asks for work, or blames the program: %v", r)
 	}
 	if b, err := proto.Marshal(s.last()); err != nil || len(b) > 4000 {
 		t.Errorf("the report has %d bytes: %v", len(b), err)
 	}
 
 	s.orders(run(10, 9))
-	s.expect("run 1")
-	s.Disconnected(s.now)
+	s.says("held 9, fail 9")
 	s.wait(1300 * time.Millisecond)
-	s.expect("run 9")
-
-	s.Failed(s.now, s.ids["run 9"], "full", false)
-	s.connect()
 	s.orders(run(11, 10))
+	s.expect("run 1, run 10")
+
+	s.Failed(s.now, s.ids["run 10"], "full", false)
 	s.wait(1300 * time.Millisecond)
-	s.expect("")
+	s.orders(run(12, 11))
+	s.says("held 11, fail 11")
 }
 
 func TestAFailingProgramCostsNoRest(t *testing.T) {

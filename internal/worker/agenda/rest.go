@@ -16,18 +16,18 @@ const (
 )
 
 // A rest follows trouble with the machine, such as a full disk. The worker
-// offers no slots, so that it does not swallow and fail the whole batch.
+// asks for no work meanwhile, or it would swallow and fail the whole batch.
 type rest struct {
-	on    bool
-	until time.Time
-	last  time.Duration // zero once a run has succeeded
+	on     bool
+	reason string
+	until  time.Time
+	last   time.Duration // zero once a run has succeeded
 }
 
 func (a *Agenda) beginRest(now time.Time, reason string) {
-	a.giveBack(reason)
 	if !a.rest.on {
 		d := min(max(2*a.rest.last, firstRest), maxRest)
-		a.rest = rest{on: true, until: now.Add(a.jitter(d)), last: d}
+		a.rest = rest{on: true, reason: reason, until: now.Add(a.jitter(d)), last: d}
 		a.link.changed = true
 	}
 }
@@ -78,9 +78,5 @@ func (a *Agenda) planLeaving(now time.Time) {
 }
 
 func (a *Agenda) capacity() *pb.Capacity {
-	c := &pb.Capacity{MaxStateBytes: a.cfg.MaxStateBytes, Draining: a.drain.begun}
-	if !a.rest.on {
-		c.Slots = uint32(a.cfg.Slots)
-	}
-	return c
+	return &pb.Capacity{Slots: uint32(a.cfg.Slots), MaxStateBytes: a.cfg.MaxStateBytes, Draining: a.drain.begun || a.rest.on}
 }

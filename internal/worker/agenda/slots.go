@@ -104,6 +104,9 @@ func (a *Agenda) planRuns(now time.Time) {
 		a.giveBack("the worker is leaving")
 		return
 	}
+	if a.rest.on {
+		a.giveBack(a.rest.reason)
+	}
 	free := a.cfg.Slots - a.count(running)
 	for _, p := range a.probes {
 		if free > 0 && p.run == None && p.result == nil {
@@ -113,7 +116,7 @@ func (a *Agenda) planRuns(now time.Time) {
 		}
 	}
 	for _, t := range a.wanted {
-		if free <= 0 || a.rest.on {
+		if free <= 0 {
 			return
 		}
 		// A slot does not wait for an input while other work is ready.
@@ -146,7 +149,7 @@ func (t *attempt) lacksInput() bool {
 func (a *Agenda) planFetches() {
 	ahead := a.cfg.Slots + 1
 	for _, t := range a.wanted {
-		if ahead == 0 || a.rest.on {
+		if ahead == 0 {
 			return
 		}
 		if !t.queued() {
