@@ -18,6 +18,7 @@ type engine struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	inbox  chan raft.RPC
+	groups groups
 }
 
 // Raft knows nodes by number alone, so their addresses are free to change.
@@ -38,7 +39,7 @@ func (r *Replica) startRaft() {
 		HeartbeatTimeout:   r.tuning.silence,
 		LeaderLeaseTimeout: r.tuning.silence,
 		ElectionTimeout:    r.tuning.silence * 3 / 2, // room for two slow fsyncs in a row
-		CommitTimeout:      r.tuning.silence / 4,     // only a fallback for sendCommits
+		CommitTimeout:      r.tuning.silence / 2,     // only a fallback for sendCommits
 		MaxAppendEntries:   maxBatchProposals,
 		BatchApplyCh:       true,
 		NoLegacyTelemetry:  true,
@@ -165,18 +166,19 @@ func (r *Replica) replaceDeadLeaders() {
 }
 
 // shouldStand picks one candidate, so that the vote is not split: the node with
-// the most recent log, and of those the one with the lowest number.
+// the most recent log, and of those the one with the lowest number. If
+// that node cannot stand, Raft's timeouts find another.
 func (r *Replica) shouldStand(reports map[int]report) bool {
 	own, supporters := reports[r.cfg.Node], 0
 	for node, other := range reports {
-		if !other.Voting || other.History != own.History {
+		if other.History != own.History && other.History != "" {
 			continue
 		}
 		order := other.Last.Compare(own.Last)
 		if other.Leading || other.Standing || other.Term > own.Term || order > 0 || order == 0 && node < r.cfg.Node {
 			return false
 		}
-		if other.Leaderless {
+		if other.Voting && other.Leaderless {
 			supporters++
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/hashicorp/raft"
@@ -33,6 +34,7 @@ func TestADeadLeaderIsReplacedWithoutAnyTimeout(t *testing.T) {
 	c := startWithoutTimeouts(t)
 	leader := c.settle()
 	c.put(leader, "k", "v")
+	c.expect("k", "v")
 	c.crash(leader)
 	c.put(c.others(leader)[0], "other", "v")
 }
@@ -79,6 +81,37 @@ func TestACutOffLeaderNeitherWritesNorServesStaleReads(t *testing.T) {
 	c.expect("k", "fresh")
 }
 
+func (c *testCluster) delaySyncs(number int, delay func()) {
+	c.nodes[number].fault.Store(new(func(op errorfs.Op) error {
+		if slices.Contains(syncOps, op.Kind) {
+			delay()
+		}
+		return nil
+	}))
+}
+
+func TestDisksSlowerThanTheLeadersLeaseStillCommit(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.tuning.silence = 2 * time.Second // so that a busy machine does not depose it instead
+	c.start(c.all()...)
+	leader := c.settle()
+	for _, follower := range c.others(leader) {
+		c.delaySyncs(follower, func() { pause(t.Context(), c.tuning.silence*3/2) })
+	}
+	if _, err := c.nodes[leader].Propose(c.within(patience), []byte("k=v")); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestALeaderWhoseDiskHangsIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leader := c.settle()
+	c.delaySyncs(leader, func() { <-t.Context().Done() })
+	c.put(c.others(leader)[0], "k", "v")
+}
+
 // hashicorp/raft#695: a heartbeat that is handled beside the main loop raises
 // the term under a leader that is about to append.
 func TestAHeartbeatFromANewLeaderCannotPutEntriesInItsTerm(t *testing.T) {
@@ -88,13 +121,7 @@ func TestAHeartbeatFromANewLeaderCannotPutEntriesInItsTerm(t *testing.T) {
 	old, term := c.nodes[number], c.nodes[number].Status().Term
 	c.isolate(number, true)
 	stalled, resume := make(chan struct{}), make(chan struct{})
-	stall := sync.OnceFunc(func() { close(stalled); <-resume })
-	old.fault.Store(new(func(op errorfs.Op) error {
-		if slices.Contains(syncOps, op.Kind) {
-			stall()
-		}
-		return nil
-	}))
+	c.delaySyncs(number, sync.OnceFunc(func() { close(stalled); <-resume }))
 	e := old.engine.Load()
 	e.ApplyLog(raft.Log{}, 0)
 	<-stalled // the main loop is inside an append

@@ -3,13 +3,10 @@ package replica
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/hashicorp/raft"
 
 	"github.com/twinstep/twinstep/internal/replica/store"
 )
@@ -131,65 +128,4 @@ func (r *Replica) commitUnder(reign *reign, batch []*proposal) ([]outcome, error
 		return nil, err
 	}
 	return answer.Outcomes, nil
-}
-
-// commit logs proposals, if this node leads, and waits until it has applied them.
-func (r *Replica) commit(ctx context.Context, data [][]byte) ([]outcome, error) {
-	entries := make([]raft.Log, len(data))
-	for i := range entries {
-		seed := make([]byte, len(Entry{}.Seed))
-		rand.Read(seed)
-		entries[i] = raft.Log{Data: data[i], Extensions: seed}
-	}
-	return r.log(ctx, entries)
-}
-
-// barrier commits an entry that the machine does not see.
-func (r *Replica) barrier(ctx context.Context) (store.Position, error) {
-	outcomes, err := r.log(ctx, make([]raft.Log, 1))
-	if err != nil {
-		return store.Position{}, err
-	}
-	return outcomes[0].Position, nil
-}
-
-func (r *Replica) log(ctx context.Context, entries []raft.Log) ([]outcome, error) {
-	e := r.engine.Load()
-	if e == nil || e.State() != raft.Leader {
-		return nil, errNotLeader
-	}
-	select {
-	case r.committing <- struct{}{}:
-		defer func() { <-r.committing }()
-	case <-ctx.Done():
-		return nil, errNotLeader
-	}
-	// Raft's futures take no context, and some never resolve once it shuts down.
-	outcomes, done := make([]outcome, len(entries)), make(chan error, 1)
-	go func() { done <- e.applyAll(entries, outcomes) }()
-	select {
-	case err := <-done:
-		return outcomes, err
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	case <-e.ctx.Done():
-		return nil, context.Cause(e.ctx)
-	}
-}
-
-func (e *engine) applyAll(entries []raft.Log, outcomes []outcome) error {
-	futures := make([]raft.ApplyFuture, len(entries))
-	for i, entry := range entries {
-		futures[i] = e.ApplyLog(entry, 0)
-	}
-	for i, future := range futures {
-		if err := future.Error(); err != nil {
-			return err
-		}
-		var applied bool
-		if outcomes[i], applied = future.Response().(outcome); !applied {
-			return errors.New("the leader's disk has failed")
-		}
-	}
-	return nil
 }

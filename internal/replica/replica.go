@@ -7,7 +7,7 @@
 //
 //   - gate.go keeps a node that returns with an old or empty disk from helping to
 //     elect a leader that lacks a confirmed write, which plain Raft would.
-//   - propose.go and sync.go are the write and the linearizable read.
+//   - propose.go and commit.go are a write, and sync.go a linearizable read.
 //   - election.go follows the leader, and replaces a dead one at once.
 //   - transport.go is what Raft sends and serve.go what it receives. They steer
 //     around the library's traps.
@@ -41,6 +41,11 @@ type Config struct {
 
 	ServerTLS, ClientTLS *tls.Config // mutual TLS that admits only this cluster's nodes
 	Log                  *slog.Logger
+
+	// CommitGap is the least time between two small group commits. A commit costs
+	// the cluster about as much for one proposal as for fifty, so this trades
+	// latency under load for CPU. A proposal after a quiet spell never waits.
+	CommitGap time.Duration
 
 	// Override lists the nodes whose disks the operator declares gone for good.
 	// This start does not wait for their word, and accepts that writes which

@@ -70,6 +70,16 @@ func (r *Replica) receiveAppend(e *engine, q *raft.AppendEntriesRequest) (*raft.
 			r.contact.commit.Store(q.LeaderCommitIndex)
 		}
 	}
+	if reign := r.reign.Load(); isHeartbeat(q) && reign.leader == nodeOf(raft.ServerID(q.ID)) && reign.term == q.Term && e.CurrentTerm() == q.Term {
+		// This heartbeat is no news, so answer it without waiting for the main loop:
+		// a slow fsync there must not cost the leader its place. The answer promises
+		// nothing, since reads do not rest on heartbeats.
+		select {
+		case e.inbox <- raft.RPC{Command: q, RespChan: make(chan raft.RPCResponse, 1)}:
+		default: // it is busy with an append, which counts as contact too
+		}
+		return &raft.AppendEntriesResponse{Term: q.Term, Success: true}, nil
+	}
 	// The library would commit up to the end of this node's log, though only the
 	// part up to the end of this request is known to match the leader's.
 	q.LeaderCommitIndex = min(q.LeaderCommitIndex, endOf(q).Index)

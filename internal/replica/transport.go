@@ -14,6 +14,9 @@ const (
 	// An append gets this long, on top of callTimeout, for each MiB it carries.
 	timeoutPerMiB = 2 * time.Second
 	redialPause   = 50 * time.Millisecond
+	// Heartbeats need no disk, so a leader whose disk hangs would lead for ever.
+	// After this many times tuning.silence it falls silent, and is replaced.
+	stalledSilences = 10
 )
 
 // transport is how one run of Raft reaches the other nodes.
@@ -80,7 +83,10 @@ func (t transport) RequestVote(id raft.ServerID, _ raft.ServerAddress, q *raft.R
 
 func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, q *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
 	l := t.replica.link(nodeOf(id))
-	if heartbeat := q.PrevLogEntry == 0 && len(q.Entries) == 0; heartbeat {
+	if t.replica.disk.Log.Stalled() > stalledSilences*t.replica.tuning.silence {
+		return errors.New("this node's disk hangs")
+	}
+	if isHeartbeat(q) {
 		answer, err := l.callWithin(t.engine.ctx, callTimeout, &request{Append: q})
 		if err == nil {
 			*response = *answer.Append
@@ -127,6 +133,10 @@ func (t transport) persist(l *link, q *raft.AppendEntriesRequest, timeout time.D
 
 func (e *engine) leads(term uint64) bool {
 	return e.CurrentTerm() == term && e.State() == raft.Leader && e.CurrentTerm() == term
+}
+
+func isHeartbeat(q *raft.AppendEntriesRequest) bool {
+	return q.PrevLogEntry == 0 && len(q.Entries) == 0
 }
 
 // endOf is where a follower's log is known to match the leader's if it accepts q.

@@ -32,7 +32,8 @@ type Log struct {
 	db   *pebble.DB
 
 	writing  sync.Mutex
-	first    atomic.Uint64 // 0 while the log is empty
+	busy     atomic.Pointer[time.Time] // since when, during a write
+	first    atomic.Uint64             // 0 while the log is empty
 	last     atomic.Pointer[Position]
 	term     atomic.Uint64
 	identity atomic.Pointer[Identity]
@@ -43,7 +44,7 @@ func openLog(d *Disk) (*Log, error) {
 	options := d.options()
 	// Entries are short-lived and rarely read back from a table.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	options.CacheSize = 8 << 20
+	options.CacheSize = 64 << 20 // the memtables count against it
 	db, err := pebble.Open(d.fs.PathJoin(d.dir, "log"), options)
 	if err != nil {
 		return nil, err
@@ -198,6 +199,14 @@ func (l *Log) Align(applied Position) error {
 	return nil
 }
 
+// Stalled is how long the current write has taken so far, or 0.
+func (l *Log) Stalled() time.Duration {
+	if since := l.busy.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
 // write returns only if the batch is durable.
 func (l *Log) write(fill func(*pebble.Batch) error) {
 	defer func() {
@@ -206,6 +215,8 @@ func (l *Log) write(fill func(*pebble.Batch) error) {
 			l.disk.halt(fmt.Errorf("%v", reason))
 		}
 	}()
+	l.busy.Store(new(time.Now()))
+	defer l.busy.Store(nil)
 	batch := l.db.NewBatch()
 	err := errors.Join(l.disk.Err(), fill(batch))
 	if err == nil {
