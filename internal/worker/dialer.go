@@ -76,7 +76,7 @@ func (d *dialer) Dial(ctx context.Context) (Link, error) {
 		d.timeouts = 0
 		return link, nil
 	case d.strangers >= len(d.nodes):
-		return nil, fmt.Errorf("%w: %w; ask its operator for a new token", ErrRefused, err)
+		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	case errors.Is(err, context.DeadlineExceeded):
 		d.timeouts++
 	}
@@ -118,9 +118,7 @@ func (d *dialer) enrol(ctx context.Context, node string) error {
 	response, err := fleet.Enrol(ctx, &pb.EnrolRequest{Name: d.cfg.Name, Key: d.credentials.key.Public().(ed25519.PublicKey)})
 	if err != nil {
 		switch connect.CodeOf(err) {
-		case connect.CodeUnauthenticated, connect.CodePermissionDenied:
-			return fmt.Errorf("%w: %w; its operator gets a join token with `twinstep owner add`", ErrRefused, err)
-		case connect.CodeInvalidArgument, connect.CodeAlreadyExists:
+		case connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeInvalidArgument, connect.CodeAlreadyExists:
 			return fmt.Errorf("%w: %w", ErrRefused, err)
 		}
 		return err
