@@ -1,0 +1,33 @@
+# The main job, and the number that judges it
+
+## The problem
+
+A verifier can be judged by many numbers: jobs a second, time to a verdict, bytes of evidence. We needed one that a lab
+would care about, and that we could not improve without helping it.
+
+## The job
+
+**The night**: 40,000 ocean runs of 200,000 steps, from `submit` until every accepted output is on the lab's disk, on a
+fleet where some machines cheat, flip bits, drift, stall or vanish.
+
+## The options
+
+| number | why not |
+| --- | --- |
+| jobs a second through the coordinator | The real night needs 1.4. It would reward tuning what is not the bottleneck. We track it for headroom. |
+| time to a verdict | Disputes are rare, and nobody waits for one. |
+| the night's wall time | It depends on the machine and on the model's speed, which is not ours to improve. |
+| **the ratio: wall time over 2 x bare model time / cores** | Chosen. 1.0 means that verification costs nothing beyond the second run. |
+
+The ratio takes in hashing, idle cores, the tail, submission and download. It counts only if no wrong result is accepted,
+nobody is falsely blamed, every named step is exact, and no job is given up. Next come the tail (from 90% and 99% done)
+and the wait of a small batch behind a large one.
+
+The target is 1.25 for a calm night and 1.35 for one with faults, and the goal is 1.10. For scale, the study before the
+code measured BOINC at 1.11 to 1.16 on runs of 21 s and 4.7 to 11.9 on runs of 0.25 s.
+
+## What we expected
+
+The study put SHA-256 of every state at 2.9 times the bare model, so we expected the baseline's ratio to be about 3, with
+hashing as the whole story. The stand-in's runs are 4,000 times shorter than the lab's, which makes every millisecond of
+idleness visible, and is why no timeout may be a constant.
