@@ -47,7 +47,7 @@ claim, and cleans up. It takes less than a minute on two cores.`,
 			return err
 		},
 	}
-	command.Flags().Uint64Var(&steps, "steps", 100_000, "the length of each run")
+	command.Flags().Uint64Var(&steps, "steps", 60_000, "the length of each run")
 	return command
 }
 

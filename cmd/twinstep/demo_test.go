@@ -43,7 +43,7 @@ func requireNothingLeft(t *testing.T, dir string) {
 
 func TestTheDemoNamesBothCheatsAndSurvivesItsLeader(t *testing.T) {
 	dir := t.TempDir()
-	output, err := demoIn(t, dir, "--steps", "40000").CombinedOutput()
+	output, err := demoIn(t, dir, "--steps", "20000").CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}

@@ -88,7 +88,6 @@ func work(ctx context.Context, config worker.Config) error {
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
 	go func() {
 		if <-signals == syscall.SIGTERM {
-			config.Log.Info("draining: finishing the runs in hand; signal again to stop now")
 			close(drain)
 			<-signals
 		}

@@ -169,7 +169,7 @@ func (d *demo) watch(ctx context.Context, what string, done func(*pb.Batch) bool
 	return b, err
 }
 
-// killLeader returns when it struck, once another node has taken over.
+// killLeader returns when the leader was gone, once another node has taken over.
 func (d *demo) killLeader(ctx context.Context) (time.Time, error) {
 	old, err := d.cluster.Healthy(ctx)
 	if err != nil {
@@ -179,6 +179,7 @@ func (d *demo) killLeader(ctx context.Context) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
+	struck := time.Now()
 	old.Kill()
 	killed := time.Now()
 	d.tell.Say("With %d jobs done, we kill the leader, %s, without warning.", len(before), old.Name)
@@ -187,7 +188,7 @@ func (d *demo) killLeader(ctx context.Context) (time.Time, error) {
 	if err != nil {
 		return killed, err
 	}
-	took := time.Since(killed)
+	took := time.Since(struck)
 	after, err := d.acceptedJobs(ctx)
 	if err != nil {
 		return killed, err
@@ -195,7 +196,7 @@ func (d *demo) killLeader(ctx context.Context) (time.Time, error) {
 	if lost := slices.DeleteFunc(before, func(job string) bool { return slices.Contains(after, job) }); len(lost) > 0 {
 		return killed, fmt.Errorf("results were lost with the leader: %s", strings.Join(lost, ", "))
 	}
-	d.tell.Confirm("%s took over in %.1f s, and no result was lost.", leader.Name, took.Seconds())
+	d.tell.Confirm("%s took over in %d ms, and no result was lost.", leader.Name, took.Milliseconds())
 	return killed, nil
 }
 
