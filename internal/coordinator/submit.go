@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -23,10 +24,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-const (
-	maxJobs  = 1_000_000
-	maxSteps = 1 << 40
-)
+const maxSteps = 1 << 40
 
 // inTurn bounds the submissions that are in memory at once.
 func (n *node) inTurn(next http.Handler) http.Handler {
@@ -67,8 +65,8 @@ func (s lab) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.SubmitRespo
 
 func checkBatch(req *pb.SubmitRequest) error {
 	switch share := req.Options.GetTrustedShare(); {
-	case len(req.Jobs) == 0 || len(req.Jobs) > maxJobs:
-		return fmt.Errorf("a batch has 1 to %d jobs, not %d", maxJobs, len(req.Jobs))
+	case len(req.Jobs) == 0 || len(req.Jobs) > batchfile.MaxJobs:
+		return fmt.Errorf("a batch has 1 to %d jobs, not %d", batchfile.MaxJobs, len(req.Jobs))
 	case !(share >= 0 && share <= 1):
 		return errors.New("the trusted share lies between 0 and 1")
 	case req.Options.GetDeadlineAfterMs() < 0:
@@ -83,7 +81,8 @@ func (s lab) checkJobs(jobs []*pb.NewJob) ([]*ledgerpb.StagedJob, error) {
 	sizes := stateSizes{}
 	for i, job := range jobs {
 		spec, err := s.specify(job, sizes)
-		if names[job.Name] {
+		folded := strings.ToLower(job.Name) // as some file systems do
+		if names[folded] {
 			err = fmt.Errorf("the name %q is used twice", job.Name)
 		}
 		if errors.Is(err, blob.ErrMissing) {
@@ -96,7 +95,7 @@ func (s lab) checkJobs(jobs []*pb.NewJob) ([]*ledgerpb.StagedJob, error) {
 			}
 			return nil, refusal
 		}
-		names[job.Name] = true
+		names[folded] = true
 		staged[i] = &ledgerpb.StagedJob{Name: job.Name, Spec: spec}
 	}
 	return staged, nil
