@@ -85,7 +85,11 @@ func (s lab) ListResults(_ context.Context, req *pb.ListResultsRequest) (*pb.Lis
 			if req.Outputs && job.Result.Output != nil {
 				job.Result.Output.Inline = ledger.ReadOutput(r, job)
 			}
-			resp.Results = append(resp.Results, &pb.JobResult{Name: job.Name, Result: job.Result})
+			result := &pb.JobResult{Name: job.Name, Result: job.Result}
+			if len(job.Attempts) > 0 {
+				result.StartedMs = job.Attempts[0].GrantedMs
+			}
+			resp.Results = append(resp.Results, result)
 			return len(job.Name) + proto.Size(job.Result)
 		})
 		return nil

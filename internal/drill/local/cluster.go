@@ -15,6 +15,7 @@ package local
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -27,6 +28,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/coordinator"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -50,8 +52,8 @@ type Cluster struct {
 }
 
 // Start runs so many coordinators from binary, with their files in dir, and
-// returns once all have caught up.
-func Start(ctx context.Context, binary, dir string, nodes int) (_ *Cluster, err error) {
+// returns once all have caught up. Each node's configuration passes through edits.
+func Start(ctx context.Context, binary, dir string, nodes int, edits ...func(*coordinator.Config)) (_ *Cluster, err error) {
 	addresses, err := FreeAddresses(nodes)
 	if err != nil {
 		return nil, err
@@ -78,6 +80,9 @@ func Start(ctx context.Context, binary, dir string, nodes int) (_ *Cluster, err 
 		name := "node-" + strconv.Itoa(i+1)
 		p := c.process(name, "", "coordinator", "--config", filepath.Join(config, name+".conf"))
 		c.Coordinators = append(c.Coordinators, p)
+		if err := editConfig(filepath.Join(config, name+".conf"), edits); err != nil {
+			return nil, err
+		}
 		if err := p.Start(); err != nil {
 			return nil, err
 		}
@@ -88,8 +93,23 @@ func Start(ctx context.Context, binary, dir string, nodes int) (_ *Cluster, err 
 	return c, nil
 }
 
+func editConfig(path string, edits []func(*coordinator.Config)) error {
+	config, err := coordinator.LoadConfig(path)
+	if err != nil {
+		return err
+	}
+	for _, edit := range edits {
+		edit(config)
+	}
+	text, err := json.MarshalIndent(config, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o600)
+}
+
 func (c *Cluster) process(name, token string, args ...string) *Process {
-	return &Process{Name: name, home: filepath.Join(c.dir, name), binary: c.binary, args: args, token: token}
+	return Command(c.binary, filepath.Join(c.dir, name), token, args...)
 }
 
 // A Worker describes a machine to add.
@@ -140,7 +160,7 @@ func (c *Cluster) Stop() {
 func (c *Cluster) Check() error {
 	var crashes []error
 	for _, p := range append(c.Workers(), c.Coordinators...) {
-		crashes = append(crashes, p.crash())
+		crashes = append(crashes, p.Crash())
 	}
 	return errors.Join(crashes...)
 }

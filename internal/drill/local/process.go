@@ -36,6 +36,12 @@ type life struct {
 	err     error // valid once ended is closed
 }
 
+// Command describes a process of binary that belongs to no [Cluster]. It keeps
+// its files in home, and is given token and a --data directory.
+func Command(binary, home, token string, args ...string) *Process {
+	return &Process{Name: filepath.Base(home), home: home, binary: binary, token: token, args: args}
+}
+
 func (p *Process) path(name string) string { return filepath.Join(p.home, name) }
 
 // Start runs the process on whatever its disk holds now.
@@ -172,8 +178,14 @@ func (p *Process) Misdeeds() ([]cheat.Misdeed, error) {
 	return misdeeds, nil
 }
 
-// crash returns an error, with its last words, if the process ended by itself.
-func (p *Process) crash() error {
+// Log returns the end of what the process has logged, over all its lives.
+func (p *Process) Log(maxBytes int) string {
+	log, _ := os.ReadFile(p.path("stderr"))
+	return string(bytes.TrimSpace(log[max(0, len(log)-maxBytes):]))
+}
+
+// Crash returns an error, with its last words, if the process ended by itself.
+func (p *Process) Crash() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.life == nil {
@@ -181,8 +193,7 @@ func (p *Process) crash() error {
 	}
 	select {
 	case <-p.life.ended:
-		log, _ := os.ReadFile(p.path("stderr"))
-		return fmt.Errorf("%s exited by itself (%v); its log ends: %s", p.Name, p.life.err, bytes.TrimSpace(log[max(0, len(log)-logTailBytes):]))
+		return fmt.Errorf("%s exited by itself (%v); its log ends: %s", p.Name, p.life.err, p.Log(logTailBytes))
 	default:
 		return nil
 	}

@@ -595,9 +595,11 @@ func (x *ListResultsResponse) GetNextPage() []byte {
 }
 
 type JobResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Result        *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Result *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	// When its first attempt was granted. Zero if it had none.
+	StartedMs     int64 `protobuf:"varint,3,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +646,13 @@ func (x *JobResult) GetResult() *Result {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *JobResult) GetStartedMs() int64 {
+	if x != nil {
+		return x.StartedMs
+	}
+	return 0
 }
 
 type ListVerdictsRequest struct {
@@ -1001,10 +1010,12 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x04page\x18\x03 \x01(\fR\x04page\"d\n" +
 	"\x13ListResultsResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.twinstep.v1.JobResultR\aresults\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"L\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"k\n" +
 	"\tJobResult\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x06result\x18\x02 \x01(\v2\x13.twinstep.v1.ResultR\x06result\"?\n" +
+	"\x06result\x18\x02 \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12\x1d\n" +
+	"\n" +
+	"started_ms\x18\x03 \x01(\x03R\tstartedMs\"?\n" +
 	"\x13ListVerdictsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\"e\n" +

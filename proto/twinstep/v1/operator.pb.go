@@ -119,7 +119,10 @@ type GetNodeResponse struct {
 	WaitingFor   []uint32 `protobuf:"varint,5,rep,packed,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	MissingBlobs uint32   `protobuf:"varint,6,opt,name=missing_blobs,json=missingBlobs,proto3" json:"missing_blobs,omitempty"`
 	// Workers connected to this node.
-	Workers       uint32 `protobuf:"varint,7,opt,name=workers,proto3" json:"workers,omitempty"`
+	Workers uint32 `protobuf:"varint,7,opt,name=workers,proto3" json:"workers,omitempty"`
+	// The processor time that its process has used, and the memory that it holds.
+	CpuMs         uint64 `protobuf:"varint,8,opt,name=cpu_ms,json=cpuMs,proto3" json:"cpu_ms,omitempty"`
+	MemoryBytes   uint64 `protobuf:"varint,9,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +202,20 @@ func (x *GetNodeResponse) GetMissingBlobs() uint32 {
 func (x *GetNodeResponse) GetWorkers() uint32 {
 	if x != nil {
 		return x.Workers
+	}
+	return 0
+}
+
+func (x *GetNodeResponse) GetCpuMs() uint64 {
+	if x != nil {
+		return x.CpuMs
+	}
+	return 0
+}
+
+func (x *GetNodeResponse) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
 	}
 	return 0
 }
@@ -488,7 +505,7 @@ var File_twinstep_v1_operator_proto protoreflect.FileDescriptor
 const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x1atwinstep/v1/operator.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/records.proto\"\x10\n" +
-	"\x0eGetNodeRequest\"\xe1\x01\n" +
+	"\x0eGetNodeRequest\"\x9b\x02\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.twinstep.v1.NodeStateR\x05state\x12\x12\n" +
@@ -497,7 +514,9 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\vwaiting_for\x18\x05 \x03(\rR\n" +
 	"waitingFor\x12#\n" +
 	"\rmissing_blobs\x18\x06 \x01(\rR\fmissingBlobs\x12\x18\n" +
-	"\aworkers\x18\a \x01(\rR\aworkers\"\xa2\x01\n" +
+	"\aworkers\x18\a \x01(\rR\aworkers\x12\x15\n" +
+	"\x06cpu_ms\x18\b \x01(\x04R\x05cpuMs\x12!\n" +
+	"\fmemory_bytes\x18\t \x01(\x04R\vmemoryBytes\"\xa2\x01\n" +
 	"\x12CreateTokenRequest\x12#\n" +
 	"\rsecret_digest\x18\x01 \x01(\fR\fsecretDigest\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.twinstep.v1.RoleR\x04role\x12\x16\n" +
