@@ -105,15 +105,20 @@ func (c *testCluster) listen() net.Listener {
 }
 
 // wire returns the address at which from reaches to. While it is cut it holds
-// everything back, as a real partition or a paused process does.
+// everything back, as a real partition or a paused process does. What it holds
+// is lost if from crashes meanwhile.
 func (c *testCluster) wire(from, to *testNode) string {
 	listener := c.listen()
 	relay := func(dst, src net.Conn) {
 		buffer := make([]byte, 32<<10)
 		for {
 			n, err := src.Read(buffer)
+			life := from.address.Load()
 			for to.cutFrom[from.number].Load() && c.Context().Err() == nil {
 				time.Sleep(5 * time.Millisecond)
+				if from.address.Load() != life {
+					n, err = 0, net.ErrClosed
+				}
 			}
 			if _, writeErr := dst.Write(buffer[:n]); err != nil || writeErr != nil {
 				dst.Close()

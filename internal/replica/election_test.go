@@ -18,6 +18,13 @@ func startWithoutTimeouts(t *testing.T) *testCluster {
 	return c
 }
 
+func (c *testCluster) standForElection(number int) {
+	n := c.nodes[number]
+	if _, err := n.engine.Load().deliver(&raft.TimeoutNowRequest{RPCHeader: n.raftHeader()}); err != nil {
+		c.Fatal(err)
+	}
+}
+
 func TestASilentLeaderIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
@@ -63,9 +70,7 @@ func TestACutOffLeaderNeitherWritesNorServesStaleReads(t *testing.T) {
 		defer close(forwarded)
 		c.put(successor.number, "k", "fresh") // must not hang on the old leader
 	}()
-	if _, err := successor.engine.Load().deliver(&raft.TimeoutNowRequest{RPCHeader: successor.raftHeader()}); err != nil {
-		t.Fatal(err)
-	}
+	c.standForElection(successor.number)
 	<-forwarded
 
 	if old.Status().State != Leader {

@@ -100,10 +100,11 @@ func TestANodeThatNeverStoppedCannotWinWithTheVoteOfABadDisk(t *testing.T) {
 	c.put(1, "k", "confirmed")
 	c.crash(1, 3)
 	c.nodes[1].disk = oldDisk
-	c.isolate(2, false)
 	c.nodes[1].cutFrom[3].Store(true)
-	c.nodes[2].cutFrom[3].Store(true)
 	c.start(1, 3)
+	c.eventually("2 gives up on its leader", func() bool { return c.nodes[2].Status().Leader == 0 })
+	c.nodes[1].cutFrom[2].Store(false)
+	c.nodes[2].cutFrom[1].Store(false)
 	c.eventually("1 passes the gate", func() bool { return c.nodes[1].report().Voting })
 	if c.nodes[2].Sync(c.within(2*aWhile)) == nil && read(c.nodes[2].Replica, "k") != "confirmed" {
 		t.Fatal("a leader was elected that lacks a confirmed write")

@@ -86,11 +86,21 @@ func TestALongUncommittedTailDoesNotLoopOnSnapshots(t *testing.T) {
 		}
 		return true
 	})
-	c.outrun(old, c.nodes[old].Status().Applied+10)
+	forked := c.nodes[old].Status().Applied
+	c.crash(old)
+	c.outrun(old, forked+10)
+	// The first successor still retries an append that would overrule the tail.
+	first := c.nodes[c.settle()].Status().Term
+	c.eventually("there is a second successor", func() bool {
+		c.standForElection(c.settle())
+		return c.nodes[c.settle()].Status().Term > first
+	})
 	c.isolate(old, false)
+	c.start(old)
 	c.put(old, "k", "v")
 	c.expect("k", "v")
 	c.expectSnapshotOn(old)
+	c.eventually("it takes appends again", func() bool { return c.nodes[old].report().Last == c.nodes[c.settle()].report().Last })
 }
 
 func TestTheLogIsBoundedByBytesAndNeverCutPastTheState(t *testing.T) {
