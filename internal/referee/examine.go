@@ -39,7 +39,7 @@ func Examine(ctx context.Context, p program.Program, c Case) (f *pb.Finding, out
 		return nil, nil, err
 	}
 	h := hearing{Case: c, program: p, states: states}
-	h.disclosed, err = trace.Check(c.Job.Task.GetSpec(), c.Ask, c.Answer)
+	h.disclosed, err = trace.Check(c.Job.Task.GetSpec(), c.Ask, c.Answer, states)
 	switch {
 	case errors.Is(err, trace.ErrBadProof):
 		ruling := &pb.Ruling{Kind: pb.VerdictKind_VERDICT_KIND_BAD_PROOF, Step: c.Ask.Question.FirstState, Evidence: c.evidence()}

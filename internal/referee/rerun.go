@@ -3,7 +3,6 @@ package referee
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 
 	"github.com/twinstep/twinstep/internal/content"
 	"github.com/twinstep/twinstep/internal/trace"
@@ -67,5 +66,5 @@ func follows(m program.Machine, s uint64, leaf *pb.Leaf, kind pb.QuestionKind) (
 		err = m.Step()
 		ok = bytes.Equal(leaf.Sums, m.Sums())
 	}
-	return ok && sha256.Sum256(m.State()) == trace.Hash(leaf.Digest), err
+	return ok && trace.Digest(s, m.State()) == trace.Hash(leaf.Digest), err
 }

@@ -2,7 +2,6 @@ package referee
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 
 	"google.golang.org/protobuf/proto"
@@ -55,7 +54,7 @@ func (h *hearing) retakeStep(s uint64) (*pb.Ruling, error) {
 		}
 		sums = m.Sums()
 	}
-	claim, correct := h.disclosed.Leaves[s], sha256.Sum256(m.State())
+	claim, correct := h.disclosed.Leaves[s], trace.Digest(s, m.State())
 	sameSums := bytes.Equal(claim.Sums, sums)
 	if sameSums && bytes.Equal(claim.Digest, correct[:]) {
 		return nil, nil
@@ -71,7 +70,7 @@ func (h *hearing) retakeStep(s uint64) (*pb.Ruling, error) {
 	if err != nil {
 		return nil, err
 	}
-	if plausible && sha256.Sum256(m.State()) == trace.Hash(claim.Digest) {
+	if plausible && trace.Digest(s, m.State()) == trace.Hash(claim.Digest) {
 		ruling.Kind = pb.VerdictKind_VERDICT_KIND_DRIFT
 	}
 	return ruling, nil

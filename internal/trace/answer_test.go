@@ -46,7 +46,7 @@ func TestEveryQuestionIsAnsweredWithTheTrueStates(t *testing.T) {
 		truth, _ := allStates(t, r.job)
 		for _, q := range everyQuestion(r.job.Task.Spec) {
 			ask, answer, states := r.reply(t, q)
-			d, err := Check(r.job.Task.Spec, ask, answer)
+			d, err := Check(r.job.Task.Spec, ask, answer, states)
 			if err != nil {
 				t.Fatalf("%d steps, %v: %v", steps, q, err)
 			}
@@ -63,11 +63,11 @@ func TestAnyChangeToAnAnswerIsABadProof(t *testing.T) {
 	for _, steps := range []uint64{1, 2, 5, 13, 130} {
 		r := newRun(t, oceanJob(2, steps))
 		for _, q := range everyQuestion(r.job.Task.Spec) {
-			ask, answer, _ := r.reply(t, q)
+			ask, answer, states := r.reply(t, q)
 			refuse := func(what string, change func(a *pb.Answer)) {
 				changed := proto.CloneOf(answer)
 				change(changed)
-				if _, err := Check(r.job.Task.Spec, ask, changed); !errors.Is(err, ErrBadProof) {
+				if _, err := Check(r.job.Task.Spec, ask, changed, states); !errors.Is(err, ErrBadProof) {
 					t.Fatalf("%d steps, %v, %s: %v", steps, q, what, err)
 				}
 			}
@@ -77,10 +77,10 @@ func TestAnyChangeToAnAnswerIsABadProof(t *testing.T) {
 			}
 			refuse("no statement", func(a *pb.Answer) { a.Statement = nil })
 			refuse("the statement twice", func(a *pb.Answer) { a.Statement = append(a.Statement, a.Statement...) })
-			refuse("a spare state", func(a *pb.Answer) { a.States = append(a.States, &pb.Content{}) })
-			for i := range answer.States {
-				refuse("another state", func(a *pb.Answer) { a.States[i].Sha256[0] ^= 1 })
-				refuse("a shorter state", func(a *pb.Answer) { a.States[i].Size-- })
+			for _, state := range states {
+				state[0] ^= 1
+				refuse("another state", func(*pb.Answer) {})
+				state[0] ^= 1
 			}
 		}
 	}
@@ -95,10 +95,10 @@ func TestADamagedTapeNeverMakesABadProof(t *testing.T) {
 		flipped[i] ^= 0x80
 		for _, r.tape.data = range [][]byte{flipped, intact[:i]} {
 			for _, q := range questions {
-				ask, answer, _ := r.reply(t, q)
+				ask, answer, states := r.reply(t, q)
 				if answer.Unavailable {
 					unavailable++
-				} else if _, err := Check(r.job.Task.Spec, ask, answer); err != nil {
+				} else if _, err := Check(r.job.Task.Spec, ask, answer, states); err != nil {
 					t.Fatalf("damage at byte %d, %v: %v", i, q, err)
 				}
 			}
@@ -130,8 +130,8 @@ func TestHostileQuestionsGetNoAnswerAndProveNothing(t *testing.T) {
 		question(spotCheck, 0, 1000, Span{0, most}), question(spotCheck, 0, 1000, Span{9, 3}), question(spotCheck, 0, 1000, Span{5, 9}, Span{9, 12}),
 		question(spotCheck, 0, 1000, Span{1, 1}, Span{2, 2}, Span{3, 3}, Span{4, 4}),
 	} {
-		ask, answer, _ := r.reply(t, q)
-		if _, err := Check(r.job.Task.Spec, ask, &pb.Answer{}); !answer.Unavailable || !errors.Is(err, ErrBadQuestion) {
+		ask, answer, states := r.reply(t, q)
+		if _, err := Check(r.job.Task.Spec, ask, &pb.Answer{}, states); !answer.Unavailable || !errors.Is(err, ErrBadQuestion) {
 			t.Errorf("%v: answered %v, and checking gave %v", q, !answer.Unavailable, err)
 		}
 	}

@@ -28,10 +28,9 @@ type Disclosure struct {
 	States map[uint64]int
 }
 
-// Check checks an answer against the root in ask. It checks the digests of the
-// answer's states, and leaves their bytes to the caller. Its errors wrap
-// [ErrBadQuestion] or [ErrBadProof].
-func Check(spec *pb.Spec, ask *pb.Ask, answer *pb.Answer) (*Disclosure, error) {
+// Check checks an answer and the bytes of its states against the root in ask.
+// Its errors wrap [ErrBadQuestion] or [ErrBadProof].
+func Check(spec *pb.Spec, ask *pb.Ask, answer *pb.Answer, states [][]byte) (*Disclosure, error) {
 	sh, err := shapeOf(spec, ask.GetQuestion())
 	if err != nil {
 		return nil, err
@@ -58,15 +57,14 @@ func Check(spec *pb.Spec, ask *pb.Ask, answer *pb.Answer) (*Disclosure, error) {
 		}
 		return h
 	})
-	if !wellFormed || len(hashes)+len(leaves) > 0 || len(answer.GetStates()) != len(sh.states) {
+	if !wellFormed || len(hashes)+len(leaves) > 0 || len(states) != len(sh.states) {
 		return nil, fmt.Errorf("%w: it is not in the shape that the question calls for", ErrBadProof)
 	}
 	if !bytes.Equal(root[:], ask.GetRoot()) {
 		return nil, fmt.Errorf("%w: its hashes give another", ErrBadProof)
 	}
 	for i, s := range sh.states {
-		state := answer.States[i]
-		if state.GetSize() != spec.StateBytes || !bytes.Equal(state.GetSha256(), d.Leaves[s].Digest) {
+		if uint64(len(states[i])) != spec.StateBytes || Digest(s, states[i]) != Hash(d.Leaves[s].Digest) {
 			return nil, fmt.Errorf("%w: what it hands over is not state %d", ErrBadProof, s)
 		}
 		d.States[s] = i

@@ -22,9 +22,10 @@ func Parts(states Span) []Span {
 	if states.Len() < 2 {
 		return nil
 	}
-	left, right := states.halves()
-	return []Span{left, right}
+	return states.descendants(levelsPerRound)
 }
+
+const levelsPerRound = 6
 
 // A shape is what a question calls for. Both the prover and the checker take
 // it from the question, so an answer carries no positions that could lie.

@@ -17,7 +17,7 @@ func (h honest) Reply(ctx context.Context, job Job, ask *pb.Ask, tape Tape) (*pb
 	answer := &pb.Answer{Attempt: ask.GetAttempt(), Serial: ask.GetSerial()}
 	states, err := h.compose(ctx, job, ask.GetQuestion(), tape, answer)
 	if err == nil {
-		_, err = Check(job.Task.Spec, ask, answer)
+		_, err = Check(job.Task.Spec, ask, answer, states)
 	}
 	switch {
 	case ctx.Err() != nil:

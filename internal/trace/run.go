@@ -29,7 +29,8 @@ func (h honest) Run(ctx context.Context, job Job, tape Tape, progress func(step 
 	out.WriteByte(byte(sumsBytes)) // out remembers a failure, and returns it from the next write
 	pace := pacer{ctx: ctx, progress: progress}
 	var tree frontier
-	var record []byte
+	digests := newDigester(int(l.stateBytes))
+	record := make([]byte, 0, StretchStates*l.leafBytes)
 	for stretch := range l.stretches {
 		record = record[:0]
 		states := l.states(stretch)
@@ -41,9 +42,10 @@ func (h honest) Run(ctx context.Context, job Job, tape Tape, progress func(step 
 			if err != nil {
 				return nil, err
 			}
-			digest := sha256.Sum256(m.State())
-			record = append(append(record, digest[:]...), sums...)
+			record = append(append(record, make([]byte, sha256.Size)...), sums...)
+			digests.add(s, m.State(), record[len(record)-int(l.leafBytes):])
 		}
+		digests.flush()
 		record = tree.add(subtreeHash(record, l.leafBytes), record)
 		if _, err = out.Write(record); err == nil && l.isCheckpoint(stretch) {
 			_, err = out.Write(m.State())

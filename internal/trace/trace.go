@@ -1,7 +1,7 @@
 // Package trace commits to every state of a run, answers questions about those
 // states later, and checks such answers.
 //
-// A trace is a Merkle tree in the shape of RFC 6962. Leaf s holds the SHA-256
+// A trace is a Merkle tree in the shape of RFC 6962. Leaf s holds the [Digest]
 // of state s and the sums that step s declared. The tree's size comes from the
 // job, so a worker has no say in what stands where.
 //

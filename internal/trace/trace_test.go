@@ -3,7 +3,6 @@ package trace
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -90,7 +89,7 @@ func TestRootsAreThoseOfRFC6962(t *testing.T) {
 	states, sums := allStates(t, oceanJob(2, 600))
 	var leaves [][]byte
 	for steps := range states {
-		digest := sha256.Sum256(states[steps])
+		digest := Digest(uint64(steps), states[steps])
 		leaves = append(leaves, slices.Concat(digest[:], sums[steps]))
 		if r := newRun(t, oceanJob(2, uint64(steps))); !bytes.Equal(r.root, rfc6962(t, leaves)) {
 			t.Fatalf("%d steps: the roots differ", steps)

@@ -24,6 +24,15 @@ func (s Span) halves() (left, right Span) {
 	return Span{s.First, middle - 1}, Span{middle, s.Last}
 }
 
+// descendants returns the nodes so many levels below s, and the leaves above those.
+func (s Span) descendants(levels int) []Span {
+	if levels == 0 || s.Len() == 1 {
+		return []Span{s}
+	}
+	left, right := s.halves()
+	return append(left.descendants(levels-1), right.descendants(levels-1)...)
+}
+
 // hasNode reports whether t is a node of the tree over s.
 func (s Span) hasNode(t Span) bool {
 	for s != t && s.Len() > 1 {

@@ -547,7 +547,7 @@ func (x *Statement) GetLeaves() []*Leaf {
 // Leaf is what a trace says of one state.
 type Leaf struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The state's SHA-256.
+	// The state's digest.
 	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The sums of the step that made it. Zeros for state 0.
 	Sums          []byte `protobuf:"bytes,2,opt,name=sums,proto3" json:"sums,omitempty"`
