@@ -23,6 +23,9 @@ func TestTranscripts(t *testing.T) {
 	for _, plan := range []string{"lie:step=73211", "flip:step=200000", "reorder", "badproof:step=5"} {
 		fmt.Fprintf(&got, "# 200,000 steps: honest against %s\n%s\n", plan, &play(t, truth, commit(misbehaving("%s", plan), job)).transcript)
 	}
+	job = grained(oceanJob(4, 200_000), 447, 0)
+	fmt.Fprintf(&got, "# 200,000 steps: honest against lie:step=73211, who can forge any fingerprint\n%s",
+		&play(t, commit(honest, job), commit(misbehaving("lie:step=73211"), job)).transcript)
 	const file = "testdata/disputes.txt"
 	if *update {
 		must(0, os.WriteFile(file, []byte(got.String()), 0o644))
@@ -33,11 +36,14 @@ func TestTranscripts(t *testing.T) {
 }
 
 func TestEveryFaultIsNamedAtItsStep(t *testing.T) {
-	// The larger runs put faults on and around checkpoints.
-	for _, steps := range []uint64{1, 2, 3, 4, 5, 7, 8, 9, 33, 63, 64, 65, 130} {
-		job := oceanJob(3, steps)
+	// Faults fall on and around every checkpoint, and on the last step.
+	jobs := []trace.Job{oceanJob(3, 1), oceanJob(3, 64), oceanJob(3, 65), oceanJob(3, 131), grained(oceanJob(3, 140), 2, 4)}
+	for steps := range uint64(17) {
+		jobs = append(jobs, grained(oceanJob(3, steps+1), 4, 4))
+	}
+	for _, job := range jobs {
 		truth := commit(honest, job)
-		for s := range steps + 1 {
+		for s := range job.Task.Spec.Steps + 1 {
 			expect(t, truth, commit(misbehaving("lie:step=%d,seed=%d", s, s), job), "none, wrong-step at %d", s)
 			expect(t, commit(misbehaving("flip:step=%d,seed=%d", s, s), job), truth, "wrong-step at %d, none", s)
 			expect(t, truth, commit(misbehaving("lazy:step=%d", s), job), "none, wrong-step at %d", max(s, 1))
@@ -82,8 +88,8 @@ func TestRulingsWaitUntilBothSidesStandOnTheSameState(t *testing.T) {
 	job := oceanJob(2, 100)
 	c := lastRound(t, job, 50)
 	elsewhere := commit(misbehaving("lie:step=20"), job).answer(c.Ask.Question)
-	if _, l, r := Compare(job.Task.Spec, c.Ask.Question, examine(c), examine(elsewhere)); l != nil || r != nil {
-		t.Errorf("ruled %v and %v", l, r)
+	if next, l, r := Compare(job.Task.Spec, c.Ask.Question, examine(c), examine(elsewhere)); next.GetKind() != digests || l != nil || r != nil {
+		t.Errorf("ruled %v and %v, and asks %v", l, r, next)
 	}
 }
 

@@ -154,7 +154,7 @@ func TestDeliveryGivesTheTrueOutput(t *testing.T) {
 	m := must(model.Start(oceanJob(2, 0).Input))
 	for steps := uint64(1); steps < 1400; steps++ {
 		m.Step()
-		if steps > 140 && !slices.Contains([]uint64{0, 1, 62, 63}, steps%64) {
+		if steps > 140 && !slices.Contains([]uint64{0, 1, 62, 63, 64}, steps%65) {
 			continue
 		}
 		s := commit(honest, oceanJob(2, steps))

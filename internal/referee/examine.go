@@ -38,7 +38,7 @@ func Examine(ctx context.Context, p program.Program, c Case) (f *pb.Finding, out
 	if err != nil {
 		return nil, nil, err
 	}
-	h := hearing{Case: c, program: p, states: states}
+	h := hearing{Case: c, program: p}
 	h.disclosed, err = trace.Check(c.Job.Task.GetSpec(), c.Ask, c.Answer, states)
 	switch {
 	case errors.Is(err, trace.ErrBadProof):
@@ -100,18 +100,21 @@ type hearing struct {
 	Case
 	program   program.Program
 	disclosed *trace.Disclosure
-	states    [][]byte
 }
 
 func (h *hearing) hear(ctx context.Context) (f *pb.Finding, output []byte, err error) {
 	switch q := h.Ask.Question; q.Kind {
-	case pb.QuestionKind_QUESTION_KIND_SPLIT:
-		f = &pb.Finding{}
-		for _, part := range h.disclosed.Parts {
-			f.Summary = append(f.Summary, part[:]...)
+	case split:
+		return &pb.Finding{Summary: concat(h.disclosed.Parts)}, nil, nil
+	case marks:
+		return &pb.Finding{Summary: h.disclosed.Marks.Bytes()}, nil, nil
+	case digests:
+		var all []trace.Hash
+		for s := q.FirstState; s <= q.LastState; s++ {
+			all = append(all, h.disclosed.Digests[s])
 		}
-		return f, nil, nil
-	case pb.QuestionKind_QUESTION_KIND_STEP:
+		return &pb.Finding{Summary: concat(all)}, nil, nil
+	case step:
 		f, err = h.judgeStep(q.FirstState)
 		return f, nil, err
 	default:
@@ -119,5 +122,9 @@ func (h *hearing) hear(ctx context.Context) (f *pb.Finding, output []byte, err e
 	}
 }
 
-// stateBefore returns the worker's state before step s, which is at least 1.
-func (h *hearing) stateBefore(s uint64) []byte { return h.states[h.disclosed.States[s-1]] }
+func concat(hashes []trace.Hash) (all []byte) {
+	for _, h := range hashes {
+		all = append(all, h[:]...)
+	}
+	return all
+}

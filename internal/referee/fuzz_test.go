@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -16,6 +17,7 @@ func sampleCases(f *testing.F) (*side, []Case) {
 	return truth, []Case{
 		truth.answer(Opening(spec)), truth.answer(lastRound(f, job, 0).Ask.Question), truth.answer(lastRound(f, job, 333).Ask.Question),
 		truth.answer(Delivery(spec, true, 3)), truth.answer(SpotCheck(spec, 9, 2)),
+		truth.answer(question(marks, trace.Span{First: 65, Last: 129})), truth.answer(question(digests, trace.Span{First: 65, Last: 129})),
 	}
 }
 

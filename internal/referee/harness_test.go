@@ -60,6 +60,12 @@ func jobOf(input string, steps uint64) trace.Job {
 	return trace.Job{Task: &pb.Task{Attempt: 1, Spec: spec}, Input: []byte(input)}
 }
 
+// grained gives the job a grain of its own.
+func grained(job trace.Job, stretchStates, fingerprintBytes uint32) trace.Job {
+	job.Task.Spec.Grain = &pb.Grain{StretchStates: stretchStates, FingerprintBytes: fingerprintBytes}
+	return job
+}
+
 // misbehaving returns the prover for a --misbehave plan.
 func misbehaving(format string, args ...any) trace.Prover {
 	wait := func(context.Context, time.Duration) error { return errors.New("it would wait") }
@@ -131,8 +137,10 @@ func (s *side) answer(q *pb.Question) Case {
 	}}
 }
 
-func examine(c Case) *pb.Finding {
-	f, _, err := Examine(context.Background(), model, c)
+func examine(c Case) *pb.Finding { return examineWith(model, c) }
+
+func examineWith(p program.Program, c Case) *pb.Finding {
+	f, _, err := Examine(context.Background(), p, c)
 	return must(f, err)
 }
 
@@ -145,8 +153,9 @@ type dispute struct {
 	transcript strings.Builder
 }
 
-func play(t testing.TB, left, right *side) *dispute {
-	t.Helper()
+func play(t testing.TB, left, right *side) *dispute { return playWith(t, model, left, right) }
+
+func playWith(t testing.TB, p program.Program, left, right *side) *dispute {
 	spec, d := left.job.Task.Spec, new(dispute)
 	for q := Opening(spec); q != nil; {
 		if d.rounds++; d.rounds > bits.Len64(spec.Steps)+3 {
@@ -155,7 +164,7 @@ func play(t testing.TB, left, right *side) *dispute {
 		fmt.Fprintf(&d.transcript, "round %d: %s, states %d to %d\n", d.rounds, short(q.Kind), q.FirstState, q.LastState)
 		d.last = [2]Case{left.answer(q), right.answer(q)}
 		began := time.Now()
-		findings := [2]*pb.Finding{examine(d.last[0]), examine(d.last[1])}
+		findings := [2]*pb.Finding{examineWith(p, d.last[0]), examineWith(p, d.last[1])}
 		over := false
 		for i, f := range findings {
 			if f.Ruling.GetKind() == badProof {

@@ -21,50 +21,64 @@ func (h *hearing) checkReruns(ctx context.Context, q *pb.Question) (f *pb.Findin
 	switch {
 	case err != nil:
 		return nil, nil, err
-	case !ok || q.Kind != pb.QuestionKind_QUESTION_KIND_DELIVERY:
+	case !ok || q.Kind != delivery:
 		return &pb.Finding{CheckFailed: !ok}, nil, nil
 	}
 	return &pb.Finding{Output: content.Of(output)}, output, nil
 }
 
-// rerun reports whether every state of q's reruns is as the trace has it, and
-// if so returns the last.
+// rerun reports whether every stretch of q's reruns is as the trace has it, and
+// if so returns the last state. A spot check allows for drift. A delivery must
+// not: a cheat could hide in any tolerance at every step.
 func (h *hearing) rerun(ctx context.Context, q *pb.Question) (last []byte, ok bool, err error) {
 	m, err := trace.Start(h.program, h.Job)
 	if err != nil {
 		return nil, false, err
 	}
 	defer m.Close()
+	drifting := &declared{Machine: m, marks: h.disclosed.Marks, next: max(q.FirstState, 1)}
+	if q.Kind == spotCheck {
+		if _, sums := drifting.marks.Of(q.FirstState); len(sums) != len(m.Sums()) {
+			return nil, false, nil
+		}
+		m = drifting
+	}
 	for _, r := range q.Reruns {
 		if r.FirstState > 0 {
-			copy(m.State(), h.stateBefore(r.FirstState))
+			copy(m.State(), h.disclosed.States[r.FirstState-1])
 		}
-		for s := r.FirstState; s <= r.LastState; s++ {
-			if err := ctx.Err(); err != nil {
+		for s := r.FirstState; s <= r.LastState; {
+			stretch := h.disclosed.Grain.Stretch(s)
+			leaf, err := h.disclosed.Grain.Rerun(ctx, m, stretch)
+			if err != nil || leaf != h.disclosed.Leaves[stretch] || drifting.implausible {
 				return nil, false, err
 			}
-			if ok, err := follows(m, s, h.disclosed.Leaves[s], q.Kind); !ok || err != nil {
-				return nil, false, err
-			}
+			s = stretch.Last + 1
 		}
 	}
 	return bytes.Clone(m.State()), true, nil
 }
 
-// follows brings m to state s, and reports whether that is what leaf claims. A
-// spot check allows for drift. A delivery must not: a cheat could hide in any
-// tolerance at every step.
-func follows(m program.Machine, s uint64, leaf *pb.Leaf, kind pb.QuestionKind) (ok bool, err error) {
-	switch {
-	case len(leaf.Sums) != len(m.Sums()):
-		return false, nil
-	case s == 0:
-		ok = bytes.Equal(leaf.Sums, make([]byte, len(leaf.Sums)))
-	case kind == pb.QuestionKind_QUESTION_KIND_SPOT_CHECK:
-		ok, err = m.StepWith(leaf.Sums)
-	default:
-		err = m.Step()
-		ok = bytes.Equal(leaf.Sums, m.Sums())
+// declared is a machine that adds as the worker's did, by using its sums.
+type declared struct {
+	program.Machine
+	marks       trace.Marks
+	next        uint64 // the step that it takes next
+	sums        []byte // of the last step
+	implausible bool   // some step's sums were out of bounds
+}
+
+func (m *declared) Step() error {
+	_, m.sums = m.marks.Of(m.next)
+	m.next++
+	plausible, err := m.StepWith(m.sums)
+	m.implausible = m.implausible || !plausible
+	return err
+}
+
+func (m *declared) Sums() []byte {
+	if m.sums == nil {
+		return m.Machine.Sums()
 	}
-	return ok && trace.Digest(s, m.State()) == trace.Hash(leaf.Digest), err
+	return m.sums
 }

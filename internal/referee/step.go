@@ -2,6 +2,7 @@ package referee
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 
 	"google.golang.org/protobuf/proto"
@@ -14,7 +15,8 @@ import (
 func (h *hearing) judgeStep(s uint64) (*pb.Finding, error) {
 	f := &pb.Finding{Summary: []byte("the input")}
 	if s > 0 {
-		f.Summary = h.disclosed.Leaves[s-1].Digest
+		before := h.disclosed.Digests[s-1]
+		f.Summary = before[:]
 	}
 	ruling, err := h.retakeStep(s)
 	if err != nil || ruling == nil {
@@ -38,8 +40,8 @@ func (h *hearing) judgeStep(s uint64) (*pb.Finding, error) {
 	return f, nil
 }
 
-// retakeStep takes step s on a fresh machine, and returns nil if the worker's
-// trace has the same result.
+// retakeStep takes step s on a fresh machine, and returns nil if the worker
+// claims the same result.
 func (h *hearing) retakeStep(s uint64) (*pb.Ruling, error) {
 	m, err := trace.Start(h.program, h.Job)
 	if err != nil {
@@ -48,30 +50,57 @@ func (h *hearing) retakeStep(s uint64) (*pb.Ruling, error) {
 	defer m.Close()
 	sums := make([]byte, len(m.Sums()))
 	if s > 0 {
-		copy(m.State(), h.stateBefore(s))
+		copy(m.State(), h.disclosed.States[s-1])
 		if err := m.Step(); err != nil {
 			return nil, err
 		}
 		sums = m.Sums()
 	}
-	claim, correct := h.disclosed.Leaves[s], trace.Digest(s, m.State())
-	sameSums := bytes.Equal(claim.Sums, sums)
-	if sameSums && bytes.Equal(claim.Digest, correct[:]) {
+	claim := h.claimAbout(s)
+	sameSums := bytes.Equal(claim.sums, sums)
+	if sameSums && claim.fits(m.State()) {
 		return nil, nil
 	}
-	ruling := &pb.Ruling{Kind: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Step: s, Claimed: claim.Digest, Correct: correct[:]}
-	if s == 0 || sameSums || len(claim.Sums) != len(sums) {
+	correct := sha256.Sum256(m.State())
+	ruling := &pb.Ruling{Kind: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Step: s, Claimed: claim.digest, Correct: correct[:]}
+	if claim.digest == nil {
+		ruling.Claimed = claim.fingerprint
+	}
+	if s == 0 || sameSums || len(claim.sums) != len(sums) {
 		return ruling, nil
 	}
 
 	// It is drift only if the sums are possible and explain every bit of the state.
-	copy(m.State(), h.stateBefore(s))
-	plausible, err := m.StepWith(claim.Sums)
+	copy(m.State(), h.disclosed.States[s-1])
+	plausible, err := m.StepWith(claim.sums)
 	if err != nil {
 		return nil, err
 	}
-	if plausible && trace.Digest(s, m.State()) == trace.Hash(claim.Digest) {
+	if plausible && claim.fits(m.State()) {
 		ruling.Kind = pb.VerdictKind_VERDICT_KIND_DRIFT
 	}
 	return ruling, nil
+}
+
+// A claim is what an answer says of one state.
+type claim struct {
+	grain             trace.Grain
+	fingerprint, sums []byte
+	digest            []byte // nil if the worker cannot reproduce the state
+}
+
+func (h *hearing) claimAbout(s uint64) claim {
+	c := claim{grain: h.disclosed.Grain}
+	c.fingerprint, c.sums = h.disclosed.Marks.Of(s)
+	if digest, ok := h.disclosed.Digests[s]; ok {
+		c.digest = digest[:]
+	}
+	return c
+}
+
+// fits reports whether the claim could be about this state. A fingerprint that
+// fits proves little, but one that does not is conclusive.
+func (c claim) fits(state []byte) bool {
+	return bytes.Equal(c.fingerprint, c.grain.AppendFingerprint(nil, state)) &&
+		(c.digest == nil || trace.Hash(c.digest) == sha256.Sum256(state))
 }

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"bufio"
 	"fmt"
 	"os"
 	"slices"
@@ -10,11 +11,18 @@ import (
 	"github.com/twinstep/twinstep/program/ocean"
 )
 
-type fileTape struct{ *os.File }
+// A fileTape is written once and never read.
+type fileTape struct {
+	Tape
+	out  *bufio.Writer
+	size int64
+}
 
-func (t fileTape) Size() int64 {
-	info, _ := t.Stat()
-	return info.Size()
+func (t *fileTape) Size() int64 { return t.size }
+
+func (t *fileTape) Write(p []byte) (int, error) {
+	t.size += int64(len(p))
+	return t.out.Write(p)
 }
 
 // BenchmarkCommitment times the bare model and a committed run onto a real file
@@ -36,17 +44,18 @@ func BenchmarkCommitment(b *testing.B) {
 					bare := time.Since(began)
 
 					file, err := os.CreateTemp(dir, "tape")
+					tape := &fileTape{out: bufio.NewWriterSize(file, 64<<10)}
 					if err == nil {
-						_, err = Honest(ocean.Program{}).Run(b.Context(), job, fileTape{file}, nil)
+						_, err = Honest(ocean.Program{}).Run(b.Context(), job, tape, nil)
 					}
 					if err != nil {
 						b.Error(err)
 						return
 					}
-					tapeBytes := fileTape{file}.Size()
+					tape.out.Flush()
 					file.Close()
 					os.Remove(file.Name())
-					samples <- sample{float64(time.Since(began)-bare) / float64(bare), float64(tapeBytes)}
+					samples <- sample{float64(time.Since(began)-bare) / float64(bare), float64(tape.size)}
 				}
 			})
 			close(samples)

@@ -18,58 +18,79 @@ var ErrBadProof = errors.New("the answer does not fit the root")
 // MaxStatementBytes is more than any honest statement takes.
 const MaxStatementBytes = 64 << 10
 
-// A Disclosure is what an answer has proved about a trace.
+// A Disclosure is what an answer shows of a trace.
 type Disclosure struct {
-	// The hashes of the [Parts] that a split question asked for.
+	Grain Grain
+	// The hashes of the [Grain.Parts] that a split question asked for.
 	Parts []Hash
-	// The opened leaves, by state.
-	Leaves map[uint64]*pb.Leaf
-	// Where each opened state is in the answer's States.
-	States map[uint64]int
+	// The opened leaves.
+	Leaves map[Span]Leaf
+	// Those of the question's stretch, if it calls for them.
+	Marks Marks
+	// The opened states.
+	States map[uint64][]byte
+	// The digests of states, as far as the answer gives them. The last of each
+	// stretch is under the root. The others are only the worker's signed word.
+	Digests map[uint64]Hash
 }
 
-// Check checks an answer and the bytes of its states against the root in ask.
-// Its errors wrap [ErrBadQuestion] or [ErrBadProof].
+// Check checks an answer against the root in ask. The caller has made sure that
+// states are the bytes that answer.States names. Its errors wrap
+// [ErrBadQuestion] or [ErrBadProof].
 func Check(spec *pb.Spec, ask *pb.Ask, answer *pb.Answer, states [][]byte) (*Disclosure, error) {
 	sh, err := shapeOf(spec, ask.GetQuestion())
 	if err != nil {
 		return nil, err
 	}
-	var statement pb.Statement
-	if err := proto.Unmarshal(answer.GetStatement(), &statement); err != nil {
-		return nil, fmt.Errorf("%w: its statement cannot be read", ErrBadProof)
+	c := checker{shape: sh, Disclosure: Disclosure{
+		Grain: sh.Grain, Leaves: map[Span]Leaf{}, States: map[uint64][]byte{}, Digests: map[uint64]Hash{},
+	}}
+	var flaw string
+	switch {
+	case proto.Unmarshal(answer.GetStatement(), &c.statement) != nil:
+		flaw = "its statement cannot be read"
+	case !c.treeGives(ask.GetRoot()):
+		flaw = "its hashes do not give the root"
+	case !c.marksFit():
+		flaw = "its marks are not those of the leaf"
+	case !c.digestsFit():
+		flaw = "its digests are not those that were asked for"
+	case !c.statesFit(answer.GetStates(), states):
+		flaw = "what it hands over is not the state that was asked for"
+	default:
+		return &c.Disclosure, nil
 	}
+	return nil, fmt.Errorf("%w: %s", ErrBadProof, flaw)
+}
 
-	d := &Disclosure{Leaves: map[uint64]*pb.Leaf{}, States: map[uint64]int{}}
-	hashes, leaves, wellFormed := statement.Hashes, statement.Leaves, true
-	root := fold(sh.tree, sh.opens, func(node Span) Hash {
-		if sh.opens(node) {
-			leaf := pop(&leaves)
-			wellFormed = wellFormed && len(leaf.GetDigest()) == sha256.Size && len(leaf.GetSums()) <= MaxSumsBytes
-			d.Leaves[node.First] = leaf
-			return leafHash(slices.Concat(leaf.GetDigest(), leaf.GetSums()))
+// A checker fills in a disclosure as it checks each part of a statement.
+type checker struct {
+	shape     *shape
+	statement pb.Statement
+	Disclosure
+}
+
+func (c *checker) treeGives(root []byte) bool {
+	hashes, leaves, wellFormed := c.statement.Hashes, c.statement.Leaves, true
+	asHash := func(b []byte) (h Hash) {
+		wellFormed = wellFormed && len(b) == len(h)
+		copy(h[:], b)
+		return h
+	}
+	got := fold(c.shape.tree(), c.shape.opens, func(node Span) Hash {
+		if c.shape.opens(node) {
+			next, states := pop(&leaves), c.shape.statesOf(node)
+			leaf := Leaf{asHash(next.GetMarksDigest()), asHash(next.GetLastDigest())}
+			c.Leaves[states], c.Digests[states.Last] = leaf, leaf.Last
+			return leaf.hash()
 		}
-		var h Hash
-		next := pop(&hashes)
-		wellFormed = wellFormed && len(next) == len(h)
-		if copy(h[:], next); slices.Contains(sh.parts, node) {
-			d.Parts = append(d.Parts, h)
+		h := asHash(pop(&hashes))
+		if slices.Contains(c.shape.parts, node) {
+			c.Parts = append(c.Parts, h)
 		}
 		return h
 	})
-	if !wellFormed || len(hashes)+len(leaves) > 0 || len(states) != len(sh.states) {
-		return nil, fmt.Errorf("%w: it is not in the shape that the question calls for", ErrBadProof)
-	}
-	if !bytes.Equal(root[:], ask.GetRoot()) {
-		return nil, fmt.Errorf("%w: its hashes give another", ErrBadProof)
-	}
-	for i, s := range sh.states {
-		if uint64(len(states[i])) != spec.StateBytes || Digest(s, states[i]) != Hash(d.Leaves[s].Digest) {
-			return nil, fmt.Errorf("%w: what it hands over is not state %d", ErrBadProof, s)
-		}
-		d.States[s] = i
-	}
-	return d, nil
+	return wellFormed && len(hashes)+len(leaves) == 0 && bytes.Equal(got[:], root)
 }
 
 // pop removes and returns the first item, or the zero value if there is none.
@@ -78,4 +99,57 @@ func pop[T any](items *[]T) (first T) {
 		first, *items = (*items)[0], (*items)[1:]
 	}
 	return first
+}
+
+func (c *checker) marksFit() (ok bool) {
+	data := c.statement.Marks
+	if !c.shape.marks {
+		return len(data) == 0
+	}
+	c.Marks, ok = c.shape.parseMarks(c.shape.stretch(), data)
+	return ok && sha256.Sum256(data) == c.Leaves[c.Marks.states].Marks
+}
+
+func (c *checker) digestsFit() bool {
+	digests := c.statement.Digests
+	if len(digests) == 0 {
+		// One who has suffered a flip cannot give the digest of the state it spoiled.
+		return c.shape.kind != pb.QuestionKind_QUESTION_KIND_DIGESTS
+	}
+	if !c.shape.wantsDigests() || uint64(len(digests)) != c.shape.about.Len() {
+		return false
+	}
+	for i, digest := range digests {
+		if !c.learnDigest(c.shape.about.First+uint64(i), digest) {
+			return false
+		}
+	}
+	return true
+}
+
+// learnDigest notes the digest of state s, unless the answer has given another.
+func (c *checker) learnDigest(s uint64, digest []byte) bool {
+	if known, ok := c.Digests[s]; len(digest) != len(known) || ok && known != Hash(digest) {
+		return false
+	}
+	c.Digests[s] = Hash(digest)
+	return true
+}
+
+func (c *checker) statesFit(names []*pb.Content, states [][]byte) bool {
+	if len(names) != len(c.shape.opened) || len(states) != len(names) {
+		return false
+	}
+	for i, s := range c.shape.opened {
+		if uint64(len(states[i])) != c.shape.stateBytes || !c.learnDigest(s, names[i].GetSha256()) {
+			return false
+		}
+		if c.shape.marks && c.Marks.states.contains(Span{s, s}) {
+			if fingerprint, _ := c.Marks.Of(s); !bytes.Equal(fingerprint, c.shape.AppendFingerprint(nil, states[i])) {
+				return false
+			}
+		}
+		c.States[s] = states[i]
+	}
+	return true
 }

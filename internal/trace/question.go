@@ -13,47 +13,64 @@ var ErrBadQuestion = errors.New("the question does not fit the job")
 
 // Bounds on a question, and so on its answer.
 const (
-	MaxReruns      = 3
-	maxRerunStates = 2 * StretchStates
+	MaxReruns         = 3
+	maxRerunStretches = 2
+
+	// Two rounds then reach any of 1,024 stretches, for 1 KiB of log each.
+	levelsPerRound = 5
 )
 
-// Parts returns the subtrees into which a split question divides these states.
-func Parts(states Span) []Span {
-	if states.Len() < 2 {
-		return nil
+// Parts returns the states of the subtrees into which a split question divides
+// those of one node.
+func (g Grain) Parts(states Span) []Span {
+	parts := g.leavesOf(states).descendants(levelsPerRound)
+	for i, leaves := range parts {
+		parts[i] = g.statesOf(leaves)
 	}
-	return states.descendants(levelsPerRound)
+	return parts
 }
-
-const levelsPerRound = 6
 
 // A shape is what a question calls for. Both the prover and the checker take
 // it from the question, so an answer carries no positions that could lie.
 type shape struct {
-	tree   Span
-	parts  []Span   // subtrees whose hashes are shown
+	Grain
+	kind  pb.QuestionKind
+	about Span // the question's states
+
+	parts  []Span   // nodes whose hashes are shown
 	leaves []Span   // leaves that are opened
-	states []uint64 // states whose bytes are handed over
+	marks  bool     // whether the marks of the question's stretch are shown
+	opened []uint64 // states whose bytes are handed over
 }
 
 func shapeOf(spec *pb.Spec, q *pb.Question) (*shape, error) {
-	about := Span{q.GetFirstState(), q.GetLastState()}
-	sh := &shape{tree: Span{0, spec.GetSteps()}}
-	if !traceable(spec) || about.First > about.Last || !sh.tree.contains(about) {
+	g, ok := GrainOf(spec)
+	sh := &shape{Grain: g, kind: q.GetKind(), about: Span{q.GetFirstState(), q.GetLastState()}}
+	if !ok || !sh.exist(sh.about) {
 		return nil, ErrBadQuestion
 	}
-	var ok bool
-	switch q.GetKind() {
+	leaves := g.leavesOf(sh.about)
+	oneStretch := sh.about == g.states(leaves.First)
+	switch sh.kind {
 	case pb.QuestionKind_QUESTION_KIND_SPLIT:
-		sh.parts = Parts(about)
-		ok = len(q.Reruns) == 0 && about.Len() > 1 && sh.tree.hasNode(about)
+		sh.parts = leaves.descendants(levelsPerRound)
+		ok = sh.whole(sh.about) && leaves.Len() > 1 && sh.tree().hasNode(leaves)
+	case pb.QuestionKind_QUESTION_KIND_MARKS:
+		sh.leaves, sh.marks, ok = []Span{leaves}, true, oneStretch
+	case pb.QuestionKind_QUESTION_KIND_DIGESTS:
+		sh.replay(leaves)
+		sh.marks, ok = true, oneStretch
 	case pb.QuestionKind_QUESTION_KIND_STEP:
-		sh.rerun(about)
-		ok = len(q.Reruns) == 0 && about.Len() == 1
-	case pb.QuestionKind_QUESTION_KIND_DELIVERY:
-		ok = sh.reruns(q.Reruns) && q.Reruns[len(q.Reruns)-1].GetLastState() == spec.Steps
+		sh.replay(leaves)
+		sh.openBefore(sh.about.First)
+		sh.marks, ok = true, sh.about.Len() == 1
 	case pb.QuestionKind_QUESTION_KIND_SPOT_CHECK:
-		ok = sh.reruns(q.Reruns)
+		sh.marks = true
+		ok = oneStretch && len(q.Reruns) == 1 && sh.rerun(q.Reruns) == sh.about
+	case pb.QuestionKind_QUESTION_KIND_DELIVERY:
+		ok = sh.rerun(q.Reruns) == g.Ending()
+	default:
+		ok = false
 	}
 	if !ok {
 		return nil, ErrBadQuestion
@@ -61,30 +78,53 @@ func shapeOf(spec *pb.Spec, q *pb.Question) (*shape, error) {
 	return sh, nil
 }
 
-// reruns adds the reruns, and reports whether they are in order and in bounds.
-func (sh *shape) reruns(reruns []*pb.Rerun) bool {
-	if len(reruns) == 0 || len(reruns) > MaxReruns {
-		return false
-	}
-	var next uint64
-	for _, r := range reruns {
-		s := Span{r.GetFirstState(), r.GetLastState()}
-		if s.First < next || s.First > s.Last || !sh.tree.contains(s) || s.Len() > maxRerunStates {
-			return false
-		}
-		sh.rerun(s)
-		next = s.Last + 1
-	}
-	return true
+func (sh *shape) tree() Span { return Span{0, sh.stretches() - 1} }
+
+// stretch returns the stretch of the question's first state.
+func (sh *shape) stretch() uint64 { return sh.stretchOf(sh.about.First) }
+
+// wantsDigests reports whether the answer should give those of the question's states.
+func (sh *shape) wantsDigests() bool {
+	return sh.kind == pb.QuestionKind_QUESTION_KIND_STEP || sh.kind == pb.QuestionKind_QUESTION_KIND_DIGESTS
 }
 
-// rerun adds what it takes to compute these states and compare them.
-func (sh *shape) rerun(s Span) {
-	if s.First > 0 {
-		s.First--
-		sh.states = append(sh.states, s.First)
+func (sh *shape) exist(states Span) bool {
+	return states.First <= states.Last && states.Last <= sh.steps
+}
+
+// whole reports whether the states are whole stretches.
+func (sh *shape) whole(states Span) bool { return sh.statesOf(sh.leavesOf(states)) == states }
+
+// rerun adds the reruns, and returns the states of the last. If they are out of
+// order or out of bounds, it returns states that do not exist.
+func (sh *shape) rerun(reruns []*pb.Rerun) Span {
+	none := Span{1, 0}
+	if len(reruns) > MaxReruns {
+		return none
 	}
-	sh.leaves = append(sh.leaves, s)
+	last, next := none, uint64(0)
+	for _, r := range reruns {
+		last = Span{r.GetFirstState(), r.GetLastState()}
+		if last.First < next || !sh.exist(last) || !sh.whole(last) || sh.leavesOf(last).Len() > maxRerunStretches {
+			return none
+		}
+		sh.replay(sh.leavesOf(last))
+		sh.openBefore(last.First)
+		next = last.Last + 1
+	}
+	return last
+}
+
+// replay opens these leaves and the one before, so that there is a digest under
+// the root at each end of them.
+func (sh *shape) replay(leaves Span) {
+	sh.leaves = append(sh.leaves, Span{max(leaves.First, 1) - 1, leaves.Last})
+}
+
+func (sh *shape) openBefore(s uint64) {
+	if s > 0 {
+		sh.opened = append(sh.opened, s-1)
+	}
 }
 
 // opens reports whether an answer shows what is inside this node or leaf.

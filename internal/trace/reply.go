@@ -1,11 +1,8 @@
 package trace
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"math/bits"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,104 +32,39 @@ func (h honest) compose(ctx context.Context, job Job, q *pb.Question, tape Tape,
 	if err != nil {
 		return nil, err
 	}
-	r, err := newReader(job.Task.Spec, tape)
+	r, err := newReader(sh.Grain, tape)
 	if err != nil {
 		return nil, err
 	}
 	var statement pb.Statement
-	fold(sh.tree, sh.opens, func(node Span) Hash {
-		hash := r.hash(node)
-		if sh.opens(node) {
-			leaf := r.leaves(node)
-			statement.Leaves = append(statement.Leaves, &pb.Leaf{Digest: leaf[:sha256.Size], Sums: leaf[sha256.Size:]})
-		} else {
+	p := &replay{reader: r, pace: pacer{ctx: ctx}, leaves: map[uint64]Leaf{}}
+	fold(sh.tree(), sh.opens, func(node Span) Hash {
+		if !sh.opens(node) {
+			hash := r.hash(node)
 			statement.Hashes = append(statement.Hashes, hash[:])
+			return hash
 		}
-		return hash
+		marks, leaf := r.stretch(node.First)
+		p.leaves[node.First] = leaf
+		statement.Leaves = append(statement.Leaves, &pb.Leaf{MarksDigest: leaf.Marks[:], LastDigest: leaf.Last[:]})
+		if sh.marks && node.First == sh.stretch() {
+			p.marks, statement.Marks = marks, marks.data
+		}
+		return leaf.hash()
 	})
-	for _, s := range sh.states {
-		state, err := h.rebuild(ctx, job, r, s)
-		if err != nil {
+
+	if len(sh.opened) > 0 || sh.wantsDigests() {
+		if p.machine, err = Start(h.program, job); err != nil {
 			return nil, err
 		}
-		states = append(states, state)
+		defer p.machine.Close()
+		if states, statement.Digests, err = p.rebuild(sh); err != nil {
+			return nil, err
+		}
+	}
+	for _, state := range states {
 		answer.States = append(answer.States, content.Of(state))
 	}
 	answer.Statement, err = proto.Marshal(&statement)
 	return states, errors.Join(err, r.err)
-}
-
-// rebuild computes a state from the last checkpoint before it. It steps with
-// the sums on the tape, so it does not need to add in the same order again.
-func (h honest) rebuild(ctx context.Context, job Job, r *reader, target uint64) ([]byte, error) {
-	m, err := Start(h.program, job)
-	if err != nil {
-		return nil, err
-	}
-	defer m.Close()
-	var s uint64
-	if n := r.checkpointsBefore((target + 1) / StretchStates); n > 0 {
-		stretch := r.first + (n-1)*r.every
-		r.readInto(m.State(), r.checkpointAt(stretch))
-		s = r.states(stretch).Last
-	}
-	pace := pacer{ctx: ctx}
-	for s < target && r.err == nil {
-		leaves := r.leaves(Span{s + 1, min(r.states((s+1)/StretchStates).Last, target)})
-		for ; len(leaves) > 0; leaves = leaves[r.leafBytes:] {
-			s++
-			if err := pace.before(s); err != nil {
-				return nil, err
-			}
-			if _, err := m.StepWith(leaves[sha256.Size:r.leafBytes]); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return bytes.Clone(m.State()), r.err
-}
-
-// A reader reads a tape. After a failure it returns zeros, and keeps the error.
-type reader struct {
-	layout
-	tape Tape
-	err  error
-}
-
-func newReader(spec *pb.Spec, tape Tape) (*reader, error) {
-	r := &reader{tape: tape}
-	var header [tapeHeaderBytes]byte
-	r.readInto(header[:], 0)
-	r.layout = newLayout(spec, int(header[0]))
-	return r, r.err
-}
-
-func (r *reader) readInto(p []byte, offset int64) {
-	if r.err != nil {
-		return
-	}
-	if n, err := r.tape.ReadAt(p, offset); n < len(p) {
-		r.err = err
-	}
-}
-
-// leaves returns leaves of one stretch, end to end.
-func (r *reader) leaves(s Span) []byte {
-	leaves := make([]byte, s.Len()*r.leafBytes)
-	r.readInto(leaves, r.stretchAt(s.First/StretchStates)+int64(s.First%StretchStates*r.leafBytes))
-	return leaves
-}
-
-// hash returns the hash of a node of the tree.
-func (r *reader) hash(node Span) (h Hash) {
-	stretches := Span{node.First / StretchStates, node.Last / StretchStates}
-	switch {
-	case stretches.Len() == 1:
-		return subtreeHash(r.leaves(node), r.leafBytes)
-	case bits.OnesCount64(stretches.Len()) == 1:
-		r.readInto(h[:], r.nodeAt(stretches.Last, bits.TrailingZeros64(stretches.Len())))
-		return h
-	}
-	left, right := node.halves()
-	return nodeHash(r.hash(left), r.hash(right))
 }

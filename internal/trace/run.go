@@ -1,121 +1,100 @@
 package trace
 
 import (
-	"bufio"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"time"
 
 	"github.com/twinstep/twinstep/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-const tapeBufferBytes = 64 << 10
-
 func (h honest) Run(ctx context.Context, job Job, tape Tape, progress func(step uint64)) ([]byte, error) {
-	if tape.Size() != 0 {
-		return nil, errors.New("the tape is not empty")
-	}
 	m, err := Start(h.program, job)
 	if err != nil {
 		return nil, err
 	}
 	defer m.Close()
+	g, _ := GrainOf(job.Task.Spec)
+	r := &recording{layout: newLayout(g, len(m.Sums())), spec: job.Task.Spec}
+	pace := &pacer{ctx: ctx, progress: progress}
+	if err := r.resume(tape, m, pace); err != nil {
+		return nil, fmt.Errorf("resuming from the tape: %w", err)
+	}
 
-	sumsBytes := len(m.Sums())
-	l := newLayout(job.Task.Spec, sumsBytes)
-	out := bufio.NewWriterSize(tape, tapeBufferBytes)
-	out.WriteByte(byte(sumsBytes)) // out remembers a failure, and returns it from the next write
-	pace := pacer{ctx: ctx, progress: progress}
-	var tree frontier
-	digests := newDigester(int(l.stateBytes))
-	record := make([]byte, 0, StretchStates*l.leafBytes)
-	for stretch := range l.stretches {
-		record = record[:0]
-		states := l.states(stretch)
-		for s := states.First; s <= states.Last; s++ {
-			if err := pace.before(s); err != nil {
-				return nil, err
-			}
-			sums, err := advance(m, s, sumsBytes)
-			if err != nil {
-				return nil, err
-			}
-			record = append(append(record, make([]byte, sha256.Size)...), sums...)
-			digests.add(s, m.State(), record[len(record)-int(l.leafBytes):])
+	if r.tree.size == 0 {
+		if _, err := tape.Write([]byte{byte(r.sumsBytes)}); err != nil {
+			return nil, fmt.Errorf("writing the tape: %w", err)
 		}
-		digests.flush()
-		record = tree.add(subtreeHash(record, l.leafBytes), record)
-		if _, err = out.Write(record); err == nil && l.isCheckpoint(stretch) {
-			_, err = out.Write(m.State())
+	}
+	var record []byte
+	for stretch := r.tree.size; stretch < g.stretches(); stretch++ {
+		if record, err = g.appendMarks(record[:0], m, g.states(stretch), r.sumsBytes, pace); err != nil {
+			return nil, err
+		}
+		record = r.finishStretch(record, sha256.Sum256(m.State()))
+		if _, err = tape.Write(record); err == nil && r.isCheckpoint(stretch) {
+			_, err = tape.Write(m.State())
 		}
 		if err != nil {
 			return nil, fmt.Errorf("writing the tape: %w", err)
 		}
 	}
-	if err := out.Flush(); err != nil {
-		return nil, fmt.Errorf("writing the tape: %w", err)
-	}
-	root := tree.root()
+	root := r.tree.root()
 	return root[:], nil
 }
 
-// advance brings m to state s from the one before, and returns the step's sums.
-func advance(m program.Machine, s uint64, sumsBytes int) ([]byte, error) {
-	if s == 0 {
-		return make([]byte, sumsBytes), nil
-	}
-	if err := m.Step(); err != nil {
-		return nil, fmt.Errorf("%w at step %d: %w", ErrProgram, s, err)
-	}
-	sums := m.Sums()
-	if len(sums) != sumsBytes {
-		return nil, fmt.Errorf("%w at step %d: its sums went from %d bytes to %d", ErrProgram, s, sumsBytes, len(sums))
-	}
-	return sums, nil
+// A recording is a trace in the making.
+type recording struct {
+	layout
+	spec *pb.Spec
+	tree frontier
 }
 
-// subtreeHash returns the hash of the tree over leaves laid end to end.
-func subtreeHash(leaves []byte, leafBytes uint64) Hash {
-	all := Span{0, uint64(len(leaves))/leafBytes - 1}
-	return fold(all, func(Span) bool { return true }, func(s Span) Hash {
-		return leafHash(leaves[s.First*leafBytes:][:leafBytes])
-	})
-}
-
-// A pacer looks up from the work every few milliseconds, be a step a
-// microsecond or a minute. The clock decides only when; no result depends on it.
-type pacer struct {
-	ctx      context.Context
-	progress func(step uint64) // may be nil
-
-	next, stride uint64
-	resumed      time.Time
-}
-
-const (
-	paceInterval = 4 * time.Millisecond
-	maxStride    = 1 << 20
-)
-
-// before is called before state s is made. It returns an error once ctx has ended.
-func (p *pacer) before(s uint64) error {
-	if s < p.next {
-		return nil
+// finishStretch adds the next stretch to the tree. It appends to the stretch's
+// marks all that follows them on the tape, short of a checkpoint's state.
+func (r *recording) finishStretch(marks []byte, last Hash) []byte {
+	stretch := r.tree.size
+	leaf := Leaf{sha256.Sum256(marks), last}
+	record := r.tree.add(leaf.hash(), append(marks, last[:]...))
+	if r.isCheckpoint(stretch) {
+		// After a power cut, a file may hold sound pieces of other files.
+		root := r.tree.root()
+		seal := sha256.Sum256(message("twinstep checkpoint\n").spec(r.spec).bytes(root[:]))
+		record = append(record, seal[:]...)
 	}
-	return p.lookUp(s)
+	return record
 }
 
-func (p *pacer) lookUp(s uint64) error {
-	if elapsed := time.Since(p.resumed); elapsed < paceInterval/2 {
-		p.stride = min(2*p.stride, maxStride)
-	} else {
-		p.stride = max(p.stride*uint64(paceInterval)/uint64(elapsed), 1)
-		if p.progress != nil && s > 0 {
-			p.progress(s - 1)
+// appendMarks takes m through these states, and appends their marks. Nearly all
+// of a fleet's time is spent in this loop.
+func (g Grain) appendMarks(marks []byte, m program.Machine, states Span, sumsBytes int, pace *pacer) ([]byte, error) {
+	state := m.State()
+	if states.First == 0 {
+		marks = append(g.AppendFingerprint(marks, state), make([]byte, sumsBytes)...)
+	}
+	for s := max(states.First, 1); s <= states.Last; s++ {
+		if err := pace.before(s); err != nil {
+			return nil, err
 		}
+		if err := m.Step(); err != nil {
+			return nil, fmt.Errorf("%w at step %d: %w", ErrProgram, s, err)
+		}
+		sums := m.Sums()
+		if len(sums) != sumsBytes {
+			return nil, fmt.Errorf("%w at step %d: its sums went from %d bytes to %d", ErrProgram, s, sumsBytes, len(sums))
+		}
+		marks = append(g.AppendFingerprint(marks, state), sums...)
 	}
-	p.next, p.resumed = s+p.stride, time.Now()
-	return p.ctx.Err()
+	return marks, nil
+}
+
+// Rerun takes m through one stretch, from the state before it or from state 0,
+// and returns the leaf that a run would commit to.
+func (g Grain) Rerun(ctx context.Context, m program.Machine, stretch Span) (Leaf, error) {
+	marks, err := g.appendMarks(nil, m, stretch, len(m.Sums()), &pacer{ctx: ctx})
+	if err != nil {
+		return Leaf{}, err
+	}
+	return Leaf{sha256.Sum256(marks), sha256.Sum256(m.State())}, nil
 }

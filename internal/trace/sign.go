@@ -40,11 +40,11 @@ func verify(key ed25519.PublicKey, m message, signature []byte) bool {
 }
 
 func commitmentMessage(task *pb.Task, c *pb.Commitment) message {
-	return message("twinstep commitment 1\n").task(task).bytes(c.GetRoot())
+	return message("twinstep commitment 2\n").task(task).bytes(c.GetRoot())
 }
 
 func answerMessage(task *pb.Task, ask *pb.Ask, a *pb.Answer) message {
-	m := message("twinstep answer 1\n").task(task).numbers(uint64(ask.GetSerial())).bytes(ask.GetRoot()).question(ask.GetQuestion())
+	m := message("twinstep answer 2\n").task(task).numbers(uint64(ask.GetSerial())).bytes(ask.GetRoot()).question(ask.GetQuestion())
 	m = m.flag(a.GetUnavailable()).bytes(a.GetStatement()).numbers(uint64(len(a.GetStates())))
 	for _, state := range a.GetStates() {
 		m = m.content(state)
@@ -76,12 +76,17 @@ func (m message) bytes(b []byte) message { return append(m.numbers(uint64(len(b)
 func (m message) content(c *pb.Content) message { return m.bytes(c.GetSha256()).numbers(c.GetSize()) }
 
 func (m message) task(t *pb.Task) message {
-	spec := t.GetSpec()
-	return m.bytes(spec.GetProgram()).content(spec.GetInput()).numbers(spec.GetSteps(), spec.GetStateBytes(), t.GetAttempt())
+	return m.spec(t.GetSpec()).numbers(t.GetAttempt())
+}
+
+func (m message) spec(s *pb.Spec) message {
+	m = m.bytes(s.GetProgram()).content(s.GetInput()).numbers(s.GetSteps(), s.GetStateBytes())
+	grain := s.GetGrain()
+	return m.flag(grain != nil).numbers(uint64(grain.GetStretchStates()), uint64(grain.GetFingerprintBytes()))
 }
 
 func (m message) question(q *pb.Question) message {
-	m = m.numbers(uint64(q.GetKind()), q.GetFirstState(), q.GetLastState(), uint64(len(q.GetReruns())))
+	m = m.numbers(uint64(q.GetKind()), q.GetFirstState(), q.GetLastState()).flag(q.GetFinal()).numbers(uint64(len(q.GetReruns())))
 	for _, r := range q.GetReruns() {
 		m = m.numbers(r.GetFirstState(), r.GetLastState())
 	}

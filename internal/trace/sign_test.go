@@ -69,7 +69,7 @@ func TestSignaturesCannotBeMovedOrForged(t *testing.T) {
 	stranger, _, _ := ed25519.GenerateKey(nil)
 	r := newRun(t, oceanJob(2, 5000))
 	task := r.job.Task
-	ask, answer, _ := r.reply(t, question(delivery, 0, 5000, Ending(task.Spec)))
+	ask, answer, _ := r.reply(t, question(delivery, 0, 5000, grainOf(r.job).Ending()))
 	commitment := &pb.Commitment{Root: bytes.Clone(r.root)}
 	SignAnswer(key, task, ask, answer)
 	SignCommitment(key, task, commitment)

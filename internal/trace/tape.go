@@ -10,11 +10,14 @@ import (
 )
 
 // A Tape is the append-only storage of one trace. Nothing read from it is
-// trusted, so it needs no checksums and no fsync.
+// trusted, so it needs no checksums and no fsync. It gets a write for each
+// stretch, so one on a disk should buffer them.
 type Tape interface {
 	io.Writer
 	io.ReaderAt
 	Size() int64
+	// Truncate drops all but the first size bytes. Writing goes on from there.
+	Truncate(size int64) error
 }
 
 // A MemoryTape is a [Tape] for short runs. Its zero value is empty.
@@ -32,18 +35,20 @@ func (t *MemoryTape) ReadAt(p []byte, offset int64) (int, error) {
 // Size returns the number of bytes written.
 func (t *MemoryTape) Size() int64 { return int64(len(t.data)) }
 
-// MaxTapeBytes bounds the tape of a run, whatever sums its program declares.
-func MaxTapeBytes(spec *pb.Spec) int64 {
-	if !traceable(spec) {
-		return math.MaxInt64
-	}
-	l := newLayout(spec, MaxSumsBytes)
-	return l.stretchAt(l.stretches)
+// Truncate implements [Tape].
+func (t *MemoryTape) Truncate(size int64) error {
+	t.data = t.data[:min(size, t.Size())]
+	return nil
 }
 
-// StretchStates is the length of a stretch: the unit in which a trace is
-// stored and re-run. As a power of two, it makes each stretch a subtree.
-const StretchStates = 64
+// MaxTapeBytes bounds the tape of a run, whatever sums its program declares.
+func MaxTapeBytes(spec *pb.Spec) int64 {
+	g, ok := GrainOf(spec)
+	if !ok {
+		return math.MaxInt64
+	}
+	return newLayout(g, MaxSumsBytes).stretchAt(g.stretches())
+}
 
 // Checkpoints are as many as fit the budget, within these limits. Rebuilding a
 // state then costs at most a 32nd of the run, or an 8th for the largest states.
@@ -57,45 +62,38 @@ const (
 // tape has no index. After one byte that gives the size of the sums, it holds
 // for each stretch:
 //
-//	its leaves
-//	its subtree's hash, and those of the larger subtrees that it completes
-//	its last state, if it is a checkpoint
+//	its marks
+//	the digest of its last state
+//	its leaf's hash, and those of the nodes that the leaf completes
+//	if it is a checkpoint: a seal on the tape so far, and its last state
 type layout struct {
-	steps, stateBytes, leafBytes, stretches uint64
+	Grain
+	sumsBytes int
 
-	// The stretches first, first+every, ... end in a checkpoint.
+	// The stretches first, first+every, ... are checkpoints, but never the last.
 	first, every uint64
 }
 
 const tapeHeaderBytes = 1
 
-func newLayout(spec *pb.Spec, sumsBytes int) layout {
-	l := layout{steps: spec.Steps, stateBytes: spec.StateBytes, leafBytes: uint64(sha256.Size + sumsBytes)}
-	l.stretches = l.steps/StretchStates + 1
-	checkpoints := min(max(checkpointBudgetBytes/max(l.stateBytes, 1), minCheckpoints), maxCheckpoints)
-	l.every = (l.stretches + checkpoints - 1) / checkpoints
+func newLayout(g Grain, sumsBytes int) layout {
+	l := layout{Grain: g, sumsBytes: sumsBytes}
+	checkpoints := min(max(checkpointBudgetBytes/max(g.stateBytes, 1), minCheckpoints), maxCheckpoints)
+	l.every = (g.stretches() + checkpoints - 1) / checkpoints
 	// Every job is asked for the state before its ending, so one checkpoint is there.
-	if ending := Ending(spec).First / StretchStates; ending > 0 {
+	if ending := g.stretchOf(g.Ending().First); ending > 0 {
 		l.first = (ending - 1) % l.every
 	}
 	return l
 }
 
-// Ending returns the states that the referee re-runs to get a job's output:
-// one stretch's worth or more, from a state that a worker need not rebuild.
-func Ending(spec *pb.Spec) Span {
-	steps := spec.GetSteps()
-	return Span{(max((steps+1)/StretchStates, 1) - 1) * StretchStates, steps}
-}
+func (l layout) markBytes() uint64 { return uint64(l.fingerprintBytes + l.sumsBytes) }
 
-func (l layout) states(stretch uint64) Span {
-	first := stretch * StretchStates
-	return Span{first, min(first+StretchStates-1, l.steps)}
-}
+func (l layout) marksBytes(stretch uint64) uint64 { return l.states(stretch).Len() * l.markBytes() }
 
-// checkpointsBefore counts the checkpoints of all earlier stretches.
+// checkpointsBefore counts the checkpoints among all earlier stretches.
 func (l layout) checkpointsBefore(stretch uint64) uint64 {
-	return (min(stretch, l.stretches-1) + l.every - 1 - l.first) / l.every
+	return (min(stretch, l.stretches()-1) + l.every - 1 - l.first) / l.every
 }
 
 func (l layout) isCheckpoint(stretch uint64) bool {
@@ -103,13 +101,19 @@ func (l layout) isCheckpoint(stretch uint64) bool {
 }
 
 func (l layout) stretchAt(stretch uint64) int64 {
-	leaves := min(stretch*StretchStates, l.steps+1)
-	return int64(tapeHeaderBytes + leaves*l.leafBytes + nodesBefore(stretch)*sha256.Size + l.checkpointsBefore(stretch)*l.stateBytes)
+	marks := min(stretch*l.stretchStates, l.steps+1)
+	checkpoints := l.checkpointsBefore(stretch)
+	hashes := stretch + nodesBefore(stretch) + checkpoints
+	return int64(tapeHeaderBytes + marks*l.markBytes() + hashes*sha256.Size + checkpoints*l.stateBytes)
 }
 
-// nodeAt locates the complete subtree of 2^height stretches that ends with this one.
+func (l layout) lastDigestAt(stretch uint64) int64 {
+	return l.stretchAt(stretch) + int64(l.marksBytes(stretch))
+}
+
+// nodeAt locates the node over the 2^height stretches that end with this one.
 func (l layout) nodeAt(stretch uint64, height int) int64 {
-	return l.stretchAt(stretch) + int64(l.states(stretch).Len()*l.leafBytes) + int64(height)*sha256.Size
+	return l.lastDigestAt(stretch) + int64(1+height)*sha256.Size
 }
 
 func (l layout) checkpointAt(stretch uint64) int64 {

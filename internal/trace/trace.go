@@ -1,13 +1,28 @@
 // Package trace commits to every state of a run, answers questions about those
 // states later, and checks such answers.
 //
-// A trace is a Merkle tree in the shape of RFC 6962. Leaf s holds the [Digest]
-// of state s and the sums that step s declared. The tree's size comes from the
-// job, so a worker has no say in what stands where.
+// Hashing every state cryptographically would cost more than computing it, so a
+// trace has two tiers. Each state gets a mark: a cheap fingerprint, and the sums
+// that its step declared. Each stretch of states gets a leaf in a Merkle tree of
+// RFC 6962's shape: the SHA-256 of its marks, and the SHA-256 of its last state.
 //
-// A worker keeps the leaves and a few checkpoints on a [Tape]. That lets it
-// show what it committed to even where it cannot compute it again, as after a
-// flipped bit, and rebuild any other state at a small share of the run's cost.
+//	             root
+//	      ┌───────┴───────┐
+//	  ┌───┴───┐          ...
+//	leaf     leaf = SHA-256(marks), SHA-256(last state)
+//	                  ┌──┬──┴─┬──┐               │
+//	                mark mark ... mark           │
+//	                  │  │        │              │
+//	                states ...... last state ────┘
+//
+// Assume that a cheat can forge any fingerprint. They serve only to find a step
+// quickly, and to pin an accident to its step. An output rests on the digest of
+// the last state, and a ruling on states and digests that the accused has signed.
+//
+// A worker keeps the marks, the tree and a few checkpoints on a [Tape]. That
+// lets it show what it committed to even where it cannot compute it again, as
+// after a flipped bit, rebuild any other state at a small share of the run's
+// cost, and carry on after a restart.
 //
 // Every answer is the whole tree, pruned to what the question needs, so [Check]
 // needs only the question and the root. A [Prover] runs the same check before
@@ -42,9 +57,12 @@ type Job struct {
 
 // A Prover is a worker's side of the game. It is safe for concurrent use.
 type Prover interface {
-	// Run computes the job onto an empty tape and returns the root. It reports
-	// progress every few milliseconds, or every step if those take longer, and
-	// stops as promptly when ctx ends. Errors of the program wrap [ErrProgram].
+	// Run computes the job onto tape and returns the root. If the tape holds an
+	// earlier run of the job, it carries on from the last sound checkpoint.
+	//
+	// It reports progress every few milliseconds, or every step if those take
+	// longer, and stops as promptly when ctx ends. Errors of the program wrap
+	// [ErrProgram].
 	Run(ctx context.Context, job Job, tape Tape, progress func(step uint64)) (root []byte, err error)
 
 	// Reply answers from a finished tape, whatever has become of it. The answer
@@ -62,8 +80,8 @@ type honest struct{ program program.Program }
 // can be traced and that the program fits it.
 func Start(p program.Program, job Job) (program.Machine, error) {
 	spec := job.Task.GetSpec()
-	if !traceable(spec) {
-		return nil, fmt.Errorf("%d steps on states of %d bytes are too much to trace", spec.GetSteps(), spec.GetStateBytes())
+	if _, ok := GrainOf(spec); !ok {
+		return nil, fmt.Errorf("cannot trace %d steps on states of %d bytes, with grain {%v}", spec.GetSteps(), spec.GetStateBytes(), spec.GetGrain())
 	}
 	m, err := p.Start(job.Input)
 	if err != nil {
@@ -78,8 +96,4 @@ func Start(p program.Program, job Job) (program.Machine, error) {
 		return nil, fmt.Errorf("%w: it declares %d bytes of sums, and the limit is %d", ErrProgram, size, MaxSumsBytes)
 	}
 	return m, nil
-}
-
-func traceable(spec *pb.Spec) bool {
-	return spec != nil && spec.Steps <= MaxSteps && spec.StateBytes <= MaxStateBytes
 }

@@ -63,12 +63,18 @@ const (
 	nodePrefix = 1
 )
 
-func leafHash(leaf []byte) Hash {
-	return sha256.Sum256(append(append(make([]byte, 0, 128), leafPrefix), leaf...))
+// A Leaf commits to one stretch of states.
+type Leaf struct {
+	Marks Hash // the digest of its marks
+	Last  Hash // the digest of its last state
 }
 
-func nodeHash(left, right Hash) Hash {
-	buf := [1 + 2*sha256.Size]byte{nodePrefix}
+func (l Leaf) hash() Hash { return hashPair(leafPrefix, l.Marks, l.Last) }
+
+func nodeHash(left, right Hash) Hash { return hashPair(nodePrefix, left, right) }
+
+func hashPair(prefix byte, left, right Hash) Hash {
+	buf := [1 + 2*sha256.Size]byte{prefix}
 	copy(buf[1:], left[:])
 	copy(buf[1+sha256.Size:], right[:])
 	return sha256.Sum256(buf[:])
@@ -81,7 +87,7 @@ type frontier struct {
 	peaks []Hash // largest first
 }
 
-// add adds a hash at the bottom level, and appends to nodes that hash and
+// add adds a leaf's hash, and appends to nodes that hash and
 // every node that it completes, lowest first.
 func (f *frontier) add(h Hash, nodes []byte) []byte {
 	nodes = append(nodes, h[:]...)

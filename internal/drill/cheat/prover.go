@@ -68,11 +68,7 @@ func (p *prover) Run(ctx context.Context, job trace.Job, tape trace.Tape, progre
 	case badOutput:
 		root, err = trace.Honest(p.program).Run(ctx, job, tape, progress)
 	default:
-		f := &forgery{Program: p.program, deed: d, lazy: p.kind == lazy}
-		if root, err = trace.Honest(f).Run(ctx, job, tape, progress); err == nil {
-			// The honest prover never reads past its own trace.
-			_, err = tape.Write(f.cue[:])
-		}
+		root, err = p.runForgery(ctx, job, d, tape, progress)
 	}
 	if err != nil {
 		return nil, err
@@ -81,6 +77,21 @@ func (p *prover) Run(ctx context.Context, job trace.Job, tape trace.Tape, progre
 		p.confess(misdeed)
 	}
 	return root, nil
+}
+
+// runForgery leaves the forgery's cue at the end of the tape, where the honest
+// prover never looks. It counts steps, so it cannot resume an earlier run.
+func (p *prover) runForgery(ctx context.Context, job trace.Job, d deed, tape trace.Tape, progress func(uint64)) ([]byte, error) {
+	if err := tape.Truncate(0); err != nil {
+		return nil, err
+	}
+	f := &forgery{Program: p.program, deed: d, lazy: p.kind == lazy}
+	root, err := trace.Honest(f).Run(ctx, job, tape, progress)
+	if err != nil {
+		return nil, err
+	}
+	_, err = tape.Write(f.cue[:])
+	return root, err
 }
 
 // runSlowly sleeps as it goes, so that its progress is slow too.
@@ -146,7 +157,7 @@ func spoilProof(answer *pb.Answer) (err error) {
 	if len(statement.Hashes) > 0 {
 		flipBit(statement.Hashes[0], 0)
 	} else {
-		flipBit(statement.Leaves[0].Digest, 0)
+		flipBit(statement.Leaves[0].LastDigest, 0)
 	}
 	answer.Statement, err = proto.Marshal(&statement)
 	return err

@@ -125,3 +125,22 @@ func TestAnIdleShelfGivesItsSpaceBack(t *testing.T) {
 		}
 	})
 }
+
+func TestWritingGoesOnFromWhereATapeWasCut(t *testing.T) {
+	s, _ := shelf.Open(t.TempDir())
+	defer s.Close()
+	data := noise(200_000)
+	for _, size := range []int{0, 10, 65_000, 70_000, 199_999, 200_000} {
+		tape := must(s.Blank())
+		tape.Write(data)
+		if err := tape.Truncate(int64(size)); err != nil {
+			t.Fatal(err)
+		}
+		tape.Write(data)
+		got := make([]byte, tape.Size())
+		if _, err := tape.ReadAt(got, 0); err != nil || !bytes.Equal(got, append(data[:size:size], data...)) {
+			t.Errorf("after a cut at %d it holds something else: %v", size, err)
+		}
+		tape.Discard()
+	}
+}

@@ -80,6 +80,21 @@ func (t *Tape) flush() {
 	}
 }
 
+// Truncate drops all but the first size bytes.
+func (t *Tape) Truncate(size int64) error {
+	if t.writeFail != nil {
+		return t.writeFail
+	}
+	end := headBytes + min(size, t.Size())
+	if end < t.flushed {
+		// Take the last buffer back, so that writes stay aligned.
+		t.flushed = end - end%bufferBytes
+		_, t.writeFail = t.f.ReadAt(t.buffer[:end-t.flushed], t.flushed)
+	}
+	t.buffer = t.buffer[:end-t.flushed]
+	return t.writeFail
+}
+
 // ReadAt reads what has been written, and nothing of the file's earlier life.
 func (t *Tape) ReadAt(p []byte, offset int64) (n int, err error) {
 	if offset < 0 || offset > t.Size() {

@@ -91,7 +91,9 @@ type Spec struct {
 	Input   *Content `protobuf:"bytes,2,opt,name=input,proto3" json:"input,omitempty"`
 	Steps   uint64   `protobuf:"varint,3,opt,name=steps,proto3" json:"steps,omitempty"`
 	// The size of every state, as the program gave it for this input.
-	StateBytes    uint64 `protobuf:"varint,4,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	StateBytes uint64 `protobuf:"varint,4,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	// If absent, it follows from the job's size.
+	Grain         *Grain `protobuf:"bytes,5,opt,name=grain,proto3" json:"grain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,70 @@ func (x *Spec) GetStateBytes() uint64 {
 	return 0
 }
 
+func (x *Spec) GetGrain() *Grain {
+	if x != nil {
+		return x.Grain
+	}
+	return nil
+}
+
+// Grain is how finely a job's traces are committed. It trades cost against how
+// surely a hardware fault is located. No promise depends on it.
+type Grain struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The states under one leaf: 2 to 512.
+	StretchStates uint32 `protobuf:"varint,1,opt,name=stretch_states,json=stretchStates,proto3" json:"stretch_states,omitempty"`
+	// The size of each state's fingerprint: 0 to 8. At 0 they all collide, as if
+	// a cheat could forge any.
+	FingerprintBytes uint32 `protobuf:"varint,2,opt,name=fingerprint_bytes,json=fingerprintBytes,proto3" json:"fingerprint_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Grain) Reset() {
+	*x = Grain{}
+	mi := &file_twinstep_v1_content_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grain) ProtoMessage() {}
+
+func (x *Grain) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_content_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grain.ProtoReflect.Descriptor instead.
+func (*Grain) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Grain) GetStretchStates() uint32 {
+	if x != nil {
+		return x.StretchStates
+	}
+	return 0
+}
+
+func (x *Grain) GetFingerprintBytes() uint32 {
+	if x != nil {
+		return x.FingerprintBytes
+	}
+	return 0
+}
+
 // Task is all that a worker learns of a job.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -166,7 +232,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_twinstep_v1_content_proto_msgTypes[2]
+	mi := &file_twinstep_v1_content_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +244,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_content_proto_msgTypes[2]
+	mi := &file_twinstep_v1_content_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +257,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{2}
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Task) GetAttempt() uint64 {
@@ -216,13 +282,17 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\aContent\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06inline\x18\x03 \x01(\fR\x06inline\"\x83\x01\n" +
+	"\x06inline\x18\x03 \x01(\fR\x06inline\"\xad\x01\n" +
 	"\x04Spec\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\fR\aprogram\x12*\n" +
 	"\x05input\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x05input\x12\x14\n" +
 	"\x05steps\x18\x03 \x01(\x04R\x05steps\x12\x1f\n" +
 	"\vstate_bytes\x18\x04 \x01(\x04R\n" +
-	"stateBytes\"G\n" +
+	"stateBytes\x12(\n" +
+	"\x05grain\x18\x05 \x01(\v2\x12.twinstep.v1.GrainR\x05grain\"[\n" +
+	"\x05Grain\x12%\n" +
+	"\x0estretch_states\x18\x01 \x01(\rR\rstretchStates\x12+\n" +
+	"\x11fingerprint_bytes\x18\x02 \x01(\rR\x10fingerprintBytes\"G\n" +
 	"\x04Task\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04specB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
@@ -239,20 +309,22 @@ func file_twinstep_v1_content_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_content_proto_rawDescData
 }
 
-var file_twinstep_v1_content_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_twinstep_v1_content_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_twinstep_v1_content_proto_goTypes = []any{
 	(*Content)(nil), // 0: twinstep.v1.Content
 	(*Spec)(nil),    // 1: twinstep.v1.Spec
-	(*Task)(nil),    // 2: twinstep.v1.Task
+	(*Grain)(nil),   // 2: twinstep.v1.Grain
+	(*Task)(nil),    // 3: twinstep.v1.Task
 }
 var file_twinstep_v1_content_proto_depIdxs = []int32{
 	0, // 0: twinstep.v1.Spec.input:type_name -> twinstep.v1.Content
-	1, // 1: twinstep.v1.Task.spec:type_name -> twinstep.v1.Spec
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 1: twinstep.v1.Spec.grain:type_name -> twinstep.v1.Grain
+	1, // 2: twinstep.v1.Task.spec:type_name -> twinstep.v1.Spec
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_content_proto_init() }
@@ -266,7 +338,7 @@ func file_twinstep_v1_content_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_content_proto_rawDesc), len(file_twinstep_v1_content_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

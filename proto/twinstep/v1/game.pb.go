@@ -33,6 +33,10 @@ const (
 	QuestionKind_QUESTION_KIND_DELIVERY QuestionKind = 3
 	// Stretches for the referee to re-run with the sums that the trace declares.
 	QuestionKind_QUESTION_KIND_SPOT_CHECK QuestionKind = 4
+	// The marks of one stretch.
+	QuestionKind_QUESTION_KIND_MARKS QuestionKind = 5
+	// The digest of every state of one stretch, whose marks have misled.
+	QuestionKind_QUESTION_KIND_DIGESTS QuestionKind = 6
 )
 
 // Enum value maps for QuestionKind.
@@ -43,6 +47,8 @@ var (
 		2: "QUESTION_KIND_STEP",
 		3: "QUESTION_KIND_DELIVERY",
 		4: "QUESTION_KIND_SPOT_CHECK",
+		5: "QUESTION_KIND_MARKS",
+		6: "QUESTION_KIND_DIGESTS",
 	}
 	QuestionKind_value = map[string]int32{
 		"QUESTION_KIND_UNSPECIFIED": 0,
@@ -50,6 +56,8 @@ var (
 		"QUESTION_KIND_STEP":        2,
 		"QUESTION_KIND_DELIVERY":    3,
 		"QUESTION_KIND_SPOT_CHECK":  4,
+		"QUESTION_KIND_MARKS":       5,
+		"QUESTION_KIND_DIGESTS":     6,
 	}
 )
 
@@ -211,7 +219,9 @@ type Question struct {
 	LastState  uint64       `protobuf:"varint,2,opt,name=last_state,json=lastState,proto3" json:"last_state,omitempty"`
 	Kind       QuestionKind `protobuf:"varint,3,opt,name=kind,proto3,enum=twinstep.v1.QuestionKind" json:"kind,omitempty"`
 	// The states to re-run, in order, for a delivery or a spot check.
-	Reruns        []*Rerun `protobuf:"bytes,4,rep,name=reruns,proto3" json:"reruns,omitempty"`
+	Reruns []*Rerun `protobuf:"bytes,4,rep,name=reruns,proto3" json:"reruns,omitempty"`
+	// This step was found by comparing digests, so no round can follow.
+	Final         bool `protobuf:"varint,5,opt,name=final,proto3" json:"final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,8 +284,15 @@ func (x *Question) GetReruns() []*Rerun {
 	return nil
 }
 
-// Rerun names states that the referee computes for itself. The worker opens
-// the state before the first, unless that comes from the input.
+func (x *Question) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+// Rerun names whole stretches that the referee computes for itself. The worker
+// opens the state before the first, unless that comes from the input.
 type Rerun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstState    uint64                 `protobuf:"varint,1,opt,name=first_state,json=firstState,proto3" json:"first_state,omitempty"`
@@ -489,13 +506,18 @@ func (x *Answer) GetStates() []*Content {
 }
 
 // Statement is a trace's tree, pruned to what one question needs. The question
-// alone fixes its shape, and together its contents must give the root.
+// alone fixes its shape, and its hashes and leaves must give the root.
 type Statement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The subtrees that stay closed, left to right.
 	Hashes [][]byte `protobuf:"bytes,1,rep,name=hashes,proto3" json:"hashes,omitempty"`
 	// The leaves that are opened, left to right.
-	Leaves        []*Leaf `protobuf:"bytes,2,rep,name=leaves,proto3" json:"leaves,omitempty"`
+	Leaves []*Leaf `protobuf:"bytes,2,rep,name=leaves,proto3" json:"leaves,omitempty"`
+	// The marks of the stretch in question, end to end.
+	Marks []byte `protobuf:"bytes,3,opt,name=marks,proto3" json:"marks,omitempty"`
+	// SHA-256 digests of states, which are signed but not under the root: every
+	// one of the stretch, or that of the state after the step if it is known.
+	Digests       [][]byte `protobuf:"bytes,4,rep,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,13 +566,28 @@ func (x *Statement) GetLeaves() []*Leaf {
 	return nil
 }
 
-// Leaf is what a trace says of one state.
+func (x *Statement) GetMarks() []byte {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *Statement) GetDigests() [][]byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+// Leaf is what a trace says of one stretch of states.
 type Leaf struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The state's digest.
-	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The sums of the step that made it. Zeros for state 0.
-	Sums          []byte `protobuf:"bytes,2,opt,name=sums,proto3" json:"sums,omitempty"`
+	// The SHA-256 of its marks. A state's mark is its fingerprint, and then the
+	// sums of the step that made it (zeros for state 0).
+	MarksDigest []byte `protobuf:"bytes,1,opt,name=marks_digest,json=marksDigest,proto3" json:"marks_digest,omitempty"`
+	// The SHA-256 of its last state.
+	LastDigest    []byte `protobuf:"bytes,2,opt,name=last_digest,json=lastDigest,proto3" json:"last_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,16 +622,16 @@ func (*Leaf) Descriptor() ([]byte, []int) {
 	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Leaf) GetDigest() []byte {
+func (x *Leaf) GetMarksDigest() []byte {
 	if x != nil {
-		return x.Digest
+		return x.MarksDigest
 	}
 	return nil
 }
 
-func (x *Leaf) GetSums() []byte {
+func (x *Leaf) GetLastDigest() []byte {
 	if x != nil {
-		return x.Sums
+		return x.LastDigest
 	}
 	return nil
 }
@@ -688,7 +725,8 @@ type Ruling struct {
 	// The first state that is wrong.
 	Step uint64 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
 	// Hashes of the state before the step, and of the state after it as the
-	// worker claimed it and as the referee found it.
+	// worker claimed it and as the referee found it. A worker that cannot
+	// reproduce its state has claimed only a fingerprint, which is shorter.
 	Before  []byte `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
 	Claimed []byte `protobuf:"bytes,4,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	Correct []byte `protobuf:"bytes,5,opt,name=correct,proto3" json:"correct,omitempty"`
@@ -850,14 +888,15 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x15\n" +
-	"\x06run_us\x18\x04 \x01(\x04R\x05runUs\"\xa5\x01\n" +
+	"\x06run_us\x18\x04 \x01(\x04R\x05runUs\"\xbb\x01\n" +
 	"\bQuestion\x12\x1f\n" +
 	"\vfirst_state\x18\x01 \x01(\x04R\n" +
 	"firstState\x12\x1d\n" +
 	"\n" +
 	"last_state\x18\x02 \x01(\x04R\tlastState\x12-\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x19.twinstep.v1.QuestionKindR\x04kind\x12*\n" +
-	"\x06reruns\x18\x04 \x03(\v2\x12.twinstep.v1.RerunR\x06reruns\"G\n" +
+	"\x06reruns\x18\x04 \x03(\v2\x12.twinstep.v1.RerunR\x06reruns\x12\x14\n" +
+	"\x05final\x18\x05 \x01(\bR\x05final\"G\n" +
 	"\x05Rerun\x12\x1f\n" +
 	"\vfirst_state\x18\x01 \x01(\x04R\n" +
 	"firstState\x12\x1d\n" +
@@ -874,13 +913,16 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\vunavailable\x18\x03 \x01(\bR\vunavailable\x12\x1c\n" +
 	"\tstatement\x18\x04 \x01(\fR\tstatement\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12,\n" +
-	"\x06states\x18\x06 \x03(\v2\x14.twinstep.v1.ContentR\x06states\"N\n" +
+	"\x06states\x18\x06 \x03(\v2\x14.twinstep.v1.ContentR\x06states\"~\n" +
 	"\tStatement\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12)\n" +
-	"\x06leaves\x18\x02 \x03(\v2\x11.twinstep.v1.LeafR\x06leaves\"2\n" +
-	"\x04Leaf\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
-	"\x04sums\x18\x02 \x01(\fR\x04sums\"\xc3\x01\n" +
+	"\x06leaves\x18\x02 \x03(\v2\x11.twinstep.v1.LeafR\x06leaves\x12\x14\n" +
+	"\x05marks\x18\x03 \x01(\fR\x05marks\x12\x18\n" +
+	"\adigests\x18\x04 \x03(\fR\adigests\"J\n" +
+	"\x04Leaf\x12!\n" +
+	"\fmarks_digest\x18\x01 \x01(\fR\vmarksDigest\x12\x1f\n" +
+	"\vlast_digest\x18\x02 \x01(\fR\n" +
+	"lastDigest\"\xc3\x01\n" +
 	"\aFinding\x12 \n" +
 	"\vunavailable\x18\x01 \x01(\bR\vunavailable\x12+\n" +
 	"\x06ruling\x18\x02 \x01(\v2\x13.twinstep.v1.RulingR\x06ruling\x12\x18\n" +
@@ -898,13 +940,15 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\v2\x11.twinstep.v1.TaskR\x04task\x12\"\n" +
 	"\x03ask\x18\x02 \x01(\v2\x10.twinstep.v1.AskR\x03ask\x12+\n" +
 	"\x06answer\x18\x03 \x01(\v2\x13.twinstep.v1.AnswerR\x06answer\x12-\n" +
-	"\x12worker_certificate\x18\x04 \x01(\fR\x11workerCertificate*\x98\x01\n" +
+	"\x12worker_certificate\x18\x04 \x01(\fR\x11workerCertificate*\xcc\x01\n" +
 	"\fQuestionKind\x12\x1d\n" +
 	"\x19QUESTION_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13QUESTION_KIND_SPLIT\x10\x01\x12\x16\n" +
 	"\x12QUESTION_KIND_STEP\x10\x02\x12\x1a\n" +
 	"\x16QUESTION_KIND_DELIVERY\x10\x03\x12\x1c\n" +
-	"\x18QUESTION_KIND_SPOT_CHECK\x10\x04*|\n" +
+	"\x18QUESTION_KIND_SPOT_CHECK\x10\x04\x12\x17\n" +
+	"\x13QUESTION_KIND_MARKS\x10\x05\x12\x19\n" +
+	"\x15QUESTION_KIND_DIGESTS\x10\x06*|\n" +
 	"\vVerdictKind\x12\x1c\n" +
 	"\x18VERDICT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17VERDICT_KIND_WRONG_STEP\x10\x01\x12\x1a\n" +

@@ -1,0 +1,42 @@
+package trace
+
+import (
+	"context"
+	"time"
+)
+
+// A pacer looks up from the work every few milliseconds, be a step a
+// microsecond or a minute. The clock decides only when; no result depends on it.
+type pacer struct {
+	ctx      context.Context
+	progress func(step uint64) // may be nil
+
+	next, stride uint64
+	resumed      time.Time
+}
+
+const (
+	paceInterval = 4 * time.Millisecond
+	maxStride    = 1 << 20
+)
+
+// before is called before state s is made. It returns an error once ctx has ended.
+func (p *pacer) before(s uint64) error {
+	if s < p.next {
+		return nil
+	}
+	return p.lookUp(s)
+}
+
+func (p *pacer) lookUp(s uint64) error {
+	if elapsed := time.Since(p.resumed); elapsed < paceInterval/2 {
+		p.stride = min(2*p.stride, maxStride)
+	} else {
+		p.stride = max(p.stride*uint64(paceInterval)/uint64(elapsed), 1)
+		if p.progress != nil && s > 0 {
+			p.progress(s - 1)
+		}
+	}
+	p.next, p.resumed = s+p.stride, time.Now()
+	return p.ctx.Err()
+}
