@@ -1,29 +1,24 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"os/signal"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinstep/twinstep/client"
-	"github.com/twinstep/twinstep/internal/batchfile"
 	"github.com/twinstep/twinstep/internal/drill"
-	"github.com/twinstep/twinstep/internal/drill/crowd"
-	"github.com/twinstep/twinstep/internal/identity"
 )
 
 func init() { register(forOperator, drillCommand) }
 
 func drillCommand(a *app) *cobra.Command {
 	command := parent("drill", "Rehearse faults and load, and check the promises",
-		loadCommand(a), hostCommand(a))
+		disputesCommand(), stormCommand(), disksCommand(), loadCommand(a), hostCommand(a))
 	command.Long = `Each drill starts a cluster of its own on loopback, acts as a lab, and records what it
 sent and got back. It then holds the record against the five promises: outputs against
 a local replay, and verdicts against what the cheats confessed. It exits 1 on a
@@ -57,78 +52,65 @@ func staged(command *cobra.Command, prepare func(*drill.Stage) (drill.Scenario, 
 	return command
 }
 
-func loadCommand(a *app) *cobra.Command {
-	var (
-		load     drill.Load
-		existing bool
-	)
+func disputesCommand() *cobra.Command {
+	var disputes drill.Disputes
 	command := &cobra.Command{
-		Use:   "load",
-		Short: "Measure how many short jobs the coordinators accept",
-		Long: `Runs many real workers, each with its own key and TLS connection, in a few processes,
-on short jobs of uneven size. It prints the rate and latency while from 20% to 80% of
-the jobs have ended, and what the coordinators used. Then it checks every answer.
-
-With --existing it drives the cluster of the operator's token, and leaves its batches,
-owners and workers in that cluster's history. ` + "`twinstep drill host`" + ` adds workers from
-other machines.`,
-		Example: `  twinstep drill load --workers 3000
-  twinstep drill load --workers 3000 --history 2000000
-  twinstep drill load --existing --token-file admin.token --workers 0 --others 30000`,
+		Use:   "disputes",
+		Short: "Kill the coordinators with thousands of disputes in mid-bisection",
+		Long: `Holds many disputes at mixed depths, and kills the leader with SIGKILL. Then it does so
+again, and kills every coordinator. Each dispute must resume at its logged round, and
+end in exactly one verdict, at the step that the liar confessed to.`,
 	}
-	flags := command.Flags()
-	flags.IntVar(&load.Workers, "workers", 300, "start this many workers")
-	flags.IntVar(&load.Others, "others", 0, "wait for this many more, from other machines")
-	flags.IntVar(&load.Jobs, "jobs", 0, "measure this many jobs (default 100,000, or 15 a worker if that is more)")
-	flags.IntVar(&load.History, "history", 0, "first run this many jobs, and afterwards time a node's restart")
-	flags.BoolVar(&existing, "existing", false, "use the token's cluster instead of starting one")
-	a.access.addTokenFlags(command)
-	return staged(command, func(stage *drill.Stage) (_ drill.Scenario, err error) {
-		if !flags.Changed("jobs") {
-			load.Jobs = min(max(100_000, 15*(load.Workers+load.Others)), batchfile.MaxJobs)
+	command.Flags().IntVar(&disputes.Count, "disputes", 6000, "hold this many at once")
+	command.Flags().Uint64Var(&disputes.Steps, "steps", 5000, "the length of each run")
+	return staged(command, func(*drill.Stage) (drill.Scenario, error) {
+		if disputes.Count < 1 || disputes.Steps < 1 {
+			return nil, errors.New("--disputes and --steps must be at least 1")
 		}
-		switch {
-		case min(load.Workers, load.Others, load.History) < 0 || load.Workers+load.Others < 2:
-			err = errors.New("it takes at least 2 workers, and no negative number")
-		case load.Jobs < 1 || load.Jobs > batchfile.MaxJobs:
-			err = fmt.Errorf("--jobs must be from 1 to %d", batchfile.MaxJobs)
-		case existing:
-			stage.Token, err = a.access.readToken()
-		case load.Others > 0 || flags.Changed("token") || flags.Changed("token-file"):
-			err = errors.New("a token and --others go with --existing")
-		}
-		return load, err
+		return disputes, nil
 	})
 }
 
-func hostCommand(a *app) *cobra.Command {
-	var (
-		name, dir string
-		workers   int
-	)
+func stormCommand() *cobra.Command {
+	var storm drill.Storm
 	command := &cobra.Command{
-		Use:   "host --name NAME --workers N --data DIR",
-		Short: "Run many honest workers in one process, for a load drill",
-		Long: `Runs workers named NAME-1 and up until it is stopped. It needs an operator's token, to
-register their owners: drill-1 to drill-8. Since one machine then speaks for several
-owners, keep it away from a cluster that does real work. Each worker needs about four
-file descriptors.`,
-		Example: `  twinstep drill host --name "$(hostname)" --workers 300 --data /tmp/host --token-file admin.token`,
-		Args:    arguments(),
+		Use:   "storm",
+		Short: "Run disputes over links that lose messages",
+		Long: `Runs a batch with many cheats in it, while every worker's link loses messages both
+ways. The timeouts are the usual ones. No dispute may end in a timeout, and no honest
+worker may be blamed.`,
 	}
-	command.Flags().StringVar(&name, "name", "", "what its workers' names start with: a `NAME` of its own (required)")
-	command.Flags().StringVar(&dir, "data", "", "keep the workers' directories in `DIR` (required)")
-	command.Flags().IntVar(&workers, "workers", 100, "run this many workers")
-	command.MarkFlagRequired("name")
-	command.MarkFlagRequired("data")
-	return a.remote(command, func(ctx context.Context, c *client.Client, _ []string) error {
-		if err := identity.CheckName("host", name); err != nil {
-			return badInput(err)
+	command.Flags().Float64SliceVar(&storm.Losses, "loss", []float64{0.05, 0.2}, "run once with each share `P,...` of messages lost")
+	command.Flags().IntVar(&storm.Workers, "workers", 200, "run this many honest workers, and as many cheats")
+	command.Flags().IntVar(&storm.Jobs, "jobs", 4000, "run this many jobs each time")
+	command.Flags().Uint64Var(&storm.Steps, "steps", 5000, "the length of each run")
+	return staged(command, func(*drill.Stage) (drill.Scenario, error) {
+		switch {
+		case slices.ContainsFunc(storm.Losses, func(p float64) bool { return !(0 <= p && p < 1) }):
+			return nil, errors.New("--loss must be at least 0, and less than 1")
+		case storm.Workers < 2 || storm.Jobs < 1 || storm.Steps < 1:
+			return nil, errors.New("it takes at least 2 workers, a job and a step")
 		}
-		if workers < 1 {
-			return badInput(errors.New("--workers must be at least 1"))
+		return storm, nil
+	})
+}
+
+func disksCommand() *cobra.Command {
+	var disks drill.Disks
+	command := &cobra.Command{
+		Use:   "disks",
+		Short: "Bring a coordinator back with an old disk, and with an empty one",
+		Long: `Plays the case in which plain Raft loses a confirmed write. With one of three nodes
+down, the other two accept results and die. One returns with an old or empty disk, and
+with the first it makes a majority that knows nothing of those results. They must wait
+for the third, and then catch up with every result and blob.`,
+	}
+	command.Flags().IntVar(&disks.Jobs, "jobs", 200, "confirm this many results each time")
+	command.Flags().DurationVar(&disks.Wait, "wait", 10*time.Second, "give the two nodes this long to go wrong")
+	return staged(command, func(stage *drill.Stage) (drill.Scenario, error) {
+		if stage.Nodes != 3 || disks.Jobs < 1 {
+			return nil, errors.New("it takes 3 coordinators, and at least one job")
 		}
-		logs := logging{level: slog.LevelWarn}
-		return crowd.Crowd{Members: crowd.Honest(name, workers), Dir: dir, Log: logs.logger()}.Run(ctx, c)
+		return disks, nil
 	})
 }
