@@ -62,7 +62,7 @@ again, and kills every coordinator. Each dispute must resume at its logged round
 end in exactly one verdict, at the step that the liar confessed to.`,
 	}
 	command.Flags().IntVar(&disputes.Count, "disputes", 6000, "hold this many at once")
-	command.Flags().Uint64Var(&disputes.Steps, "steps", 5000, "the length of each run")
+	command.Flags().Uint64Var(&disputes.Steps, "steps", 20_000, "the length of each run")
 	return staged(command, func(*drill.Stage) (drill.Scenario, error) {
 		if disputes.Count < 1 || disputes.Steps < 1 {
 			return nil, errors.New("--disputes and --steps must be at least 1")
@@ -83,7 +83,7 @@ worker may be blamed.`,
 	command.Flags().Float64SliceVar(&storm.Losses, "loss", []float64{0.05, 0.2}, "run once with each share `P,...` of messages lost")
 	command.Flags().IntVar(&storm.Workers, "workers", 200, "run this many honest workers, and as many cheats")
 	command.Flags().IntVar(&storm.Jobs, "jobs", 4000, "run this many jobs each time")
-	command.Flags().Uint64Var(&storm.Steps, "steps", 5000, "the length of each run")
+	command.Flags().Uint64Var(&storm.Steps, "steps", 20_000, "the length of each run")
 	return staged(command, func(*drill.Stage) (drill.Scenario, error) {
 		switch {
 		case slices.ContainsFunc(storm.Losses, func(p float64) bool { return !(0 <= p && p < 1) }):
