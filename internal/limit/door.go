@@ -1,0 +1,109 @@
+package limit
+
+import (
+	"container/list"
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"time"
+)
+
+// A Door is a listener that bounds connections by who holds them.
+//
+// A connection is a stranger's until a request on it is [Recognised], and a
+// stranger may not stay long. Over a bound, it is the holder's oldest that is
+// closed: refusing the newest would let idle connections lock everyone out.
+type Door struct {
+	net.Listener
+	MaxStrangers int
+	StrangerStay time.Duration
+
+	mu   sync.Mutex
+	held map[string]*list.List // oldest first, by holder
+}
+
+const stranger = ""
+
+type visit struct {
+	net.Conn
+	door  *Door
+	evict *time.Timer
+
+	// Guarded by the door. place is nil once the connection is closed.
+	holder string
+	place  *list.Element
+}
+
+// Accept implements [net.Listener].
+func (d *Door) Accept() (net.Conn, error) {
+	conn, err := d.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	v := &visit{Conn: conn, door: d}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	v.evict = time.AfterFunc(d.StrangerStay, func() { v.Close() })
+	d.seat(v, stranger, d.MaxStrangers)
+	return v, nil
+}
+
+func (d *Door) seat(v *visit, holder string, most int) {
+	if d.held == nil {
+		d.held = map[string]*list.List{}
+	}
+	if d.held[holder] == nil {
+		d.held[holder] = list.New()
+	}
+	seats := d.held[holder]
+	v.holder, v.place = holder, seats.PushBack(v)
+	if seats.Len() > most {
+		oldest := seats.Front().Value.(*visit)
+		d.unseat(oldest)
+		oldest.Conn.Close()
+	}
+}
+
+func (d *Door) unseat(v *visit) {
+	if v.place == nil {
+		return
+	}
+	v.evict.Stop()
+	seats := d.held[v.holder]
+	if seats.Remove(v.place); seats.Len() == 0 {
+		delete(d.held, v.holder)
+	}
+	v.place = nil
+}
+
+func (v *visit) Close() error {
+	v.door.mu.Lock()
+	v.door.unseat(v)
+	v.door.mu.Unlock()
+	return v.Conn.Close()
+}
+
+type visitKey struct{}
+
+// ConnContext is for the HTTP server's field of that name.
+func ConnContext(ctx context.Context, conn net.Conn) context.Context {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	return context.WithValue(ctx, visitKey{}, conn)
+}
+
+// Recognised says who made a request, and how many connections they may hold.
+func Recognised(ctx context.Context, holder string, most int) {
+	v, ok := ctx.Value(visitKey{}).(*visit)
+	if !ok {
+		return // it came through no door
+	}
+	v.door.mu.Lock()
+	defer v.door.mu.Unlock()
+	if v.place != nil && v.holder == stranger {
+		v.door.unseat(v)
+		v.door.seat(v, holder, most)
+	}
+}
