@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/desk"
 	"github.com/twinstep/twinstep/internal/identity"
@@ -19,36 +19,13 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-const (
-	// A worker reports every few seconds even when idle.
-	quietFor = 30 * time.Second
-	// Reports beyond this rate wait, and the stream's flow control does the rest.
-	reportsPerSecond = 500
-)
+// A worker reports every few seconds even when idle.
+const quietFor = 30 * time.Second
 
 var errEnrolAgain = connect.NewError(connect.CodeUnauthenticated, errors.New("this key is not enrolled; enrol again"))
 
 // fleet serves workers.
 type fleet struct{ *node }
-
-func (f fleet) Enrol(ctx context.Context, req *pb.EnrolRequest) (*pb.EnrolResponse, error) {
-	token := callerOf(ctx).token
-	if err := identity.CheckName("worker", req.Name); err != nil {
-		return nil, invalid("%w", err)
-	}
-	if len(req.Key) != ed25519.PublicKeySize {
-		return nil, invalid("a worker's key is an Ed25519 public key")
-	}
-	certificate, err := f.enrol(ctx, &ledgerpb.Enrol{Owner: token.Holder, Name: req.Name, Key: req.Key, Token: token.Id})
-	return &pb.EnrolResponse{Certificate: certificate, Owner: token.Holder}, err
-}
-
-func (n *node) enrol(ctx context.Context, e *ledgerpb.Enrol) (certificate []byte, err error) {
-	if err := n.propose(ctx, 0, &ledgerpb.Command{Kind: &ledgerpb.Command_Enrol{Enrol: e}}); err != nil {
-		return nil, err
-	}
-	return n.cfg.CA.CertifyWorker(e.Owner, e.Name, e.Key)
-}
 
 func (f fleet) Attend(ctx context.Context, stream *connect.BidiStream[pb.Report, pb.Orders]) error {
 	return f.attend(ctx, callerOf(ctx).peer, stream)
@@ -72,7 +49,7 @@ type attendee struct {
 	dropped   chan desk.Answer
 	pulse     atomic.Pointer[ledgerpb.Pulse] // the latest
 	uploading atomic.Bool
-	uploads   uploadBudget
+	account   *workerAccount
 }
 
 // attend carries one worker's stream until either side ends it.
@@ -84,13 +61,19 @@ func (n *node) attend(ctx context.Context, peer identity.Peer, stream link) erro
 	if err != nil {
 		return err
 	}
+	recogniseWorker(ctx, id)
+	account := n.workerAccount(id)
+	if !account.effort.AllowN(time.Now(), streamReports) || !n.streams.Take(id, streamsPerWorker) {
+		return unavailable("this worker is asking too much of node %d", n.cfg.Node)
+	}
+	defer n.streams.Return(id)
 	var examinations sync.WaitGroup
 	defer examinations.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	a := &attendee{
 		node: n, peer: peer, worker: id, bell: newBell(), dismiss: cancel,
-		desk: desk.New(id, peer.Key), dropped: make(chan desk.Answer),
+		desk: desk.New(id, peer.Key), dropped: make(chan desk.Answer), account: account,
 	}
 	n.attendees.join(a)
 	defer func() {
@@ -99,7 +82,7 @@ func (n *node) attend(ctx context.Context, peer identity.Peer, stream link) erro
 		}
 	}()
 
-	reports := receive(ctx, stream, cancel)
+	reports := a.receive(ctx, stream)
 	alarm, heardAt := time.NewTimer(quietFor), time.Now()
 	defer alarm.Stop()
 	for time.Since(heardAt) < quietFor {
@@ -138,7 +121,7 @@ func (n *node) attend(ctx context.Context, peer identity.Peer, stream link) erro
 // that its key is still the one enrolled.
 func (n *node) recognise(ctx context.Context, peer identity.Peer) (id uint32, err error) {
 	lookUp := func(l *ledger.Ledger, _ ledger.Reader) {
-		if w := l.WorkerNamed(peer.Owner, peer.Name); enrolled(w, peer) {
+		if w := l.WorkerNamed(peer.Owner, peer.Name); enrolled(l, w, peer.Key) {
 			id = w.Id
 		}
 	}
@@ -154,19 +137,21 @@ func (n *node) recognise(ctx context.Context, peer identity.Peer) (id uint32, er
 	return id, nil
 }
 
-func enrolled(w *ledger.Worker, peer identity.Peer) bool {
-	return w != nil && bytes.Equal(w.Key, peer.Key)
+// enrolled reports whether key speaks for w.
+func enrolled(l *ledger.Ledger, w *ledger.Worker, key ed25519.PublicKey) bool {
+	return w != nil && bytes.Equal(w.Key, key) && !l.CutOff(w)
 }
 
-func receive(ctx context.Context, stream link, broken func()) <-chan *pb.Report {
+func (a *attendee) receive(ctx context.Context, stream link) <-chan *pb.Report {
 	reports := make(chan *pb.Report)
 	go func() {
-		defer broken()
-		for limiter := rate.NewLimiter(reportsPerSecond, reportsPerSecond); limiter.Wait(ctx) == nil; {
+		defer a.dismiss()
+		for a.account.effort.Wait(ctx) == nil {
 			report, err := stream.Receive()
 			if err != nil {
 				return
 			}
+			a.account.charge(proto.Size(report) / bytesPerReport)
 			select {
 			case reports <- report:
 			case <-ctx.Done():
@@ -179,8 +164,13 @@ func receive(ctx context.Context, stream link, broken func()) <-chan *pb.Report 
 // hear passes a report's news on, and returns the answers in it.
 func (a *attendee) hear(report *pb.Report) []desk.Answer {
 	var news desk.News
-	a.node.view(func(l *ledger.Ledger, _ ledger.Reader) { news = a.desk.Hear(l, report, time.Now()) })
+	a.node.view(func(l *ledger.Ledger, _ ledger.Reader) {
+		if enrolled(l, l.Worker(a.worker), a.peer.Key) {
+			news = a.desk.Hear(l, report, time.Now())
+		}
+	})
 	commands, answers := a.desk.Check(news)
+	a.account.charge(wasteReports * (news.Len() - len(commands) - len(answers)))
 	a.node.outbox.add(commands...)
 	a.beat(false)
 	return answers
@@ -188,7 +178,7 @@ func (a *attendee) hear(report *pb.Report) []desk.Answer {
 
 func (a *attendee) orders() (orders *pb.Orders, next time.Time, err error) {
 	a.node.view(func(l *ledger.Ledger, _ ledger.Reader) {
-		if !enrolled(l.Worker(a.worker), a.peer) {
+		if !enrolled(l, l.Worker(a.worker), a.peer.Key) {
 			err = errEnrolAgain
 			return
 		}

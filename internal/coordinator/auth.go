@@ -14,6 +14,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/identity"
 	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/limit"
 	"github.com/twinstep/twinstep/proto/twinstep/ledger/ledgerpbconnect"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	api "github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
@@ -45,10 +46,17 @@ var rules = map[string]rule{
 	api.LabServiceListVerdictsProcedure: mayRead,
 	api.LabServiceGetJobProcedure:       mayRead,
 	api.LabServiceGetEvidenceProcedure:  mayRead,
+	api.LabServiceAuditProcedure:        maySubmit,
+	api.LabServiceListAlarmsProcedure:   mayRead,
 
-	api.OperatorServiceGetNodeProcedure:     {roles: mayRead.roles, local: true},
-	api.OperatorServiceListWorkersProcedure: mayRead,
-	api.OperatorServiceCreateTokenProcedure: mayOperate,
+	api.OperatorServiceGetNodeProcedure:      {roles: mayRead.roles, local: true},
+	api.OperatorServiceListWorkersProcedure:  mayRead,
+	api.OperatorServiceCreateTokenProcedure:  mayOperate,
+	api.OperatorServiceListTokensProcedure:   mayOperate,
+	api.OperatorServiceRevokeTokensProcedure: mayOperate,
+	api.OperatorServiceTakeMeasureProcedure:  mayOperate,
+	api.OperatorServiceListOwnersProcedure:   mayRead,
+	api.OperatorServiceSetOwnerProcedure:     mayOperate,
 
 	api.FleetServiceEnrolProcedure:  {roles: []pb.Role{pb.Role_ROLE_JOIN}},
 	api.FleetServiceAttendProcedure: {worker: true},
@@ -77,6 +85,13 @@ func (n *node) guard(next http.Handler) http.Handler {
 			return
 		}
 		c, err := n.admit(r, rule)
+		if c.token != nil {
+			if n.takeTurn(c.token) {
+				defer n.requests.Return(c.token.Id)
+			} else {
+				err = unavailable("this token is making too many requests")
+			}
+		}
 		if err != nil {
 			refusals.Write(w, r, err)
 			return
@@ -90,6 +105,9 @@ func (n *node) guard(next http.Handler) http.Handler {
 func (n *node) admit(r *http.Request, rule rule) (caller, error) {
 	if rule.worker || rule.node {
 		if peer, ok := identity.PeerOf(r.TLS); ok && peer.IsWorker() == rule.worker {
+			if rule.node { // a worker's certificate proves nothing until the ledger knows its key
+				recogniseNode(r.Context(), peer.Node)
+			}
 			return caller{peer: peer}, nil
 		}
 		return caller{}, connect.NewError(connect.CodeUnauthenticated, errors.New("this call needs another certificate"))
@@ -109,11 +127,14 @@ func (n *node) admit(r *http.Request, rule rule) (caller, error) {
 		err = errors.New("this cluster does not know the token")
 	case token.Revoked:
 		err = errors.New("the token has been revoked")
-	case token.ExpiresMs != 0 && time.Now().UnixMilli() >= token.ExpiresMs:
+	case ledger.Expired(token, time.Now().UnixMilli()):
 		err = errors.New("the token has expired")
 	case !slices.Contains(rule.roles, token.Role):
 		return caller{}, connect.NewError(connect.CodePermissionDenied, errors.New("the token's role does not allow this"))
 	default:
+		if token.Role != pb.Role_ROLE_JOIN { // a fleet shares one, and enrolling is brief
+			limit.Recognised(r.Context(), "token "+token.Id, connectionsPerToken)
+		}
 		return caller{token: token}, nil
 	}
 	return caller{}, connect.NewError(connect.CodeUnauthenticated, err)
@@ -123,7 +144,7 @@ func (n *node) token(secret identity.Secret) (token *pb.Token) {
 	digest := secret.Digest()
 	n.view(func(l *ledger.Ledger, _ ledger.Reader) {
 		if t := l.Token(digest[:]); t != nil {
-			token = &pb.Token{Id: t.Id, Role: t.Role, Holder: t.Holder, ExpiresMs: t.ExpiresMs, Revoked: t.Revoked}
+			token = &pb.Token{Id: t.Id, SecretDigest: t.SecretDigest, Role: t.Role, Holder: t.Holder, ExpiresMs: t.ExpiresMs, Revoked: t.Revoked}
 		}
 	})
 	if token == nil && hex.EncodeToString(digest[:]) == n.cfg.AdminDigest {

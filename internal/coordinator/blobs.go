@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -71,6 +70,7 @@ func (n *node) blobHandler() http.Handler {
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if peer, ok := identity.PeerOf(r.TLS); ok && !peer.IsWorker() {
+			recogniseNode(r.Context(), peer.Node)
 			forNodes.ServeHTTP(w, r)
 		} else {
 			forOthers.ServeHTTP(w, r)
@@ -82,7 +82,7 @@ func (n *node) authorizeBlob(r *http.Request, d blob.Digest, upload bool, size i
 	if peer, ok := identity.PeerOf(r.TLS); ok {
 		uploader, err = n.authorizeWorkerBlob(r.Context(), peer, d, upload, size)
 	} else {
-		uploader, err = n.authorizeLabBlob(r, upload, size)
+		uploader, err = n.authorizeLabBlob(r, d, upload, size)
 	}
 	if connect.CodeOf(err) == connect.CodeUnavailable {
 		err = errors.Join(blob.ErrUnavailable, err)
@@ -90,7 +90,7 @@ func (n *node) authorizeBlob(r *http.Request, d blob.Digest, upload bool, size i
 	return uploader, err
 }
 
-func (n *node) authorizeLabBlob(r *http.Request, upload bool, size int64) (string, error) {
+func (n *node) authorizeLabBlob(r *http.Request, d blob.Digest, upload bool, size int64) (string, error) {
 	rule := mayRead
 	if upload {
 		rule = maySubmit
@@ -99,6 +99,9 @@ func (n *node) authorizeLabBlob(r *http.Request, upload bool, size int64) (strin
 		return "", fmt.Errorf("an input has at most %d bytes", int64(maxInputBytes))
 	}
 	c, err := n.admit(r, rule)
+	if err == nil && upload && !n.tokenAccount(c.token.Id).mayUpload(d, size, time.Now(), n.names) {
+		return "", errors.New("this token has uploaded too much that no job uses")
+	}
 	return "token " + c.token.GetId(), err
 }
 
@@ -109,59 +112,39 @@ func (n *node) authorizeWorkerBlob(ctx context.Context, peer identity.Peer, d bl
 		return "", err
 	}
 	var worker uint32
-	var asked int
-	isInput := slices.ContainsFunc(n.admission.current(), func(t desk.Test) bool { return bytes.Equal(t.Probe.Spec.Input.Sha256, d[:]) })
+	var owed []question
+	var isInput bool
 	n.view(func(l *ledger.Ledger, _ ledger.Reader) {
 		w := l.WorkerNamed(peer.Owner, peer.Name)
-		if !enrolled(w, peer) {
+		if !enrolled(l, w, peer.Key) {
 			return
 		}
 		worker = w.Id
+		isInput = l.MayWork(w) && slices.ContainsFunc(n.admission.current(), func(t desk.Test) bool {
+			return bytes.Equal(t.Probe.Spec.Input.Sha256, d[:])
+		})
 		for _, h := range w.Held {
 			isInput = isInput || bytes.Equal(h.Job.Spec.Input.Sha256, d[:])
-			if ledger.Awaited(h.Attempt) && int64(h.Job.Spec.StateBytes) == size {
-				asked++
+			if stateBytes := int64(h.Job.Spec.StateBytes); ledger.Awaited(h.Attempt) && stateBytes > content.MaxInlineBytes {
+				owed = append(owed, question{h.Id, h.Serial, stateBytes})
 			}
 		}
 	})
-	switch a := n.attendees.find(worker); {
-	case worker == 0:
+	if worker == 0 {
 		return "", errEnrolAgain
+	}
+	recogniseWorker(ctx, worker)
+	switch account := n.workerAccount(worker); {
+	case account.effort.Wait(ctx) != nil:
+		return "", unavailable("this worker is asking too much of node %d", n.cfg.Node)
 	case !upload && !isInput:
 		return "", errors.New("that is no input of yours")
-	case upload && a == nil:
+	case upload && n.attendees.find(worker) == nil:
 		return "", unavailable("upload to the node that you attend")
-	case upload && !a.uploads.allow(d, asked*statesPerAnswer):
+	case upload && !account.mayUpload(d, size, owed):
 		return "", errors.New("no such state was asked for")
 	}
 	return strconv.Itoa(int(worker)), nil
-}
-
-// An uploadBudget keeps a worker from filling the disk with states that no
-// answer opens.
-type uploadBudget struct {
-	mu     sync.Mutex
-	unused map[blob.Digest]bool
-}
-
-func (b *uploadBudget) allow(d blob.Digest, limit int) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if limit == 0 || !b.unused[d] && len(b.unused) >= limit {
-		return false
-	}
-	if b.unused == nil {
-		b.unused = map[blob.Digest]bool{}
-	}
-	b.unused[d] = true
-	return true
-}
-
-// refund is called when an answer has been judged.
-func (b *uploadBudget) refund() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	clear(b.unused)
 }
 
 // read returns content that the ledger names.
@@ -209,12 +192,14 @@ func (n *node) sweepBlobs(ctx context.Context) {
 		if n.catchUp(ctx) != nil {
 			continue
 		}
-		err := n.store.Sweep(func(d blob.Digest) (named bool) {
-			n.view(func(_ *ledger.Ledger, r ledger.Reader) { named = ledger.ReadBlob(r, d[:]) != nil })
-			return named
-		}, orphanAge)
-		if err != nil {
+		if err := n.store.Sweep(n.names, orphanAge); err != nil {
 			n.log.Warn("cannot sweep unused blobs", "error", err)
 		}
 	}
+}
+
+// names reports whether any record names a blob.
+func (n *node) names(d blob.Digest) (named bool) {
+	n.view(func(_ *ledger.Ledger, r ledger.Reader) { named = ledger.ReadBlob(r, d[:]) != nil })
+	return named
 }

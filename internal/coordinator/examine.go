@@ -42,10 +42,10 @@ func (b bench) enter(ctx context.Context, spec *pb.Spec) (leave func(), err erro
 func (a *attendee) examine(ctx context.Context, answer desk.Answer) {
 	finding, err := a.node.judge(ctx, answer, a.peer.Certificate)
 	if err == nil {
-		a.uploads.refund()
 		a.node.outbox.add(answer.Found(finding))
 		return
 	}
+	a.account.charge(wasteReports)
 	a.node.log.Debug("an answer came to nothing", "worker", a.peer.Name, "attempt", answer.Attempt, "error", err)
 	select {
 	case a.dropped <- answer:

@@ -1,7 +1,8 @@
 // Package coordinator wires the pure packages to the world, as one node.
 //
 // Every node keeps a replica of the ledger (machine.go), serves the lab and the
-// operator (lab.go, submit.go, operator.go), attends to the workers that dial it
+// operator (lab.go, submit.go, operator.go), keeps every caller within its rights
+// and bounds (auth.go, limits.go), attends to the workers that dial it
 // (attend.go), referees their answers (examine.go), and runs a few trusted
 // replays (replay.go). What it learns goes to the log through its outbox. The
 // leader also runs the dispatcher (lead.go), which is the only work that is not
@@ -25,17 +26,10 @@ import (
 
 	"github.com/twinstep/twinstep/internal/blob"
 	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/limit"
 	"github.com/twinstep/twinstep/internal/replica"
 	"github.com/twinstep/twinstep/proto/twinstep/ledger/ledgerpbconnect"
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
-)
-
-// Bounds on one message from each kind of caller.
-const (
-	maxSubmitBytes  = 128 << 20
-	maxReportBytes  = 2 << 20
-	maxRelayBytes   = 64 << 20
-	maxRequestBytes = 64 << 10
 )
 
 type node struct {
@@ -57,7 +51,13 @@ type node struct {
 	lead      leadership
 	admission admission
 	bench     bench
-	submits   chan struct{} // one token for each submission being read
+
+	// What callers have in hand: see limits.go.
+	submits              chan struct{} // a place for each submission being read
+	submitters, requests limit.Quota[string]
+	streams              limit.Quota[uint32]
+	workerAccounts       accounts[uint32, workerAccount]
+	tokenAccounts        accounts[string, tokenAccount]
 }
 
 // Run runs a node until ctx ends or its disk fails. The data directory may be
@@ -76,7 +76,7 @@ func Run(ctx context.Context, cfg *Config, dataDir string, log *slog.Logger) err
 	n := &node{
 		cfg: cfg, dir: dataDir, log: log,
 		outbox: newOutbox(), pulses: newPulses(), lead: newLeadership(), admission: newAdmission(), bench: newBench(),
-		submits: make(chan struct{}, 4),
+		submits: make(chan struct{}, submitsAtOnce),
 	}
 	peerClient := newPeerClient(peerClientTLS)
 	defer peerClient.CloseIdleConnections()
@@ -119,23 +119,26 @@ func newPeerClient(config *tls.Config) *http.Client {
 
 func (n *node) serve(ctx context.Context, listener net.Listener, config *tls.Config) error {
 	mux := http.NewServeMux()
-	limit := func(bytes int) connect.HandlerOption {
-		return connect.WithHandlerOptions(connect.WithReadMaxBytes(bytes), connect.WithCompression("gzip", nil, nil))
-	}
-	mux.Handle(twinstepv1connect.NewLabServiceHandler(lab{n}, limit(maxRequestBytes)))
-	_, submit := twinstepv1connect.NewLabServiceHandler(lab{n}, limit(maxSubmitBytes))
-	mux.Handle(twinstepv1connect.LabServiceSubmitProcedure, n.inTurn(submit))
-	mux.Handle(twinstepv1connect.NewOperatorServiceHandler(operator{n}, limit(maxRequestBytes)))
-	mux.Handle(twinstepv1connect.NewFleetServiceHandler(fleet{n}, limit(maxReportBytes)))
-	mux.Handle(ledgerpbconnect.NewPeerServiceHandler(peer{n}, limit(maxRelayBytes)))
+	small := limit.Messages(maxRequestBytes, maxRequestNested)
+	handle := func(path string, h http.Handler) { mux.Handle(path, slowest.Requests(h)) }
+	labPath, labHandler := twinstepv1connect.NewLabServiceHandler(lab{n}, small)
+	handle(labPath, labHandler)
+	handle(twinstepv1connect.NewOperatorServiceHandler(operator{n}, small))
+	handle(twinstepv1connect.NewFleetServiceHandler(fleet{n}, small))
+	_, submit := twinstepv1connect.NewLabServiceHandler(lab{n}, limit.Messages(maxSubmitBytes, maxSubmitNested))
+	mux.Handle(twinstepv1connect.LabServiceSubmitProcedure, n.inTurn(slowest.Requests(submit)))
+	mux.Handle(twinstepv1connect.LabServiceAuditProcedure, n.inTurn(slowest.Requests(labHandler)))
+	_, attend := twinstepv1connect.NewFleetServiceHandler(fleet{n}, limit.Messages(maxReportBytes, maxReportNested))
+	mux.Handle(twinstepv1connect.FleetServiceAttendProcedure, attend)
+	mux.Handle(ledgerpbconnect.NewPeerServiceHandler(peer{n}, limit.Messages(maxRelayBytes, maxRelayNested)))
 
 	outer := http.NewServeMux()
-	outer.Handle("/", n.guard(mux))
-	outer.Handle(blob.PathPrefix, n.blobHandler())
+	outer.Handle("/", slowest.Responses(n.guard(mux)))
+	outer.Handle(blob.PathPrefix, slowest.Responses(n.blobHandler()))
 
 	var requests inFlight
 	server := &http.Server{
-		Handler: requests.track(outer), TLSConfig: config,
+		Handler: requests.track(outer), TLSConfig: config, ConnContext: limit.ConnContext,
 		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: 64, MaxReadFrameSize: 16 << 10,
@@ -145,7 +148,8 @@ func (n *node) serve(ctx context.Context, listener net.Listener, config *tls.Con
 	}
 	defer requests.wait() // the replica must outlive them
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	door := &limit.Door{Listener: listener, MaxStrangers: maxStrangers, StrangerStay: strangerStay}
+	if err := server.ServeTLS(door, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		server.Close()
 		return err
 	}

@@ -2,12 +2,9 @@ package coordinator
 
 import (
 	"context"
-	"crypto/sha256"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinstep/twinstep/internal/identity"
 	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -37,30 +34,6 @@ func (s operator) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeRespo
 	return resp, nil
 }
 
-func (s operator) CreateToken(ctx context.Context, req *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error) {
-	if _, known := pb.Role_name[int32(req.Role)]; !known || req.Role == pb.Role_ROLE_UNSPECIFIED {
-		return nil, invalid("a token needs a role")
-	}
-	if len(req.SecretDigest) != sha256.Size || req.ExpiresAfterMs < 0 {
-		return nil, invalid("a token needs the SHA-256 of its secret, and a lifetime that is not negative")
-	}
-	if err := identity.CheckName("owner", req.Holder); err != nil {
-		return nil, invalid("%w", err)
-	}
-	if req.Holder == ledger.Referee {
-		return nil, invalid("the name %q is kept for trusted replays", ledger.Referee)
-	}
-	token := &pb.Token{SecretDigest: req.SecretDigest, Role: req.Role, Holder: req.Holder}
-	if req.ExpiresAfterMs > 0 {
-		token.ExpiresMs = time.Now().UnixMilli() + req.ExpiresAfterMs
-	}
-	if err := s.propose(ctx, 0, &ledgerpb.Command{Kind: &ledgerpb.Command_AddToken{AddToken: token}}); err != nil {
-		return nil, err
-	}
-	s.view(func(l *ledger.Ledger, _ ledger.Reader) { token = proto.CloneOf(l.Token(req.SecretDigest)) })
-	return &pb.CreateTokenResponse{Token: token}, nil
-}
-
 func (s operator) ListWorkers(ctx context.Context, req *pb.ListWorkersRequest) (*pb.ListWorkersResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
@@ -71,8 +44,8 @@ func (s operator) ListWorkers(ctx context.Context, req *pb.ListWorkersRequest) (
 	var resp pb.ListWorkersResponse
 	s.view(func(l *ledger.Ledger, r ledger.Reader) {
 		resp.NextPage = fillPage(ledger.ReadWorkers(r, req.Page), func(record *pb.Worker) int {
-			if record.Owner == ledger.Referee {
-				return 0 // the coordinators' own pool is no part of the fleet
+			if record.Owner == ledger.Referee && record.Hold == pb.Hold_HOLD_UNSPECIFIED {
+				return 0 // the coordinators' own pool is no part of the fleet, until it needs seeing to
 			}
 			w := l.Worker(record.Id)
 			status := &pb.WorkerStatus{Worker: record, State: l.Standing(w), Slots: present.Slots[w.Id], Running: uint32(len(w.Queue()))}

@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -25,18 +24,6 @@ import (
 )
 
 const maxSteps = 1 << 40
-
-// inTurn bounds the submissions that are in memory at once.
-func (n *node) inTurn(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		select {
-		case n.submits <- struct{}{}:
-			defer func() { <-n.submits }()
-			next.ServeHTTP(w, r)
-		case <-r.Context().Done():
-		}
-	})
-}
 
 func (s lab) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.SubmitResponse, error) {
 	if err := checkBatch(req); err != nil {
@@ -57,7 +44,7 @@ func (s lab) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.SubmitRespo
 	switch {
 	case batch == nil:
 		return nil, unavailable("another submission named %q got in the way", req.Batch)
-	case !bytes.Equal(batch.Digest, header.Digest):
+	case batch.Audit || !bytes.Equal(batch.Digest, header.Digest):
 		return nil, connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("batch %q already exists with other jobs", req.Batch))
 	}
 	return &pb.SubmitResponse{Batch: batch}, nil
@@ -153,6 +140,9 @@ func describe(req *pb.SubmitRequest, jobs []*ledgerpb.StagedJob) *pb.Batch {
 	var line []byte
 	for _, job := range jobs {
 		line = append(append(line[:0], job.Name...), 0)
+		if job.Audited != nil {
+			line = binary.BigEndian.AppendUint32(line, job.Audited.Batch)
+		}
 		line = append(append(line, job.Spec.Program...), job.Spec.Input.Sha256...)
 		hash.Write(binary.BigEndian.AppendUint64(line, job.Spec.Steps))
 		if !slices.ContainsFunc(batch.Programs, func(p []byte) bool { return bytes.Equal(p, job.Spec.Program) }) {

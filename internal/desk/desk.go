@@ -13,13 +13,21 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/content"
 	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-const maxErrorBytes = 500
+const (
+	maxErrorBytes = 500
+	// More than any honest answer takes. A larger one would wait in memory for
+	// the referee, only to be thrown out.
+	maxAnswerBytes = trace.MaxStatementBytes + (trace.MaxReruns+1)*content.MaxInlineBytes
+)
 
 // A Desk lasts as long as one stream. It is not safe for concurrent use.
 type Desk struct {
@@ -62,6 +70,9 @@ type News struct {
 	answers     []Answer
 }
 
+// Len returns the number of items in the news.
+func (n News) Len() int { return len(n.commands) + len(n.commitments) + len(n.answers) }
+
 type commitment struct {
 	*pb.Commitment
 	task *pb.Task
@@ -102,7 +113,7 @@ func (d *Desk) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News {
 		}
 	}
 	for _, a := range r.Answers {
-		if a.Serial == 0 {
+		if a.Serial == 0 || proto.Size(a) > maxAnswerBytes {
 			continue
 		}
 		if h, ok := d.take(l, item{a.Attempt, a.Serial}); ok {

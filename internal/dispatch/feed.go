@@ -108,16 +108,12 @@ func (q *queue) unstarted() uint32 { return q.batch.Jobs - q.batch.Started - q.s
 func (d *Dispatcher) serve(store ledger.Reader, queues []*queue, m *machine) bool {
 	w := d.ledger.Worker(m.id)
 	if w.Trusted {
-		job := d.replays.take(d.rand, d.suits(m, w))
-		if job != nil {
-			d.grant(job, m, true)
-		}
-		return job != nil
+		return d.serveTrusted(store, queues, m, w)
 	}
 	// If a few of an owner's machines find nothing, so will its thousand others.
 	const enoughMisses = 8
 	for i, q := range queues {
-		if q.misses[w.Owner] >= enoughMisses || !slices.ContainsFunc(q.batch.Programs, w.Admitted) {
+		if q.batch.Audit || q.misses[w.Owner] >= enoughMisses || !slices.ContainsFunc(q.batch.Programs, w.Admitted) {
 			continue
 		}
 		job, urgent := d.offer(store, q, m, w)
@@ -132,6 +128,26 @@ func (d *Dispatcher) serve(store ledger.Reader, queues []*queue, m *machine) boo
 			queues[i], queues[i+1] = queues[i+1], queues[i]
 		}
 		return true
+	}
+	return false
+}
+
+// serveTrusted plans a replay for m. An audit gets only the time that is left
+// over, and its jobs open only as there is room to run them.
+func (d *Dispatcher) serveTrusted(store ledger.Reader, queues []*queue, m *machine, w *ledger.Worker) bool {
+	if job := d.replays.take(d.rand, d.suits(m, w)); job != nil {
+		d.grant(job, m, job.Audited == nil)
+		return true
+	}
+	const enoughWaiting = 64
+	for _, q := range queues {
+		if !q.batch.Audit || len(d.replays.entries) >= enoughWaiting {
+			continue
+		}
+		if job := d.start(store, q, m, w); job != nil {
+			d.grant(job, m, false)
+			return true
+		}
 	}
 	return false
 }

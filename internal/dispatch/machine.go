@@ -19,6 +19,9 @@ const (
 	maxDepthPerSlot = 64
 	maxAheadInFleet = 20_000
 
+	// How often a run may go back to an earlier step and keep its lease.
+	maxRewinds = 16
+
 	// MaxSlots is the most that one worker may offer.
 	MaxSlots = 1024
 )
@@ -51,8 +54,11 @@ type watch struct {
 	// since is when it last advanced, reached a slot, or was asked a question.
 	since  time.Duration
 	serial uint32
+	// began is when it started running or was asked, whatever it has said since.
+	began time.Duration
 
 	started bool
+	rewinds int
 	step    uint64
 	ran     time.Duration // up to that step
 
@@ -113,14 +119,20 @@ func (d *Dispatcher) Hear(node uint32, pulses []*ledgerpb.Pulse) {
 }
 
 // hearProgress renews a lease only if the step has moved. It may move back,
-// when a restarted worker resumes from a checkpoint.
+// when a restarted worker resumes from a checkpoint, but not for ever.
 func (d *Dispatcher) hearProgress(m *machine, p *pb.Progress) {
 	h, ok := d.ledger.Attempt(p.Attempt)
 	if !ok || h.Worker != m.id || h.State != ledger.Granted {
 		return
 	}
 	w, step := d.watch(m, p.Attempt), min(p.Step, h.Job.Spec.Steps)
-	if !w.started || step != w.step {
+	if !w.started {
+		w.began = d.now
+	}
+	if step < w.step {
+		w.rewinds++
+	}
+	if !w.started || step > w.step || step < w.step && w.rewinds <= maxRewinds {
 		w.started, w.step, w.since = true, step, d.now
 		w.ran = time.Duration(min(p.RunUs, uint64(longest/time.Microsecond))) * time.Microsecond
 	}
@@ -186,7 +198,7 @@ func (d *Dispatcher) wants(m *machine) bool {
 // rest returns how long a suspect machine waits between attempts: from one run
 // time, growing with the square of its suspicion.
 func rest(w *ledger.Worker, run time.Duration) time.Duration {
-	over := time.Duration(w.SuspicionMilli-ledger.SuspectMilli)/1000 + 1
+	over := time.Duration(w.Doubt()-ledger.SuspectMilli)/1000 + 1
 	return min(max(run, 100*time.Millisecond), time.Hour) * over * over
 }
 

@@ -89,7 +89,13 @@ func (d *Dispatcher) timeLeft(m *machine, spec *pb.Spec, w *watch) time.Duration
 		whole = duration(float64(w.ran) / share)
 	}
 	left := duration(float64(whole)*(1-share)) - (d.now - w.since)
-	return max(left, -left)
+	left = max(left, -left)
+	// A worker can claim for ever to be nearly done. Well past the usual time its
+	// word is no guide, and the run is worth racing.
+	if typical, known := d.typicalRun(spec); known && w.started {
+		left = max(left, d.now-w.began-8*typical-d.patience.Progress)
+	}
+	return left
 }
 
 func duration(ns float64) time.Duration { return time.Duration(min(ns, float64(longest))) }

@@ -19,6 +19,10 @@ const (
 	untimedStep = 5 * time.Minute
 	// The slowest download of an input that is waited for.
 	slowestBytesPerSecond = 256 << 10
+	// The same for an answer's states, and how many times its usual wait an
+	// answer may take if it seems to be on its way.
+	slowestUploadBytesPerSecond = 32 << 10
+	excusedAnswers              = 24
 )
 
 // sweepInterval keeps sweeping to a few percent of a core, on any fleet.
@@ -95,18 +99,23 @@ func (d *Dispatcher) progressPatience(h ledger.Held) time.Duration {
 // checkAnswers gives up on questions that have gone unanswered. An answer may
 // mean rebuilding states from a checkpoint, and may wait behind others.
 func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
-	var rebuilding time.Duration
+	var rebuilding, uploading time.Duration
 	for _, h := range worker.Held {
 		if !ledger.Awaited(h.Attempt) {
 			continue
 		}
 		w := d.watch(m, h.Id)
 		if w.serial != h.Serial {
-			w.serial, w.since = h.Serial, d.now
+			w.serial, w.since, w.began = h.Serial, d.now, d.now
 		}
 		run := time.Duration(h.RunUs) * time.Microsecond
 		rebuilding += run/16 + 10*time.Millisecond
-		if d.overdue(w, d.patience.Answer+run/2+rebuilding) {
+		patience := d.patience.Answer + run/2 + rebuilding
+		// The clock stops while an answer arrives or is examined, and a worker can
+		// arrange for that to go on. So there is an end to it.
+		uploading += duration(float64(h.Job.Spec.StateBytes) * 4 / slowestUploadBytesPerSecond * float64(time.Second))
+		spent := d.now-w.began > excusedAnswers*patience+uploading && !d.full()
+		if spent || d.overdue(w, patience) {
 			silence := &ledgerpb.Silence{Attempt: h.Id, Serial: h.Serial}
 			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: silence}})
 		}

@@ -34,7 +34,7 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	}
 	job, w := t.jobs[id], t.Worker(c.Worker)
 	if job == nil || job.Result != nil || len(job.Attempts) != int(c.After) || len(job.Attempts) >= MaxAttempts ||
-		w == nil || !t.MayWork(w) || t.Kinship(job, w, nil) == Barred {
+		w == nil || !t.MayWork(w) || t.Kinship(job, w, nil) == Barred || job.Audited != nil && !w.Trusted {
 		return
 	}
 	t.counters.Attempt++
@@ -77,10 +77,12 @@ func (t *tx) fail(c *ledgerpb.Fail) {
 	h.Error = c.Error
 	if c.InProgram {
 		t.takeBack(h, failed)
-		return
+	} else {
+		t.takeBack(h, cancelled)
 	}
-	// Giving work back costs a little, or a worker could pick its jobs.
-	t.takeBack(h, cancelled)
+	// Giving work back costs a little, or a worker could pick its jobs. So does
+	// blaming the program, until that is borne out, or a worker could send a
+	// whole night to the few trusted machines.
 	t.suspect(h.Worker, forGivingBack)
 }
 

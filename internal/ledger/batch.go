@@ -44,7 +44,7 @@ func (t *tx) stage(c *ledgerpb.Stage) {
 		return
 	}
 	for _, staged := range c.Jobs {
-		job := &pb.Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec}
+		job := &pb.Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec, Audited: staged.Audited}
 		put(t.store, jobs.key().job(IDOf(job)), job)
 		t.store.Set(jobNames.key().u32(b.Id).name(job.Name), encodeID(job.Index))
 		t.useBlob(job.Spec.Input)
@@ -75,7 +75,7 @@ func (t *tx) staging(c *ledgerpb.Stage) *Batch {
 	t.counters.Batch++
 	b := &Batch{Batch: &pb.Batch{
 		Id: t.counters.Batch, Name: c.Batch.Name, Digest: c.Batch.Digest,
-		Options: c.Batch.Options, Programs: c.Batch.Programs, Jobs: c.Batch.Jobs,
+		Options: c.Batch.Options, Programs: c.Batch.Programs, Jobs: c.Batch.Jobs, Audit: c.Batch.Audit,
 	}}
 	t.batches[b.Id] = b
 	t.store.Set(name, encodeID(b.Id))

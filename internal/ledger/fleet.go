@@ -2,7 +2,8 @@ package ledger
 
 import (
 	"bytes"
-	"encoding/hex"
+	"cmp"
+	"slices"
 
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -13,6 +14,8 @@ type Worker struct {
 	*pb.Worker
 	// Held is in the order granted.
 	Held []Held
+
+	owner *pb.Owner
 }
 
 // Names belong to owners, so nobody can squat on another's.
@@ -47,7 +50,7 @@ func (l *Ledger) MayWork(w *Worker) bool {
 
 // believed reports whether a machine's commitments count in favour of a root.
 func (l *Ledger) believed(w *Worker) bool {
-	return w.Hold != pb.Hold_HOLD_CONVICTED && w.Hold != pb.Hold_HOLD_QUARANTINED && !l.owners[w.Owner].GetSuspended()
+	return !detained(w) && !w.owner.Suspended && !l.CutOff(w)
 }
 
 // Standing returns one word for why a machine gets little or no work, or ""
@@ -58,64 +61,126 @@ func (l *Ledger) Standing(w *Worker) string {
 		return "convicted"
 	case w.Hold == pb.Hold_HOLD_QUARANTINED:
 		return "quarantined"
-	case l.owners[w.Owner].GetSuspended():
+	case w.owner.Suspended:
 		return "suspended"
+	case l.CutOff(w):
+		return "revoked"
 	case w.Hold == pb.Hold_HOLD_DRAINED:
 		return "drained"
 	case w.Benched():
 		return "benched"
-	case w.Suspect():
+	case w.SuspicionMilli >= SuspectMilli:
 		return "suspect"
+	case w.Suspect():
+		return "probation"
 	}
 	return ""
 }
 
-// Token returns the record of the token with this secret, or nil. The token may
-// have expired or been revoked.
-func (l *Ledger) Token(secretDigest []byte) *pb.Token {
-	if token := l.tokens[tokenID(secretDigest)]; bytes.Equal(token.GetSecretDigest(), secretDigest) {
-		return token
-	}
-	return nil
-}
-
-func tokenID(secretDigest []byte) string {
-	return hex.EncodeToString(secretDigest[:min(8, len(secretDigest))])
-}
-
-func (t *tx) addToken(c *pb.Token) {
-	token := &pb.Token{
-		Id: tokenID(c.SecretDigest), SecretDigest: c.SecretDigest, Role: c.Role, Holder: c.Holder,
-		CreatedMs: t.nowMs, ExpiresMs: c.ExpiresMs,
-	}
-	if t.tokens[token.Id] != nil {
-		return
-	}
-	t.tokens[token.Id] = token
-	put(t.store, tokens.key().name(token.Id), token)
-	if token.Role == pb.Role_ROLE_JOIN && t.owners[token.Holder] == nil {
-		t.owners[token.Holder] = &pb.Owner{Name: token.Holder}
-		put(t.store, owners.key().name(token.Holder), t.owners[token.Holder])
-	}
-}
-
-// enrol registers a machine. One that is known keeps its whole record, so a
-// wiped disk washes nothing.
-func (t *tx) enrol(c *ledgerpb.Enrol) {
-	w := t.WorkerNamed(c.Owner, c.Name)
-	if w == nil {
-		t.counters.Worker++
-		w = t.addWorker(&pb.Worker{
-			Id: t.counters.Worker, Name: c.Name, Owner: c.Owner, EnrolledMs: t.nowMs, Trusted: c.Owner == Referee,
-		})
-	}
-	w.Key, w.Token = c.Key, c.Token
-	t.dirtyWorkers.add(w)
-}
-
 func (l *Ledger) addWorker(record *pb.Worker) *Worker {
-	w := &Worker{Worker: record}
+	w := &Worker{Worker: record, owner: l.owners[record.Owner]}
 	l.workers = append(l.workers, w)
 	l.byName[workerName{w.Owner, w.Name}] = w
 	return w
+}
+
+// Owner returns an owner, or nil.
+func (l *Ledger) Owner(name string) *pb.Owner { return l.owners[name] }
+
+// register returns an owner, who may be new.
+func (t *tx) register(name string) *pb.Owner {
+	if t.owners[name] == nil {
+		t.owners[name] = &pb.Owner{Name: name}
+	}
+	t.dirtyOwners.add(t.owners[name])
+	return t.owners[name]
+}
+
+func (t *tx) setOwner(c *ledgerpb.SetOwner) {
+	owner := t.owners[c.Name]
+	if owner == nil || c.Name == Referee {
+		return
+	}
+	t.dirtyOwners.add(owner)
+	if c.MaxMachines != nil {
+		owner.MaxMachines = *c.MaxMachines
+	}
+	if c.Suspended == nil {
+		return
+	}
+	owner.Suspended = *c.Suspended
+	for _, w := range t.workers {
+		if w.owner == owner {
+			t.review(w)
+		}
+	}
+}
+
+func (t *tx) takeMeasure(c *ledgerpb.TakeMeasure) {
+	w := t.Worker(c.Worker)
+	if w == nil {
+		return
+	}
+	switch c.Measure {
+	case pb.Measure_MEASURE_DRAIN:
+		// A milder hold never replaces a graver one.
+		w.Hold = cmp.Or(w.Hold, pb.Hold_HOLD_DRAINED)
+	case pb.Measure_MEASURE_QUARANTINE:
+		t.detain(w, pb.Hold_HOLD_QUARANTINED)
+	case pb.Measure_MEASURE_REINSTATE:
+		if w.Faults == c.Faults {
+			t.pardon(w)
+		}
+	case pb.Measure_MEASURE_TRUST:
+		w.Trusted = w.Trusted || bytes.Equal(w.Key, c.Key) && t.believed(w)
+	case pb.Measure_MEASURE_UNTRUST:
+		t.untrust(w)
+	}
+	t.review(w)
+}
+
+// detain convicts or quarantines a machine. The hold follows its key, under
+// whatever name that turns up.
+func (t *tx) detain(w *Worker, hold pb.Hold) {
+	if w.Hold != pb.Hold_HOLD_CONVICTED {
+		w.Hold = hold
+	}
+	t.store.Set(heldKeys.key().bytes(w.Key), encodeID(w.Id))
+	t.untrust(w)
+}
+
+func detained(w *Worker) bool {
+	return w.Hold == pb.Hold_HOLD_CONVICTED || w.Hold == pb.Hold_HOLD_QUARANTINED
+}
+
+// untrust makes a machine's word its owner's again, in every undecided job too.
+// The coordinators' own pool has no other owner.
+func (t *tx) untrust(w *Worker) {
+	if !w.Trusted || w.Owner == Referee {
+		return
+	}
+	w.Trusted = false
+	for _, h := range slices.Clone(w.Held) {
+		switch {
+		case !trusted(h.Attempt) || h.Job.Result != nil:
+		case h.State == Granted:
+			t.takeBack(h, cancelled)
+		default:
+			h.Owner = w.Owner
+		}
+	}
+}
+
+// review follows a change in a machine's standing. If it is no longer believed
+// its work is taken away, and the jobs that leaned on its word look for another.
+// It is still asked to defend what it has committed.
+func (t *tx) review(w *Worker) {
+	for _, h := range slices.Clone(w.Held) {
+		if h.State == Granted && !t.believed(w) {
+			t.takeBack(h, cancelled)
+		} else {
+			t.reconsider(h.Job)
+		}
+	}
+	t.dirtyWorkers.add(w)
 }

@@ -118,3 +118,13 @@ func ReadBlobs(r Reader) iter.Seq[*pb.Content] {
 		}
 	}
 }
+
+// ReadOwners lists the owners, by name.
+func ReadOwners(r Reader, page []byte) iter.Seq2[[]byte, *pb.Owner] {
+	return scan[pb.Owner](r, owners.key(), page)
+}
+
+// ReadTokens lists the tokens, by id.
+func ReadTokens(r Reader, page []byte) iter.Seq2[[]byte, *pb.Token] {
+	return scan[pb.Token](r, tokens.key(), page)
+}

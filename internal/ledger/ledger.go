@@ -136,6 +136,7 @@ type tx struct {
 	dirtyJobs    orderedSet[*pb.Job]
 	dirtyBatches orderedSet[*Batch]
 	dirtyWorkers orderedSet[*Worker]
+	dirtyOwners  orderedSet[*pb.Owner]
 	told         orderedSet[uint32]
 	blobs        []*pb.Content
 }
@@ -150,6 +151,12 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.discard(t.batches[c.Discard.Batch])
 	case *ledgerpb.Command_AddToken:
 		t.addToken(c.AddToken)
+	case *ledgerpb.Command_RevokeTokens:
+		t.revokeTokens(c.RevokeTokens)
+	case *ledgerpb.Command_TakeMeasure:
+		t.takeMeasure(c.TakeMeasure)
+	case *ledgerpb.Command_SetOwner:
+		t.setOwner(c.SetOwner)
 	case *ledgerpb.Command_Enrol:
 		t.enrol(c.Enrol)
 	case *ledgerpb.Command_Tested:
@@ -186,6 +193,9 @@ func (t *tx) save() Changes {
 	for _, worker := range t.dirtyWorkers.items {
 		put(t.store, workers.key().u32(worker.Id), worker.Worker)
 		t.told.add(worker.Id)
+	}
+	for _, owner := range t.dirtyOwners.items {
+		put(t.store, owners.key().name(owner.Name), owner)
 	}
 	put(t.store, counters.key(), t.counters)
 	return Changes{Jobs: t.dirtyJobs.items, Workers: t.told.items, Blobs: t.blobs}

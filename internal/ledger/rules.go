@@ -85,6 +85,9 @@ func (l *Ledger) agreement(job *pb.Job) []*pb.Attempt {
 			vouchers = append(vouchers, a)
 		}
 	}
+	if job.Audited != nil && slices.ContainsFunc(vouchers, trusted) {
+		return vouchers // an audit wants the referee's word alone
+	}
 	if len(vouchers) < 2 || len(ownersOf(vouchers)) < 2 || awaitsReplay(job) {
 		return nil
 	}
@@ -127,6 +130,9 @@ type Need struct {
 func (l *Ledger) Needs(job *pb.Job) Need {
 	if job.Result != nil {
 		return Need{}
+	}
+	if job.Audited != nil {
+		return l.auditNeeds(job)
 	}
 	if awaitsReplay(job) {
 		return Need{Replay: !slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool {
@@ -233,6 +239,11 @@ func (t *tx) delivered(job *pb.Job, a *pb.Attempt, output *pb.Content) {
 		Root:    a.Root,
 		Owners:  ownersOf(vouchers),
 	})
+	if job.Audited != nil {
+		t.compareWithAudited(job)
+	} else {
+		t.indexVouchers(job)
+	}
 }
 
 // end gives a job its one outcome, and stops the work that nobody needs now.

@@ -24,6 +24,14 @@ const (
 	spellMs = 5000
 )
 
+// Probation is for machines that enrol within a month of a conviction. At its
+// heaviest it takes 19 accepted jobs to serve.
+const (
+	convictionMemoryMs = 30 * 24 * 60 * 60 * 1000
+	probationMilli     = 12_000
+	servedPerJobMilli  = 500
+)
+
 // A machine's drift rate is a moving average over about this many runs. Past
 // one half it is benched, until it has passed this many tests in a row.
 const (
@@ -56,7 +64,21 @@ func (w *Worker) Benched() bool {
 }
 
 // Suspect reports whether a machine has earned enough suspicion to get less work.
-func (w *Worker) Suspect() bool { return w.SuspicionMilli >= SuspectMilli }
+func (w *Worker) Suspect() bool { return w.Doubt() >= SuspectMilli }
+
+// Doubt returns a machine's own suspicion plus its probation, in thousandths.
+//
+// A name that appears soon after a conviction may be the same machine again.
+// Its probation goes by the share of the owner's working machines that were
+// convicted, so idle names cannot water it down, and one in a thousand is nothing.
+func (w *Worker) Doubt() uint32 {
+	if !w.Newcomer {
+		return w.SuspicionMilli
+	}
+	convicted := uint64(w.owner.Convictions)
+	probation := probationMilli * convicted / max(uint64(w.owner.Proven), convicted, 1)
+	return w.SuspicionMilli + uint32(probation-min(probation, w.Vouched*servedPerJobMilli))
+}
 
 func (t *tx) tested(c *ledgerpb.Tested) {
 	w := t.Worker(c.Worker)
@@ -105,39 +127,49 @@ func (t *tx) noteDrift(w *Worker, program []byte) {
 }
 
 func (t *tx) convict(w *Worker) {
-	w.Faults++
-	if w.Hold != pb.Hold_HOLD_CONVICTED {
-		w.Hold = pb.Hold_HOLD_CONVICTED
-		t.disbelieve(w)
+	if w.Faults++; w.Hold != pb.Hold_HOLD_CONVICTED {
+		if !t.recentlyConvicted(w.owner) {
+			w.owner.Convictions = 0
+		}
+		w.owner.Convictions++
+		w.owner.ConvictedMs = t.nowMs
+		t.dirtyOwners.add(w.owner)
+		t.detain(w, pb.Hold_HOLD_CONVICTED)
+		t.review(w)
 	}
 	t.dirtyWorkers.add(w)
 }
 
-// disbelieve takes a machine's work away, and has the jobs that leaned on its
-// word look for another. It is still asked to defend what it has committed.
-func (t *tx) disbelieve(w *Worker) {
-	for _, h := range slices.Clone(w.Held) {
-		if h.State == Granted {
-			t.takeBack(h, cancelled)
-		} else {
-			t.reconsider(h.Job)
-		}
+func (t *tx) recentlyConvicted(owner *pb.Owner) bool {
+	return owner.Convictions > 0 && t.nowMs-owner.ConvictedMs < convictionMemoryMs
+}
+
+// pardon gives a machine a fresh start. Its faults and its drift stay on record.
+func (t *tx) pardon(w *Worker) {
+	if w.Hold == pb.Hold_HOLD_CONVICTED && w.Faults > 0 && w.owner.Convictions > 0 {
+		w.owner.Convictions--
+		t.dirtyOwners.add(w.owner)
 	}
+	w.Hold, w.SuspicionMilli, w.Newcomer = pb.Hold_HOLD_UNSPECIFIED, 0, false
 }
 
 // credit updates the standing of those who worked on a job, as it closes.
 func (t *tx) credit(job *pb.Job) {
-	if job.Result.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
-		return
-	}
+	accepted := job.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED
 	for _, a := range job.Attempts {
-		switch {
+		switch w := t.Worker(a.Worker); {
+		case !accepted && a.State == failed: // nothing shows that the program did not
+			w.SuspicionMilli -= min(w.SuspicionMilli, forGivingBack)
+			t.dirtyWorkers.add(w)
+		case !accepted:
 		case a.Verdict != 0:
 		case a.State == failed, committed(a) && !bytes.Equal(a.Root, job.Result.Root):
 			t.suspect(a.Worker, forLostRoot)
 		case committed(a) && !a.Silent:
-			w := t.Worker(a.Worker)
-			w.Vouched++
+			if w.Vouched++; w.Vouched == 1 {
+				w.owner.Proven++
+				t.dirtyOwners.add(w.owner)
+			}
 			w.SuspicionMilli = w.SuspicionMilli * 15 / 16
 			if admission := w.Admission(job.Spec.Program); admission != nil {
 				admission.DriftMilli = admission.DriftMilli * (driftWindow - 1) / driftWindow

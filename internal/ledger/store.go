@@ -50,6 +50,9 @@ const (
 	owners      table = 'p' // name → Owner
 	tokens      table = 't' // id → Token
 	blobs       table = 'x' // digest → BlobUse
+	heldKeys    table = 'k' // key → the worker that was convicted or quarantined with it
+	vouchedIn   table = 'V' // worker, batch, if it vouched for a job there
+	alarms      table = '!' // batch, index → Alarm
 )
 
 type key []byte

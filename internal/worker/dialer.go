@@ -3,7 +3,6 @@ package worker
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -115,7 +114,8 @@ func (d *dialer) enrol(ctx context.Context, node string) error {
 	defer cancel()
 	ctx, call := connect.NewClientContext(ctx)
 	call.RequestHeader().Set("Authorization", "Bearer "+d.cfg.Token.Secret.String())
-	response, err := fleet.Enrol(ctx, &pb.EnrolRequest{Name: d.cfg.Name, Key: d.credentials.key.Public().(ed25519.PublicKey)})
+	key, signature := identity.SignEnrolment(d.credentials.key, d.cfg.Token.Secret, d.cfg.Name)
+	response, err := fleet.Enrol(ctx, &pb.EnrolRequest{Name: d.cfg.Name, Key: key, Signature: signature})
 	if err != nil {
 		switch connect.CodeOf(err) {
 		case connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeInvalidArgument, connect.CodeAlreadyExists:

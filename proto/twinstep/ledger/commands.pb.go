@@ -86,6 +86,9 @@ type Command struct {
 	//	*Command_Stage
 	//	*Command_Stop
 	//	*Command_AddToken
+	//	*Command_RevokeTokens
+	//	*Command_TakeMeasure
+	//	*Command_SetOwner
 	//	*Command_Enrol
 	//	*Command_Tested
 	//	*Command_Commit
@@ -159,6 +162,33 @@ func (x *Command) GetAddToken() *v1.Token {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_AddToken); ok {
 			return x.AddToken
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRevokeTokens() *RevokeTokens {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RevokeTokens); ok {
+			return x.RevokeTokens
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetTakeMeasure() *TakeMeasure {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_TakeMeasure); ok {
+			return x.TakeMeasure
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetOwner() *SetOwner {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetOwner); ok {
+			return x.SetOwner
 		}
 	}
 	return nil
@@ -262,6 +292,18 @@ type Command_AddToken struct {
 	AddToken *v1.Token `protobuf:"bytes,3,opt,name=add_token,json=addToken,proto3,oneof"`
 }
 
+type Command_RevokeTokens struct {
+	RevokeTokens *RevokeTokens `protobuf:"bytes,4,opt,name=revoke_tokens,json=revokeTokens,proto3,oneof"`
+}
+
+type Command_TakeMeasure struct {
+	TakeMeasure *TakeMeasure `protobuf:"bytes,5,opt,name=take_measure,json=takeMeasure,proto3,oneof"`
+}
+
+type Command_SetOwner struct {
+	SetOwner *SetOwner `protobuf:"bytes,6,opt,name=set_owner,json=setOwner,proto3,oneof"`
+}
+
 type Command_Enrol struct {
 	// From a node, on a worker's word that it has checked.
 	Enrol *Enrol `protobuf:"bytes,10,opt,name=enrol,proto3,oneof"`
@@ -305,6 +347,12 @@ func (*Command_Stage) isCommand_Kind() {}
 func (*Command_Stop) isCommand_Kind() {}
 
 func (*Command_AddToken) isCommand_Kind() {}
+
+func (*Command_RevokeTokens) isCommand_Kind() {}
+
+func (*Command_TakeMeasure) isCommand_Kind() {}
+
+func (*Command_SetOwner) isCommand_Kind() {}
 
 func (*Command_Enrol) isCommand_Kind() {}
 
@@ -390,6 +438,7 @@ type StagedJob struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Spec          *v1.Spec               `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	Audited       *v1.Audited            `protobuf:"bytes,3,opt,name=audited,proto3" json:"audited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +483,13 @@ func (x *StagedJob) GetName() string {
 func (x *StagedJob) GetSpec() *v1.Spec {
 	if x != nil {
 		return x.Spec
+	}
+	return nil
+}
+
+func (x *StagedJob) GetAudited() *v1.Audited {
+	if x != nil {
+		return x.Audited
 	}
 	return nil
 }
@@ -536,6 +592,190 @@ func (x *Discard) GetBatch() uint32 {
 	return 0
 }
 
+// RevokeTokens names one token by its id, or all the join tokens of an owner.
+type RevokeTokens struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokens) Reset() {
+	*x = RevokeTokens{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokens) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokens) ProtoMessage() {}
+
+func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
+func (*RevokeTokens) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RevokeTokens) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RevokeTokens) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+type TakeMeasure struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Worker  uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Measure v1.Measure             `protobuf:"varint,2,opt,name=measure,proto3,enum=twinstep.v1.Measure" json:"measure,omitempty"`
+	// The machine as the operator saw it. A late command must not pardon a later
+	// fault, or trust a later key.
+	Faults        uint32 `protobuf:"varint,3,opt,name=faults,proto3" json:"faults,omitempty"`
+	Key           []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeMeasure) Reset() {
+	*x = TakeMeasure{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeMeasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeMeasure) ProtoMessage() {}
+
+func (x *TakeMeasure) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeMeasure.ProtoReflect.Descriptor instead.
+func (*TakeMeasure) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TakeMeasure) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *TakeMeasure) GetMeasure() v1.Measure {
+	if x != nil {
+		return x.Measure
+	}
+	return v1.Measure(0)
+}
+
+func (x *TakeMeasure) GetFaults() uint32 {
+	if x != nil {
+		return x.Faults
+	}
+	return 0
+}
+
+func (x *TakeMeasure) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+// SetOwner changes the fields that are set.
+type SetOwner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Suspended     *bool                  `protobuf:"varint,2,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
+	MaxMachines   *uint32                `protobuf:"varint,3,opt,name=max_machines,json=maxMachines,proto3,oneof" json:"max_machines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetOwner) Reset() {
+	*x = SetOwner{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetOwner) ProtoMessage() {}
+
+func (x *SetOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetOwner.ProtoReflect.Descriptor instead.
+func (*SetOwner) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SetOwner) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetOwner) GetSuspended() bool {
+	if x != nil && x.Suspended != nil {
+		return *x.Suspended
+	}
+	return false
+}
+
+func (x *SetOwner) GetMaxMachines() uint32 {
+	if x != nil && x.MaxMachines != nil {
+		return *x.MaxMachines
+	}
+	return 0
+}
+
 type Enrol struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -548,7 +788,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +800,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +813,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Enrol) GetOwner() string {
@@ -618,7 +858,7 @@ type Tested struct {
 
 func (x *Tested) Reset() {
 	*x = Tested{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +870,7 @@ func (x *Tested) String() string {
 func (*Tested) ProtoMessage() {}
 
 func (x *Tested) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +883,7 @@ func (x *Tested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tested.ProtoReflect.Descriptor instead.
 func (*Tested) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tested) GetWorker() uint32 {
@@ -685,7 +925,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +937,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +950,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Commit) GetAttempt() uint64 {
@@ -745,7 +985,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +997,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +1010,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fail) GetAttempt() uint64 {
@@ -805,7 +1045,7 @@ type Answered struct {
 
 func (x *Answered) Reset() {
 	*x = Answered{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +1057,7 @@ func (x *Answered) String() string {
 func (*Answered) ProtoMessage() {}
 
 func (x *Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +1070,7 @@ func (x *Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answered.ProtoReflect.Descriptor instead.
 func (*Answered) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Answered) GetAttempt() uint64 {
@@ -869,7 +1109,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1121,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1134,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Grant) GetBatch() uint32 {
@@ -944,7 +1184,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1196,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1209,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Revoke) GetAttempt() uint64 {
@@ -997,7 +1237,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1249,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1262,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Silence) GetAttempt() uint64 {
@@ -1052,7 +1292,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1304,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1317,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -1119,7 +1359,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1371,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1384,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -1168,11 +1408,14 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"T\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
-	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\"\xec\x04\n" +
+	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\"\xaf\x06\n" +
 	"\aCommand\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
 	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x121\n" +
-	"\tadd_token\x18\x03 \x01(\v2\x12.twinstep.v1.TokenH\x00R\baddToken\x12.\n" +
+	"\tadd_token\x18\x03 \x01(\v2\x12.twinstep.v1.TokenH\x00R\baddToken\x12D\n" +
+	"\rrevoke_tokens\x18\x04 \x01(\v2\x1d.twinstep.ledger.RevokeTokensH\x00R\frevokeTokens\x12A\n" +
+	"\ftake_measure\x18\x05 \x01(\v2\x1c.twinstep.ledger.TakeMeasureH\x00R\vtakeMeasure\x128\n" +
+	"\tset_owner\x18\x06 \x01(\v2\x19.twinstep.ledger.SetOwnerH\x00R\bsetOwner\x12.\n" +
 	"\x05enrol\x18\n" +
 	" \x01(\v2\x16.twinstep.ledger.EnrolH\x00R\x05enrol\x121\n" +
 	"\x06tested\x18\v \x01(\v2\x17.twinstep.ledger.TestedH\x00R\x06tested\x121\n" +
@@ -1187,15 +1430,31 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05Stage\x12(\n" +
 	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12.\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x1a.twinstep.ledger.StagedJobR\x04jobs\"F\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x1a.twinstep.ledger.StagedJobR\x04jobs\"v\n" +
 	"\tStagedJob\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
-	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"4\n" +
+	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x12.\n" +
+	"\aaudited\x18\x03 \x01(\v2\x14.twinstep.v1.AuditedR\aaudited\"4\n" +
 	"\x04Stop\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x1f\n" +
 	"\aDiscard\x12\x14\n" +
-	"\x05batch\x18\x01 \x01(\rR\x05batch\"Y\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\"4\n" +
+	"\fRevokeTokens\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\"\x7f\n" +
+	"\vTakeMeasure\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12.\n" +
+	"\ameasure\x18\x02 \x01(\x0e2\x14.twinstep.v1.MeasureR\ameasure\x12\x16\n" +
+	"\x06faults\x18\x03 \x01(\rR\x06faults\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\"\x88\x01\n" +
+	"\bSetOwner\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\tsuspended\x18\x02 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12&\n" +
+	"\fmax_machines\x18\x03 \x01(\rH\x01R\vmaxMachines\x88\x01\x01B\f\n" +
+	"\n" +
+	"_suspendedB\x0f\n" +
+	"\r_max_machines\"Y\n" +
 	"\x05Enrol\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -1252,52 +1511,62 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_commands_proto_rawDescData
 }
 
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
-	(*Proposal)(nil),   // 0: twinstep.ledger.Proposal
-	(*Command)(nil),    // 1: twinstep.ledger.Command
-	(*Stage)(nil),      // 2: twinstep.ledger.Stage
-	(*StagedJob)(nil),  // 3: twinstep.ledger.StagedJob
-	(*Stop)(nil),       // 4: twinstep.ledger.Stop
-	(*Discard)(nil),    // 5: twinstep.ledger.Discard
-	(*Enrol)(nil),      // 6: twinstep.ledger.Enrol
-	(*Tested)(nil),     // 7: twinstep.ledger.Tested
-	(*Commit)(nil),     // 8: twinstep.ledger.Commit
-	(*Fail)(nil),       // 9: twinstep.ledger.Fail
-	(*Answered)(nil),   // 10: twinstep.ledger.Answered
-	(*Grant)(nil),      // 11: twinstep.ledger.Grant
-	(*Revoke)(nil),     // 12: twinstep.ledger.Revoke
-	(*Silence)(nil),    // 13: twinstep.ledger.Silence
-	(*Counters)(nil),   // 14: twinstep.ledger.Counters
-	(*BlobUse)(nil),    // 15: twinstep.ledger.BlobUse
-	(*v1.Token)(nil),   // 16: twinstep.v1.Token
-	(*v1.Batch)(nil),   // 17: twinstep.v1.Batch
-	(*v1.Spec)(nil),    // 18: twinstep.v1.Spec
-	(*v1.Finding)(nil), // 19: twinstep.v1.Finding
+	(*Proposal)(nil),     // 0: twinstep.ledger.Proposal
+	(*Command)(nil),      // 1: twinstep.ledger.Command
+	(*Stage)(nil),        // 2: twinstep.ledger.Stage
+	(*StagedJob)(nil),    // 3: twinstep.ledger.StagedJob
+	(*Stop)(nil),         // 4: twinstep.ledger.Stop
+	(*Discard)(nil),      // 5: twinstep.ledger.Discard
+	(*RevokeTokens)(nil), // 6: twinstep.ledger.RevokeTokens
+	(*TakeMeasure)(nil),  // 7: twinstep.ledger.TakeMeasure
+	(*SetOwner)(nil),     // 8: twinstep.ledger.SetOwner
+	(*Enrol)(nil),        // 9: twinstep.ledger.Enrol
+	(*Tested)(nil),       // 10: twinstep.ledger.Tested
+	(*Commit)(nil),       // 11: twinstep.ledger.Commit
+	(*Fail)(nil),         // 12: twinstep.ledger.Fail
+	(*Answered)(nil),     // 13: twinstep.ledger.Answered
+	(*Grant)(nil),        // 14: twinstep.ledger.Grant
+	(*Revoke)(nil),       // 15: twinstep.ledger.Revoke
+	(*Silence)(nil),      // 16: twinstep.ledger.Silence
+	(*Counters)(nil),     // 17: twinstep.ledger.Counters
+	(*BlobUse)(nil),      // 18: twinstep.ledger.BlobUse
+	(*v1.Token)(nil),     // 19: twinstep.v1.Token
+	(*v1.Batch)(nil),     // 20: twinstep.v1.Batch
+	(*v1.Spec)(nil),      // 21: twinstep.v1.Spec
+	(*v1.Audited)(nil),   // 22: twinstep.v1.Audited
+	(v1.Measure)(0),      // 23: twinstep.v1.Measure
+	(*v1.Finding)(nil),   // 24: twinstep.v1.Finding
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	1,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	2,  // 1: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	4,  // 2: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
-	16, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
-	6,  // 4: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
-	7,  // 5: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
-	8,  // 6: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
-	9,  // 7: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
-	10, // 8: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
-	11, // 9: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	12, // 10: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
-	13, // 11: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
-	5,  // 12: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
-	17, // 13: twinstep.ledger.Stage.batch:type_name -> twinstep.v1.Batch
-	3,  // 14: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	18, // 15: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	19, // 16: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	19, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	6,  // 4: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
+	7,  // 5: twinstep.ledger.Command.take_measure:type_name -> twinstep.ledger.TakeMeasure
+	8,  // 6: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
+	9,  // 7: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
+	10, // 8: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
+	11, // 9: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
+	12, // 10: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
+	13, // 11: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
+	14, // 12: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
+	15, // 13: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
+	16, // 14: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	5,  // 15: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
+	20, // 16: twinstep.ledger.Stage.batch:type_name -> twinstep.v1.Batch
+	3,  // 17: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	21, // 18: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	22, // 19: twinstep.ledger.StagedJob.audited:type_name -> twinstep.v1.Audited
+	23, // 20: twinstep.ledger.TakeMeasure.measure:type_name -> twinstep.v1.Measure
+	24, // 21: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -1309,6 +1578,9 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_Stage)(nil),
 		(*Command_Stop)(nil),
 		(*Command_AddToken)(nil),
+		(*Command_RevokeTokens)(nil),
+		(*Command_TakeMeasure)(nil),
+		(*Command_SetOwner)(nil),
 		(*Command_Enrol)(nil),
 		(*Command_Tested)(nil),
 		(*Command_Commit)(nil),
@@ -1319,13 +1591,14 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_Silence)(nil),
 		(*Command_Discard)(nil),
 	}
+	file_twinstep_ledger_commands_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -971,6 +971,246 @@ func (x *GetEvidenceResponse) GetCaCertificate() []byte {
 	return nil
 }
 
+// AuditRequest chooses the accepted jobs that meet all that is set, which must
+// include a batch, a worker or an owner.
+type AuditRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The audit's own name as a batch.
+	Name  string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Batch string `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	// Needs batch.
+	Job string `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
+	// Vouched for by this machine: owner/name, or a name that only one owner has.
+	Worker string `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
+	// Vouched for by any machine of this owner.
+	Owner string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Draw this share of them at random, above 0 and up to 1. Unset for all.
+	Share         *float64 `protobuf:"fixed64,6,opt,name=share,proto3,oneof" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRequest) Reset() {
+	*x = AuditRequest{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRequest) ProtoMessage() {}
+
+func (x *AuditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
+func (*AuditRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *AuditRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AuditRequest) GetBatch() string {
+	if x != nil {
+		return x.Batch
+	}
+	return ""
+}
+
+func (x *AuditRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *AuditRequest) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *AuditRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *AuditRequest) GetShare() float64 {
+	if x != nil && x.Share != nil {
+		return *x.Share
+	}
+	return 0
+}
+
+type AuditResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Audit         *Batch                 `protobuf:"bytes,1,opt,name=audit,proto3" json:"audit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditResponse) Reset() {
+	*x = AuditResponse{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditResponse) ProtoMessage() {}
+
+func (x *AuditResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
+func (*AuditResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *AuditResponse) GetAudit() *Batch {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+type ListAlarmsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The audited batch, or empty for all.
+	Batch         string `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Page          []byte `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAlarmsRequest) Reset() {
+	*x = ListAlarmsRequest{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAlarmsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAlarmsRequest) ProtoMessage() {}
+
+func (x *ListAlarmsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAlarmsRequest.ProtoReflect.Descriptor instead.
+func (*ListAlarmsRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListAlarmsRequest) GetBatch() string {
+	if x != nil {
+		return x.Batch
+	}
+	return ""
+}
+
+func (x *ListAlarmsRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ListAlarmsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Alarms        []*Alarm               `protobuf:"bytes,1,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	NextPage      []byte                 `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAlarmsResponse) Reset() {
+	*x = ListAlarmsResponse{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAlarmsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAlarmsResponse) ProtoMessage() {}
+
+func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAlarmsResponse.ProtoReflect.Descriptor instead.
+func (*ListAlarmsResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListAlarmsResponse) GetAlarms() []*Alarm {
+	if x != nil {
+		return x.Alarms
+	}
+	return nil
+}
+
+func (x *ListAlarmsResponse) GetNextPage() []byte {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
 var File_twinstep_v1_lab_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_lab_proto_rawDesc = "" +
@@ -1036,7 +1276,23 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\averdict\x18\x01 \x01(\x04R\averdict\"o\n" +
 	"\x13GetEvidenceResponse\x121\n" +
 	"\bevidence\x18\x01 \x01(\v2\x15.twinstep.v1.EvidenceR\bevidence\x12%\n" +
-	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate2\xa0\x04\n" +
+	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\"\x9d\x01\n" +
+	"\fAuditRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05batch\x18\x02 \x01(\tR\x05batch\x12\x10\n" +
+	"\x03job\x18\x03 \x01(\tR\x03job\x12\x16\n" +
+	"\x06worker\x18\x04 \x01(\tR\x06worker\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x19\n" +
+	"\x05share\x18\x06 \x01(\x01H\x00R\x05share\x88\x01\x01B\b\n" +
+	"\x06_share\"9\n" +
+	"\rAuditResponse\x12(\n" +
+	"\x05audit\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05audit\"=\n" +
+	"\x11ListAlarmsRequest\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\"]\n" +
+	"\x12ListAlarmsResponse\x12*\n" +
+	"\x06alarms\x18\x01 \x03(\v2\x12.twinstep.v1.AlarmR\x06alarms\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\xaf\x05\n" +
 	"\n" +
 	"LabService\x12A\n" +
 	"\x06Submit\x12\x1a.twinstep.v1.SubmitRequest\x1a\x1b.twinstep.v1.SubmitResponse\x12A\n" +
@@ -1045,7 +1301,10 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\vListResults\x12\x1f.twinstep.v1.ListResultsRequest\x1a .twinstep.v1.ListResultsResponse\x12S\n" +
 	"\fListVerdicts\x12 .twinstep.v1.ListVerdictsRequest\x1a!.twinstep.v1.ListVerdictsResponse\x12A\n" +
 	"\x06GetJob\x12\x1a.twinstep.v1.GetJobRequest\x1a\x1b.twinstep.v1.GetJobResponse\x12P\n" +
-	"\vGetEvidence\x12\x1f.twinstep.v1.GetEvidenceRequest\x1a .twinstep.v1.GetEvidenceResponseB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
+	"\vGetEvidence\x12\x1f.twinstep.v1.GetEvidenceRequest\x1a .twinstep.v1.GetEvidenceResponse\x12>\n" +
+	"\x05Audit\x12\x19.twinstep.v1.AuditRequest\x1a\x1a.twinstep.v1.AuditResponse\x12M\n" +
+	"\n" +
+	"ListAlarms\x12\x1e.twinstep.v1.ListAlarmsRequest\x1a\x1f.twinstep.v1.ListAlarmsResponseB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
 
 var (
 	file_twinstep_v1_lab_proto_rawDescOnce sync.Once
@@ -1059,7 +1318,7 @@ func file_twinstep_v1_lab_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_lab_proto_rawDescData
 }
 
-var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_twinstep_v1_lab_proto_goTypes = []any{
 	(*SubmitRequest)(nil),        // 0: twinstep.v1.SubmitRequest
 	(*NewJob)(nil),               // 1: twinstep.v1.NewJob
@@ -1078,48 +1337,59 @@ var file_twinstep_v1_lab_proto_goTypes = []any{
 	(*GetJobResponse)(nil),       // 14: twinstep.v1.GetJobResponse
 	(*GetEvidenceRequest)(nil),   // 15: twinstep.v1.GetEvidenceRequest
 	(*GetEvidenceResponse)(nil),  // 16: twinstep.v1.GetEvidenceResponse
-	nil,                          // 17: twinstep.v1.GetJobResponse.WorkersEntry
-	(*BatchOptions)(nil),         // 18: twinstep.v1.BatchOptions
-	(*Content)(nil),              // 19: twinstep.v1.Content
-	(*Batch)(nil),                // 20: twinstep.v1.Batch
-	(*Result)(nil),               // 21: twinstep.v1.Result
-	(*Verdict)(nil),              // 22: twinstep.v1.Verdict
-	(*Job)(nil),                  // 23: twinstep.v1.Job
-	(*Evidence)(nil),             // 24: twinstep.v1.Evidence
+	(*AuditRequest)(nil),         // 17: twinstep.v1.AuditRequest
+	(*AuditResponse)(nil),        // 18: twinstep.v1.AuditResponse
+	(*ListAlarmsRequest)(nil),    // 19: twinstep.v1.ListAlarmsRequest
+	(*ListAlarmsResponse)(nil),   // 20: twinstep.v1.ListAlarmsResponse
+	nil,                          // 21: twinstep.v1.GetJobResponse.WorkersEntry
+	(*BatchOptions)(nil),         // 22: twinstep.v1.BatchOptions
+	(*Content)(nil),              // 23: twinstep.v1.Content
+	(*Batch)(nil),                // 24: twinstep.v1.Batch
+	(*Result)(nil),               // 25: twinstep.v1.Result
+	(*Verdict)(nil),              // 26: twinstep.v1.Verdict
+	(*Job)(nil),                  // 27: twinstep.v1.Job
+	(*Evidence)(nil),             // 28: twinstep.v1.Evidence
+	(*Alarm)(nil),                // 29: twinstep.v1.Alarm
 }
 var file_twinstep_v1_lab_proto_depIdxs = []int32{
-	18, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
+	22, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
 	1,  // 1: twinstep.v1.SubmitRequest.jobs:type_name -> twinstep.v1.NewJob
-	19, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
-	20, // 3: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
-	20, // 4: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
-	20, // 5: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
+	23, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
+	24, // 3: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
+	24, // 4: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
+	24, // 5: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
 	10, // 6: twinstep.v1.ListResultsResponse.results:type_name -> twinstep.v1.JobResult
-	21, // 7: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
-	22, // 8: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	23, // 9: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
-	17, // 10: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
-	22, // 11: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
-	24, // 12: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
-	0,  // 13: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
-	4,  // 14: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
-	6,  // 15: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
-	8,  // 16: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
-	11, // 17: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
-	13, // 18: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
-	15, // 19: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
-	3,  // 20: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
-	5,  // 21: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
-	7,  // 22: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
-	9,  // 23: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
-	12, // 24: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
-	14, // 25: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
-	16, // 26: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
-	20, // [20:27] is the sub-list for method output_type
-	13, // [13:20] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	25, // 7: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
+	26, // 8: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	27, // 9: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
+	21, // 10: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
+	26, // 11: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
+	28, // 12: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
+	24, // 13: twinstep.v1.AuditResponse.audit:type_name -> twinstep.v1.Batch
+	29, // 14: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	0,  // 15: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
+	4,  // 16: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
+	6,  // 17: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
+	8,  // 18: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
+	11, // 19: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
+	13, // 20: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
+	15, // 21: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
+	17, // 22: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
+	19, // 23: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
+	3,  // 24: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
+	5,  // 25: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
+	7,  // 26: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
+	9,  // 27: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
+	12, // 28: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
+	14, // 29: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
+	16, // 30: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
+	18, // 31: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
+	20, // 32: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
+	24, // [24:33] is the sub-list for method output_type
+	15, // [15:24] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_lab_proto_init() }
@@ -1134,13 +1404,14 @@ func file_twinstep_v1_lab_proto_init() {
 		(*NewJob_Input)(nil),
 		(*NewJob_InputBlob)(nil),
 	}
+	file_twinstep_v1_lab_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_lab_proto_rawDesc), len(file_twinstep_v1_lab_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

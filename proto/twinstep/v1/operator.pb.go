@@ -432,8 +432,8 @@ func (x *ListWorkersResponse) GetNextPage() []byte {
 type WorkerStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Worker *Worker                `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	// One word: active, offline, suspect, benched, convicted, drained,
-	// quarantined or suspended.
+	// One word: active, offline, probation, suspect, benched, convicted, drained,
+	// quarantined, suspended or revoked.
 	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Slots uint32 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	// Attempts that it has not committed yet.
@@ -500,6 +500,617 @@ func (x *WorkerStatus) GetRunning() uint32 {
 	return 0
 }
 
+type ListTokensRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensRequest) Reset() {
+	*x = ListTokensRequest{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensRequest) ProtoMessage() {}
+
+func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
+func (*ListTokensRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListTokensRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ListTokensResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []*Token               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	NextPage      []byte                 `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensResponse) Reset() {
+	*x = ListTokensResponse{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensResponse) ProtoMessage() {}
+
+func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
+func (*ListTokensResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListTokensResponse) GetTokens() []*Token {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *ListTokensResponse) GetNextPage() []byte {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
+type RevokeTokensRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Which:
+	//
+	//	*RevokeTokensRequest_Id
+	//	*RevokeTokensRequest_Owner
+	Which         isRevokeTokensRequest_Which `protobuf_oneof:"which"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokensRequest) Reset() {
+	*x = RevokeTokensRequest{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokensRequest) ProtoMessage() {}
+
+func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
+func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RevokeTokensRequest) GetWhich() isRevokeTokensRequest_Which {
+	if x != nil {
+		return x.Which
+	}
+	return nil
+}
+
+func (x *RevokeTokensRequest) GetId() string {
+	if x != nil {
+		if x, ok := x.Which.(*RevokeTokensRequest_Id); ok {
+			return x.Id
+		}
+	}
+	return ""
+}
+
+func (x *RevokeTokensRequest) GetOwner() string {
+	if x != nil {
+		if x, ok := x.Which.(*RevokeTokensRequest_Owner); ok {
+			return x.Owner
+		}
+	}
+	return ""
+}
+
+type isRevokeTokensRequest_Which interface {
+	isRevokeTokensRequest_Which()
+}
+
+type RevokeTokensRequest_Id struct {
+	Id string `protobuf:"bytes,1,opt,name=id,proto3,oneof"`
+}
+
+type RevokeTokensRequest_Owner struct {
+	// All of this owner's join tokens.
+	Owner string `protobuf:"bytes,2,opt,name=owner,proto3,oneof"`
+}
+
+func (*RevokeTokensRequest_Id) isRevokeTokensRequest_Which() {}
+
+func (*RevokeTokensRequest_Owner) isRevokeTokensRequest_Which() {}
+
+type RevokeTokensResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokensResponse) Reset() {
+	*x = RevokeTokensResponse{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokensResponse) ProtoMessage() {}
+
+func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
+func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{10}
+}
+
+type TakeMeasureRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As owner/name, or a name that only one owner has.
+	Worker        string  `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Measure       Measure `protobuf:"varint,2,opt,name=measure,proto3,enum=twinstep.v1.Measure" json:"measure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeMeasureRequest) Reset() {
+	*x = TakeMeasureRequest{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeMeasureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeMeasureRequest) ProtoMessage() {}
+
+func (x *TakeMeasureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeMeasureRequest.ProtoReflect.Descriptor instead.
+func (*TakeMeasureRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *TakeMeasureRequest) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *TakeMeasureRequest) GetMeasure() Measure {
+	if x != nil {
+		return x.Measure
+	}
+	return Measure_MEASURE_UNSPECIFIED
+}
+
+type TakeMeasureResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        *Worker                `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeMeasureResponse) Reset() {
+	*x = TakeMeasureResponse{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeMeasureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeMeasureResponse) ProtoMessage() {}
+
+func (x *TakeMeasureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeMeasureResponse.ProtoReflect.Descriptor instead.
+func (*TakeMeasureResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *TakeMeasureResponse) GetWorker() *Worker {
+	if x != nil {
+		return x.Worker
+	}
+	return nil
+}
+
+type ListOwnersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOwnersRequest) Reset() {
+	*x = ListOwnersRequest{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOwnersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOwnersRequest) ProtoMessage() {}
+
+func (x *ListOwnersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOwnersRequest.ProtoReflect.Descriptor instead.
+func (*ListOwnersRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ListOwnersRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ListOwnersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owners        []*OwnerStatus         `protobuf:"bytes,1,rep,name=owners,proto3" json:"owners,omitempty"`
+	NextPage      []byte                 `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOwnersResponse) Reset() {
+	*x = ListOwnersResponse{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOwnersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOwnersResponse) ProtoMessage() {}
+
+func (x *ListOwnersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOwnersResponse.ProtoReflect.Descriptor instead.
+func (*ListOwnersResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListOwnersResponse) GetOwners() []*OwnerStatus {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+func (x *ListOwnersResponse) GetNextPage() []byte {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
+// OwnerStatus sums up an owner's machines. Only faults are blame.
+type OwnerStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Owner   *Owner                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Vouched uint64                 `protobuf:"varint,2,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// Fault verdicts, and the machines that stand convicted.
+	Faults    uint32 `protobuf:"varint,3,opt,name=faults,proto3" json:"faults,omitempty"`
+	Convicted uint32 `protobuf:"varint,4,opt,name=convicted,proto3" json:"convicted,omitempty"`
+	// Suspicion, and the machines that get less work for it.
+	SuspicionMilli uint64 `protobuf:"varint,5,opt,name=suspicion_milli,json=suspicionMilli,proto3" json:"suspicion_milli,omitempty"`
+	Suspect        uint32 `protobuf:"varint,6,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	// Drift verdicts, and the machines that are benched.
+	Drifts        uint32 `protobuf:"varint,7,opt,name=drifts,proto3" json:"drifts,omitempty"`
+	Benched       uint32 `protobuf:"varint,8,opt,name=benched,proto3" json:"benched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerStatus) Reset() {
+	*x = OwnerStatus{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerStatus) ProtoMessage() {}
+
+func (x *OwnerStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerStatus.ProtoReflect.Descriptor instead.
+func (*OwnerStatus) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *OwnerStatus) GetOwner() *Owner {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *OwnerStatus) GetVouched() uint64 {
+	if x != nil {
+		return x.Vouched
+	}
+	return 0
+}
+
+func (x *OwnerStatus) GetFaults() uint32 {
+	if x != nil {
+		return x.Faults
+	}
+	return 0
+}
+
+func (x *OwnerStatus) GetConvicted() uint32 {
+	if x != nil {
+		return x.Convicted
+	}
+	return 0
+}
+
+func (x *OwnerStatus) GetSuspicionMilli() uint64 {
+	if x != nil {
+		return x.SuspicionMilli
+	}
+	return 0
+}
+
+func (x *OwnerStatus) GetSuspect() uint32 {
+	if x != nil {
+		return x.Suspect
+	}
+	return 0
+}
+
+func (x *OwnerStatus) GetDrifts() uint32 {
+	if x != nil {
+		return x.Drifts
+	}
+	return 0
+}
+
+func (x *OwnerStatus) GetBenched() uint32 {
+	if x != nil {
+		return x.Benched
+	}
+	return 0
+}
+
+// SetOwnerRequest changes the fields that are set.
+type SetOwnerRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A suspended owner's machines lose their work, and their word does not count.
+	Suspended *bool `protobuf:"varint,2,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
+	// No more machines than this may enrol. Zero restores the default.
+	MaxMachines   *uint32 `protobuf:"varint,3,opt,name=max_machines,json=maxMachines,proto3,oneof" json:"max_machines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetOwnerRequest) Reset() {
+	*x = SetOwnerRequest{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetOwnerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetOwnerRequest) ProtoMessage() {}
+
+func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetOwnerRequest.ProtoReflect.Descriptor instead.
+func (*SetOwnerRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SetOwnerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetOwnerRequest) GetSuspended() bool {
+	if x != nil && x.Suspended != nil {
+		return *x.Suspended
+	}
+	return false
+}
+
+func (x *SetOwnerRequest) GetMaxMachines() uint32 {
+	if x != nil && x.MaxMachines != nil {
+		return *x.MaxMachines
+	}
+	return 0
+}
+
+type SetOwnerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetOwnerResponse) Reset() {
+	*x = SetOwnerResponse{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetOwnerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetOwnerResponse) ProtoMessage() {}
+
+func (x *SetOwnerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetOwnerResponse.ProtoReflect.Descriptor instead.
+func (*SetOwnerResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{17}
+}
+
 var File_twinstep_v1_operator_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_operator_proto_rawDesc = "" +
@@ -533,16 +1144,60 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\v2\x13.twinstep.v1.WorkerR\x06worker\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x18\n" +
-	"\arunning\x18\x04 \x01(\rR\arunning*r\n" +
+	"\arunning\x18\x04 \x01(\rR\arunning\"'\n" +
+	"\x11ListTokensRequest\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\"]\n" +
+	"\x12ListTokensResponse\x12*\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x12.twinstep.v1.TokenR\x06tokens\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"H\n" +
+	"\x13RevokeTokensRequest\x12\x10\n" +
+	"\x02id\x18\x01 \x01(\tH\x00R\x02id\x12\x16\n" +
+	"\x05owner\x18\x02 \x01(\tH\x00R\x05ownerB\a\n" +
+	"\x05which\"\x16\n" +
+	"\x14RevokeTokensResponse\"\\\n" +
+	"\x12TakeMeasureRequest\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\tR\x06worker\x12.\n" +
+	"\ameasure\x18\x02 \x01(\x0e2\x14.twinstep.v1.MeasureR\ameasure\"B\n" +
+	"\x13TakeMeasureResponse\x12+\n" +
+	"\x06worker\x18\x01 \x01(\v2\x13.twinstep.v1.WorkerR\x06worker\"'\n" +
+	"\x11ListOwnersRequest\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\"c\n" +
+	"\x12ListOwnersResponse\x120\n" +
+	"\x06owners\x18\x01 \x03(\v2\x18.twinstep.v1.OwnerStatusR\x06owners\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xfc\x01\n" +
+	"\vOwnerStatus\x12(\n" +
+	"\x05owner\x18\x01 \x01(\v2\x12.twinstep.v1.OwnerR\x05owner\x12\x18\n" +
+	"\avouched\x18\x02 \x01(\x04R\avouched\x12\x16\n" +
+	"\x06faults\x18\x03 \x01(\rR\x06faults\x12\x1c\n" +
+	"\tconvicted\x18\x04 \x01(\rR\tconvicted\x12'\n" +
+	"\x0fsuspicion_milli\x18\x05 \x01(\x04R\x0esuspicionMilli\x12\x18\n" +
+	"\asuspect\x18\x06 \x01(\rR\asuspect\x12\x16\n" +
+	"\x06drifts\x18\a \x01(\rR\x06drifts\x12\x18\n" +
+	"\abenched\x18\b \x01(\rR\abenched\"\x8f\x01\n" +
+	"\x0fSetOwnerRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\tsuspended\x18\x02 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12&\n" +
+	"\fmax_machines\x18\x03 \x01(\rH\x01R\vmaxMachines\x88\x01\x01B\f\n" +
+	"\n" +
+	"_suspendedB\x0f\n" +
+	"\r_max_machines\"\x12\n" +
+	"\x10SetOwnerResponse*r\n" +
 	"\tNodeState\x12\x1a\n" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NODE_STATE_RECOVERING\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_FOLLOWER\x10\x02\x12\x15\n" +
-	"\x11NODE_STATE_LEADER\x10\x032\xfb\x01\n" +
+	"\x11NODE_STATE_LEADER\x10\x032\x89\x05\n" +
 	"\x0fOperatorService\x12D\n" +
 	"\aGetNode\x12\x1b.twinstep.v1.GetNodeRequest\x1a\x1c.twinstep.v1.GetNodeResponse\x12P\n" +
 	"\vCreateToken\x12\x1f.twinstep.v1.CreateTokenRequest\x1a .twinstep.v1.CreateTokenResponse\x12P\n" +
-	"\vListWorkers\x12\x1f.twinstep.v1.ListWorkersRequest\x1a .twinstep.v1.ListWorkersResponseB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
+	"\vListWorkers\x12\x1f.twinstep.v1.ListWorkersRequest\x1a .twinstep.v1.ListWorkersResponse\x12M\n" +
+	"\n" +
+	"ListTokens\x12\x1e.twinstep.v1.ListTokensRequest\x1a\x1f.twinstep.v1.ListTokensResponse\x12S\n" +
+	"\fRevokeTokens\x12 .twinstep.v1.RevokeTokensRequest\x1a!.twinstep.v1.RevokeTokensResponse\x12P\n" +
+	"\vTakeMeasure\x12\x1f.twinstep.v1.TakeMeasureRequest\x1a .twinstep.v1.TakeMeasureResponse\x12M\n" +
+	"\n" +
+	"ListOwners\x12\x1e.twinstep.v1.ListOwnersRequest\x1a\x1f.twinstep.v1.ListOwnersResponse\x12G\n" +
+	"\bSetOwner\x12\x1c.twinstep.v1.SetOwnerRequest\x1a\x1d.twinstep.v1.SetOwnerResponseB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
 
 var (
 	file_twinstep_v1_operator_proto_rawDescOnce sync.Once
@@ -557,37 +1212,65 @@ func file_twinstep_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_twinstep_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_twinstep_v1_operator_proto_goTypes = []any{
-	(NodeState)(0),              // 0: twinstep.v1.NodeState
-	(*GetNodeRequest)(nil),      // 1: twinstep.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),     // 2: twinstep.v1.GetNodeResponse
-	(*CreateTokenRequest)(nil),  // 3: twinstep.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil), // 4: twinstep.v1.CreateTokenResponse
-	(*ListWorkersRequest)(nil),  // 5: twinstep.v1.ListWorkersRequest
-	(*ListWorkersResponse)(nil), // 6: twinstep.v1.ListWorkersResponse
-	(*WorkerStatus)(nil),        // 7: twinstep.v1.WorkerStatus
-	(Role)(0),                   // 8: twinstep.v1.Role
-	(*Token)(nil),               // 9: twinstep.v1.Token
-	(*Worker)(nil),              // 10: twinstep.v1.Worker
+	(NodeState)(0),               // 0: twinstep.v1.NodeState
+	(*GetNodeRequest)(nil),       // 1: twinstep.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),      // 2: twinstep.v1.GetNodeResponse
+	(*CreateTokenRequest)(nil),   // 3: twinstep.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),  // 4: twinstep.v1.CreateTokenResponse
+	(*ListWorkersRequest)(nil),   // 5: twinstep.v1.ListWorkersRequest
+	(*ListWorkersResponse)(nil),  // 6: twinstep.v1.ListWorkersResponse
+	(*WorkerStatus)(nil),         // 7: twinstep.v1.WorkerStatus
+	(*ListTokensRequest)(nil),    // 8: twinstep.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),   // 9: twinstep.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),  // 10: twinstep.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil), // 11: twinstep.v1.RevokeTokensResponse
+	(*TakeMeasureRequest)(nil),   // 12: twinstep.v1.TakeMeasureRequest
+	(*TakeMeasureResponse)(nil),  // 13: twinstep.v1.TakeMeasureResponse
+	(*ListOwnersRequest)(nil),    // 14: twinstep.v1.ListOwnersRequest
+	(*ListOwnersResponse)(nil),   // 15: twinstep.v1.ListOwnersResponse
+	(*OwnerStatus)(nil),          // 16: twinstep.v1.OwnerStatus
+	(*SetOwnerRequest)(nil),      // 17: twinstep.v1.SetOwnerRequest
+	(*SetOwnerResponse)(nil),     // 18: twinstep.v1.SetOwnerResponse
+	(Role)(0),                    // 19: twinstep.v1.Role
+	(*Token)(nil),                // 20: twinstep.v1.Token
+	(*Worker)(nil),               // 21: twinstep.v1.Worker
+	(Measure)(0),                 // 22: twinstep.v1.Measure
+	(*Owner)(nil),                // 23: twinstep.v1.Owner
 }
 var file_twinstep_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: twinstep.v1.GetNodeResponse.state:type_name -> twinstep.v1.NodeState
-	8,  // 1: twinstep.v1.CreateTokenRequest.role:type_name -> twinstep.v1.Role
-	9,  // 2: twinstep.v1.CreateTokenResponse.token:type_name -> twinstep.v1.Token
+	19, // 1: twinstep.v1.CreateTokenRequest.role:type_name -> twinstep.v1.Role
+	20, // 2: twinstep.v1.CreateTokenResponse.token:type_name -> twinstep.v1.Token
 	7,  // 3: twinstep.v1.ListWorkersResponse.workers:type_name -> twinstep.v1.WorkerStatus
-	10, // 4: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
-	1,  // 5: twinstep.v1.OperatorService.GetNode:input_type -> twinstep.v1.GetNodeRequest
-	3,  // 6: twinstep.v1.OperatorService.CreateToken:input_type -> twinstep.v1.CreateTokenRequest
-	5,  // 7: twinstep.v1.OperatorService.ListWorkers:input_type -> twinstep.v1.ListWorkersRequest
-	2,  // 8: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
-	4,  // 9: twinstep.v1.OperatorService.CreateToken:output_type -> twinstep.v1.CreateTokenResponse
-	6,  // 10: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
-	8,  // [8:11] is the sub-list for method output_type
-	5,  // [5:8] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	21, // 4: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
+	20, // 5: twinstep.v1.ListTokensResponse.tokens:type_name -> twinstep.v1.Token
+	22, // 6: twinstep.v1.TakeMeasureRequest.measure:type_name -> twinstep.v1.Measure
+	21, // 7: twinstep.v1.TakeMeasureResponse.worker:type_name -> twinstep.v1.Worker
+	16, // 8: twinstep.v1.ListOwnersResponse.owners:type_name -> twinstep.v1.OwnerStatus
+	23, // 9: twinstep.v1.OwnerStatus.owner:type_name -> twinstep.v1.Owner
+	1,  // 10: twinstep.v1.OperatorService.GetNode:input_type -> twinstep.v1.GetNodeRequest
+	3,  // 11: twinstep.v1.OperatorService.CreateToken:input_type -> twinstep.v1.CreateTokenRequest
+	5,  // 12: twinstep.v1.OperatorService.ListWorkers:input_type -> twinstep.v1.ListWorkersRequest
+	8,  // 13: twinstep.v1.OperatorService.ListTokens:input_type -> twinstep.v1.ListTokensRequest
+	10, // 14: twinstep.v1.OperatorService.RevokeTokens:input_type -> twinstep.v1.RevokeTokensRequest
+	12, // 15: twinstep.v1.OperatorService.TakeMeasure:input_type -> twinstep.v1.TakeMeasureRequest
+	14, // 16: twinstep.v1.OperatorService.ListOwners:input_type -> twinstep.v1.ListOwnersRequest
+	17, // 17: twinstep.v1.OperatorService.SetOwner:input_type -> twinstep.v1.SetOwnerRequest
+	2,  // 18: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
+	4,  // 19: twinstep.v1.OperatorService.CreateToken:output_type -> twinstep.v1.CreateTokenResponse
+	6,  // 20: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
+	9,  // 21: twinstep.v1.OperatorService.ListTokens:output_type -> twinstep.v1.ListTokensResponse
+	11, // 22: twinstep.v1.OperatorService.RevokeTokens:output_type -> twinstep.v1.RevokeTokensResponse
+	13, // 23: twinstep.v1.OperatorService.TakeMeasure:output_type -> twinstep.v1.TakeMeasureResponse
+	15, // 24: twinstep.v1.OperatorService.ListOwners:output_type -> twinstep.v1.ListOwnersResponse
+	18, // 25: twinstep.v1.OperatorService.SetOwner:output_type -> twinstep.v1.SetOwnerResponse
+	18, // [18:26] is the sub-list for method output_type
+	10, // [10:18] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_operator_proto_init() }
@@ -596,13 +1279,18 @@ func file_twinstep_v1_operator_proto_init() {
 		return
 	}
 	file_twinstep_v1_records_proto_init()
+	file_twinstep_v1_operator_proto_msgTypes[9].OneofWrappers = []any{
+		(*RevokeTokensRequest_Id)(nil),
+		(*RevokeTokensRequest_Owner)(nil),
+	}
+	file_twinstep_v1_operator_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_operator_proto_rawDesc), len(file_twinstep_v1_operator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -300,6 +300,66 @@ func (Hold) EnumDescriptor() ([]byte, []int) {
 	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
+// Measure is what the operator can do about a machine.
+type Measure int32
+
+const (
+	Measure_MEASURE_UNSPECIFIED Measure = 0
+	Measure_MEASURE_DRAIN       Measure = 1
+	Measure_MEASURE_QUARANTINE  Measure = 2
+	// Lifts any hold, a conviction too, and clears suspicion. Faults stay on record.
+	Measure_MEASURE_REINSTATE Measure = 3
+	Measure_MEASURE_TRUST     Measure = 4
+	Measure_MEASURE_UNTRUST   Measure = 5
+)
+
+// Enum value maps for Measure.
+var (
+	Measure_name = map[int32]string{
+		0: "MEASURE_UNSPECIFIED",
+		1: "MEASURE_DRAIN",
+		2: "MEASURE_QUARANTINE",
+		3: "MEASURE_REINSTATE",
+		4: "MEASURE_TRUST",
+		5: "MEASURE_UNTRUST",
+	}
+	Measure_value = map[string]int32{
+		"MEASURE_UNSPECIFIED": 0,
+		"MEASURE_DRAIN":       1,
+		"MEASURE_QUARANTINE":  2,
+		"MEASURE_REINSTATE":   3,
+		"MEASURE_TRUST":       4,
+		"MEASURE_UNTRUST":     5,
+	}
+)
+
+func (x Measure) Enum() *Measure {
+	p := new(Measure)
+	*p = x
+	return p
+}
+
+func (x Measure) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Measure) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinstep_v1_records_proto_enumTypes[5].Descriptor()
+}
+
+func (Measure) Type() protoreflect.EnumType {
+	return &file_twinstep_v1_records_proto_enumTypes[5]
+}
+
+func (x Measure) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Measure.Descriptor instead.
+func (Measure) EnumDescriptor() ([]byte, []int) {
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{5}
+}
+
 type Role int32
 
 const (
@@ -340,11 +400,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_twinstep_v1_records_proto_enumTypes[5].Descriptor()
+	return file_twinstep_v1_records_proto_enumTypes[6].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_twinstep_v1_records_proto_enumTypes[5]
+	return &file_twinstep_v1_records_proto_enumTypes[6]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -353,7 +413,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 type Batch struct {
@@ -379,7 +439,11 @@ type Batch struct {
 	SubmittedMs int64  `protobuf:"varint,14,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
 	EndedMs     int64  `protobuf:"varint,15,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	// Why it was stopped early, if it was.
-	Stopped       string `protobuf:"bytes,16,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped string `protobuf:"bytes,16,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// Its jobs are trusted replays of accepted jobs of other batches.
+	Audit bool `protobuf:"varint,20,opt,name=audit,proto3" json:"audit,omitempty"`
+	// Its jobs whose replay in an audit differed; for an audit, those it found.
+	Alarms        uint32 `protobuf:"varint,21,opt,name=alarms,proto3" json:"alarms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +588,20 @@ func (x *Batch) GetStopped() string {
 		return x.Stopped
 	}
 	return ""
+}
+
+func (x *Batch) GetAudit() bool {
+	if x != nil {
+		return x.Audit
+	}
+	return false
+}
+
+func (x *Batch) GetAlarms() uint32 {
+	if x != nil {
+		return x.Alarms
+	}
+	return 0
 }
 
 type BatchOptions struct {
@@ -687,7 +765,9 @@ type Job struct {
 	// It was drawn for a trusted replay, and is not accepted without one.
 	Drawn bool `protobuf:"varint,7,opt,name=drawn,proto3" json:"drawn,omitempty"`
 	// Absent until the job has its outcome.
-	Result        *Result `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
+	Result *Result `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
+	// In an audit, the job that this one replays.
+	Audited       *Audited `protobuf:"bytes,12,opt,name=audited,proto3" json:"audited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +858,162 @@ func (x *Job) GetResult() *Result {
 	return nil
 }
 
+func (x *Job) GetAudited() *Audited {
+	if x != nil {
+		return x.Audited
+	}
+	return nil
+}
+
+// Audited is an accepted job, as an audit knows it.
+type Audited struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Audited) Reset() {
+	*x = Audited{}
+	mi := &file_twinstep_v1_records_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Audited) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Audited) ProtoMessage() {}
+
+func (x *Audited) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_records_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Audited.ProtoReflect.Descriptor instead.
+func (*Audited) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Audited) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Audited) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// Alarm says that a trusted replay differs from what was accepted. The accepted
+// result stays as it is, and nobody is blamed: there is no signed evidence.
+type Alarm struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Batch    string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Job      string                 `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	Accepted *Result                `protobuf:"bytes,3,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	// The machines that committed the accepted root, as owner/name.
+	Workers []string `protobuf:"bytes,4,rep,name=workers,proto3" json:"workers,omitempty"`
+	// The audit, and its job that has the replay's output.
+	Audit         string  `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
+	AuditJob      string  `protobuf:"bytes,6,opt,name=audit_job,json=auditJob,proto3" json:"audit_job,omitempty"`
+	Replayed      *Result `protobuf:"bytes,7,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Alarm) Reset() {
+	*x = Alarm{}
+	mi := &file_twinstep_v1_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Alarm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Alarm) ProtoMessage() {}
+
+func (x *Alarm) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Alarm.ProtoReflect.Descriptor instead.
+func (*Alarm) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Alarm) GetBatch() string {
+	if x != nil {
+		return x.Batch
+	}
+	return ""
+}
+
+func (x *Alarm) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *Alarm) GetAccepted() *Result {
+	if x != nil {
+		return x.Accepted
+	}
+	return nil
+}
+
+func (x *Alarm) GetWorkers() []string {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
+func (x *Alarm) GetAudit() string {
+	if x != nil {
+		return x.Audit
+	}
+	return ""
+}
+
+func (x *Alarm) GetAuditJob() string {
+	if x != nil {
+		return x.AuditJob
+	}
+	return ""
+}
+
+func (x *Alarm) GetReplayed() *Result {
+	if x != nil {
+		return x.Replayed
+	}
+	return nil
+}
+
 type Attempt struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -813,7 +1049,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[4]
+	mi := &file_twinstep_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +1061,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[4]
+	mi := &file_twinstep_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +1074,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attempt) GetId() uint64 {
@@ -981,7 +1217,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[5]
+	mi := &file_twinstep_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1229,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[5]
+	mi := &file_twinstep_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1242,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Dispute) GetLeft() uint64 {
@@ -1049,7 +1285,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[6]
+	mi := &file_twinstep_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1297,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[6]
+	mi := &file_twinstep_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1310,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Round) GetFirstState() uint64 {
@@ -1116,7 +1352,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[7]
+	mi := &file_twinstep_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1364,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[7]
+	mi := &file_twinstep_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1377,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Verdict) GetId() uint64 {
@@ -1227,13 +1463,17 @@ type Worker struct {
 	SuspicionMilli uint32       `protobuf:"varint,12,opt,name=suspicion_milli,json=suspicionMilli,proto3" json:"suspicion_milli,omitempty"`
 	SuspectedMs    int64        `protobuf:"varint,13,opt,name=suspected_ms,json=suspectedMs,proto3" json:"suspected_ms,omitempty"`
 	Admissions     []*Admission `protobuf:"bytes,14,rep,name=admissions,proto3" json:"admissions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It enrolled soon after a conviction among its owner's machines.
+	Newcomer bool `protobuf:"varint,15,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
+	// The batch that it last vouched in.
+	VouchedBatch  uint32 `protobuf:"varint,16,opt,name=vouched_batch,json=vouchedBatch,proto3" json:"vouched_batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[8]
+	mi := &file_twinstep_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1485,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[8]
+	mi := &file_twinstep_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1498,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Worker) GetId() uint32 {
@@ -1359,6 +1599,20 @@ func (x *Worker) GetAdmissions() []*Admission {
 	return nil
 }
 
+func (x *Worker) GetNewcomer() bool {
+	if x != nil {
+		return x.Newcomer
+	}
+	return false
+}
+
+func (x *Worker) GetVouchedBatch() uint32 {
+	if x != nil {
+		return x.VouchedBatch
+	}
+	return 0
+}
+
 // Admission is a machine's fitness to run one program.
 type Admission struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1376,7 +1630,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[9]
+	mi := &file_twinstep_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1642,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[9]
+	mi := &file_twinstep_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1655,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Admission) GetProgram() []byte {
@@ -1440,16 +1694,24 @@ func (x *Admission) GetDriftMilli() uint32 {
 }
 
 type Owner struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Suspended     bool                   `protobuf:"varint,2,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Suspended bool                   `protobuf:"varint,2,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// Its machines, the most it may have (zero for the default), and those that
+	// have vouched for a job.
+	Machines    uint32 `protobuf:"varint,3,opt,name=machines,proto3" json:"machines,omitempty"`
+	MaxMachines uint32 `protobuf:"varint,4,opt,name=max_machines,json=maxMachines,proto3" json:"max_machines,omitempty"`
+	Proven      uint32 `protobuf:"varint,5,opt,name=proven,proto3" json:"proven,omitempty"`
+	// Its machines convicted since it last went a month without, and when last.
+	Convictions   uint32 `protobuf:"varint,6,opt,name=convictions,proto3" json:"convictions,omitempty"`
+	ConvictedMs   int64  `protobuf:"varint,7,opt,name=convicted_ms,json=convictedMs,proto3" json:"convicted_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[10]
+	mi := &file_twinstep_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1723,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[10]
+	mi := &file_twinstep_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1736,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Owner) GetName() string {
@@ -1489,6 +1751,41 @@ func (x *Owner) GetSuspended() bool {
 		return x.Suspended
 	}
 	return false
+}
+
+func (x *Owner) GetMachines() uint32 {
+	if x != nil {
+		return x.Machines
+	}
+	return 0
+}
+
+func (x *Owner) GetMaxMachines() uint32 {
+	if x != nil {
+		return x.MaxMachines
+	}
+	return 0
+}
+
+func (x *Owner) GetProven() uint32 {
+	if x != nil {
+		return x.Proven
+	}
+	return 0
+}
+
+func (x *Owner) GetConvictions() uint32 {
+	if x != nil {
+		return x.Convictions
+	}
+	return 0
+}
+
+func (x *Owner) GetConvictedMs() int64 {
+	if x != nil {
+		return x.ConvictedMs
+	}
+	return 0
 }
 
 // Token is the ledger's record of a token. It never holds the secret.
@@ -1509,7 +1806,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[11]
+	mi := &file_twinstep_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1818,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[11]
+	mi := &file_twinstep_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1831,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Token) GetId() string {
@@ -1590,7 +1887,7 @@ var File_twinstep_v1_records_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\xca\x03\n" +
+	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\xf8\x03\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1611,7 +1908,9 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x06failed\x18\r \x01(\rR\x06failed\x12!\n" +
 	"\fsubmitted_ms\x18\x0e \x01(\x03R\vsubmittedMs\x12\x19\n" +
 	"\bended_ms\x18\x0f \x01(\x03R\aendedMs\x12\x18\n" +
-	"\astopped\x18\x10 \x01(\tR\astopped\"{\n" +
+	"\astopped\x18\x10 \x01(\tR\astopped\x12\x14\n" +
+	"\x05audit\x18\x14 \x01(\bR\x05audit\x12\x16\n" +
+	"\x06alarms\x18\x15 \x01(\rR\x06alarms\"{\n" +
 	"\fBatchOptions\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x05R\bpriority\x12*\n" +
 	"\x11deadline_after_ms\x18\x02 \x01(\x03R\x0fdeadlineAfterMs\x12#\n" +
@@ -1622,7 +1921,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x06output\x18\x03 \x01(\v2\x14.twinstep.v1.ContentR\x06output\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12\x16\n" +
 	"\x06owners\x18\x05 \x03(\tR\x06owners\x12\x19\n" +
-	"\bended_ms\x18\x06 \x01(\x03R\aendedMs\"\x93\x02\n" +
+	"\bended_ms\x18\x06 \x01(\x03R\aendedMs\"\xc3\x02\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -1631,7 +1930,19 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\battempts\x18\x05 \x03(\v2\x14.twinstep.v1.AttemptR\battempts\x120\n" +
 	"\bdisputes\x18\x06 \x03(\v2\x14.twinstep.v1.DisputeR\bdisputes\x12\x14\n" +
 	"\x05drawn\x18\a \x01(\bR\x05drawn\x12+\n" +
-	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\"\xc8\x04\n" +
+	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12.\n" +
+	"\aaudited\x18\f \x01(\v2\x14.twinstep.v1.AuditedR\aaudited\"5\n" +
+	"\aAudited\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\xde\x01\n" +
+	"\x05Alarm\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\tR\x03job\x12/\n" +
+	"\baccepted\x18\x03 \x01(\v2\x13.twinstep.v1.ResultR\baccepted\x12\x18\n" +
+	"\aworkers\x18\x04 \x03(\tR\aworkers\x12\x14\n" +
+	"\x05audit\x18\x05 \x01(\tR\x05audit\x12\x1b\n" +
+	"\taudit_job\x18\x06 \x01(\tR\bauditJob\x12/\n" +
+	"\breplayed\x18\a \x01(\v2\x13.twinstep.v1.ResultR\breplayed\"\xc8\x04\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -1673,7 +1984,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x05owner\x18\x06 \x01(\tR\x05owner\x12+\n" +
 	"\x06ruling\x18\a \x01(\v2\x13.twinstep.v1.RulingR\x06ruling\x12\x16\n" +
 	"\x06rounds\x18\b \x01(\rR\x06rounds\x12\x1b\n" +
-	"\tissued_ms\x18\t \x01(\x03R\bissuedMs\"\x9a\x03\n" +
+	"\tissued_ms\x18\t \x01(\x03R\bissuedMs\"\xdb\x03\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1692,17 +2003,24 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\fsuspected_ms\x18\r \x01(\x03R\vsuspectedMs\x126\n" +
 	"\n" +
 	"admissions\x18\x0e \x03(\v2\x16.twinstep.v1.AdmissionR\n" +
-	"admissions\"\xa4\x01\n" +
+	"admissions\x12\x1a\n" +
+	"\bnewcomer\x18\x0f \x01(\bR\bnewcomer\x12#\n" +
+	"\rvouched_batch\x18\x10 \x01(\rR\fvouchedBatch\"\xa4\x01\n" +
 	"\tAdmission\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\fR\aprogram\x12#\n" +
 	"\rpasses_needed\x18\x02 \x01(\rR\fpassesNeeded\x12\x1a\n" +
 	"\bfailures\x18\x03 \x01(\rR\bfailures\x12\x1b\n" +
 	"\ttested_ms\x18\x04 \x01(\x03R\btestedMs\x12\x1f\n" +
 	"\vdrift_milli\x18\x05 \x01(\rR\n" +
-	"driftMilli\"9\n" +
+	"driftMilli\"\xd5\x01\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
-	"\tsuspended\x18\x02 \x01(\bR\tsuspended\"\xd3\x01\n" +
+	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x1a\n" +
+	"\bmachines\x18\x03 \x01(\rR\bmachines\x12!\n" +
+	"\fmax_machines\x18\x04 \x01(\rR\vmaxMachines\x12\x16\n" +
+	"\x06proven\x18\x05 \x01(\rR\x06proven\x12 \n" +
+	"\vconvictions\x18\x06 \x01(\rR\vconvictions\x12!\n" +
+	"\fconvicted_ms\x18\a \x01(\x03R\vconvictedMs\"\xd3\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rsecret_digest\x18\x02 \x01(\fR\fsecretDigest\x12%\n" +
@@ -1739,7 +2057,14 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x10HOLD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eHOLD_CONVICTED\x10\x01\x12\x10\n" +
 	"\fHOLD_DRAINED\x10\x02\x12\x14\n" +
-	"\x10HOLD_QUARANTINED\x10\x03*c\n" +
+	"\x10HOLD_QUARANTINED\x10\x03*\x8c\x01\n" +
+	"\aMeasure\x12\x17\n" +
+	"\x13MEASURE_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rMEASURE_DRAIN\x10\x01\x12\x16\n" +
+	"\x12MEASURE_QUARANTINE\x10\x02\x12\x15\n" +
+	"\x11MEASURE_REINSTATE\x10\x03\x12\x11\n" +
+	"\rMEASURE_TRUST\x10\x04\x12\x13\n" +
+	"\x0fMEASURE_UNTRUST\x10\x05*c\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rROLE_OPERATOR\x10\x01\x12\x12\n" +
@@ -1759,58 +2084,64 @@ func file_twinstep_v1_records_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_records_proto_rawDescData
 }
 
-var file_twinstep_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_twinstep_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_twinstep_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_twinstep_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_twinstep_v1_records_proto_goTypes = []any{
 	(Outcome)(0),         // 0: twinstep.v1.Outcome
 	(AttemptState)(0),    // 1: twinstep.v1.AttemptState
 	(Purpose)(0),         // 2: twinstep.v1.Purpose
 	(DisputeState)(0),    // 3: twinstep.v1.DisputeState
 	(Hold)(0),            // 4: twinstep.v1.Hold
-	(Role)(0),            // 5: twinstep.v1.Role
-	(*Batch)(nil),        // 6: twinstep.v1.Batch
-	(*BatchOptions)(nil), // 7: twinstep.v1.BatchOptions
-	(*Result)(nil),       // 8: twinstep.v1.Result
-	(*Job)(nil),          // 9: twinstep.v1.Job
-	(*Attempt)(nil),      // 10: twinstep.v1.Attempt
-	(*Dispute)(nil),      // 11: twinstep.v1.Dispute
-	(*Round)(nil),        // 12: twinstep.v1.Round
-	(*Verdict)(nil),      // 13: twinstep.v1.Verdict
-	(*Worker)(nil),       // 14: twinstep.v1.Worker
-	(*Admission)(nil),    // 15: twinstep.v1.Admission
-	(*Owner)(nil),        // 16: twinstep.v1.Owner
-	(*Token)(nil),        // 17: twinstep.v1.Token
-	(*Content)(nil),      // 18: twinstep.v1.Content
-	(*Spec)(nil),         // 19: twinstep.v1.Spec
-	(*Question)(nil),     // 20: twinstep.v1.Question
-	(*Finding)(nil),      // 21: twinstep.v1.Finding
-	(VerdictKind)(0),     // 22: twinstep.v1.VerdictKind
-	(*Ruling)(nil),       // 23: twinstep.v1.Ruling
+	(Measure)(0),         // 5: twinstep.v1.Measure
+	(Role)(0),            // 6: twinstep.v1.Role
+	(*Batch)(nil),        // 7: twinstep.v1.Batch
+	(*BatchOptions)(nil), // 8: twinstep.v1.BatchOptions
+	(*Result)(nil),       // 9: twinstep.v1.Result
+	(*Job)(nil),          // 10: twinstep.v1.Job
+	(*Audited)(nil),      // 11: twinstep.v1.Audited
+	(*Alarm)(nil),        // 12: twinstep.v1.Alarm
+	(*Attempt)(nil),      // 13: twinstep.v1.Attempt
+	(*Dispute)(nil),      // 14: twinstep.v1.Dispute
+	(*Round)(nil),        // 15: twinstep.v1.Round
+	(*Verdict)(nil),      // 16: twinstep.v1.Verdict
+	(*Worker)(nil),       // 17: twinstep.v1.Worker
+	(*Admission)(nil),    // 18: twinstep.v1.Admission
+	(*Owner)(nil),        // 19: twinstep.v1.Owner
+	(*Token)(nil),        // 20: twinstep.v1.Token
+	(*Content)(nil),      // 21: twinstep.v1.Content
+	(*Spec)(nil),         // 22: twinstep.v1.Spec
+	(*Question)(nil),     // 23: twinstep.v1.Question
+	(*Finding)(nil),      // 24: twinstep.v1.Finding
+	(VerdictKind)(0),     // 25: twinstep.v1.VerdictKind
+	(*Ruling)(nil),       // 26: twinstep.v1.Ruling
 }
 var file_twinstep_v1_records_proto_depIdxs = []int32{
-	7,  // 0: twinstep.v1.Batch.options:type_name -> twinstep.v1.BatchOptions
+	8,  // 0: twinstep.v1.Batch.options:type_name -> twinstep.v1.BatchOptions
 	0,  // 1: twinstep.v1.Result.outcome:type_name -> twinstep.v1.Outcome
-	18, // 2: twinstep.v1.Result.output:type_name -> twinstep.v1.Content
-	19, // 3: twinstep.v1.Job.spec:type_name -> twinstep.v1.Spec
-	10, // 4: twinstep.v1.Job.attempts:type_name -> twinstep.v1.Attempt
-	11, // 5: twinstep.v1.Job.disputes:type_name -> twinstep.v1.Dispute
-	8,  // 6: twinstep.v1.Job.result:type_name -> twinstep.v1.Result
-	1,  // 7: twinstep.v1.Attempt.state:type_name -> twinstep.v1.AttemptState
-	20, // 8: twinstep.v1.Attempt.question:type_name -> twinstep.v1.Question
-	2,  // 9: twinstep.v1.Attempt.purpose:type_name -> twinstep.v1.Purpose
-	21, // 10: twinstep.v1.Attempt.finding:type_name -> twinstep.v1.Finding
-	22, // 11: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	3,  // 12: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
-	12, // 13: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
-	23, // 14: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
-	4,  // 15: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
-	15, // 16: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
-	5,  // 17: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	21, // 2: twinstep.v1.Result.output:type_name -> twinstep.v1.Content
+	22, // 3: twinstep.v1.Job.spec:type_name -> twinstep.v1.Spec
+	13, // 4: twinstep.v1.Job.attempts:type_name -> twinstep.v1.Attempt
+	14, // 5: twinstep.v1.Job.disputes:type_name -> twinstep.v1.Dispute
+	9,  // 6: twinstep.v1.Job.result:type_name -> twinstep.v1.Result
+	11, // 7: twinstep.v1.Job.audited:type_name -> twinstep.v1.Audited
+	9,  // 8: twinstep.v1.Alarm.accepted:type_name -> twinstep.v1.Result
+	9,  // 9: twinstep.v1.Alarm.replayed:type_name -> twinstep.v1.Result
+	1,  // 10: twinstep.v1.Attempt.state:type_name -> twinstep.v1.AttemptState
+	23, // 11: twinstep.v1.Attempt.question:type_name -> twinstep.v1.Question
+	2,  // 12: twinstep.v1.Attempt.purpose:type_name -> twinstep.v1.Purpose
+	24, // 13: twinstep.v1.Attempt.finding:type_name -> twinstep.v1.Finding
+	25, // 14: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	3,  // 15: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
+	15, // 16: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
+	26, // 17: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
+	4,  // 18: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
+	18, // 19: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
+	6,  // 20: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_records_proto_init() }
@@ -1825,8 +2156,8 @@ func file_twinstep_v1_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_records_proto_rawDesc), len(file_twinstep_v1_records_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   12,
+			NumEnums:      7,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

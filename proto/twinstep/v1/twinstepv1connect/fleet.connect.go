@@ -42,7 +42,8 @@ const (
 // FleetServiceClient is a client for the twinstep.v1.FleetService service.
 type FleetServiceClient interface {
 	// Enrol takes a join token, and certifies a key as the named machine of the
-	// token's owner. Enrolling a name again replaces its key and keeps its record.
+	// token's owner. Enrolling a name again replaces its key and keeps its record,
+	// but a new key needs the same token as before, while that token is good.
 	Enrol(context.Context, *v1.EnrolRequest) (*v1.EnrolResponse, error)
 	// Attend is a worker's one conversation with the cluster, and needs its
 	// certificate. Each side says how things stand, not what has changed, so any
@@ -99,7 +100,8 @@ func (c *fleetServiceClient) Attend(ctx context.Context) (*connect.BidiStreamFor
 // FleetServiceHandler is an implementation of the twinstep.v1.FleetService service.
 type FleetServiceHandler interface {
 	// Enrol takes a join token, and certifies a key as the named machine of the
-	// token's owner. Enrolling a name again replaces its key and keeps its record.
+	// token's owner. Enrolling a name again replaces its key and keeps its record,
+	// but a new key needs the same token as before, while that token is good.
 	Enrol(context.Context, *v1.EnrolRequest) (*v1.EnrolResponse, error)
 	// Attend is a worker's one conversation with the cluster, and needs its
 	// certificate. Each side says how things stand, not what has changed, so any

@@ -47,6 +47,10 @@ const (
 	LabServiceGetJobProcedure = "/twinstep.v1.LabService/GetJob"
 	// LabServiceGetEvidenceProcedure is the fully-qualified name of the LabService's GetEvidence RPC.
 	LabServiceGetEvidenceProcedure = "/twinstep.v1.LabService/GetEvidence"
+	// LabServiceAuditProcedure is the fully-qualified name of the LabService's Audit RPC.
+	LabServiceAuditProcedure = "/twinstep.v1.LabService/Audit"
+	// LabServiceListAlarmsProcedure is the fully-qualified name of the LabService's ListAlarms RPC.
+	LabServiceListAlarmsProcedure = "/twinstep.v1.LabService/ListAlarms"
 )
 
 // LabServiceClient is a client for the twinstep.v1.LabService service.
@@ -62,6 +66,10 @@ type LabServiceClient interface {
 	ListVerdicts(context.Context, *v1.ListVerdictsRequest) (*v1.ListVerdictsResponse, error)
 	GetJob(context.Context, *v1.GetJobRequest) (*v1.GetJobResponse, error)
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
+	// Audit makes a batch of trusted replays of accepted jobs. Each that differs
+	// raises an alarm. An audit that exists under that name is returned as it is.
+	Audit(context.Context, *v1.AuditRequest) (*v1.AuditResponse, error)
+	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
 }
 
 // NewLabServiceClient constructs a client for the twinstep.v1.LabService service. By default, it
@@ -117,6 +125,18 @@ func NewLabServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(labServiceMethods.ByName("GetEvidence")),
 			connect.WithClientOptions(opts...),
 		),
+		audit: connect.NewClient[v1.AuditRequest, v1.AuditResponse](
+			httpClient,
+			baseURL+LabServiceAuditProcedure,
+			connect.WithSchema(labServiceMethods.ByName("Audit")),
+			connect.WithClientOptions(opts...),
+		),
+		listAlarms: connect.NewClient[v1.ListAlarmsRequest, v1.ListAlarmsResponse](
+			httpClient,
+			baseURL+LabServiceListAlarmsProcedure,
+			connect.WithSchema(labServiceMethods.ByName("ListAlarms")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -129,6 +149,8 @@ type labServiceClient struct {
 	listVerdicts *connect.Client[v1.ListVerdictsRequest, v1.ListVerdictsResponse]
 	getJob       *connect.Client[v1.GetJobRequest, v1.GetJobResponse]
 	getEvidence  *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
+	audit        *connect.Client[v1.AuditRequest, v1.AuditResponse]
+	listAlarms   *connect.Client[v1.ListAlarmsRequest, v1.ListAlarmsResponse]
 }
 
 // Submit calls twinstep.v1.LabService.Submit.
@@ -194,6 +216,24 @@ func (c *labServiceClient) GetEvidence(ctx context.Context, req *v1.GetEvidenceR
 	return nil, err
 }
 
+// Audit calls twinstep.v1.LabService.Audit.
+func (c *labServiceClient) Audit(ctx context.Context, req *v1.AuditRequest) (*v1.AuditResponse, error) {
+	response, err := c.audit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAlarms calls twinstep.v1.LabService.ListAlarms.
+func (c *labServiceClient) ListAlarms(ctx context.Context, req *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error) {
+	response, err := c.listAlarms.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LabServiceHandler is an implementation of the twinstep.v1.LabService service.
 type LabServiceHandler interface {
 	// Submit durably stores all of the jobs or none. The same jobs under the same
@@ -207,6 +247,10 @@ type LabServiceHandler interface {
 	ListVerdicts(context.Context, *v1.ListVerdictsRequest) (*v1.ListVerdictsResponse, error)
 	GetJob(context.Context, *v1.GetJobRequest) (*v1.GetJobResponse, error)
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
+	// Audit makes a batch of trusted replays of accepted jobs. Each that differs
+	// raises an alarm. An audit that exists under that name is returned as it is.
+	Audit(context.Context, *v1.AuditRequest) (*v1.AuditResponse, error)
+	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
 }
 
 // NewLabServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -258,6 +302,18 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(labServiceMethods.ByName("GetEvidence")),
 		connect.WithHandlerOptions(opts...),
 	)
+	labServiceAuditHandler := connect.NewUnaryHandlerSimple(
+		LabServiceAuditProcedure,
+		svc.Audit,
+		connect.WithSchema(labServiceMethods.ByName("Audit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	labServiceListAlarmsHandler := connect.NewUnaryHandlerSimple(
+		LabServiceListAlarmsProcedure,
+		svc.ListAlarms,
+		connect.WithSchema(labServiceMethods.ByName("ListAlarms")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/twinstep.v1.LabService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LabServiceSubmitProcedure:
@@ -274,6 +330,10 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 			labServiceGetJobHandler.ServeHTTP(w, r)
 		case LabServiceGetEvidenceProcedure:
 			labServiceGetEvidenceHandler.ServeHTTP(w, r)
+		case LabServiceAuditProcedure:
+			labServiceAuditHandler.ServeHTTP(w, r)
+		case LabServiceListAlarmsProcedure:
+			labServiceListAlarmsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -309,4 +369,12 @@ func (UnimplementedLabServiceHandler) GetJob(context.Context, *v1.GetJobRequest)
 
 func (UnimplementedLabServiceHandler) GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.GetEvidence is not implemented"))
+}
+
+func (UnimplementedLabServiceHandler) Audit(context.Context, *v1.AuditRequest) (*v1.AuditResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.Audit is not implemented"))
+}
+
+func (UnimplementedLabServiceHandler) ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.ListAlarms is not implemented"))
 }

@@ -41,6 +41,21 @@ const (
 	// OperatorServiceListWorkersProcedure is the fully-qualified name of the OperatorService's
 	// ListWorkers RPC.
 	OperatorServiceListWorkersProcedure = "/twinstep.v1.OperatorService/ListWorkers"
+	// OperatorServiceListTokensProcedure is the fully-qualified name of the OperatorService's
+	// ListTokens RPC.
+	OperatorServiceListTokensProcedure = "/twinstep.v1.OperatorService/ListTokens"
+	// OperatorServiceRevokeTokensProcedure is the fully-qualified name of the OperatorService's
+	// RevokeTokens RPC.
+	OperatorServiceRevokeTokensProcedure = "/twinstep.v1.OperatorService/RevokeTokens"
+	// OperatorServiceTakeMeasureProcedure is the fully-qualified name of the OperatorService's
+	// TakeMeasure RPC.
+	OperatorServiceTakeMeasureProcedure = "/twinstep.v1.OperatorService/TakeMeasure"
+	// OperatorServiceListOwnersProcedure is the fully-qualified name of the OperatorService's
+	// ListOwners RPC.
+	OperatorServiceListOwnersProcedure = "/twinstep.v1.OperatorService/ListOwners"
+	// OperatorServiceSetOwnerProcedure is the fully-qualified name of the OperatorService's SetOwner
+	// RPC.
+	OperatorServiceSetOwnerProcedure = "/twinstep.v1.OperatorService/SetOwner"
 )
 
 // OperatorServiceClient is a client for the twinstep.v1.OperatorService service.
@@ -51,6 +66,14 @@ type OperatorServiceClient interface {
 	// call is harmless. A join token's owner is registered too, if new.
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListWorkers(context.Context, *v1.ListWorkersRequest) (*v1.ListWorkersResponse, error)
+	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
+	// RevokeTokens is for good. Machines that enrolled with a revoked token are
+	// cut off until they enrol with another. It is a "failed_precondition" to
+	// revoke the last operator token that never expires.
+	RevokeTokens(context.Context, *v1.RevokeTokensRequest) (*v1.RevokeTokensResponse, error)
+	TakeMeasure(context.Context, *v1.TakeMeasureRequest) (*v1.TakeMeasureResponse, error)
+	ListOwners(context.Context, *v1.ListOwnersRequest) (*v1.ListOwnersResponse, error)
+	SetOwner(context.Context, *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error)
 }
 
 // NewOperatorServiceClient constructs a client for the twinstep.v1.OperatorService service. By
@@ -82,14 +105,49 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("ListWorkers")),
 			connect.WithClientOptions(opts...),
 		),
+		listTokens: connect.NewClient[v1.ListTokensRequest, v1.ListTokensResponse](
+			httpClient,
+			baseURL+OperatorServiceListTokensProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("ListTokens")),
+			connect.WithClientOptions(opts...),
+		),
+		revokeTokens: connect.NewClient[v1.RevokeTokensRequest, v1.RevokeTokensResponse](
+			httpClient,
+			baseURL+OperatorServiceRevokeTokensProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("RevokeTokens")),
+			connect.WithClientOptions(opts...),
+		),
+		takeMeasure: connect.NewClient[v1.TakeMeasureRequest, v1.TakeMeasureResponse](
+			httpClient,
+			baseURL+OperatorServiceTakeMeasureProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("TakeMeasure")),
+			connect.WithClientOptions(opts...),
+		),
+		listOwners: connect.NewClient[v1.ListOwnersRequest, v1.ListOwnersResponse](
+			httpClient,
+			baseURL+OperatorServiceListOwnersProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("ListOwners")),
+			connect.WithClientOptions(opts...),
+		),
+		setOwner: connect.NewClient[v1.SetOwnerRequest, v1.SetOwnerResponse](
+			httpClient,
+			baseURL+OperatorServiceSetOwnerProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("SetOwner")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // operatorServiceClient implements OperatorServiceClient.
 type operatorServiceClient struct {
-	getNode     *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
-	createToken *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
-	listWorkers *connect.Client[v1.ListWorkersRequest, v1.ListWorkersResponse]
+	getNode      *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
+	createToken  *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
+	listWorkers  *connect.Client[v1.ListWorkersRequest, v1.ListWorkersResponse]
+	listTokens   *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
+	revokeTokens *connect.Client[v1.RevokeTokensRequest, v1.RevokeTokensResponse]
+	takeMeasure  *connect.Client[v1.TakeMeasureRequest, v1.TakeMeasureResponse]
+	listOwners   *connect.Client[v1.ListOwnersRequest, v1.ListOwnersResponse]
+	setOwner     *connect.Client[v1.SetOwnerRequest, v1.SetOwnerResponse]
 }
 
 // GetNode calls twinstep.v1.OperatorService.GetNode.
@@ -119,6 +177,51 @@ func (c *operatorServiceClient) ListWorkers(ctx context.Context, req *v1.ListWor
 	return nil, err
 }
 
+// ListTokens calls twinstep.v1.OperatorService.ListTokens.
+func (c *operatorServiceClient) ListTokens(ctx context.Context, req *v1.ListTokensRequest) (*v1.ListTokensResponse, error) {
+	response, err := c.listTokens.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RevokeTokens calls twinstep.v1.OperatorService.RevokeTokens.
+func (c *operatorServiceClient) RevokeTokens(ctx context.Context, req *v1.RevokeTokensRequest) (*v1.RevokeTokensResponse, error) {
+	response, err := c.revokeTokens.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// TakeMeasure calls twinstep.v1.OperatorService.TakeMeasure.
+func (c *operatorServiceClient) TakeMeasure(ctx context.Context, req *v1.TakeMeasureRequest) (*v1.TakeMeasureResponse, error) {
+	response, err := c.takeMeasure.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListOwners calls twinstep.v1.OperatorService.ListOwners.
+func (c *operatorServiceClient) ListOwners(ctx context.Context, req *v1.ListOwnersRequest) (*v1.ListOwnersResponse, error) {
+	response, err := c.listOwners.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetOwner calls twinstep.v1.OperatorService.SetOwner.
+func (c *operatorServiceClient) SetOwner(ctx context.Context, req *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error) {
+	response, err := c.setOwner.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // OperatorServiceHandler is an implementation of the twinstep.v1.OperatorService service.
 type OperatorServiceHandler interface {
 	// GetNode is the answering node's own view of itself. It needs no leader.
@@ -127,6 +230,14 @@ type OperatorServiceHandler interface {
 	// call is harmless. A join token's owner is registered too, if new.
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListWorkers(context.Context, *v1.ListWorkersRequest) (*v1.ListWorkersResponse, error)
+	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
+	// RevokeTokens is for good. Machines that enrolled with a revoked token are
+	// cut off until they enrol with another. It is a "failed_precondition" to
+	// revoke the last operator token that never expires.
+	RevokeTokens(context.Context, *v1.RevokeTokensRequest) (*v1.RevokeTokensResponse, error)
+	TakeMeasure(context.Context, *v1.TakeMeasureRequest) (*v1.TakeMeasureResponse, error)
+	ListOwners(context.Context, *v1.ListOwnersRequest) (*v1.ListOwnersResponse, error)
+	SetOwner(context.Context, *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error)
 }
 
 // NewOperatorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -154,6 +265,36 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("ListWorkers")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceListTokensHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceListTokensProcedure,
+		svc.ListTokens,
+		connect.WithSchema(operatorServiceMethods.ByName("ListTokens")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceRevokeTokensHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceRevokeTokensProcedure,
+		svc.RevokeTokens,
+		connect.WithSchema(operatorServiceMethods.ByName("RevokeTokens")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceTakeMeasureHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceTakeMeasureProcedure,
+		svc.TakeMeasure,
+		connect.WithSchema(operatorServiceMethods.ByName("TakeMeasure")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceListOwnersHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceListOwnersProcedure,
+		svc.ListOwners,
+		connect.WithSchema(operatorServiceMethods.ByName("ListOwners")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceSetOwnerHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceSetOwnerProcedure,
+		svc.SetOwner,
+		connect.WithSchema(operatorServiceMethods.ByName("SetOwner")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/twinstep.v1.OperatorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case OperatorServiceGetNodeProcedure:
@@ -162,6 +303,16 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceCreateTokenHandler.ServeHTTP(w, r)
 		case OperatorServiceListWorkersProcedure:
 			operatorServiceListWorkersHandler.ServeHTTP(w, r)
+		case OperatorServiceListTokensProcedure:
+			operatorServiceListTokensHandler.ServeHTTP(w, r)
+		case OperatorServiceRevokeTokensProcedure:
+			operatorServiceRevokeTokensHandler.ServeHTTP(w, r)
+		case OperatorServiceTakeMeasureProcedure:
+			operatorServiceTakeMeasureHandler.ServeHTTP(w, r)
+		case OperatorServiceListOwnersProcedure:
+			operatorServiceListOwnersHandler.ServeHTTP(w, r)
+		case OperatorServiceSetOwnerProcedure:
+			operatorServiceSetOwnerHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -181,4 +332,24 @@ func (UnimplementedOperatorServiceHandler) CreateToken(context.Context, *v1.Crea
 
 func (UnimplementedOperatorServiceHandler) ListWorkers(context.Context, *v1.ListWorkersRequest) (*v1.ListWorkersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.ListWorkers is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.ListTokens is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) RevokeTokens(context.Context, *v1.RevokeTokensRequest) (*v1.RevokeTokensResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.RevokeTokens is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) TakeMeasure(context.Context, *v1.TakeMeasureRequest) (*v1.TakeMeasureResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.TakeMeasure is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) ListOwners(context.Context, *v1.ListOwnersRequest) (*v1.ListOwnersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.ListOwners is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) SetOwner(context.Context, *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.SetOwner is not implemented"))
 }

@@ -1,0 +1,92 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const maxLifetimeMs = 100 * 365 * 24 * 60 * 60 * 1000
+
+func (s operator) CreateToken(ctx context.Context, req *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error) {
+	if _, known := pb.Role_name[int32(req.Role)]; !known || req.Role == pb.Role_ROLE_UNSPECIFIED {
+		return nil, invalid("a token needs a role")
+	}
+	if len(req.SecretDigest) != sha256.Size || req.ExpiresAfterMs < 0 || req.ExpiresAfterMs > maxLifetimeMs {
+		return nil, invalid("a token needs the SHA-256 of its secret, and a lifetime of up to a century")
+	}
+	if err := identity.CheckName("owner", req.Holder); err != nil {
+		return nil, invalid("%w", err)
+	}
+	if req.Holder == ledger.Referee {
+		return nil, invalid("the name %q is kept for trusted replays", ledger.Referee)
+	}
+	token := &pb.Token{SecretDigest: req.SecretDigest, Role: req.Role, Holder: req.Holder}
+	if req.ExpiresAfterMs > 0 {
+		token.ExpiresMs = time.Now().UnixMilli() + req.ExpiresAfterMs
+	}
+	if err := s.propose(ctx, 0, &ledgerpb.Command{Kind: &ledgerpb.Command_AddToken{AddToken: token}}); err != nil {
+		return nil, err
+	}
+	s.view(func(l *ledger.Ledger, _ ledger.Reader) { token = proto.CloneOf(l.Token(req.SecretDigest)) })
+	return &pb.CreateTokenResponse{Token: token}, nil
+}
+
+// recordAdmin puts the first token, which only the configuration knows, in the
+// ledger. From then on the ledger's word on it is what counts.
+func (s operator) recordAdmin(ctx context.Context) error {
+	digest, err := hex.DecodeString(s.cfg.AdminDigest)
+	recorded := err != nil || len(digest) != sha256.Size
+	s.view(func(l *ledger.Ledger, _ ledger.Reader) { recorded = recorded || l.Token(digest) != nil })
+	if recorded {
+		return nil
+	}
+	admin := &pb.Token{SecretDigest: digest, Role: pb.Role_ROLE_OPERATOR, Holder: "admin"}
+	return s.propose(ctx, 0, &ledgerpb.Command{Kind: &ledgerpb.Command_AddToken{AddToken: admin}})
+}
+
+func (s operator) ListTokens(ctx context.Context, req *pb.ListTokensRequest) (*pb.ListTokensResponse, error) {
+	if err := s.recordAdmin(ctx); err != nil {
+		return nil, err
+	}
+	var resp pb.ListTokensResponse
+	return &resp, s.browse(func(r ledger.Reader) error {
+		resp.NextPage = fillPage(ledger.ReadTokens(r, req.Page), func(token *pb.Token) int {
+			resp.Tokens = append(resp.Tokens, token)
+			return proto.Size(token)
+		})
+		return nil
+	})
+}
+
+func (s operator) RevokeTokens(ctx context.Context, req *pb.RevokeTokensRequest) (resp *pb.RevokeTokensResponse, err error) {
+	if err := s.recordAdmin(ctx); err != nil {
+		return nil, err
+	}
+	revoke := &ledgerpb.RevokeTokens{Id: req.GetId(), Owner: req.GetOwner()}
+	if err := s.propose(ctx, 0, &ledgerpb.Command{Kind: &ledgerpb.Command_RevokeTokens{RevokeTokens: revoke}}); err != nil {
+		return nil, err
+	}
+	s.view(func(l *ledger.Ledger, _ ledger.Reader) {
+		switch token := l.TokenByID(revoke.Id); {
+		case revoke.Owner != "":
+			err = checkOwner(l, revoke.Owner)
+		case token == nil:
+			err = notFound("there is no token %q", revoke.Id)
+		case !token.Revoked:
+			err = connect.NewError(connect.CodeFailedPrecondition,
+				errors.New("that would leave no operator token that never expires; create another first"))
+		}
+	})
+	return &pb.RevokeTokensResponse{}, err
+}

@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// An audit is a batch whose jobs repeat accepted ones, on trusted machines only.
+// So it is queued, bounded, watched and cancelled like any other batch, its
+// outputs are there to be fetched, and what it audits is never opened again.
+
+// auditNeeds is Needs for a job of an audit.
+func (l *Ledger) auditNeeds(job *pb.Job) Need {
+	return Need{Replay: !slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool {
+		return trusted(a) && (a.State == Granted || l.vouches(job, a) && !a.Silent)
+	})}
+}
+
+// Vouchers returns the machines that committed an accepted job's root.
+func Vouchers(job *pb.Job) (workers []uint32) {
+	for _, a := range job.Attempts {
+		if committed(a) && bytes.Equal(a.Root, job.GetResult().GetRoot()) && !slices.Contains(workers, a.Worker) {
+			workers = append(workers, a.Worker)
+		}
+	}
+	return workers
+}
+
+// indexVouchers lets an audit find a machine's work without reading all history.
+// It costs a key for each machine and batch, not for each job.
+func (t *tx) indexVouchers(job *pb.Job) {
+	for _, id := range Vouchers(job) {
+		if w := t.Worker(id); w.VouchedBatch != job.Batch {
+			w.VouchedBatch = job.Batch
+			t.store.Set(vouchedIn.key().u32(id).u32(job.Batch), nil)
+			t.dirtyWorkers.add(w)
+		}
+	}
+}
+
+// compareWithAudited raises an alarm if a replay's root is not the accepted one.
+func (t *tx) compareWithAudited(replay *pb.Job) {
+	id := JobID{replay.Audited.Batch, replay.Audited.Index}
+	job := ReadJob(t.store, id)
+	if job.GetResult().GetRoot() == nil || bytes.Equal(job.Result.Root, replay.Result.Root) {
+		return
+	}
+	audit := t.batches[replay.Batch]
+	audit.Alarms++
+	if _, raised := t.store.Get(alarms.key().job(id)); raised {
+		return
+	}
+	b := ReadBatchByID(t.store, id.Batch)
+	if live := t.batches[id.Batch]; live != nil {
+		b = live.Batch
+	}
+	b.Alarms++
+	put(t.store, batches.key().u32(b.Id), b)
+
+	alarm := &pb.Alarm{
+		Batch: b.Name, Job: job.Name, Accepted: job.Result, Audit: audit.Name, AuditJob: replay.Name, Replayed: replay.Result,
+	}
+	for _, id := range Vouchers(job) {
+		alarm.Workers = append(alarm.Workers, t.Worker(id).Owner+"/"+t.Worker(id).Name)
+	}
+	put(t.store, alarms.key().job(id), alarm)
+}
+
+// ReadBatchByID returns a batch, or nil.
+func ReadBatchByID(r Reader, id uint32) *pb.Batch { return get[pb.Batch](r, batches.key().u32(id)) }
+
+// ReadVouchedBatches lists the batches in which a machine vouched for a job.
+func ReadVouchedBatches(r Reader, worker uint32) (ids []uint32) {
+	prefix := vouchedIn.key().u32(worker)
+	for k := range r.Scan(prefix, prefix.end()) {
+		ids = append(ids, decodeID(k[len(prefix):]))
+	}
+	return ids
+}
+
+// ReadAlarms lists the alarms on b, or on every batch if b is nil.
+func ReadAlarms(r Reader, b *pb.Batch, page []byte) iter.Seq2[[]byte, *pb.Alarm] {
+	prefix := alarms.key()
+	if b != nil {
+		prefix = prefix.u32(b.Id)
+	}
+	return scan[pb.Alarm](r, prefix, page)
+}
