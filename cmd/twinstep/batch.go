@@ -156,6 +156,9 @@ func (a *app) wait(ctx context.Context, command *cobra.Command, c *client.Client
 	} else {
 		a.line("%s ended after %s: %s.", b.Name, between(b.SubmittedMs, b.EndedMs), tally(b))
 	}
+	if err == nil && b.Alarms > 0 {
+		return alarmed(b.Alarms)
+	}
 	if err == nil && b.Accepted < b.Jobs {
 		return exit{fmt.Errorf("%d of %s not accepted", b.Jobs-b.Accepted, count(b.Jobs, "job")), exitNotAccepted,
 			fmt.Sprintf("`twinstep results %s` gives the reason for each.", b.Name)}
@@ -189,6 +192,9 @@ func cancelCommand(a *app) *cobra.Command {
 
 func tally(b *pb.Batch) string {
 	text := fmt.Sprintf("%d accepted", b.Accepted)
+	if b.Audit {
+		text = fmt.Sprintf("%d replayed, %s", b.Accepted, count(b.Alarms, "alarm"))
+	}
 	if b.BothWrong > 0 {
 		text += fmt.Sprintf(", %d both-wrong", b.BothWrong)
 	}
@@ -203,6 +209,8 @@ func tally(b *pb.Batch) string {
 
 func batchState(b *pb.Batch) string {
 	switch {
+	case b.Alarms > 0:
+		return "alarm"
 	case b.Accepted == b.Jobs:
 		return "done"
 	case b.Stopped != "":
@@ -236,11 +244,13 @@ var batchView = view[*pb.Batch]{
 			BothWrong    uint32 `json:"both_wrong"`
 			Unresolved   uint32 `json:"unresolved"`
 			OpenDisputes uint32 `json:"open_disputes"`
+			Alarms       uint32 `json:"alarms"`
+			Audit        bool   `json:"audit,omitempty"`
 			Priority     int32  `json:"priority"`
 			SubmittedMs  int64  `json:"submitted_ms"`
 			EndedMs      int64  `json:"ended_ms,omitempty"`
 			Reason       string `json:"reason,omitempty"`
-		}{b.Name, batchState(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes,
+		}{b.Name, batchState(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.Alarms, b.Audit,
 			b.GetOptions().GetPriority(), b.SubmittedMs, b.EndedMs, b.Stopped}
 	},
 }

@@ -16,7 +16,7 @@ import (
 func init() { register(forOperator, ownerCommand, workersCommand) }
 
 func ownerCommand(a *app) *cobra.Command {
-	return parent("owner", "Look after the parties that own machines", ownerAddCommand(a))
+	return parent("owner", "Look after the parties that own machines", append([]*cobra.Command{ownerAddCommand(a)}, ownerMeasures(a)...)...)
 }
 
 func ownerAddCommand(a *app) *cobra.Command {
@@ -71,10 +71,10 @@ func suspicion(w *pb.Worker) float64 { return float64(w.GetSuspicionMilli()) / 1
 
 var workerView = view[*pb.WorkerStatus]{
 	none:    "No machine has enrolled yet. `twinstep owner add NAME` prints a token to enrol with.",
-	headers: []string{"WORKER", "OWNER", "STATE", "SLOTS", "RUNNING", "VOUCHED", "FAULTS", "DRIFTS", "SUSPICION"},
+	headers: []string{"WORKER", "OWNER", "STATE", "TRUSTED", "SLOTS", "RUNNING", "VOUCHED", "FAULTS", "DRIFTS", "SUSPICION"},
 	cells: func(s *pb.WorkerStatus) []any {
 		w := s.Worker
-		return []any{w.GetName(), w.GetOwner(), coloured(s.State), s.Slots, s.Running, w.GetVouched(), w.GetFaults(), w.GetDrifts(),
+		return []any{w.GetName(), w.GetOwner(), coloured(s.State), map[bool]string{true: "yes"}[w.GetTrusted()], s.Slots, s.Running, w.GetVouched(), w.GetFaults(), w.GetDrifts(),
 			cell{text: fmt.Sprintf("%.1f", suspicion(w)), right: true}}
 	},
 	json: func(s *pb.WorkerStatus) any {

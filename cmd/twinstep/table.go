@@ -97,6 +97,7 @@ var wordColours = map[string]colour{
 	"stopped": yellow, "suspect": yellow, "timed-out": yellow, "unresolved": yellow,
 	"bad-proof": red, "both-wrong": red, "convicted": red, "failed": red, "quarantined": red,
 	"suspended": red, "unreachable": red, "wrong-step": red,
+	"alarm": red, "revoked": red, "probation": yellow, "expired": faint,
 	"cancelled": faint, "offline": faint,
 }
 

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// TakeMeasure drains, quarantines, reinstates, trusts or untrusts a machine,
+// given as owner/name or by a name that only one owner has.
+func (c *Client) TakeMeasure(ctx context.Context, worker string, measure pb.Measure) (*pb.Worker, error) {
+	r, err := write(ctx, c, (*node).TakeMeasure, &pb.TakeMeasureRequest{Worker: worker, Measure: measure})
+	return r.GetWorker(), err
+}
+
+// Owners yields the standing of every owner.
+func (c *Client) Owners(ctx context.Context) iter.Seq2[*pb.OwnerStatus, error] {
+	return each(pages(ctx, func(ctx context.Context, page []byte) ([]*pb.OwnerStatus, []byte, error) {
+		r, err := read(ctx, c, (*node).ListOwners, &pb.ListOwnersRequest{Page: page})
+		return r.GetOwners(), r.GetNextPage(), err
+	}))
+}
+
+// SuspendOwner takes all work from an owner's machines, and stops their word
+// from counting, or lifts that.
+func (c *Client) SuspendOwner(ctx context.Context, owner string, suspended bool) error {
+	_, err := write(ctx, c, (*node).SetOwner, &pb.SetOwnerRequest{Name: owner, Suspended: &suspended})
+	return err
+}
+
+// LimitOwner bounds the machines that an owner may enrol. Zero restores the default.
+func (c *Client) LimitOwner(ctx context.Context, owner string, machines uint32) error {
+	_, err := write(ctx, c, (*node).SetOwner, &pb.SetOwnerRequest{Name: owner, MaxMachines: &machines})
+	return err
+}
+
+// Tokens yields the record of every token. None holds a secret.
+func (c *Client) Tokens(ctx context.Context) iter.Seq2[*pb.Token, error] {
+	return each(pages(ctx, func(ctx context.Context, page []byte) ([]*pb.Token, []byte, error) {
+		r, err := read(ctx, c, (*node).ListTokens, &pb.ListTokensRequest{Page: page})
+		return r.GetTokens(), r.GetNextPage(), err
+	}))
+}
+
+// RevokeToken revokes the token with that id, for good. Machines that enrolled
+// with it are cut off until they enrol with another.
+func (c *Client) RevokeToken(ctx context.Context, id string) error {
+	_, err := write(ctx, c, (*node).RevokeTokens, &pb.RevokeTokensRequest{Which: &pb.RevokeTokensRequest_Id{Id: id}})
+	return err
+}
+
+// RevokeOwnerTokens revokes every join token that an owner has now.
+func (c *Client) RevokeOwnerTokens(ctx context.Context, owner string) error {
+	_, err := write(ctx, c, (*node).RevokeTokens, &pb.RevokeTokensRequest{Which: &pb.RevokeTokensRequest_Owner{Owner: owner}})
+	return err
+}
