@@ -118,10 +118,41 @@ func TestBytesThatWereNotSignedCountAsLost(t *testing.T) {
 	blob := lastRound(t, oceanJob(64, 10), 5)
 	blob.Load = func(c *pb.Content) ([]byte, error) { return bytes.Repeat([]byte{1}, int(c.Size)), nil }
 	padded := lastRound(t, oceanJob(2, 10), 5)
-	padded.Answer.Statement = make([]byte, trace.MaxStatementBytes+1)
+	padded.Answer.ProtoReflect().SetUnknown(bytes.Repeat([]byte{0xf8, 0x07, 1}, 100_000))
 	for i, c := range []Case{inline, blob, padded} {
 		if f, _, err := Examine(t.Context(), model, c); err == nil {
 			t.Errorf("case %d was judged: %v", i, f)
 		}
+	}
+}
+
+// wordy is the ocean, with as many sums as a program may declare.
+type wordy struct{ program.Program }
+type wordyMachine struct{ program.Machine }
+
+func (p wordy) Start(input []byte) (program.Machine, error) {
+	m, err := p.Program.Start(input)
+	return wordyMachine{m}, err
+}
+
+func (m wordyMachine) Sums() []byte { return bytes.Repeat(m.Machine.Sums(), trace.MaxSumsBytes/4) }
+
+func (m wordyMachine) StepWith(sums []byte) (bool, error) { return m.Machine.StepWith(sums[:4]) }
+
+func TestTheLargestHonestStatementIsWithinTheBound(t *testing.T) {
+	p := wordy{model}
+	c := commit(trace.Honest(p), grained(oceanJob(2, 5000), 512, 8)).answer(question(digests, trace.Span{First: 512, Last: 1023}))
+	// The rest is room for the longest path that a tree can have.
+	if size := len(c.Answer.Statement); examineWith(p, c).Unavailable || size > trace.MaxStatementBytes-4096 {
+		t.Errorf("it has %d bytes", size)
+	}
+}
+
+func TestMarksOfAnotherSizeAreAFault(t *testing.T) {
+	job := oceanJob(2, 200)
+	stranger := commit(trace.Honest(wordy{model}), job)
+	expect(t, commit(honest, job), stranger, "none, wrong-step at 0")
+	if f := examine(stranger.answer(SpotCheck(job.Task.Spec, 100, 0))); !f.CheckFailed {
+		t.Errorf("a spot check gave %v", f)
 	}
 }

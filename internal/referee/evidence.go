@@ -22,7 +22,7 @@ import (
 // An evidence file is a few lines for people, and then blocks of base64: the
 // CA's certificate, the [pb.Evidence], and each blob that it names.
 const (
-	evidenceTitle = "twinstep evidence, format 1\n"
+	evidenceTitle = "twinstep evidence, format 2\n"
 
 	caBlock     = "CERTIFICATE"
 	answerBlock = "SIGNED ANSWER"

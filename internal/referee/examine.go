@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinstep/twinstep/internal/content"
 	"github.com/twinstep/twinstep/internal/trace"
 	"github.com/twinstep/twinstep/program"
@@ -59,7 +61,8 @@ func Examine(ctx context.Context, p program.Program, c Case) (f *pb.Finding, out
 // loadStates returns the bytes of the answer's states. It refuses an answer too
 // large to be honest, since that would have to go into the log as evidence.
 func (c Case) loadStates() ([][]byte, error) {
-	if len(c.Answer.GetStatement()) > trace.MaxStatementBytes || len(c.Answer.GetStates()) > trace.MaxReruns {
+	const maxAnswerBytes = trace.MaxStatementBytes + trace.MaxReruns*content.MaxInlineBytes
+	if proto.Size(c.Answer) > maxAnswerBytes || len(c.Answer.GetStates()) > trace.MaxReruns {
 		return nil, errors.New("the answer is too large")
 	}
 	var states [][]byte
