@@ -142,6 +142,27 @@ func TestASpotCheckFindsGarbageBehindADrift(t *testing.T) {
 	}
 }
 
+func TestASpotCheckHoldsSumsToTheBound(t *testing.T) {
+	job := oceanJob(16, 50)
+	for places, fails := range map[uint32]bool{1: false, 160: true} {
+		if f := examine(commit(nudged(20, places), job).answer(SpotCheck(job.Task.Spec, 5, 0))); f.CheckFailed != fails {
+			t.Errorf("a sum that is off by %d places gave %v", places, f)
+		}
+	}
+}
+
+func TestAFlipInTheRefereeFailsNoDelivery(t *testing.T) {
+	job, flipped := oceanJob(4, 500), false
+	unlucky := tampered{model, func(_ uint64, m program.Machine) {
+		if !flipped {
+			flipped, m.State()[50] = true, m.State()[50]^1
+		}
+	}}
+	if f := examineWith(unlucky, commit(honest, job).answer(Delivery(job.Task.Spec, false, 0))); f.Output == nil {
+		t.Error(f)
+	}
+}
+
 func deliver(t *testing.T, s *side, sample bool, draw uint64) (*pb.Finding, []byte) {
 	f, output, err := Examine(t.Context(), model, s.answer(Delivery(s.job.Task.Spec, sample, draw)))
 	if err != nil {

@@ -60,7 +60,7 @@ func TestNoByteOfEvidenceCanBeAltered(t *testing.T) {
 		}
 		for i := 0; i < len(file); i += test.stride {
 			refuse(i, slices.Concat(file[:i], []byte{file[i] ^ 1<<(i%7)}, file[i+1:]))
-			if thorough || i%16 == 0 {
+			if thorough() || i%16 == 0 {
 				refuse(i, file[:i])
 				refuse(i, slices.Concat(file[:i], []byte("\n"), file[i:]))
 			}

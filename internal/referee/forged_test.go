@@ -57,7 +57,7 @@ func TestForgedFingerprintsMisleadNoRuling(t *testing.T) {
 			truth := all[0]
 			for i, left := range all {
 				// Every cheat meets the honest side, and on short runs every other cheat.
-				if i > 0 && steps > 5 && !thorough {
+				if i > 0 && steps > 5 && !thorough() {
 					break
 				}
 				for _, right := range all[i+1:] {

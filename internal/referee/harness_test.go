@@ -28,10 +28,11 @@ const (
 )
 
 var (
-	thorough = os.Getenv("TWINSTEP_THOROUGH") == "1"
-	model    = ocean.Program{}
-	honest   = trace.Honest(model)
+	model  = ocean.Program{}
+	honest = trace.Honest(model)
 )
+
+func thorough() bool { return os.Getenv("TWINSTEP_THOROUGH") == "1" }
 
 func must[T any](v T, err error) T {
 	if err != nil {

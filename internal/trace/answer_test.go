@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -151,6 +153,44 @@ func TestADamagedTapeNeverMakesAWorkerSayAnythingFalse(t *testing.T) {
 		}
 		if unavailable == 0 {
 			t.Error("no damage was noticed")
+		}
+	}
+}
+
+// The model forgets some flips, so a replay from a damaged checkpoint can end on
+// the right digest by way of wrong states.
+func TestAWorkerNoticesDamageThatItsReplayWouldForget(t *testing.T) {
+	r := newRun(t, grained(1100, 512, 0))
+	checkpoint := r.tape.data[newLayout(grainOf(r.job), 4).checkpointAt(0):][:80]
+	for bit := range 8 * len(checkpoint) {
+		checkpoint[bit/8] ^= 1 << (bit % 8)
+		if _, answer, _ := r.reply(t, question(step, 514, 514)); !answer.Unavailable {
+			t.Fatalf("it answered from a checkpoint with bit %d flipped", bit)
+		}
+		checkpoint[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+// shaky is the ocean on a machine that runs well, and replays badly.
+type shaky struct{ ocean.Program }
+type shakyMachine struct{ program.Machine }
+
+func (p shaky) Start(input []byte) (program.Machine, error) {
+	m, err := p.Program.Start(input)
+	return shakyMachine{m}, err
+}
+
+func (m shakyMachine) StepWith(sums []byte) (bool, error) {
+	m.State()[34] ^= 1
+	return m.Machine.StepWith(sums)
+}
+
+func TestAWorkerDoesNotSignStatesFromAReplayThatWentAstray(t *testing.T) {
+	for _, fingerprintBytes := range []uint32{4, 0} {
+		r := newRun(t, grained(30, 10, fingerprintBytes))
+		ask := &pb.Ask{Root: r.root, Question: question(step, 15, 15)}
+		if answer, _, err := Honest(shaky{}).Reply(t.Context(), r.job, ask, r.tape); err != nil || !answer.Unavailable {
+			t.Errorf("with fingerprints of %d bytes it answered: %v", fingerprintBytes, err)
 		}
 	}
 }
