@@ -38,14 +38,18 @@ func (c *Client) save(ctx context.Context, of *pb.Content, path string) error {
 		return os.WriteFile(path, data, 0o666)
 	}
 	_, err := call(ctx, c, shape{bytes: of.Size}, func(ctx context.Context, n *node) (struct{}, error) {
-		err := n.saveBlob(ctx, of, path)
-		_, onFile := errors.AsType[*fs.PathError](err)
-		_, onRename := errors.AsType[*os.LinkError](err)
-		if onFile || onRename {
-			err = &failure{err, err.Error()} // this disk's fault, not the node's
-		}
-		return struct{}{}, err
+		return struct{}{}, ownFault(n.saveBlob(ctx, of, path))
 	})
+	return err
+}
+
+// ownFault makes an error final if it is this disk's, and not the node's.
+func ownFault(err error) error {
+	_, onFile := errors.AsType[*fs.PathError](err)
+	_, onRename := errors.AsType[*os.LinkError](err)
+	if onFile || onRename {
+		return &failure{err, err.Error()}
+	}
 	return err
 }
 

@@ -51,13 +51,20 @@ port and the nine after it.`,
 func coordinatorCommand(*app) *cobra.Command {
 	var (
 		configFile, dataDir string
+		lost                []int
 		logs                logging
 	)
 	command := &cobra.Command{
 		Use:   "coordinator --config FILE --data DIR",
 		Short: "Run one node of the cluster",
 		Long: `Runs one node until it is stopped. The same command serves the first start, a
-restart, and a start on an empty or old disk.`,
+restart, and a start on an empty or old disk.
+
+A node that starts must hear from a leader, or else from every other node, since any
+of them may hold a confirmed write that it lacks. ` + "`twinstep cluster status`" + ` says whom
+it waits for. If those disks are gone for good, --lost lets it go on without them, and
+whatever only they held is lost. Read docs/recovery.md first, and never put --lost in
+a service file.`,
 		Example: `  twinstep coordinator --config config/node-1.conf --data /var/lib/twinstep`,
 		Args:    arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -65,6 +72,12 @@ restart, and a start on an empty or old disk.`,
 			if err != nil {
 				return exit{err, exitBadInput, "`twinstep init` writes each node's configuration."}
 			}
+			for _, node := range lost {
+				if node < 1 || node > len(config.Nodes) {
+					return badInput(fmt.Errorf("--lost: there is no node %d in a cluster of %d", node, len(config.Nodes)))
+				}
+			}
+			config.Lost = lost
 			ctx, stop := interruptible(cmd.Context())
 			defer stop()
 			context.AfterFunc(ctx, stop) // so that a second signal kills at once
@@ -76,6 +89,7 @@ restart, and a start on an empty or old disk.`,
 	}
 	command.Flags().StringVar(&configFile, "config", "", "this node's `FILE` from init (required)")
 	command.Flags().StringVar(&dataDir, "data", "", "keep the log, the ledger and the blobs in `DIR` (required)")
+	command.Flags().IntSliceVar(&lost, "lost", nil, "for this start, give up on the data of `NODE,...`")
 	command.MarkFlagRequired("config")
 	command.MarkFlagRequired("data")
 	command.MarkFlagDirname("data")

@@ -14,7 +14,7 @@ import (
 func init() { register(forOperator, clusterCommand) }
 
 func clusterCommand(a *app) *cobra.Command {
-	return parent("cluster", "Look after the coordinators", clusterStatusCommand(a))
+	return parent("cluster", "Look after the coordinators", clusterStatusCommand(a), clusterMoveCommand(a))
 }
 
 func clusterStatusCommand(a *app) *cobra.Command {

@@ -51,6 +51,7 @@ var rules = map[string]rule{
 
 	api.OperatorServiceGetNodeProcedure:      {roles: mayRead.roles, local: true},
 	api.OperatorServiceListWorkersProcedure:  mayRead,
+	api.OperatorServiceBackupProcedure:       mayOperate,
 	api.OperatorServiceCreateTokenProcedure:  mayOperate,
 	api.OperatorServiceListTokensProcedure:   mayOperate,
 	api.OperatorServiceRevokeTokensProcedure: mayOperate,

@@ -32,7 +32,7 @@ const (
 )
 
 func (n *node) openBlobs(client *http.Client) (err error) {
-	if n.store, err = blob.Open(filepath.Join(n.dir, "blobs")); err != nil {
+	if n.store, err = blob.Open(filepath.Join(n.dir, blobsDir)); err != nil {
 		return err
 	}
 	var others []string

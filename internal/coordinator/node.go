@@ -63,6 +63,9 @@ type node struct {
 // Run runs a node until ctx ends or its disk fails. The data directory may be
 // intact, old or empty.
 func Run(ctx context.Context, cfg *Config, dataDir string, log *slog.Logger) error {
+	if err := refuseHalfRestored(dataDir); err != nil {
+		return err
+	}
 	apiTLS, peerServerTLS, peerClientTLS, err := cfg.CA.NodeTLS(cfg.Node, cfg.Nodes...)
 	if err != nil {
 		return err
@@ -87,7 +90,7 @@ func Run(ctx context.Context, cfg *Config, dataDir string, log *slog.Logger) err
 		n.peers = append(n.peers, ledgerpbconnect.NewPeerServiceClient(peerClient, cfg.url(i+1), noCompression))
 	}
 	n.replica, err = replica.Open(replica.Config{
-		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.replicaAddresses(), Dir: filepath.Join(dataDir, "ledger"),
+		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.replicaAddresses(), Dir: filepath.Join(dataDir, ledgerDir),
 		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost,
 	}, (*machine)(n))
 	if err != nil {

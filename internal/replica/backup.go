@@ -15,8 +15,9 @@ import (
 )
 
 // Backup writes the state, with every write confirmed before the call, while
-// the node carries on. Any node can make one.
-func (r *Replica) Backup(ctx context.Context, w io.Writer) error {
+// the node carries on. Any node can make one. It then runs also on the very keys
+// that it wrote, for whatever they name that is kept elsewhere.
+func (r *Replica) Backup(ctx context.Context, w io.Writer, also func(Reader) error) error {
 	if err := r.Sync(ctx); err != nil {
 		return err
 	}
@@ -28,7 +29,10 @@ func (r *Replica) Backup(ctx context.Context, w io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
-	return image.Stream(ctx, w)
+	if err := image.Stream(ctx, w); err != nil {
+		return err
+	}
+	return store.Catch(func() error { return also(image) })
 }
 
 // Restore turns a backup into the directory of one node, any one, of a new

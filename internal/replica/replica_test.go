@@ -175,7 +175,7 @@ func TestABackupFoundsANewClusterThatOldDisksCannotJoin(t *testing.T) {
 	c := startCluster(t, 3)
 	c.put(1, "k", "backed up")
 	var backup bytes.Buffer
-	if err := c.nodes[2].Backup(c.within(patience), &backup); err != nil {
+	if err := c.nodes[2].Backup(c.within(patience), &backup, func(Reader) error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	c.put(1, "k", "too late")
@@ -205,7 +205,7 @@ func TestRestoreRefusesDamageAndNeverOverwrites(t *testing.T) {
 	c := startCluster(t, 1)
 	c.put(1, "k", "v")
 	var backup bytes.Buffer
-	if err := c.nodes[1].Backup(c.within(patience), &backup); err != nil {
+	if err := c.nodes[1].Backup(c.within(patience), &backup, func(Reader) error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	c.crash(1)

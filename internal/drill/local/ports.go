@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"slices"
+	"sync"
 )
 
 const (
@@ -16,6 +16,10 @@ const (
 	maxDraws            = 200
 )
 
+// drawn holds the blocks that this process has drawn. One may look free only
+// because its node has yet to start, or is down on purpose.
+var drawn sync.Map
+
 // FreeAddresses returns loopback addresses for so many nodes, each with its port
 // and the nine after it free just now.
 func FreeAddresses(nodes int) ([]string, error) {
@@ -25,7 +29,7 @@ func FreeAddresses(nodes int) ([]string, error) {
 			return addresses, nil
 		}
 		port := firstPort + portsPerNode*rand.IntN((lastPort-firstPort)/portsPerNode)
-		if !slices.Contains(addresses, loopback(port)) && blockIsFree(port) {
+		if _, again := drawn.LoadOrStore(port, true); !again && blockIsFree(port) {
 			addresses = append(addresses, loopback(port))
 		}
 	}

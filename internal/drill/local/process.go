@@ -44,8 +44,11 @@ func Command(binary, home, token string, args ...string) *Process {
 
 func (p *Process) path(name string) string { return filepath.Join(p.home, name) }
 
-// Start runs the process on whatever its disk holds now.
-func (p *Process) Start() error {
+// Disk returns the process's data directory.
+func (p *Process) Disk() string { return p.path("data") }
+
+// Start runs the process on whatever its disk holds now, with flags for this life only.
+func (p *Process) Start(flags ...string) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.life != nil {
@@ -64,7 +67,7 @@ func (p *Process) Start() error {
 		logs[i] = file
 	}
 	cmd := exec.Command(p.binary, p.args...)
-	cmd.Args = append(cmd.Args, "--data", p.path("data"))
+	cmd.Args = append(append(cmd.Args, flags...), "--data", p.Disk())
 	cmd.Env = append(os.Environ(), "TWINSTEP_TOKEN="+p.token)
 	cmd.Stdout, cmd.Stderr = logs[0], logs[1]
 

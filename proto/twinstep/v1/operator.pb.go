@@ -220,6 +220,86 @@ func (x *GetNodeResponse) GetMemoryBytes() uint64 {
 	return 0
 }
 
+type BackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRequest) ProtoMessage() {}
+
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{2}
+}
+
+type BackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupResponse) Reset() {
+	*x = BackupResponse{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupResponse) ProtoMessage() {}
+
+func (x *BackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
+func (*BackupResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BackupResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type CreateTokenRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	SecretDigest []byte                 `protobuf:"bytes,1,opt,name=secret_digest,json=secretDigest,proto3" json:"secret_digest,omitempty"`
@@ -233,7 +313,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[2]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +325,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[2]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +338,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{2}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateTokenRequest) GetSecretDigest() []byte {
@@ -298,7 +378,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[3]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +390,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[3]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +403,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{3}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -342,7 +422,7 @@ type ListWorkersRequest struct {
 
 func (x *ListWorkersRequest) Reset() {
 	*x = ListWorkersRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[4]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +434,7 @@ func (x *ListWorkersRequest) String() string {
 func (*ListWorkersRequest) ProtoMessage() {}
 
 func (x *ListWorkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[4]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +447,7 @@ func (x *ListWorkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkersRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkersRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListWorkersRequest) GetPage() []byte {
@@ -387,7 +467,7 @@ type ListWorkersResponse struct {
 
 func (x *ListWorkersResponse) Reset() {
 	*x = ListWorkersResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[5]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +479,7 @@ func (x *ListWorkersResponse) String() string {
 func (*ListWorkersResponse) ProtoMessage() {}
 
 func (x *ListWorkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[5]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +492,7 @@ func (x *ListWorkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkersResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkersResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListWorkersResponse) GetWorkers() []*WorkerStatus {
@@ -444,7 +524,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[6]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +536,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[6]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +549,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WorkerStatus) GetWorker() *Worker {
@@ -509,7 +589,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[7]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +601,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[7]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +614,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListTokensRequest) GetPage() []byte {
@@ -554,7 +634,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[8]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +646,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[8]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +659,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -609,7 +689,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[9]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +701,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[9]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +714,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RevokeTokensRequest) GetWhich() isRevokeTokensRequest_Which {
@@ -687,7 +767,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[10]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +779,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[10]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +792,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 type TakeMeasureRequest struct {
@@ -726,7 +806,7 @@ type TakeMeasureRequest struct {
 
 func (x *TakeMeasureRequest) Reset() {
 	*x = TakeMeasureRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[11]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +818,7 @@ func (x *TakeMeasureRequest) String() string {
 func (*TakeMeasureRequest) ProtoMessage() {}
 
 func (x *TakeMeasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[11]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +831,7 @@ func (x *TakeMeasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeMeasureRequest.ProtoReflect.Descriptor instead.
 func (*TakeMeasureRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TakeMeasureRequest) GetWorker() string {
@@ -777,7 +857,7 @@ type TakeMeasureResponse struct {
 
 func (x *TakeMeasureResponse) Reset() {
 	*x = TakeMeasureResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[12]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +869,7 @@ func (x *TakeMeasureResponse) String() string {
 func (*TakeMeasureResponse) ProtoMessage() {}
 
 func (x *TakeMeasureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[12]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +882,7 @@ func (x *TakeMeasureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeMeasureResponse.ProtoReflect.Descriptor instead.
 func (*TakeMeasureResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TakeMeasureResponse) GetWorker() *Worker {
@@ -821,7 +901,7 @@ type ListOwnersRequest struct {
 
 func (x *ListOwnersRequest) Reset() {
 	*x = ListOwnersRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[13]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +913,7 @@ func (x *ListOwnersRequest) String() string {
 func (*ListOwnersRequest) ProtoMessage() {}
 
 func (x *ListOwnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[13]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +926,7 @@ func (x *ListOwnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwnersRequest.ProtoReflect.Descriptor instead.
 func (*ListOwnersRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListOwnersRequest) GetPage() []byte {
@@ -866,7 +946,7 @@ type ListOwnersResponse struct {
 
 func (x *ListOwnersResponse) Reset() {
 	*x = ListOwnersResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[14]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +958,7 @@ func (x *ListOwnersResponse) String() string {
 func (*ListOwnersResponse) ProtoMessage() {}
 
 func (x *ListOwnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[14]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +971,7 @@ func (x *ListOwnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwnersResponse.ProtoReflect.Descriptor instead.
 func (*ListOwnersResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListOwnersResponse) GetOwners() []*OwnerStatus {
@@ -928,7 +1008,7 @@ type OwnerStatus struct {
 
 func (x *OwnerStatus) Reset() {
 	*x = OwnerStatus{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[15]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1020,7 @@ func (x *OwnerStatus) String() string {
 func (*OwnerStatus) ProtoMessage() {}
 
 func (x *OwnerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[15]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1033,7 @@ func (x *OwnerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerStatus.ProtoReflect.Descriptor instead.
 func (*OwnerStatus) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OwnerStatus) GetOwner() *Owner {
@@ -1026,7 +1106,7 @@ type SetOwnerRequest struct {
 
 func (x *SetOwnerRequest) Reset() {
 	*x = SetOwnerRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[16]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1118,7 @@ func (x *SetOwnerRequest) String() string {
 func (*SetOwnerRequest) ProtoMessage() {}
 
 func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[16]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1131,7 @@ func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*SetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SetOwnerRequest) GetName() string {
@@ -1083,7 +1163,7 @@ type SetOwnerResponse struct {
 
 func (x *SetOwnerResponse) Reset() {
 	*x = SetOwnerResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1175,7 @@ func (x *SetOwnerResponse) String() string {
 func (*SetOwnerResponse) ProtoMessage() {}
 
 func (x *SetOwnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1188,7 @@ func (x *SetOwnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerResponse.ProtoReflect.Descriptor instead.
 func (*SetOwnerResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 var File_twinstep_v1_operator_proto protoreflect.FileDescriptor
@@ -1127,7 +1207,10 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\rmissing_blobs\x18\x06 \x01(\rR\fmissingBlobs\x12\x18\n" +
 	"\aworkers\x18\a \x01(\rR\aworkers\x12\x15\n" +
 	"\x06cpu_ms\x18\b \x01(\x04R\x05cpuMs\x12!\n" +
-	"\fmemory_bytes\x18\t \x01(\x04R\vmemoryBytes\"\xa2\x01\n" +
+	"\fmemory_bytes\x18\t \x01(\x04R\vmemoryBytes\"\x0f\n" +
+	"\rBackupRequest\"$\n" +
+	"\x0eBackupResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xa2\x01\n" +
 	"\x12CreateTokenRequest\x12#\n" +
 	"\rsecret_digest\x18\x01 \x01(\fR\fsecretDigest\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.twinstep.v1.RoleR\x04role\x12\x16\n" +
@@ -1186,10 +1269,11 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NODE_STATE_RECOVERING\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_FOLLOWER\x10\x02\x12\x15\n" +
-	"\x11NODE_STATE_LEADER\x10\x032\x89\x05\n" +
+	"\x11NODE_STATE_LEADER\x10\x032\xce\x05\n" +
 	"\x0fOperatorService\x12D\n" +
 	"\aGetNode\x12\x1b.twinstep.v1.GetNodeRequest\x1a\x1c.twinstep.v1.GetNodeResponse\x12P\n" +
-	"\vCreateToken\x12\x1f.twinstep.v1.CreateTokenRequest\x1a .twinstep.v1.CreateTokenResponse\x12P\n" +
+	"\vCreateToken\x12\x1f.twinstep.v1.CreateTokenRequest\x1a .twinstep.v1.CreateTokenResponse\x12C\n" +
+	"\x06Backup\x12\x1a.twinstep.v1.BackupRequest\x1a\x1b.twinstep.v1.BackupResponse0\x01\x12P\n" +
 	"\vListWorkers\x12\x1f.twinstep.v1.ListWorkersRequest\x1a .twinstep.v1.ListWorkersResponse\x12M\n" +
 	"\n" +
 	"ListTokens\x12\x1e.twinstep.v1.ListTokensRequest\x1a\x1f.twinstep.v1.ListTokensResponse\x12S\n" +
@@ -1212,62 +1296,66 @@ func file_twinstep_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_twinstep_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_twinstep_v1_operator_proto_goTypes = []any{
 	(NodeState)(0),               // 0: twinstep.v1.NodeState
 	(*GetNodeRequest)(nil),       // 1: twinstep.v1.GetNodeRequest
 	(*GetNodeResponse)(nil),      // 2: twinstep.v1.GetNodeResponse
-	(*CreateTokenRequest)(nil),   // 3: twinstep.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),  // 4: twinstep.v1.CreateTokenResponse
-	(*ListWorkersRequest)(nil),   // 5: twinstep.v1.ListWorkersRequest
-	(*ListWorkersResponse)(nil),  // 6: twinstep.v1.ListWorkersResponse
-	(*WorkerStatus)(nil),         // 7: twinstep.v1.WorkerStatus
-	(*ListTokensRequest)(nil),    // 8: twinstep.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),   // 9: twinstep.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),  // 10: twinstep.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil), // 11: twinstep.v1.RevokeTokensResponse
-	(*TakeMeasureRequest)(nil),   // 12: twinstep.v1.TakeMeasureRequest
-	(*TakeMeasureResponse)(nil),  // 13: twinstep.v1.TakeMeasureResponse
-	(*ListOwnersRequest)(nil),    // 14: twinstep.v1.ListOwnersRequest
-	(*ListOwnersResponse)(nil),   // 15: twinstep.v1.ListOwnersResponse
-	(*OwnerStatus)(nil),          // 16: twinstep.v1.OwnerStatus
-	(*SetOwnerRequest)(nil),      // 17: twinstep.v1.SetOwnerRequest
-	(*SetOwnerResponse)(nil),     // 18: twinstep.v1.SetOwnerResponse
-	(Role)(0),                    // 19: twinstep.v1.Role
-	(*Token)(nil),                // 20: twinstep.v1.Token
-	(*Worker)(nil),               // 21: twinstep.v1.Worker
-	(Measure)(0),                 // 22: twinstep.v1.Measure
-	(*Owner)(nil),                // 23: twinstep.v1.Owner
+	(*BackupRequest)(nil),        // 3: twinstep.v1.BackupRequest
+	(*BackupResponse)(nil),       // 4: twinstep.v1.BackupResponse
+	(*CreateTokenRequest)(nil),   // 5: twinstep.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),  // 6: twinstep.v1.CreateTokenResponse
+	(*ListWorkersRequest)(nil),   // 7: twinstep.v1.ListWorkersRequest
+	(*ListWorkersResponse)(nil),  // 8: twinstep.v1.ListWorkersResponse
+	(*WorkerStatus)(nil),         // 9: twinstep.v1.WorkerStatus
+	(*ListTokensRequest)(nil),    // 10: twinstep.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),   // 11: twinstep.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),  // 12: twinstep.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil), // 13: twinstep.v1.RevokeTokensResponse
+	(*TakeMeasureRequest)(nil),   // 14: twinstep.v1.TakeMeasureRequest
+	(*TakeMeasureResponse)(nil),  // 15: twinstep.v1.TakeMeasureResponse
+	(*ListOwnersRequest)(nil),    // 16: twinstep.v1.ListOwnersRequest
+	(*ListOwnersResponse)(nil),   // 17: twinstep.v1.ListOwnersResponse
+	(*OwnerStatus)(nil),          // 18: twinstep.v1.OwnerStatus
+	(*SetOwnerRequest)(nil),      // 19: twinstep.v1.SetOwnerRequest
+	(*SetOwnerResponse)(nil),     // 20: twinstep.v1.SetOwnerResponse
+	(Role)(0),                    // 21: twinstep.v1.Role
+	(*Token)(nil),                // 22: twinstep.v1.Token
+	(*Worker)(nil),               // 23: twinstep.v1.Worker
+	(Measure)(0),                 // 24: twinstep.v1.Measure
+	(*Owner)(nil),                // 25: twinstep.v1.Owner
 }
 var file_twinstep_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: twinstep.v1.GetNodeResponse.state:type_name -> twinstep.v1.NodeState
-	19, // 1: twinstep.v1.CreateTokenRequest.role:type_name -> twinstep.v1.Role
-	20, // 2: twinstep.v1.CreateTokenResponse.token:type_name -> twinstep.v1.Token
-	7,  // 3: twinstep.v1.ListWorkersResponse.workers:type_name -> twinstep.v1.WorkerStatus
-	21, // 4: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
-	20, // 5: twinstep.v1.ListTokensResponse.tokens:type_name -> twinstep.v1.Token
-	22, // 6: twinstep.v1.TakeMeasureRequest.measure:type_name -> twinstep.v1.Measure
-	21, // 7: twinstep.v1.TakeMeasureResponse.worker:type_name -> twinstep.v1.Worker
-	16, // 8: twinstep.v1.ListOwnersResponse.owners:type_name -> twinstep.v1.OwnerStatus
-	23, // 9: twinstep.v1.OwnerStatus.owner:type_name -> twinstep.v1.Owner
+	21, // 1: twinstep.v1.CreateTokenRequest.role:type_name -> twinstep.v1.Role
+	22, // 2: twinstep.v1.CreateTokenResponse.token:type_name -> twinstep.v1.Token
+	9,  // 3: twinstep.v1.ListWorkersResponse.workers:type_name -> twinstep.v1.WorkerStatus
+	23, // 4: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
+	22, // 5: twinstep.v1.ListTokensResponse.tokens:type_name -> twinstep.v1.Token
+	24, // 6: twinstep.v1.TakeMeasureRequest.measure:type_name -> twinstep.v1.Measure
+	23, // 7: twinstep.v1.TakeMeasureResponse.worker:type_name -> twinstep.v1.Worker
+	18, // 8: twinstep.v1.ListOwnersResponse.owners:type_name -> twinstep.v1.OwnerStatus
+	25, // 9: twinstep.v1.OwnerStatus.owner:type_name -> twinstep.v1.Owner
 	1,  // 10: twinstep.v1.OperatorService.GetNode:input_type -> twinstep.v1.GetNodeRequest
-	3,  // 11: twinstep.v1.OperatorService.CreateToken:input_type -> twinstep.v1.CreateTokenRequest
-	5,  // 12: twinstep.v1.OperatorService.ListWorkers:input_type -> twinstep.v1.ListWorkersRequest
-	8,  // 13: twinstep.v1.OperatorService.ListTokens:input_type -> twinstep.v1.ListTokensRequest
-	10, // 14: twinstep.v1.OperatorService.RevokeTokens:input_type -> twinstep.v1.RevokeTokensRequest
-	12, // 15: twinstep.v1.OperatorService.TakeMeasure:input_type -> twinstep.v1.TakeMeasureRequest
-	14, // 16: twinstep.v1.OperatorService.ListOwners:input_type -> twinstep.v1.ListOwnersRequest
-	17, // 17: twinstep.v1.OperatorService.SetOwner:input_type -> twinstep.v1.SetOwnerRequest
-	2,  // 18: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
-	4,  // 19: twinstep.v1.OperatorService.CreateToken:output_type -> twinstep.v1.CreateTokenResponse
-	6,  // 20: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
-	9,  // 21: twinstep.v1.OperatorService.ListTokens:output_type -> twinstep.v1.ListTokensResponse
-	11, // 22: twinstep.v1.OperatorService.RevokeTokens:output_type -> twinstep.v1.RevokeTokensResponse
-	13, // 23: twinstep.v1.OperatorService.TakeMeasure:output_type -> twinstep.v1.TakeMeasureResponse
-	15, // 24: twinstep.v1.OperatorService.ListOwners:output_type -> twinstep.v1.ListOwnersResponse
-	18, // 25: twinstep.v1.OperatorService.SetOwner:output_type -> twinstep.v1.SetOwnerResponse
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
+	5,  // 11: twinstep.v1.OperatorService.CreateToken:input_type -> twinstep.v1.CreateTokenRequest
+	3,  // 12: twinstep.v1.OperatorService.Backup:input_type -> twinstep.v1.BackupRequest
+	7,  // 13: twinstep.v1.OperatorService.ListWorkers:input_type -> twinstep.v1.ListWorkersRequest
+	10, // 14: twinstep.v1.OperatorService.ListTokens:input_type -> twinstep.v1.ListTokensRequest
+	12, // 15: twinstep.v1.OperatorService.RevokeTokens:input_type -> twinstep.v1.RevokeTokensRequest
+	14, // 16: twinstep.v1.OperatorService.TakeMeasure:input_type -> twinstep.v1.TakeMeasureRequest
+	16, // 17: twinstep.v1.OperatorService.ListOwners:input_type -> twinstep.v1.ListOwnersRequest
+	19, // 18: twinstep.v1.OperatorService.SetOwner:input_type -> twinstep.v1.SetOwnerRequest
+	2,  // 19: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
+	6,  // 20: twinstep.v1.OperatorService.CreateToken:output_type -> twinstep.v1.CreateTokenResponse
+	4,  // 21: twinstep.v1.OperatorService.Backup:output_type -> twinstep.v1.BackupResponse
+	8,  // 22: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
+	11, // 23: twinstep.v1.OperatorService.ListTokens:output_type -> twinstep.v1.ListTokensResponse
+	13, // 24: twinstep.v1.OperatorService.RevokeTokens:output_type -> twinstep.v1.RevokeTokensResponse
+	15, // 25: twinstep.v1.OperatorService.TakeMeasure:output_type -> twinstep.v1.TakeMeasureResponse
+	17, // 26: twinstep.v1.OperatorService.ListOwners:output_type -> twinstep.v1.ListOwnersResponse
+	20, // 27: twinstep.v1.OperatorService.SetOwner:output_type -> twinstep.v1.SetOwnerResponse
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1279,18 +1367,18 @@ func file_twinstep_v1_operator_proto_init() {
 		return
 	}
 	file_twinstep_v1_records_proto_init()
-	file_twinstep_v1_operator_proto_msgTypes[9].OneofWrappers = []any{
+	file_twinstep_v1_operator_proto_msgTypes[11].OneofWrappers = []any{
 		(*RevokeTokensRequest_Id)(nil),
 		(*RevokeTokensRequest_Owner)(nil),
 	}
-	file_twinstep_v1_operator_proto_msgTypes[16].OneofWrappers = []any{}
+	file_twinstep_v1_operator_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_operator_proto_rawDesc), len(file_twinstep_v1_operator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

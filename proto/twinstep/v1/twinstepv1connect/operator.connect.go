@@ -38,6 +38,8 @@ const (
 	// OperatorServiceCreateTokenProcedure is the fully-qualified name of the OperatorService's
 	// CreateToken RPC.
 	OperatorServiceCreateTokenProcedure = "/twinstep.v1.OperatorService/CreateToken"
+	// OperatorServiceBackupProcedure is the fully-qualified name of the OperatorService's Backup RPC.
+	OperatorServiceBackupProcedure = "/twinstep.v1.OperatorService/Backup"
 	// OperatorServiceListWorkersProcedure is the fully-qualified name of the OperatorService's
 	// ListWorkers RPC.
 	OperatorServiceListWorkersProcedure = "/twinstep.v1.OperatorService/ListWorkers"
@@ -65,6 +67,9 @@ type OperatorServiceClient interface {
 	// CreateToken registers a secret that the caller drew, so that repeating the
 	// call is harmless. A join token's owner is registered too, if new.
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
+	// Backup sends a tar file, in pieces: the ledger with every write confirmed
+	// before the call, and every blob that it names.
+	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error)
 	ListWorkers(context.Context, *v1.ListWorkersRequest) (*v1.ListWorkersResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// RevokeTokens is for good. Machines that enrolled with a revoked token are
@@ -97,6 +102,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+OperatorServiceCreateTokenProcedure,
 			connect.WithSchema(operatorServiceMethods.ByName("CreateToken")),
+			connect.WithClientOptions(opts...),
+		),
+		backup: connect.NewClient[v1.BackupRequest, v1.BackupResponse](
+			httpClient,
+			baseURL+OperatorServiceBackupProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("Backup")),
 			connect.WithClientOptions(opts...),
 		),
 		listWorkers: connect.NewClient[v1.ListWorkersRequest, v1.ListWorkersResponse](
@@ -142,6 +153,7 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 type operatorServiceClient struct {
 	getNode      *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
 	createToken  *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
+	backup       *connect.Client[v1.BackupRequest, v1.BackupResponse]
 	listWorkers  *connect.Client[v1.ListWorkersRequest, v1.ListWorkersResponse]
 	listTokens   *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
 	revokeTokens *connect.Client[v1.RevokeTokensRequest, v1.RevokeTokensResponse]
@@ -166,6 +178,11 @@ func (c *operatorServiceClient) CreateToken(ctx context.Context, req *v1.CreateT
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// Backup calls twinstep.v1.OperatorService.Backup.
+func (c *operatorServiceClient) Backup(ctx context.Context, req *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error) {
+	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // ListWorkers calls twinstep.v1.OperatorService.ListWorkers.
@@ -229,6 +246,9 @@ type OperatorServiceHandler interface {
 	// CreateToken registers a secret that the caller drew, so that repeating the
 	// call is harmless. A join token's owner is registered too, if new.
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
+	// Backup sends a tar file, in pieces: the ledger with every write confirmed
+	// before the call, and every blob that it names.
+	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error
 	ListWorkers(context.Context, *v1.ListWorkersRequest) (*v1.ListWorkersResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// RevokeTokens is for good. Machines that enrolled with a revoked token are
@@ -257,6 +277,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		OperatorServiceCreateTokenProcedure,
 		svc.CreateToken,
 		connect.WithSchema(operatorServiceMethods.ByName("CreateToken")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceBackupHandler := connect.NewServerStreamHandlerSimple(
+		OperatorServiceBackupProcedure,
+		svc.Backup,
+		connect.WithSchema(operatorServiceMethods.ByName("Backup")),
 		connect.WithHandlerOptions(opts...),
 	)
 	operatorServiceListWorkersHandler := connect.NewUnaryHandlerSimple(
@@ -301,6 +327,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceGetNodeHandler.ServeHTTP(w, r)
 		case OperatorServiceCreateTokenProcedure:
 			operatorServiceCreateTokenHandler.ServeHTTP(w, r)
+		case OperatorServiceBackupProcedure:
+			operatorServiceBackupHandler.ServeHTTP(w, r)
 		case OperatorServiceListWorkersProcedure:
 			operatorServiceListWorkersHandler.ServeHTTP(w, r)
 		case OperatorServiceListTokensProcedure:
@@ -328,6 +356,10 @@ func (UnimplementedOperatorServiceHandler) GetNode(context.Context, *v1.GetNodeR
 
 func (UnimplementedOperatorServiceHandler) CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.CreateToken is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.Backup is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) ListWorkers(context.Context, *v1.ListWorkersRequest) (*v1.ListWorkersResponse, error) {

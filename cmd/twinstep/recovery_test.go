@@ -1,0 +1,289 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/drill/local"
+	"github.com/twinstep/twinstep/internal/drill/promise"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A site is three coordinators and two honest workers, as real processes, and a
+// lab whose record is held against the promises when the test ends.
+type site struct {
+	*local.Cluster
+	t            *testing.T
+	dir          string
+	north, south *local.Process
+	witness      promise.Witness
+	seeds        int
+}
+
+// Outputs of the larger size are blobs.
+const smallSide, blobSide = 4, 64
+
+func newSite(t *testing.T) *site {
+	t.Parallel()
+	s := &site{t: t, dir: t.TempDir()}
+	var err error
+	s.Cluster, err = local.Start(t.Context(), "twinstep", s.dir, 3)
+	s.must(err)
+	t.Cleanup(s.Stop)
+	s.north, s.south = s.hire("north", ""), s.hire("south", "")
+	return s
+}
+
+func (s *site) must(errs ...error) {
+	s.t.Helper()
+	for _, err := range errs {
+		if err != nil {
+			s.t.Fatal(err)
+		}
+	}
+}
+
+func (s *site) hire(name, misbehave string) *local.Process {
+	s.t.Helper()
+	p, err := s.AddWorker(s.t.Context(), local.Worker{Name: name, Owner: name, Misbehave: misbehave})
+	s.must(err, s.Enrolled(s.t.Context()))
+	return p
+}
+
+// twinstep runs a command as the operator, and returns all that it printed.
+func (s *site) twinstep(args ...string) string {
+	s.t.Helper()
+	cmd := exec.CommandContext(s.t.Context(), "twinstep", args...)
+	cmd.Dir, cmd.Env = s.dir, append(os.Environ(), tokenVariable+"="+s.Token)
+	output, err := cmd.CombinedOutput()
+	if err != nil {
+		s.t.Fatalf("twinstep %v: %v\n%s", args, err, output)
+	}
+	return string(output)
+}
+
+func (s *site) submit(w *promise.Witness, name string, jobs, side int) *promise.Batch {
+	s.t.Helper()
+	var sent []promise.Job
+	for i := range jobs {
+		s.seeds++
+		sent = append(sent, promise.Job{Name: fmt.Sprint("j", i), Steps: 100, Input: fmt.Sprintf("nx=%d ny=%[1]d seed=%d wind=100", side, s.seeds)})
+	}
+	b, err := w.Submit(s.t.Context(), s.Client, name, sent)
+	s.must(err)
+	return b
+}
+
+// run takes a new batch to its end, and looks at it.
+func (s *site) run(name string, side int) {
+	s.t.Helper()
+	b := s.submit(&s.witness, name, 4, side)
+	s.await(b)
+	s.must(s.witness.Look(s.t.Context(), s.Client, b))
+}
+
+func (s *site) await(b *promise.Batch) {
+	s.t.Helper()
+	s.must(s.Until(s.t.Context(), b.Name+" to end", func() (bool, error) {
+		now, err := s.Client.Batch(s.t.Context(), b.Name)
+		return err == nil && client.Ended(now) == now.Jobs && now.OpenDisputes == 0, err
+	}))
+}
+
+// committed waits until every job of b has a commitment, and returns their attempts.
+func (s *site) committed(b *promise.Batch) (attempts []uint64) {
+	s.t.Helper()
+	for _, job := range b.Jobs {
+		s.must(s.Until(s.t.Context(), "a commitment", func() (bool, error) {
+			story, err := s.Client.Job(s.t.Context(), b.Name, job.Name)
+			for _, a := range story.GetJob().GetAttempts() {
+				if a.State == pb.AttemptState_ATTEMPT_STATE_COMMITTED {
+					attempts = append(attempts, a.Id)
+					return true, nil
+				}
+			}
+			return false, err
+		}))
+	}
+	return attempts
+}
+
+func (s *site) healthy() {
+	s.t.Helper()
+	_, err := s.Healthy(s.t.Context())
+	s.must(err)
+}
+
+func (s *site) awaitStatus(text string) {
+	s.t.Helper()
+	s.must(s.Until(s.t.Context(), "cluster status to say "+text, func() (bool, error) {
+		return strings.Contains(s.twinstep("cluster", "status"), text), nil
+	}))
+}
+
+func (s *site) checkPromises() {
+	s.t.Helper()
+	for _, b := range s.witness.Record().Batches {
+		s.await(b)
+		s.must(s.witness.Collect(s.t.Context(), s.Client, b))
+	}
+	for _, w := range s.Workers() {
+		misdeeds, err := w.Misdeeds()
+		s.must(err)
+		for _, m := range misdeeds {
+			s.witness.Confess(w.Name, m)
+		}
+	}
+	s.must(promise.Check(s.t.Context(), s.witness.Record()), s.Check())
+}
+
+func TestARestoreBringsBackEveryResultBlobAndPieceOfEvidence(t *testing.T) {
+	s := newSite(t)
+	liar := s.hire("liar", "lie")
+	s.south.Kill() // so that the liar is in the first pair
+	caught := s.submit(&s.witness, "caught", 1, blobSide)
+	s.must(s.Until(t.Context(), "a verdict", func() (bool, error) {
+		err := s.witness.Look(t.Context(), s.Client, caught)
+		return len(caught.Last().Verdicts) > 0, err
+	}))
+	liar.Kill()
+	s.must(s.south.Start())
+	s.await(caught)
+	s.run("large", blobSide)
+	s.run("small", smallSide)
+	if output := s.twinstep("backup", "backup.tar"); !strings.Contains(output, "Saved and checked") || strings.Contains(output, "Warning") {
+		t.Error(output)
+	}
+
+	for _, node := range s.Coordinators {
+		s.must(node.Wipe())
+	}
+	s.twinstep("restore", "backup.tar", "--data", s.Coordinators[1].Disk())
+	for _, node := range s.Coordinators {
+		s.must(node.Start())
+	}
+	s.healthy()
+	s.must(s.Coordinators[1].Wipe()) // the others must have it all by now
+	s.run("after", blobSide)
+	s.checkPromises()
+}
+
+func TestAttemptsThatARestoreNumbersAgainBlameNobody(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		t.Run(fmt.Sprint("worker restarted: ", restarted), func(t *testing.T) {
+			// North alone runs halves of jobs, and must keep their traces.
+			s := newSite(t)
+			s.south.Kill()
+			open := s.submit(&s.witness, "open", 3, smallSide)
+			s.committed(open)
+			s.twinstep("backup", "backup.tar")
+
+			// It frees traces that the backup counts on, and gains others.
+			s.must(s.south.Start())
+			s.await(open)
+			s.south.Kill()
+			lingering := s.committed(s.submit(new(promise.Witness), "forgotten", 8, smallSide))
+			if restarted {
+				s.north.Kill()
+			}
+
+			for _, node := range s.Coordinators {
+				s.must(node.Wipe())
+			}
+			s.twinstep("restore", "backup.tar", "--data", s.Coordinators[0].Disk())
+			for _, node := range s.Coordinators {
+				s.must(node.Start())
+			}
+			other := s.submit(&s.witness, "other", 24, smallSide)
+			if restarted {
+				s.must(s.north.Start())
+			}
+			if reused := s.committed(other); !slices.ContainsFunc(reused, func(id uint64) bool { return slices.Contains(lingering, id) }) {
+				t.Fatalf("none of the attempts %v was among %v, so this shows nothing", lingering, reused)
+			}
+			s.must(s.south.Start())
+			s.checkPromises()
+		})
+	}
+}
+
+func TestADeadMachineIsReplacedAtItsAddressOrAnother(t *testing.T) {
+	s := newSite(t)
+	s.run("before", blobSide)
+	s.must(s.Coordinators[0].Wipe())
+	s.run("without-1", smallSide)
+	s.must(s.Coordinators[0].Start())
+	s.healthy()
+
+	s.must(s.Coordinators[2].Wipe())
+	addresses, err := local.FreeAddresses(1)
+	s.must(err)
+	s.twinstep("cluster", "move", "config", "3", addresses[0])
+	token, err := os.ReadFile(filepath.Join(s.dir, "config", "admin.token"))
+	s.must(err)
+	oldClient := s.Client
+	defer oldClient.Close()
+	s.Token = string(token)
+	s.Client, err = client.New(s.Token)
+	s.must(err, s.Coordinators[2].Start())
+	for i, node := range s.Coordinators[:2] {
+		s.must(node.Restart(), s.Until(t.Context(), node.Name+" to catch up", func() (bool, error) {
+			state := s.Client.Nodes(t.Context())[i].Status.GetState()
+			return state == pb.NodeState_NODE_STATE_FOLLOWER || state == pb.NodeState_NODE_STATE_LEADER, nil
+		}))
+	}
+	s.healthy()
+
+	// Now there is no majority without the new machine. Old tokens, the
+	// workers' included, reach only node 2.
+	s.must(s.Coordinators[0].Wipe())
+	s.Client.Close()
+	s.Client = oldClient
+	s.run("after", blobSide)
+	s.checkPromises()
+}
+
+func TestARestartWaitsForADeadNodeUntilItIsDeclaredLost(t *testing.T) {
+	s := newSite(t)
+	s.run("before", blobSide)
+	s.healthy()
+	s.must(s.Coordinators[2].Wipe())
+	s.run("without-3", blobSide)
+	s.must(s.Coordinators[1].Restart())
+	s.awaitStatus("waiting to hear from node 3")
+
+	s.Coordinators[1].Kill()
+	s.must(s.Coordinators[1].Start("--lost", "3"))
+	s.run("after", smallSide)
+	s.must(s.Coordinators[2].Start())
+	s.healthy()
+	s.checkPromises()
+}
+
+func TestALostMajorityIsRebuiltFromTheSurvivorOnlyOnTheOperatorsWord(t *testing.T) {
+	s := newSite(t)
+	s.run("before", blobSide)
+	// A node that has caught up after a restart is sure to hold every blob.
+	s.must(s.Coordinators[2].Restart())
+	s.healthy()
+
+	lost := s.Coordinators[:2]
+	s.must(lost[0].Wipe(), lost[1].Wipe(), lost[0].Start(), lost[1].Start())
+	s.awaitStatus("waiting to hear from node 1 and node 2")
+
+	for _, node := range s.Coordinators {
+		node.Kill()
+	}
+	for _, node := range s.Coordinators {
+		s.must(node.Start("--lost", "1,2"))
+	}
+	s.healthy()
+	s.run("after", blobSide)
+	s.checkPromises()
+}

@@ -1,0 +1,123 @@
+// Package backup is the format of a cluster's backup: a tar file that can be
+// written and checked as a stream, with no cluster and no room to spare.
+//
+//	ledger/000001 ...  the ledger's image, in parts, since its size is not known ahead
+//	blobs/DIGEST ...   every blob that this very image names
+//	manifest.json      last, so that a file that is cut short has none
+//
+// It holds no key and no secret, but it does hold every input and output.
+package backup
+
+import (
+	"archive/tar"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"hash"
+	"io"
+	"time"
+)
+
+const (
+	ledgerPrefix = "ledger/"
+	blobPrefix   = "blobs/"
+	manifestName = "manifest.json"
+
+	partBytes        = 4 << 20
+	maxManifestBytes = 64 << 10
+)
+
+// A Manifest describes a backup.
+type Manifest struct {
+	// CA is the pin of the cluster's CA.
+	CA string `json:"ca"`
+	// Taken is a moment before the image. What was confirmed by then is in it.
+	Taken time.Time `json:"taken"`
+	// LostBlobs counts the blobs that the ledger names, but no node had.
+	LostBlobs int `json:"lost_blobs"`
+	Contents
+}
+
+// Contents sums up the files before the manifest.
+type Contents struct {
+	LedgerSHA256 string `json:"ledger_sha256"`
+	LedgerBytes  int64  `json:"ledger_bytes"`
+	Blobs        int    `json:"blobs"`
+	BlobBytes    int64  `json:"blob_bytes"`
+}
+
+// A Writer takes the ledger's image through Write, and then the blobs.
+type Writer struct {
+	archive  *tar.Writer
+	contents Contents
+	sum      hash.Hash
+	part     []byte
+	parts    int
+}
+
+// NewWriter returns a writer of a backup to w.
+func NewWriter(w io.Writer) *Writer { return &Writer{archive: tar.NewWriter(w), sum: sha256.New()} }
+
+// Write adds to the ledger's image.
+func (w *Writer) Write(p []byte) (int, error) {
+	w.sum.Write(p)
+	w.contents.LedgerBytes += int64(len(p))
+	if w.part = append(w.part, p...); len(w.part) >= partBytes {
+		return len(p), w.flush()
+	}
+	return len(p), nil
+}
+
+func (w *Writer) flush() error {
+	if len(w.part) == 0 {
+		return nil
+	}
+	w.parts++
+	err := w.file(fmt.Sprintf("%s%06d", ledgerPrefix, w.parts), w.part)
+	w.part = w.part[:0]
+	return err
+}
+
+// Blob adds a blob.
+func (w *Writer) Blob(digest [sha256.Size]byte, size int64, data io.Reader) error {
+	if err := w.flush(); err != nil {
+		return err
+	}
+	if err := w.begin(blobPrefix+hex.EncodeToString(digest[:]), size); err != nil {
+		return err
+	}
+	w.contents.Blobs++
+	w.contents.BlobBytes += size
+	_, err := io.CopyN(w.archive, data, size)
+	return err
+}
+
+// Finish ends the backup with m, whose contents it fills in.
+func (w *Writer) Finish(m Manifest) error {
+	if err := w.flush(); err != nil {
+		return err
+	}
+	m.Contents = w.contents
+	m.LedgerSHA256 = hex.EncodeToString(w.sum.Sum(nil))
+	text, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := w.file(manifestName, text); err != nil {
+		return err
+	}
+	return w.archive.Close()
+}
+
+func (w *Writer) begin(name string, size int64) error {
+	return w.archive.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o600})
+}
+
+func (w *Writer) file(name string, data []byte) error {
+	if err := w.begin(name, int64(len(data))); err != nil {
+		return err
+	}
+	_, err := w.archive.Write(data)
+	return err
+}

@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"archive/tar"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+)
+
+// ErrDamaged means that a file is not a whole and intact backup.
+var ErrDamaged = errors.New("the backup is damaged or cut short")
+
+// Check reads a whole backup, and keeps none of it.
+func Check(r io.Reader) (Manifest, error) {
+	return Read(r, func(io.Reader) error { return nil }, func([sha256.Size]byte, int64, io.Reader) error { return nil })
+}
+
+// Read passes a backup's image to ledger, and then each blob to blob. Unless it
+// returns nil, whatever they were given must be thrown away.
+func Read(r io.Reader, ledger func(io.Reader) error, blob func(digest [sha256.Size]byte, size int64, data io.Reader) error) (Manifest, error) {
+	f := &files{archive: tar.NewReader(r)}
+	f.next()
+
+	var found Contents
+	sum, size, err := pass(parts{f}, ledger)
+	if err != nil {
+		return Manifest{}, f.explain(err)
+	}
+	found.LedgerSHA256, found.LedgerBytes = sum, size
+
+	for ; f.under(blobPrefix); f.next() {
+		name := strings.TrimPrefix(f.header.Name, blobPrefix)
+		digest, err := hex.DecodeString(name)
+		if err != nil || len(digest) != sha256.Size {
+			return Manifest{}, fmt.Errorf("%w: %q is no blob", ErrDamaged, f.header.Name)
+		}
+		sum, size, err := pass(f, func(data io.Reader) error { return blob([sha256.Size]byte(digest), f.header.Size, data) })
+		if err != nil {
+			return Manifest{}, f.explain(err)
+		}
+		if sum != name {
+			return Manifest{}, fmt.Errorf("%w: the blob %s does not match its name", ErrDamaged, name)
+		}
+		found.Blobs++
+		found.BlobBytes += size
+	}
+
+	var m Manifest
+	if !f.under(manifestName) || json.NewDecoder(io.LimitReader(f, maxManifestBytes)).Decode(&m) != nil || m.Contents != found {
+		return Manifest{}, f.explain(fmt.Errorf("%w: it does not end with a manifest of what it holds", ErrDamaged))
+	}
+	return m, nil
+}
+
+// pass lets use read as much of r as it likes, and returns the digest and size of all of r.
+func pass(r io.Reader, use func(io.Reader) error) (digest string, size int64, err error) {
+	sum := sha256.New()
+	counted := &counter{Writer: sum}
+	if err := use(io.TeeReader(r, counted)); err != nil {
+		return "", 0, err
+	}
+	_, err = io.Copy(counted, r)
+	return hex.EncodeToString(sum.Sum(nil)), counted.bytes, err
+}
+
+type counter struct {
+	io.Writer
+	bytes int64
+}
+
+func (c *counter) Write(p []byte) (int, error) {
+	c.bytes += int64(len(p))
+	return c.Writer.Write(p)
+}
+
+// files reads the current file of an archive, and remembers why it cannot go on.
+type files struct {
+	archive *tar.Reader
+	header  *tar.Header
+	err     error
+}
+
+func (f *files) next() { f.header, f.err = f.archive.Next() }
+
+func (f *files) under(prefix string) bool {
+	return f.err == nil && strings.HasPrefix(f.header.Name, prefix)
+}
+
+func (f *files) Read(p []byte) (int, error) {
+	n, err := f.archive.Read(p)
+	if err != nil && err != io.EOF {
+		f.err = err
+	}
+	return n, err
+}
+
+// explain returns the archive's own trouble, if it has any, since err follows from it.
+func (f *files) explain(err error) error {
+	switch f.err {
+	case nil:
+		return err
+	case io.EOF, io.ErrUnexpectedEOF, tar.ErrHeader:
+		return ErrDamaged
+	}
+	return f.err
+}
+
+// parts reads the ledger's parts as one.
+type parts struct{ *files }
+
+func (p parts) Read(b []byte) (int, error) {
+	for p.under(ledgerPrefix) {
+		if n, err := p.files.Read(b); err != io.EOF {
+			return n, err
+		} else if n > 0 {
+			return n, nil
+		}
+		p.next()
+	}
+	return 0, io.EOF
+}
