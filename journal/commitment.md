@@ -7,7 +7,7 @@ A worker must commit to every state, or a fault cannot be named at its step. Wit
 
 Processor time of a committed run, as a multiple of the bare model's. It includes the declared sums, the tree, the
 checkpoints, and writing and deleting a real file. Medians of 12 runs (3 on the largest grid), on an AMD EPYC with AVX-512
-and SHA-NI, with 24 of these running at once on a shared 32-core VM.
+and SHA-NI, with up to 24 of these running at once on a shared 32-core VM.
 
     go test ./internal/trace -run '^$' -bench Commitment -cpu 6 -benchtime 12x
 
@@ -73,7 +73,7 @@ The design had 16 bytes of it. Since no promise rests on a fingerprint, 4 are en
 The time saved between 8 and 4 is within the noise.
 
 A wrong guess: that the hash stalls on the state's header, which the step has just written. Hashing the header last changed
-nothing (1.071 against 1.067, on an otherwise idle core).
+nothing (1.071 against 1.067, by the wall clock on a busy machine).
 
 ## The length of a stretch
 
