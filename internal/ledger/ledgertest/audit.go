@@ -53,7 +53,7 @@ func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.C
 	for _, changed := range changes.Jobs {
 		job := ledger.ReadJob(store, ledger.IDOf(changed))
 		if err := errors.Join(au.checkResult(store, job), au.checkAttempts(l, store, job), checkRounds(job)); err != nil {
-			return fmt.Errorf("job %s: %w", job.Name, err)
+			return fmt.Errorf("%w, in %s", err, Describe(job))
 		}
 	}
 	for _, id := range changes.Workers {
@@ -178,7 +178,7 @@ func checkRounds(job *pb.Job) error {
 // Close checks the books of a ledger whose batches should all have ended.
 func (au *Auditor) Close(l *ledger.Ledger, store ledger.Reader) error {
 	if open := l.OpenJobs(); len(open) > 0 {
-		return fmt.Errorf("promise 4: a job is still open: %v", l.Job(open[0]))
+		return fmt.Errorf("promise 4: a job is still open: %s", Describe(l.Job(open[0])))
 	}
 	for _, b := range ledger.ReadBatches(store, nil) {
 		ended := map[pb.Outcome]uint32{}

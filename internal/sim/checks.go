@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/ledger/ledgertest"
+	"github.com/twinstep/twinstep/internal/worker/agenda"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// The auditor checks the five promises at every entry. The checks here are those
+// that need to see beyond the ledger.
+
+// over reports whether every job has closed, and the fleet has let go of it.
+func (w *world) over() bool {
+	return w.unsubmitted == 0 && w.log.idle && !slices.ContainsFunc(w.workers, func(worker *worker) bool {
+		return len(worker.disk.traces) > 0 && worker.up
+	})
+}
+
+// checkFree objects to a worker freeing a trace that it may yet be asked about.
+func (w *worker) checkFree(id agenda.ID) {
+	freed := w.disk.traces[id]
+	if _, held := w.log.ledger.Attempt(freed.task.Attempt); !held || freed.stopped {
+		return
+	}
+	for other, r := range w.disk.traces {
+		if other != id && r.task.Attempt == freed.task.Attempt {
+			return
+		}
+	}
+	w.fail(fmt.Errorf("%s freed the trace of attempt %d while its job was open", w.name, freed.task.Attempt))
+}
+
+// checkPatience objects to an honest worker being timed out in fair weather.
+func (w *world) checkPatience(changes ledger.Changes) {
+	if !w.weather.fair {
+		return
+	}
+	for _, job := range changes.Jobs {
+		for _, a := range job.Attempts {
+			name := w.log.ledger.Worker(a.Worker).Name
+			if (a.Silent || a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT) && strings.HasPrefix(name, ledgertest.Honest) {
+				w.fail(fmt.Errorf("%s was timed out on attempt %d through no fault of its own", name, a.Id))
+			}
+		}
+	}
+}
+
+func (w *world) checkEnd() {
+	if w.err != nil {
+		return
+	}
+	store := w.log.store
+	w.fail(w.auditor.Close(w.log.ledger, store))
+	for _, n := range w.nodes {
+		reloaded := ledger.Load(n.disk.store)
+		for _, e := range w.log.entries[n.disk.applied:] {
+			reloaded.Apply(n.disk.store, e.Entry)
+		}
+		if !n.disk.store.Equal(store) {
+			w.fail(fmt.Errorf("%s ended with another ledger", n.name))
+		}
+	}
+	w.tally["entries"] = len(w.log.entries)
+	for _, v := range ledger.ReadVerdicts(store, nil, nil) {
+		w.tally[v.Ruling.Kind.String()]++
+	}
+	for _, b := range ledger.ReadBatches(store, nil) {
+		for _, job := range ledger.ReadJobs(store, b, nil) {
+			w.checkJob(b, job)
+		}
+	}
+}
+
+// checkJob objects to a job being given up without need, and counts what it saw.
+func (w *world) checkJob(b *pb.Batch, job *pb.Job) {
+	root, _ := ledgertest.Replay(job.Spec)
+	if job.Result.Outcome == pb.Outcome_OUTCOME_UNRESOLVED && b.Stopped == "" && root != nil {
+		w.fail(fmt.Errorf("job %s was given up: %s", job.Name, job.Result.Reason))
+	}
+	w.tally[job.Result.Outcome.String()]++
+	for _, d := range job.Disputes {
+		w.tally[d.State.String()]++
+	}
+	for _, a := range job.Attempts {
+		w.tally[a.State.String()]++
+		if a.Owner == ledger.Referee {
+			w.tally["trusted replays"]++
+		}
+		if a.CheckFailed {
+			w.tally["failed checks"]++
+		}
+	}
+}

@@ -1,0 +1,251 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/ledger/ledgertest"
+	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/internal/worker/agenda"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A worker gives an agenda its hands, as package worker does.
+type worker struct {
+	process
+	owner    string
+	home     *node // if it is a node's pool for trusted replays
+	slots    int
+	stepTime time.Duration
+	player   ledgertest.Player
+	trick    trick
+	prover   trace.Prover
+
+	disk, backup workerDisk
+	cutUntil     time.Duration // from every node
+	fullUntil    time.Duration // its disk
+
+	agenda *agenda.Agenda
+	stream *stream
+	runs   []*run
+	alarm  alarm
+}
+
+type workerDisk struct {
+	key    ed25519.PrivateKey
+	traces map[agenda.ID]*run
+}
+
+// A run is work in a slot and, once it has finished, a trace.
+type run struct {
+	id         agenda.ID
+	task       *pb.Task
+	tape       trace.MemoryTape
+	commitment *pb.Commitment
+	began      time.Duration
+	takes      time.Duration
+	stopped    bool
+}
+
+func (w *worker) start() {
+	w.tell("%s starts with %d traces", w.name, len(w.disk.traces))
+	w.up, w.stream, w.runs, w.alarm = true, nil, nil, alarm{}
+	w.agenda = agenda.New(agenda.Config{Slots: w.slots, Seed: w.rand.Uint64()})
+	if w.disk.key == nil || w.home != nil {
+		w.disk.key = ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint64(make([]byte, ed25519.SeedSize-8), w.rand.Uint64()))
+	}
+	found := w.disk.traces
+	w.disk.traces = map[agenda.ID]*run{}
+	for _, id := range slices.Sorted(maps.Keys(found)) {
+		r := *found[id]
+		r.commitment = w.commit(&r, r.commitment.Root)
+		w.disk.traces[w.agenda.Found(r.task, r.commitment)] = &r
+	}
+	w.later(w.upTo(100*time.Millisecond), w.dial)
+}
+
+func (w *worker) crash() {
+	w.tell("%s stops", w.name)
+	w.die()
+	if w.stream != nil && w.chance(0.7) {
+		w.stream.hangUpOnNode()
+	}
+	w.stream = nil
+}
+
+func (w *worker) dial() {
+	n := w.home
+	if n == nil {
+		n = pick(w.world, w.nodes...)
+	}
+	if !n.up || !n.inTouch() || w.now < max(w.cutUntil, n.pausedUntil) {
+		w.disconnect()
+		return
+	}
+	if w.stream = n.attend(w); w.stream == nil {
+		enrol := &ledgerpb.Enrol{Owner: w.owner, Name: w.name, Key: w.disk.key.Public().(ed25519.PublicKey)}
+		w.log.propose(n, 0, []*ledgerpb.Command{ledgertest.Command(enrol)}, func(bool) {})
+		w.later(5*w.weather.logLatency, w.disconnect)
+		return
+	}
+	w.agenda.Connected(w.clock())
+	w.act()
+}
+
+func (w *worker) disconnect() {
+	if w.stream != nil {
+		w.stream.hangUpOnNode()
+	}
+	w.stream = nil
+	w.later(w.agenda.Disconnected(w.clock()), w.dial)
+}
+
+// act carries out what the agenda wants now.
+func (w *worker) act() {
+	for _, r := range w.runs {
+		if r.takes > 0 {
+			w.agenda.Progressed(r.id, r.task.Spec.Steps*uint64(min(w.now-r.began, r.takes))/uint64(r.takes))
+		}
+	}
+	actions, wake := w.agenda.Next(w.clock())
+	for _, action := range actions {
+		switch a := action.(type) {
+		case agenda.Run:
+			w.run(a)
+		case agenda.Probe:
+			root, _ := w.prover.Run(context.Background(), ledgertest.JobOf(a.Task), &trace.MemoryTape{}, nil)
+			w.ending(w.upTo(20*time.Millisecond), func() { w.agenda.Probed(a.ID, root) })
+		case agenda.Reply:
+			w.reply(a)
+		case agenda.Stop:
+			w.stop(a.ID)
+		case agenda.Free:
+			w.checkFree(a.Trace)
+			delete(w.disk.traces, a.Trace)
+		case agenda.Send:
+			w.stream.report(w.doctor(a.Report))
+		case agenda.Move:
+			w.disconnect()
+		case agenda.Leave:
+			w.crash()
+			w.after(w.upTo(10*time.Second), w.start)
+			return
+		}
+	}
+	if !wake.IsZero() {
+		w.ringBy(&w.alarm, wake.Sub(w.clock()), w.act)
+	}
+}
+
+// ending tells the agenda, after d, how some work went.
+func (w *worker) ending(d time.Duration, tell func()) {
+	w.later(d, func() {
+		tell()
+		w.act()
+	})
+}
+
+func (w *worker) run(a agenda.Run) {
+	if w.now < w.fullUntil {
+		w.ending(0, func() { w.agenda.Failed(w.clock(), a.ID, "the disk is full", false) })
+		return
+	}
+	r := &run{id: a.ID, task: a.Task, began: w.now}
+	w.runs = append(w.runs, r)
+	root, err := w.prover.Run(context.Background(), ledgertest.JobOf(a.Task), &r.tape, nil)
+	if errors.Is(err, ledgertest.ErrNever) {
+		return
+	}
+	r.takes = time.Duration(a.Task.Spec.Steps) * (w.stepTime + w.upTo(w.stepTime/4))
+	if err != nil {
+		w.ending(r.takes, func() {
+			if w.endRun(r) {
+				w.agenda.Failed(w.clock(), r.id, err.Error(), errors.Is(err, trace.ErrProgram))
+			}
+		})
+		return
+	}
+	r.commitment = &pb.Commitment{Root: root}
+	w.ambush(r)
+	w.ending(r.takes, func() { w.finish(r) })
+}
+
+func (w *worker) finish(r *run) {
+	if w.endRun(r) {
+		r.takes = w.now - r.began
+		r.commitment = w.commit(r, r.commitment.Root)
+		w.disk.traces[r.id] = r
+		w.agenda.Finished(r.id, r.commitment)
+	}
+}
+
+func (w *worker) commit(r *run, root []byte) *pb.Commitment {
+	c := &pb.Commitment{Root: root, RunUs: uint64(r.takes.Microseconds())}
+	trace.SignCommitment(w.disk.key, r.task, c)
+	return c
+}
+
+// endRun frees a run's slot, and reports whether it still had one.
+func (w *worker) endRun(r *run) bool {
+	before := len(w.runs)
+	w.runs = slices.DeleteFunc(w.runs, func(other *run) bool { return other == r })
+	return len(w.runs) < before
+}
+
+// stop cuts a run short, or finds that it is too late to. Other work is brief,
+// and ends by itself.
+func (w *worker) stop(id agenda.ID) {
+	i := slices.IndexFunc(w.runs, func(r *run) bool { return r.id == id })
+	if i < 0 {
+		return
+	}
+	r := w.runs[i]
+	r.stopped = true
+	w.ending(w.upTo(5*time.Millisecond), func() {
+		if r.commitment != nil && w.chance(0.1) {
+			w.finish(r)
+		} else if w.endRun(r) {
+			w.agenda.Stopped(id)
+		}
+	})
+}
+
+func (w *worker) reply(a agenda.Reply) {
+	answer := &pb.Answer{Unavailable: true}
+	if r := w.disk.traces[a.Trace]; r != nil {
+		var err error
+		if answer, _, err = w.prover.Reply(context.Background(), ledgertest.JobOf(a.Task), a.Ask, &r.tape); err != nil {
+			w.ending(time.Minute, func() { w.agenda.Stopped(a.ID) })
+			return
+		}
+	}
+	w.filibuster(answer)
+	trace.SignAnswer(w.disk.key, a.Task, a.Ask, answer)
+	w.ending(w.upTo(10*time.Millisecond), func() { w.agenda.Replied(a.ID, answer, nil) })
+}
+
+// damage returns the disk as a loss of power may leave it: tapes are not synced.
+func (w *worker) damage(d workerDisk) workerDisk {
+	damaged := workerDisk{key: d.key, traces: map[agenda.ID]*run{}}
+	for _, id := range slices.Sorted(maps.Keys(d.traces)) {
+		r := *d.traces[id]
+		data := make([]byte, r.tape.Size())
+		r.tape.ReadAt(data, 0)
+		if at := w.rand.IntN(len(data)); w.chance(0.5) {
+			data = data[:at]
+		} else {
+			copy(data[at:], bytes.Repeat([]byte{0}, 64))
+		}
+		r.tape = trace.MemoryTape{}
+		r.tape.Write(data)
+		damaged.traces[id] = &r
+	}
+	return damaged
+}
