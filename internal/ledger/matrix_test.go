@@ -25,16 +25,27 @@ var (
 // its own, and honest strangers get any more that it takes.
 type match struct {
 	nature  Nature
+	grain   *pb.Grain
 	steps   int
 	players []Player
 	order   uint64 // decides which of the possible moves comes next
+}
+
+// grains are the usual one, which makes these jobs one stretch, and tiny ones
+// with fingerprints as they are and as if any could be forged.
+var grains = []*pb.Grain{nil, {StretchStates: 2, FingerprintBytes: 8}, {StretchStates: 4}}
+
+func (m match) spec() *pb.Spec {
+	spec := Spec(m.nature, uint16(m.order), uint64(m.steps))
+	spec.Grain = m.grain
+	return spec
 }
 
 // play plays a match to its end under the auditor's eye, and returns the job.
 func (m match) play(t *testing.T) *pb.Job {
 	broken := func(err error) { t.Fatalf("%+v: %v", m, err) }
 	table, r := NewTable(broken), rand.New(rand.NewPCG(m.order, 0))
-	table.Do(Command(Stage("job", nil, Spec(m.nature, uint16(m.order), uint64(m.steps)))))
+	table.Do(Command(Stage("job", nil, m.spec())))
 	table.Do(table.Grant(theJob, 0))
 	waiting := m.players
 	recruit := func(owner string) *ledgerpb.Command {
@@ -110,15 +121,17 @@ func playersOf(steps int, seed uint64) (players []Player) {
 	return players
 }
 
-// eachLength runs f in parallel for every step count and both natures. sample
-// says whether to play a match: always in a thorough run, else one time in n.
+// eachLength runs f in parallel for every step count, grain and nature. sample
+// says whether to play a match: always in a thorough run, else once in 2n.
 func eachLength(t *testing.T, f func(t *testing.T, m match, sample func(n int) (order uint64, ok bool))) {
 	for steps := 1; steps <= mostSteps; steps++ {
 		t.Run(fmt.Sprint(steps, " steps"), func(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(uint64(steps), 0))
-			for _, nature := range []Nature{Lasting, Forgetful} {
-				f(t, match{nature: nature, steps: steps}, func(n int) (uint64, bool) { return r.Uint64(), r.IntN(n) == 0 || thorough })
+			sample := func(n int) (uint64, bool) { return r.Uint64(), r.IntN(2*n) == 0 || thorough }
+			for _, grain := range grains {
+				f(t, match{nature: Lasting, grain: grain, steps: steps}, sample)
+				f(t, match{nature: Forgetful, grain: grain, steps: steps}, sample)
 			}
 		})
 	}
@@ -136,7 +149,9 @@ func TestAnHonestWorkerBeatsEveryCheatAtEveryStep(t *testing.T) {
 				if job.Result.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
 					t.Fatalf("%+v: %v", m, job.Result)
 				}
-				if p.Kind == Flip && job.Attempts[0].Verdict+job.Attempts[1].Verdict == 0 {
+				// Only its fingerprint pins down what a machine cannot do again.
+				pinned := m.grain == nil || m.grain.FingerprintBytes > 0
+				if p.Kind == Flip && pinned && job.Attempts[0].Verdict+job.Attempts[1].Verdict == 0 {
 					t.Fatalf("%+v: the flip was not named", m)
 				}
 			}
@@ -173,7 +188,7 @@ func TestAccomplicesCannotOutvoteAnHonestWorker(t *testing.T) {
 				if m.order, ok = sample(m.steps); !ok {
 					continue
 				}
-				root, _ := Replay(Spec(m.nature, uint16(m.order), uint64(m.steps)))
+				root, _ := Replay(m.spec())
 				if job := m.play(t); !bytes.Equal(job.Result.Root, root) {
 					t.Fatalf("%+v: %v", m, job.Result)
 				}
@@ -182,9 +197,7 @@ func TestAccomplicesCannotOutvoteAnHonestWorker(t *testing.T) {
 	})
 }
 
-// In the short jobs above, the stretches that are re-run before acceptance would
-// catch a wrong root by themselves. Here only the rules can.
-func TestAccomplicesCannotOutvoteAnHonestWorkerWhereNoCheckLooks(t *testing.T) {
+func TestAccomplicesCannotOutvoteAnHonestWorkerInALongJob(t *testing.T) {
 	const steps = 3000
 	for order := range uint64(40) {
 		mute, liar := Player{Kind: Mute, Step: steps / 2}, Player{Kind: Lie, Step: steps / 2}

@@ -94,8 +94,9 @@ func (w *world) order(name string) {
 		if w.chance(0.03) {
 			nature = ledgertest.Failing
 		}
-		// Half are long enough for a lie to hide between the stretches that are re-run.
-		specs[i] = ledgertest.Spec(nature, uint16(w.rand.Uint32()), 1+w.rand.Uint64N(40)+pick[uint64](w, 0, 400))
+		specs[i] = ledgertest.Spec(nature, uint16(w.rand.Uint32()), 1+w.rand.Uint64N(pick[uint64](w, 40, 400)))
+		// Short stretches let a lie hide between those that are re-run.
+		specs[i].Grain = pick(w, nil, &pb.Grain{StretchStates: 2, FingerprintBytes: 8}, &pb.Grain{StretchStates: 7}, &pb.Grain{StretchStates: 16, FingerprintBytes: 8})
 	}
 	test, err := desk.NewTest(context.Background(), trace.Honest(ledgertest.Toy{}), specs[0], specs[0].Input.Inline, w.rand)
 	w.fail(err)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/ledger/ledgertest"
 	"github.com/twinstep/twinstep/internal/worker/agenda"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -42,12 +44,49 @@ func (w *world) checkPatience(changes ledger.Changes) {
 	}
 	for _, job := range changes.Jobs {
 		for _, a := range job.Attempts {
-			name := w.log.ledger.Worker(a.Worker).Name
-			if (a.Silent || a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT) && strings.HasPrefix(name, ledgertest.Honest) {
-				w.fail(fmt.Errorf("%s was timed out on attempt %d through no fault of its own", name, a.Id))
+			if (a.Silent || a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT) && w.honest(a.Worker) {
+				w.fail(fmt.Errorf("attempt %d was timed out through no fault of its own, in %s", a.Id, ledgertest.Describe(job)))
 			}
 		}
 	}
+}
+
+// checkPairs extends promise 2 to an honest worker that is still running.
+func (w *world) checkPairs(changes ledger.Changes) {
+	for _, job := range changes.Jobs {
+		if job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED {
+			continue
+		}
+		for _, a := range job.Attempts {
+			if !w.honest(a.Worker) || a.State == ledger.Committed || a.Error != "" || !w.log.running[a.Id] {
+				continue
+			}
+			if root, _ := ledgertest.Replay(job.Spec); !bytes.Equal(root, job.Result.Root) {
+				w.fail(fmt.Errorf("promise 2: a wrong result cut an honest run short, in %s", ledgertest.Describe(job)))
+			}
+		}
+	}
+	for _, job := range changes.Jobs {
+		for _, a := range job.Attempts {
+			w.log.running[a.Id] = a.State == ledger.Granted
+		}
+	}
+}
+
+// checkTests objects to an honest machine being kept busy with admission tests.
+func (w *world) checkTests(p *ledgerpb.Proposal) {
+	const tooMany = 100
+	for _, c := range p.Commands {
+		if id := c.GetTested().GetWorker(); id != 0 && w.honest(id) {
+			if w.log.tests[id]++; w.log.tests[id] == tooMany {
+				w.fail(fmt.Errorf("worker %d is tested over and over", id))
+			}
+		}
+	}
+}
+
+func (w *world) honest(worker uint32) bool {
+	return strings.HasPrefix(w.log.ledger.Worker(worker).Name, ledgertest.Honest)
 }
 
 func (w *world) checkEnd() {

@@ -23,7 +23,9 @@ type log struct {
 	store   ledgertest.Store
 
 	leaderlessAt time.Duration
-	idle         bool // no batch is live
+	running      map[uint64]bool // attempts, as of the entry before
+	tests        map[uint32]int  // sat, by worker
+	idle         bool            // no batch is live
 }
 
 type entry struct {
@@ -33,7 +35,7 @@ type entry struct {
 
 func newLog(w *world) *log {
 	store := ledgertest.Store{}
-	return &log{world: w, store: store, ledger: ledger.Load(store)}
+	return &log{world: w, store: store, ledger: ledger.Load(store), running: map[uint64]bool{}, tests: map[uint32]int{}}
 }
 
 // propose puts commands to the log through a node. It tells that node whether
@@ -77,7 +79,9 @@ func (l *log) append(p *ledgerpb.Proposal) bool {
 		}
 	}
 	l.fail(l.auditor.Check(l.ledger, l.store, changes))
+	l.checkTests(p)
 	l.checkPatience(changes)
+	l.checkPairs(changes)
 	l.idle = len(l.ledger.Batches()) == 0
 	for _, n := range l.nodes {
 		n.follow()
