@@ -106,19 +106,27 @@ func (w *world) order(name string) {
 	if w.chance(0.05) {
 		options.DeadlineAfterMs = 1 + w.rand.Int64N(10_000)
 	}
-	whole := ledgertest.Stage(name, options, specs...)
-	cut := w.rand.IntN(len(specs))
-	parts := []*ledgerpb.Stage{{Batch: whole.Batch, Jobs: whole.Jobs[:cut]}, {Batch: whole.Batch, First: uint32(cut), Jobs: whole.Jobs[cut:]}}
 	w.unsubmitted++
-	w.after(w.upTo(w.weather.lasts/2), func() {
-		w.insist(ledgertest.Command(parts[0]), func() {
-			w.insist(ledgertest.Command(parts[1]), func() {
-				w.unsubmitted--
-				if w.chance(0.05) {
-					stop := &ledgerpb.Stop{Batch: ledger.ReadBatch(w.log.store, name).Id, Reason: "cancelled"}
-					w.after(w.upTo(5*time.Second), func() { w.insist(ledgertest.Command(stop), func() {}) })
-				}
-			})
+	w.after(w.upTo(w.weather.lasts/2), func() { w.submit(ledgertest.Stage(name, options, specs...)) })
+}
+
+// submit stages a batch in two parts, and now and then cancels it.
+func (w *world) submit(whole *ledgerpb.Stage) {
+	cut := w.rand.IntN(len(whole.Jobs))
+	first := &ledgerpb.Stage{Batch: whole.Batch, Jobs: whole.Jobs[:cut]}
+	second := &ledgerpb.Stage{Batch: whole.Batch, First: uint32(cut), Jobs: whole.Jobs[cut:]}
+	w.insist(ledgertest.Command(first), func() {
+		w.insist(ledgertest.Command(second), func() {
+			b := ledger.ReadBatch(w.log.store, whole.Batch.Name)
+			if b == nil { // a leader whose clock is far ahead took it for abandoned
+				w.submit(whole)
+				return
+			}
+			w.unsubmitted--
+			if w.chance(0.05) {
+				stop := ledgertest.Command(&ledgerpb.Stop{Batch: b.Id, Reason: "cancelled"})
+				w.after(w.upTo(5*time.Second), func() { w.insist(stop, func() {}) })
+			}
 		})
 	})
 }

@@ -36,7 +36,7 @@ var faults = []fault{
 	{"replicas stalled", false, func(w *world) { pick(w, w.nodes...).stalledUntil = w.now + w.outage() }},
 	{"workers crashed", false, (*world).crashWorker},
 	{"workers crashed", false, (*world).crashWorker},
-	{"workers paused", false, func(w *world) { pick(w, w.workers...).pausedUntil = w.now + w.outage() }},
+	{"workers paused", false, func(w *world) { pick(w, w.workers...).pause(w.outage()) }},
 	{"workers cut off", false, func(w *world) { pick(w, w.workers...).cutUntil = w.now + w.outage() }},
 	{"disks filled", false, func(w *world) { pick(w, w.workers...).fullUntil = w.now + w.outage() }},
 	{"workers drained", false, (*world).drainWorker},
@@ -113,8 +113,9 @@ func (w *world) crashCluster() {
 
 func (w *world) pauseNode() {
 	if n := pick(w, w.nodes...); n.up {
-		n.pausedUntil = w.now + w.outage()
-		n.replays.pausedUntil = n.pausedUntil
+		d := w.outage()
+		n.pause(d)
+		n.replays.pause(d)
 		if w.log.leader == n {
 			w.log.depose()
 		}

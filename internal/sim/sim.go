@@ -129,6 +129,8 @@ func (p *process) later(d time.Duration, do func()) {
 
 func (p *process) clock() time.Time { return epoch.Add(p.now + p.skew) }
 
+func (p *process) pause(d time.Duration) { p.pausedUntil = max(p.pausedUntil, p.now+d) }
+
 func (p *process) die() { p.up, p.life, p.pausedUntil = false, p.life+1, 0 }
 
 // An alarm is a timer that can be reset.

@@ -34,6 +34,7 @@ type worker struct {
 
 	agenda *agenda.Agenda
 	stream *stream
+	dials  int
 	runs   []*run
 	alarm  alarm
 }
@@ -57,6 +58,7 @@ type run struct {
 func (w *worker) start() {
 	w.tell("%s starts with %d traces", w.name, len(w.disk.traces))
 	w.up, w.stream, w.runs, w.alarm = true, nil, nil, alarm{}
+	w.dials = w.rand.IntN(len(w.nodes))
 	w.agenda = agenda.New(agenda.Config{Slots: w.slots, Seed: w.rand.Uint64()})
 	if w.disk.key == nil || w.home != nil {
 		w.disk.key = ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint64(make([]byte, ed25519.SeedSize-8), w.rand.Uint64()))
@@ -83,7 +85,8 @@ func (w *worker) crash() {
 func (w *worker) dial() {
 	n := w.home
 	if n == nil {
-		n = pick(w.world, w.nodes...)
+		w.dials++
+		n = w.nodes[w.dials%len(w.nodes)]
 	}
 	if !n.up || !n.inTouch() || w.now < max(w.cutUntil, n.pausedUntil) {
 		w.disconnect()
@@ -95,6 +98,7 @@ func (w *worker) dial() {
 		w.later(5*w.weather.logLatency, w.disconnect)
 		return
 	}
+	w.tell("%s attends %s", w.name, n.name)
 	w.agenda.Connected(w.clock())
 	w.act()
 }
@@ -132,6 +136,7 @@ func (w *worker) act() {
 		case agenda.Send:
 			w.stream.report(w.doctor(a.Report))
 		case agenda.Move:
+			w.tell("%s gives up on its node", w.name)
 			w.disconnect()
 		case agenda.Leave:
 			w.crash()
@@ -238,7 +243,7 @@ func (w *worker) damage(d workerDisk) workerDisk {
 		r := *d.traces[id]
 		data := make([]byte, r.tape.Size())
 		r.tape.ReadAt(data, 0)
-		if at := w.rand.IntN(len(data)); w.chance(0.5) {
+		if at := w.rand.IntN(len(data) + 1); w.chance(0.5) {
 			data = data[:at]
 		} else {
 			copy(data[at:], bytes.Repeat([]byte{0}, 64))

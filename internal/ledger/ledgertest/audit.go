@@ -97,7 +97,7 @@ func (au *Auditor) checkAccepted(store ledger.Reader, job *pb.Job) error {
 			continue
 		}
 		honest = honest || au.Deed(a.Id).Honest()
-		if bytes.Equal(a.Root, job.Result.Root) && a.Verdict == 0 {
+		if bytes.Equal(a.Root, job.Result.Root) && au.verdicts[a.Id] == 0 {
 			owners[a.Owner] = true
 		}
 	}
