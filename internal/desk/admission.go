@@ -51,6 +51,10 @@ type examiner struct {
 	afterMs int64 // the worker's last test on that program, when this one was set
 	marked  bool  // and its result is on its way to the log
 	sat     int   // tests so far, so that the next is another
+
+	// When each program's test was last marked here. The ledger has that by the
+	// leader's clock, which may be any distance from this node's.
+	markedAt map[string]time.Time
 }
 
 // examine sets a test if one is due. Otherwise it returns when one will be.
@@ -68,7 +72,7 @@ func (e *examiner) examine(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *
 			continue
 		}
 		admission := w.Admission(test.Probe.Spec.Program)
-		if due := testDue(admission, now); due.After(now) {
+		if due := e.testDue(admission, now); due.After(now) {
 			next = earliest(next, due)
 			continue
 		}
@@ -81,8 +85,11 @@ func (e *examiner) examine(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *
 	return next
 }
 
-func testDue(a *pb.Admission, now time.Time) time.Time {
-	last := time.UnixMilli(a.GetTestedMs())
+func (e *examiner) testDue(a *pb.Admission, now time.Time) time.Time {
+	last, marked := e.markedAt[string(a.GetProgram())]
+	if !marked {
+		last = time.UnixMilli(a.GetTestedMs())
+	}
 	switch {
 	case a == nil || last.After(now.Add(time.Second)): // by some leader's wrong clock
 		return now
@@ -93,7 +100,7 @@ func testDue(a *pb.Admission, now time.Time) time.Time {
 }
 
 // mark returns the result of the test, if it is among these.
-func (e *examiner) mark(worker uint32, results []*pb.ProbeResult) *ledgerpb.Tested {
+func (e *examiner) mark(worker uint32, results []*pb.ProbeResult, now time.Time) *ledgerpb.Tested {
 	if e.test == nil || e.marked {
 		return nil
 	}
@@ -101,7 +108,7 @@ func (e *examiner) mark(worker uint32, results []*pb.ProbeResult) *ledgerpb.Test
 	if i < 0 {
 		return nil
 	}
-	e.marked = true
+	e.marked, e.markedAt[string(e.test.Probe.Spec.Program)] = true, now
 	return &ledgerpb.Tested{
 		Worker: worker, Program: e.test.Probe.Spec.Program, AfterMs: e.afterMs,
 		Passed: bytes.Equal(results[i].Root, e.test.Root),

@@ -60,7 +60,10 @@ type item struct {
 
 // New returns the desk for a worker that has proved that it holds key.
 func New(worker uint32, key ed25519.PublicKey) *Desk {
-	return &Desk{worker: worker, key: key, held: map[uint64]bool{}, inHand: map[item]bool{}, sent: &pb.Orders{}}
+	return &Desk{
+		worker: worker, key: key, held: map[uint64]bool{}, inHand: map[item]bool{}, sent: &pb.Orders{},
+		examiner: examiner{markedAt: map[string]time.Time{}},
+	}
 }
 
 // News is what a report has that the ledger is waiting for.
@@ -127,7 +130,7 @@ func (d *Desk) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News {
 			news.commands = append(news.commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Fail{Fail: fail}})
 		}
 	}
-	if tested := d.mark(d.worker, r.ProbeResults); tested != nil {
+	if tested := d.mark(d.worker, r.ProbeResults, now); tested != nil {
 		news.commands = append(news.commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Tested{Tested: tested}})
 	}
 
