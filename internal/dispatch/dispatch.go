@@ -53,7 +53,7 @@ type Dispatcher struct {
 
 	machines  []*machine               // by worker id, from 1
 	nodeHeard map[uint32]time.Duration // when each node last relayed
-	typical   map[string]float64       // the fleet's median pace, by program
+	typical   map[string]*median       // the fleet's median pace, by program
 	slots     int                      // of present, untrusted machines
 	queued    int                      // attempts granted and not committed
 	hungry    []*machine
@@ -71,7 +71,7 @@ type Dispatcher struct {
 func New(l *ledger.Ledger, patience Patience, seed [32]byte) *Dispatcher {
 	d := &Dispatcher{
 		ledger: l, patience: patience, rand: rand.New(rand.NewChaCha8(seed)),
-		nodeHeard: map[uint32]time.Duration{}, typical: map[string]float64{}, queues: map[uint32]*queue{},
+		nodeHeard: map[uint32]time.Duration{}, typical: map[string]*median{}, queues: map[uint32]*queue{},
 	}
 	for _, id := range l.OpenJobs() {
 		d.staleJobs = append(d.staleJobs, l.Job(id))

@@ -14,6 +14,9 @@ import (
 const (
 	sameOwnerAfter  = 300 * time.Millisecond
 	sameWorkerAfter = 3 * time.Second
+	// Machines that stall are always idle, and would always be first in line.
+	// So each strike against one adds this.
+	strikeWait = 2 * sameWorkerAfter
 )
 
 // A queue is a running batch's supply of work.
@@ -116,14 +119,14 @@ func (d *Dispatcher) serve(store ledger.Reader, queues []*queue, m *machine) boo
 		if q.batch.Audit || q.misses[w.Owner] >= enoughMisses || !slices.ContainsFunc(q.batch.Programs, w.Admitted) {
 			continue
 		}
-		job, urgent := d.offer(store, q, m, w)
-		if job == nil {
+		o := d.offer(store, q, m, w)
+		if o.job == nil {
 			q.misses[w.Owner]++
 			continue
 		}
 		// Start-time fair queueing: a batch saves up no credit while it is idle.
 		d.virtual = max(d.virtual, q.service)
-		q.service = d.virtual + d.grant(job, m, urgent)
+		q.service = d.virtual + d.grant(o, m)
 		for ; i+1 < len(queues) && d.compare(queues[i], queues[i+1]) > 0; i++ {
 			queues[i], queues[i+1] = queues[i+1], queues[i]
 		}
@@ -136,7 +139,7 @@ func (d *Dispatcher) serve(store ledger.Reader, queues []*queue, m *machine) boo
 // over, and its jobs open only as there is room to run them.
 func (d *Dispatcher) serveTrusted(store ledger.Reader, queues []*queue, m *machine, w *ledger.Worker) bool {
 	if job := d.replays.take(d.rand, d.suits(m, w)); job != nil {
-		d.grant(job, m, job.Audited == nil)
+		d.grant(offer{job: job, urgent: job.Audited == nil}, m)
 		return true
 	}
 	const enoughWaiting = 64
@@ -145,18 +148,27 @@ func (d *Dispatcher) serveTrusted(store ledger.Reader, queues []*queue, m *machi
 			continue
 		}
 		if job := d.start(store, q, m, w); job != nil {
-			d.grant(job, m, false)
+			d.grant(offer{job: job}, m)
 			return true
 		}
 	}
 	return false
 }
 
-// offer returns the job of q that m should run next, or nil.
-func (d *Dispatcher) offer(store ledger.Reader, q *queue, m *machine, w *ledger.Worker) (job *pb.Job, urgent bool) {
+// An offer is a job for a machine, with the terms of its Grant.
+type offer struct {
+	job       *pb.Job // nil if there is none
+	urgent    bool
+	straggler uint64
+	replaces  bool
+}
+
+// offer returns the job of q that m should run next.
+func (d *Dispatcher) offer(store ledger.Reader, q *queue, m *machine, w *ledger.Worker) offer {
 	suits := d.suits(m, w)
-	if job := q.repairs.take(d.rand, suits); job != nil {
-		return job, true
+	job := q.repairs.take(d.rand, suits)
+	if job != nil {
+		return offer{job: job, urgent: true}
 	}
 	// The pool is kept stocked: with only the latest job in it, two colluders
 	// could pair up by asking one after the other.
@@ -171,9 +183,9 @@ func (d *Dispatcher) offer(store ledger.Reader, q *queue, m *machine, w *ledger.
 		job = d.start(store, q, m, w)
 	}
 	if job == nil {
-		return d.relieve(q, m, w), true
+		return d.relieve(q, m, w)
 	}
-	return job, q.urgent
+	return offer{job: job, urgent: q.urgent}
 }
 
 // start returns the batch's next job, if m can run it. One that m cannot run is
@@ -193,7 +205,8 @@ func (d *Dispatcher) start(store ledger.Reader, q *queue, m *machine, w *ledger.
 
 func (d *Dispatcher) suits(m *machine, w *ledger.Worker) func(waiting) bool {
 	return func(e waiting) bool {
-		switch waited := d.now - e.since; d.ledger.Kinship(e.job, w, nil) {
+		waited := d.now - e.since - time.Duration(strikes(e.job, w))*strikeWait
+		switch d.ledger.Kinship(e.job, w, nil) {
 		case ledger.Stranger:
 		case ledger.SameOwner:
 			return waited >= sameOwnerAfter && m.fits(w, e.job.Spec)
@@ -202,15 +215,32 @@ func (d *Dispatcher) suits(m *machine, w *ledger.Worker) func(waiting) bool {
 		default:
 			return false
 		}
-		return m.fits(w, e.job.Spec)
+		return waited >= 0 && m.fits(w, e.job.Spec)
 	}
+}
+
+// strikes counts the reasons to think that a job that has timed out would do so
+// again on w.
+func strikes(job *pb.Job, w *ledger.Worker) (n int) {
+	suspect := 0
+	for _, a := range job.Attempts {
+		if timedOut(a) && a.Worker == w.Id {
+			n++
+		}
+		if timedOut(a) && w.Suspect() {
+			suspect = 1
+		}
+	}
+	return n + suspect
 }
 
 // grant plans an attempt and returns its expected run time. The job and the
 // machine are looked at again in the next plan, in case the ledger says no.
-func (d *Dispatcher) grant(job *pb.Job, m *machine, urgent bool) time.Duration {
+func (d *Dispatcher) grant(o offer, m *machine) time.Duration {
+	job := o.job
 	d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{
-		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Attempts)), Worker: m.id, Urgent: urgent,
+		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Attempts)), Worker: m.id,
+		Urgent: o.urgent, Straggler: o.straggler, Replaces: o.replaces,
 	}}})
 	if d.ledger.Job(ledger.IDOf(job)) != nil {
 		d.staleJobs = append(d.staleJobs, job)

@@ -32,6 +32,8 @@ type machine struct {
 	node    uint32 // that it is connected to
 	present bool
 	heardAt time.Duration
+	// It is out of touch through our doing, and has until then to come back.
+	excusedUntil time.Duration
 
 	slots         int
 	maxStateBytes uint64
@@ -68,7 +70,7 @@ type watch struct {
 
 func (d *Dispatcher) machine(id uint32) *machine {
 	for len(d.machines) < int(id) {
-		d.machines = append(d.machines, &machine{id: uint32(len(d.machines) + 1), slots: 1, heardAt: d.now})
+		d.machines = append(d.machines, &machine{id: uint32(len(d.machines) + 1), slots: 1, excusedUntil: findingUs})
 	}
 	return d.machines[id-1]
 }
@@ -102,6 +104,12 @@ func (d *Dispatcher) Hear(node uint32, pulses []*ledgerpb.Pulse) {
 		if p.Gone {
 			m.present = m.present && m.node != node // it may have moved already
 			continue
+		}
+		if d.now < m.excusedUntil {
+			m.excusedUntil = d.now
+			for _, w := range m.watches {
+				w.since = d.now
+			}
 		}
 		m.node, m.present, m.heardAt = node, true, d.now
 		m.slots = int(min(max(p.Capacity.GetSlots(), 1), MaxSlots))

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/ledger"
@@ -28,6 +29,22 @@ func (p *pace) add(ran time.Duration, work float64) {
 	p.ns, p.work = p.ns*kept+float64(ran), p.work*kept+work
 }
 
+// A median is that of the latest samples, which no few machines can move by
+// lying, even if they are the first to speak.
+type median struct {
+	samples [63]float64
+	seen    int
+	value   float64
+}
+
+func (m *median) add(sample float64) {
+	m.samples[m.seen%len(m.samples)] = sample
+	m.seen++
+	sorted, n := m.samples, min(m.seen, len(m.samples))
+	slices.Sort(sorted[:n])
+	m.value = sorted[n/2]
+}
+
 // learnFrom takes in the run times of a job's newly committed attempts.
 func (d *Dispatcher) learnFrom(job *pb.Job) {
 	for _, a := range job.Attempts {
@@ -46,26 +63,21 @@ func (d *Dispatcher) learnFrom(job *pb.Job) {
 			m.paces[program] = p
 		}
 		p.add(time.Duration(max(a.RunUs, 1))*time.Microsecond, Work(job.Spec))
-
-		// Nudging toward each sample finds the median, which no few machines
-		// can move by lying.
-		const nudge = 1.05
-		switch typical, sample := d.typical[program], p.ns/p.work; {
-		case typical == 0:
-			d.typical[program] = sample
-		case sample > typical:
-			d.typical[program] = min(sample, typical*nudge)
-		default:
-			d.typical[program] = max(sample, typical/nudge)
+		if d.typical[program] == nil {
+			d.typical[program] = &median{}
 		}
+		d.typical[program].add(p.ns / p.work)
 	}
 }
 
 // typicalRun returns how long a job takes on the fleet's median machine, if
 // anything has been measured.
 func (d *Dispatcher) typicalRun(spec *pb.Spec) (time.Duration, bool) {
-	typical, known := d.typical[string(spec.Program)]
-	return duration(typical * Work(spec)), known
+	typical := d.typical[string(spec.Program)]
+	if typical == nil {
+		return 0, false
+	}
+	return duration(typical.value * Work(spec)), true
 }
 
 // runTime returns how long a job should take on m. With nothing measured it

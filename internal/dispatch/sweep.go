@@ -13,10 +13,13 @@ const (
 	absentAfter = 15 * time.Second
 	// Several of a node's relays.
 	nodeLostAfter = 2 * time.Second
-	// A new leader times nobody out until workers have had time to find it.
-	settlingIn = 8 * time.Second
+	// How long a worker may take to notice that its node or the leader is gone,
+	// and to find another. An idle one notices only at its next heartbeat.
+	findingUs = 20 * time.Second
 	// One step of a program that has never been timed may take this long.
 	untimedStep = 5 * time.Minute
+	// Without a limit, a dozen stallers in a row could hold a job all night.
+	maxDoublings = 4
 	// The slowest download of an input that is waited for.
 	slowestBytesPerSecond = 256 << 10
 	// The same for an answer's states, and how many times its usual wait an
@@ -46,8 +49,8 @@ func (d *Dispatcher) sweep(queues []*queue) {
 			}
 		}
 		for _, h := range d.forecast(m) {
-			if d.overdue(m.watches[h.Id], d.progressPatience(h)) {
-				d.revoke(h, true)
+			if d.overdue(m, m.watches[h.Id], d.progressPatience(h)) {
+				d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Revoke{Revoke: &ledgerpb.Revoke{Attempt: h.Id}}})
 			} else if q := d.queues[h.Job.Batch]; q != nil && q.batch.Started == q.batch.Jobs && !w.Trusted {
 				tail = append(tail, h)
 			}
@@ -58,28 +61,25 @@ func (d *Dispatcher) sweep(queues []*queue) {
 }
 
 // checkPresence notices a machine that has gone quiet. If its node went quiet
-// too, the fault is ours, and its timeouts start again.
+// too, the fault is ours, and its timeouts wait until it is back.
 func (d *Dispatcher) checkPresence(m *machine) {
 	if !m.present {
 		return
 	}
 	if d.now-d.nodeHeard[m.node] > nodeLostAfter {
-		m.present = false
-		for _, w := range m.watches {
-			w.since = d.now
-		}
+		m.present, m.excusedUntil = false, d.now+findingUs
 	}
 	if d.now-m.heardAt > absentAfter {
 		m.present = false
 	}
 }
 
-func (d *Dispatcher) overdue(w *watch, patience time.Duration) bool {
-	return d.now-w.since > patience && d.now > settlingIn && !d.full()
+func (d *Dispatcher) overdue(m *machine, w *watch, patience time.Duration) bool {
+	return d.now-w.since > patience && d.now >= m.excusedUntil && !d.full()
 }
 
-// progressPatience lets a long run survive its worker's restart, and doubles
-// each time that a job times out, in case the job is to blame.
+// progressPatience lets a long run survive its worker's restart, and doubles the
+// first few times that a job times out, in case the job is to blame.
 func (d *Dispatcher) progressPatience(h ledger.Held) time.Duration {
 	spec := h.Job.Spec
 	patience := d.patience.Progress + time.Duration(spec.Input.GetSize()/slowestBytesPerSecond)*time.Second
@@ -88,13 +88,16 @@ func (d *Dispatcher) progressPatience(h ledger.Held) time.Duration {
 	} else {
 		patience += untimedStep
 	}
+	doublings := 0
 	for _, a := range h.Job.Attempts {
-		if a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT {
-			patience = min(2*patience, longest)
+		if timedOut(a) {
+			doublings++
 		}
 	}
-	return patience
+	return patience << min(doublings, maxDoublings)
 }
+
+func timedOut(a *pb.Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT }
 
 // checkAnswers gives up on questions that have gone unanswered. An answer may
 // mean rebuilding states from a checkpoint, and may wait behind others.
@@ -115,13 +118,9 @@ func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
 		// arrange for that to go on. So there is an end to it.
 		uploading += duration(float64(h.Job.Spec.StateBytes) * 4 / slowestUploadBytesPerSecond * float64(time.Second))
 		spent := d.now-w.began > excusedAnswers*patience+uploading && !d.full()
-		if spent || d.overdue(w, patience) {
+		if spent || d.overdue(m, w, patience) {
 			silence := &ledgerpb.Silence{Attempt: h.Id, Serial: h.Serial}
 			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: silence}})
 		}
 	}
-}
-
-func (d *Dispatcher) revoke(h ledger.Held, timedOut bool) {
-	d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Revoke{Revoke: &ledgerpb.Revoke{Attempt: h.Id, TimedOut: timedOut}}})
 }

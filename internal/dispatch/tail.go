@@ -41,25 +41,21 @@ func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
 	}
 }
 
-// critical reports whether a job would wait for h, given the backups it has.
+// critical reports whether h is the best hope in its race.
 func (d *Dispatcher) critical(h ledger.Held) bool {
-	spare := d.ledger.Needs(h.Job).Spare
-	for _, a := range h.Job.Attempts {
-		if a.State == ledger.Granted && d.watchOf(a).due > d.watchOf(h.Attempt).due {
-			spare--
-		}
-	}
-	return spare <= 0
+	return !slices.ContainsFunc(h.Job.Attempts, func(a *pb.Attempt) bool {
+		return a.State == ledger.Granted && ledger.Race(a) == ledger.Race(h.Attempt) && d.watchOf(a).due < d.watchOf(h.Attempt).due
+	})
 }
 
 func (d *Dispatcher) watchOf(a *pb.Attempt) *watch { return d.watch(d.machine(a.Worker), a.Id) }
 
-// relieve returns a job that m would finish well before a straggler does, or
-// nil. A straggler still in a queue is moved. One that is running is raced, and
-// the ledger cancels the loser.
-func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) *pb.Job {
+// relieve offers a job that m would finish well before a straggler does, if
+// there is one. A straggler still in a queue is moved. One that is running is
+// raced, and the ledger cancels the loser.
+func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) offer {
 	if len(q.late) == 0 || w.Suspect() || m.stale { // stale: it has just been given something
-		return nil
+		return offer{}
 	}
 	wait := d.waitAt(m, w, q)
 	const search = 16
@@ -69,18 +65,21 @@ func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) *pb.Job {
 			continue
 		}
 		straggling := d.watchOf(h.Attempt)
-		theirs, ours := straggling.due-d.now, wait+d.runTime(m, h.Job.Spec)
+		// A machine that claims to be faster than most could otherwise oust any
+		// honest worker that its accomplice is paired with.
+		typical, known := d.typicalRun(h.Job.Spec)
+		if !known && straggling.step > 0 {
+			continue // nothing says that it is slow, and it is not stuck
+		}
+		theirs, ours := straggling.due-d.now, wait+max(typical, d.runTime(m, h.Job.Spec))
 		if straggling.started && theirs < 2*ours+worthRacing || theirs < ours+ours/4+worthMoving {
 			continue
 		}
-		// One owner cannot have two attempts, so its own machine must take over.
-		if !straggling.started || h.Owner == w.Party() {
-			d.revoke(h, false)
-		}
 		q.late = slices.Delete(q.late, i, i+1)
-		return h.Job
+		// One owner cannot have two attempts, so its own machine must take over.
+		return offer{job: h.Job, urgent: true, straggler: h.Id, replaces: !straggling.started || h.Owner == w.Party()}
 	}
-	return nil
+	return offer{}
 }
 
 // waitAt returns how long a job of q would wait at m if it went ahead of other

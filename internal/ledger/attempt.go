@@ -34,18 +34,46 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	}
 	job, w := t.jobs[id], t.Worker(c.Worker)
 	if job == nil || job.Result != nil || len(job.Attempts) != int(c.After) || len(job.Attempts) >= MaxAttempts ||
-		w == nil || !t.MayWork(w) || t.Kinship(job, w, nil) == Barred || job.Audited != nil && !w.Trusted {
+		w == nil || !t.MayWork(w) {
+		return
+	}
+	backs, ok := t.makeRoom(job, w, c)
+	if !ok {
 		return
 	}
 	t.counters.Attempt++
 	a := &pb.Attempt{
-		Id: t.counters.Attempt, Worker: w.Id, Owner: w.Party(), State: Granted, Urgent: c.Urgent, GrantedMs: t.nowMs,
+		Id: t.counters.Attempt, Worker: w.Id, Owner: w.Party(), State: Granted, Urgent: c.Urgent, Backs: backs, GrantedMs: t.nowMs,
 	}
 	job.Attempts = append(job.Attempts, a)
 	t.hold(Held{a, job})
 	t.told.add(w.Id)
 	t.reconsider(job)
 }
+
+// makeRoom reports whether a job has a place for w: one that it lacks, or a
+// straggler's. It returns the race that w then joins.
+func (t *tx) makeRoom(job *pb.Job, w *Worker, c *ledgerpb.Grant) (race uint64, ok bool) {
+	if c.Straggler == 0 {
+		need := t.Needs(job)
+		return 0, (w.Trusted && need.Replay || !w.Trusted && need.Runs > 0) && t.Kinship(job, w, nil) != Barred
+	}
+	straggler, ok := t.running(c.Straggler)
+	var replacing *pb.Attempt
+	if c.Replaces {
+		replacing = straggler.Attempt
+	}
+	if !ok || straggler.Job != job || trusted(straggler.Attempt) != w.Trusted || t.Kinship(job, w, replacing) == Barred {
+		return 0, false
+	}
+	if c.Replaces {
+		t.takeBack(straggler, cancelled)
+	}
+	return Race(straggler.Attempt), true
+}
+
+// Race names the place in a job for which an attempt and its backups compete.
+func Race(a *pb.Attempt) uint64 { return cmp.Or(a.Backs, a.Id) }
 
 // running is the fence: it returns an attempt only if it may still commit.
 func (t *tx) running(id uint64) (Held, bool) {
@@ -65,6 +93,15 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 	}
 	h.State, h.Root, h.EndedMs = Committed, c.Root, t.nowMs
 	h.RunUs = min(c.RunUs, uint64(max(0, t.nowMs-h.GrantedMs)+1)*1000) // no claim can stretch a timeout
+	for _, other := range h.Job.Attempts {
+		// Otherwise a cheat could dawdle until its accomplice is sent to back it
+		// up, and the two would agree while the honest worker is still running.
+		if other.State == Granted && Race(other) == Race(h.Attempt) {
+			t.takeBack(Held{other, h.Job}, cancelled)
+		}
+		// The next check of a root might not look where an earlier one failed.
+		h.CheckFailed = h.CheckFailed || other.CheckFailed && !differ(other, h.Attempt)
+	}
 	t.told.add(h.Worker)
 	t.reconsider(h.Job)
 }
@@ -87,16 +124,10 @@ func (t *tx) fail(c *ledgerpb.Fail) {
 }
 
 func (t *tx) revoke(c *ledgerpb.Revoke) {
-	h, ok := t.running(c.Attempt)
-	if !ok {
-		return
+	if h, ok := t.running(c.Attempt); ok {
+		t.takeBack(h, timedOut)
+		t.suspect(h.Worker, forTimeout)
 	}
-	if !c.TimedOut {
-		t.takeBack(h, cancelled)
-		return
-	}
-	t.takeBack(h, timedOut)
-	t.suspect(h.Worker, forTimeout)
 }
 
 // takeBack ends an attempt that has not committed.

@@ -121,8 +121,6 @@ type Need struct {
 	Runs int
 	// A run on a trusted one.
 	Replay bool
-	// Attempts under way beyond those needed: backups.
-	Spare int
 }
 
 // Needs returns what a job lacks, if every attempt under way goes well. In a
@@ -152,8 +150,13 @@ func (l *Ledger) Needs(job *pb.Job) Need {
 			lacking = 0
 		}
 	}
-	running := count(job.Attempts, func(a *pb.Attempt) bool { return a.State == Granted })
-	return Need{Runs: max(0, lacking-running), Spare: max(0, running-lacking)}
+	races := make([]uint64, 0, 4)
+	for _, a := range job.Attempts {
+		if a.State == Granted && !slices.Contains(races, Race(a)) {
+			races = append(races, Race(a))
+		}
+	}
+	return Need{Runs: max(0, lacking-len(races))}
 }
 
 // Kinship is how close a worker is to a job's earlier attempts.

@@ -83,7 +83,7 @@ func (t *Table) Run(h ledger.Held) *ledgerpb.Command {
 	root, err := t.provers[h.Worker].Run(context.Background(), JobOf(h.Task()), t.tapes[h.Id], nil)
 	switch {
 	case errors.Is(err, ErrNever):
-		return Command(&ledgerpb.Revoke{Attempt: h.Id, TimedOut: true})
+		return Command(&ledgerpb.Revoke{Attempt: h.Id})
 	case err != nil:
 		return Command(&ledgerpb.Fail{Attempt: h.Id, Error: err.Error(), InProgram: errors.Is(err, trace.ErrProgram)})
 	}

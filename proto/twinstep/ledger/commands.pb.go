@@ -1101,8 +1101,12 @@ type Grant struct {
 	// How many attempts the job had when the leader decided.
 	After uint32 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	// Zero only starts the job, so that those behind it can.
-	Worker        uint32 `protobuf:"varint,4,opt,name=worker,proto3" json:"worker,omitempty"`
-	Urgent        bool   `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Worker uint32 `protobuf:"varint,4,opt,name=worker,proto3" json:"worker,omitempty"`
+	Urgent bool   `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// The running attempt that this one is to race, if any.
+	Straggler uint64 `protobuf:"varint,6,opt,name=straggler,proto3" json:"straggler,omitempty"`
+	// The straggler is taken back at once.
+	Replaces      bool `protobuf:"varint,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,12 +1176,24 @@ func (x *Grant) GetUrgent() bool {
 	return false
 }
 
-// Revoke takes back an attempt that has not committed.
+func (x *Grant) GetStraggler() uint64 {
+	if x != nil {
+		return x.Straggler
+	}
+	return 0
+}
+
+func (x *Grant) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
+}
+
+// Revoke takes back an attempt that has made no progress.
 type Revoke struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// It made no progress, as opposed to being wanted elsewhere.
-	TimedOut      bool `protobuf:"varint,2,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1217,13 +1233,6 @@ func (x *Revoke) GetAttempt() uint64 {
 		return x.Attempt
 	}
 	return 0
-}
-
-func (x *Revoke) GetTimedOut() bool {
-	if x != nil {
-		return x.TimedOut
-	}
-	return false
 }
 
 // Silence gives up on an answer.
@@ -1477,16 +1486,17 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bAnswered\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12.\n" +
-	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"y\n" +
+	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"\xb3\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\rR\x05after\x12\x16\n" +
 	"\x06worker\x18\x04 \x01(\rR\x06worker\x12\x16\n" +
-	"\x06urgent\x18\x05 \x01(\bR\x06urgent\"?\n" +
+	"\x06urgent\x18\x05 \x01(\bR\x06urgent\x12\x1c\n" +
+	"\tstraggler\x18\x06 \x01(\x04R\tstraggler\x12\x1a\n" +
+	"\breplaces\x18\a \x01(\bR\breplaces\"\"\n" +
 	"\x06Revoke\x12\x18\n" +
-	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1b\n" +
-	"\ttimed_out\x18\x02 \x01(\bR\btimedOut\";\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\";\n" +
 	"\aSilence\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\"l\n" +
