@@ -154,11 +154,12 @@ func (t *tx) disown(w *Worker) {
 	}
 }
 
-// inherit joins the holds on a name and on its new key.
+// inherit joins the holds on a name and on its new key. A name that no verdict
+// is about is only quarantined.
 func (t *tx) inherit(w *Worker) {
 	if id, ok := t.store.Get(heldKeys.key().bytes(w.Key)); ok && len(w.Key) > 0 && !detained(w) {
-		if earlier := t.Worker(decodeID(id)); detained(earlier) {
-			w.Hold = earlier.Hold
+		if detained(t.Worker(decodeID(id))) {
+			w.Hold = pb.Hold_HOLD_QUARANTINED
 		}
 	} else if detained(w) {
 		t.detain(w, w.Hold)

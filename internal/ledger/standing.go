@@ -146,7 +146,7 @@ func (t *tx) recentlyConvicted(owner *pb.Owner) bool {
 
 // pardon gives a machine a fresh start. Its faults and its drift stay on record.
 func (t *tx) pardon(w *Worker) {
-	if w.Hold == pb.Hold_HOLD_CONVICTED && w.Faults > 0 && w.owner.Convictions > 0 {
+	if w.Hold == pb.Hold_HOLD_CONVICTED && w.owner.Convictions > 0 {
 		w.owner.Convictions--
 		t.dirtyOwners.add(w.owner)
 	}

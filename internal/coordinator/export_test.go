@@ -1,0 +1,8 @@
+package coordinator
+
+const (
+	MaxReportBytes, MaxReportNested = maxReportBytes, maxReportNested
+	StatesPerAnswer                 = statesPerAnswer
+)
+
+var Rules = rules

@@ -1,0 +1,113 @@
+package coordinator_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/referee"
+	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/ocean"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func trueOutput(input string, steps int) []byte {
+	m := must(ocean.Program{}.Start([]byte(input)))
+	defer m.Close()
+	for range steps {
+		must(0, m.Step())
+	}
+	return bytes.Clone(m.State())
+}
+
+func (r *rig) outputs(batch string) map[string][]byte {
+	outputs := map[string][]byte{}
+	for output, err := range r.Outputs(r.ctx, batch) {
+		outputs[must(output, err).Job] = output.Data
+	}
+	return outputs
+}
+
+func TestBlobsCarryAJobThroughADisputeToEvidenceAndAcceptance(t *testing.T) {
+	r := newRig(t, 3)
+	input := "nx=64 ny=64 seed=" + strings.Repeat("0", content.MaxInlineBytes) + "7 wind=100"
+	r.hire("north", "")
+	r.hire("rogue", "lie:step=123")
+	r.submit("night", nil, 300, input)
+	r.until("the liar is named", func() bool { return len(collect(r.Verdicts(r.ctx, ""))) > 0 })
+	r.hire("south", "")
+	must(r.Wait(r.ctx, "night"))
+	if got := r.outputs("night")["j0"]; len(got) <= content.MaxInlineBytes || !bytes.Equal(got, trueOutput(input, 300)) {
+		t.Errorf("the output of %d bytes is wrong, or no blob", len(got))
+	}
+
+	var evidence bytes.Buffer
+	must(0, r.WriteEvidence(r.ctx, &evidence, collect(r.Verdicts(r.ctx, ""))[0].Id))
+	proof := must(referee.VerifyEvidence(r.ctx, &evidence, func([]byte) (program.Program, error) { return ocean.Program{}, nil }))
+	if proof.Owner != "rogue" || proof.Ruling.Step != 123 {
+		t.Errorf("the evidence proves %+v", proof)
+	}
+
+	audit := must(r.Wait(r.ctx, must(r.Audit(r.ctx, &pb.AuditRequest{Owner: "south"})).Name))
+	if audit.Accepted != 1 || audit.Alarms != 0 {
+		t.Errorf("the audit is %v", audit)
+	}
+}
+
+func TestAuditsFindColludersAndATrustedShareStopsThem(t *testing.T) {
+	r := newRig(t, 1)
+	const jobs, steps = 6, 4000
+	var inputs []string
+	for seed := range jobs {
+		inputs = append(inputs, fmt.Sprintf("nx=4 ny=4 seed=%d wind=100", seed))
+	}
+	r.hire("bonnie", "lie:seed=7,step=2000")
+	r.hire("clyde", "lie:seed=7,step=2000")
+	r.submit("open", nil, steps, inputs...)
+	// A sampled stretch refutes one such job in a thousand.
+	r.until("most are accepted", func() bool { return must(r.Batch(r.ctx, "open")).Accepted >= jobs/2 })
+	accepted := must(r.Cancel(r.ctx, "open")).Accepted
+	results := collect(r.Results(r.ctx, "open"))
+
+	audit := func(request *pb.AuditRequest) *pb.Batch {
+		return must(r.Wait(r.ctx, must(r.Audit(r.ctx, request)).Name))
+	}
+	one := results[slices.IndexFunc(results, func(r *pb.JobResult) bool { return r.Result.Root != nil })].Name
+	if b := audit(&pb.AuditRequest{Batch: "open", Job: one}); b.Jobs != 1 || b.Alarms != 1 {
+		t.Errorf("the audit of one job is %v", b)
+	}
+	if b := audit(&pb.AuditRequest{Worker: "bonnie"}); b.Jobs != accepted || b.Alarms != accepted {
+		t.Errorf("the audit of a machine is %v", b)
+	}
+	if n := len(collect(r.Alarms(r.ctx, "open"))); n != int(accepted) || must(r.Batch(r.ctx, "open")).Alarms != accepted {
+		t.Errorf("there are %d alarms on %d wrong results", n, accepted)
+	}
+	if !slices.EqualFunc(results, collect(r.Results(r.ctx, "open")), func(a, b *pb.JobResult) bool { return proto.Equal(a, b) }) {
+		t.Error("an audit changed the results")
+	}
+
+	r.submit("guarded", &pb.BatchOptions{TrustedShare: 1}, steps, inputs...)
+	r.until("a colluder is named", func() bool { return len(collect(r.Verdicts(r.ctx, "guarded"))) > 0 })
+	r.hire("north", "")
+	r.hire("south", "")
+	must(r.Wait(r.ctx, "guarded"))
+	outputs := r.outputs("guarded")
+	for i, input := range inputs {
+		if !bytes.Equal(outputs[fmt.Sprint("j", i)], trueOutput(input, steps)) {
+			t.Errorf("job %d was not accepted with the true output", i)
+		}
+	}
+	if b := audit(&pb.AuditRequest{Batch: "guarded"}); b.Accepted != jobs || b.Alarms != 0 {
+		t.Errorf("the audit of the guarded batch is %v", b)
+	}
+	if _, err := r.Audit(r.ctx, &pb.AuditRequest{Batch: "open", Owner: "north"}); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("auditing an owner where it vouched for nothing got %v", err)
+	}
+}
