@@ -41,7 +41,8 @@ left to `Sweep`. Both rely on the node's own clock not jumping an hour forward i
 **A failed fsync is final; a full disk is not.** After a failed fsync, Linux may drop the pages and report success next time.
 The store acknowledges nothing more, and `Cluster.Run` returns the error. A write that finds the disk full fails alone,
 because any uploader can cause one and must not be able to stop a node that way. Another node's disk trouble is a different
-error (`ErrRemoteDisk`), so that the healthy node is not the one that stops.
+error (`ErrRemoteDisk`), so that the healthy node is not the one that stops. (A later drill added one exception: a node
+stops if it has no room for a blob that the log names. See [drills](drills.md).)
 
 **`Fetch` asks all peers at once**, and downloads from the first that has a copy. Asking in turn would cost 20 s per blob
 while one peer is paused. If that peer stalls, the next one carries on from the same byte.

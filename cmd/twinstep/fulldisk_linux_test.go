@@ -10,70 +10,70 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/twinstep/twinstep/client"
-	"github.com/twinstep/twinstep/internal/coordinator"
-	"github.com/twinstep/twinstep/internal/drill/local"
+	"github.com/twinstep/twinstep/internal/drill/promise"
 )
 
-// onSmallDisk runs a node until it stops, and then again with more room.
+// onSmallDisk runs node 1 with the directory $1 on a disk of $2, until it stops,
+// and then again with more room.
 const onSmallDisk = `
-mount -t tmpfs -o size=3m none disk || exit
+mkdir -p "$1" && mount -t tmpfs -o size="$2" none "$1" || exit
 twinstep coordinator --config config/node-1.conf --data disk
 echo "exit status $?"
-mount -o remount,size=1g disk
+mount -o remount,size=1g "$1"
 exec twinstep coordinator --config config/node-1.conf --data disk`
 
-func TestAFullDiskStopsTheNodeWhichSaysWhyAndLosesNothingConfirmed(t *testing.T) {
-	dir := t.TempDir()
-	if err := exec.Command("unshare", "-rm", "mount", "-t", "tmpfs", "none", dir).Run(); err != nil {
-		t.Skipf("this user cannot mount a small disk: %v", err)
+var stoppedForRoom = regexp.MustCompile(`(?m)^twinstep: node 1 has stopped: [^\\]*disk (is )?full[^\\]*no space left on device\nexit status 1$`)
+
+// shrinkDisk moves node 1 to a small disk, and returns what it has logged since.
+func (s *site) shrinkDisk(dir, size string) (logged func() string) {
+	if err := exec.Command("unshare", "-rm", "mount", "-t", "tmpfs", "none", s.dir).Run(); err != nil {
+		s.t.Skipf("this user cannot mount a small disk: %v", err)
 	}
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	addresses, err := local.FreeAddresses(1)
-	must(err)
-	must(coordinator.Init(filepath.Join(dir, "config"), addresses))
-	must(os.Mkdir(filepath.Join(dir, "disk"), 0o700))
-	log, err := os.Create(filepath.Join(dir, "log"))
-	must(err)
+	s.Coordinators[0].Kill()
+	log, err := os.Create(filepath.Join(s.dir, "log"))
+	s.must(err)
 	defer log.Close()
-	logged := func() string {
+	node := exec.Command("unshare", "-rm", "sh", "-c", onSmallDisk, "sh", dir, size)
+	node.Dir, node.Stdout, node.Stderr, node.SysProcAttr = s.dir, log, log, &syscall.SysProcAttr{Setpgid: true}
+	s.must(node.Start())
+	s.t.Cleanup(func() {
+		syscall.Kill(-node.Process.Pid, syscall.SIGKILL)
+		node.Wait()
+	})
+	s.healthy()
+	return func() string {
 		text, _ := os.ReadFile(log.Name())
 		return string(text)
 	}
-	node := exec.Command("unshare", "-rm", "sh", "-c", onSmallDisk)
-	node.Dir, node.Stdout, node.Stderr, node.SysProcAttr = dir, log, log, &syscall.SysProcAttr{Setpgid: true}
-	must(node.Start())
-	defer node.Wait()
-	defer syscall.Kill(-node.Process.Pid, syscall.SIGKILL)
+}
 
-	token, err := os.ReadFile(filepath.Join(dir, "config", "admin.token"))
-	must(err)
-	c, err := client.New(string(token))
-	must(err)
-	defer c.Close()
-	jobs := make([]client.Job, 2000)
-	for i := range jobs {
-		jobs[i] = client.Job{Name: fmt.Sprint("j", i), Program: "ocean", Steps: 1, Input: fmt.Appendf(nil, "nx=4 ny=4 seed=%d wind=100", i)}
-	}
-	const maxBatches = 100
+func TestAFullDiskStopsTheNodeWhichSaysWhyAndLosesNothingConfirmed(t *testing.T) {
+	s := newSite(t, 1)
+	s.north.Kill()
+	s.south.Kill()
+	logged := s.shrinkDisk("disk", "3m")
+
+	const maxBatches, jobs = 100, 2000
 	confirmed := 0
 	for ; confirmed < maxBatches && !strings.Contains(logged(), "exit status"); confirmed++ {
-		if _, err := c.Submit(t.Context(), fmt.Sprint("b", confirmed), jobs, nil); err != nil {
-			t.Fatalf("%v\n%s", err, logged())
-		}
+		s.submit(new(promise.Witness), fmt.Sprint("b", confirmed), jobs, smallSide)
 	}
-
-	if !regexp.MustCompile(`twinstep: .*disk full.*no space left on device\nexit status 1\n`).MatchString(logged()) || confirmed < 2 {
+	if !stoppedForRoom.MatchString(logged()) || confirmed < 2 {
 		t.Errorf("after %d batches, the log is:\n%s", confirmed, logged())
 	}
 	for i := range confirmed {
-		if b, err := c.Batch(t.Context(), fmt.Sprint("b", i)); err != nil || int(b.Jobs) != len(jobs) {
+		if b, err := s.Client.Batch(t.Context(), fmt.Sprint("b", i)); err != nil || b.Jobs != jobs {
 			t.Errorf("batch %d was confirmed, and now is %v, %v", i, b, err)
 		}
 	}
+}
+
+// The log's files are made ahead of need, so it can go on long after blobs cannot.
+func TestANodeWithRoomForItsLogButNotForBlobsStopsToo(t *testing.T) {
+	s := newSite(t, 3)
+	logged := s.shrinkDisk("disk/blobs", "4k")
+	s.run("large", blobSide)
+	s.must(s.Until(t.Context(), "node 1 to stop", func() (bool, error) { return stoppedForRoom.MatchString(logged()), nil }))
+	s.healthy()
+	s.checkPromises()
 }

@@ -15,7 +15,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A site is three coordinators and two honest workers, as real processes, and a
+// A site is some coordinators and two honest workers, as real processes, and a
 // lab whose record is held against the promises when the test ends.
 type site struct {
 	*local.Cluster
@@ -29,11 +29,11 @@ type site struct {
 // Outputs of the larger size are blobs.
 const smallSide, blobSide = 4, 64
 
-func newSite(t *testing.T) *site {
+func newSite(t *testing.T, nodes int) *site {
 	t.Parallel()
 	s := &site{t: t, dir: t.TempDir()}
 	var err error
-	s.Cluster, err = local.Start(t.Context(), "twinstep", s.dir, 3)
+	s.Cluster, err = local.Start(t.Context(), "twinstep", s.dir, nodes)
 	s.must(err)
 	t.Cleanup(s.Stop)
 	s.north, s.south = s.hire("north", ""), s.hire("south", "")
@@ -144,7 +144,7 @@ func (s *site) checkPromises() {
 }
 
 func TestARestoreBringsBackEveryResultBlobAndPieceOfEvidence(t *testing.T) {
-	s := newSite(t)
+	s := newSite(t, 3)
 	liar := s.hire("liar", "lie")
 	s.south.Kill() // so that the liar is in the first pair
 	caught := s.submit(&s.witness, "caught", 1, blobSide)
@@ -178,7 +178,7 @@ func TestAttemptsThatARestoreNumbersAgainBlameNobody(t *testing.T) {
 	for _, restarted := range []bool{false, true} {
 		t.Run(fmt.Sprint("worker restarted: ", restarted), func(t *testing.T) {
 			// North alone runs halves of jobs, and must keep their traces.
-			s := newSite(t)
+			s := newSite(t, 3)
 			s.south.Kill()
 			open := s.submit(&s.witness, "open", 3, smallSide)
 			s.committed(open)
@@ -214,7 +214,7 @@ func TestAttemptsThatARestoreNumbersAgainBlameNobody(t *testing.T) {
 }
 
 func TestADeadMachineIsReplacedAtItsAddressOrAnother(t *testing.T) {
-	s := newSite(t)
+	s := newSite(t, 3)
 	s.run("before", blobSide)
 	s.must(s.Coordinators[0].Wipe())
 	s.run("without-1", smallSide)
@@ -250,7 +250,7 @@ func TestADeadMachineIsReplacedAtItsAddressOrAnother(t *testing.T) {
 }
 
 func TestARestartWaitsForADeadNodeUntilItIsDeclaredLost(t *testing.T) {
-	s := newSite(t)
+	s := newSite(t, 3)
 	s.run("before", blobSide)
 	s.healthy()
 	s.must(s.Coordinators[2].Wipe())
@@ -267,7 +267,7 @@ func TestARestartWaitsForADeadNodeUntilItIsDeclaredLost(t *testing.T) {
 }
 
 func TestALostMajorityIsRebuiltFromTheSurvivorOnlyOnTheOperatorsWord(t *testing.T) {
-	s := newSite(t)
+	s := newSite(t, 3)
 	s.run("before", blobSide)
 	// A node that has caught up after a restart is sure to hold every blob.
 	s.must(s.Coordinators[2].Restart())

@@ -1,17 +1,21 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
 	repairers      = 8 // fetches at once
 	minRepairDelay = 200 * time.Millisecond
 	maxRepairDelay = 30 * time.Second
+	// A disk may be full only of an upload that is about to be dropped.
+	fullPatience = time.Second
 
 	// forgetGrace protects a blob between its Spread and the entry that names
 	// it. An entry that drops the same bytes, for an older batch, may come first.
@@ -89,35 +93,38 @@ func (c *Cluster) Missing() int {
 
 // Run fetches wanted blobs until ctx ends, and then returns nil. If an fsync
 // fails anywhere in the store, it returns that [ErrDisk]: the node should stop,
-// since it will acknowledge nothing more.
+// since it will acknowledge nothing more. So it should after an [ErrFull], which
+// means that there is no room for a blob that the log names.
 func (c *Cluster) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.store.healthy, cancel)()
-	var running sync.WaitGroup
+	running, ctx := errgroup.WithContext(ctx)
 	for range repairers {
-		running.Go(func() {
+		running.Go(func() error {
 			for ctx.Err() == nil {
-				if !c.repairNext(ctx) {
+				if tried, err := c.repairNext(ctx); err != nil {
+					return err
+				} else if !tried {
 					select {
 					case <-c.wake:
 					case <-ctx.Done():
 					}
 				}
 			}
+			return nil
 		})
 	}
-	running.Wait()
-	return context.Cause(c.store.healthy)
+	return cmp.Or(running.Wait(), context.Cause(c.store.healthy))
 }
 
 // repairNext tries the first want that is due, and reports whether there was one.
-func (c *Cluster) repairNext(ctx context.Context) bool {
+func (c *Cluster) repairNext(ctx context.Context) (tried bool, fatal error) {
 	fetching, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w := c.take(cancel)
 	if w == nil {
-		return false
+		return false, nil
 	}
 	err := c.Fetch(fetching, w.digest, w.size)
 
@@ -127,6 +134,8 @@ func (c *Cluster) repairNext(ctx context.Context) bool {
 	case c.wants[w.digest] != w || ctx.Err() != nil:
 	case err == nil || !w.named && errors.Is(err, ErrMissing):
 		delete(c.wants, w.digest)
+	case w.named && errors.Is(err, ErrFull) && w.delay > fullPatience:
+		return true, err
 	default:
 		time.AfterFunc(jitter(w.delay), func() {
 			c.mu.Lock()
@@ -138,7 +147,7 @@ func (c *Cluster) repairNext(ctx context.Context) bool {
 		}
 		w.delay = min(2*w.delay, maxRepairDelay)
 	}
-	return true
+	return true, nil
 }
 
 func (c *Cluster) take(cancel context.CancelFunc) *want {

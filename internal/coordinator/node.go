@@ -10,6 +10,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -106,7 +107,11 @@ func Run(ctx context.Context, cfg *Config, dataDir string, log *slog.Logger) err
 	for _, loop := range []func(context.Context){n.drainOutbox, n.relayPulses, n.dispatch, n.setTests, n.sweepBlobs} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
-	return errors.Join(group.Wait(), n.replica.Close())
+	// After a failure, closing only repeats it.
+	if err := cmp.Or(group.Wait(), n.replica.Close()); err != nil {
+		return fmt.Errorf("node %d has stopped: %w", cfg.Node, err)
+	}
+	return nil
 }
 
 // Compression costs more than it saves on hashes and floats.
@@ -169,7 +174,7 @@ func (n *node) watch(ctx context.Context) error {
 	missing, fetchedAt, touchedAt := 0, time.Now(), time.Now()
 	for sleep(ctx, 50*time.Millisecond) {
 		if err := n.replica.Err(); err != nil {
-			return fmt.Errorf("node %d has stopped: %w", n.cfg.Node, err)
+			return err
 		}
 		status := n.replica.Status()
 		if status.InTouch {
