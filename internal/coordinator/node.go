@@ -143,6 +143,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, config *tls.Con
 	outer := http.NewServeMux()
 	outer.Handle("/", slowest.Responses(n.guard(mux)))
 	outer.Handle(blob.PathPrefix, slowest.Responses(n.blobHandler()))
+	outer.Handle(profilePrefix, n.profiles())
 
 	var requests inFlight
 	server := &http.Server{
