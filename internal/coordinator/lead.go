@@ -67,15 +67,15 @@ func (n *node) dispatch(ctx context.Context) {
 		var plan []*ledgerpb.Command
 		term, _ := n.leading(func(d *dispatch.Dispatcher, r ledger.Reader) {
 			plan = d.Plan(r, began.Sub(last), began.UnixMilli())
+			n.replica.SetCommitGap(d.Tempo())
 		})
 		last = began
 		if len(plan) == 0 {
-			sleep(ctx, proposalGap/4)
+			sleep(ctx, 5*time.Millisecond)
 			continue
 		}
 		if err := n.propose(ctx, term, plan...); err != nil {
 			n.log.Warn("a plan may not have been logged", "error", err)
 		}
-		sleep(ctx, proposalGap-time.Since(began))
 	}
 }

@@ -173,7 +173,7 @@ func (n *node) watch(ctx context.Context) error {
 	// An election is no reason to move ten thousand workers.
 	const outOfTouchPatience = 2 * time.Second
 	missing, fetchedAt, touchedAt := 0, time.Now(), time.Now()
-	for sleep(ctx, 50*time.Millisecond) {
+	for sleep(ctx, 100*time.Millisecond) {
 		if err := n.replica.Err(); err != nil {
 			return err
 		}

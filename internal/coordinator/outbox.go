@@ -11,14 +11,11 @@ import (
 )
 
 const (
-	// An entry of the log costs far more than a command in it, so a busy node
-	// proposes no more often than this.
-	proposalGap = 20 * time.Millisecond
-
 	// Well below the replica's limit, so that one more command always fits.
 	proposalBytes = 1 << 20
 
 	proposeTimeout = 10 * time.Second
+	proposeRetry   = 20 * time.Millisecond
 )
 
 // The outbox holds workers' news until it is in the log. It needs no bound of
@@ -50,18 +47,18 @@ func (o *outbox) take() []*ledgerpb.Command {
 	return commands
 }
 
+// drainOutbox has one proposal on its way at a time, so news gathers at whatever
+// tempo the leader commits.
 func (n *node) drainOutbox(ctx context.Context) {
 	for n.outbox.bell.wait(ctx, time.Hour) {
-		began := time.Now()
 		for commands := n.outbox.take(); len(commands) > 0 && ctx.Err() == nil; {
 			count := fitting(commands)
 			if err := n.propose(ctx, 0, commands[:count]...); err != nil {
-				sleep(ctx, proposalGap) // it may have been logged; twice does no harm
+				sleep(ctx, proposeRetry) // it may have been logged; twice does no harm
 				continue
 			}
 			commands = commands[count:]
 		}
-		sleep(ctx, proposalGap-time.Since(began))
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	relayGap     = 50 * time.Millisecond
+	relayGap     = 100 * time.Millisecond
 	relayAtLeast = 400 * time.Millisecond
 	relayTimeout = 2 * time.Second
 )

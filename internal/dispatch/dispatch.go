@@ -34,7 +34,7 @@ var DefaultPatience = Patience{Progress: 10 * time.Second, Answer: 5 * time.Seco
 const (
 	// MaxTick is the most that one Plan advances the dispatcher's clock. If the
 	// leader is paused or overloaded, its timeouts slow down with it.
-	MaxTick = 100 * time.Millisecond
+	MaxTick = 200 * time.Millisecond
 
 	// maxCommands bounds a plan, and so an entry of the log.
 	maxCommands = 2048
@@ -50,6 +50,7 @@ type Dispatcher struct {
 	rand     *rand.Rand
 	now      time.Duration // since this leader took over, less its own pauses
 	sweptAt  time.Duration
+	rushedAt time.Duration // when someone was last found waiting for the log
 
 	machines  []*machine               // by worker id, from 1
 	nodeHeard map[uint32]time.Duration // when each node last relayed
@@ -108,6 +109,7 @@ func (d *Dispatcher) Plan(store ledger.Reader, elapsed time.Duration, wallMs int
 	}
 	d.staleMachines = d.staleMachines[:0]
 
+	d.noteRush(queues)
 	d.feed(store, queues)
 	return d.plan
 }

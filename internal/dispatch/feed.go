@@ -247,6 +247,9 @@ func (d *Dispatcher) grant(o offer, m *machine) time.Duration {
 	}
 	d.markStale(m)
 	run := d.runTime(m, job.Spec)
+	if w := d.ledger.Worker(m.id); m.queued < m.slots && !w.Suspect() && !w.Trusted {
+		d.rushedAt = d.now // a slot is idle until this is logged
+	}
 	d.queued++
 	m.queued++
 	m.cover += min(run, lead)

@@ -163,7 +163,7 @@ var testTLS = sync.OnceValue(func() *tls.Config {
 func (c *testCluster) open(number int, adjust func(*Config)) error {
 	n := c.nodes[number]
 	log := slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", number)
-	cfg := Config{Cluster: "test", Node: number, Peers: n.peers, Dir: "data", ServerTLS: testTLS(), ClientTLS: testTLS(), Log: log, CommitGap: time.Millisecond}
+	cfg := Config{Cluster: "test", Node: number, Peers: n.peers, Dir: "data", ServerTLS: testTLS(), ClientTLS: testTLS(), Log: log}
 	adjust(&cfg)
 	tuning, listener := c.tuning, c.listen()
 	tuning.listen = func(string) (net.Listener, error) { return listener, nil }

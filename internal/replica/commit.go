@@ -12,7 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/replica/store"
 )
 
-// A group this large is worth its fsync, and does not wait for Config.CommitGap.
+// A group this large is worth its fsync, and does not wait for the commit gap.
 const (
 	fullGroupEntries = 64
 	fullGroupBytes   = 256 << 10
@@ -35,6 +35,12 @@ type groups struct {
 	open     *group
 	lastLeft time.Time
 }
+
+// SetCommitGap sets the least time between two small group commits while this
+// node leads. A commit costs the cluster about as much for one proposal as for
+// fifty, so this trades latency under load for CPU. A proposal after a quiet
+// spell never waits.
+func (r *Replica) SetCommitGap(gap time.Duration) { r.commitGap.Store(int64(gap)) }
 
 // commit logs proposals, if this node leads, and waits until it has applied them.
 func (r *Replica) commit(ctx context.Context, data [][]byte) ([]outcome, error) {
@@ -67,7 +73,7 @@ func (r *Replica) log(ctx context.Context, entries []raft.Log) ([]outcome, error
 	case <-ctx.Done():
 		return nil, errNotLeader
 	}
-	g, offset := e.join(entries, r.cfg.CommitGap)
+	g, offset := e.join(entries, time.Duration(r.commitGap.Load()))
 	select {
 	case <-g.done:
 		return g.outcomes[offset : offset+len(entries)], g.err

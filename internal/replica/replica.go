@@ -42,11 +42,6 @@ type Config struct {
 	ServerTLS, ClientTLS *tls.Config // mutual TLS that admits only this cluster's nodes
 	Log                  *slog.Logger
 
-	// CommitGap is the least time between two small group commits. A commit costs
-	// the cluster about as much for one proposal as for fifty, so this trades
-	// latency under load for CPU. A proposal after a quiet spell never waits.
-	CommitGap time.Duration
-
 	// Override lists the nodes whose disks the operator declares gone for good.
 	// This start does not wait for their word, and accepts that writes which
 	// only they held are lost. Never leave it in a configuration.
@@ -100,6 +95,7 @@ type Replica struct {
 	observed   wakeup // Raft's state or leader has changed
 	bereaved   wakeup // the leader may be gone
 
+	commitGap  atomic.Int64 // a time.Duration
 	proposals  chan *proposal
 	committing chan struct{} // a place for each batch that this node has in the log as leader
 	readIndex  shared[store.Position]
