@@ -12,7 +12,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-const beat = dispatch.MaxTick
+const beat = 100 * time.Millisecond
 
 // A shift is a dispatcher over one-slot machines that take a beat for each run.
 type shift struct {
