@@ -78,6 +78,7 @@ func New(token string) (*Client, error) {
 			address: address, url: url, web: web,
 			LabServiceClient:      twinstepv1connect.NewLabServiceClient(web, url, options),
 			OperatorServiceClient: twinstepv1connect.NewOperatorServiceClient(web, url, options),
+			OverviewServiceClient: twinstepv1connect.NewOverviewServiceClient(web, url, options),
 		})
 	}
 	// Otherwise node 1 would serve everyone, and its silence delay everyone.
@@ -95,6 +96,7 @@ type node struct {
 	web     *http.Client
 	twinstepv1connect.LabServiceClient
 	twinstepv1connect.OperatorServiceClient
+	twinstepv1connect.OverviewServiceClient
 }
 
 // bearer sends requests with the token's secret.

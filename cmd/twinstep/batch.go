@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,20 +101,24 @@ func submitFile(ctx context.Context, c *client.Client, path, name string, option
 func statusCommand(a *app) *cobra.Command {
 	return a.listing(&cobra.Command{
 		Use:   "status [BATCH]",
-		Short: "Show how far each batch is",
+		Short: "Show how far each batch is, and what holds it up",
 		Example: `  twinstep status
   twinstep status mon --json | jq .accepted`,
 		Args:              arguments("[BATCH]"),
 		ValidArgsFunction: a.completeBatch,
 	}, func(ctx context.Context, c *client.Client, args []string) error {
+		waits, err := c.Waits(ctx)
+		if err != nil {
+			return err
+		}
 		if len(args) == 0 {
-			return batchView.print(a, c.Batches(ctx))
+			return explainedBatches(waits).print(a, c.Batches(ctx))
 		}
 		b, err := c.Batch(ctx, args[0])
 		if err != nil {
 			return err
 		}
-		return batchView.print(a, these(b))
+		return explainedBatches(waits).print(a, these(b))
 	})
 }
 
@@ -223,34 +228,40 @@ func batchState(b *pb.Batch) string {
 	return "running"
 }
 
-var batchView = view[*pb.Batch]{
-	none:    "There are no batches yet. `twinstep submit --help` shows how to make one.",
-	headers: []string{"BATCH", "STATE", "ENDED", "JOBS", "ACCEPTED", "BOTH-WRONG", "UNRESOLVED", "DISPUTES", "TIME", "REASON"},
-	cells: func(b *pb.Batch) []any {
-		until := b.EndedMs
-		if until == 0 {
-			until = time.Now().UnixMilli()
-		}
-		return []any{b.Name, coloured(batchState(b)), cell{text: fmt.Sprintf("%d%%", percent(b)), right: true},
-			b.Jobs, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, between(b.SubmittedMs, until), b.Stopped}
-	},
-	json: func(b *pb.Batch) any {
-		return struct {
-			Batch        string `json:"batch"`
-			State        string `json:"state"`
-			Jobs         uint32 `json:"jobs"`
-			Started      uint32 `json:"started"`
-			Accepted     uint32 `json:"accepted"`
-			BothWrong    uint32 `json:"both_wrong"`
-			Unresolved   uint32 `json:"unresolved"`
-			OpenDisputes uint32 `json:"open_disputes"`
-			Alarms       uint32 `json:"alarms"`
-			Audit        bool   `json:"audit,omitempty"`
-			Priority     int32  `json:"priority"`
-			SubmittedMs  int64  `json:"submitted_ms"`
-			EndedMs      int64  `json:"ended_ms,omitempty"`
-			Reason       string `json:"reason,omitempty"`
-		}{b.Name, batchState(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.Alarms, b.Audit,
-			b.GetOptions().GetPriority(), b.SubmittedMs, b.EndedMs, b.Stopped}
-	},
+var batchView = explainedBatches(nil)
+
+// explainedBatches also says what each batch waits for.
+func explainedBatches(waits map[string]string) view[*pb.Batch] {
+	return view[*pb.Batch]{
+		none:    "There are no batches yet. `twinstep submit --help` shows how to make one.",
+		headers: []string{"BATCH", "STATE", "ENDED", "JOBS", "ACCEPTED", "BOTH-WRONG", "UNRESOLVED", "DISPUTES", "TIME", "REASON"},
+		cells: func(b *pb.Batch) []any {
+			until := b.EndedMs
+			if until == 0 {
+				until = time.Now().UnixMilli()
+			}
+			return []any{b.Name, coloured(batchState(b)), cell{text: fmt.Sprintf("%d%%", percent(b)), right: true},
+				b.Jobs, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, between(b.SubmittedMs, until), cmp.Or(b.Stopped, waits[b.Name])}
+		},
+		json: func(b *pb.Batch) any {
+			return struct {
+				Batch        string `json:"batch"`
+				State        string `json:"state"`
+				Jobs         uint32 `json:"jobs"`
+				Started      uint32 `json:"started"`
+				Accepted     uint32 `json:"accepted"`
+				BothWrong    uint32 `json:"both_wrong"`
+				Unresolved   uint32 `json:"unresolved"`
+				OpenDisputes uint32 `json:"open_disputes"`
+				Alarms       uint32 `json:"alarms"`
+				Audit        bool   `json:"audit,omitempty"`
+				Priority     int32  `json:"priority"`
+				SubmittedMs  int64  `json:"submitted_ms"`
+				EndedMs      int64  `json:"ended_ms,omitempty"`
+				Reason       string `json:"reason,omitempty"`
+				Waiting      string `json:"waiting,omitempty"`
+			}{b.Name, batchState(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.Alarms, b.Audit,
+				b.GetOptions().GetPriority(), b.SubmittedMs, b.EndedMs, b.Stopped, waits[b.Name]}
+		},
+	}
 }

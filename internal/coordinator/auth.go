@@ -59,11 +59,18 @@ var rules = map[string]rule{
 	api.OperatorServiceListOwnersProcedure:   mayRead,
 	api.OperatorServiceSetOwnerProcedure:     mayOperate,
 
+	api.OverviewServiceListWaitsProcedure:    mayRead,
+	api.OverviewServiceFindBatchesProcedure:  mayRead,
+	api.OverviewServiceFindAlarmsProcedure:   mayRead,
+	api.OverviewServiceFindJobsProcedure:     mayRead,
+	api.OverviewServiceFindVerdictsProcedure: mayRead,
+
 	api.FleetServiceEnrolProcedure:  {roles: []pb.Role{pb.Role_ROLE_JOIN}},
 	api.FleetServiceAttendProcedure: {worker: true},
 
 	ledgerpbconnect.PeerServiceRelayProcedure:       {node: true},
 	ledgerpbconnect.PeerServiceListPresentProcedure: {node: true},
+	ledgerpbconnect.PeerServiceListWaitsProcedure:   {node: true},
 }
 
 // A caller has a token or a certificate.

@@ -132,6 +132,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, config *tls.Con
 	labPath, labHandler := twinstepv1connect.NewLabServiceHandler(lab{n}, small)
 	handle(labPath, labHandler)
 	handle(twinstepv1connect.NewOperatorServiceHandler(operator{n}, small))
+	handle(twinstepv1connect.NewOverviewServiceHandler(overview{n}, small))
 	handle(twinstepv1connect.NewFleetServiceHandler(fleet{n}, small))
 	_, submit := twinstepv1connect.NewLabServiceHandler(lab{n}, limit.Messages(maxSubmitBytes, maxSubmitNested))
 	mux.Handle(twinstepv1connect.LabServiceSubmitProcedure, n.inTurn(slowest.Requests(submit)))

@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/dispatch"
 	"github.com/twinstep/twinstep/internal/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 const (
@@ -73,6 +74,7 @@ func (n *node) relayPulses(ctx context.Context) {
 type leader interface {
 	Relay(context.Context, *ledgerpb.RelayRequest) (*ledgerpb.RelayResponse, error)
 	ListPresent(context.Context, *ledgerpb.ListPresentRequest) (*ledgerpb.ListPresentResponse, error)
+	ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error)
 }
 
 func (n *node) peerAt(id int) leader {

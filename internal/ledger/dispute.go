@@ -60,6 +60,7 @@ func (t *tx) openDisputes(job *pb.Job) {
 				d := &pb.Dispute{Left: a.Id, Right: b.Id, State: pb.DisputeState_DISPUTE_STATE_OPEN}
 				job.Disputes = append(job.Disputes, d)
 				t.countDisputes(job, +1)
+				t.indexDispute(job)
 				t.playRound(d, referee.Opening(job.Spec))
 				break
 			}
@@ -187,6 +188,7 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 	}
 	t.counters.Verdict++
 	h.Verdict, h.VerdictKind = t.counters.Verdict, ruling.Kind
+	t.indexVerdict(h)
 	w := t.Worker(h.Worker)
 	if isFault(ruling) {
 		put(t.store, evidence.key().u64(h.Verdict), ruling.Evidence)

@@ -276,6 +276,7 @@ func (t *tx) end(job *pb.Job, result *pb.Result) {
 		b.Unresolved++
 	}
 	t.tally(b)
+	t.indexOutcome(b.Batch, job)
 	if b.Failed >= hopelessFailures && b.Accepted == 0 {
 		t.stop(b, fmt.Sprintf("the batch was stopped because its first %d jobs all failed", b.Failed))
 	}

@@ -53,6 +53,12 @@ const (
 	heldKeys    table = 'k' // key → the worker that was convicted or quarantined with it
 	vouchedIn   table = 'V' // worker, batch, if it vouched for a job there
 	alarms      table = '!' // batch, index → Alarm
+
+	// The indexes of index.go.
+	milestones  table = 'm' // batch, jobs ended → Milestone
+	disputed    table = 'D' // batch, index
+	notAccepted table = 'N' // batch, index
+	newVerdicts table = 'R' // batch or 0, worker or 0, inverted verdict → batch
 )
 
 type key []byte

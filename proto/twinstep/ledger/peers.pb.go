@@ -276,7 +276,7 @@ var File_twinstep_ledger_peers_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/peers.proto\x12\x0ftwinstep.ledger\x1a\x17twinstep/v1/fleet.proto\"R\n" +
+	"\x1btwinstep/ledger/peers.proto\x12\x0ftwinstep.ledger\x1a\x17twinstep/v1/fleet.proto\x1a\x1atwinstep/v1/overview.proto\"R\n" +
 	"\fRelayRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12.\n" +
 	"\x06pulses\x18\x02 \x03(\v2\x16.twinstep.ledger.PulseR\x06pulses\"\x0f\n" +
@@ -293,10 +293,11 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\n" +
 	"SlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\xaf\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\xfb\x01\n" +
 	"\vPeerService\x12F\n" +
 	"\x05Relay\x12\x1d.twinstep.ledger.RelayRequest\x1a\x1e.twinstep.ledger.RelayResponse\x12X\n" +
-	"\vListPresent\x12#.twinstep.ledger.ListPresentRequest\x1a$.twinstep.ledger.ListPresentResponseB=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
+	"\vListPresent\x12#.twinstep.ledger.ListPresentRequest\x1a$.twinstep.ledger.ListPresentResponse\x12J\n" +
+	"\tListWaits\x12\x1d.twinstep.v1.ListWaitsRequest\x1a\x1e.twinstep.v1.ListWaitsResponseB=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
 
 var (
 	file_twinstep_ledger_peers_proto_rawDescOnce sync.Once
@@ -312,14 +313,16 @@ func file_twinstep_ledger_peers_proto_rawDescGZIP() []byte {
 
 var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_twinstep_ledger_peers_proto_goTypes = []any{
-	(*RelayRequest)(nil),        // 0: twinstep.ledger.RelayRequest
-	(*RelayResponse)(nil),       // 1: twinstep.ledger.RelayResponse
-	(*Pulse)(nil),               // 2: twinstep.ledger.Pulse
-	(*ListPresentRequest)(nil),  // 3: twinstep.ledger.ListPresentRequest
-	(*ListPresentResponse)(nil), // 4: twinstep.ledger.ListPresentResponse
-	nil,                         // 5: twinstep.ledger.ListPresentResponse.SlotsEntry
-	(*v1.Capacity)(nil),         // 6: twinstep.v1.Capacity
-	(*v1.Progress)(nil),         // 7: twinstep.v1.Progress
+	(*RelayRequest)(nil),         // 0: twinstep.ledger.RelayRequest
+	(*RelayResponse)(nil),        // 1: twinstep.ledger.RelayResponse
+	(*Pulse)(nil),                // 2: twinstep.ledger.Pulse
+	(*ListPresentRequest)(nil),   // 3: twinstep.ledger.ListPresentRequest
+	(*ListPresentResponse)(nil),  // 4: twinstep.ledger.ListPresentResponse
+	nil,                          // 5: twinstep.ledger.ListPresentResponse.SlotsEntry
+	(*v1.Capacity)(nil),          // 6: twinstep.v1.Capacity
+	(*v1.Progress)(nil),          // 7: twinstep.v1.Progress
+	(*v1.ListWaitsRequest)(nil),  // 8: twinstep.v1.ListWaitsRequest
+	(*v1.ListWaitsResponse)(nil), // 9: twinstep.v1.ListWaitsResponse
 }
 var file_twinstep_ledger_peers_proto_depIdxs = []int32{
 	2, // 0: twinstep.ledger.RelayRequest.pulses:type_name -> twinstep.ledger.Pulse
@@ -328,10 +331,12 @@ var file_twinstep_ledger_peers_proto_depIdxs = []int32{
 	5, // 3: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
 	0, // 4: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
 	3, // 5: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
-	1, // 6: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
-	4, // 7: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
+	8, // 6: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	1, // 7: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
+	4, // 8: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
+	9, // 9: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
 	4, // [4:4] is the sub-list for extension extendee
 	0, // [0:4] is the sub-list for field type_name

@@ -9,6 +9,7 @@ import (
 	context "context"
 	errors "errors"
 	ledger "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	v1 "github.com/twinstep/twinstep/proto/twinstep/v1"
 	http "net/http"
 	strings "strings"
 )
@@ -37,12 +38,15 @@ const (
 	PeerServiceRelayProcedure = "/twinstep.ledger.PeerService/Relay"
 	// PeerServiceListPresentProcedure is the fully-qualified name of the PeerService's ListPresent RPC.
 	PeerServiceListPresentProcedure = "/twinstep.ledger.PeerService/ListPresent"
+	// PeerServiceListWaitsProcedure is the fully-qualified name of the PeerService's ListWaits RPC.
+	PeerServiceListWaitsProcedure = "/twinstep.ledger.PeerService/ListWaits"
 )
 
 // PeerServiceClient is a client for the twinstep.ledger.PeerService service.
 type PeerServiceClient interface {
 	Relay(context.Context, *ledger.RelayRequest) (*ledger.RelayResponse, error)
 	ListPresent(context.Context, *ledger.ListPresentRequest) (*ledger.ListPresentResponse, error)
+	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
 }
 
 // NewPeerServiceClient constructs a client for the twinstep.ledger.PeerService service. By default,
@@ -68,6 +72,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ListPresent")),
 			connect.WithClientOptions(opts...),
 		),
+		listWaits: connect.NewClient[v1.ListWaitsRequest, v1.ListWaitsResponse](
+			httpClient,
+			baseURL+PeerServiceListWaitsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ListWaits")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -75,6 +85,7 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 type peerServiceClient struct {
 	relay       *connect.Client[ledger.RelayRequest, ledger.RelayResponse]
 	listPresent *connect.Client[ledger.ListPresentRequest, ledger.ListPresentResponse]
+	listWaits   *connect.Client[v1.ListWaitsRequest, v1.ListWaitsResponse]
 }
 
 // Relay calls twinstep.ledger.PeerService.Relay.
@@ -95,10 +106,20 @@ func (c *peerServiceClient) ListPresent(ctx context.Context, req *ledger.ListPre
 	return nil, err
 }
 
+// ListWaits calls twinstep.ledger.PeerService.ListWaits.
+func (c *peerServiceClient) ListWaits(ctx context.Context, req *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error) {
+	response, err := c.listWaits.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PeerServiceHandler is an implementation of the twinstep.ledger.PeerService service.
 type PeerServiceHandler interface {
 	Relay(context.Context, *ledger.RelayRequest) (*ledger.RelayResponse, error)
 	ListPresent(context.Context, *ledger.ListPresentRequest) (*ledger.ListPresentResponse, error)
+	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
 }
 
 // NewPeerServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -120,12 +141,20 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ListPresent")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceListWaitsHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceListWaitsProcedure,
+		svc.ListWaits,
+		connect.WithSchema(peerServiceMethods.ByName("ListWaits")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/twinstep.ledger.PeerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PeerServiceRelayProcedure:
 			peerServiceRelayHandler.ServeHTTP(w, r)
 		case PeerServiceListPresentProcedure:
 			peerServiceListPresentHandler.ServeHTTP(w, r)
+		case PeerServiceListWaitsProcedure:
+			peerServiceListWaitsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -141,4 +170,8 @@ func (UnimplementedPeerServiceHandler) Relay(context.Context, *ledger.RelayReque
 
 func (UnimplementedPeerServiceHandler) ListPresent(context.Context, *ledger.ListPresentRequest) (*ledger.ListPresentResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.ledger.PeerService.ListPresent is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.ledger.PeerService.ListWaits is not implemented"))
 }

@@ -1,0 +1,33 @@
+package client
+
+import (
+	"context"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Waits returns, by batch, why each running batch that is held up is so.
+func (c *Client) Waits(ctx context.Context) (map[string]string, error) {
+	r, err := read(ctx, c, (*node).ListWaits, &pb.ListWaitsRequest{})
+	return r.GetReasons(), err
+}
+
+// FindBatches returns one short page of batches, newest first, with their pace.
+func (c *Client) FindBatches(ctx context.Context, request *pb.FindBatchesRequest) (*pb.FindBatchesResponse, error) {
+	return read(ctx, c, (*node).FindBatches, request)
+}
+
+// FindJobs returns one short page of a batch's jobs, by filter or by name.
+func (c *Client) FindJobs(ctx context.Context, request *pb.FindJobsRequest) (*pb.FindJobsResponse, error) {
+	return read(ctx, c, (*node).FindJobs, request)
+}
+
+// FindVerdicts returns one short page of verdicts, newest first.
+func (c *Client) FindVerdicts(ctx context.Context, request *pb.FindVerdictsRequest) (*pb.FindVerdictsResponse, error) {
+	return read(ctx, c, (*node).FindVerdicts, request)
+}
+
+// FindAlarms returns one short page of alarms.
+func (c *Client) FindAlarms(ctx context.Context, request *pb.FindAlarmsRequest) (*pb.FindAlarmsResponse, error) {
+	return read(ctx, c, (*node).FindAlarms, request)
+}
