@@ -17,7 +17,10 @@ import (
 func init() { register(forAnyone, demoCommand) }
 
 func demoCommand(*app) *cobra.Command {
-	var steps uint64
+	var (
+		steps uint64
+		stay  bool
+	)
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Run a small night with cheats in it, on this machine",
@@ -39,15 +42,17 @@ claim, and cleans up. It takes less than a minute on two cores.`,
 			defer stop()
 
 			began := time.Now()
-			err = demo.Run(ctx, binary, steps, &narrator{})
+			err = demo.Run(ctx, binary, steps, stay, &narrator{})
 			eraseProgress()
 			if err == nil {
-				fmt.Printf("\nDone in %s, with nothing left behind. `twinstep init --help` starts a cluster of your own.\n", brief(time.Since(began)))
+				fmt.Printf("\nDone in %s, with nothing left behind.\n", brief(time.Since(began)))
+				fmt.Println("`twinstep demo --stay` leaves the dashboard up. `twinstep init --help` starts a cluster of your own.")
 			}
 			return err
 		},
 	}
 	command.Flags().Uint64Var(&steps, "steps", 60_000, "the length of each run")
+	command.Flags().BoolVar(&stay, "stay", false, "keep the cluster and its dashboard up afterwards, until interrupted")
 	return command
 }
 

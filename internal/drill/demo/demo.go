@@ -12,12 +12,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/drill/local"
+	"github.com/twinstep/twinstep/internal/web"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -56,10 +58,11 @@ var fleet = []machine{
 }
 
 type demo struct {
-	tell    Narrator
-	cluster *local.Cluster
-	workers map[string]*local.Process
-	jobs    []client.Job
+	tell      Narrator
+	cluster   *local.Cluster
+	dashboard *web.Dashboard
+	workers   map[string]*local.Process
+	jobs      []client.Job
 
 	// What the lab takes home.
 	outputs  map[string][]byte
@@ -67,14 +70,15 @@ type demo struct {
 }
 
 // Run plays the demo with processes of binary, on jobs of so many steps. When it
-// returns, for whatever reason, those processes and their files are gone.
-func Run(ctx context.Context, binary string, steps uint64, tell Narrator) (err error) {
+// returns, for whatever reason, those processes and their files are gone. If stay
+// is set, it keeps the cluster and its dashboard up until ctx ends.
+func Run(ctx context.Context, binary string, steps uint64, stay bool, tell Narrator) (err error) {
 	dir, err := os.MkdirTemp("", "twinstep-demo-")
 	if err != nil {
 		return err
 	}
 	defer func() {
-		if ctx.Err() != nil {
+		if err != nil && ctx.Err() != nil {
 			err = ctx.Err() // whatever else went wrong followed from that
 		}
 		err = errors.Join(err, os.RemoveAll(dir))
@@ -91,11 +95,40 @@ func Run(ctx context.Context, binary string, steps uint64, tell Narrator) (err e
 		return err
 	}
 	defer d.cluster.Stop()
+	if d.dashboard, err = web.Listen(d.cluster.Client, 0); err != nil {
+		return err
+	}
+	serving, stopServing := context.WithCancel(ctx)
+	defer stopServing()
+	go d.dashboard.Serve(serving)
+
 	for _, scene := range []func(context.Context) error{d.hire, d.night, d.judge, d.prove, d.replay} {
 		if err := scene(ctx); err != nil {
 			return err
 		}
 	}
+	if stay {
+		return d.linger(ctx, filepath.Join(dir, "config", "admin.token"))
+	}
+	return nil
+}
+
+// linger brings the cluster back from its disks, for the viewer to explore.
+func (d *demo) linger(ctx context.Context, tokenFile string) error {
+	d.tell.Scene("The morning after")
+	for _, p := range slices.Concat(d.cluster.Coordinators, d.cluster.Workers()) {
+		if err := p.Start(); err != nil {
+			return err
+		}
+	}
+	if _, err := d.cluster.Healthy(ctx); err != nil {
+		return err
+	}
+	d.tell.Say("The cluster is up again, from its disks. To submit jobs of your own:")
+	d.tell.Say("  export TWINSTEP_TOKEN=$(cat %s)", tokenFile)
+	d.tell.Say("The dashboard is at %s", d.dashboard.Link())
+	d.tell.Say("Press Ctrl-C to end it all.")
+	<-ctx.Done()
 	return nil
 }
 
@@ -117,6 +150,7 @@ func (d *demo) hire(ctx context.Context) error {
 		return err
 	}
 	d.tell.Say("%d coordinators and %d workers are up, each a process of its own.", nodes, len(fleet))
+	d.tell.Say("Watch them at %s", d.dashboard.Link())
 	d.tell.Table([]string{"WORKER", "OWNER", "WHAT THE COORDINATORS DO NOT KNOW"}, rows)
 	return nil
 }

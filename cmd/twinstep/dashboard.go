@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/web"
+)
+
+func init() { register(forLab, dashboardCommand) }
+
+func dashboardCommand(a *app) *cobra.Command {
+	var (
+		port uint16
+		open bool
+	)
+	command := &cobra.Command{
+		Use:   "dashboard",
+		Short: "Watch batches, disputes and the fleet in a browser",
+		Long: `Serves the dashboard on this machine until it is interrupted, and prints its link.
+On a desktop it opens the link as well.
+
+The token stays in this process. The link can only read, works only from this
+machine, and dies with the command.`,
+		Example: `  twinstep dashboard
+  ssh -t -L 7480:localhost:7480 login-node twinstep dashboard --port 7480`,
+		Args: arguments(),
+	}
+	command.Flags().Uint16Var(&port, "port", 0, "listen on this `PORT` of 127.0.0.1 (default: any free one)")
+	command.Flags().BoolVar(&open, "open", true, "open a browser, when run from a terminal on a desktop")
+
+	return a.remote(command, func(ctx context.Context, c *client.Client, _ []string) error {
+		// A refused token is better told here. An outage is what the page is for.
+		if nodes := c.Nodes(ctx); !slices.ContainsFunc(nodes, func(n client.Node) bool { return !errors.Is(n.Err, client.ErrDenied) }) {
+			return nodes[0].Err
+		}
+		c.Delayed = nil
+		dashboard, err := web.Listen(c, port)
+		if err != nil {
+			return err
+		}
+		ctx, stop := interruptible(ctx)
+		defer stop()
+		fmt.Println(dashboard.Link())
+		note("The dashboard is up at that link. Press Ctrl-C to stop it.")
+		if browser := desktopBrowser(); open && browser != nil && isTerminal(os.Stdout) {
+			go exec.Command(browser[0], append(browser[1:], dashboard.OneTimeLink())...).Run() // if it fails, there is the link
+		}
+		return dashboard.Serve(ctx)
+	})
+}
+
+// desktopBrowser returns the command that opens a link, or nil if nobody would see it.
+func desktopBrowser() []string {
+	switch {
+	case os.Getenv("SSH_CONNECTION") != "":
+		return nil
+	case runtime.GOOS == "darwin":
+		return []string{"open"}
+	case runtime.GOOS == "windows":
+		return []string{"rundll32", "url.dll,FileProtocolHandler"}
+	case os.Getenv("DISPLAY") != "" || os.Getenv("WAYLAND_DISPLAY") != "":
+		return []string{"xdg-open"}
+	}
+	return nil
+}

@@ -1,0 +1,125 @@
+// All batches, and one batch with its jobs.
+
+import { get } from "../api.js";
+import { h } from "../dom.js";
+import { address, badge, card, figure, finder, heading, link, notice, pager, table, tiles } from "../parts.js";
+import { clock, count, duration, number, percent, rate, sentence } from "../words.js";
+import { jobState } from "./job.js";
+
+const ended = (b) => b.accepted + b.bothWrong + b.unresolved;
+
+const share = (b) => `${Math.floor((100 * ended(b)) / b.jobs)}%`;
+
+async function find(query) {
+  const { found, waits } = await get("batches", query);
+  const reasons = new Map(Object.entries(waits ?? {}));
+  return { nextPage: found.nextPage, all: found.batches.map(({ batch, pace }) => ({ ...batch, pace, wait: reasons.get(batch.name) })) };
+}
+
+function state(b) {
+  if (b.alarms) return "alarm";
+  if (b.accepted === b.jobs) return "done";
+  if (b.stopped) return "stopped";
+  if (b.endedMs) return "incomplete";
+  if (b.wait) return "waiting";
+  return b.started ? "running" : "queued";
+}
+
+function progress(b) {
+  const parts = { good: b.accepted, bad: b.bothWrong, warn: b.unresolved, busy: b.started - ended(b) };
+  return h(".progress", { role: "img", "aria-label": `${share(b)} ended` },
+    Object.entries(parts).map(([tone, n]) => n > 0 && h("i", { tone, style: { width: percent(n / b.jobs) } })));
+}
+
+// ceiling returns a round number, in the unit that rate() will use, at or above every rate.
+function ceiling(rates) {
+  const peak = Math.max(...rates) || 1, unit = peak >= 1 ? 1 : peak >= 1 / 60 ? 60 : 3600;
+  const power = 10 ** Math.floor(Math.log10(peak * unit));
+  return ([1, 2, 3, 4, 6, 8, 10].find((m) => m * power >= peak * unit) * power) / unit;
+}
+
+function bars(b, top) {
+  const spanMs = (b.pace.untilMs - b.submittedMs) / b.pace.rates.length;
+  return h(".bars", b.pace.rates.map((r, i) =>
+    h("i", { title: `${clock(b.submittedMs + i * spanMs)}: ${rate(r)}`, style: { "--height": percent(r / top) } })));
+}
+
+function chart(b) {
+  const top = ceiling(b.pace.rates);
+  return h(".chart",
+    h(".plot", [1, 0.5].map((at) => h(".gridline", { style: { bottom: percent(at) } }, rate(top * at))), bars(b, top)),
+    h(".axis", [0, 0.5, 1].map((at) => h("span", clock(b.submittedMs + at * (b.pace.untilMs - b.submittedMs))))));
+}
+
+const left = (b) => (b.pace.leftMs && !b.wait ? duration(Math.max(b.pace.leftMs, 1000)) : "");
+
+function time(b) {
+  if (b.endedMs) return `took ${duration(b.endedMs - b.submittedMs)}`;
+  return left(b) && `${left(b)} left`;
+}
+
+export async function batches(query) {
+  const { all, nextPage } = await find({ page: query.page });
+  return [
+    heading([], "Batches"),
+    card("", "",
+      table(all, [
+        ["Batch", (b) => [link("batch", { batch: b.name }, h("strong", b.name)), h(".note", clock(b.submittedMs))], ".name"],
+        ["State", (b) => badge(state(b))],
+        ["Progress", (b) => [progress(b), h(".note", (b.wait || b.stopped) ? sentence(b.wait || b.stopped) : `${number(ended(b))} of ${number(b.jobs)}`)], ".grow"],
+        ["Not accepted", (b) => figure(b.bothWrong + b.unresolved, "warn"), ".number.wide"],
+        ["Disputes", (b) => figure(b.openDisputes, "busy"), ".number.wide"],
+        ["Rate", (b) => h(".spark", bars(b, Math.max(...b.pace.rates) || 1)), ".wide"],
+        ["", (b) => [time(b), h(".note", rate(b.pace.rate))], ".number.wide"],
+      ], ["No batches yet. ", h("code", "twinstep submit --help"), " shows how to make one."]),
+      pager("batches", query, nextPage)),
+  ];
+}
+
+function standing(b) {
+  if (b.alarms) return notice("bad", `${count(b.alarms, "trusted replay differs", "trusted replays differ")} from what was accepted.`, link("alarms", {}, "See the alarms."));
+  if (b.wait) return notice("warn", "This batch is waiting.", sentence(b.wait));
+  if (b.stopped) return notice("warn", "This batch was stopped early.", sentence(b.stopped));
+  if (b.accepted === b.jobs && b.audit) return notice("good", "The audit found nothing.", "Every trusted replay matches what was accepted.");
+  if (b.accepted === b.jobs) return notice("good", "Every job is accepted.", "Two owners agreed on each result, and every run that differed was refuted.");
+  return b.endedMs > 0 && ended(b) > b.accepted && notice("warn", `${count(ended(b) - b.accepted, "job")} ended with no result.`,
+    link("batch", { batch: b.name, filter: "JOB_FILTER_NOT_ACCEPTED" }, "See which, and why."));
+}
+
+const filters = { "": "All", JOB_FILTER_OPEN: "In progress", JOB_FILTER_DISPUTED: "Disputed", JOB_FILTER_NOT_ACCEPTED: "Not accepted" };
+
+function jobs(query, found) {
+  const tabs = Object.entries(filters).map(([filter, title]) =>
+    h("a", { href: address("batch", { batch: query.batch, filter }), "aria-current": filter === (query.filter ?? "") }, title));
+  const owners = (job) => job.result?.reason || (job.result?.owners ?? [...new Set(job.attempts.map((a) => a.owner))]).join(", ");
+  return card("Jobs", h(".controls", h(".tabs", tabs), finder(query, "Name starts with…")),
+    table(found.jobs, [
+      ["Job", (job) => link("job", { batch: query.batch, job: job.name }, job.name), ".name"],
+      ["State", (job) => badge(jobState(job))],
+      ["Owners, or reason", owners, ".grow.wide"],
+      ["Attempts", (job) => number(job.attempts.length), ".number.wide"],
+      ["Disputes", (job) => figure(job.disputes.length, "busy"), ".number"],
+      ["Ended", (job) => job.result && clock(job.result.endedMs), ".number.wide"],
+    ], "No job matches."),
+    pager("batch", query, found.nextPage));
+}
+
+export async function batch(query) {
+  const [{ all: [b] }, found] = await Promise.all([find({ batch: query.batch }), get("jobs", query)]);
+  const key = (tone, n, label) => h("span.key", { tone }, h("strong", number(n)), ` ${label}`);
+  return [
+    heading([link("batches", {}, "Batches")], b.name, badge(state(b)), b.options?.priority ? h("span.note", `priority ${b.options.priority}`) : ""),
+    h("", standing(b)),
+    tiles(
+      ["Ended", share(b), `${number(ended(b))} of ${count(b.jobs, "job")}`],
+      ["Rate", rate(b.pace.rate), b.endedMs ? "over the whole batch" : "of late"],
+      b.endedMs ? ["Took", duration(b.endedMs - b.submittedMs), `until ${clock(b.endedMs)}`]
+        : ["Time left", left(b) || "–", left(b) ? `until about ${clock(b.pace.untilMs + b.pace.leftMs)}` : "no telling yet"],
+      ["Open disputes", number(b.openDisputes), link("verdicts", { batch: b.name }, "Verdicts so far")]),
+    card("Progress", h(".keys",
+      key("good", b.accepted, "accepted"), key("bad", b.bothWrong, "both wrong"), key("warn", b.unresolved, "unresolved"),
+      key("busy", Math.max(0, b.started - ended(b)), "in progress")),
+      h(".body", progress(b), chart(b))),
+    jobs(query, found),
+  ];
+}

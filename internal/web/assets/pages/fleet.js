@@ -1,0 +1,93 @@
+// The fleet by owner, one owner's machines, and one machine.
+
+import { get, Refusal } from "../api.js";
+import { h } from "../dom.js";
+import { badge, card, facts, figure, finder, heading, link, notice, pager, table, tiles, toneOf } from "../parts.js";
+import { clock, count, hex, number } from "../words.js";
+import { verdictTable } from "./verdicts.js";
+
+const meanings = {
+  convicted: "It is proved to have given a wrong answer, and gets no more work. Pull it, and send its owner the evidence.",
+  suspect: "It often times out or gives work back, so it gets less. That is no blame, and fades with good work.",
+  benched: "It sums in another order, or failed an admission test. It gets no runs of that program until it passes again.",
+  probation: "It gets little work until it has proved itself.",
+  drained: "The operator has it finish what it holds.",
+  quarantined: "The operator has taken its work away, and its word no longer counts.",
+  suspended: "The operator has suspended its owner.",
+  revoked: "The token that it enrolled with is revoked.",
+};
+
+const summary = (t) => tiles(
+  ["Online", `${number(t.online)} of ${number(t.machines)}`, count(t.slots, "slot")],
+  ["Faults", figure(t.faults, "bad"), `proved; ${number(t.convicted)} convicted`],
+  ["Suspicion", figure(t.suspicionMilli / 1000, "warn"), `timeouts, no blame; ${number(t.suspect)} suspect`],
+  ["Drift", figure(t.drifts, "drift"), `rounding, no blame; ${number(t.benched)} benched`]);
+
+const record = (of) => [
+  ["Vouched for", (row) => number(of(row).vouched), ".number.wide"],
+  ["Faults", (row) => figure(of(row).faults, "bad"), ".number"],
+  ["Suspicion", (row) => figure(of(row).suspicionMilli / 1000, "warn"), ".number"],
+  ["Drift", (row) => figure(of(row).drifts, "drift"), ".number"],
+];
+
+const machines = (page, query, found) => [
+  table(found.workers, [
+    ["Machine", ({ worker }) => [link("worker", { worker: worker.id }, h("strong", worker.name)), !query.owner && h(".note", worker.owner)], ".name"],
+    ["State", (w) => badge(w.state)],
+    ["Slots", (w) => w.slots, ".number.wide"],
+    ["In hand", (w) => w.running, ".number.wide"],
+    ...record((w) => w.worker),
+  ], "No machine matches."),
+  pager(page, query, found.nextPage),
+];
+
+const flags = (owner) => ["convicted", "suspect", "benched"].map((state) =>
+  owner[state] > 0 && h("span.badge", { tone: toneOf(state) }, `${number(owner[state])} ${state}`));
+
+export async function fleet(query) {
+  const [found, matches] = await Promise.all([get("owners", query), query.find && get("workers", query)]);
+  return [
+    heading([], "Fleet"),
+    summary(found.total),
+    card(matches ? count(matches.total.machines, "machine") : count(found.count, "owner"), finder(query, "Find a machine…"),
+      matches ? machines("fleet", query, matches) : [
+        table(found.owners, [
+          ["Owner", (owner) => link("owner", { owner: owner.name }, h("strong", owner.name)), ".name"],
+          ["", flags, ".wide.flags"],
+          ["Online", (owner) => `${number(owner.online)} of ${number(owner.machines)}`, ".number.wide"],
+          ...record((owner) => owner),
+        ], ["No machine has enrolled. ", h("code", "twinstep owner add NAME"), " prints a token for one."]),
+        pager("fleet", query, found.nextPage),
+      ]),
+  ];
+}
+
+export async function owner(query) {
+  const found = await get("workers", query);
+  return [
+    heading([link("fleet", {}, "Fleet")], query.owner),
+    summary(found.total),
+    card(count(found.total.machines, "machine"), finder(query, "Find a machine…"), machines("owner", query, found)),
+  ];
+}
+
+export async function worker(query) {
+  const [found, verdicts] = await Promise.all([get("workers", { worker: query.worker }), get("verdicts", query)]);
+  if (found.workers.length !== 1) throw new Refusal(404, "there is no such machine");
+  const [{ worker, state, slots, running }] = found.workers;
+  const admission = (a) => h("", h("code", hex(a.program).slice(0, 12)), " ", a.passesNeeded ? `must pass ${count(a.passesNeeded, "test")}` : "admitted");
+  return [
+    heading([link("fleet", {}, "Fleet"), link("owner", { owner: worker.owner }, worker.owner)], worker.name, badge(state)),
+    h("", meanings[state] && notice(toneOf(state), `This machine is ${state === "probation" ? "on probation" : state}.`, meanings[state])),
+    tiles(
+      ["Vouched for", number(worker.vouched), "accepted jobs"],
+      ["Faults", figure(worker.faults, "bad"), "proved"],
+      ["Suspicion", figure(worker.suspicionMilli / 1000, "warn"), "timeouts, no blame"],
+      ["Drift", figure(worker.drifts, "drift"), "rounding, no blame"]),
+    card("Verdicts", "", verdictTable(verdicts.verdicts), pager("worker", query, verdicts.nextPage)),
+    card("The machine", "", facts(
+      ["Now", slots ? `${count(slots, "slot")}, with ${count(running, "attempt")} in hand` : "offline"],
+      ["Enrolled", clock(worker.enrolledMs), worker.trusted && ", and trusted for replays"],
+      ["Programs", worker.admissions.length > 0 ? worker.admissions.map(admission) : "none tested yet"])),
+  ];
+}

@@ -1,0 +1,103 @@
+// One job: its attempts and disputes on a timeline.
+
+import { get } from "../api.js";
+import { h } from "../dom.js";
+import { badge, card, facts, heading, link, notice, toneOf } from "../parts.js";
+import { clock, count, duration, hex, number, percent, sentence, text, word } from "../words.js";
+import { verdictTable } from "./verdicts.js";
+
+const maxInputShown = 400;
+
+export function jobState(job) {
+  if (job.result) return word(job.result.outcome);
+  if (job.disputes.some((d) => word(d.state) === "open")) return "disputed";
+  return job.attempts.length > 0 ? "running" : "queued";
+}
+
+function attemptState(job, a) {
+  if (a.verdict !== "0") return word(a.verdictKind);
+  if (a.root && a.root === job.result?.root) return "accepted";
+  if (a.checkFailed || (a.root && job.result?.root)) return "refuted";
+  return a.silent ? "silent" : word(a.state);
+}
+
+// The coordinators' own pool is no part of the fleet, and has no page.
+export const workerLink = (story, a) =>
+  (a.owner === "referee" ? story.workers[a.worker] : link("worker", { worker: a.worker }, story.workers[a.worker]));
+
+export const sidesOf = (job, d) => [d.left, d.right].map((id) => job.attempts.find((a) => a.id === id));
+
+// verdictOf returns what this dispute found against an attempt. One that won here
+// may lose later, and nobody disputes again after a verdict.
+export function verdictOf({ job, verdicts }, d, a) {
+  const last = job.disputes.findLast((other) => other.left === a.id || other.right === a.id);
+  const verdict = verdicts.find((v) => v.attempt === a.id);
+  return d === last && word(d.state) === "ruled" && verdict?.rounds === d.rounds.length ? verdict : undefined;
+}
+
+function attemptLane(story, a, nowMs) {
+  const state = attemptState(story.job, a);
+  const notes = [
+    a.root && ["root ", h("code", hex(a.root).slice(0, 12))],
+    a.checkFailed && "a stretch that the referee re-ran differs",
+    a.silent && "left a question unanswered",
+    a.error,
+  ];
+  const toMs = a.endedMs || nowMs;
+  return {
+    who: [workerLink(story, a), h(".note", a.owner)], state, notes, fromMs: a.grantedMs, toMs,
+    queuedMs: a.root ? Math.max(0, toMs - a.grantedMs - Number(a.runUs) / 1000) : 0,
+  };
+}
+
+function disputeLane(story, query, d, index, nowMs) {
+  const sides = sidesOf(story.job, d), state = word(d.state);
+  const ruledMs = sides.map((a) => verdictOf(story, d, a)?.issuedMs).find(Boolean);
+  return {
+    who: [link("dispute", { ...query, dispute: index + 1 }, `Dispute ${index + 1}`), h(".note", count(d.rounds.length, "round"))],
+    state, notes: [sides.map((a) => story.workers[a.worker]).join(" against ")],
+    fromMs: d.rounds[0].askedMs, toMs: state === "open" ? nowMs : ruledMs ?? d.rounds.at(-1).askedMs, queuedMs: 0,
+  };
+}
+
+function timeline(story, query) {
+  const { job } = story, nowMs = Date.now();
+  if (job.attempts.length === 0) return h("p.none", "No machine has been given this job.");
+  const lanes = [...job.attempts.map((a) => attemptLane(story, a, nowMs)), ...job.disputes.map((d, i) => disputeLane(story, query, d, i, nowMs))];
+  lanes.sort((a, b) => a.fromMs - b.fromMs);
+  const fromMs = lanes[0].fromMs, spanMs = Math.max(1, (job.result?.endedMs ?? 0) - fromMs, ...lanes.map((lane) => lane.toMs - fromMs));
+  const place = (startMs, endMs) => ({ left: percent((startMs - fromMs) / spanMs), width: percent(Math.max(0, endMs - startMs) / spanMs) });
+  return h(".body.timeline",
+    lanes.map(({ who, state, notes, fromMs, toMs, queuedMs }) => h(".lane",
+      h(".name", who),
+      h(".stretch",
+        h(".track", { tone: toneOf(state) },
+          h("i.queued", { title: "queued on the machine", style: place(fromMs, fromMs + queuedMs) }),
+          h("i", { style: place(fromMs + queuedMs, toMs) })),
+        h(".note", [duration(toMs - fromMs - queuedMs), ...notes].filter(Boolean).map((note, i) => [i > 0 && " · ", note]))),
+      h(".state", badge(state)))),
+    h(".lane", h(".name"), h(".stretch.axis", h("span", clock(fromMs)), h("span", `+${duration(spanMs / 2)}`), h("span", `+${duration(spanMs)}`))));
+}
+
+function outcome({ result }) {
+  if (!result) return "";
+  if (result.reason) return notice(toneOf(word(result.outcome)), `No result, as of ${clock(result.endedMs)}.`, sentence(result.reason));
+  return notice("good", `Accepted at ${clock(result.endedMs)},`, `on the word of ${result.owners.join(" and ")}.`);
+}
+
+const digest = (content) => [count(content.size, "byte"), h(".note", "SHA-256 ", h("code", hex(content.sha256)))];
+
+export async function job(query) {
+  const story = await get("job", query), { job } = story, { input } = job.spec;
+  return [
+    heading([link("batches", {}, "Batches"), link("batch", { batch: query.batch }, query.batch)], job.name, badge(jobState(job))),
+    h("", outcome(job)),
+    card("Attempts", job.drawn && h("span.note", "drawn for a trusted replay"), timeline(story, query)),
+    story.verdicts.length > 0 && card("Verdicts", "", verdictTable(story.verdicts)),
+    card("The run", "", facts(
+      ["Program", h("code", hex(job.spec.program))],
+      ["Steps", number(job.spec.steps), h("span.note", ` over states of ${count(job.spec.stateBytes, "byte")}`)],
+      ["Input", input.inline && input.size <= maxInputShown ? h("code", text(input.inline)) : digest(input)],
+      job.result?.output && ["Output", digest(job.result.output)])),
+  ];
+}

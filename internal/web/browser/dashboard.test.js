@@ -1,0 +1,258 @@
+// Drives every page in headless Chromium, against one real cluster whose story
+// the tests tell in order. Run it with `npm ci && npm test`. CHROMIUM names a
+// browser that is not on the PATH, and SCREENSHOTS a directory for a picture of
+// each page in each look.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { join } from "node:path";
+import { after, afterEach, before, test } from "node:test";
+import { chromium } from "playwright-core";
+import { Cluster, until } from "./cluster.js";
+
+const looks = {
+  light: { colorScheme: "light", width: 1200 },
+  dark: { colorScheme: "dark", width: 1200 },
+  phone: { colorScheme: "light", width: 360 },
+};
+
+// As hostile as the coordinators let a job's name be.
+const oddName = "' onclick='alert(1)' &amp; #%2F ${x} &page=+";
+const markup = `<img src=x onerror=alert(1)>"'</td><script>alert(2)</script>`;
+
+const cluster = new Cluster();
+let browser, page, link, origin, problems = [];
+
+async function newPage() {
+  const fresh = await browser.newPage({ viewport: { width: 1200, height: 800 } });
+  fresh.on("console", (m) => ["error", "warning"].includes(m.type()) && problems.push(m.text()));
+  fresh.on("pageerror", (error) => problems.push(error.stack));
+  fresh.on("dialog", (dialog) => problems.push(`a dialog: ${dialog.message()}`));
+  fresh.on("request", (r) => r.url().replace(/^blob:/, "").startsWith(origin) || problems.push(`a request to ${r.url()}`));
+  return fresh;
+}
+
+const see = (text, on = page) => on.getByText(text).first().waitFor();
+const follow = (name) => page.getByRole("link", { name, exact: true }).first().click();
+const titled = (name) => page.getByRole("heading", { level: 1, name }).waitFor();
+const rows = (n) => page.waitForFunction((n) => document.querySelectorAll("tbody tr").length === n, n);
+
+// visit loads a page afresh, so that nothing of the last one can pass for it.
+async function visit(name, query = {}) {
+  await page.goto("about:blank");
+  await page.goto(`${origin}/#/${name}?${new URLSearchParams(query)}`);
+  await page.locator("h1").waitFor();
+}
+
+// inspect requires that the page fits each look, and shows no leftovers of JavaScript.
+async function inspect(name) {
+  assert.doesNotMatch(await page.locator("body").innerText(), /undefined|NaN|Infinity|\[object|\bnull\b|\bfalse\b|Invalid Date/);
+  for (const [look, { colorScheme, width }] of Object.entries(looks)) {
+    await page.emulateMedia({ colorScheme });
+    await page.setViewportSize({ width, height: 600 });
+    assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), `${name} is too wide for ${look}`);
+    if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}-${look}.png`), fullPage: true });
+  }
+  await page.setViewportSize({ width: 1200, height: 800 });
+}
+
+// rewriting runs look while the API's answers pass through edit, a JSON reviver.
+async function rewriting(edit, look) {
+  await page.route("**/api/*", async (route) => route.fulfill({ json: JSON.parse(await (await route.fetch()).text(), edit) }));
+  try {
+    await look();
+  } finally {
+    await page.goto("about:blank");
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  }
+}
+
+// An outage is logged by the browser itself, and is no error of the page's.
+const forgiveFailedRequests = () => (problems = problems.filter((p) => !p.startsWith("Failed to load resource")));
+
+before(async () => {
+  await cluster.start(3);
+  link = await cluster.dashboard();
+  origin = new URL(link).origin;
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"]).toString().trim() });
+  page = await newPage();
+});
+
+after(() => Promise.all([browser?.close(), cluster.stop()]));
+
+afterEach(() => assert.deepEqual(problems.splice(0), []));
+
+test("the link opens an empty cluster, and its key leaves the address bar", async () => {
+  await page.goto(link);
+  await see("No batches yet");
+  assert.equal(page.url(), `${origin}/#/batches`);
+  await inspect("empty");
+  await follow("Fleet");
+  await see("No machine has enrolled");
+});
+
+test("a batch says why it waits, and moves on without a reload", async () => {
+  await cluster.submit("first", [oddName, "plain"], 1000);
+  await visit("batch", { batch: "first" });
+  await see("No machine is online.");
+  await cluster.hire("fjord-1", "fjord-cloud");
+  await see("Only one owner is online.");
+  await inspect("waiting");
+  await cluster.hire("campus-7", "university");
+  await see("Every job is accepted.");
+  await follow(oddName);
+  await titled(oddName);
+  await see("on the word of fjord-cloud and university");
+});
+
+test("a batch's jobs are paged, searched and filtered", async () => {
+  await cluster.hire("bargain", "cheap-cycles", "lie:step=73211");
+  await cluster.hire("old-ram", "olaf", "flip");
+  await cluster.hire("forger", "cheap-cycles", "badproof");
+  await cluster.hire("odd-sums", "university", "reorder:rate=0.3");
+  await cluster.submit("monday", Array.from({ length: 60 }, (_, i) => `m${String(i).padStart(5, "0")}`), 200_000);
+  await visit("batch", { batch: "monday" });
+  await see("until about");
+  await inspect("running");
+  await cluster.do("wait", "monday");
+  await see("60 of 60 jobs");
+  await until("the disputes", async () => (await cluster.list("status", "monday"))[0].open_disputes === 0);
+  await inspect("batch");
+  await follow("Next page →");
+  await see("m00025");
+  await page.getByRole("searchbox").pressSequentially("m0005");
+  await rows(10);
+  await follow("Disputed");
+  await see((await cluster.list("verdicts", "monday"))[0].job);
+  await follow("Not accepted");
+  await see("No job matches.");
+  await visit("batches");
+  await inspect("batches");
+});
+
+test("each verdict leads to its dispute, and to evidence that verifies", async () => {
+  const verdicts = await cluster.list("verdicts");
+  for (const kind of ["wrong-step", "bad-proof"]) assert.ok(verdicts.some((v) => v.kind === kind), kind);
+  await visit("verdicts");
+  await inspect("verdicts");
+  for (const v of verdicts.slice(-25)) {
+    await follow("Verdicts");
+    await follow(`No. ${v.id}`);
+    const card = page.locator(".card", { hasText: `Verdict ${v.id}: ${v.worker}` });
+    await card.waitFor();
+    assert.equal(await page.locator(".round").count(), v.rounds);
+    assert.equal(await card.locator(".hash code").count(), v.kind === "bad-proof" ? 0 : 3);
+    if (v.kind !== "bad-proof") assert.equal(await page.locator(".step").last().innerText(), `step ${v.step.toLocaleString("en")}`);
+    await inspect(`dispute-${v.worker}`);
+    if (v.kind === "drift") continue;
+    const [download] = await Promise.all([page.waitForEvent("download"), card.getByRole("button").click()]);
+    assert.match(await cluster.do("verify", await download.path()), new RegExp(v.worker));
+  }
+});
+
+test("the fleet leads from an owner to the machine to pull, and to a job's timeline", async () => {
+  await visit("fleet");
+  await see("2 convicted");
+  await inspect("fleet");
+  await follow("cheap-cycles");
+  await titled("cheap-cycles");
+  await inspect("owner");
+  await follow("bargain");
+  await see("This machine is convicted.");
+  await inspect("worker");
+  await page.getByRole("link", { name: /^m0/ }).first().click();
+  await see("Dispute 1");
+  await inspect("job");
+  await follow("Dispute 1");
+  await see("Round 1");
+});
+
+test("a dispute of many rounds is drawn whole", async () => {
+  const [v] = (await cluster.list("verdicts")).filter((v) => v.worker === "bargain");
+  const halvings = Array.from({ length: 19 }, (_, i) => 2 ** (18 - i))
+    .map((size) => ({ firstState: v.step - (v.step % size), lastState: Math.min(200_000, v.step - (v.step % size) + size - 1) }));
+  const edit = (field, value) => {
+    if (field !== "rounds") return value;
+    return Array.isArray(value) ? halvings.map((round) => ({ ...value[0], ...round })) : halvings.length;
+  };
+  await rewriting(edit, async () => {
+    await visit("dispute", { batch: v.batch, job: v.job, attempt: v.attempt });
+    await see("Round 19");
+    await inspect("long-dispute");
+  });
+});
+
+test("an alarm is shown above every page", async () => {
+  await cluster.kill("fjord-1", "campus-7", "odd-sums", "bargain", "old-ram", "forger");
+  await cluster.hire("b", "bonnie", "lie:seed=7,step=200000");
+  await cluster.hire("c", "clyde", "lie:seed=7,step=200000");
+  await cluster.submit("rigged", ["heist"], 400_000, "nx=4 ny=4");
+  await cluster.do("wait", "rigged");
+  await assert.rejects(cluster.do("audit", "rigged", "--name", "check"), /1 alarm/);
+  await visit("fleet");
+  await see("An audit contradicts 1 accepted result.");
+  await follow("See which, and who vouched.");
+  await see("bonnie/b");
+  await inspect("alarms");
+});
+
+// The coordinators refuse such names, but the page must not count on that.
+test("hostile names and errors are shown as text on every page", async () => {
+  const [v] = await cluster.list("verdicts"), { batch, job, attempt } = v;
+  const hostile = (value) => (typeof value === "string" ? markup : value);
+  const edit = (field, value) => {
+    if (/^(name|owner|worker|batch|job|audit|auditJob|error|reason|stopped|address|\d+)$/.test(field)) return hostile(value);
+    return field === "inline" ? btoa(markup) : value;
+  };
+  const pages = {
+    batches: {}, batch: { batch }, job: { batch, job }, dispute: { batch, job, attempt }, verdicts: {}, alarms: {},
+    fleet: {}, owner: { owner: v.owner }, worker: { worker: await workerOf(v) }, coordinators: {},
+  };
+  await rewriting(edit, async () => {
+    for (const [name, query] of Object.entries(pages)) {
+      await visit(name, query);
+      assert.ok((await page.locator("main").innerText()).includes(markup), name);
+      assert.equal(await page.locator("main img, main script, [onerror]").count(), 0, name);
+      await inspect(`hostile-${name}`);
+    }
+  });
+  await visit("batch", { batch: markup });
+  await titled("Not found");
+  await see("<img src=x");
+  forgiveFailedRequests();
+});
+
+async function workerOf(verdict) {
+  await visit("owner", { owner: verdict.owner });
+  return (await page.getByRole("link", { name: verdict.worker }).getAttribute("href")).split("=")[1];
+}
+
+test("without the key nothing is shown", async () => {
+  const stranger = await newPage();
+  for (const address of ["#/batch?batch=monday", "#key=guess"]) {
+    await stranger.goto(`${origin}/${address}`);
+    await stranger.reload();
+    await see("This page needs its key", stranger);
+    assert.doesNotMatch(await stranger.content(), /monday|audit| up</);
+  }
+  await stranger.close();
+  forgiveFailedRequests();
+});
+
+test("the pages outlive the leader, and say so when they are out of date", async () => {
+  const nodes = await cluster.list("cluster", "status"), named = (state) => `node-${nodes.find((n) => n.state === state).node}`;
+  await visit("coordinators");
+  await see("The cluster can lose 1 node");
+  await cluster.kill(named("leader"));
+  await see("2 of 3 up.");
+  await inspect("coordinators");
+  await follow("Batches");
+  await see("monday");
+  await cluster.kill(named("follower"));
+  await see("This page is out of date.");
+  await see("No leader");
+  await see("monday");
+  await inspect("outage");
+  await page.close();
+  forgiveFailedRequests();
+});
