@@ -28,7 +28,8 @@ type match struct {
 	grain   *pb.Grain
 	steps   int
 	players []Player
-	order   uint64 // decides which of the possible moves comes next
+	order   uint64                   // decides which of the possible moves comes next
+	watch   func(*testing.T, *Table) // may be nil
 }
 
 // grains are the usual one, which makes these jobs one stretch, and tiny ones
@@ -45,6 +46,9 @@ func (m match) spec() *pb.Spec {
 func (m match) play(t *testing.T) *pb.Job {
 	broken := func(err error) { t.Fatalf("%+v: %v", m, err) }
 	table, r := NewTable(broken), rand.New(rand.NewPCG(m.order, 0))
+	if m.watch != nil {
+		m.watch(t, table)
+	}
 	table.Do(Command(Stage("job", nil, m.spec())))
 	table.Do(table.Grant(theJob, 0))
 	waiting := m.players

@@ -195,7 +195,7 @@ func (l *Ledger) Kinship(job *pb.Job, w *Worker, replacing *pb.Attempt) Kinship 
 func (l *Ledger) deadEnd(job *pb.Job) string {
 	for _, a := range job.Attempts {
 		if trusted(a) && a.State == failed {
-			return "the program failed: " + a.Error
+			return "on a trusted replay, " + a.Error
 		}
 		if trusted(a) && deadlocked(job, a) {
 			return "two trusted replays disagree, and one has lost its trace"
