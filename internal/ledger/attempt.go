@@ -52,11 +52,10 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 }
 
 // makeRoom reports whether a job has a place for w: one that it lacks, or a
-// straggler's. It returns the race that w then joins.
+// straggler's. A trusted replay always has one. It returns the race that w joins.
 func (t *tx) makeRoom(job *pb.Job, w *Worker, c *ledgerpb.Grant) (race uint64, ok bool) {
 	if c.Straggler == 0 {
-		need := t.Needs(job)
-		return 0, (w.Trusted && need.Replay || !w.Trusted && need.Runs > 0) && t.Kinship(job, w, nil) != Barred
+		return 0, (w.Trusted || t.Needs(job).Runs > 0) && t.Kinship(job, w, nil) != Barred
 	}
 	straggler, ok := t.running(c.Straggler)
 	var replacing *pb.Attempt
