@@ -219,19 +219,22 @@ func (d *Dispatcher) suits(m *machine, w *ledger.Worker) func(waiting) bool {
 	}
 }
 
-// strikes counts the reasons to think that a job that has timed out would do so
-// again on w.
+// strikes says how far back in line w is for a job that has timed out. Those that
+// have had their turn go behind the rest, the latest last.
 func strikes(job *pb.Job, w *ledger.Worker) (n int) {
-	suspect := 0
+	timeouts := 0
 	for _, a := range job.Attempts {
-		if timedOut(a) && a.Worker == w.Id {
-			n++
+		if !timedOut(a) {
+			continue
 		}
-		if timedOut(a) && w.Suspect() {
-			suspect = 1
+		if timeouts++; a.Worker == w.Id {
+			n = timeouts
 		}
 	}
-	return n + suspect
+	if timeouts > 0 && w.Suspect() {
+		n++
+	}
+	return n
 }
 
 // grant plans an attempt and returns its expected run time. The job and the

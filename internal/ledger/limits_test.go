@@ -13,8 +13,9 @@ import (
 // runOn grants a job to a worker, and logs what comes of the run.
 func runOn(table *Table, job ledger.JobID, worker uint32) {
 	table.Do(table.Grant(job, worker))
-	h, _ := table.Attempt(table.Horizon() - 1)
-	table.Do(table.Run(h))
+	if h, ok := table.Attempt(table.Horizon() - 1); ok {
+		table.Do(table.Run(h))
+	}
 }
 
 func TestAJobThatKeepsLosingItsWorkersIsGivenUp(t *testing.T) {

@@ -1,0 +1,120 @@
+package dispatch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/dispatch"
+	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/ledger/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func stuck(*ledgerpb.Pulse, []ledger.Held) {}
+
+// owing returns a shift in which one machine, now stuck, has just been asked a
+// question and has a run to make. Nobody can relieve it of either.
+func owing(t *testing.T) (s *shift, question, run ledger.Held) {
+	s = newShift(t, ledgertest.Stage("night", nil, ledgertest.Spec(ledgertest.Lasting, 0, 1000), ledgertest.Spec(ledgertest.Lasting, 1, 1000)))
+	ada, eve := s.hire(1), s.Seat("eve", "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 5})
+	for index := range uint32(2) {
+		s.Do(s.Grant(ledger.JobID{Batch: 1, Index: index}, ada))
+		s.Do(s.Grant(ledger.JobID{Batch: 1, Index: index}, eve))
+	}
+	s.work(s.Worker(ada))
+	s.work(s.Worker(ada))
+	s.Do(s.Run(s.Worker(eve).Held[0]))
+	s.stalling[eve] = stuck
+	return s, s.Worker(eve).Held[0], s.Worker(eve).Held[1]
+}
+
+func waitedFor(question, run ledger.Held) bool {
+	return !question.Silent && run.State == ledger.Granted
+}
+
+// idle has the leader plan for a while, hearing only from node 1's machines.
+func (s *shift) idle(d, pause time.Duration) {
+	for range d / beat {
+		s.dispatcher.Hear(1, nil)
+		s.Do(s.dispatcher.Plan(s.Store, pause, s.NowMs)...)
+	}
+}
+
+func TestATimeoutBringsSuspicionAndNoBlame(t *testing.T) {
+	s, question, run := owing(t)
+	if s.pass(4 * time.Second); !waitedFor(question, run) {
+		t.Fatal("it was given up on early")
+	}
+	if s.pass(2 * time.Second); !question.Silent || run.State != ledger.Granted {
+		t.Fatalf("after 6 s: %v and %v", question.Attempt, run.Attempt)
+	}
+	s.pass(5 * time.Second)
+	if w := s.Worker(run.Worker); run.State != pb.AttemptState_ATTEMPT_STATE_TIMED_OUT || w.SuspicionMilli == 0 || w.Faults > 0 {
+		t.Fatalf("after 11 s: %v of %v", run.Attempt, w.Worker)
+	}
+}
+
+func TestProgressRenewsALease(t *testing.T) {
+	s, _, run := owing(t)
+	s.stalling[run.Worker] = func(p *ledgerpb.Pulse, _ []ledger.Held) {
+		p.Progress = []*pb.Progress{{Attempt: run.Id, Started: true, Step: uint64(s.beats / 80)}}
+	}
+	if s.pass(2 * time.Minute); run.State != ledger.Granted {
+		t.Fatalf("a run that takes a step every 8 s is %v", run.State)
+	}
+}
+
+func TestTimeWithoutALeaderCountsAgainstNobody(t *testing.T) {
+	s, question, run := owing(t)
+	for range 5 {
+		s.pass(4 * time.Second)
+		s.NowMs += time.Hour.Milliseconds()
+		s.newLeader(0)
+		s.idle(15*time.Second, beat) // and its workers take their time to find it
+	}
+	if !waitedFor(question, run) {
+		t.Fatalf("%v and %v", question.Attempt, run.Attempt)
+	}
+	if s.idle(time.Minute, beat); !question.Silent || run.State == ledger.Granted {
+		t.Fatal("a worker that never comes back is waited for for ever")
+	}
+}
+
+func TestALeadersOwnPausesCountAgainstNobody(t *testing.T) {
+	s, question, run := owing(t)
+	s.pass(time.Second)
+	if s.idle(time.Second, time.Hour); !waitedFor(question, run) {
+		t.Fatalf("%v and %v", question.Attempt, run.Attempt)
+	}
+}
+
+// An idle worker learns that its node has frozen only at its next heartbeat.
+func TestAFrozenNodesWorkersAreWaitedFor(t *testing.T) {
+	s, question, run := owing(t)
+	s.pass(time.Second)
+	s.dispatcher.Hear(2, []*ledgerpb.Pulse{{Worker: run.Worker}})
+	s.idle(15*time.Second, beat)
+	if s.pass(dispatch.DefaultPatience.Answer - time.Second); !waitedFor(question, run) {
+		t.Fatalf("%v and %v", question.Attempt, run.Attempt)
+	}
+}
+
+func TestStallersCannotKeepAJobFromTheOneMachineThatWouldRunIt(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	s.hire(1)
+	ada := s.hire(1)
+	s.stalling[ada] = stuck // until it has timed out, and is no better a choice than they
+	s.pass(beat * 3)
+	run := s.Worker(ada).Held[0]
+	for run.State == ledger.Granted {
+		s.pass(beat)
+	}
+	delete(s.stalling, ada)
+	for range 4 {
+		s.stalling[s.hire(1)] = stuck
+	}
+	if took := s.until(t, "night"); took > 9*time.Minute {
+		t.Errorf("it took %v", took)
+	}
+}

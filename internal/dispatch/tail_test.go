@@ -1,0 +1,104 @@
+package dispatch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/ledger/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// slowly has a machine take this long over each run, and claim another time.
+func (s *shift) slowly(worker uint32, takes, claims time.Duration) {
+	var attempt uint64
+	var ran time.Duration
+	s.stalling[worker] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+		var commands []*ledgerpb.Command
+		for _, h := range held {
+			if ledger.Awaited(h.Attempt) {
+				commands = append(commands, s.Answer(h))
+			}
+		}
+		if queue := s.Worker(worker).Queue(); len(queue) > 0 {
+			h := queue[0]
+			if h.Id != attempt {
+				attempt, ran = h.Id, 0
+			}
+			ran += beat
+			step := h.Job.Spec.Steps * uint64(ran) / uint64(takes)
+			p.Progress = []*pb.Progress{{Attempt: h.Id, Started: true, Step: step, RunUs: uint64(ran.Microseconds())}}
+			if ran >= takes {
+				commands = append(commands, s.Run(h))
+				commands[len(commands)-1].GetCommit().RunUs = uint64(claims.Microseconds())
+			}
+		}
+		s.Do(commands...)
+	}
+}
+
+// backups counts the attempts that raced or replaced another.
+func (s *shift) backups(batch string) (n int) {
+	for _, job := range ledger.ReadJobs(s.Store, ledger.ReadBatch(s.Store, batch), nil) {
+		for _, a := range job.Attempts {
+			if a.Backs != 0 {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+func longJob(name string) *ledgerpb.Stage {
+	return ledgertest.Stage(name, nil, ledgertest.Spec(ledgertest.Lasting, 0, 1000))
+}
+
+func TestTheEndOfABatchDoesNotWaitForAStraggler(t *testing.T) {
+	for name, slow := range map[string]func(*shift, uint32){
+		"slow":  func(s *shift, w uint32) { s.slowly(w, 5*time.Second, 5*time.Second) },
+		"stuck": func(s *shift, w uint32) { s.stalling[w] = stuck },
+	} {
+		s := newShift(t, manyJobs("night", 40))
+		straggler := s.hire(5)
+		slow(s, straggler)
+		if took := s.until(t, "night"); took > 3500*time.Millisecond || s.backups("night") == 0 {
+			t.Errorf("2 s of work took %v beside a %s machine", took, name)
+		}
+		if w := s.Worker(straggler); w.SuspicionMilli > 0 {
+			t.Errorf("losing a race earned suspicion: %v", w.Worker)
+		}
+	}
+}
+
+func TestIdleMachinesDoNotRaceALongRunThatNothingShowsToBeSlow(t *testing.T) {
+	s := newShift(t, longJob("night"))
+	for range 8 {
+		s.slowly(s.hire(1), time.Minute, time.Minute)
+	}
+	if s.until(t, "night"); s.backups("night") > 0 {
+		t.Errorf("it had %d backups", s.backups("night"))
+	}
+}
+
+func TestClaimingSpeedDoesNotLetAMachineOustAnHonestRun(t *testing.T) {
+	s := newShift(t, longJob("first"))
+	ada, bob, boaster := s.hire(1), s.hire(1), s.hire(1)
+	s.slowly(ada, 10*time.Second, 10*time.Second)
+	s.slowly(bob, 10*time.Second, 10*time.Second)
+	s.slowly(boaster, time.Second, time.Microsecond)
+	// It is the first to be timed.
+	s.Do(s.Grant(ledger.JobID{Batch: 1}, boaster))
+	s.Do(s.Grant(ledger.JobID{Batch: 1}, ada))
+	s.pass(2 * time.Second)
+	s.stalling[bob] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+	s.until(t, "first")
+
+	s.slowly(bob, 10*time.Second, 10*time.Second)
+	s.Do(ledgertest.Command(longJob("second")))
+	s.Do(s.Grant(ledger.JobID{Batch: 2}, ada))
+	s.Do(s.Grant(ledger.JobID{Batch: 2}, bob))
+	if s.until(t, "second"); s.backups("second") > 0 {
+		t.Errorf("it had %d backups", s.backups("second"))
+	}
+}
