@@ -55,6 +55,7 @@ type Dispatcher struct {
 	machines  []*machine               // by worker id, from 1
 	nodeHeard map[uint32]time.Duration // when each node last relayed
 	typical   map[string]*median       // the fleet's median pace, by program
+	lag       median                   // how long answers take, in nanoseconds
 	slots     int                      // of present, untrusted machines
 	queued    int                      // attempts granted and not committed
 	hungry    []*machine
@@ -97,6 +98,7 @@ func (d *Dispatcher) Plan(store ledger.Reader, elapsed time.Duration, wallMs int
 
 	for _, job := range d.staleJobs {
 		d.learnFrom(job)
+		d.learnLag(job)
 		d.file(job)
 	}
 	d.staleJobs = nil

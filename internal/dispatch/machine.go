@@ -56,6 +56,7 @@ type watch struct {
 	// since is when it last advanced, reached a slot, or was asked a question.
 	since  time.Duration
 	serial uint32
+	slack  time.Duration // the most that it has been allowed for a slow fleet
 	// began is when it started running or was asked, whatever it has said since.
 	began time.Duration
 

@@ -75,7 +75,7 @@ func (d *Dispatcher) checkPresence(m *machine) {
 }
 
 func (d *Dispatcher) overdue(m *machine, w *watch, patience time.Duration) bool {
-	return d.now-w.since > patience && d.now >= m.excusedUntil && !d.full()
+	return d.now-w.since > patience+d.slack(w) && d.now >= m.excusedUntil && !d.full()
 }
 
 // progressPatience lets a long run survive its worker's restart, and doubles the
@@ -109,7 +109,7 @@ func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
 		}
 		w := d.watch(m, h.Id)
 		if w.serial != h.Serial {
-			w.serial, w.since, w.began = h.Serial, d.now, d.now
+			w.serial, w.since, w.began, w.slack = h.Serial, d.now, d.now, 0
 		}
 		run := time.Duration(h.RunUs) * time.Microsecond
 		rebuilding += run/16 + 10*time.Millisecond

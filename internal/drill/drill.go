@@ -11,7 +11,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -45,10 +47,11 @@ type Stage struct {
 // A rehearsal is a scenario in play.
 type rehearsal struct {
 	Stage
-	dir     string
-	cluster *local.Cluster // nil if the cluster is not ours
-	client  *client.Client
-	witness *promise.Witness
+	dir      string
+	cluster  *local.Cluster // nil if the cluster is not ours
+	client   *client.Client
+	witness  *promise.Witness
+	warnings *os.File // of the workers in this process
 
 	// Whatever runs in the background ends the drill if it fails.
 	abort      context.CancelCauseFunc
@@ -63,6 +66,10 @@ func (s Stage) Play(ctx context.Context, scenario Scenario) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(r.dir)) }()
+	if r.warnings, err = os.Create(filepath.Join(r.dir, "warnings")); err != nil {
+		return err
+	}
+	defer r.warnings.Close()
 
 	if err = r.perform(ctx, scenario); err == nil {
 		err = r.check(ctx)
@@ -135,7 +142,8 @@ func (r *rehearsal) check(ctx context.Context) error {
 	return nil
 }
 
-// saveRecord writes the record, with the end of each coordinator's log.
+// saveRecord writes the record, with the end of each coordinator's log and the
+// workers' first warnings.
 func (r *rehearsal) saveRecord() error {
 	create := func() (*os.File, error) { return os.Create(r.RecordFile) }
 	if r.RecordFile == "" {
@@ -145,7 +153,8 @@ func (r *rehearsal) saveRecord() error {
 	if err != nil {
 		return err
 	}
-	logs := map[string]string{}
+	warnings, _ := io.ReadAll(io.NewSectionReader(r.warnings, 0, logBytesKept))
+	logs := map[string]string{"workers": string(warnings)}
 	if r.cluster != nil {
 		for _, node := range r.cluster.Coordinators {
 			logs[node.Name] = node.Log(logBytesKept)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"time"
@@ -49,7 +50,10 @@ func (r *rehearsal) until(ctx context.Context, what string, progress func() (lef
 
 // hire runs workers in this process, and returns once they are all connected.
 func (r *rehearsal) hire(ctx context.Context, members []crowd.Member) (dismiss func(), err error) {
-	workers := crowd.Crowd{Members: members, Dir: filepath.Join(r.dir, "workers"), Confess: r.witness.Confess}
+	workers := crowd.Crowd{
+		Members: members, Dir: filepath.Join(r.dir, "workers"), Confess: r.witness.Confess,
+		Log: slog.New(slog.NewTextHandler(r.warnings, &slog.HandlerOptions{Level: slog.LevelWarn})),
+	}
 	dismiss = r.spawn(ctx, func(ctx context.Context) error { return workers.Run(ctx, r.client) })
 	return dismiss, r.until(ctx, "workers to connect", func() (int, error) {
 		present, err := r.present(ctx)

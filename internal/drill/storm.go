@@ -113,7 +113,7 @@ func weather(stories []*pb.GetJobResponse) (d damage) {
 func (d damage) check() error {
 	switch {
 	case d.example != nil:
-		return fmt.Errorf("the referee gave up on a worker that was answering, as in %v", d.example)
+		return fmt.Errorf("the referee gave up on a worker that was answering, as in the job %s: %v", d.example.Job.Name, d.example.Job.Disputes)
 	case d.disputes == 0:
 		return errors.New("there was no dispute, so nothing was shown: try more jobs")
 	}
