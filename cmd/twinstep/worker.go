@@ -33,7 +33,8 @@ func workerCommand(a *app) *cobra.Command {
 		Short: "Lend this machine to a cluster",
 		Long: `Runs jobs until it is stopped. It needs a join token, and only dials out. The same
 token and name enrol again after the disk is lost. SIGTERM lets it finish the runs
-in hand; Ctrl-C, or a second SIGTERM, stops it at once.
+in hand; Ctrl-C, or a second SIGTERM, stops it at once. Started again on the same
+directory, it resumes each run from its last checkpoint.
 
 To rehearse faults, --misbehave takes KIND[:key=value,...]. The kinds are lie, flip,
 lazy, badproof, badoutput, mute, stall, slow and reorder; the keys are rate, step,
@@ -46,7 +47,8 @@ seed and factor. The worker then confesses each misdeed on standard output.`,
 	flags.StringVar(&config.Name, "name", "", "this machine's `NAME` (required)")
 	flags.StringVar(&config.Dir, "data", "", "keep the key and the traces in `DIR` (required)")
 	flags.IntVar(&config.Slots, "slots", runtime.GOMAXPROCS(0), "run this many jobs at once")
-	flags.Uint64Var(&config.MaxStateBytes, "max-state", 0, "take no job whose state is over this many `BYTES` (default any)")
+	flags.Var((*size)(&config.MemoryBytes), "memory", "take only jobs that keep it within this much memory, such as 8GB")
+	flags.Var((*size)(&config.DiskBytes), "disk", "take only jobs that keep it within this much disk, such as 100GB")
 	flags.Float64Var(&drop, "drop", 0, "rehearse: lose each request, and each reply, with probability `P`")
 	flags.StringVar(&misbehave, "misbehave", "", "rehearse: cheat or fail in the way of `KIND`")
 	command.MarkFlagRequired("name")
@@ -61,6 +63,9 @@ seed and factor. The worker then confesses each misdeed on standard output.`,
 		}
 		if config.Slots < 1 {
 			return badInput(errors.New("--slots must be at least 1"))
+		}
+		if config.MemoryBytes != 0 && config.MemoryBytes <= worker.OwnBytes {
+			return badInput(fmt.Errorf("--memory must be over the %v that the worker itself needs", size(worker.OwnBytes)))
 		}
 		if err := rehearse(&config, drop, misbehave); err != nil {
 			return badInput(err)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/room"
 	"github.com/twinstep/twinstep/internal/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -68,7 +69,7 @@ func (e *examiner) examine(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *
 	}
 	for i := range tests {
 		test := &tests[(i+e.sat+int(w.Id))%len(tests)]
-		if limit := c.GetMaxStateBytes(); limit != 0 && test.Probe.Spec.StateBytes > limit {
+		if !room.ToRun(test.Probe.Spec).Within(c) {
 			continue
 		}
 		admission := w.Admission(test.Probe.Spec.Program)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/room"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -196,7 +197,7 @@ func (d *Dispatcher) start(store ledger.Reader, q *queue, m *machine, w *ledger.
 	}
 	job := ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: q.batch.Started + q.starting})
 	q.starting++
-	if !m.fits(w, job.Spec) {
+	if !m.fitsFirst(w, job.Spec) {
 		d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{Batch: job.Batch, Index: job.Index}}})
 		return nil
 	}
@@ -205,6 +206,9 @@ func (d *Dispatcher) start(store ledger.Reader, q *queue, m *machine, w *ledger.
 
 func (d *Dispatcher) suits(m *machine, w *ledger.Worker) func(waiting) bool {
 	return func(e waiting) bool {
+		if len(e.job.Attempts) == 0 && !m.fitsFirst(w, e.job.Spec) {
+			return false
+		}
 		waited := d.now - e.since - time.Duration(strikes(e.job, w))*strikeWait
 		switch d.ledger.Kinship(e.job, w, nil) {
 		case ledger.Stranger:
@@ -255,6 +259,9 @@ func (d *Dispatcher) grant(o offer, m *machine) time.Duration {
 	}
 	d.queued++
 	m.queued++
+	if room.Limited(m.capacity) {
+		m.used = m.used.Plus(room.ToRun(job.Spec))
+	}
 	m.cover += min(run, lead)
 	if w := d.ledger.Worker(m.id); w.Suspect() {
 		m.restUntil = d.now + run + rest(w, run)

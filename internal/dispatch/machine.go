@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/room"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -35,9 +36,8 @@ type machine struct {
 	// It is out of touch through our doing, and has until then to come back.
 	excusedUntil time.Duration
 
-	slots         int
-	maxStateBytes uint64
-	draining      bool
+	slots    int
+	capacity *pb.Capacity
 
 	paces     map[string]*pace // by program
 	learnedTo uint64           // the last attempt that paces took in
@@ -47,6 +47,7 @@ type machine struct {
 	// From the last forecast, and the grants planned since.
 	queued int
 	cover  time.Duration // slot time within the lead that is spoken for
+	used   room.Room
 
 	stale, listed bool // in staleMachines; in hungry
 }
@@ -54,9 +55,10 @@ type machine struct {
 // A watch is what the leader has seen of one attempt.
 type watch struct {
 	// since is when it last advanced, reached a slot, or was asked a question.
-	since  time.Duration
-	serial uint32
-	slack  time.Duration // the most that it has been allowed for a slow fleet
+	since   time.Duration
+	serial  uint32
+	slack   time.Duration // the most that it has been allowed for a slow fleet
+	excused time.Duration // for preparing
 	// began is when it started running or was asked, whatever it has said since.
 	began time.Duration
 
@@ -114,7 +116,8 @@ func (d *Dispatcher) Hear(node uint32, pulses []*ledgerpb.Pulse) {
 		}
 		m.node, m.present, m.heardAt = node, true, d.now
 		m.slots = int(min(max(p.Capacity.GetSlots(), 1), MaxSlots))
-		m.maxStateBytes, m.draining = p.Capacity.GetMaxStateBytes(), p.Capacity.GetDraining()
+		m.capacity = p.Capacity
+		d.hearPreparing(m, p)
 		for _, progress := range p.Progress {
 			d.hearProgress(m, progress)
 		}
@@ -154,6 +157,7 @@ func (d *Dispatcher) forecast(m *machine) []ledger.Held {
 	queue := d.ledger.Worker(m.id).Queue()
 	d.queued += len(queue) - m.queued
 	m.queued, m.cover = len(queue), 0
+	m.measure(d.ledger.Worker(m.id))
 
 	started := 0
 	for i, h := range queue {
@@ -187,7 +191,7 @@ func (d *Dispatcher) forecast(m *machine) []ledger.Held {
 
 // wants reports whether a machine should be given another attempt now.
 func (d *Dispatcher) wants(m *machine) bool {
-	if !m.present || m.draining {
+	if !m.present || m.capacity.GetDraining() {
 		return false
 	}
 	switch w := d.ledger.Worker(m.id); {
@@ -209,9 +213,4 @@ func (d *Dispatcher) wants(m *machine) bool {
 func rest(w *ledger.Worker, run time.Duration) time.Duration {
 	over := time.Duration(w.Doubt()-ledger.SuspectMilli)/1000 + 1
 	return min(max(run, 100*time.Millisecond), time.Hour) * over * over
-}
-
-// fits reports whether a machine can run a job at all.
-func (m *machine) fits(w *ledger.Worker, spec *pb.Spec) bool {
-	return w.Admitted(spec.Program) && (m.maxStateBytes == 0 || spec.StateBytes <= m.maxStateBytes)
 }

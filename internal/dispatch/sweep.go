@@ -20,8 +20,6 @@ const (
 	untimedStep = 5 * time.Minute
 	// Without a limit, a dozen stallers in a row could hold a job all night.
 	maxDoublings = 4
-	// The slowest download of an input that is waited for.
-	slowestBytesPerSecond = 256 << 10
 	// The same for an answer's states, and how many times its usual wait an
 	// answer may take if it seems to be on its way.
 	slowestUploadBytesPerSecond = 32 << 10
@@ -82,7 +80,7 @@ func (d *Dispatcher) overdue(m *machine, w *watch, patience time.Duration) bool 
 // first few times that a job times out, in case the job is to blame.
 func (d *Dispatcher) progressPatience(h ledger.Held) time.Duration {
 	spec := h.Job.Spec
-	patience := d.patience.Progress + time.Duration(spec.Input.GetSize()/slowestBytesPerSecond)*time.Second
+	patience := d.patience.Progress + handling(spec)
 	if run, known := d.typicalRun(spec); known {
 		patience += run/4 + 4*run/time.Duration(spec.Steps)
 	} else {
@@ -112,7 +110,7 @@ func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
 			w.serial, w.since, w.began, w.slack = h.Serial, d.now, d.now, 0
 		}
 		run := time.Duration(h.RunUs) * time.Microsecond
-		rebuilding += run/16 + 10*time.Millisecond
+		rebuilding += run/16 + replaying(h.Job.Spec, run) + handling(h.Job.Spec) + 10*time.Millisecond
 		patience := d.patience.Answer + run/2 + rebuilding
 		// The clock stops while an answer arrives or is examined, and a worker can
 		// arrange for that to go on. So there is an end to it.

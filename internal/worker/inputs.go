@@ -33,16 +33,17 @@ var errBadInput = errors.New("the input does not match its digest")
 // is read, since a run on a rotten input would be blamed on the worker. So a file
 // needs no syncing, and can be written in place.
 type inputs struct {
-	dir string
-	up  Uplink
-	log *slog.Logger
+	dir      string
+	maxBytes int64
+	up       Uplink
+	log      *slog.Logger
 
 	mu   sync.Mutex
 	busy map[string]chan struct{} // by path; closed when its holder is done
 }
 
-func newInputs(dir string, up Uplink, log *slog.Logger) *inputs {
-	return &inputs{dir: dir, up: up, log: log, busy: make(map[string]chan struct{})}
+func newInputs(dir string, maxBytes int64, up Uplink, log *slog.Logger) *inputs {
+	return &inputs{dir: dir, maxBytes: maxBytes, up: up, log: log, busy: make(map[string]chan struct{})}
 }
 
 // prefetch gets a blob into the cache. It fails only if ctx ends or the disk does.
@@ -140,7 +141,7 @@ func (in *inputs) claim(ctx context.Context, path string) (release func(), err e
 }
 
 func (in *inputs) store(path string, data []byte) error {
-	in.trim(maxCachedBytes - int64(len(data)))
+	in.trim(in.maxBytes - int64(len(data)))
 	err := os.MkdirAll(in.dir, 0o700)
 	if err == nil {
 		err = os.WriteFile(path, data, 0o600)

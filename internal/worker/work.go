@@ -21,8 +21,8 @@ func (w *worker) fetch(ctx context.Context, a agenda.Fetch) ending {
 	return func(time.Time) { w.agenda.Fetched(a.ID) }
 }
 
-func (w *worker) run(ctx context.Context, a agenda.Run) ending {
-	t, err := w.compute(ctx, a)
+func (w *worker) run(ctx context.Context, a agenda.Run, from *shelf.Trace) ending {
+	t, err := w.compute(ctx, a, from)
 	if err != nil {
 		return w.failed(ctx, a.ID, a.Task, err)
 	}
@@ -32,26 +32,30 @@ func (w *worker) run(ctx context.Context, a agenda.Run) ending {
 	}
 }
 
-func (w *worker) compute(ctx context.Context, a agenda.Run) (*shelf.Trace, error) {
+func (w *worker) compute(ctx context.Context, a agenda.Run, from *shelf.Trace) (*shelf.Trace, error) {
+	tape, err := w.record(a.Task, from)
+	if err != nil {
+		return nil, err
+	}
+	var root []byte
 	prover, job, err := w.prepare(ctx, a.Task)
+	if err == nil {
+		root, err = prover.Run(ctx, job, tape, func(step uint64) {
+			tape.saveIfDue()
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.agenda.Progressed(a.ID, step)
+		})
+	}
 	if err != nil {
+		if w.ctx.Err() != nil {
+			tape.interrupt()
+		} else {
+			tape.Discard()
+		}
 		return nil, err
 	}
-	tape, err := w.shelf.Blank()
-	if err != nil {
-		return nil, err
-	}
-	began := time.Now()
-	root, err := prover.Run(ctx, job, tape, func(step uint64) {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.agenda.Progressed(a.ID, step)
-	})
-	if err != nil {
-		tape.Discard()
-		return nil, err
-	}
-	c := &pb.Commitment{Attempt: a.Task.Attempt, Root: root, RunUs: uint64(time.Since(began).Microseconds())}
+	c := &pb.Commitment{Attempt: a.Task.Attempt, Root: root, RunUs: uint64(tape.ran().Microseconds())}
 	trace.SignCommitment(w.key, a.Task, c)
 	return tape.Seal(a.Task, c)
 }
@@ -136,6 +140,7 @@ func (w *worker) prepare(ctx context.Context, task *pb.Task) (trace.Prover, trac
 	if !ok {
 		return nil, trace.Job{}, fmt.Errorf("this worker does not have the program %.8x: it may need upgrading", digest)
 	}
+	makeRoom(task.Spec)
 	input, err := w.inputs.load(ctx, task.Spec.Input)
 	if err != nil {
 		return nil, trace.Job{}, err

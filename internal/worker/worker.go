@@ -9,7 +9,7 @@
 //
 //	lock          keeps a second worker out
 //	identity.pem  its key and certificate, which the join token can replace
-//	traces/       one file for each attempt whose job is still open
+//	traces/       one file for each attempt whose job is still open, finished or not
 //	inputs/       a cache of large inputs
 //
 // Any of it may be lost at any time. That costs work, and never brings blame.
@@ -49,8 +49,8 @@ type Config struct {
 	Name, Dir string
 	// Slots is how many attempts it runs at once. Zero means one for each core.
 	Slots int
-	// MaxStateBytes is the largest state that it takes on. Zero means any.
-	MaxStateBytes uint64
+	// It takes only the jobs that keep it within these limits. Zero means none.
+	MemoryBytes, DiskBytes uint64
 	// Closing Drain makes it give back what it has not started, finish the
 	// rest, stay a little for questions, and return.
 	Drain <-chan struct{}
@@ -163,8 +163,10 @@ type worker struct {
 func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) error {
 	w := &worker{
 		cfg: cfg, key: key, up: up,
-		inputs: newInputs(filepath.Join(cfg.Dir, "inputs"), up, cfg.Log),
-		agenda: agenda.New(agenda.Config{Slots: cfg.Slots, MaxStateBytes: cfg.MaxStateBytes, Seed: rand.Uint64()}),
+		inputs: newInputs(filepath.Join(cfg.Dir, "inputs"), cfg.diskForCache(), up, cfg.Log),
+		agenda: agenda.New(agenda.Config{
+			Slots: cfg.Slots, MemoryBytes: cfg.memoryForJobs(), DiskBytes: cfg.diskForJobs(), Seed: rand.Uint64(),
+		}),
 		stops:  make(map[agenda.ID]context.CancelFunc),
 		traces: make(map[agenda.ID]*shelf.Trace),
 	}
@@ -173,7 +175,12 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 
 	var found []*shelf.Trace
 	w.shelf, found = shelf.Open(filepath.Join(cfg.Dir, "traces"))
+	w.shelf.Frugal = cfg.DiskBytes != 0
 	for _, t := range found {
+		if t.Commitment == nil {
+			w.traces[w.agenda.Interrupted(t.Task, t.Ran)] = t
+			continue
+		}
 		trace.SignCommitment(key, t.Task, t.Commitment) // the key may be new
 		w.traces[w.agenda.Found(t.Task, t.Commitment)] = t
 	}
@@ -226,7 +233,9 @@ func (w *worker) do(action agenda.Action) {
 	case agenda.Fetch:
 		w.begin(a.ID, func(ctx context.Context) ending { return w.fetch(ctx, a) })
 	case agenda.Run:
-		w.begin(a.ID, func(ctx context.Context) ending { return w.run(ctx, a) })
+		from := w.traces[a.Resume]
+		delete(w.traces, a.Resume)
+		w.begin(a.ID, func(ctx context.Context) ending { return w.run(ctx, a, from) })
 	case agenda.Probe:
 		w.begin(a.ID, func(ctx context.Context) ending { return w.probe(ctx, a) })
 	case agenda.Reply:

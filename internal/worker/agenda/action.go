@@ -27,6 +27,9 @@ type Fetch struct {
 type Run struct {
 	ID   ID
 	Task *pb.Task
+	// Resume is an unfinished trace to carry on, or None. It becomes the run's,
+	// and is never freed by its old ID.
+	Resume ID
 }
 
 // Probe computes a root and keeps nothing. It ends with [Agenda.Probed].

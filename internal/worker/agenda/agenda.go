@@ -21,8 +21,8 @@ import (
 // Config describes the worker.
 type Config struct {
 	Slots int
-	// MaxStateBytes is the largest state that it takes on. Zero means any.
-	MaxStateBytes uint64
+	// What its jobs may take in all, by the sums of package room. Zero means no limit.
+	MemoryBytes, DiskBytes uint64
 	// Seed spreads its timers from those of other workers.
 	Seed uint64
 }
@@ -42,6 +42,7 @@ type Agenda struct {
 	lastID  ID
 	busy    []work
 	freeing []ID // traces to free once no reply reads them
+	crowded bool // a run waits for memory
 
 	rest  rest
 	drain drain
@@ -118,6 +119,8 @@ type work struct {
 	id    ID
 	kind  workKind
 	reads ID // the trace that a reply reads
+
+	memoryBytes uint64 // that a run takes
 }
 
 type workKind int
@@ -131,7 +134,7 @@ const (
 
 func (a *Agenda) begin(kind workKind, reads ID) ID {
 	a.lastID++
-	a.busy = append(a.busy, work{a.lastID, kind, reads})
+	a.busy = append(a.busy, work{id: a.lastID, kind: kind, reads: reads})
 	return a.lastID
 }
 

@@ -31,6 +31,9 @@ type attempt struct {
 	startedAt  time.Time
 	step       uint64
 
+	unfinished ID // a trace from an earlier life, until its run resumes
+	ranBefore  time.Duration
+
 	commitment *pb.Commitment
 	trace      ID
 	failure    *pb.Failure
@@ -80,7 +83,7 @@ func (a *Agenda) matchAttempts(now time.Time, o *pb.Orders, tasks map[uint64]*pb
 		t.mentioned = false
 		// What is committed in the log and has no trace here is of no use,
 		// even half run: nothing says that it would reach the same root.
-		if over || !t.wanted && t.trace == None {
+		if over || !t.wanted && !t.onDisk() {
 			a.clear(t)
 			return true
 		}
@@ -104,7 +107,7 @@ func (a *Agenda) want(now time.Time, id uint64, task *pb.Task) {
 	t.mentioned = true
 	// What is here may be of another job with the same id. The node sends the
 	// task of an attempt that is not held, and that settles it.
-	if task == nil && !t.wanted && t.trace != None {
+	if task == nil && !t.wanted && t.onDisk() {
 		return
 	}
 	if task != nil && !t.held {
@@ -125,8 +128,8 @@ func (a *Agenda) keep(id uint64) {
 func (a *Agenda) clear(t *attempt) {
 	a.stop(&t.fetch)
 	a.stop(&t.run)
-	if t.trace != None {
-		a.freeing = append(a.freeing, t.trace)
+	if t.onDisk() {
+		a.freeing = append(a.freeing, cmp.Or(t.trace, t.unfinished))
 	}
 	*t = attempt{id: t.id, wanted: t.wanted}
 }

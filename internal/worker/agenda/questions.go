@@ -17,8 +17,8 @@ const (
 	maxUploads = 2
 
 	// An answer stays in memory until the log has it. These bound how many
-	// there are, and the size of the large states that they are about. One
-	// state is allowed whatever its size.
+	// there are, and the size of the large states that they are about. Beside
+	// those, one answer at a time may be about states that are larger still.
 	maxAnswers         = 128
 	maxLargeStateBytes = 16 << 20
 
@@ -106,10 +106,18 @@ func (q *question) is(ask *pb.Ask, task *pb.Task) bool {
 func (a *Agenda) planReplies(now time.Time) {
 	var answers int
 	var largeBytes uint64
+	var huge bool
+	count := func(q *question) {
+		answers++
+		if n := q.largeStateBytes(); n > maxLargeStateBytes {
+			huge = true
+		} else {
+			largeBytes += n
+		}
+	}
 	for _, q := range a.questions {
 		if q.begun() {
-			answers++
-			largeBytes += q.largeStateBytes()
+			count(q)
 		}
 	}
 	for _, q := range a.questions {
@@ -117,10 +125,10 @@ func (a *Agenda) planReplies(now time.Time) {
 		case q.begun():
 			a.planUpload(now, q)
 		case answers >= maxAnswers || a.count(replying) >= maxReplies:
-		case n > 0 && largeBytes > 0 && largeBytes+n > maxLargeStateBytes:
+		case n > maxLargeStateBytes && huge:
+		case n <= maxLargeStateBytes && largeBytes+n > maxLargeStateBytes:
 		default:
-			answers++
-			largeBytes += n
+			count(q)
 			trace := a.traceFor(q.ask)
 			q.reply = a.begin(replying, trace)
 			a.do(Reply{q.reply, trace, q.task, q.ask})

@@ -76,7 +76,3 @@ func (a *Agenda) planLeaving(now time.Time) {
 		a.do(Leave{})
 	}
 }
-
-func (a *Agenda) capacity() *pb.Capacity {
-	return &pb.Capacity{Slots: uint32(a.cfg.Slots), MaxStateBytes: a.cfg.MaxStateBytes, Draining: a.drain.begun || a.rest.on}
-}

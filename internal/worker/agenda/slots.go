@@ -100,6 +100,7 @@ func (a *Agenda) matchProbes(orders []*pb.Probe) {
 }
 
 func (a *Agenda) planRuns(now time.Time) {
+	a.crowded = false
 	if a.drain.begun {
 		a.giveBack("the worker is leaving")
 		return
@@ -109,21 +110,25 @@ func (a *Agenda) planRuns(now time.Time) {
 	}
 	free := a.cfg.Slots - a.count(running)
 	for _, p := range a.probes {
-		if free > 0 && p.run == None && p.result == nil {
+		if free > 0 && p.run == None && p.result == nil && a.hasMemory(p.order.Spec) {
 			free--
-			p.run = a.begin(running, None)
+			p.run = a.beginRun(p.order.Spec)
 			a.do(Probe{p.run, &pb.Task{Spec: p.order.Spec}})
 		}
 	}
-	for _, t := range a.wanted {
-		if free <= 0 {
-			return
-		}
-		// A slot does not wait for an input while other work is ready.
-		if t.queued() && a.believed(now, t) && !t.lacksInput() {
-			free--
-			t.run, t.startedAt = a.begin(running, None), now
-			a.do(Run{t.run, t.task})
+	// An interrupted run gets its slot back before any other starts.
+	for _, resuming := range []bool{true, false} {
+		for _, t := range a.wanted {
+			if free <= 0 {
+				return
+			}
+			// A slot does not wait for an input while other work is ready.
+			if resuming == (t.unfinished != None) && t.queued() && a.believed(now, t) && !t.lacksInput() && a.hasRoom(t) {
+				free--
+				t.run, t.startedAt = a.beginRun(t.task.Spec), now.Add(-t.ranBefore)
+				a.do(Run{t.run, t.task, t.unfinished})
+				t.unfinished = None
+			}
 		}
 	}
 }
@@ -142,7 +147,7 @@ func (a *Agenda) believed(now time.Time, t *attempt) bool {
 }
 
 func (t *attempt) lacksInput() bool {
-	return !t.hasInput && content.IsBlob(t.task.GetSpec().GetInput())
+	return !t.hasInput && t.unfinished == None && content.IsBlob(t.task.GetSpec().GetInput())
 }
 
 // planFetches gets the inputs of the attempts that the slots will take next.

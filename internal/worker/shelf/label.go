@@ -56,12 +56,20 @@ func (t *Tape) writeLabel(task *pb.Task, c *pb.Commitment) error {
 	head = binary.LittleEndian.AppendUint32(head, uint32(len(label)-taskBytes))
 	head = binary.LittleEndian.AppendUint32(head, checksum(head, label))
 
-	// The head goes last: a crash before it leaves a file that Open deletes.
+	// The head goes last: a crash before it leaves a file that is unfinished.
 	t.Write(label)
-	if t.flush(); t.writeFail == nil {
+	t.flush()
+	if t.syncIfSaved(); t.writeFail == nil {
 		_, t.writeFail = t.f.WriteAt(head, 0)
 	}
+	t.syncIfSaved()
 	return t.writeFail
+}
+
+func (t *Tape) syncIfSaved() {
+	if t.saved && t.writeFail == nil {
+		t.writeFail = t.f.Sync()
+	}
 }
 
 func checksum(head, label []byte) uint32 {
@@ -95,6 +103,6 @@ func (s *Shelf) read(name uint64) (*Trace, error) {
 	if binary.LittleEndian.Uint32(head[20:]) != checksum(head, label) {
 		return nil, errTorn
 	}
-	t := &Trace{Task: new(pb.Task), Commitment: new(pb.Commitment), file: file{name, info.Size()}, tapeBytes: int64(tapeBytes)}
+	t := &Trace{Task: new(pb.Task), Commitment: new(pb.Commitment), file: file{name: name, sizeBytes: info.Size()}, tapeBytes: int64(tapeBytes)}
 	return t, errors.Join(proto.Unmarshal(label[:taskBytes], t.Task), proto.Unmarshal(label[taskBytes:], t.Commitment))
 }

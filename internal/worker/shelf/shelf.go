@@ -4,8 +4,9 @@
 // still in the kernel's cache, so a tape costs what a copy in memory would,
 // yet outlives a killed process and adds nothing to its size.
 //
-// Nothing is synced. After a power loss a file may hold any mix of old and new
-// bytes, which is safe because every reply is checked against its root.
+// A short run's tape is never synced. After a power loss its file may hold any
+// mix of old and new bytes, which is safe because every reply is checked against
+// its root. A long run's is saved as it grows, so that the run can be resumed.
 package shelf
 
 import (
@@ -29,6 +30,9 @@ const (
 // file open between runs.
 type Shelf struct {
 	dir string
+	// Frugal, if set before the first run, has files deleted as they are freed.
+	// A file that is written over stays as large as the largest trace it has held.
+	Frugal bool
 
 	mu         sync.Mutex
 	lastName   uint64
@@ -41,6 +45,7 @@ type Shelf struct {
 type file struct {
 	name      uint64
 	sizeBytes int64
+	saved     bool // it has a bookmark
 }
 
 type spare struct {
@@ -48,11 +53,13 @@ type spare struct {
 	since time.Time
 }
 
-// A Trace is a finished tape, and what it is the trace of.
+// A Trace is a tape at rest, and what it is the trace of.
 type Trace struct {
 	Task *pb.Task
-	// Commitment is as it was given to [Tape.Seal].
+	// Commitment is as it was given to [Tape.Seal], or nil if the run is unfinished.
 	Commitment *pb.Commitment
+	// Ran is how long an unfinished run had gone on when it was last saved.
+	Ran time.Duration
 
 	file
 	tapeBytes int64
@@ -65,12 +72,24 @@ func Open(dir string) (*Shelf, []*Trace) {
 	s := &Shelf{dir: dir}
 	entries, _ := os.ReadDir(dir)
 	var traces []*Trace
+	wanted := map[string]bool{}
 	for _, entry := range entries {
-		name, _ := strconv.ParseUint(entry.Name(), 10, 32)
+		name, err := strconv.ParseUint(entry.Name(), 10, 32)
+		if err != nil || entry.Name() != filepath.Base(s.path(name)) {
+			continue
+		}
 		s.lastName = max(s.lastName, name)
-		if t, err := s.read(name); err == nil && entry.Name() == filepath.Base(s.path(name)) {
+		t, err := s.read(name)
+		if err != nil {
+			t, err = s.readUnfinished(name)
+		}
+		if err == nil {
 			traces = append(traces, t)
-		} else {
+			wanted[entry.Name()], wanted[entry.Name()+bookmarkSuffix] = true, t.saved
+		}
+	}
+	for _, entry := range entries {
+		if !wanted[entry.Name()] {
 			os.RemoveAll(filepath.Join(dir, entry.Name()))
 		}
 	}
@@ -108,7 +127,7 @@ func (s *Shelf) take() file {
 func (s *Shelf) release(f file) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.spares) >= maxSpares || s.spareBytes+f.sizeBytes > maxSpareBytes {
+	if f.saved || s.Frugal || len(s.spares) >= maxSpares || s.spareBytes+f.sizeBytes > maxSpareBytes {
 		s.remove(f)
 		return
 	}
@@ -141,5 +160,10 @@ func (s *Shelf) planSweep() {
 
 // remove deletes in the background. A file that stays is found by the next Open.
 func (s *Shelf) remove(f file) {
-	s.removals.Go(func() { os.Remove(s.path(f.name)) })
+	s.removals.Go(func() {
+		os.Remove(s.path(f.name))
+		if f.saved {
+			os.Remove(s.path(f.name) + bookmarkSuffix)
+		}
+	})
 }

@@ -26,7 +26,8 @@ type Tape struct {
 	writeFail error
 }
 
-// Blank returns an empty tape. The caller must Seal or Discard it.
+// Blank returns an empty tape. The caller must Seal or Discard it, or Save
+// and Close it.
 func (s *Shelf) Blank() (*Tape, error) {
 	t := &Tape{shelf: s, file: s.take()}
 	const flags = os.O_RDWR | os.O_CREATE
@@ -124,7 +125,7 @@ func (t *Tape) Discard() {
 	}
 }
 
-// Close ends a [Shelf.Read].
+// Close ends a [Shelf.Read], or leaves a saved tape for the next [Open].
 func (t *Tape) Close() error {
 	if t.buffer != nil {
 		buffers.Put((*[bufferBytes]byte)(t.buffer[:bufferBytes]))

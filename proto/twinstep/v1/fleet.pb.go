@@ -253,10 +253,14 @@ func (x *Report) GetProbeResults() []*ProbeResult {
 type Capacity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Slots uint32                 `protobuf:"varint,1,opt,name=slots,proto3" json:"slots,omitempty"`
-	// The largest state that the worker takes on. Zero means any.
-	MaxStateBytes uint64 `protobuf:"varint,2,opt,name=max_state_bytes,json=maxStateBytes,proto3" json:"max_state_bytes,omitempty"`
+	// The memory and the disk that its jobs may take in all. Zero means no limit.
+	MemoryBytes uint64 `protobuf:"varint,2,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	DiskBytes   uint64 `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// The worker wants no more work, and will leave when it has finished.
-	Draining      bool `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Attempts that it is not running may be waiting for a download, an admission
+	// test or memory, and not only for a slot.
+	Preparing     bool `protobuf:"varint,5,opt,name=preparing,proto3" json:"preparing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,9 +302,16 @@ func (x *Capacity) GetSlots() uint32 {
 	return 0
 }
 
-func (x *Capacity) GetMaxStateBytes() uint64 {
+func (x *Capacity) GetMemoryBytes() uint64 {
 	if x != nil {
-		return x.MaxStateBytes
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *Capacity) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
 	}
 	return 0
 }
@@ -308,6 +319,13 @@ func (x *Capacity) GetMaxStateBytes() uint64 {
 func (x *Capacity) GetDraining() bool {
 	if x != nil {
 		return x.Draining
+	}
+	return false
+}
+
+func (x *Capacity) GetPreparing() bool {
+	if x != nil {
+		return x.Preparing
 	}
 	return false
 }
@@ -699,11 +717,14 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\vcommitments\x18\x06 \x03(\v2\x17.twinstep.v1.CommitmentR\vcommitments\x12-\n" +
 	"\aanswers\x18\a \x03(\v2\x13.twinstep.v1.AnswerR\aanswers\x120\n" +
 	"\bfailures\x18\b \x03(\v2\x14.twinstep.v1.FailureR\bfailures\x12=\n" +
-	"\rprobe_results\x18\t \x03(\v2\x18.twinstep.v1.ProbeResultR\fprobeResults\"d\n" +
+	"\rprobe_results\x18\t \x03(\v2\x18.twinstep.v1.ProbeResultR\fprobeResults\"\x9c\x01\n" +
 	"\bCapacity\x12\x14\n" +
-	"\x05slots\x18\x01 \x01(\rR\x05slots\x12&\n" +
-	"\x0fmax_state_bytes\x18\x02 \x01(\x04R\rmaxStateBytes\x12\x1a\n" +
-	"\bdraining\x18\x03 \x01(\bR\bdraining\"i\n" +
+	"\x05slots\x18\x01 \x01(\rR\x05slots\x12!\n" +
+	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12\x1a\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1c\n" +
+	"\tpreparing\x18\x05 \x01(\bR\tpreparing\"i\n" +
 	"\bProgress\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x12\n" +

@@ -1,0 +1,80 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/room"
+	"github.com/twinstep/twinstep/internal/trace"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// maxPreparation is how long an attempt may wait for a download or a test
+	// on its worker's word alone.
+	maxPreparation = 12 * time.Hour
+
+	// The slowest that a machine is expected to copy, hash and sync a state.
+	slowestStateBytesPerSecond = 8 << 20
+)
+
+// measure adds up the room that a machine's attempts take.
+func (m *machine) measure(w *ledger.Worker) {
+	m.used = room.Room{}
+	if !room.Limited(m.capacity) {
+		return
+	}
+	for _, h := range w.Held {
+		if h.State == ledger.Granted {
+			m.used = m.used.Plus(room.ToRun(h.Job.Spec))
+		} else {
+			m.used = m.used.Plus(room.ToKeep(h.Job.Spec))
+		}
+	}
+}
+
+// fits reports whether a machine can run a job beside what it holds.
+func (m *machine) fits(w *ledger.Worker, spec *pb.Spec) bool {
+	return w.Admitted(spec.Program) && (!room.Limited(m.capacity) || m.used.Plus(room.ToRun(spec)).Within(m.capacity))
+}
+
+// fitsFirst reports whether a machine can take a job's first attempt, and still
+// have the disk for another job's second. A trace stays until its job closes, so
+// a fleet whose disks were full of first attempts would wait for ever.
+func (m *machine) fitsFirst(w *ledger.Worker, spec *pb.Spec) bool {
+	return m.fits(w, spec) &&
+		(m.capacity.GetDiskBytes() == 0 || m.used.Plus(room.ToRun(spec)).Plus(room.ToKeep(spec)).Within(m.capacity))
+}
+
+// hearPreparing renews the leases of the attempts that a worker is not running,
+// while it says that it is getting ready to.
+func (d *Dispatcher) hearPreparing(m *machine, p *ledgerpb.Pulse) {
+	if !p.Capacity.GetPreparing() {
+		return
+	}
+	for _, h := range d.ledger.Worker(m.id).Queue() {
+		running := slices.ContainsFunc(p.Progress, func(p *pb.Progress) bool { return p.Attempt == h.Id })
+		if w := d.watch(m, h.Id); !running && w.excused < maxPreparation {
+			w.excused, w.since = w.excused+d.now-w.since, d.now
+		}
+	}
+}
+
+// handling returns the time that a machine is allowed for moving one of a job's
+// states about, and for reading its input.
+func handling(spec *pb.Spec) time.Duration {
+	return duration((float64(spec.StateBytes) + float64(spec.Input.GetSize())) / slowestStateBytesPerSecond * float64(time.Second))
+}
+
+// replaying returns how long an answer may take that replays a stretch of a run,
+// and hashes each state. In a run of few steps, a stretch is the whole of it.
+func replaying(spec *pb.Spec, run time.Duration) time.Duration {
+	const slowdown = 4
+	g, ok := trace.GrainOf(spec)
+	if !ok {
+		return 0
+	}
+	return duration(slowdown * float64(run) * float64(g.Stretch(0).Len()) / float64(spec.Steps+1))
+}

@@ -1,0 +1,82 @@
+package agenda
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/room"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Interrupted takes in an unfinished trace from an earlier life, before any
+// orders, and returns the ID to keep it under. If the orders still want the
+// attempt, its [Run] resumes from there.
+func (a *Agenda) Interrupted(task *pb.Task, ran time.Duration) ID {
+	a.lastID++
+	t := a.attemptOrNew(task.Attempt)
+	if t.trace != None || t.unfinished != None {
+		a.freeing = append(a.freeing, a.lastID)
+	} else {
+		t.task, t.unfinished, t.ranBefore = task, a.lastID, ran
+	}
+	return a.lastID
+}
+
+func (t *attempt) onDisk() bool { return t.trace != None || t.unfinished != None }
+
+// hasRoom reports whether an attempt can start within the worker's limits. The
+// leader grants only what can, unless it has yet to hear of a lower limit. One
+// that must wait for a run to end does; one that would wait for longer is failed.
+func (a *Agenda) hasRoom(t *attempt) bool {
+	limits := a.limits()
+	if !room.Limited(limits) {
+		return true
+	}
+	need := room.ToRun(t.task.Spec)
+	for _, other := range a.attempts {
+		if other != t && (other.run != None || other.onDisk()) {
+			need = need.Plus(room.ToKeep(other.task.Spec))
+		}
+	}
+	if !need.Within(limits) {
+		a.stop(&t.fetch)
+		t.failure = &pb.Failure{Attempt: t.id, Error: "the job does not fit the worker's limits"}
+		return false
+	}
+	return a.hasMemory(t.task.Spec)
+}
+
+// hasMemory reports whether a run can start beside those in the slots. If not,
+// it keeps later ones from starting, or small ones could hold it off for ever.
+func (a *Agenda) hasMemory(spec *pb.Spec) bool {
+	var running uint64
+	for _, w := range a.busy {
+		running += w.memoryBytes
+	}
+	a.crowded = a.crowded || running > 0 && !(room.Room{MemoryBytes: running + room.MemoryBytes(spec)}).Within(a.limits())
+	return !a.crowded
+}
+
+// beginRun takes a slot, and the memory for a job.
+func (a *Agenda) beginRun(spec *pb.Spec) ID {
+	id := a.begin(running, None)
+	a.busy[len(a.busy)-1].memoryBytes = room.MemoryBytes(spec)
+	return id
+}
+
+// preparing reports whether attempts may be waiting for more than a slot.
+func (a *Agenda) preparing() bool {
+	return a.crowded || a.count(fetching) > 0 ||
+		slices.ContainsFunc(a.probes, func(p *probe) bool { return p.run != None }) ||
+		slices.ContainsFunc(a.wanted, func(t *attempt) bool { return t.unfinished != None })
+}
+
+func (a *Agenda) limits() *pb.Capacity {
+	return &pb.Capacity{Slots: uint32(a.cfg.Slots), MemoryBytes: a.cfg.MemoryBytes, DiskBytes: a.cfg.DiskBytes}
+}
+
+func (a *Agenda) capacity() *pb.Capacity {
+	c := a.limits()
+	c.Draining, c.Preparing = a.drain.begun || a.rest.on, a.preparing()
+	return c
+}

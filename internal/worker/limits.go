@@ -1,0 +1,44 @@
+package worker
+
+import (
+	"runtime/debug"
+
+	"github.com/twinstep/twinstep/internal/room"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// OwnBytes is the memory that a worker needs besides its jobs'.
+	OwnBytes = 100e6
+
+	// Under a limit on disk, inputs that no attempt needs may keep this share of it.
+	cacheShare = 8
+
+	// From this size, a job's garbage is too large to wait for the collector.
+	largeJobBytes = 32 << 20
+)
+
+// memoryForJobs returns what the limit leaves for jobs, or zero if there is none.
+func (cfg *Config) memoryForJobs() uint64 {
+	if cfg.MemoryBytes == 0 {
+		return 0
+	}
+	return max(cfg.MemoryBytes, OwnBytes+1) - OwnBytes
+}
+
+func (cfg *Config) diskForJobs() uint64 { return cfg.DiskBytes - cfg.DiskBytes/cacheShare }
+
+func (cfg *Config) diskForCache() int64 {
+	if cfg.DiskBytes == 0 {
+		return maxCachedBytes
+	}
+	return int64(cfg.DiskBytes / cacheShare)
+}
+
+// makeRoom returns the last large job's memory before the next takes its own.
+// Left alone, the collector lets garbage grow to the size of what is in use.
+func makeRoom(spec *pb.Spec) {
+	if room.MemoryBytes(spec) >= largeJobBytes {
+		debug.FreeOSMemory()
+	}
+}

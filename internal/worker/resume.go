@@ -1,0 +1,58 @@
+package worker
+
+import (
+	"time"
+
+	"github.com/twinstep/twinstep/internal/worker/shelf"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A run is saved this often, and less often as it grows old. A short run is
+// never saved: it is cheaper to repeat than to sync.
+const (
+	minSaveGap  = 10 * time.Second
+	savesPerAge = 64
+)
+
+// A recording is a tape in use, and the time spent on it over all the worker's lives.
+type recording struct {
+	*shelf.Tape
+	task  *pb.Task
+	began time.Time
+
+	savedAt    time.Duration
+	savedBytes int64
+}
+
+// record returns a blank tape for a task, or the unfinished one if from is not nil.
+func (w *worker) record(task *pb.Task, from *shelf.Trace) (*recording, error) {
+	if from != nil {
+		tape, err := w.shelf.Resume(from)
+		if err == nil {
+			w.cfg.Log.Info("resuming a run from its last checkpoint", "attempt", task.Attempt, "ran", from.Ran.Round(time.Second))
+			return &recording{Tape: tape, task: task, began: time.Now().Add(-from.Ran), savedAt: from.Ran}, nil
+		}
+		w.cfg.Log.Warn("cannot resume a run, so it starts again", "attempt", task.Attempt, "error", err)
+	}
+	tape, err := w.shelf.Blank()
+	return &recording{Tape: tape, task: task, began: time.Now()}, err
+}
+
+func (r *recording) ran() time.Duration { return time.Since(r.began) }
+
+// saveIfDue leaves its error on the tape, for the run's next write to find.
+func (r *recording) saveIfDue() {
+	if ran := r.ran(); ran-r.savedAt >= max(minSaveGap, ran/savesPerAge) && r.Size() != r.savedBytes {
+		r.Save(r.task, ran)
+		r.savedAt, r.savedBytes = r.ran(), r.Size()
+	}
+}
+
+// interrupt leaves the tape for the worker's next life.
+func (r *recording) interrupt() {
+	if r.Size() == 0 || r.Save(r.task, r.ran()) != nil {
+		r.Discard()
+		return
+	}
+	r.Close()
+}
