@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/batchfile"
 	"github.com/twinstep/twinstep/internal/drill"
+	"github.com/twinstep/twinstep/internal/drill/cheat"
 	"github.com/twinstep/twinstep/internal/drill/crowd"
 	"github.com/twinstep/twinstep/internal/identity"
 )
@@ -63,6 +66,7 @@ func hostCommand(a *app) *cobra.Command {
 	var (
 		name, dir string
 		workers   int
+		pace      time.Duration
 	)
 	command := &cobra.Command{
 		Use:   "host --name NAME --workers N --data DIR",
@@ -77,6 +81,7 @@ file descriptors.`,
 	command.Flags().StringVar(&name, "name", "", "what its workers' names start with: a `NAME` of its own (required)")
 	command.Flags().StringVar(&dir, "data", "", "keep the workers' directories in `DIR` (required)")
 	command.Flags().IntVar(&workers, "workers", 100, "run this many workers")
+	command.Flags().DurationVar(&pace, "pace", 0, "sleep this long in each step, and tell of each run on standard output")
 	command.MarkFlagRequired("name")
 	command.MarkFlagRequired("data")
 	return a.remote(command, func(ctx context.Context, c *client.Client, _ []string) error {
@@ -86,7 +91,8 @@ file descriptors.`,
 		if workers < 1 {
 			return badInput(errors.New("--workers must be at least 1"))
 		}
+		confess := func(_ string, m cheat.Misdeed) { writeJSON(os.Stdout, m) }
 		logs := logging{level: slog.LevelWarn}
-		return crowd.Crowd{Members: crowd.Honest(name, workers), Dir: dir, Log: logs.logger()}.Run(ctx, c)
+		return crowd.Crowd{Members: crowd.Honest(name, workers), Dir: dir, Pace: pace, Confess: confess, Log: logs.logger()}.Run(ctx, c)
 	})
 }

@@ -81,12 +81,7 @@ func (l Load) gather(ctx context.Context, r *rehearsal, run string) error {
 		if err := host.Start(); err != nil {
 			return err
 		}
-		r.spawn(ctx, func(ctx context.Context) error {
-			defer host.Kill()
-			for host.Crash() == nil && sleep(ctx, pollInterval) == nil {
-			}
-			return host.Crash()
-		})
+		r.watchOver(ctx, host)
 	}
 
 	// Counting connections is cheap, and listing a large fleet is not.
@@ -105,6 +100,16 @@ func (l Load) gather(ctx context.Context, r *rehearsal, run string) error {
 		r.Say("%d workers connected in %.1f s.", l.Workers+l.Others, time.Since(began).Seconds())
 	}
 	return err
+}
+
+// watchOver ends the drill if host crashes, and host when the drill ends.
+func (r *rehearsal) watchOver(ctx context.Context, host *local.Process) {
+	r.spawn(ctx, func(ctx context.Context) error {
+		defer host.Kill()
+		for host.Crash() == nil && sleep(ctx, pollInterval) == nil {
+		}
+		return host.Crash()
+	})
 }
 
 // makeHistory checks each batch as it ends and then forgets it, so that the

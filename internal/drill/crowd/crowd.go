@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/drill/cheat"
@@ -29,7 +30,9 @@ type Member struct {
 type Crowd struct {
 	Members []Member
 	Dir     string
-	// Confess hears of each misdeed. Only cheats need it.
+	// Pace, if set, is how long the honest members sleep in each step of a run.
+	Pace time.Duration
+	// Confess hears of each misdeed, and of each paced run.
 	Confess func(worker string, m cheat.Misdeed)
 	Log     *slog.Logger // nil: silent
 }
@@ -78,11 +81,14 @@ func (c Crowd) configure(m Member, token identity.Token) (worker.Config, error) 
 	if c.Log != nil {
 		config.Log = c.Log.With("worker", m.Name)
 	}
+	confess := func(misdeed cheat.Misdeed) { c.Confess(m.Name, misdeed) }
 	if m.Misbehave == "" {
+		if c.Pace > 0 {
+			config.Prover = func(p program.Program) trace.Prover { return paced{trace.Honest(p), p, c.Pace, confess} }
+		}
 		return config, nil
 	}
 	plan, err := cheat.Parse(m.Misbehave)
-	confess := func(misdeed cheat.Misdeed) { c.Confess(m.Name, misdeed) }
 	config.Prover = func(p program.Program) trace.Prover { return plan.Prover(p, confess, cheat.Sleep) }
 	return config, err
 }
