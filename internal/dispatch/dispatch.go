@@ -52,6 +52,8 @@ type Dispatcher struct {
 	sweptAt  time.Duration
 	rushedAt time.Duration // when someone was last found waiting for the log
 
+	inherited uint64 // attempts below this were granted by an earlier leader
+
 	machines  []*machine               // by worker id, from 1
 	nodeHeard map[uint32]time.Duration // when each node last relayed
 	typical   map[string]*median       // the fleet's median pace, by program
@@ -72,7 +74,7 @@ type Dispatcher struct {
 // New returns a dispatcher for l. Workers must not be able to guess the seed.
 func New(l *ledger.Ledger, patience Patience, seed [32]byte) *Dispatcher {
 	d := &Dispatcher{
-		ledger: l, patience: patience, rand: rand.New(rand.NewChaCha8(seed)),
+		ledger: l, inherited: l.Horizon(), patience: patience, rand: rand.New(rand.NewChaCha8(seed)),
 		nodeHeard: map[uint32]time.Duration{}, typical: map[string]*median{}, queues: map[uint32]*queue{},
 	}
 	for _, id := range l.OpenJobs() {

@@ -33,6 +33,8 @@ type queue struct {
 	repairs pool        // jobs that need another run, after a dispute or a timeout
 	late    []straggler // from the last sweep, latest first
 	service time.Duration
+	typical median  // of the paces of its finished runs
+	fastest float64 // of those under way, or zero
 
 	// Within one plan.
 	starting uint32         // jobs that it starts

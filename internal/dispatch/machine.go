@@ -33,6 +33,8 @@ type machine struct {
 	node    uint32 // that it is connected to
 	present bool
 	heardAt time.Duration
+	met     bool // by this leader
+	metAt   time.Duration
 	// It is out of touch through our doing, and has until then to come back.
 	excusedUntil time.Duration
 
@@ -107,6 +109,9 @@ func (d *Dispatcher) Hear(node uint32, pulses []*ledgerpb.Pulse) {
 		if p.Gone {
 			m.present = m.present && m.node != node // it may have moved already
 			continue
+		}
+		if !m.met {
+			m.met, m.metAt = true, d.now
 		}
 		if d.now < m.excusedUntil {
 			m.excusedUntil = d.now

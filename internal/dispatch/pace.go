@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -63,11 +64,31 @@ func (d *Dispatcher) learnFrom(job *pb.Job) {
 			m.paces[program] = p
 		}
 		p.add(time.Duration(max(a.RunUs, 1))*time.Microsecond, Work(job.Spec))
+		if q := d.queues[job.Batch]; q != nil {
+			q.typical.add(float64(max(a.RunUs, 1)) * 1000 / Work(job.Spec))
+		}
 		if d.typical[program] == nil {
 			d.typical[program] = &median{}
 		}
 		d.typical[program].add(p.ns / p.work)
 	}
+}
+
+// observe takes in the pace of one of the batch's runs that is under way.
+func (q *queue) observe(spec *pb.Spec, w *watch) {
+	if w.step == 0 || w.ran < telling {
+		return
+	}
+	if pace := float64(w.ran) / float64(w.step) * float64(spec.Steps) / Work(spec); q.fastest == 0 || pace < q.fastest {
+		q.fastest = pace
+	}
+}
+
+// runTime returns how long a job takes going by its own batch, if that has been
+// seen at all. A program's cost can depend on its input as much as on its size.
+func (q *queue) runTime(spec *pb.Spec) (time.Duration, bool) {
+	pace := cmp.Or(q.typical.value, q.fastest)
+	return duration(pace * Work(spec)), pace > 0
 }
 
 // typicalRun returns how long a job takes on the fleet's median machine, if

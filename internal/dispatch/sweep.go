@@ -86,6 +86,9 @@ func (d *Dispatcher) progressPatience(h ledger.Held) time.Duration {
 	} else {
 		patience += untimedStep
 	}
+	if w := d.watchOf(h.Attempt); w.started {
+		patience += (w.since - w.began) / 4 // the more there is to lose, the longer
+	}
 	doublings := 0
 	for _, a := range h.Job.Attempts {
 		if timedOut(a) {

@@ -14,6 +14,8 @@ const (
 	worthMoving = 100 * time.Millisecond
 	// A run that has begun may merely have lost a report or two.
 	worthRacing = 400 * time.Millisecond
+	// A worker that has just come back needs a moment to say what it holds.
+	firstReports = time.Second
 	// Backups stop here, leaving a job's other attempts for real trouble.
 	maxAttemptsForBackup = ledger.MaxAttempts / 8
 )
@@ -27,13 +29,14 @@ type straggler struct {
 
 func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
 	for _, q := range queues {
-		q.late = q.late[:0]
+		q.late, q.fastest = q.late[:0], 0
 	}
 	for _, h := range tail {
+		q := d.queues[h.Job.Batch]
+		q.observe(h.Job.Spec, d.watchOf(h.Attempt))
 		if len(h.Job.Attempts) >= maxAttemptsForBackup || !d.critical(h) {
 			continue
 		}
-		q := d.queues[h.Job.Batch]
 		q.late = append(q.late, straggler{h.Id, d.watchOf(h.Attempt).due})
 	}
 	for _, q := range queues {
@@ -72,7 +75,7 @@ func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) offer {
 			continue // nothing says that it is slow, and it is not stuck
 		}
 		theirs, ours := straggling.due-d.now, wait+max(typical, d.runTime(m, h.Job.Spec))
-		if straggling.started && theirs < 2*ours+worthRacing || theirs < ours+ours/4+worthMoving {
+		if straggling.started && theirs < 2*ours+worthRacing || theirs < ours+ours/4+worthMoving || !d.mayOvertake(q, h, wait) {
 			continue
 		}
 		q.late = slices.Delete(q.late, i, i+1)
@@ -80,6 +83,27 @@ func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) offer {
 		return offer{job: h.Job, urgent: true, straggler: h.Id, replaces: !straggling.started || h.Owner == w.Party()}
 	}
 	return offer{}
+}
+
+// mayOvertake protects a run that has begun, or may have, from a rival that only
+// looks faster because nobody has timed it on this batch.
+func (d *Dispatcher) mayOvertake(q *queue, h ledger.Held, wait time.Duration) bool {
+	w, holder := d.watchOf(h.Attempt), d.machine(h.Worker)
+	// A new leader cannot tell a queued attempt from one that is hours into its run.
+	unseen := h.Id < d.inherited && (!holder.met || d.now-holder.metAt < firstReports)
+	if !w.started && !unseen {
+		return true
+	}
+	spec := h.Job.Spec
+	ours, seen := q.runTime(spec)
+	typical, known := d.typicalRun(spec)
+	if !w.started {
+		return (known || seen) && d.now >= 2*(wait+max(ours, typical))+worthRacing
+	}
+	if !known && !seen {
+		ours = d.patience.Progress + handling(spec) // its first step may just be long
+	}
+	return w.due-d.now >= 2*(wait+ours)+worthRacing
 }
 
 // waitAt returns how long a job of q would wait at m if it went ahead of other

@@ -68,7 +68,7 @@ func (a *Agenda) beginRun(spec *pb.Spec) ID {
 func (a *Agenda) preparing() bool {
 	return a.crowded || a.count(fetching) > 0 ||
 		slices.ContainsFunc(a.probes, func(p *probe) bool { return p.run != None }) ||
-		slices.ContainsFunc(a.wanted, func(t *attempt) bool { return t.unfinished != None })
+		slices.ContainsFunc(a.attempts, func(t *attempt) bool { return t.unfinished != None })
 }
 
 func (a *Agenda) limits() *pb.Capacity {
