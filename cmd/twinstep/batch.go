@@ -216,6 +216,8 @@ func batchState(b *pb.Batch) string {
 	switch {
 	case b.Alarms > 0:
 		return "alarm"
+	case b.DroppedMs != 0:
+		return "dropped"
 	case b.Accepted == b.Jobs:
 		return "done"
 	case b.Stopped != "":
@@ -258,10 +260,11 @@ func explainedBatches(waits map[string]string) view[*pb.Batch] {
 				Priority     int32  `json:"priority"`
 				SubmittedMs  int64  `json:"submitted_ms"`
 				EndedMs      int64  `json:"ended_ms,omitempty"`
+				DroppedMs    int64  `json:"dropped_ms,omitempty"`
 				Reason       string `json:"reason,omitempty"`
 				Waiting      string `json:"waiting,omitempty"`
 			}{b.Name, batchState(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.Alarms, b.Audit,
-				b.GetOptions().GetPriority(), b.SubmittedMs, b.EndedMs, b.Stopped, waits[b.Name]}
+				b.GetOptions().GetPriority(), b.SubmittedMs, b.EndedMs, b.DroppedMs, b.Stopped, waits[b.Name]}
 		},
 	}
 }

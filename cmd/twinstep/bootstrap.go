@@ -9,13 +9,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinstep/twinstep/internal/blob/s3"
 	"github.com/twinstep/twinstep/internal/coordinator"
 )
 
 func init() { register(forOperator, initCommand, coordinatorCommand) }
 
 func initCommand(a *app) *cobra.Command {
-	var nodes []string
+	var (
+		nodes  []string
+		bucket s3.Config
+	)
 	command := &cobra.Command{
 		Use:   "init DIR --nodes HOST:PORT,...",
 		Short: "Write the configuration of a new cluster",
@@ -27,7 +31,12 @@ port and the nine after it.`,
 		Args: arguments("DIR"),
 		RunE: func(_ *cobra.Command, args []string) error {
 			dir := args[0]
-			if err := coordinator.Init(dir, nodes); errors.Is(err, coordinator.ErrBadConfig) || errors.Is(err, fs.ErrExist) {
+			useBucket := func(c *coordinator.Config) {
+				if bucket != (s3.Config{}) {
+					c.Bucket = &bucket
+				}
+			}
+			if err := coordinator.Init(dir, nodes, useBucket); errors.Is(err, coordinator.ErrBadConfig) || errors.Is(err, fs.ErrExist) {
 				return badInput(err)
 			} else if err != nil {
 				return err
@@ -44,6 +53,8 @@ port and the nine after it.`,
 		},
 	}
 	command.Flags().StringSliceVar(&nodes, "nodes", nil, "where workers and clients reach each node, as `HOST:PORT,...` (required)")
+	command.Flags().StringVar(&bucket.URL, "bucket", "", "keep large inputs and outputs in the S3-compatible bucket at `https://HOST/BUCKET`")
+	command.Flags().StringVar(&bucket.Region, "bucket-region", "", "the bucket's `REGION` (default: ask the store)")
 	command.MarkFlagRequired("nodes")
 	return command
 }

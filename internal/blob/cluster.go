@@ -23,6 +23,7 @@ type Cluster struct {
 	store  *Store
 	peers  []string
 	client *http.Client
+	bucket Bucket // nil if the nodes keep the blobs
 	log    *slog.Logger
 
 	mu      sync.Mutex
@@ -61,6 +62,7 @@ func (c *Cluster) Open(ctx context.Context, d Digest, size int64) (*os.File, err
 // Spread returns nil once a majority of the nodes, this one included, have
 // said during this call that d is durable on their disks. Until ctx ends, it
 // keeps trying peers that fail. It fetches d first if this node lacks it.
+// With a bucket, it is the bucket alone that must have d.
 func (c *Cluster) Spread(ctx context.Context, d Digest, size int64) error {
 	f, err := c.Open(ctx, d, size)
 	if err != nil {
@@ -70,6 +72,10 @@ func (c *Cluster) Spread(ctx context.Context, d Digest, size int64) error {
 	if err != nil {
 		f.Close()
 		return err
+	}
+	if c.bucket != nil {
+		defer f.Close()
+		return c.deposit(ctx, d, info.Size(), f, time.Now().Add(-reusableAge))
 	}
 
 	// The pushes outlast this call by a moment, and so must f.
@@ -175,12 +181,24 @@ func (c *Cluster) land(key flightKey, f *flight) {
 	}
 }
 
-// download asks all peers at once and takes d from the first that has it, so a
-// paused peer costs nothing. If that one fails, the next carries on from there.
 func (c *Cluster) download(ctx context.Context, d Digest, size int64) error {
 	if c.store.Has(d) {
 		return nil // an earlier flight landed after Fetch looked
 	}
+	if c.bucket == nil {
+		return c.downloadFromPeers(ctx, d, size)
+	}
+	// A peer may still have what the bucket has lost, or has yet to be given.
+	err := c.withdraw(ctx, d, size)
+	if err != nil && !errors.Is(err, ErrDisk) && c.downloadFromPeers(ctx, d, size) == nil {
+		return nil
+	}
+	return err
+}
+
+// downloadFromPeers asks all at once and takes d from the first that has it, so a
+// paused peer costs nothing. If that one fails, the next carries on from there.
+func (c *Cluster) downloadFromPeers(ctx context.Context, d Digest, size int64) error {
 	type offer struct {
 		remote
 		err error

@@ -151,7 +151,7 @@ func TestSpreadTrustsNoEarlierAcknowledgement(t *testing.T) {
 			damage()
 			must(t, m[0].spread(t, b))
 			for _, node := range m {
-				must(t, node.store.Sweep(func(Digest) bool { return false }, time.Hour))
+				must(t, node.store.Sweep(func(Digest) bool { return false }, time.Now().Add(-time.Hour)))
 			}
 			if n := copies(m, b); n != 2 {
 				t.Errorf("%s: %d copies", name, n)
@@ -249,18 +249,17 @@ func TestAWipedNodeGetsBackAllItWants(t *testing.T) {
 	})
 }
 
-func TestForgetSparesABlobThatIsAboutToBeNamedAgain(t *testing.T) {
+func TestASweepSparesABlobThatIsAboutToBeNamedAgain(t *testing.T) {
 	old, again := newSample(1, 1000), newSample(2, 1000)
 	inCluster(t, 3, func(t *testing.T, m []*member) {
 		for _, node := range m {
 			node.put(t, old)
 			node.put(t, again)
 		}
-		time.Sleep(forgetGrace)
+		time.Sleep(time.Hour)
 		must(t, m[0].spread(t, again))
 		for _, node := range m {
-			node.Forget(old.digest)
-			node.Forget(again.digest)
+			must(t, node.Sweep(t.Context(), func(Digest) bool { return false }, time.Now().Add(-time.Minute)))
 		}
 		if copies(m, old) != 0 || copies(m, again) < 2 {
 			t.Errorf("%d old copies, %d of the blob just spread", copies(m, old), copies(m, again))

@@ -16,10 +16,6 @@ const (
 	maxRepairDelay = 30 * time.Second
 	// A disk may be full only of an upload that is about to be dropped.
 	fullPatience = time.Second
-
-	// forgetGrace protects a blob between its Spread and the entry that names
-	// it. An entry that drops the same bytes, for an older batch, may come first.
-	forgetGrace = time.Hour
 )
 
 // A want is a blob to be fetched in the background. Cluster.mu guards it.
@@ -31,11 +27,11 @@ type want struct {
 	cancel context.CancelFunc // of the latest fetch, if any
 }
 
-// Want makes [Cluster.Run] fetch d, and keep trying, unless it is here already.
-// It waits for no network and writes nothing. Call it on applying an entry that
-// names d, and at start for every blob that the ledger names.
+// Want makes [Cluster.Run] fetch d, and keep trying, unless it is here already
+// or lives in a bucket. It waits for no network and writes nothing. Call it on
+// applying an entry that names d, and at start for every blob that the ledger names.
 func (c *Cluster) Want(d Digest, size int64) {
-	if !c.store.Has(d) {
+	if c.bucket == nil && !c.store.Has(d) {
 		c.add(d, size, true)
 	}
 }
@@ -70,18 +66,15 @@ func (c *Cluster) nudge() {
 	}
 }
 
-// Forget undoes [Cluster.Want] and deletes this node's copy, unless that was
-// stored or spread within the last hour: then [Store.Sweep] will decide.
+// Forget undoes [Cluster.Want]. It leaves this node's copy to [Cluster.Sweep],
+// since the same bytes may have just been spread for an entry that is yet to come.
 func (c *Cluster) Forget(d Digest) {
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	if w := c.wants[d]; w != nil && w.cancel != nil {
 		w.cancel()
 	}
 	delete(c.wants, d)
-	c.mu.Unlock()
-	if err := c.store.removeOlder(d, "", forgetGrace); err != nil {
-		c.log.Warn("cannot delete a blob", "error", err)
-	}
 }
 
 // Missing returns how many wanted blobs have yet to be fetched.
@@ -91,15 +84,16 @@ func (c *Cluster) Missing() int {
 	return len(c.wants)
 }
 
-// Run fetches wanted blobs until ctx ends, and then returns nil. If an fsync
-// fails anywhere in the store, it returns that [ErrDisk]: the node should stop,
-// since it will acknowledge nothing more. So it should after an [ErrFull], which
-// means that there is no room for a blob that the log names.
+// Run fetches wanted blobs and scrubs the store until ctx ends, and then returns
+// nil. If an fsync fails anywhere in the store, it returns that [ErrDisk]: the
+// node should stop, since it will acknowledge nothing more. So it should after an
+// [ErrFull], which means that there is no room for a blob that the log names.
 func (c *Cluster) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.store.healthy, cancel)()
 	running, ctx := errgroup.WithContext(ctx)
+	running.Go(func() error { c.scrub(ctx); return nil })
 	for range repairers {
 		running.Go(func() error {
 			for ctx.Err() == nil {

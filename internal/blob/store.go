@@ -8,6 +8,7 @@
 //   - A [Server] offers a store over HTTP, to [Upload] and [Download].
 //   - A [Cluster] puts a blob on a majority of nodes before the log may name
 //     it, and afterwards fetches whatever the log names and this node lacks.
+//     Given a [Bucket], it puts blobs there instead, and the stores are caches.
 //
 // Nothing records who holds what, because such a record would outlive the disk
 // it describes. A node is asked each time, and reads its copy before it answers.
@@ -246,15 +247,21 @@ func diskError(err error) error {
 
 // Delete removes d, if it is here. Readers that have it open are not disturbed.
 func (s *Store) Delete(d Digest) error {
-	return errors.Join(s.removeOlder(d, "", 0), s.removeOlder(d, corruptSuffix, 0))
+	return errors.Join(s.removeOlder(d, "", time.Time{}), s.removeOlder(d, corruptSuffix, time.Time{}))
 }
 
-// removeOlder removes a file of d unless it was acknowledged within age.
-func (s *Store) removeOlder(d Digest, suffix string, age time.Duration) error {
+func (s *Store) storedBefore(d Digest, cutoff time.Time) bool {
+	info, err := os.Stat(s.path(d))
+	return err == nil && info.ModTime().Before(cutoff)
+}
+
+// removeOlder removes a file of d unless it was acknowledged after cutoff, if
+// there is one.
+func (s *Store) removeOlder(d Digest, suffix string, cutoff time.Time) error {
 	s.names[d[0]].Lock()
 	defer s.names[d[0]].Unlock()
 	info, err := os.Stat(s.path(d) + suffix)
-	if err == nil && (age == 0 || time.Since(info.ModTime()) >= age) {
+	if err == nil && (cutoff.IsZero() || !info.ModTime().After(cutoff)) {
 		err = os.Remove(s.path(d) + suffix)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
@@ -264,10 +271,10 @@ func (s *Store) removeOlder(d Digest, suffix string, age time.Duration) error {
 }
 
 // Sweep removes abandoned uploads, and the blobs that keep does not want and
-// that nobody has stored or spread within olderThan. That must be longer than
-// a blob can wait for the log entry that names it, and keep must answer from a
-// ledger that has caught up.
-func (s *Store) Sweep(keep func(Digest) bool, olderThan time.Duration) error {
+// that nobody has stored or spread since cutoff. keep must answer from a ledger
+// that caught up so long after cutoff that no blob can have waited that long for
+// the entry that names it.
+func (s *Store) Sweep(keep func(Digest) bool, cutoff time.Time) error {
 	s.uploads.expire(idleUploadLifetime)
 	var first error
 	for i := range s.names {
@@ -276,7 +283,7 @@ func (s *Store) Sweep(keep func(Digest) bool, olderThan time.Duration) error {
 			name := strings.TrimSuffix(entry.Name(), corruptSuffix)
 			suffix := entry.Name()[len(name):]
 			if d, ok := parseDigest(name); ok && (!keep(d) || suffix != "" && s.Has(d)) {
-				if failed := s.removeOlder(d, suffix, olderThan); failed != nil {
+				if failed := s.removeOlder(d, suffix, cutoff); failed != nil {
 					err = failed
 				}
 			}

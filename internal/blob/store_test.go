@@ -153,7 +153,7 @@ func TestACorruptCopyCountsAsMissing(t *testing.T) {
 	}
 
 	keepAll := func(Digest) bool { return true }
-	must(t, s.Sweep(keepAll, 0))
+	must(t, s.Sweep(keepAll, time.Now()))
 	_, err = os.Stat(s.path(b.digest) + corruptSuffix)
 	must(t, err) // the last bytes of a named blob are never thrown away
 
@@ -162,7 +162,7 @@ func TestACorruptCopyCountsAsMissing(t *testing.T) {
 	if !holds(s, b) {
 		t.Error("Put trusted the corrupt copy")
 	}
-	must(t, s.Sweep(keepAll, 0))
+	must(t, s.Sweep(keepAll, time.Now()))
 	_, err = os.Stat(s.path(b.digest) + corruptSuffix)
 	wantError(t, err, os.ErrNotExist)
 }
@@ -178,7 +178,7 @@ func TestSweepSparesWhatIsNamedOrRecentlyAcknowledged(t *testing.T) {
 				must(t, s.confirm(d, raced.size))
 			}
 			return d == named.digest
-		}, time.Hour))
+		}, time.Now().Add(-time.Hour)))
 		if !holds(s, named) || holds(s, orphan) || !holds(s, repeated) || !holds(s, raced) {
 			t.Error(holds(s, named), holds(s, orphan), holds(s, repeated), holds(s, raced))
 		}
@@ -201,7 +201,7 @@ func TestAbandonedUploadsAreBoundedAndSwept(t *testing.T) {
 			t.Errorf("the honest upload has %d bytes, among %d drafts", have, countDrafts(t, s))
 		}
 		time.Sleep(idleUploadLifetime)
-		must(t, s.Sweep(func(Digest) bool { return true }, time.Hour))
+		must(t, s.Sweep(func(Digest) bool { return true }, time.Now().Add(-time.Hour)))
 		if n := countDrafts(t, s); n != 0 {
 			t.Errorf("%d drafts are left", n)
 		}

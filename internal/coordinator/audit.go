@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/batchfile"
+	"github.com/twinstep/twinstep/internal/content"
 	"github.com/twinstep/twinstep/internal/identity"
 	"github.com/twinstep/twinstep/internal/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -75,10 +76,16 @@ func (s lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*
 		return nil, err
 	}
 	sizeBytes := 0
-	consider := func(job *pb.Job) error {
+	consider := func(b *pb.Batch, job *pb.Job) error {
 		if job.GetResult().GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED || req.Share != nil && rand.Float64() >= *req.Share ||
 			workers != nil && !slices.ContainsFunc(ledger.Vouchers(job), func(id uint32) bool { return workers[id] }) {
 			return ctx.Err()
+		}
+		if b.DroppedMs != 0 && content.IsBlob(job.Spec.Input) {
+			if req.Batch == "" {
+				return nil // the rest of the machine's work can still be audited
+			}
+			return errDropped("large inputs", b)
 		}
 		staged := &ledgerpb.StagedJob{Name: job.Name, Spec: job.Spec, Audited: &pb.Audited{Batch: job.Batch, Index: job.Index}}
 		if req.Batch == "" {
@@ -92,10 +99,10 @@ func (s lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*
 	}
 	considerAll := func(r ledger.Reader, b *pb.Batch) error {
 		if req.Job != "" {
-			return consider(ledger.ReadJobNamed(r, b, req.Job))
+			return consider(b, ledger.ReadJobNamed(r, b, req.Job))
 		}
 		for _, job := range ledger.ReadJobs(r, b, nil) {
-			if err := consider(job); err != nil {
+			if err := consider(b, job); err != nil {
 				return err
 			}
 		}

@@ -52,6 +52,7 @@ var rules = map[string]rule{
 	api.OperatorServiceGetNodeProcedure:      {roles: mayRead.roles, local: true},
 	api.OperatorServiceListWorkersProcedure:  mayRead,
 	api.OperatorServiceBackupProcedure:       mayOperate,
+	api.OperatorServiceDropOutputsProcedure:  mayOperate,
 	api.OperatorServiceCreateTokenProcedure:  mayOperate,
 	api.OperatorServiceListTokensProcedure:   mayOperate,
 	api.OperatorServiceRevokeTokensProcedure: mayOperate,

@@ -25,8 +25,6 @@ import (
 
 const (
 	maxInputBytes = 4 << 30
-	// A blob that no record names is kept this long, for the entry that will.
-	orphanAge = 2 * time.Hour
 	// An answer opens no more states than this.
 	statesPerAnswer = 4
 )
@@ -42,7 +40,12 @@ func (n *node) openBlobs(client *http.Client) (err error) {
 		}
 	}
 	n.blobs = blob.NewCluster(n.store, others, client, n.log)
-	return nil
+	if n.cfg.Bucket == nil {
+		return nil
+	}
+	bucket, err := n.cfg.openBucket()
+	n.blobs.UseBucket(bucket)
+	return err
 }
 
 // blobHandler serves blobs. A node is told only what this one holds, or two
@@ -179,23 +182,12 @@ func (n *node) write(c *pb.Content, data []byte) error {
 	return n.store.Put(content.Digest(c), int64(c.Size), bytes.NewReader(data))
 }
 
-// spread returns once c, if it is a blob, is durable on a majority.
+// spread returns once c, if it is a blob, is durable on a majority or in the bucket.
 func (n *node) spread(ctx context.Context, c *pb.Content) error {
 	if !content.IsBlob(c) {
 		return nil
 	}
 	return n.blobs.Spread(ctx, content.Digest(c), int64(c.Size))
-}
-
-func (n *node) sweepBlobs(ctx context.Context) {
-	for sleep(ctx, orphanAge/8) {
-		if n.catchUp(ctx) != nil {
-			continue
-		}
-		if err := n.store.Sweep(n.names, orphanAge); err != nil {
-			n.log.Warn("cannot sweep unused blobs", "error", err)
-		}
-	}
 }
 
 // names reports whether any record names a blob.

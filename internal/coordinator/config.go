@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/blob/s3"
 	"github.com/twinstep/twinstep/internal/dispatch"
 	"github.com/twinstep/twinstep/internal/identity"
 )
@@ -42,6 +43,9 @@ type Config struct {
 	ProgressPatienceMs int64 `json:"progress_patience_ms,omitempty"`
 	AnswerPatienceMs   int64 `json:"answer_patience_ms,omitempty"`
 
+	// Bucket, if set, keeps the blobs, in place of a majority of the nodes' disks.
+	Bucket *s3.Config `json:"bucket,omitempty"`
+
 	CA *identity.CA `json:"ca"`
 
 	// Lost lists the nodes that the operator declares gone for good. It is an
@@ -50,8 +54,9 @@ type Config struct {
 }
 
 // Init makes a new cluster's CA, and writes into dir a configuration for each
-// node, the operator's token, and the CA's certificate.
-func Init(dir string, nodes []string) error {
+// node, the operator's token, and the CA's certificate. Each configuration passes
+// through edits.
+func Init(dir string, nodes []string, edits ...func(*Config)) error {
 	if err := checkNodes(nodes); err != nil {
 		return err
 	}
@@ -64,6 +69,12 @@ func Init(dir string, nodes []string) error {
 	files := map[string][]byte{"admin.token": []byte(token.String() + "\n"), "ca.pem": ca.CertificatePEM()}
 	for i := range nodes {
 		cfg := Config{Node: i + 1, Nodes: nodes, AdminDigest: hex.EncodeToString(digest[:]), CA: ca}
+		for _, edit := range edits {
+			edit(&cfg)
+		}
+		if err := cfg.checkBucket(); err != nil {
+			return err
+		}
 		text, err := json.MarshalIndent(cfg, "", "  ")
 		if err != nil {
 			return err
@@ -110,7 +121,19 @@ func LoadConfig(path string) (*Config, error) {
 	if cfg.CA == nil || cfg.Node < 1 || cfg.Node > len(cfg.Nodes) {
 		return nil, fmt.Errorf("%w: %s lacks its CA or its node's number; was it written by `twinstep init`?", ErrBadConfig, path)
 	}
-	return &cfg, checkNodes(cfg.Nodes)
+	return &cfg, errors.Join(checkNodes(cfg.Nodes), cfg.checkBucket())
+}
+
+func (c *Config) openBucket() (*s3.Bucket, error) { return s3.Open(*c.Bucket, c.CA.Pin().String()) }
+
+func (c *Config) checkBucket() error {
+	if c.Bucket == nil {
+		return nil
+	}
+	if _, err := c.openBucket(); err != nil {
+		return fmt.Errorf("%w: the bucket: %w", ErrBadConfig, err)
+	}
+	return nil
 }
 
 func checkNodes(nodes []string) error {

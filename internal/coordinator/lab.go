@@ -78,6 +78,9 @@ func (s lab) ListBatches(_ context.Context, req *pb.ListBatchesRequest) (*pb.Lis
 func (s lab) ListResults(_ context.Context, req *pb.ListResultsRequest) (*pb.ListResultsResponse, error) {
 	var resp pb.ListResultsResponse
 	return &resp, s.browseBatch(req.Batch, func(r ledger.Reader, b *pb.Batch) error {
+		if req.Outputs && b.DroppedMs != 0 {
+			return errDropped("outputs", b)
+		}
 		resp.NextPage = fillPage(ledger.ReadJobs(r, b, req.Page), func(job *pb.Job) int {
 			if job.Result == nil {
 				return 0

@@ -33,7 +33,12 @@ func (m *machine) Apply(w replica.Writer, e replica.Entry) []byte {
 	}
 	changes := m.ledger.Apply(w, ledger.Entry{Term: e.Term, NowMs: e.Time.UnixMilli(), Seed: e.Seed, Proposal: &proposal})
 	for _, c := range changes.Blobs {
-		m.blobs.Want(content.Digest(c), int64(c.Size))
+		if c.Named {
+			m.blobs.Want(content.Digest(c.Content), int64(c.Size))
+		} else {
+			m.blobs.Forget(content.Digest(c.Content))
+			m.blobsFreed.ring()
+		}
 	}
 	m.attendees.wake(changes.Workers)
 	m.lead.notice(changes)

@@ -42,9 +42,10 @@ type node struct {
 	ledger  *ledger.Ledger // reach it through view
 	ready   atomic.Bool    // it has caught up since it started, blobs included
 
-	store *blob.Store
-	blobs *blob.Cluster
-	peers []ledgerpbconnect.PeerServiceClient // by node, from 1
+	store      *blob.Store
+	blobs      *blob.Cluster
+	blobsFreed bell
+	peers      []ledgerpbconnect.PeerServiceClient // by node, from 1
 
 	attendees roster
 	outbox    *outbox
@@ -79,7 +80,7 @@ func Run(ctx context.Context, cfg *Config, dataDir string, log *slog.Logger) err
 
 	n := &node{
 		cfg: cfg, dir: dataDir, log: log,
-		outbox: newOutbox(), pulses: newPulses(), lead: newLeadership(), admission: newAdmission(), bench: newBench(),
+		outbox: newOutbox(), pulses: newPulses(), lead: newLeadership(), admission: newAdmission(), bench: newBench(), blobsFreed: newBell(),
 		submits: make(chan struct{}, submitsAtOnce),
 	}
 	peerClient := newPeerClient(peerClientTLS)
@@ -104,7 +105,7 @@ func Run(ctx context.Context, cfg *Config, dataDir string, log *slog.Logger) err
 	group.Go(func() error { return n.blobs.Run(ctx) })
 	group.Go(func() error { return n.runReplays(ctx) })
 	group.Go(func() error { return n.watch(ctx) })
-	for _, loop := range []func(context.Context){n.drainOutbox, n.relayPulses, n.dispatch, n.setTests, n.sweepBlobs} {
+	for _, loop := range []func(context.Context){n.drainOutbox, n.relayPulses, n.dispatch, n.setTests, n.takeStock} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	// After a failure, closing only repeats it.

@@ -121,11 +121,15 @@ func (d *Dispatcher) Plan(store ledger.Reader, elapsed time.Duration, wallMs int
 // openQueues returns a queue for each running batch, and ends overdue batches.
 func (d *Dispatcher) openQueues(wallMs int64) []*queue {
 	var queues []*queue
+	pruning := false
 	for _, b := range d.ledger.Batches() {
 		age, deadline := wallMs-b.SubmittedMs, b.Options.GetDeadlineAfterMs()
 		switch {
 		case !ledger.Whole(b.Batch) && age > abandonedAfterMs:
 			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Discard{Discard: &ledgerpb.Discard{Batch: b.Id}}})
+		case ledger.Pruning(b.Batch) && !pruning:
+			pruning = true // one at a time, so that no entry is long
+			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Drop{Drop: &ledgerpb.Drop{Batch: b.Id}}})
 		case !ledger.Running(b.Batch):
 		case deadline > 0 && age >= deadline:
 			stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch's deadline passed"}

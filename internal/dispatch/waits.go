@@ -90,7 +90,7 @@ func (d *Dispatcher) obstacle(job *pb.Job) string {
 			continue
 		}
 		online[w.Owner] = true
-		if m.draining || !d.ledger.MayWork(w) {
+		if m.capacity.GetDraining() || !d.ledger.MayWork(w) {
 			continue
 		}
 		working, admitted = true, admitted || w.Admitted(job.Spec.Program)

@@ -10,7 +10,8 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A Batch is live from its first staged job until its last job closes.
+// A Batch is live from its first staged job until its last job closes, and again
+// while it is being dropped.
 type Batch struct {
 	*pb.Batch
 	openJobs int
@@ -128,7 +129,7 @@ func (t *tx) saveBatch(b *Batch) {
 		return // discarded
 	}
 	put(t.store, batches.key().u32(b.Id), b.Batch)
-	if b.EndedMs != 0 && b.openJobs == 0 {
+	if b.EndedMs != 0 && b.openJobs == 0 && !Pruning(b.Batch) {
 		t.retire(b)
 	}
 }

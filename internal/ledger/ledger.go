@@ -68,8 +68,14 @@ type Changes struct {
 	Jobs []*pb.Job
 	// Workers whose record or orders may differ now.
 	Workers []uint32
-	// Blobs that the ledger did not name before.
-	Blobs []*pb.Content
+	// Blobs that the ledger has begun or ceased to name, in order.
+	Blobs []BlobChange
+}
+
+// A BlobChange is a blob that has got its first record, or lost its last.
+type BlobChange struct {
+	*pb.Content
+	Named bool
 }
 
 // Load rebuilds the ledger from a store, which may be empty.
@@ -138,7 +144,7 @@ type tx struct {
 	dirtyWorkers orderedSet[*Worker]
 	dirtyOwners  orderedSet[*pb.Owner]
 	told         orderedSet[uint32]
-	blobs        []*pb.Content
+	blobs        []BlobChange
 }
 
 func (t *tx) do(command *ledgerpb.Command) {
@@ -149,6 +155,8 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.stop(t.batches[c.Stop.Batch], c.Stop.Reason)
 	case *ledgerpb.Command_Discard:
 		t.discard(t.batches[c.Discard.Batch])
+	case *ledgerpb.Command_Drop:
+		t.drop(c.Drop)
 	case *ledgerpb.Command_AddToken:
 		t.addToken(c.AddToken)
 	case *ledgerpb.Command_RevokeTokens:

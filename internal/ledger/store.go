@@ -136,7 +136,7 @@ func (t *tx) useBlob(c *pb.Content) {
 	use := get[ledgerpb.BlobUse](t.store, k)
 	if use == nil {
 		use = &ledgerpb.BlobUse{Size: c.Size}
-		t.blobs = append(t.blobs, c)
+		t.blobs = append(t.blobs, BlobChange{c, true})
 	}
 	use.Uses++
 	put(t.store, k, use)
@@ -153,5 +153,6 @@ func (t *tx) releaseBlob(c *pb.Content) {
 		put(t.store, k, use)
 	} else {
 		t.store.Delete(k)
+		t.blobs = append(t.blobs, BlobChange{c, false})
 	}
 }

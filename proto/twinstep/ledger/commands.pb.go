@@ -89,6 +89,7 @@ type Command struct {
 	//	*Command_RevokeTokens
 	//	*Command_TakeMeasure
 	//	*Command_SetOwner
+	//	*Command_Drop
 	//	*Command_Enrol
 	//	*Command_Tested
 	//	*Command_Commit
@@ -189,6 +190,15 @@ func (x *Command) GetSetOwner() *SetOwner {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_SetOwner); ok {
 			return x.SetOwner
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDrop() *Drop {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Drop); ok {
+			return x.Drop
 		}
 	}
 	return nil
@@ -304,6 +314,10 @@ type Command_SetOwner struct {
 	SetOwner *SetOwner `protobuf:"bytes,6,opt,name=set_owner,json=setOwner,proto3,oneof"`
 }
 
+type Command_Drop struct {
+	Drop *Drop `protobuf:"bytes,9,opt,name=drop,proto3,oneof"`
+}
+
 type Command_Enrol struct {
 	// From a node, on a worker's word that it has checked.
 	Enrol *Enrol `protobuf:"bytes,10,opt,name=enrol,proto3,oneof"`
@@ -353,6 +367,8 @@ func (*Command_RevokeTokens) isCommand_Kind() {}
 func (*Command_TakeMeasure) isCommand_Kind() {}
 
 func (*Command_SetOwner) isCommand_Kind() {}
+
+func (*Command_Drop) isCommand_Kind() {}
 
 func (*Command_Enrol) isCommand_Kind() {}
 
@@ -547,6 +563,52 @@ func (x *Stop) GetReason() string {
 	return ""
 }
 
+// Drop gives up the outputs of a batch that has closed. Each one lets go of the
+// blobs of some more jobs, and the leader repeats it until there are none left.
+type Drop struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Drop) Reset() {
+	*x = Drop{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Drop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Drop) ProtoMessage() {}
+
+func (x *Drop) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Drop.ProtoReflect.Descriptor instead.
+func (*Drop) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Drop) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
 // Discard drops a batch whose submitter went away before it was whole.
 type Discard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -557,7 +619,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +631,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +644,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Discard) GetBatch() uint32 {
@@ -603,7 +665,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +677,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +690,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RevokeTokens) GetId() string {
@@ -659,7 +721,7 @@ type TakeMeasure struct {
 
 func (x *TakeMeasure) Reset() {
 	*x = TakeMeasure{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +733,7 @@ func (x *TakeMeasure) String() string {
 func (*TakeMeasure) ProtoMessage() {}
 
 func (x *TakeMeasure) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +746,7 @@ func (x *TakeMeasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeMeasure.ProtoReflect.Descriptor instead.
 func (*TakeMeasure) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TakeMeasure) GetWorker() uint32 {
@@ -727,7 +789,7 @@ type SetOwner struct {
 
 func (x *SetOwner) Reset() {
 	*x = SetOwner{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +801,7 @@ func (x *SetOwner) String() string {
 func (*SetOwner) ProtoMessage() {}
 
 func (x *SetOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +814,7 @@ func (x *SetOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwner.ProtoReflect.Descriptor instead.
 func (*SetOwner) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetOwner) GetName() string {
@@ -788,7 +850,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +862,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +875,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Enrol) GetOwner() string {
@@ -858,7 +920,7 @@ type Tested struct {
 
 func (x *Tested) Reset() {
 	*x = Tested{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +932,7 @@ func (x *Tested) String() string {
 func (*Tested) ProtoMessage() {}
 
 func (x *Tested) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +945,7 @@ func (x *Tested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tested.ProtoReflect.Descriptor instead.
 func (*Tested) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tested) GetWorker() uint32 {
@@ -925,7 +987,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +999,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1012,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Commit) GetAttempt() uint64 {
@@ -985,7 +1047,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1059,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1072,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fail) GetAttempt() uint64 {
@@ -1045,7 +1107,7 @@ type Answered struct {
 
 func (x *Answered) Reset() {
 	*x = Answered{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1119,7 @@ func (x *Answered) String() string {
 func (*Answered) ProtoMessage() {}
 
 func (x *Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1132,7 @@ func (x *Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answered.ProtoReflect.Descriptor instead.
 func (*Answered) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answered) GetAttempt() uint64 {
@@ -1113,7 +1175,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1187,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1200,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Grant) GetBatch() uint32 {
@@ -1200,7 +1262,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1274,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1287,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Revoke) GetAttempt() uint64 {
@@ -1246,7 +1308,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1320,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1333,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Silence) GetAttempt() uint64 {
@@ -1301,7 +1363,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1375,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1388,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -1368,7 +1430,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1442,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1455,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -1417,14 +1479,15 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"T\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
-	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\"\xaf\x06\n" +
+	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\"\xdc\x06\n" +
 	"\aCommand\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
 	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x121\n" +
 	"\tadd_token\x18\x03 \x01(\v2\x12.twinstep.v1.TokenH\x00R\baddToken\x12D\n" +
 	"\rrevoke_tokens\x18\x04 \x01(\v2\x1d.twinstep.ledger.RevokeTokensH\x00R\frevokeTokens\x12A\n" +
 	"\ftake_measure\x18\x05 \x01(\v2\x1c.twinstep.ledger.TakeMeasureH\x00R\vtakeMeasure\x128\n" +
-	"\tset_owner\x18\x06 \x01(\v2\x19.twinstep.ledger.SetOwnerH\x00R\bsetOwner\x12.\n" +
+	"\tset_owner\x18\x06 \x01(\v2\x19.twinstep.ledger.SetOwnerH\x00R\bsetOwner\x12+\n" +
+	"\x04drop\x18\t \x01(\v2\x15.twinstep.ledger.DropH\x00R\x04drop\x12.\n" +
 	"\x05enrol\x18\n" +
 	" \x01(\v2\x16.twinstep.ledger.EnrolH\x00R\x05enrol\x121\n" +
 	"\x06tested\x18\v \x01(\v2\x17.twinstep.ledger.TestedH\x00R\x06tested\x121\n" +
@@ -1446,7 +1509,9 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\aaudited\x18\x03 \x01(\v2\x14.twinstep.v1.AuditedR\aaudited\"4\n" +
 	"\x04Stop\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x1f\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x1c\n" +
+	"\x04Drop\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\"\x1f\n" +
 	"\aDiscard\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\"4\n" +
 	"\fRevokeTokens\x12\x0e\n" +
@@ -1521,62 +1586,64 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_commands_proto_rawDescData
 }
 
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Proposal)(nil),     // 0: twinstep.ledger.Proposal
 	(*Command)(nil),      // 1: twinstep.ledger.Command
 	(*Stage)(nil),        // 2: twinstep.ledger.Stage
 	(*StagedJob)(nil),    // 3: twinstep.ledger.StagedJob
 	(*Stop)(nil),         // 4: twinstep.ledger.Stop
-	(*Discard)(nil),      // 5: twinstep.ledger.Discard
-	(*RevokeTokens)(nil), // 6: twinstep.ledger.RevokeTokens
-	(*TakeMeasure)(nil),  // 7: twinstep.ledger.TakeMeasure
-	(*SetOwner)(nil),     // 8: twinstep.ledger.SetOwner
-	(*Enrol)(nil),        // 9: twinstep.ledger.Enrol
-	(*Tested)(nil),       // 10: twinstep.ledger.Tested
-	(*Commit)(nil),       // 11: twinstep.ledger.Commit
-	(*Fail)(nil),         // 12: twinstep.ledger.Fail
-	(*Answered)(nil),     // 13: twinstep.ledger.Answered
-	(*Grant)(nil),        // 14: twinstep.ledger.Grant
-	(*Revoke)(nil),       // 15: twinstep.ledger.Revoke
-	(*Silence)(nil),      // 16: twinstep.ledger.Silence
-	(*Counters)(nil),     // 17: twinstep.ledger.Counters
-	(*BlobUse)(nil),      // 18: twinstep.ledger.BlobUse
-	(*v1.Token)(nil),     // 19: twinstep.v1.Token
-	(*v1.Batch)(nil),     // 20: twinstep.v1.Batch
-	(*v1.Spec)(nil),      // 21: twinstep.v1.Spec
-	(*v1.Audited)(nil),   // 22: twinstep.v1.Audited
-	(v1.Measure)(0),      // 23: twinstep.v1.Measure
-	(*v1.Finding)(nil),   // 24: twinstep.v1.Finding
+	(*Drop)(nil),         // 5: twinstep.ledger.Drop
+	(*Discard)(nil),      // 6: twinstep.ledger.Discard
+	(*RevokeTokens)(nil), // 7: twinstep.ledger.RevokeTokens
+	(*TakeMeasure)(nil),  // 8: twinstep.ledger.TakeMeasure
+	(*SetOwner)(nil),     // 9: twinstep.ledger.SetOwner
+	(*Enrol)(nil),        // 10: twinstep.ledger.Enrol
+	(*Tested)(nil),       // 11: twinstep.ledger.Tested
+	(*Commit)(nil),       // 12: twinstep.ledger.Commit
+	(*Fail)(nil),         // 13: twinstep.ledger.Fail
+	(*Answered)(nil),     // 14: twinstep.ledger.Answered
+	(*Grant)(nil),        // 15: twinstep.ledger.Grant
+	(*Revoke)(nil),       // 16: twinstep.ledger.Revoke
+	(*Silence)(nil),      // 17: twinstep.ledger.Silence
+	(*Counters)(nil),     // 18: twinstep.ledger.Counters
+	(*BlobUse)(nil),      // 19: twinstep.ledger.BlobUse
+	(*v1.Token)(nil),     // 20: twinstep.v1.Token
+	(*v1.Batch)(nil),     // 21: twinstep.v1.Batch
+	(*v1.Spec)(nil),      // 22: twinstep.v1.Spec
+	(*v1.Audited)(nil),   // 23: twinstep.v1.Audited
+	(v1.Measure)(0),      // 24: twinstep.v1.Measure
+	(*v1.Finding)(nil),   // 25: twinstep.v1.Finding
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	1,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	2,  // 1: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	4,  // 2: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
-	19, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
-	6,  // 4: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
-	7,  // 5: twinstep.ledger.Command.take_measure:type_name -> twinstep.ledger.TakeMeasure
-	8,  // 6: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
-	9,  // 7: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
-	10, // 8: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
-	11, // 9: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
-	12, // 10: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
-	13, // 11: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
-	14, // 12: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	15, // 13: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
-	16, // 14: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
-	5,  // 15: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
-	20, // 16: twinstep.ledger.Stage.batch:type_name -> twinstep.v1.Batch
-	3,  // 17: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	21, // 18: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	22, // 19: twinstep.ledger.StagedJob.audited:type_name -> twinstep.v1.Audited
-	23, // 20: twinstep.ledger.TakeMeasure.measure:type_name -> twinstep.v1.Measure
-	24, // 21: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	7,  // 4: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
+	8,  // 5: twinstep.ledger.Command.take_measure:type_name -> twinstep.ledger.TakeMeasure
+	9,  // 6: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
+	5,  // 7: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
+	10, // 8: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
+	11, // 9: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
+	12, // 10: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
+	13, // 11: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
+	14, // 12: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
+	15, // 13: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
+	16, // 14: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
+	17, // 15: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	6,  // 16: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
+	21, // 17: twinstep.ledger.Stage.batch:type_name -> twinstep.v1.Batch
+	3,  // 18: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	22, // 19: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	23, // 20: twinstep.ledger.StagedJob.audited:type_name -> twinstep.v1.Audited
+	24, // 21: twinstep.ledger.TakeMeasure.measure:type_name -> twinstep.v1.Measure
+	25, // 22: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -1591,6 +1658,7 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_RevokeTokens)(nil),
 		(*Command_TakeMeasure)(nil),
 		(*Command_SetOwner)(nil),
+		(*Command_Drop)(nil),
 		(*Command_Enrol)(nil),
 		(*Command_Tested)(nil),
 		(*Command_Commit)(nil),
@@ -1601,14 +1669,14 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_Silence)(nil),
 		(*Command_Discard)(nil),
 	}
-	file_twinstep_ledger_commands_proto_msgTypes[8].OneofWrappers = []any{}
+	file_twinstep_ledger_commands_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -484,7 +484,8 @@ func (x *ListBatchesResponse) GetNextPage() []byte {
 type ListResultsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	// Include the outputs that are small enough to be inline.
+	// Include the outputs that are small enough to be inline. That is a
+	// "failed_precondition" once they have been dropped.
 	Outputs       bool   `protobuf:"varint,2,opt,name=outputs,proto3" json:"outputs,omitempty"`
 	Page          []byte `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields

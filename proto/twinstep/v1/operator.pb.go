@@ -413,6 +413,94 @@ func (x *CreateTokenResponse) GetToken() *Token {
 	return nil
 }
 
+type DropOutputsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropOutputsRequest) Reset() {
+	*x = DropOutputsRequest{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropOutputsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropOutputsRequest) ProtoMessage() {}
+
+func (x *DropOutputsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropOutputsRequest.ProtoReflect.Descriptor instead.
+func (*DropOutputsRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *DropOutputsRequest) GetBatch() string {
+	if x != nil {
+		return x.Batch
+	}
+	return ""
+}
+
+type DropOutputsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         *Batch                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropOutputsResponse) Reset() {
+	*x = DropOutputsResponse{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropOutputsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropOutputsResponse) ProtoMessage() {}
+
+func (x *DropOutputsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropOutputsResponse.ProtoReflect.Descriptor instead.
+func (*DropOutputsResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DropOutputsResponse) GetBatch() *Batch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
 type ListWorkersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Page          []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
@@ -422,7 +510,7 @@ type ListWorkersRequest struct {
 
 func (x *ListWorkersRequest) Reset() {
 	*x = ListWorkersRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[6]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +522,7 @@ func (x *ListWorkersRequest) String() string {
 func (*ListWorkersRequest) ProtoMessage() {}
 
 func (x *ListWorkersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[6]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +535,7 @@ func (x *ListWorkersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkersRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkersRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListWorkersRequest) GetPage() []byte {
@@ -467,7 +555,7 @@ type ListWorkersResponse struct {
 
 func (x *ListWorkersResponse) Reset() {
 	*x = ListWorkersResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[7]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +567,7 @@ func (x *ListWorkersResponse) String() string {
 func (*ListWorkersResponse) ProtoMessage() {}
 
 func (x *ListWorkersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[7]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +580,7 @@ func (x *ListWorkersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkersResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkersResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListWorkersResponse) GetWorkers() []*WorkerStatus {
@@ -524,7 +612,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[8]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +624,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[8]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +637,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WorkerStatus) GetWorker() *Worker {
@@ -589,7 +677,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[9]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +689,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[9]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +702,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListTokensRequest) GetPage() []byte {
@@ -634,7 +722,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[10]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +734,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[10]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +747,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -689,7 +777,7 @@ type RevokeTokensRequest struct {
 
 func (x *RevokeTokensRequest) Reset() {
 	*x = RevokeTokensRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[11]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +789,7 @@ func (x *RevokeTokensRequest) String() string {
 func (*RevokeTokensRequest) ProtoMessage() {}
 
 func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[11]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +802,7 @@ func (x *RevokeTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokensRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RevokeTokensRequest) GetWhich() isRevokeTokensRequest_Which {
@@ -767,7 +855,7 @@ type RevokeTokensResponse struct {
 
 func (x *RevokeTokensResponse) Reset() {
 	*x = RevokeTokensResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[12]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +867,7 @@ func (x *RevokeTokensResponse) String() string {
 func (*RevokeTokensResponse) ProtoMessage() {}
 
 func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[12]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +880,7 @@ func (x *RevokeTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokensResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
 type TakeMeasureRequest struct {
@@ -806,7 +894,7 @@ type TakeMeasureRequest struct {
 
 func (x *TakeMeasureRequest) Reset() {
 	*x = TakeMeasureRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[13]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +906,7 @@ func (x *TakeMeasureRequest) String() string {
 func (*TakeMeasureRequest) ProtoMessage() {}
 
 func (x *TakeMeasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[13]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +919,7 @@ func (x *TakeMeasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeMeasureRequest.ProtoReflect.Descriptor instead.
 func (*TakeMeasureRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TakeMeasureRequest) GetWorker() string {
@@ -857,7 +945,7 @@ type TakeMeasureResponse struct {
 
 func (x *TakeMeasureResponse) Reset() {
 	*x = TakeMeasureResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[14]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +957,7 @@ func (x *TakeMeasureResponse) String() string {
 func (*TakeMeasureResponse) ProtoMessage() {}
 
 func (x *TakeMeasureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[14]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +970,7 @@ func (x *TakeMeasureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeMeasureResponse.ProtoReflect.Descriptor instead.
 func (*TakeMeasureResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TakeMeasureResponse) GetWorker() *Worker {
@@ -901,7 +989,7 @@ type ListOwnersRequest struct {
 
 func (x *ListOwnersRequest) Reset() {
 	*x = ListOwnersRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[15]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1001,7 @@ func (x *ListOwnersRequest) String() string {
 func (*ListOwnersRequest) ProtoMessage() {}
 
 func (x *ListOwnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[15]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1014,7 @@ func (x *ListOwnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwnersRequest.ProtoReflect.Descriptor instead.
 func (*ListOwnersRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListOwnersRequest) GetPage() []byte {
@@ -946,7 +1034,7 @@ type ListOwnersResponse struct {
 
 func (x *ListOwnersResponse) Reset() {
 	*x = ListOwnersResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[16]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1046,7 @@ func (x *ListOwnersResponse) String() string {
 func (*ListOwnersResponse) ProtoMessage() {}
 
 func (x *ListOwnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[16]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1059,7 @@ func (x *ListOwnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwnersResponse.ProtoReflect.Descriptor instead.
 func (*ListOwnersResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{16}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListOwnersResponse) GetOwners() []*OwnerStatus {
@@ -1008,7 +1096,7 @@ type OwnerStatus struct {
 
 func (x *OwnerStatus) Reset() {
 	*x = OwnerStatus{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1108,7 @@ func (x *OwnerStatus) String() string {
 func (*OwnerStatus) ProtoMessage() {}
 
 func (x *OwnerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1121,7 @@ func (x *OwnerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerStatus.ProtoReflect.Descriptor instead.
 func (*OwnerStatus) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OwnerStatus) GetOwner() *Owner {
@@ -1106,7 +1194,7 @@ type SetOwnerRequest struct {
 
 func (x *SetOwnerRequest) Reset() {
 	*x = SetOwnerRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[18]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1206,7 @@ func (x *SetOwnerRequest) String() string {
 func (*SetOwnerRequest) ProtoMessage() {}
 
 func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[18]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1219,7 @@ func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*SetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetOwnerRequest) GetName() string {
@@ -1163,7 +1251,7 @@ type SetOwnerResponse struct {
 
 func (x *SetOwnerResponse) Reset() {
 	*x = SetOwnerResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[19]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1263,7 @@ func (x *SetOwnerResponse) String() string {
 func (*SetOwnerResponse) ProtoMessage() {}
 
 func (x *SetOwnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[19]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1276,7 @@ func (x *SetOwnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerResponse.ProtoReflect.Descriptor instead.
 func (*SetOwnerResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 var File_twinstep_v1_operator_proto protoreflect.FileDescriptor
@@ -1217,7 +1305,11 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x12(\n" +
 	"\x10expires_after_ms\x18\x04 \x01(\x03R\x0eexpiresAfterMs\"?\n" +
 	"\x13CreateTokenResponse\x12(\n" +
-	"\x05token\x18\x01 \x01(\v2\x12.twinstep.v1.TokenR\x05token\"(\n" +
+	"\x05token\x18\x01 \x01(\v2\x12.twinstep.v1.TokenR\x05token\"*\n" +
+	"\x12DropOutputsRequest\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\tR\x05batch\"?\n" +
+	"\x13DropOutputsResponse\x12(\n" +
+	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\"(\n" +
 	"\x12ListWorkersRequest\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\"g\n" +
 	"\x13ListWorkersResponse\x123\n" +
@@ -1269,11 +1361,12 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NODE_STATE_RECOVERING\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_FOLLOWER\x10\x02\x12\x15\n" +
-	"\x11NODE_STATE_LEADER\x10\x032\xce\x05\n" +
+	"\x11NODE_STATE_LEADER\x10\x032\xa0\x06\n" +
 	"\x0fOperatorService\x12D\n" +
 	"\aGetNode\x12\x1b.twinstep.v1.GetNodeRequest\x1a\x1c.twinstep.v1.GetNodeResponse\x12P\n" +
 	"\vCreateToken\x12\x1f.twinstep.v1.CreateTokenRequest\x1a .twinstep.v1.CreateTokenResponse\x12C\n" +
 	"\x06Backup\x12\x1a.twinstep.v1.BackupRequest\x1a\x1b.twinstep.v1.BackupResponse0\x01\x12P\n" +
+	"\vDropOutputs\x12\x1f.twinstep.v1.DropOutputsRequest\x1a .twinstep.v1.DropOutputsResponse\x12P\n" +
 	"\vListWorkers\x12\x1f.twinstep.v1.ListWorkersRequest\x1a .twinstep.v1.ListWorkersResponse\x12M\n" +
 	"\n" +
 	"ListTokens\x12\x1e.twinstep.v1.ListTokensRequest\x1a\x1f.twinstep.v1.ListTokensResponse\x12S\n" +
@@ -1296,7 +1389,7 @@ func file_twinstep_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_twinstep_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_twinstep_v1_operator_proto_goTypes = []any{
 	(NodeState)(0),               // 0: twinstep.v1.NodeState
 	(*GetNodeRequest)(nil),       // 1: twinstep.v1.GetNodeRequest
@@ -1305,60 +1398,66 @@ var file_twinstep_v1_operator_proto_goTypes = []any{
 	(*BackupResponse)(nil),       // 4: twinstep.v1.BackupResponse
 	(*CreateTokenRequest)(nil),   // 5: twinstep.v1.CreateTokenRequest
 	(*CreateTokenResponse)(nil),  // 6: twinstep.v1.CreateTokenResponse
-	(*ListWorkersRequest)(nil),   // 7: twinstep.v1.ListWorkersRequest
-	(*ListWorkersResponse)(nil),  // 8: twinstep.v1.ListWorkersResponse
-	(*WorkerStatus)(nil),         // 9: twinstep.v1.WorkerStatus
-	(*ListTokensRequest)(nil),    // 10: twinstep.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),   // 11: twinstep.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),  // 12: twinstep.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil), // 13: twinstep.v1.RevokeTokensResponse
-	(*TakeMeasureRequest)(nil),   // 14: twinstep.v1.TakeMeasureRequest
-	(*TakeMeasureResponse)(nil),  // 15: twinstep.v1.TakeMeasureResponse
-	(*ListOwnersRequest)(nil),    // 16: twinstep.v1.ListOwnersRequest
-	(*ListOwnersResponse)(nil),   // 17: twinstep.v1.ListOwnersResponse
-	(*OwnerStatus)(nil),          // 18: twinstep.v1.OwnerStatus
-	(*SetOwnerRequest)(nil),      // 19: twinstep.v1.SetOwnerRequest
-	(*SetOwnerResponse)(nil),     // 20: twinstep.v1.SetOwnerResponse
-	(Role)(0),                    // 21: twinstep.v1.Role
-	(*Token)(nil),                // 22: twinstep.v1.Token
-	(*Worker)(nil),               // 23: twinstep.v1.Worker
-	(Measure)(0),                 // 24: twinstep.v1.Measure
-	(*Owner)(nil),                // 25: twinstep.v1.Owner
+	(*DropOutputsRequest)(nil),   // 7: twinstep.v1.DropOutputsRequest
+	(*DropOutputsResponse)(nil),  // 8: twinstep.v1.DropOutputsResponse
+	(*ListWorkersRequest)(nil),   // 9: twinstep.v1.ListWorkersRequest
+	(*ListWorkersResponse)(nil),  // 10: twinstep.v1.ListWorkersResponse
+	(*WorkerStatus)(nil),         // 11: twinstep.v1.WorkerStatus
+	(*ListTokensRequest)(nil),    // 12: twinstep.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),   // 13: twinstep.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),  // 14: twinstep.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil), // 15: twinstep.v1.RevokeTokensResponse
+	(*TakeMeasureRequest)(nil),   // 16: twinstep.v1.TakeMeasureRequest
+	(*TakeMeasureResponse)(nil),  // 17: twinstep.v1.TakeMeasureResponse
+	(*ListOwnersRequest)(nil),    // 18: twinstep.v1.ListOwnersRequest
+	(*ListOwnersResponse)(nil),   // 19: twinstep.v1.ListOwnersResponse
+	(*OwnerStatus)(nil),          // 20: twinstep.v1.OwnerStatus
+	(*SetOwnerRequest)(nil),      // 21: twinstep.v1.SetOwnerRequest
+	(*SetOwnerResponse)(nil),     // 22: twinstep.v1.SetOwnerResponse
+	(Role)(0),                    // 23: twinstep.v1.Role
+	(*Token)(nil),                // 24: twinstep.v1.Token
+	(*Batch)(nil),                // 25: twinstep.v1.Batch
+	(*Worker)(nil),               // 26: twinstep.v1.Worker
+	(Measure)(0),                 // 27: twinstep.v1.Measure
+	(*Owner)(nil),                // 28: twinstep.v1.Owner
 }
 var file_twinstep_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: twinstep.v1.GetNodeResponse.state:type_name -> twinstep.v1.NodeState
-	21, // 1: twinstep.v1.CreateTokenRequest.role:type_name -> twinstep.v1.Role
-	22, // 2: twinstep.v1.CreateTokenResponse.token:type_name -> twinstep.v1.Token
-	9,  // 3: twinstep.v1.ListWorkersResponse.workers:type_name -> twinstep.v1.WorkerStatus
-	23, // 4: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
-	22, // 5: twinstep.v1.ListTokensResponse.tokens:type_name -> twinstep.v1.Token
-	24, // 6: twinstep.v1.TakeMeasureRequest.measure:type_name -> twinstep.v1.Measure
-	23, // 7: twinstep.v1.TakeMeasureResponse.worker:type_name -> twinstep.v1.Worker
-	18, // 8: twinstep.v1.ListOwnersResponse.owners:type_name -> twinstep.v1.OwnerStatus
-	25, // 9: twinstep.v1.OwnerStatus.owner:type_name -> twinstep.v1.Owner
-	1,  // 10: twinstep.v1.OperatorService.GetNode:input_type -> twinstep.v1.GetNodeRequest
-	5,  // 11: twinstep.v1.OperatorService.CreateToken:input_type -> twinstep.v1.CreateTokenRequest
-	3,  // 12: twinstep.v1.OperatorService.Backup:input_type -> twinstep.v1.BackupRequest
-	7,  // 13: twinstep.v1.OperatorService.ListWorkers:input_type -> twinstep.v1.ListWorkersRequest
-	10, // 14: twinstep.v1.OperatorService.ListTokens:input_type -> twinstep.v1.ListTokensRequest
-	12, // 15: twinstep.v1.OperatorService.RevokeTokens:input_type -> twinstep.v1.RevokeTokensRequest
-	14, // 16: twinstep.v1.OperatorService.TakeMeasure:input_type -> twinstep.v1.TakeMeasureRequest
-	16, // 17: twinstep.v1.OperatorService.ListOwners:input_type -> twinstep.v1.ListOwnersRequest
-	19, // 18: twinstep.v1.OperatorService.SetOwner:input_type -> twinstep.v1.SetOwnerRequest
-	2,  // 19: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
-	6,  // 20: twinstep.v1.OperatorService.CreateToken:output_type -> twinstep.v1.CreateTokenResponse
-	4,  // 21: twinstep.v1.OperatorService.Backup:output_type -> twinstep.v1.BackupResponse
-	8,  // 22: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
-	11, // 23: twinstep.v1.OperatorService.ListTokens:output_type -> twinstep.v1.ListTokensResponse
-	13, // 24: twinstep.v1.OperatorService.RevokeTokens:output_type -> twinstep.v1.RevokeTokensResponse
-	15, // 25: twinstep.v1.OperatorService.TakeMeasure:output_type -> twinstep.v1.TakeMeasureResponse
-	17, // 26: twinstep.v1.OperatorService.ListOwners:output_type -> twinstep.v1.ListOwnersResponse
-	20, // 27: twinstep.v1.OperatorService.SetOwner:output_type -> twinstep.v1.SetOwnerResponse
-	19, // [19:28] is the sub-list for method output_type
-	10, // [10:19] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	23, // 1: twinstep.v1.CreateTokenRequest.role:type_name -> twinstep.v1.Role
+	24, // 2: twinstep.v1.CreateTokenResponse.token:type_name -> twinstep.v1.Token
+	25, // 3: twinstep.v1.DropOutputsResponse.batch:type_name -> twinstep.v1.Batch
+	11, // 4: twinstep.v1.ListWorkersResponse.workers:type_name -> twinstep.v1.WorkerStatus
+	26, // 5: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
+	24, // 6: twinstep.v1.ListTokensResponse.tokens:type_name -> twinstep.v1.Token
+	27, // 7: twinstep.v1.TakeMeasureRequest.measure:type_name -> twinstep.v1.Measure
+	26, // 8: twinstep.v1.TakeMeasureResponse.worker:type_name -> twinstep.v1.Worker
+	20, // 9: twinstep.v1.ListOwnersResponse.owners:type_name -> twinstep.v1.OwnerStatus
+	28, // 10: twinstep.v1.OwnerStatus.owner:type_name -> twinstep.v1.Owner
+	1,  // 11: twinstep.v1.OperatorService.GetNode:input_type -> twinstep.v1.GetNodeRequest
+	5,  // 12: twinstep.v1.OperatorService.CreateToken:input_type -> twinstep.v1.CreateTokenRequest
+	3,  // 13: twinstep.v1.OperatorService.Backup:input_type -> twinstep.v1.BackupRequest
+	7,  // 14: twinstep.v1.OperatorService.DropOutputs:input_type -> twinstep.v1.DropOutputsRequest
+	9,  // 15: twinstep.v1.OperatorService.ListWorkers:input_type -> twinstep.v1.ListWorkersRequest
+	12, // 16: twinstep.v1.OperatorService.ListTokens:input_type -> twinstep.v1.ListTokensRequest
+	14, // 17: twinstep.v1.OperatorService.RevokeTokens:input_type -> twinstep.v1.RevokeTokensRequest
+	16, // 18: twinstep.v1.OperatorService.TakeMeasure:input_type -> twinstep.v1.TakeMeasureRequest
+	18, // 19: twinstep.v1.OperatorService.ListOwners:input_type -> twinstep.v1.ListOwnersRequest
+	21, // 20: twinstep.v1.OperatorService.SetOwner:input_type -> twinstep.v1.SetOwnerRequest
+	2,  // 21: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
+	6,  // 22: twinstep.v1.OperatorService.CreateToken:output_type -> twinstep.v1.CreateTokenResponse
+	4,  // 23: twinstep.v1.OperatorService.Backup:output_type -> twinstep.v1.BackupResponse
+	8,  // 24: twinstep.v1.OperatorService.DropOutputs:output_type -> twinstep.v1.DropOutputsResponse
+	10, // 25: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
+	13, // 26: twinstep.v1.OperatorService.ListTokens:output_type -> twinstep.v1.ListTokensResponse
+	15, // 27: twinstep.v1.OperatorService.RevokeTokens:output_type -> twinstep.v1.RevokeTokensResponse
+	17, // 28: twinstep.v1.OperatorService.TakeMeasure:output_type -> twinstep.v1.TakeMeasureResponse
+	19, // 29: twinstep.v1.OperatorService.ListOwners:output_type -> twinstep.v1.ListOwnersResponse
+	22, // 30: twinstep.v1.OperatorService.SetOwner:output_type -> twinstep.v1.SetOwnerResponse
+	21, // [21:31] is the sub-list for method output_type
+	11, // [11:21] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_operator_proto_init() }
@@ -1367,18 +1466,18 @@ func file_twinstep_v1_operator_proto_init() {
 		return
 	}
 	file_twinstep_v1_records_proto_init()
-	file_twinstep_v1_operator_proto_msgTypes[11].OneofWrappers = []any{
+	file_twinstep_v1_operator_proto_msgTypes[13].OneofWrappers = []any{
 		(*RevokeTokensRequest_Id)(nil),
 		(*RevokeTokensRequest_Owner)(nil),
 	}
-	file_twinstep_v1_operator_proto_msgTypes[18].OneofWrappers = []any{}
+	file_twinstep_v1_operator_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_operator_proto_rawDesc), len(file_twinstep_v1_operator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

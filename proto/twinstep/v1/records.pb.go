@@ -440,6 +440,10 @@ type Batch struct {
 	EndedMs     int64  `protobuf:"varint,15,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	// Why it was stopped early, if it was.
 	Stopped string `protobuf:"bytes,16,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// When the operator dropped its outputs, and the jobs so far whose blobs have
+	// been let go.
+	DroppedMs int64  `protobuf:"varint,18,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`
+	Pruned    uint32 `protobuf:"varint,19,opt,name=pruned,proto3" json:"pruned,omitempty"`
 	// Its jobs are trusted replays of accepted jobs of other batches.
 	Audit bool `protobuf:"varint,20,opt,name=audit,proto3" json:"audit,omitempty"`
 	// Its jobs whose replay in an audit differed; for an audit, those it found.
@@ -588,6 +592,20 @@ func (x *Batch) GetStopped() string {
 		return x.Stopped
 	}
 	return ""
+}
+
+func (x *Batch) GetDroppedMs() int64 {
+	if x != nil {
+		return x.DroppedMs
+	}
+	return 0
+}
+
+func (x *Batch) GetPruned() uint32 {
+	if x != nil {
+		return x.Pruned
+	}
+	return 0
 }
 
 func (x *Batch) GetAudit() bool {
@@ -1896,7 +1914,7 @@ var File_twinstep_v1_records_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\xf8\x03\n" +
+	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\xaf\x04\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1917,7 +1935,10 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x06failed\x18\r \x01(\rR\x06failed\x12!\n" +
 	"\fsubmitted_ms\x18\x0e \x01(\x03R\vsubmittedMs\x12\x19\n" +
 	"\bended_ms\x18\x0f \x01(\x03R\aendedMs\x12\x18\n" +
-	"\astopped\x18\x10 \x01(\tR\astopped\x12\x14\n" +
+	"\astopped\x18\x10 \x01(\tR\astopped\x12\x1d\n" +
+	"\n" +
+	"dropped_ms\x18\x12 \x01(\x03R\tdroppedMs\x12\x16\n" +
+	"\x06pruned\x18\x13 \x01(\rR\x06pruned\x12\x14\n" +
 	"\x05audit\x18\x14 \x01(\bR\x05audit\x12\x16\n" +
 	"\x06alarms\x18\x15 \x01(\rR\x06alarms\"{\n" +
 	"\fBatchOptions\x12\x1a\n" +

@@ -40,6 +40,9 @@ const (
 	OperatorServiceCreateTokenProcedure = "/twinstep.v1.OperatorService/CreateToken"
 	// OperatorServiceBackupProcedure is the fully-qualified name of the OperatorService's Backup RPC.
 	OperatorServiceBackupProcedure = "/twinstep.v1.OperatorService/Backup"
+	// OperatorServiceDropOutputsProcedure is the fully-qualified name of the OperatorService's
+	// DropOutputs RPC.
+	OperatorServiceDropOutputsProcedure = "/twinstep.v1.OperatorService/DropOutputs"
 	// OperatorServiceListWorkersProcedure is the fully-qualified name of the OperatorService's
 	// ListWorkers RPC.
 	OperatorServiceListWorkersProcedure = "/twinstep.v1.OperatorService/ListWorkers"
@@ -70,6 +73,9 @@ type OperatorServiceClient interface {
 	// Backup sends a tar file, in pieces: the ledger with every write confirmed
 	// before the call, and every blob that it names.
 	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error)
+	// DropOutputs gives up a batch's outputs for good, and the large inputs that
+	// nothing else needs. It is a "failed_precondition" until its last job closes.
+	DropOutputs(context.Context, *v1.DropOutputsRequest) (*v1.DropOutputsResponse, error)
 	ListWorkers(context.Context, *v1.ListWorkersRequest) (*v1.ListWorkersResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// RevokeTokens is for good. Machines that enrolled with a revoked token are
@@ -108,6 +114,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			httpClient,
 			baseURL+OperatorServiceBackupProcedure,
 			connect.WithSchema(operatorServiceMethods.ByName("Backup")),
+			connect.WithClientOptions(opts...),
+		),
+		dropOutputs: connect.NewClient[v1.DropOutputsRequest, v1.DropOutputsResponse](
+			httpClient,
+			baseURL+OperatorServiceDropOutputsProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("DropOutputs")),
 			connect.WithClientOptions(opts...),
 		),
 		listWorkers: connect.NewClient[v1.ListWorkersRequest, v1.ListWorkersResponse](
@@ -154,6 +166,7 @@ type operatorServiceClient struct {
 	getNode      *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
 	createToken  *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
 	backup       *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	dropOutputs  *connect.Client[v1.DropOutputsRequest, v1.DropOutputsResponse]
 	listWorkers  *connect.Client[v1.ListWorkersRequest, v1.ListWorkersResponse]
 	listTokens   *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
 	revokeTokens *connect.Client[v1.RevokeTokensRequest, v1.RevokeTokensResponse]
@@ -183,6 +196,15 @@ func (c *operatorServiceClient) CreateToken(ctx context.Context, req *v1.CreateT
 // Backup calls twinstep.v1.OperatorService.Backup.
 func (c *operatorServiceClient) Backup(ctx context.Context, req *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error) {
 	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// DropOutputs calls twinstep.v1.OperatorService.DropOutputs.
+func (c *operatorServiceClient) DropOutputs(ctx context.Context, req *v1.DropOutputsRequest) (*v1.DropOutputsResponse, error) {
+	response, err := c.dropOutputs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListWorkers calls twinstep.v1.OperatorService.ListWorkers.
@@ -249,6 +271,9 @@ type OperatorServiceHandler interface {
 	// Backup sends a tar file, in pieces: the ledger with every write confirmed
 	// before the call, and every blob that it names.
 	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error
+	// DropOutputs gives up a batch's outputs for good, and the large inputs that
+	// nothing else needs. It is a "failed_precondition" until its last job closes.
+	DropOutputs(context.Context, *v1.DropOutputsRequest) (*v1.DropOutputsResponse, error)
 	ListWorkers(context.Context, *v1.ListWorkersRequest) (*v1.ListWorkersResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// RevokeTokens is for good. Machines that enrolled with a revoked token are
@@ -283,6 +308,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		OperatorServiceBackupProcedure,
 		svc.Backup,
 		connect.WithSchema(operatorServiceMethods.ByName("Backup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	operatorServiceDropOutputsHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceDropOutputsProcedure,
+		svc.DropOutputs,
+		connect.WithSchema(operatorServiceMethods.ByName("DropOutputs")),
 		connect.WithHandlerOptions(opts...),
 	)
 	operatorServiceListWorkersHandler := connect.NewUnaryHandlerSimple(
@@ -329,6 +360,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceCreateTokenHandler.ServeHTTP(w, r)
 		case OperatorServiceBackupProcedure:
 			operatorServiceBackupHandler.ServeHTTP(w, r)
+		case OperatorServiceDropOutputsProcedure:
+			operatorServiceDropOutputsHandler.ServeHTTP(w, r)
 		case OperatorServiceListWorkersProcedure:
 			operatorServiceListWorkersHandler.ServeHTTP(w, r)
 		case OperatorServiceListTokensProcedure:
@@ -360,6 +393,10 @@ func (UnimplementedOperatorServiceHandler) CreateToken(context.Context, *v1.Crea
 
 func (UnimplementedOperatorServiceHandler) Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.Backup is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) DropOutputs(context.Context, *v1.DropOutputsRequest) (*v1.DropOutputsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.DropOutputs is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) ListWorkers(context.Context, *v1.ListWorkersRequest) (*v1.ListWorkersResponse, error) {

@@ -1,0 +1,160 @@
+package blob
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+	"time"
+)
+
+// A Bucket is object storage that all nodes share. What Put has stored is
+// durable, and is in every later List.
+type Bucket interface {
+	Put(ctx context.Context, key string, size int64, data io.ReaderAt) error
+	// Get returns an object's bytes from an offset on.
+	Get(ctx context.Context, key string, offset int64) (io.ReadCloser, error)
+	// List yields the objects whose keys start with prefix, in the order of their keys.
+	List(ctx context.Context, prefix string) iter.Seq2[Object, error]
+	Delete(ctx context.Context, key string) error
+}
+
+// An Object is one copy of a blob in a bucket.
+//
+// Its key is the blob's digest, a dot, and a random suffix, and is written only
+// once. Buckets cannot delete on a condition, so with one key for each blob, a
+// sweep that had found it unused could delete it after it was stored again.
+type Object struct {
+	Key    string
+	Size   int64
+	Stored time.Time
+}
+
+// reusableAge is how long a copy in the bucket stands in for a new one. It leaves
+// most of a sweep's grace for the entry that will name the blob.
+const reusableAge = 30 * time.Minute
+
+// UseBucket makes b the home of the cluster's blobs, and each node's store a
+// cache. Call it before anything else.
+func (c *Cluster) UseBucket(b Bucket) { c.bucket = b }
+
+func keyPrefix(d Digest) string { return fmt.Sprintf("%x.", d) }
+
+// deposit makes sure that the bucket has a copy of d that was stored after since.
+func (c *Cluster) deposit(ctx context.Context, d Digest, size int64, data io.ReaderAt, since time.Time) error {
+	for o, err := range c.bucket.List(ctx, keyPrefix(d)) {
+		if err != nil {
+			return err
+		}
+		if o.Size == size && o.Stored.After(since) {
+			return nil
+		}
+	}
+	return c.bucket.Put(ctx, keyPrefix(d)+rand.Text(), size, data)
+}
+
+// withdraw fetches d from the bucket, trying each copy there.
+func (c *Cluster) withdraw(ctx context.Context, d Digest, size int64) error {
+	failure := fmt.Errorf("the bucket lacks %x: %w", d, ErrMissing)
+	for o, err := range c.bucket.List(ctx, keyPrefix(d)) {
+		if err != nil {
+			return err
+		}
+		if size != UnknownSize && o.Size != size {
+			continue
+		}
+		if failure = c.withdrawCopy(ctx, d, o); failure == nil || errors.Is(failure, ErrDisk) {
+			break
+		}
+	}
+	return failure
+}
+
+func (c *Cluster) withdrawCopy(ctx context.Context, d Digest, o Object) error {
+	w, err := c.store.newDraft()
+	if err != nil {
+		return err
+	}
+	defer w.discard()
+	for w.size < o.Size {
+		before := w.size
+		body, err := c.bucket.Get(ctx, o.Key, w.size)
+		if err == nil {
+			err = w.fill(body, o.Size)
+			body.Close()
+		}
+		if w.size == before || errors.Is(err, ErrDisk) || errors.Is(err, ErrMismatch) {
+			return fmt.Errorf("fetching %s from the bucket: %w", o.Key, errors.Join(ErrUnavailable, err))
+		}
+	}
+	return w.commit(d, o.Size)
+}
+
+// Sweep deletes this node's copies that were last stored or spread before cutoff,
+// and that it need not keep: those that are not named, and those in the bucket.
+// named must answer from a ledger that caught up well after cutoff.
+func (c *Cluster) Sweep(ctx context.Context, named func(Digest) bool, cutoff time.Time) error {
+	var failure error
+	err := c.store.Sweep(func(d Digest) bool {
+		switch {
+		case ctx.Err() != nil || c.bucket != nil && failure != nil:
+			return true
+		case !named(d):
+			return false
+		case c.bucket == nil || !c.store.storedBefore(d, cutoff):
+			return true
+		}
+		failure = c.handOver(ctx, d)
+		return failure != nil
+	}, cutoff)
+	return errors.Join(err, failure)
+}
+
+// handOver puts d in the bucket unless it is there. That is how the blobs of a
+// cluster that had no bucket, or of a backup, get into one.
+func (c *Cluster) handOver(ctx context.Context, d Digest) error {
+	f, err := c.store.Open(d)
+	if errors.Is(err, ErrMissing) {
+		return nil // it was corrupt, and has been set aside
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	return c.deposit(ctx, d, info.Size(), f, time.Time{})
+}
+
+// SweepBucket deletes the objects that were stored before cutoff and are not
+// named, or are followed by another copy as old. named is as for [Cluster.Sweep].
+func (c *Cluster) SweepBucket(ctx context.Context, named func(Digest) bool, cutoff time.Time) error {
+	var kept Object
+	for o, err := range c.bucket.List(ctx, "") {
+		if err != nil {
+			return err
+		}
+		name, _, ours := strings.Cut(o.Key, ".")
+		d, valid := parseDigest(name)
+		if !ours || !valid || !o.Stored.Before(cutoff) {
+			continue
+		}
+		// Of two copies the later key stays, so two sweeps cannot each delete one.
+		switch {
+		case !named(d):
+			err = c.bucket.Delete(ctx, o.Key)
+		case strings.HasPrefix(kept.Key, keyPrefix(d)) && kept.Key < o.Key && kept.Size == o.Size:
+			err, kept = c.bucket.Delete(ctx, kept.Key), o
+		default:
+			kept = o
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
