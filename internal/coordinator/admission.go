@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/desk"
 	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/room"
 	"github.com/twinstep/twinstep/internal/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -46,8 +47,13 @@ func (n *node) setTests(ctx context.Context) {
 		})
 		for _, spec := range samples {
 			same := func(t desk.Test) bool { return bytes.Equal(t.Probe.Spec.Program, spec.Program) }
+			// A machine may have room for this job, and none for the tests in stock.
+			smaller := !slices.ContainsFunc(tests, func(t desk.Test) bool {
+				return same(t) && room.MemoryBytes(t.Probe.Spec) <= room.MemoryBytes(spec)
+			})
 			stock := len(tests) - len(slices.DeleteFunc(slices.Clone(tests), same))
-			if stock == testsPerProgram && !refresh {
+			dear := room.MemoryBytes(spec) > maxMediumBytes // and so one will do
+			if !smaller && (dear || stock == testsPerProgram && !refresh) {
 				continue
 			}
 			test, err := n.newTest(ctx, spec, r)
@@ -62,7 +68,7 @@ func (n *node) setTests(ctx context.Context) {
 				n.admission.bell.ring() // for the next
 			}
 			tests = append(tests, test)
-			if stock == 0 {
+			if smaller {
 				n.admission.tests.Store(new(slices.Clone(tests)))
 				n.attendees.each((*attendee).wake)
 			}
@@ -74,18 +80,24 @@ func (n *node) setTests(ctx context.Context) {
 	}
 }
 
-// sampleJobs returns a random job for each program of a running batch.
+// sampleJobs draws a job for each program of each running batch, and returns each
+// program's smallest, so that a batch of large jobs shuts no small machine out.
 func (n *node) sampleJobs(r *rand.Rand) map[string]*pb.Spec {
 	samples := map[string]*pb.Spec{}
 	n.view(func(l *ledger.Ledger, store ledger.Reader) {
 		batches := l.Batches()
 		r.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
 		for _, b := range batches {
-			lacking := func(program []byte) bool { return samples[string(program)] == nil }
+			drawn := map[string]bool{}
+			lacking := func(program []byte) bool { return !drawn[string(program)] }
 			// Nearly always the first job read will do.
 			for i, from := uint32(0), r.Uint32N(b.Jobs); ledger.Running(b.Batch) && i < b.Jobs && slices.ContainsFunc(b.Programs, lacking); i++ {
 				spec := ledger.ReadJob(store, ledger.JobID{Batch: b.Id, Index: (from + i) % b.Jobs}).Spec
-				samples[string(spec.Program)] = spec
+				program := string(spec.Program)
+				if other := samples[program]; other == nil || room.MemoryBytes(spec) < room.MemoryBytes(other) {
+					samples[program] = spec
+				}
+				drawn[program] = true
 			}
 		}
 	})

@@ -3,9 +3,6 @@ package coordinator
 import (
 	"context"
 	"fmt"
-	"runtime"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/twinstep/twinstep/internal/catalog"
 	"github.com/twinstep/twinstep/internal/content"
@@ -15,27 +12,6 @@ import (
 	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
-
-// The bench is where answers wait for the referee. Large states have their own
-// line, bounded by memory, so that small jobs do not wait behind them.
-type bench struct{ small, large *semaphore.Weighted }
-
-// largeStatesBytes is the sum of the state sizes under examination. Each takes
-// a few times its state's size.
-const largeStatesBytes = 512 << 20
-
-func newBench() bench {
-	return bench{semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))), semaphore.NewWeighted(largeStatesBytes)}
-}
-
-func (b bench) enter(ctx context.Context, spec *pb.Spec) (leave func(), err error) {
-	line, weight := b.small, int64(1)
-	if spec.StateBytes > content.MaxInlineBytes {
-		line = b.large
-		weight = min(max(int64(spec.StateBytes), largeStatesBytes/int64(runtime.GOMAXPROCS(0))), largeStatesBytes)
-	}
-	return func() { line.Release(weight) }, line.Acquire(ctx, weight)
-}
 
 // examine has an answer judged and the finding logged. If anything goes wrong
 // on our side, the answer counts as lost and the worker sends it again.

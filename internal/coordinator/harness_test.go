@@ -53,12 +53,12 @@ func collect[T any](items iter.Seq2[T, error]) (all []T) {
 	return all
 }
 
-func newRig(t *testing.T, nodes int) *rig {
+func newRig(t *testing.T, nodes int, edits ...func(*coordinator.Config)) *rig {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	r := &rig{t: t, ctx: ctx, dir: t.TempDir()}
 	t.Cleanup(func() { cancel(); r.running.Wait() })
-	if err := coordinator.Init(r.dir, must(local.FreeAddresses(nodes))); err != nil {
+	if err := coordinator.Init(r.dir, must(local.FreeAddresses(nodes)), edits...); err != nil {
 		t.Fatal(err)
 	}
 	for i := 1; i <= nodes; i++ {
@@ -91,11 +91,14 @@ func (r *rig) submit(batch string, options *pb.BatchOptions, steps uint64, input
 }
 
 // hire runs a real worker for an owner of that name.
-func (r *rig) hire(name, misbehave string) {
+func (r *rig) hire(name, misbehave string, edits ...func(*worker.Config)) {
 	cfg := worker.Config{Token: r.token(pb.Role_ROLE_JOIN, name, 0), Name: name, Dir: filepath.Join(r.dir, name), Slots: 1}
 	if misbehave != "" {
 		plan := must(cheat.Parse(misbehave))
 		cfg.Prover = func(p program.Program) trace.Prover { return plan.Prover(p, func(cheat.Misdeed) {}, cheat.Sleep) }
+	}
+	for _, edit := range edits {
+		edit(&cfg)
 	}
 	r.running.Go(func() { worker.Run(r.ctx, cfg) })
 }

@@ -105,7 +105,7 @@ func (d *Dispatcher) Plan(store ledger.Reader, elapsed time.Duration, wallMs int
 	}
 	d.staleJobs = nil
 
-	if d.now-d.sweptAt >= d.sweepInterval() {
+	if d.now-d.sweptAt >= d.sweepInterval(queues) {
 		d.sweep(queues)
 	}
 	for _, m := range d.staleMachines {

@@ -33,8 +33,10 @@ type queue struct {
 	repairs pool        // jobs that need another run, after a dispute or a timeout
 	late    []straggler // from the last sweep, latest first
 	service time.Duration
-	typical median  // of the paces of its finished runs
-	fastest float64 // of those under way, or zero
+	typical median // of the paces of its finished runs
+	// The best pace and the shortest run among those under way, or zero.
+	fastest float64
+	run     time.Duration
 
 	// Within one plan.
 	starting uint32         // jobs that it starts

@@ -79,9 +79,9 @@ func (q *queue) observe(spec *pb.Spec, w *watch) {
 	if w.step == 0 || w.ran < telling {
 		return
 	}
-	if pace := float64(w.ran) / float64(w.step) * float64(spec.Steps) / Work(spec); q.fastest == 0 || pace < q.fastest {
-		q.fastest = pace
-	}
+	whole := duration(float64(w.ran) / float64(w.step) * float64(spec.Steps))
+	pace := float64(whole) / Work(spec)
+	q.run, q.fastest = min(cmp.Or(q.run, whole), whole), min(cmp.Or(q.fastest, pace), pace)
 }
 
 // runTime returns how long a job takes going by its own batch, if that has been

@@ -1,8 +1,11 @@
 package dispatch
 
 import (
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/room"
@@ -44,8 +47,25 @@ func (m *machine) fits(w *ledger.Worker, spec *pb.Spec) bool {
 // have the disk for another job's second. A trace stays until its job closes, so
 // a fleet whose disks were full of first attempts would wait for ever.
 func (m *machine) fitsFirst(w *ledger.Worker, spec *pb.Spec) bool {
-	return m.fits(w, spec) &&
-		(m.capacity.GetDiskBytes() == 0 || m.used.Plus(room.ToRun(spec)).Plus(room.ToKeep(spec)).Within(m.capacity))
+	return w.Admitted(spec.Program) && (!room.Limited(m.capacity) || m.used.Plus(toStart(spec)).Within(m.capacity))
+}
+
+func toStart(spec *pb.Spec) room.Room { return room.ToRun(spec).Plus(room.ToKeep(spec)) }
+
+func toJoin(job *pb.Job) room.Room {
+	if len(job.Attempts) == 0 {
+		return toStart(job.Spec)
+	}
+	return room.ToRun(job.Spec)
+}
+
+// couldFit reports whether a machine that held nothing would have room for a job.
+func (m *machine) couldFit(job *pb.Job) bool { return toJoin(job).Within(m.capacity) }
+
+func lackOfRoom(job *pb.Job) string {
+	need := toJoin(job)
+	return fmt.Sprintf("no machine has room for a job that needs %s of memory and %s of disk",
+		humanize.Bytes(need.MemoryBytes), humanize.Bytes(need.DiskBytes))
 }
 
 // hearPreparing renews the leases of the attempts that a worker is not running,

@@ -26,15 +26,27 @@ const (
 	excusedAnswers              = 24
 )
 
-// sweepInterval keeps sweeping to a few percent of a core, on any fleet.
-func (d *Dispatcher) sweepInterval() time.Duration {
-	return max(50*time.Millisecond, time.Duration(len(d.ledger.Workers()))*20*time.Microsecond)
+// sweepInterval keeps sweeping to a few percent of a core on any fleet, and to
+// less when every run is so long that nothing turns on a second.
+func (d *Dispatcher) sweepInterval(queues []*queue) time.Duration {
+	const sweepsPerRun, slowest = 256, time.Second
+	var unhurried time.Duration
+	if len(queues) > 0 {
+		unhurried = slowest
+	}
+	for _, q := range queues {
+		unhurried = min(unhurried, q.run/sweepsPerRun)
+	}
+	return max(50*time.Millisecond, unhurried, time.Duration(len(d.ledger.Workers()))*20*time.Microsecond)
 }
 
 // sweep visits every machine, for all that depends only on time passing.
 func (d *Dispatcher) sweep(queues []*queue) {
 	d.sweptAt, d.slots = d.now, 0
 	var tail []ledger.Held
+	for _, q := range queues {
+		q.fastest, q.run = 0, 0
+	}
 	for _, w := range d.ledger.Workers() {
 		m := d.machine(w.Id)
 		d.checkPresence(m)
@@ -47,9 +59,13 @@ func (d *Dispatcher) sweep(queues []*queue) {
 			}
 		}
 		for _, h := range d.forecast(m) {
+			q := d.queues[h.Job.Batch]
+			if q != nil {
+				q.observe(h.Job.Spec, m.watches[h.Id])
+			}
 			if d.overdue(m, m.watches[h.Id], d.progressPatience(h)) {
 				d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Revoke{Revoke: &ledgerpb.Revoke{Attempt: h.Id}}})
-			} else if q := d.queues[h.Job.Batch]; q != nil && q.batch.Started == q.batch.Jobs && !w.Trusted {
+			} else if q != nil && q.batch.Started == q.batch.Jobs && !w.Trusted {
 				tail = append(tail, h)
 			}
 		}

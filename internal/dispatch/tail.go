@@ -29,14 +29,13 @@ type straggler struct {
 
 func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
 	for _, q := range queues {
-		q.late, q.fastest = q.late[:0], 0
+		q.late = q.late[:0]
 	}
 	for _, h := range tail {
-		q := d.queues[h.Job.Batch]
-		q.observe(h.Job.Spec, d.watchOf(h.Attempt))
 		if len(h.Job.Attempts) >= maxAttemptsForBackup || !d.critical(h) {
 			continue
 		}
+		q := d.queues[h.Job.Batch]
 		q.late = append(q.late, straggler{h.Id, d.watchOf(h.Attempt).due})
 	}
 	for _, q := range queues {

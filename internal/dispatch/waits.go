@@ -94,7 +94,7 @@ func (d *Dispatcher) obstacle(job *pb.Job) string {
 			continue
 		}
 		working, admitted = true, admitted || w.Admitted(job.Spec.Program)
-		if !m.fits(w, job.Spec) {
+		if !w.Admitted(job.Spec.Program) || !m.couldFit(job) {
 			continue
 		}
 		fitting = true
@@ -112,7 +112,7 @@ func (d *Dispatcher) obstacle(job *pb.Job) string {
 	case !admitted:
 		return "no machine has passed the admission test for its program"
 	case !fitting:
-		return fmt.Sprintf("no machine has room for states of %d bytes", job.Spec.StateBytes)
+		return lackOfRoom(job)
 	case len(online) == 1:
 		return "only one owner is online"
 	}

@@ -144,3 +144,33 @@ func TestWritingGoesOnFromWhereATapeWasCut(t *testing.T) {
 		tape.Discard()
 	}
 }
+
+func TestASavedTapeIsFoundAfterACrashAndCarriesOn(t *testing.T) {
+	data, task := noise(200_000), &pb.Task{Attempt: 2}
+	for _, saved := range []int{1, 65_512, 100_000} {
+		dir := t.TempDir()
+		s, _ := shelf.Open(dir)
+		s.Free(record(s, 1, noise(500_000)))
+		tape := must(s.Blank())
+		must(tape.Write(data[:saved]))
+		must(0, tape.Save(task, time.Minute))
+		must(0, tape.Save(task, time.Hour))
+		must(tape.Write(data[saved:][:10]))
+		tape.Close()
+
+		s, found := shelf.Open(dir)
+		if len(found) != 1 || found[0].Commitment != nil || !proto.Equal(found[0].Task, task) || found[0].Ran != time.Hour {
+			t.Fatalf("the shelf holds %v", found)
+		}
+		tape = must(s.Resume(found[0]))
+		must(tape.Write(data[saved:]))
+		must(tape.Seal(task, &pb.Commitment{Root: []byte("root")}))
+
+		s, found = shelf.Open(dir)
+		tape = must(s.Read(found[0]))
+		if found[0].Commitment == nil || !bytes.Equal(contents(tape), data) || len(must(os.ReadDir(dir))) != 1 {
+			t.Errorf("saved at %d, it ends as something else, or beside its bookmark", saved)
+		}
+		tape.Close()
+	}
+}

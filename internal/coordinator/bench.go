@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/twinstep/twinstep/internal/room"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Jobs are told apart by the memory that they take, as package room counts it.
+const (
+	maxSmallBytes  = 256 << 10
+	maxMediumBytes = 32 << 20
+	// The large jobs under examination take this much in all, unless one alone
+	// takes more.
+	largeLineBytes = 2 << 30
+)
+
+// The bench is where answers wait for the referee. It has three lines, since a
+// job may keep the referee for a millisecond, a second or many minutes.
+type bench struct{ small, medium, large *semaphore.Weighted }
+
+func newBench() bench {
+	cores := int64(runtime.GOMAXPROCS(0))
+	return bench{semaphore.NewWeighted(cores), semaphore.NewWeighted(halfOf(cores)), semaphore.NewWeighted(largeLineBytes)}
+}
+
+func halfOf(cores int64) int64 { return (cores + 1) / 2 }
+
+func (b bench) enter(ctx context.Context, spec *pb.Spec) (leave func(), err error) {
+	memory := int64(room.MemoryBytes(spec))
+	if memory <= maxMediumBytes {
+		line := b.medium
+		if memory <= maxSmallBytes {
+			line = b.small
+		}
+		return func() { line.Release(1) }, line.Acquire(ctx, 1)
+	}
+	weight := min(max(memory, largeLineBytes/halfOf(int64(runtime.GOMAXPROCS(0)))), largeLineBytes)
+	return func() {
+		debug.FreeOSMemory() // or the next job's states would come on top of this one's garbage
+		b.large.Release(weight)
+	}, b.large.Acquire(ctx, weight)
+}

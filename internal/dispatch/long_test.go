@@ -1,0 +1,110 @@
+package dispatch_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/dispatch"
+	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/ledger/ledgertest"
+	"github.com/twinstep/twinstep/internal/room"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// plod has a machine take a step a second on the first attempt that it holds.
+func (s *shift) plod(worker uint32) {
+	began := s.beats
+	s.stalling[worker] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+		ran := time.Duration(s.beats-began) * beat
+		for _, h := range held[:min(1, len(held))] {
+			p.Progress = append(p.Progress, &pb.Progress{Attempt: h.Id, Started: true, Step: uint64(ran / time.Second), RunUs: uint64(ran.Microseconds())})
+		}
+	}
+}
+
+func (s *shift) submitLong() ledger.JobID {
+	s.Do(ledgertest.Command(ledgertest.Stage("long", nil, ledgertest.Spec(ledgertest.Lasting, 1, 300))))
+	return ledger.JobID{Batch: ledger.ReadBatch(s.Store, "long").Id}
+}
+
+func wantUndisturbed(t *testing.T, job *pb.Job) {
+	t.Helper()
+	if len(job.GetAttempts()) != 2 || job.Attempts[0].State != ledger.Granted || job.Attempts[1].State != ledger.Granted {
+		t.Errorf("want the first two attempts still running, and no other: %v", job)
+	}
+}
+
+func TestALongRunIsNotRacedOnTheStrengthOfAnotherBatchsPace(t *testing.T) {
+	s := newShift(t, manyJobs("night", 20))
+	a, b := s.hire(1), s.hire(1)
+	s.pass(5 * time.Second)
+	long := s.submitLong()
+	s.plod(a)
+	s.plod(b)
+	s.pass(2 * time.Second)
+	s.hire(3)
+	s.pass(time.Minute)
+	wantUndisturbed(t, s.Job(long))
+}
+
+func TestANewLeaderDoesNotMoveARunThatItHasYetToHearOf(t *testing.T) {
+	s := newShift(t, manyJobs("night", 0))
+	long := s.submitLong()
+	a, b := s.hire(1), s.hire(1)
+	s.plod(a)
+	s.plod(b)
+	s.pass(time.Minute)
+	s.hire(3)
+
+	s.dispatcher = dispatch.New(s.Ledger, dispatch.DefaultPatience, [32]byte{})
+	back := s.stalling[a]
+	s.stalling[a] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+	s.pass(time.Minute)
+	s.stalling[a] = func(*ledgerpb.Pulse, []ledger.Held) {} // restarted, and yet to get its orders
+	s.pass(3 * beat)
+	s.stalling[a] = back
+	s.pass(time.Minute)
+	wantUndisturbed(t, s.Job(long))
+}
+
+func TestAnAttemptThatWaitsForADownloadOrATestIsNotTimedOut(t *testing.T) {
+	for _, preparing := range []bool{true, false} {
+		s := newShift(t, manyJobs("night", 1))
+		s.hire(1)
+		slow := s.hire(1)
+		s.stalling[slow] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Capacity.Preparing = preparing }
+		s.pass(10 * time.Minute)
+		if suspected := s.Worker(slow).SuspicionMilli > 0; suspected == preparing {
+			t.Errorf("preparing %v, suspected %v", preparing, suspected)
+		}
+	}
+}
+
+func TestSmallDisksAreNeverOverfilledAndNeverAllWaitForEachOther(t *testing.T) {
+	stage := manyJobs("night", 200)
+	each := room.ToRun(stage.Jobs[0].Spec)
+	for _, limits := range []*pb.Capacity{
+		{Slots: 4, DiskBytes: 2 * each.DiskBytes},
+		{Slots: 4, DiskBytes: 5 * each.DiskBytes, MemoryBytes: 2 * each.MemoryBytes},
+	} {
+		t.Run(fmt.Sprint(limits), func(t *testing.T) {
+			s := newShift(t, stage)
+			for range 3 {
+				w := s.Worker(s.hire(1))
+				s.stalling[w.Id] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+					p.Capacity = limits
+					used := room.Room{MemoryBytes: uint64(len(w.Queue())) * each.MemoryBytes, DiskBytes: uint64(len(held)) * each.DiskBytes}
+					if !used.Within(limits) {
+						t.Fatalf("a machine was given %+v", used)
+					}
+					s.work(w)
+				}
+			}
+			if s.pass(2 * time.Minute); ledger.ReadBatch(s.Store, "night").Accepted != 200 {
+				t.Errorf("the batch is stuck at %v", ledger.ReadBatch(s.Store, "night"))
+			}
+		})
+	}
+}

@@ -1,0 +1,66 @@
+package agenda_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/room"
+	"github.com/twinstep/twinstep/internal/worker/agenda"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func limited(t *testing.T, cfg agenda.Config) *script {
+	s := offline(t, 0)
+	s.Agenda = agenda.New(cfg)
+	s.connect()
+	return s
+}
+
+func (s *script) wantPreparing(want bool) {
+	s.t.Helper()
+	if s.connect(); s.last().Capacity.Preparing != want {
+		s.t.Fatalf("the report says %v", s.last().Capacity)
+	}
+}
+
+func TestARunWaitsForMemoryAndSaysSo(t *testing.T) {
+	s := limited(t, agenda.Config{Slots: 4, MemoryBytes: 2 * room.MemoryBytes(task(1).Spec)})
+	s.orders(run(4, 1, 2, 3))
+	s.expect("run 1, run 2")
+	s.wantPreparing(true)
+	s.finish(1)
+	s.expect("run 3")
+	s.wantPreparing(false)
+}
+
+func TestARunThatWouldOverfillTheDiskIsGivenBack(t *testing.T) {
+	s := limited(t, agenda.Config{Slots: 1, DiskBytes: 2 * room.ToKeep(task(1).Spec).DiskBytes})
+	s.orders(run(4, 1, 2, 3))
+	s.finish(1)
+	s.finish(2)
+	s.expect("run 1, run 2")
+	s.says("held 1, held 2, held 3, commit 1, commit 2, fail 3")
+}
+
+func TestAnAttemptThatWaitsBehindATestSaysSo(t *testing.T) {
+	s := connected(t, 1)
+	orders := run(2, 1)
+	orders.Probes = []*pb.Probe{{Id: 1, Spec: task(1).Spec}}
+	s.orders(orders)
+	s.expect("probe")
+	s.wantPreparing(true)
+}
+
+func TestAnInterruptedRunOutlastsALaggingNodeAndGoesFirst(t *testing.T) {
+	s := offline(t, 1)
+	s.names[s.Interrupted(task(2), time.Hour)] = "unfinished 2"
+	s.names[s.Interrupted(task(3), time.Hour)] = "unfinished 3"
+	s.connect()
+	s.orders(run(2))
+	s.expect("")
+	s.orders(run(4, 1, 2))
+	s.expect("run 2, free unfinished 3")
+	if s.connect(); s.last().Held[1].RunUs < uint64(time.Hour.Microseconds()) {
+		t.Errorf("its earlier life is not counted in %v", s.last().Held)
+	}
+}
