@@ -137,7 +137,7 @@ func TestAJobIsGivenOnlyToMachinesThatHaveRoomForIt(t *testing.T) {
 	s := newShift(t, manyJobs("night", 50))
 	small := s.hire(1)
 	s.stalling[small] = func(p *ledgerpb.Pulse, held []ledger.Held) {
-		if p.Capacity.MaxStateBytes = 1; len(held) > 0 {
+		if p.Capacity.MemoryBytes = 1; len(held) > 0 {
 			t.Fatal("it was given a job that is too large for it")
 		}
 	}
