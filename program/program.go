@@ -5,12 +5,19 @@
 // A state is plain bytes, of one size throughout a job, and holds everything
 // that the next step depends on. That is what lets a referee take one state
 // from a stranger and re-run one step.
+//
+// twinstep.h is the same interface in C. Packages wasm and native load programs
+// that are written to it.
 package program
 
 import "errors"
 
 // ErrRefused marks an input that a program will never accept.
 var ErrRefused = errors.New("input refused")
+
+// ErrUnfit marks trouble with this computer, such as a lack of memory. It says
+// nothing of the program, which may well run elsewhere.
+var ErrUnfit = errors.New("this machine cannot run the program")
 
 // A Program starts machines. It is safe for concurrent use.
 type Program interface {

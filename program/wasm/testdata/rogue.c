@@ -1,0 +1,67 @@
+/* A program that counts, until at step 3 it does what its input names. */
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#include "twinstep.h"
+
+#ifndef STRIDE
+#define STRIDE 1 /* another value makes a build that disagrees */
+#endif
+
+struct state {
+	uint32_t step, count, poison, unused[13];
+};
+
+static const char *deed;
+static uint32_t hidden;
+static void *volatile kept;
+
+static int is(const char *name) { return strcmp(deed, name) == 0; }
+
+const char *twinstep_error(void) { return "the ice has melted"; }
+
+size_t twinstep_state_size(const char *input, size_t size) {
+	deed = input;
+	if (is("unsized"))
+		__builtin_trap();
+	return is("refuse") ? 0 : is("huge") ? (size_t)1 << 31 : sizeof(struct state);
+}
+
+int twinstep_start(void *state, const char *input, size_t size) { return TWINSTEP_OK; }
+
+static uint32_t recurse(volatile uint32_t depth) { return recurse(depth + 1) ^ (depth * recurse(depth + 2)); }
+
+int twinstep_step(void *state, void *sums) {
+	struct state *s = state;
+	s->count += STRIDE;
+	if (is("hidden") && ++hidden >= 700)
+		s->count += hidden;
+	if (is("chatter"))
+		printf("step %u\n", s->step), fflush(stdout);
+	if (++s->step != 3 && !s->poison)
+		return TWINSTEP_OK;
+
+	for (volatile int forever = is("loop") || s->poison == 1; forever;)
+		;
+	while (is("bomb") || s->poison == 2)
+		kept = memset(malloc(1 << 20), 1, 1 << 20);
+	if (is("trap") || s->poison == 3)
+		__builtin_trap();
+	if (is("overrun"))
+		for (volatile char *p = state;; p++)
+			*p = 1;
+	if (is("recurse"))
+		s->count = recurse(0);
+	if (is("exit"))
+		fputs("no more ice\n", stderr), exit(7);
+#ifndef __wasm__
+	if (is("pid"))
+		s->count += getpid();
+	if (is("open"))
+		s->count += fopen("stolen", "w") != NULL;
+#endif
+	return is("fail") ? TWINSTEP_FAILED : TWINSTEP_OK;
+}
