@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/blob/s3"
 	"github.com/twinstep/twinstep/internal/coordinator"
+	"github.com/twinstep/twinstep/internal/host"
 )
 
 func init() { register(forOperator, initCommand, coordinatorCommand) }
@@ -63,6 +64,7 @@ func coordinatorCommand(*app) *cobra.Command {
 	var (
 		configFile, dataDir string
 		lost                []int
+		programs            host.Config
 		logs                logging
 	)
 	command := &cobra.Command{
@@ -88,7 +90,10 @@ a service file.`,
 					return badInput(fmt.Errorf("--lost: there is no node %d in a cluster of %d", node, len(config.Nodes)))
 				}
 			}
-			config.Lost = lost
+			if err := programs.Check(); err != nil {
+				return badInput(err)
+			}
+			config.Lost, config.Programs = lost, programs
 			ctx, stop := interruptible(cmd.Context())
 			defer stop()
 			context.AfterFunc(ctx, stop) // so that a second signal kills at once
@@ -104,6 +109,7 @@ a service file.`,
 	command.MarkFlagRequired("config")
 	command.MarkFlagRequired("data")
 	command.MarkFlagDirname("data")
+	addNativeFlags(command, &programs)
 	logs.addFlags(command)
 	return command
 }

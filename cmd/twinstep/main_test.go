@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -20,7 +22,8 @@ const scriptPatience = time.Minute
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"twinstep": main}) }
 
 // TestScripts runs testdata/*.txtar. In each, $ADDRESS is free for a node, and
-// $STRANGER is the token of an unknown cluster at that address.
+// $STRANGER is the token of an unknown cluster at that address. $MODULES holds
+// programs that are built as WebAssembly.
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir:                 "testdata",
@@ -33,10 +36,12 @@ func TestScripts(t *testing.T) {
 			env.Setenv("ADDRESS", addresses[0])
 			env.Setenv("STRANGER", identity.Token{Nodes: addresses}.String())
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
-			return nil
+			modules, err := filepath.Abs("../../program/wasm/testdata")
+			env.Setenv("MODULES", modules)
+			return err
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"exits": exits, "until": until, "capture": capture, "write": write,
+			"exits": exits, "until": until, "capture": capture, "write": write, "series": series,
 		},
 	})
 }
@@ -77,4 +82,15 @@ func write(ts *testscript.TestScript, _ bool, args []string) {
 	n, err := strconv.Atoi(args[1])
 	ts.Check(err)
 	ts.Check(os.WriteFile(ts.MkAbs(args[0]), []byte(strings.Repeat(args[2], n)), 0o600))
+}
+
+// series FILE COUNT FORMAT writes so many lines, each with its number.
+func series(ts *testscript.TestScript, _ bool, args []string) {
+	n, err := strconv.Atoi(args[1])
+	ts.Check(err)
+	var text []byte
+	for i := range n {
+		text = fmt.Appendf(text, args[2]+"\n", i)
+	}
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), text, 0o600))
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -10,10 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
-	"github.com/twinstep/twinstep/internal/catalog"
+	"github.com/twinstep/twinstep/internal/host"
 	"github.com/twinstep/twinstep/internal/identity"
 	"github.com/twinstep/twinstep/internal/referee"
-	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -93,6 +93,7 @@ func evidenceCommand(a *app) *cobra.Command {
 
 func verifyCommand(a *app) *cobra.Command {
 	var ca string
+	var programs host.Config
 	command := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Check evidence, with no cluster and no token",
@@ -100,13 +101,17 @@ func verifyCommand(a *app) *cobra.Command {
 if that proves the fault.
 
 Anyone can make a CA and certify any name with it. So compare the pin that this
-prints with that of the cluster you mean, or pass it as --ca.`,
+prints with that of the cluster you mean, or pass it as --ca.
+
+Evidence carries its program. WebAssembly is run in a sandbox. Native code is run
+only with --allow-native, and can then do all that you can.`,
 		Example: `  twinstep verify 17.evidence
   twinstep evidence 17 | twinstep verify - --ca "$PIN"`,
 		Args: arguments("FILE"),
 	}
 	command.Flags().StringVar(&ca, "ca", "", "require the CA with this `PIN` to vouch for the worker's name")
 	command.Flags().BoolVar(&a.json, "json", false, "print one JSON object")
+	addNativeFlags(command, &programs)
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		pinned := cmd.Flags().Changed("ca") // an unset variable must not waive the check
 		pin, err := identity.ParsePin(ca)
@@ -120,7 +125,15 @@ prints with that of the cluster you mean, or pass it as --ca.`,
 			}
 			defer file.Close()
 		}
-		proof, err := referee.VerifyEvidence(cmd.Context(), file, builtIn)
+		h, err := newHost(programs)
+		if err != nil {
+			return err
+		}
+		defer h.Close()
+		proof, err := referee.VerifyEvidence(cmd.Context(), file, h.Retry)
+		if errors.Is(err, host.ErrNoBuild) {
+			return exit{fmt.Errorf("cannot check %s: %w", args[0], err), exitFailed, nativeHint}
+		}
 		if err != nil {
 			return fmt.Errorf("%s proves nothing: %w", args[0], err)
 		}
@@ -130,13 +143,6 @@ prints with that of the cluster you mean, or pass it as --ca.`,
 		return a.showProof(proof)
 	}
 	return command
-}
-
-func builtIn(digest []byte) (program.Program, error) {
-	if p, ok := catalog.ByDigest(digest); ok {
-		return p, nil
-	}
-	return nil, fmt.Errorf("its program, %x, is not built into this twinstep", digest)
 }
 
 func (a *app) showProof(p *referee.Proof) error {

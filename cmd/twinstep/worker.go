@@ -54,6 +54,7 @@ seed and factor. The worker then confesses each misdeed on standard output.`,
 	command.MarkFlagRequired("name")
 	command.MarkFlagRequired("data")
 	command.MarkFlagDirname("data")
+	addNativeFlags(command, &config.Programs)
 	a.access.addTokenFlags(command)
 	logs.addFlags(command)
 
@@ -66,6 +67,9 @@ seed and factor. The worker then confesses each misdeed on standard output.`,
 		}
 		if config.MemoryBytes != 0 && config.MemoryBytes <= worker.OwnBytes {
 			return badInput(fmt.Errorf("--memory must be over the %v that the worker itself needs", size(worker.OwnBytes)))
+		}
+		if err := config.Programs.Check(); err != nil {
+			return badInput(err)
 		}
 		if err := rehearse(&config, drop, misbehave); err != nil {
 			return badInput(err)
@@ -121,5 +125,7 @@ func rehearse(config *worker.Config, drop float64, misbehave string) error {
 	// commitment is, even if the process is killed next.
 	confess := func(m cheat.Misdeed) { writeJSON(os.Stdout, m) }
 	config.Prover = func(p program.Program) trace.Prover { return plan.Prover(p, confess, cheat.Sleep) }
+	config.Programs.ChildArgs = []string{misbehave}
+	config.Programs.Said = func(line []byte) { os.Stdout.Write(line) }
 	return nil
 }

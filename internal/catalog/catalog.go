@@ -27,6 +27,14 @@ func (e entry) digest() []byte {
 	return digest[:]
 }
 
+// Names returns the names of the built-in programs.
+func Names() (names []string) {
+	for _, e := range builtIn {
+		names = append(names, e.name)
+	}
+	return names
+}
+
 // ByName returns the digest of the built-in program of that name.
 func ByName(name string) (digest []byte, ok bool) {
 	for _, e := range builtIn {

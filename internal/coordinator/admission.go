@@ -11,7 +11,6 @@ import (
 	"github.com/twinstep/twinstep/internal/desk"
 	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/room"
-	"github.com/twinstep/twinstep/internal/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -110,7 +109,7 @@ func (n *node) newTest(ctx context.Context, spec *pb.Spec, r *rand.Rand) (desk.T
 		return desk.Test{}, err
 	}
 	defer leave()
-	p, err := n.program(spec.Program)
+	p, err := n.program(ctx, spec)
 	if err != nil {
 		return desk.Test{}, err
 	}
@@ -118,5 +117,5 @@ func (n *node) newTest(ctx context.Context, spec *pb.Spec, r *rand.Rand) (desk.T
 	if err != nil {
 		return desk.Test{}, err
 	}
-	return desk.NewTest(ctx, trace.Honest(p), spec, input, r)
+	return desk.NewTest(ctx, p, spec, input, r)
 }

@@ -48,6 +48,7 @@ type attendee struct {
 	desk      *desk.Desk // belongs to the attending goroutine
 	dropped   chan desk.Answer
 	pulse     atomic.Pointer[ledgerpb.Pulse] // the latest
+	probe     atomic.Pointer[pb.Probe]       // the test that it is sitting, if any
 	uploading atomic.Bool
 	account   *workerAccount
 }
@@ -183,6 +184,7 @@ func (a *attendee) orders() (orders *pb.Orders, next time.Time, err error) {
 			return
 		}
 		orders, next = a.desk.Orders(l, a.node.admission.current(), time.Now())
+		a.probe.Store(a.desk.Probe())
 	})
 	return orders, next, err
 }

@@ -46,6 +46,8 @@ var rules = map[string]rule{
 	api.LabServiceListVerdictsProcedure: mayRead,
 	api.LabServiceGetJobProcedure:       mayRead,
 	api.LabServiceGetEvidenceProcedure:  mayRead,
+	api.LabServiceAddProgramProcedure:   maySubmit,
+	api.LabServiceListProgramsProcedure: mayRead,
 	api.LabServiceAuditProcedure:        maySubmit,
 	api.LabServiceListAlarmsProcedure:   mayRead,
 

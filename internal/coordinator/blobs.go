@@ -108,7 +108,8 @@ func (n *node) authorizeLabBlob(r *http.Request, d blob.Digest, upload bool, siz
 	return "token " + c.token.GetId(), err
 }
 
-// authorizeWorkerBlob lets a worker read only the inputs of its own attempts,
+// authorizeWorkerBlob lets a worker read only the inputs and programs of its own
+// attempts and tests,
 // and write only the states that it has been asked for.
 func (n *node) authorizeWorkerBlob(ctx context.Context, peer identity.Peer, d blob.Digest, upload bool, size int64) (string, error) {
 	if err := n.catchUp(ctx); err != nil {
@@ -126,8 +127,11 @@ func (n *node) authorizeWorkerBlob(ctx context.Context, peer identity.Peer, d bl
 		isInput = l.MayWork(w) && slices.ContainsFunc(n.admission.current(), func(t desk.Test) bool {
 			return bytes.Equal(t.Probe.Spec.Input.Sha256, d[:])
 		})
+		if a := n.attendees.find(worker); a != nil && bytes.Equal(a.probe.Load().GetSpec().GetProgram(), d[:]) {
+			isInput = true
+		}
 		for _, h := range w.Held {
-			isInput = isInput || bytes.Equal(h.Job.Spec.Input.Sha256, d[:])
+			isInput = isInput || bytes.Equal(h.Job.Spec.Input.Sha256, d[:]) || bytes.Equal(h.Job.Spec.Program, d[:])
 			if stateBytes := int64(h.Job.Spec.StateBytes); ledger.Awaited(h.Attempt) && stateBytes > content.MaxInlineBytes {
 				owed = append(owed, question{h.Id, h.Serial, stateBytes})
 			}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/blob/s3"
 	"github.com/twinstep/twinstep/internal/dispatch"
+	"github.com/twinstep/twinstep/internal/host"
 	"github.com/twinstep/twinstep/internal/identity"
 )
 
@@ -51,6 +52,9 @@ type Config struct {
 	// Lost lists the nodes that the operator declares gone for good. It is an
 	// order for one start, and so never part of the file.
 	Lost []int `json:"-"`
+
+	// Programs says whether this node referees native code. It comes from flags.
+	Programs host.Config `json:"-"`
 }
 
 // Init makes a new cluster's CA, and writes into dir a configuration for each

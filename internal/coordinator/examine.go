@@ -2,14 +2,11 @@ package coordinator
 
 import (
 	"context"
-	"fmt"
 
-	"github.com/twinstep/twinstep/internal/catalog"
 	"github.com/twinstep/twinstep/internal/content"
 	"github.com/twinstep/twinstep/internal/desk"
 	"github.com/twinstep/twinstep/internal/referee"
 	"github.com/twinstep/twinstep/internal/trace"
-	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -36,7 +33,7 @@ func (n *node) judge(ctx context.Context, answer desk.Answer, certificate []byte
 		return nil, err
 	}
 	defer leave()
-	p, err := n.program(spec.Program)
+	p, err := n.program(ctx, spec)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +41,7 @@ func (n *node) judge(ctx context.Context, answer desk.Answer, certificate []byte
 	if err != nil {
 		return nil, err
 	}
-	finding, output, err := referee.Examine(ctx, p, referee.Case{
+	finding, output, err := p.Examine(ctx, referee.Case{
 		Job: trace.Job{Task: answer.Task, Input: input}, Ask: answer.Ask, Answer: answer.Answer,
 		Certificate: certificate, Load: n.readUpload,
 	})
@@ -64,12 +61,4 @@ func (n *node) judge(ctx context.Context, answer desk.Answer, certificate []byte
 		}
 	}
 	return finding, nil
-}
-
-func (n *node) program(digest []byte) (program.Program, error) {
-	p, ok := catalog.ByDigest(digest)
-	if !ok {
-		return nil, fmt.Errorf("this node has no program %x", digest)
-	}
-	return p, nil
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/content"
 	"github.com/twinstep/twinstep/internal/referee"
-	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -50,7 +49,7 @@ func TestBlobsCarryAJobThroughADisputeToEvidenceAndAcceptance(t *testing.T) {
 
 	var evidence bytes.Buffer
 	must(0, r.WriteEvidence(r.ctx, &evidence, collect(r.Verdicts(r.ctx, ""))[0].Id))
-	proof := must(referee.VerifyEvidence(r.ctx, &evidence, func([]byte) (program.Program, error) { return ocean.Program{}, nil }))
+	proof := must(referee.VerifyEvidence(r.ctx, &evidence, referee.By(ocean.Program{})))
 	if proof.Owner != "rogue" || proof.Ruling.Step != 123 {
 		t.Errorf("the evidence proves %+v", proof)
 	}

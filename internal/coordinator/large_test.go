@@ -23,7 +23,6 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator"
 	"github.com/twinstep/twinstep/internal/referee"
 	"github.com/twinstep/twinstep/internal/worker"
-	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -94,7 +93,7 @@ func TestADropFreesWhatNothingElseNeedsAndChangesNoResult(t *testing.T) {
 	}
 	var evidence bytes.Buffer
 	must(0, r.WriteEvidence(r.ctx, &evidence, collect(r.Verdicts(r.ctx, "disputed"))[0].Id))
-	must(referee.VerifyEvidence(r.ctx, &evidence, func([]byte) (program.Program, error) { return ocean.Program{}, nil }))
+	must(referee.VerifyEvidence(r.ctx, &evidence, referee.By(ocean.Program{})))
 }
 
 func TestWithABucketOutputsOutliveEveryNodesCopies(t *testing.T) {

@@ -26,9 +26,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinstep/twinstep/internal/blob"
+	"github.com/twinstep/twinstep/internal/host"
 	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/limit"
 	"github.com/twinstep/twinstep/internal/replica"
+	"github.com/twinstep/twinstep/internal/trace"
 	"github.com/twinstep/twinstep/proto/twinstep/ledger/ledgerpbconnect"
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
@@ -53,6 +55,7 @@ type node struct {
 	lead      leadership
 	admission admission
 	bench     bench
+	host      *host.Host
 
 	// What callers have in hand: see limits.go.
 	submits              chan struct{} // a place for each submission being read
@@ -81,8 +84,9 @@ func Run(ctx context.Context, cfg *Config, dataDir string, log *slog.Logger) err
 	n := &node{
 		cfg: cfg, dir: dataDir, log: log,
 		outbox: newOutbox(), pulses: newPulses(), lead: newLeadership(), admission: newAdmission(), bench: newBench(), blobsFreed: newBell(),
-		submits: make(chan struct{}, submitsAtOnce),
+		submits: make(chan struct{}, submitsAtOnce), host: host.New(cfg.Programs, trace.Honest),
 	}
+	defer n.host.Close()
 	peerClient := newPeerClient(peerClientTLS)
 	defer peerClient.CloseIdleConnections()
 	if err := n.openBlobs(peerClient); err != nil {
@@ -137,6 +141,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, config *tls.Con
 	handle(twinstepv1connect.NewFleetServiceHandler(fleet{n}, small))
 	_, submit := twinstepv1connect.NewLabServiceHandler(lab{n}, limit.Messages(maxSubmitBytes, maxSubmitNested))
 	mux.Handle(twinstepv1connect.LabServiceSubmitProcedure, n.inTurn(slowest.Requests(submit)))
+	mux.Handle(twinstepv1connect.LabServiceAddProgramProcedure, n.inTurn(slowest.Requests(labHandler)))
 	mux.Handle(twinstepv1connect.LabServiceAuditProcedure, n.inTurn(slowest.Requests(labHandler)))
 	_, attend := twinstepv1connect.NewFleetServiceHandler(fleet{n}, limit.Messages(maxReportBytes, maxReportNested))
 	mux.Handle(twinstepv1connect.FleetServiceAttendProcedure, attend)

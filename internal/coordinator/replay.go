@@ -3,7 +3,6 @@ package coordinator
 import (
 	"context"
 	"crypto/ed25519"
-	"fmt"
 	"path/filepath"
 	"sync"
 	"time"
@@ -23,18 +22,19 @@ func (n *node) runReplays(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	up := &inProcess{node: n, peer: identity.Peer{Owner: ledger.Referee, Name: fmt.Sprint("node-", n.cfg.Node), Key: public}}
+	up := &inProcess{node: n, peer: identity.Peer{Owner: ledger.Referee, Name: poolName(n.cfg.Node), Key: public}}
 	defer up.streams.Wait()
 	for up.peer.Certificate == nil {
 		if !sleep(ctx, 100*time.Millisecond) {
 			return nil
 		}
 		if n.ready.Load() {
-			up.peer.Certificate, _ = n.enrol(ctx, &ledgerpb.Enrol{Owner: up.peer.Owner, Name: up.peer.Name, Key: public})
+			up.peer.Certificate, _ = n.enrol(ctx, &ledgerpb.Enrol{Owner: up.peer.Owner, Name: up.peer.Name, Key: public, Platforms: n.cfg.Programs.Platforms()})
 		}
 	}
 	err = worker.RunOn(ctx, worker.Config{
 		Name: up.peer.Name, Dir: filepath.Join(n.dir, "replays"), Slots: n.cfg.replaySlots(), Log: n.log.With("in", "replays"),
+		Programs: n.cfg.Programs,
 	}, key, up)
 	if ctx.Err() != nil {
 		return nil

@@ -15,7 +15,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/batchfile"
 	"github.com/twinstep/twinstep/internal/blob"
-	"github.com/twinstep/twinstep/internal/catalog"
 	"github.com/twinstep/twinstep/internal/content"
 	"github.com/twinstep/twinstep/internal/dispatch"
 	"github.com/twinstep/twinstep/internal/identity"
@@ -29,7 +28,7 @@ func (s lab) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.SubmitRespo
 	if err := checkBatch(req); err != nil {
 		return nil, invalid("%w", err)
 	}
-	jobs, err := s.checkJobs(req.Jobs)
+	jobs, err := s.checkJobs(ctx, req.Jobs)
 	if err != nil {
 		return nil, err
 	}
@@ -62,15 +61,18 @@ func checkBatch(req *pb.SubmitRequest) error {
 	return identity.CheckName("batch", req.Batch)
 }
 
-func (s lab) checkJobs(jobs []*pb.NewJob) ([]*ledgerpb.StagedJob, error) {
+func (s lab) checkJobs(ctx context.Context, jobs []*pb.NewJob) ([]*ledgerpb.StagedJob, error) {
 	staged := make([]*ledgerpb.StagedJob, len(jobs))
 	names := make(map[string]bool, len(jobs))
-	sizes := stateSizes{}
+	sizes, programs := stateSizes{}, programsNamed{}
 	for i, job := range jobs {
-		spec, err := s.specify(job, sizes)
+		spec, err := s.specify(ctx, job, programs, sizes)
 		folded := strings.ToLower(job.Name) // as some file systems do
 		if names[folded] {
 			err = fmt.Errorf("the name %q is used twice", job.Name)
+		}
+		if errors.Is(err, errProgramLost) || ctx.Err() != nil {
+			return nil, unavailable("%w", cmp.Or(ctx.Err(), err))
 		}
 		if errors.Is(err, blob.ErrMissing) {
 			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the input of %q was not uploaded to this node", job.Name))
@@ -97,30 +99,27 @@ type sharedInput struct {
 	size    uint64
 }
 
-func (s lab) specify(job *pb.NewJob, sizes stateSizes) (*pb.Spec, error) {
+func (s lab) specify(ctx context.Context, job *pb.NewJob, programs programsNamed, sizes stateSizes) (*pb.Spec, error) {
 	if err := batchfile.CheckJobName(job.Name); err != nil {
 		return nil, err
 	}
 	if job.Steps < 1 || job.Steps > maxSteps {
 		return nil, fmt.Errorf("steps must be 1 to %d", uint64(maxSteps))
 	}
-	digest, known := catalog.ByName(job.Program)
-	if !known {
-		return nil, fmt.Errorf("unknown program %q", job.Program)
-	}
-	p, err := s.program(digest)
+	p, err := s.resolve(ctx, job.Program, programs)
 	if err != nil {
 		return nil, err
 	}
 
 	input := job.GetInput()
-	spec := &pb.Spec{Program: digest, Steps: job.Steps, Input: cmp.Or(job.GetInputBlob(), content.Of(input))}
+	spec := &pb.Spec{Program: p.Digest, Bundle: p.Bundle, Steps: job.Steps, Input: cmp.Or(job.GetInputBlob(), content.Of(input))}
 	if !content.Valid(spec.Input) || content.IsBlob(spec.Input) != (job.GetInputBlob() != nil) {
 		return nil, fmt.Errorf("an input is uploaded as a blob if, and only if, it is over %d bytes", content.MaxInlineBytes)
 	}
 	shared := sharedInput{job.Program, content.Digest(spec.Input), spec.Input.Size}
 	if content.IsBlob(spec.Input) {
-		if spec.StateBytes, known = sizes[shared]; known {
+		if size, known := sizes[shared]; known {
+			spec.StateBytes = size
 			return spec, nil
 		}
 		if input, err = s.readUpload(spec.Input); err != nil {
@@ -128,7 +127,7 @@ func (s lab) specify(job *pb.NewJob, sizes stateSizes) (*pb.Spec, error) {
 		}
 		defer func() { sizes[shared] = spec.StateBytes }()
 	}
-	size, err := p.StateSize(input)
+	size, err := p.StateSize(ctx, input)
 	spec.StateBytes = uint64(size)
 	return spec, err
 }

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/bundle"
 	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/room"
 	"github.com/twinstep/twinstep/internal/trace"
@@ -72,6 +73,9 @@ func (e *examiner) examine(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *
 		if !room.ToRun(test.Probe.Spec).Within(c) {
 			continue
 		}
+		if !bundle.Runs(c.GetPlatforms(), test.Probe.Spec) {
+			continue
+		}
 		admission := w.Admission(test.Probe.Spec.Program)
 		if due := e.testDue(admission, now); due.After(now) {
 			next = earliest(next, due)
@@ -98,6 +102,14 @@ func (e *examiner) testDue(a *pb.Admission, now time.Time) time.Time {
 		return last.Add(retestAfter)
 	}
 	return last.Add(min(firstRetry<<min(a.Failures, 20), lastRetry))
+}
+
+// Probe returns the test that the worker is sitting, or nil.
+func (e *examiner) Probe() *pb.Probe {
+	if e.test == nil {
+		return nil
+	}
+	return e.test.Probe
 }
 
 // mark returns the result of the test, if it is among these.

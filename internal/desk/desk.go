@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/bundle"
 	"github.com/twinstep/twinstep/internal/content"
 	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/trace"
@@ -96,6 +97,9 @@ func (d *Desk) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News {
 		return news
 	}
 	d.heard, d.capacity = r.Seq, r.Capacity
+	if c := d.capacity; c != nil && !bundle.Plausible(c.Platforms) {
+		c.Platforms = nil // they go to the leader with every pulse
+	}
 	if r.Heard >= d.unheard {
 		d.unheard, d.resends = 0, 0
 	}

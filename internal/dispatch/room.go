@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/twinstep/twinstep/internal/bundle"
 	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/room"
 	"github.com/twinstep/twinstep/internal/trace"
@@ -40,14 +41,14 @@ func (m *machine) measure(w *ledger.Worker) {
 
 // fits reports whether a machine can run a job beside what it holds.
 func (m *machine) fits(w *ledger.Worker, spec *pb.Spec) bool {
-	return w.Admitted(spec.Program) && (!room.Limited(m.capacity) || m.used.Plus(room.ToRun(spec)).Within(m.capacity))
+	return m.mayRun(w, spec) && (!room.Limited(m.capacity) || m.used.Plus(room.ToRun(spec)).Within(m.capacity))
 }
 
 // fitsFirst reports whether a machine can take a job's first attempt, and still
 // have the disk for another job's second. A trace stays until its job closes, so
 // a fleet whose disks were full of first attempts would wait for ever.
 func (m *machine) fitsFirst(w *ledger.Worker, spec *pb.Spec) bool {
-	return w.Admitted(spec.Program) && (!room.Limited(m.capacity) || m.used.Plus(toStart(spec)).Within(m.capacity))
+	return m.mayRun(w, spec) && (!room.Limited(m.capacity) || m.used.Plus(toStart(spec)).Within(m.capacity))
 }
 
 func toStart(spec *pb.Spec) room.Room { return room.ToRun(spec).Plus(room.ToKeep(spec)) }
@@ -97,4 +98,9 @@ func replaying(spec *pb.Spec, run time.Duration) time.Duration {
 		return 0
 	}
 	return duration(slowdown * float64(run) * float64(g.Stretch(0).Len()) / float64(spec.Steps+1))
+}
+
+// mayRun reports whether a machine has a build of a job's program, and has passed its test.
+func (m *machine) mayRun(w *ledger.Worker, spec *pb.Spec) bool {
+	return w.Admitted(spec.Program) && bundle.Runs(m.capacity.GetPlatforms(), spec)
 }

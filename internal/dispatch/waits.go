@@ -93,8 +93,8 @@ func (d *Dispatcher) obstacle(job *pb.Job) string {
 		if m.capacity.GetDraining() || !d.ledger.MayWork(w) {
 			continue
 		}
-		working, admitted = true, admitted || w.Admitted(job.Spec.Program)
-		if !w.Admitted(job.Spec.Program) || !m.couldFit(job) {
+		working, admitted = true, admitted || m.mayRun(w, job.Spec)
+		if !m.mayRun(w, job.Spec) || !m.couldFit(job) {
 			continue
 		}
 		fitting = true

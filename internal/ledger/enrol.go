@@ -128,7 +128,7 @@ func (t *tx) enrol(c *ledgerpb.Enrol) {
 	}
 	// The coordinators' own pool has a new key at each start, and no token to steal.
 	rekeyed := !bytes.Equal(w.Key, c.Key) && c.Owner != Referee
-	w.Key, w.Token = c.Key, c.Token
+	w.Key, w.Token, w.Platforms = c.Key, c.Token, c.Platforms
 	if rekeyed {
 		t.disown(w)
 		t.inherit(w)

@@ -165,6 +165,8 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.takeMeasure(c.TakeMeasure)
 	case *ledgerpb.Command_SetOwner:
 		t.setOwner(c.SetOwner)
+	case *ledgerpb.Command_AddProgram:
+		t.addProgram(c.AddProgram)
 	case *ledgerpb.Command_Enrol:
 		t.enrol(c.Enrol)
 	case *ledgerpb.Command_Tested:

@@ -48,6 +48,7 @@ const (
 	evidence    table = 'e' // verdict → Evidence
 	workers     table = 'w' // worker → Worker
 	owners      table = 'p' // name → Owner
+	programs    table = 'P' // name → Versions
 	tokens      table = 't' // id → Token
 	blobs       table = 'x' // digest → BlobUse
 	heldKeys    table = 'k' // key → the worker that was convicted or quarantined with it

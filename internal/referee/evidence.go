@@ -12,15 +12,16 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/bundle"
 	"github.com/twinstep/twinstep/internal/content"
 	"github.com/twinstep/twinstep/internal/identity"
 	"github.com/twinstep/twinstep/internal/trace"
-	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // An evidence file is a few lines for people, and then blocks of base64: the
-// CA's certificate, the [pb.Evidence], and each blob that it names.
+// CA's certificate, the [pb.Evidence], and each blob that it names: the
+// program unless it is built in, the input, and the states.
 const (
 	evidenceTitle = "twinstep evidence, format 2\n"
 
@@ -41,7 +42,7 @@ type Proof struct {
 	Ruling        *pb.Ruling
 }
 
-// WriteEvidence writes e as a file that needs nothing else but the program.
+// WriteEvidence writes e as a file that needs nothing else.
 // load returns the bytes of blobs, which it holds one at a time.
 func WriteEvidence(w io.Writer, e *pb.Evidence, caDER []byte, load func(*pb.Content) ([]byte, error)) error {
 	worker, pin, err := identity.CheckWorker(caDER, e.GetWorkerCertificate())
@@ -90,14 +91,15 @@ func decodeEvidence(record []byte) (*pb.Evidence, error) {
 }
 
 func blobsOf(e *pb.Evidence) []*pb.Content {
-	all := append([]*pb.Content{e.GetTask().GetSpec().GetInput()}, e.GetAnswer().GetStates()...)
+	spec := e.GetTask().GetSpec()
+	all := append([]*pb.Content{bundle.Of(spec), spec.GetInput()}, e.GetAnswer().GetStates()...)
 	return slices.DeleteFunc(all, func(c *pb.Content) bool { return !content.IsBlob(c) })
 }
 
 // VerifyEvidence returns what an evidence file proves, or an error unless that
 // is a fault. It believes nothing in the file: it checks the signatures, and
-// examines the answer afresh. programs finds a program by its digest.
-func VerifyEvidence(ctx context.Context, r io.Reader, programs func(digest []byte) (program.Program, error)) (*Proof, error) {
+// examines the answer afresh. The case that examine gets can load the program.
+func VerifyEvidence(ctx context.Context, r io.Reader, examine Examiner) (*Proof, error) {
 	file, err := readEvidence(r)
 	if err != nil {
 		return nil, err
@@ -107,11 +109,7 @@ func VerifyEvidence(ctx context.Context, r io.Reader, programs func(digest []byt
 	if err != nil {
 		return nil, fmt.Errorf("the job's input: %w", err)
 	}
-	p, err := programs(e.Task.GetSpec().GetProgram())
-	if err != nil {
-		return nil, err
-	}
-	f, _, err := Examine(ctx, p, Case{
+	f, _, err := examine(ctx, Case{
 		Job: trace.Job{Task: e.Task, Input: input}, Ask: e.Ask, Answer: e.Answer, Certificate: e.WorkerCertificate, Load: file.load,
 	})
 	switch {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/identity"
 	"github.com/twinstep/twinstep/internal/trace"
-	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -24,7 +23,7 @@ func fileOf(c Case) []byte {
 }
 
 func verify(file []byte) (*Proof, error) {
-	return VerifyEvidence(context.Background(), bytes.NewReader(file), func([]byte) (program.Program, error) { return model, nil })
+	return VerifyEvidence(context.Background(), bytes.NewReader(file), By(model))
 }
 
 func TestEvidenceProvesTheVerdictOffline(t *testing.T) {

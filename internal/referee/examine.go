@@ -58,6 +58,19 @@ func Examine(ctx context.Context, p program.Program, c Case) (f *pb.Finding, out
 	return f, output, nil
 }
 
+// An Examiner is [Examine] with its program, wherever that runs.
+type Examiner func(context.Context, Case) (f *pb.Finding, output []byte, err error)
+
+// By returns the examiner that runs p in this process.
+func By(p program.Program) Examiner {
+	return func(ctx context.Context, c Case) (*pb.Finding, []byte, error) { return Examine(ctx, p, c) }
+}
+
+// RunsProgram reports whether examining an answer to q takes the program.
+func RunsProgram(q *pb.Question) bool {
+	return q.GetKind() != split && q.GetKind() != marks && q.GetKind() != digests
+}
+
 // loadStates returns the bytes of the answer's states. It refuses an answer too
 // large to be honest, since that would have to go into the log as evidence.
 func (c Case) loadStates() ([][]byte, error) {

@@ -40,7 +40,8 @@ func ToRun(spec *pb.Spec) Room {
 
 // MemoryBytes returns the memory of [ToRun].
 func MemoryBytes(spec *pb.Spec) uint64 {
-	return statesPerSlot*min(spec.GetStateBytes(), mostBytes/statesPerSlot) + min(spec.GetInput().GetSize(), mostBytes)
+	program := min(spec.GetBundle().GetMemoryBytes(), mostBytes) // the most that it may use for itself
+	return statesPerSlot*min(spec.GetStateBytes(), mostBytes/statesPerSlot) + min(spec.GetInput().GetSize(), mostBytes) + program
 }
 
 // Plus returns the two together.

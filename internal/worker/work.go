@@ -3,10 +3,8 @@ package worker
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/catalog"
 	"github.com/twinstep/twinstep/internal/content"
 	"github.com/twinstep/twinstep/internal/trace"
 	"github.com/twinstep/twinstep/internal/worker/agenda"
@@ -135,15 +133,14 @@ func (w *worker) upload(ctx context.Context, a agenda.Upload) ending {
 
 // prepare finds a task's program and its input.
 func (w *worker) prepare(ctx context.Context, task *pb.Task) (trace.Prover, trace.Job, error) {
-	digest := task.GetSpec().GetProgram()
-	p, ok := catalog.ByDigest(digest)
-	if !ok {
-		return nil, trace.Job{}, fmt.Errorf("this worker does not have the program %.8x: it may need upgrading", digest)
+	runner, err := w.host.Open(task.GetSpec(), func(c *pb.Content) ([]byte, error) { return w.inputs.load(ctx, c) })
+	if err != nil {
+		return nil, trace.Job{}, err
 	}
 	makeRoom(task.Spec)
 	input, err := w.inputs.load(ctx, task.Spec.Input)
 	if err != nil {
 		return nil, trace.Job{}, err
 	}
-	return w.cfg.Prover(p), trace.Job{Task: task, Input: input}, nil
+	return runner, trace.Job{Task: task, Input: input}, nil
 }

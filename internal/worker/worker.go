@@ -10,7 +10,7 @@
 //	lock          keeps a second worker out
 //	identity.pem  its key and certificate, which the join token can replace
 //	traces/       one file for each attempt whose job is still open, finished or not
-//	inputs/       a cache of large inputs
+//	inputs/       a cache of large inputs, and of programs
 //
 // Any of it may be lost at any time. That costs work, and never brings blame.
 package worker
@@ -31,6 +31,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/twinstep/twinstep/internal/host"
 	"github.com/twinstep/twinstep/internal/identity"
 	"github.com/twinstep/twinstep/internal/trace"
 	"github.com/twinstep/twinstep/internal/worker/agenda"
@@ -51,6 +52,8 @@ type Config struct {
 	Slots int
 	// It takes only the jobs that keep it within these limits. Zero means none.
 	MemoryBytes, DiskBytes uint64
+	// Programs says which builds it runs of the programs that are not built in.
+	Programs host.Config
 	// Closing Drain makes it give back what it has not started, finish the
 	// rest, stay a little for questions, and return.
 	Drain <-chan struct{}
@@ -147,6 +150,7 @@ type worker struct {
 	up     Uplink
 	shelf  *shelf.Shelf
 	inputs *inputs
+	host   *host.Host
 
 	ctx        context.Context
 	quit       context.CancelFunc
@@ -165,8 +169,10 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 		cfg: cfg, key: key, up: up,
 		inputs: newInputs(filepath.Join(cfg.Dir, "inputs"), cfg.diskForCache(), up, cfg.Log),
 		agenda: agenda.New(agenda.Config{
-			Slots: cfg.Slots, MemoryBytes: cfg.memoryForJobs(), DiskBytes: cfg.diskForJobs(), Seed: rand.Uint64(),
+			Slots: cfg.Slots, MemoryBytes: cfg.memoryForJobs(), DiskBytes: cfg.diskForJobs(),
+			Platforms: cfg.Programs.Platforms(), Seed: rand.Uint64(),
 		}),
+		host:   host.New(cfg.Programs, cfg.Prover),
 		stops:  make(map[agenda.ID]context.CancelFunc),
 		traces: make(map[agenda.ID]*shelf.Trace),
 	}
@@ -195,6 +201,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 	w.alarm.Stop()
 	w.mu.Unlock()
 	w.goroutines.Wait()
+	w.host.Close()
 	w.shelf.Close()
 	return err
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/twinstep/twinstep/internal/drill/cheat"
 	"github.com/twinstep/twinstep/internal/identity"
 	"github.com/twinstep/twinstep/internal/referee"
-	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -100,7 +99,7 @@ func (d *demo) prove(ctx context.Context) error {
 	}
 	d.tell.Say("The cluster is now shut down. Evidence needs no cluster, and no trust in it.")
 	for _, e := range d.evidence {
-		proof, err := referee.VerifyEvidence(ctx, bytes.NewReader(e.file), func([]byte) (program.Program, error) { return ocean.Program{}, nil })
+		proof, err := referee.VerifyEvidence(ctx, bytes.NewReader(e.file), referee.By(ocean.Program{}))
 		if err != nil {
 			return fmt.Errorf("the evidence against %s proves nothing: %w", e.verdict.Worker, err)
 		}

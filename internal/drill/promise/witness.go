@@ -16,7 +16,6 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/drill/cheat"
 	"github.com/twinstep/twinstep/internal/referee"
-	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -128,7 +127,7 @@ func prove(ctx context.Context, c *client.Client, verdict uint64) (Proof, error)
 	if err := c.WriteEvidence(ctx, &file, verdict); err != nil {
 		return Proof{Error: err.Error()}, fmt.Errorf("the evidence for verdict %d: %w", verdict, err)
 	}
-	proof, err := referee.VerifyEvidence(ctx, &file, func([]byte) (program.Program, error) { return ocean.Program{}, nil })
+	proof, err := referee.VerifyEvidence(ctx, &file, referee.By(ocean.Program{}))
 	if err != nil {
 		return Proof{Error: err.Error()}, ctx.Err()
 	}

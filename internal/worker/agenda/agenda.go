@@ -23,6 +23,8 @@ type Config struct {
 	Slots int
 	// What its jobs may take in all, by the sums of package room. Zero means no limit.
 	MemoryBytes, DiskBytes uint64
+	// Platforms are the kinds of build that it runs.
+	Platforms []string
 	// Seed spreads its timers from those of other workers.
 	Seed uint64
 }

@@ -72,7 +72,7 @@ func (a *Agenda) preparing() bool {
 }
 
 func (a *Agenda) limits() *pb.Capacity {
-	return &pb.Capacity{Slots: uint32(a.cfg.Slots), MemoryBytes: a.cfg.MemoryBytes, DiskBytes: a.cfg.DiskBytes}
+	return &pb.Capacity{Platforms: a.cfg.Platforms, Slots: uint32(a.cfg.Slots), MemoryBytes: a.cfg.MemoryBytes, DiskBytes: a.cfg.DiskBytes}
 }
 
 func (a *Agenda) capacity() *pb.Capacity {

@@ -90,6 +90,7 @@ type Command struct {
 	//	*Command_TakeMeasure
 	//	*Command_SetOwner
 	//	*Command_Drop
+	//	*Command_AddProgram
 	//	*Command_Enrol
 	//	*Command_Tested
 	//	*Command_Commit
@@ -199,6 +200,15 @@ func (x *Command) GetDrop() *Drop {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Drop); ok {
 			return x.Drop
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAddProgram() *v1.Program {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddProgram); ok {
+			return x.AddProgram
 		}
 	}
 	return nil
@@ -318,6 +328,10 @@ type Command_Drop struct {
 	Drop *Drop `protobuf:"bytes,9,opt,name=drop,proto3,oneof"`
 }
 
+type Command_AddProgram struct {
+	AddProgram *v1.Program `protobuf:"bytes,30,opt,name=add_program,json=addProgram,proto3,oneof"`
+}
+
 type Command_Enrol struct {
 	// From a node, on a worker's word that it has checked.
 	Enrol *Enrol `protobuf:"bytes,10,opt,name=enrol,proto3,oneof"`
@@ -369,6 +383,8 @@ func (*Command_TakeMeasure) isCommand_Kind() {}
 func (*Command_SetOwner) isCommand_Kind() {}
 
 func (*Command_Drop) isCommand_Kind() {}
+
+func (*Command_AddProgram) isCommand_Kind() {}
 
 func (*Command_Enrol) isCommand_Kind() {}
 
@@ -839,11 +855,13 @@ func (x *SetOwner) GetMaxMachines() uint32 {
 }
 
 type Enrol struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Token         string                 `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Key   []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Token string                 `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
+	// Set by a node, for its own pool.
+	Platforms     []string `protobuf:"bytes,10,rep,name=platforms,proto3" json:"platforms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,6 +922,13 @@ func (x *Enrol) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *Enrol) GetPlatforms() []string {
+	if x != nil {
+		return x.Platforms
+	}
+	return nil
 }
 
 // Tested records an admission test.
@@ -1472,6 +1497,51 @@ func (x *BlobUse) GetUses() uint64 {
 	return 0
 }
 
+// Versions are those of one named program, the latest first.
+type Versions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Programs      []*v1.Program          `protobuf:"bytes,1,rep,name=programs,proto3" json:"programs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Versions) Reset() {
+	*x = Versions{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Versions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Versions) ProtoMessage() {}
+
+func (x *Versions) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Versions.ProtoReflect.Descriptor instead.
+func (*Versions) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Versions) GetPrograms() []*v1.Program {
+	if x != nil {
+		return x.Programs
+	}
+	return nil
+}
+
 var File_twinstep_ledger_commands_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_commands_proto_rawDesc = "" +
@@ -1479,7 +1549,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"T\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
-	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\"\xdc\x06\n" +
+	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\"\x95\a\n" +
 	"\aCommand\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
 	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x121\n" +
@@ -1487,7 +1557,9 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\rrevoke_tokens\x18\x04 \x01(\v2\x1d.twinstep.ledger.RevokeTokensH\x00R\frevokeTokens\x12A\n" +
 	"\ftake_measure\x18\x05 \x01(\v2\x1c.twinstep.ledger.TakeMeasureH\x00R\vtakeMeasure\x128\n" +
 	"\tset_owner\x18\x06 \x01(\v2\x19.twinstep.ledger.SetOwnerH\x00R\bsetOwner\x12+\n" +
-	"\x04drop\x18\t \x01(\v2\x15.twinstep.ledger.DropH\x00R\x04drop\x12.\n" +
+	"\x04drop\x18\t \x01(\v2\x15.twinstep.ledger.DropH\x00R\x04drop\x127\n" +
+	"\vadd_program\x18\x1e \x01(\v2\x14.twinstep.v1.ProgramH\x00R\n" +
+	"addProgram\x12.\n" +
 	"\x05enrol\x18\n" +
 	" \x01(\v2\x16.twinstep.ledger.EnrolH\x00R\x05enrol\x121\n" +
 	"\x06tested\x18\v \x01(\v2\x17.twinstep.ledger.TestedH\x00R\x06tested\x121\n" +
@@ -1528,12 +1600,14 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\fmax_machines\x18\x03 \x01(\rH\x01R\vmaxMachines\x88\x01\x01B\f\n" +
 	"\n" +
 	"_suspendedB\x0f\n" +
-	"\r_max_machines\"Y\n" +
+	"\r_max_machines\"w\n" +
 	"\x05Enrol\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\tR\x05token\"m\n" +
+	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1c\n" +
+	"\tplatforms\x18\n" +
+	" \x03(\tR\tplatforms\"m\n" +
 	"\x06Tested\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x16\n" +
@@ -1572,7 +1646,9 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\averdict\x18\x04 \x01(\x04R\averdict\"1\n" +
 	"\aBlobUse\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
-	"\x04uses\x18\x02 \x01(\x04R\x04usesB=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
+	"\x04uses\x18\x02 \x01(\x04R\x04uses\"<\n" +
+	"\bVersions\x120\n" +
+	"\bprograms\x18\x01 \x03(\v2\x14.twinstep.v1.ProgramR\bprogramsB=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
 
 var (
 	file_twinstep_ledger_commands_proto_rawDescOnce sync.Once
@@ -1586,7 +1662,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_commands_proto_rawDescData
 }
 
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Proposal)(nil),     // 0: twinstep.ledger.Proposal
 	(*Command)(nil),      // 1: twinstep.ledger.Command
@@ -1608,42 +1684,46 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Silence)(nil),      // 17: twinstep.ledger.Silence
 	(*Counters)(nil),     // 18: twinstep.ledger.Counters
 	(*BlobUse)(nil),      // 19: twinstep.ledger.BlobUse
-	(*v1.Token)(nil),     // 20: twinstep.v1.Token
-	(*v1.Batch)(nil),     // 21: twinstep.v1.Batch
-	(*v1.Spec)(nil),      // 22: twinstep.v1.Spec
-	(*v1.Audited)(nil),   // 23: twinstep.v1.Audited
-	(v1.Measure)(0),      // 24: twinstep.v1.Measure
-	(*v1.Finding)(nil),   // 25: twinstep.v1.Finding
+	(*Versions)(nil),     // 20: twinstep.ledger.Versions
+	(*v1.Token)(nil),     // 21: twinstep.v1.Token
+	(*v1.Program)(nil),   // 22: twinstep.v1.Program
+	(*v1.Batch)(nil),     // 23: twinstep.v1.Batch
+	(*v1.Spec)(nil),      // 24: twinstep.v1.Spec
+	(*v1.Audited)(nil),   // 25: twinstep.v1.Audited
+	(v1.Measure)(0),      // 26: twinstep.v1.Measure
+	(*v1.Finding)(nil),   // 27: twinstep.v1.Finding
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	1,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	2,  // 1: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	4,  // 2: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
-	20, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	21, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
 	7,  // 4: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
 	8,  // 5: twinstep.ledger.Command.take_measure:type_name -> twinstep.ledger.TakeMeasure
 	9,  // 6: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
 	5,  // 7: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
-	10, // 8: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
-	11, // 9: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
-	12, // 10: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
-	13, // 11: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
-	14, // 12: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
-	15, // 13: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	16, // 14: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
-	17, // 15: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
-	6,  // 16: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
-	21, // 17: twinstep.ledger.Stage.batch:type_name -> twinstep.v1.Batch
-	3,  // 18: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	22, // 19: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	23, // 20: twinstep.ledger.StagedJob.audited:type_name -> twinstep.v1.Audited
-	24, // 21: twinstep.ledger.TakeMeasure.measure:type_name -> twinstep.v1.Measure
-	25, // 22: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 8: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	10, // 9: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
+	11, // 10: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
+	12, // 11: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
+	13, // 12: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
+	14, // 13: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
+	15, // 14: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
+	16, // 15: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
+	17, // 16: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	6,  // 17: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
+	23, // 18: twinstep.ledger.Stage.batch:type_name -> twinstep.v1.Batch
+	3,  // 19: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	24, // 20: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	25, // 21: twinstep.ledger.StagedJob.audited:type_name -> twinstep.v1.Audited
+	26, // 22: twinstep.ledger.TakeMeasure.measure:type_name -> twinstep.v1.Measure
+	27, // 23: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	22, // 24: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -1659,6 +1739,7 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_TakeMeasure)(nil),
 		(*Command_SetOwner)(nil),
 		(*Command_Drop)(nil),
+		(*Command_AddProgram)(nil),
 		(*Command_Enrol)(nil),
 		(*Command_Tested)(nil),
 		(*Command_Commit)(nil),
@@ -1676,7 +1757,7 @@ func file_twinstep_ledger_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -93,7 +93,9 @@ type Spec struct {
 	// The size of every state, as the program gave it for this input.
 	StateBytes uint64 `protobuf:"varint,4,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	// If absent, it follows from the job's size.
-	Grain         *Grain `protobuf:"bytes,5,opt,name=grain,proto3" json:"grain,omitempty"`
+	Grain *Grain `protobuf:"bytes,5,opt,name=grain,proto3" json:"grain,omitempty"`
+	// Absent for a built-in program. Otherwise the program's digest is this bundle's.
+	Bundle        *Bundle `protobuf:"bytes,10,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +161,13 @@ func (x *Spec) GetStateBytes() uint64 {
 func (x *Spec) GetGrain() *Grain {
 	if x != nil {
 		return x.Grain
+	}
+	return nil
+}
+
+func (x *Spec) GetBundle() *Bundle {
+	if x != nil {
+		return x.Bundle
 	}
 	return nil
 }
@@ -274,6 +283,79 @@ func (x *Task) GetSpec() *Spec {
 	return nil
 }
 
+// Bundle describes the blob that holds a program's builds, for those who only
+// have to find it a machine.
+type Bundle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Size  uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	// "wasm", or OS/ARCH, or OS/ARCH/VARIANT.
+	Platforms []string `protobuf:"bytes,2,rep,name=platforms,proto3" json:"platforms,omitempty"`
+	// What the program may use beyond its input and its state.
+	MemoryBytes uint64 `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// The processor time that one step may take.
+	StepMs        int64 `protobuf:"varint,4,opt,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bundle) Reset() {
+	*x = Bundle{}
+	mi := &file_twinstep_v1_content_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bundle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bundle) ProtoMessage() {}
+
+func (x *Bundle) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_content_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
+func (*Bundle) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Bundle) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Bundle) GetPlatforms() []string {
+	if x != nil {
+		return x.Platforms
+	}
+	return nil
+}
+
+func (x *Bundle) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *Bundle) GetStepMs() int64 {
+	if x != nil {
+		return x.StepMs
+	}
+	return 0
+}
+
 var File_twinstep_v1_content_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_content_proto_rawDesc = "" +
@@ -282,20 +364,27 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\aContent\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06inline\x18\x03 \x01(\fR\x06inline\"\xad\x01\n" +
+	"\x06inline\x18\x03 \x01(\fR\x06inline\"\xda\x01\n" +
 	"\x04Spec\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\fR\aprogram\x12*\n" +
 	"\x05input\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x05input\x12\x14\n" +
 	"\x05steps\x18\x03 \x01(\x04R\x05steps\x12\x1f\n" +
 	"\vstate_bytes\x18\x04 \x01(\x04R\n" +
 	"stateBytes\x12(\n" +
-	"\x05grain\x18\x05 \x01(\v2\x12.twinstep.v1.GrainR\x05grain\"[\n" +
+	"\x05grain\x18\x05 \x01(\v2\x12.twinstep.v1.GrainR\x05grain\x12+\n" +
+	"\x06bundle\x18\n" +
+	" \x01(\v2\x13.twinstep.v1.BundleR\x06bundle\"[\n" +
 	"\x05Grain\x12%\n" +
 	"\x0estretch_states\x18\x01 \x01(\rR\rstretchStates\x12+\n" +
 	"\x11fingerprint_bytes\x18\x02 \x01(\rR\x10fingerprintBytes\"G\n" +
 	"\x04Task\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12%\n" +
-	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04specB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
+	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"v\n" +
+	"\x06Bundle\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1c\n" +
+	"\tplatforms\x18\x02 \x03(\tR\tplatforms\x12!\n" +
+	"\fmemory_bytes\x18\x03 \x01(\x04R\vmemoryBytes\x12\x17\n" +
+	"\astep_ms\x18\x04 \x01(\x03R\x06stepMsB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
 
 var (
 	file_twinstep_v1_content_proto_rawDescOnce sync.Once
@@ -309,22 +398,24 @@ func file_twinstep_v1_content_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_content_proto_rawDescData
 }
 
-var file_twinstep_v1_content_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_twinstep_v1_content_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_twinstep_v1_content_proto_goTypes = []any{
 	(*Content)(nil), // 0: twinstep.v1.Content
 	(*Spec)(nil),    // 1: twinstep.v1.Spec
 	(*Grain)(nil),   // 2: twinstep.v1.Grain
 	(*Task)(nil),    // 3: twinstep.v1.Task
+	(*Bundle)(nil),  // 4: twinstep.v1.Bundle
 }
 var file_twinstep_v1_content_proto_depIdxs = []int32{
 	0, // 0: twinstep.v1.Spec.input:type_name -> twinstep.v1.Content
 	2, // 1: twinstep.v1.Spec.grain:type_name -> twinstep.v1.Grain
-	1, // 2: twinstep.v1.Task.spec:type_name -> twinstep.v1.Spec
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 2: twinstep.v1.Spec.bundle:type_name -> twinstep.v1.Bundle
+	1, // 3: twinstep.v1.Task.spec:type_name -> twinstep.v1.Spec
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_content_proto_init() }
@@ -338,7 +429,7 @@ func file_twinstep_v1_content_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_content_proto_rawDesc), len(file_twinstep_v1_content_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -260,7 +260,9 @@ type Capacity struct {
 	Draining bool `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Attempts that it is not running may be waiting for a download, an admission
 	// test or memory, and not only for a slot.
-	Preparing     bool `protobuf:"varint,5,opt,name=preparing,proto3" json:"preparing,omitempty"`
+	Preparing bool `protobuf:"varint,5,opt,name=preparing,proto3" json:"preparing,omitempty"`
+	// The kinds of build that it runs, beside the built-in programs.
+	Platforms     []string `protobuf:"bytes,10,rep,name=platforms,proto3" json:"platforms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +330,13 @@ func (x *Capacity) GetPreparing() bool {
 		return x.Preparing
 	}
 	return false
+}
+
+func (x *Capacity) GetPlatforms() []string {
+	if x != nil {
+		return x.Platforms
+	}
+	return nil
 }
 
 type Progress struct {
@@ -717,14 +726,16 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\vcommitments\x18\x06 \x03(\v2\x17.twinstep.v1.CommitmentR\vcommitments\x12-\n" +
 	"\aanswers\x18\a \x03(\v2\x13.twinstep.v1.AnswerR\aanswers\x120\n" +
 	"\bfailures\x18\b \x03(\v2\x14.twinstep.v1.FailureR\bfailures\x12=\n" +
-	"\rprobe_results\x18\t \x03(\v2\x18.twinstep.v1.ProbeResultR\fprobeResults\"\x9c\x01\n" +
+	"\rprobe_results\x18\t \x03(\v2\x18.twinstep.v1.ProbeResultR\fprobeResults\"\xba\x01\n" +
 	"\bCapacity\x12\x14\n" +
 	"\x05slots\x18\x01 \x01(\rR\x05slots\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x04 \x01(\x04R\tdiskBytes\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1c\n" +
-	"\tpreparing\x18\x05 \x01(\bR\tpreparing\"i\n" +
+	"\tpreparing\x18\x05 \x01(\bR\tpreparing\x12\x1c\n" +
+	"\tplatforms\x18\n" +
+	" \x03(\tR\tplatforms\"i\n" +
 	"\bProgress\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x12\n" +

@@ -517,7 +517,10 @@ type Statement struct {
 	Marks []byte `protobuf:"bytes,3,opt,name=marks,proto3" json:"marks,omitempty"`
 	// SHA-256 digests of states, which are signed but not under the root: every
 	// one of the stretch, or that of the state after the step if it is known.
-	Digests       [][]byte `protobuf:"bytes,4,rep,name=digests,proto3" json:"digests,omitempty"`
+	Digests [][]byte `protobuf:"bytes,4,rep,name=digests,proto3" json:"digests,omitempty"`
+	// The build that made the trace, unless the program is built in. The worker is
+	// blamed only for what is wrong by that build.
+	Platform      string `protobuf:"bytes,10,opt,name=platform,proto3" json:"platform,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +581,13 @@ func (x *Statement) GetDigests() [][]byte {
 		return x.Digests
 	}
 	return nil
+}
+
+func (x *Statement) GetPlatform() string {
+	if x != nil {
+		return x.Platform
+	}
+	return ""
 }
 
 // Leaf is what a trace says of one stretch of states.
@@ -913,12 +923,14 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\vunavailable\x18\x03 \x01(\bR\vunavailable\x12\x1c\n" +
 	"\tstatement\x18\x04 \x01(\fR\tstatement\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12,\n" +
-	"\x06states\x18\x06 \x03(\v2\x14.twinstep.v1.ContentR\x06states\"~\n" +
+	"\x06states\x18\x06 \x03(\v2\x14.twinstep.v1.ContentR\x06states\"\x9a\x01\n" +
 	"\tStatement\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12)\n" +
 	"\x06leaves\x18\x02 \x03(\v2\x11.twinstep.v1.LeafR\x06leaves\x12\x14\n" +
 	"\x05marks\x18\x03 \x01(\fR\x05marks\x12\x18\n" +
-	"\adigests\x18\x04 \x03(\fR\adigests\"J\n" +
+	"\adigests\x18\x04 \x03(\fR\adigests\x12\x1a\n" +
+	"\bplatform\x18\n" +
+	" \x01(\tR\bplatform\"J\n" +
 	"\x04Leaf\x12!\n" +
 	"\fmarks_digest\x18\x01 \x01(\fR\vmarksDigest\x12\x1f\n" +
 	"\vlast_digest\x18\x02 \x01(\fR\n" +

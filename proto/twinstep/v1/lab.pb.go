@@ -84,7 +84,7 @@ func (x *SubmitRequest) GetJobs() []*NewJob {
 type NewJob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The program's name.
+	// The program's name, or NAME@DIGEST for one version: 8 to 64 digits of hex.
 	Program string `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
 	Steps   uint64 `protobuf:"varint,3,opt,name=steps,proto3" json:"steps,omitempty"`
 	// Types that are valid to be assigned to Source:
@@ -1212,6 +1212,199 @@ func (x *ListAlarmsResponse) GetNextPage() []byte {
 	return nil
 }
 
+type AddProgramRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Bundle        *Content               `protobuf:"bytes,2,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddProgramRequest) Reset() {
+	*x = AddProgramRequest{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddProgramRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddProgramRequest) ProtoMessage() {}
+
+func (x *AddProgramRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddProgramRequest.ProtoReflect.Descriptor instead.
+func (*AddProgramRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *AddProgramRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AddProgramRequest) GetBundle() *Content {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
+type AddProgramResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Program       *Program               `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddProgramResponse) Reset() {
+	*x = AddProgramResponse{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddProgramResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddProgramResponse) ProtoMessage() {}
+
+func (x *AddProgramResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddProgramResponse.ProtoReflect.Descriptor instead.
+func (*AddProgramResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *AddProgramResponse) GetProgram() *Program {
+	if x != nil {
+		return x.Program
+	}
+	return nil
+}
+
+type ListProgramsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListProgramsRequest) Reset() {
+	*x = ListProgramsRequest{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListProgramsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListProgramsRequest) ProtoMessage() {}
+
+func (x *ListProgramsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListProgramsRequest.ProtoReflect.Descriptor instead.
+func (*ListProgramsRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListProgramsRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ListProgramsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By name, with all the versions of a name on one page, the latest first.
+	Programs      []*Program `protobuf:"bytes,1,rep,name=programs,proto3" json:"programs,omitempty"`
+	NextPage      []byte     `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListProgramsResponse) Reset() {
+	*x = ListProgramsResponse{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListProgramsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListProgramsResponse) ProtoMessage() {}
+
+func (x *ListProgramsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListProgramsResponse.ProtoReflect.Descriptor instead.
+func (*ListProgramsResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ListProgramsResponse) GetPrograms() []*Program {
+	if x != nil {
+		return x.Programs
+	}
+	return nil
+}
+
+func (x *ListProgramsResponse) GetNextPage() []byte {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
 var File_twinstep_v1_lab_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_lab_proto_rawDesc = "" +
@@ -1293,7 +1486,17 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x04page\x18\x02 \x01(\fR\x04page\"]\n" +
 	"\x12ListAlarmsResponse\x12*\n" +
 	"\x06alarms\x18\x01 \x03(\v2\x12.twinstep.v1.AlarmR\x06alarms\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\xaf\x05\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"U\n" +
+	"\x11AddProgramRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
+	"\x06bundle\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x06bundle\"D\n" +
+	"\x12AddProgramResponse\x12.\n" +
+	"\aprogram\x18\x01 \x01(\v2\x14.twinstep.v1.ProgramR\aprogram\")\n" +
+	"\x13ListProgramsRequest\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\"e\n" +
+	"\x14ListProgramsResponse\x120\n" +
+	"\bprograms\x18\x01 \x03(\v2\x14.twinstep.v1.ProgramR\bprograms\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\xd3\x06\n" +
 	"\n" +
 	"LabService\x12A\n" +
 	"\x06Submit\x12\x1a.twinstep.v1.SubmitRequest\x1a\x1b.twinstep.v1.SubmitResponse\x12A\n" +
@@ -1305,7 +1508,10 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\vGetEvidence\x12\x1f.twinstep.v1.GetEvidenceRequest\x1a .twinstep.v1.GetEvidenceResponse\x12>\n" +
 	"\x05Audit\x12\x19.twinstep.v1.AuditRequest\x1a\x1a.twinstep.v1.AuditResponse\x12M\n" +
 	"\n" +
-	"ListAlarms\x12\x1e.twinstep.v1.ListAlarmsRequest\x1a\x1f.twinstep.v1.ListAlarmsResponseB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
+	"ListAlarms\x12\x1e.twinstep.v1.ListAlarmsRequest\x1a\x1f.twinstep.v1.ListAlarmsResponse\x12M\n" +
+	"\n" +
+	"AddProgram\x12\x1e.twinstep.v1.AddProgramRequest\x1a\x1f.twinstep.v1.AddProgramResponse\x12S\n" +
+	"\fListPrograms\x12 .twinstep.v1.ListProgramsRequest\x1a!.twinstep.v1.ListProgramsResponseB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
 
 var (
 	file_twinstep_v1_lab_proto_rawDescOnce sync.Once
@@ -1319,7 +1525,7 @@ func file_twinstep_v1_lab_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_lab_proto_rawDescData
 }
 
-var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_twinstep_v1_lab_proto_goTypes = []any{
 	(*SubmitRequest)(nil),        // 0: twinstep.v1.SubmitRequest
 	(*NewJob)(nil),               // 1: twinstep.v1.NewJob
@@ -1342,55 +1548,67 @@ var file_twinstep_v1_lab_proto_goTypes = []any{
 	(*AuditResponse)(nil),        // 18: twinstep.v1.AuditResponse
 	(*ListAlarmsRequest)(nil),    // 19: twinstep.v1.ListAlarmsRequest
 	(*ListAlarmsResponse)(nil),   // 20: twinstep.v1.ListAlarmsResponse
-	nil,                          // 21: twinstep.v1.GetJobResponse.WorkersEntry
-	(*BatchOptions)(nil),         // 22: twinstep.v1.BatchOptions
-	(*Content)(nil),              // 23: twinstep.v1.Content
-	(*Batch)(nil),                // 24: twinstep.v1.Batch
-	(*Result)(nil),               // 25: twinstep.v1.Result
-	(*Verdict)(nil),              // 26: twinstep.v1.Verdict
-	(*Job)(nil),                  // 27: twinstep.v1.Job
-	(*Evidence)(nil),             // 28: twinstep.v1.Evidence
-	(*Alarm)(nil),                // 29: twinstep.v1.Alarm
+	(*AddProgramRequest)(nil),    // 21: twinstep.v1.AddProgramRequest
+	(*AddProgramResponse)(nil),   // 22: twinstep.v1.AddProgramResponse
+	(*ListProgramsRequest)(nil),  // 23: twinstep.v1.ListProgramsRequest
+	(*ListProgramsResponse)(nil), // 24: twinstep.v1.ListProgramsResponse
+	nil,                          // 25: twinstep.v1.GetJobResponse.WorkersEntry
+	(*BatchOptions)(nil),         // 26: twinstep.v1.BatchOptions
+	(*Content)(nil),              // 27: twinstep.v1.Content
+	(*Batch)(nil),                // 28: twinstep.v1.Batch
+	(*Result)(nil),               // 29: twinstep.v1.Result
+	(*Verdict)(nil),              // 30: twinstep.v1.Verdict
+	(*Job)(nil),                  // 31: twinstep.v1.Job
+	(*Evidence)(nil),             // 32: twinstep.v1.Evidence
+	(*Alarm)(nil),                // 33: twinstep.v1.Alarm
+	(*Program)(nil),              // 34: twinstep.v1.Program
 }
 var file_twinstep_v1_lab_proto_depIdxs = []int32{
-	22, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
+	26, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
 	1,  // 1: twinstep.v1.SubmitRequest.jobs:type_name -> twinstep.v1.NewJob
-	23, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
-	24, // 3: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
-	24, // 4: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
-	24, // 5: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
+	27, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
+	28, // 3: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
+	28, // 4: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
+	28, // 5: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
 	10, // 6: twinstep.v1.ListResultsResponse.results:type_name -> twinstep.v1.JobResult
-	25, // 7: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
-	26, // 8: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	27, // 9: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
-	21, // 10: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
-	26, // 11: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
-	28, // 12: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
-	24, // 13: twinstep.v1.AuditResponse.audit:type_name -> twinstep.v1.Batch
-	29, // 14: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	0,  // 15: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
-	4,  // 16: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
-	6,  // 17: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
-	8,  // 18: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
-	11, // 19: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
-	13, // 20: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
-	15, // 21: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
-	17, // 22: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
-	19, // 23: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
-	3,  // 24: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
-	5,  // 25: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
-	7,  // 26: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
-	9,  // 27: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
-	12, // 28: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
-	14, // 29: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
-	16, // 30: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
-	18, // 31: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
-	20, // 32: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
-	24, // [24:33] is the sub-list for method output_type
-	15, // [15:24] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	29, // 7: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
+	30, // 8: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	31, // 9: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
+	25, // 10: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
+	30, // 11: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
+	32, // 12: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
+	28, // 13: twinstep.v1.AuditResponse.audit:type_name -> twinstep.v1.Batch
+	33, // 14: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	27, // 15: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
+	34, // 16: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
+	34, // 17: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
+	0,  // 18: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
+	4,  // 19: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
+	6,  // 20: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
+	8,  // 21: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
+	11, // 22: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
+	13, // 23: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
+	15, // 24: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
+	17, // 25: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
+	19, // 26: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
+	21, // 27: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
+	23, // 28: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
+	3,  // 29: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
+	5,  // 30: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
+	7,  // 31: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
+	9,  // 32: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
+	12, // 33: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
+	14, // 34: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
+	16, // 35: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
+	18, // 36: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
+	20, // 37: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
+	22, // 38: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
+	24, // 39: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
+	29, // [29:40] is the sub-list for method output_type
+	18, // [18:29] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_lab_proto_init() }
@@ -1412,7 +1630,7 @@ func file_twinstep_v1_lab_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_lab_proto_rawDesc), len(file_twinstep_v1_lab_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

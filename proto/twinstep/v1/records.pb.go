@@ -1493,7 +1493,9 @@ type Worker struct {
 	// It enrolled soon after a conviction among its owner's machines.
 	Newcomer bool `protobuf:"varint,15,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
 	// The batch that it last vouched in.
-	VouchedBatch  uint32 `protobuf:"varint,16,opt,name=vouched_batch,json=vouchedBatch,proto3" json:"vouched_batch,omitempty"`
+	VouchedBatch uint32 `protobuf:"varint,16,opt,name=vouched_batch,json=vouchedBatch,proto3" json:"vouched_batch,omitempty"`
+	// For a coordinator's own pool: the kinds of build that its node can referee.
+	Platforms     []string `protobuf:"bytes,30,rep,name=platforms,proto3" json:"platforms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1638,6 +1640,13 @@ func (x *Worker) GetVouchedBatch() uint32 {
 		return x.VouchedBatch
 	}
 	return 0
+}
+
+func (x *Worker) GetPlatforms() []string {
+	if x != nil {
+		return x.Platforms
+	}
+	return nil
 }
 
 // Admission is a machine's fitness to run one program.
@@ -1910,6 +1919,77 @@ func (x *Token) GetRevoked() bool {
 	return false
 }
 
+// Program is one version of a named program. Versions are never removed.
+type Program struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Digest []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Absent if it is built in.
+	Bundle *Bundle `protobuf:"bytes,3,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	// The version added last is the one that the name stands for.
+	AddedMs       int64 `protobuf:"varint,4,opt,name=added_ms,json=addedMs,proto3" json:"added_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Program) Reset() {
+	*x = Program{}
+	mi := &file_twinstep_v1_records_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Program) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Program) ProtoMessage() {}
+
+func (x *Program) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_records_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Program.ProtoReflect.Descriptor instead.
+func (*Program) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Program) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Program) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Program) GetBundle() *Bundle {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
+func (x *Program) GetAddedMs() int64 {
+	if x != nil {
+		return x.AddedMs
+	}
+	return 0
+}
+
 var File_twinstep_v1_records_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_records_proto_rawDesc = "" +
@@ -2015,7 +2095,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x05owner\x18\x06 \x01(\tR\x05owner\x12+\n" +
 	"\x06ruling\x18\a \x01(\v2\x13.twinstep.v1.RulingR\x06ruling\x12\x16\n" +
 	"\x06rounds\x18\b \x01(\rR\x06rounds\x12\x1b\n" +
-	"\tissued_ms\x18\t \x01(\x03R\bissuedMs\"\xdb\x03\n" +
+	"\tissued_ms\x18\t \x01(\x03R\bissuedMs\"\xf9\x03\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2036,7 +2116,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"admissions\x18\x0e \x03(\v2\x16.twinstep.v1.AdmissionR\n" +
 	"admissions\x12\x1a\n" +
 	"\bnewcomer\x18\x0f \x01(\bR\bnewcomer\x12#\n" +
-	"\rvouched_batch\x18\x10 \x01(\rR\fvouchedBatch\"\xa4\x01\n" +
+	"\rvouched_batch\x18\x10 \x01(\rR\fvouchedBatch\x12\x1c\n" +
+	"\tplatforms\x18\x1e \x03(\tR\tplatforms\"\xa4\x01\n" +
 	"\tAdmission\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\fR\aprogram\x12#\n" +
 	"\rpasses_needed\x18\x02 \x01(\rR\fpassesNeeded\x12\x1a\n" +
@@ -2061,7 +2142,12 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"created_ms\x18\x05 \x01(\x03R\tcreatedMs\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\x12\x18\n" +
-	"\arevoked\x18\a \x01(\bR\arevoked*h\n" +
+	"\arevoked\x18\a \x01(\bR\arevoked\"}\n" +
+	"\aProgram\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12+\n" +
+	"\x06bundle\x18\x03 \x01(\v2\x13.twinstep.v1.BundleR\x06bundle\x12\x19\n" +
+	"\badded_ms\x18\x04 \x01(\x03R\aaddedMs*h\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x16\n" +
@@ -2116,7 +2202,7 @@ func file_twinstep_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_twinstep_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_twinstep_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_twinstep_v1_records_proto_goTypes = []any{
 	(Outcome)(0),         // 0: twinstep.v1.Outcome
 	(AttemptState)(0),    // 1: twinstep.v1.AttemptState
@@ -2139,18 +2225,20 @@ var file_twinstep_v1_records_proto_goTypes = []any{
 	(*Admission)(nil),    // 18: twinstep.v1.Admission
 	(*Owner)(nil),        // 19: twinstep.v1.Owner
 	(*Token)(nil),        // 20: twinstep.v1.Token
-	(*Content)(nil),      // 21: twinstep.v1.Content
-	(*Spec)(nil),         // 22: twinstep.v1.Spec
-	(*Question)(nil),     // 23: twinstep.v1.Question
-	(*Finding)(nil),      // 24: twinstep.v1.Finding
-	(VerdictKind)(0),     // 25: twinstep.v1.VerdictKind
-	(*Ruling)(nil),       // 26: twinstep.v1.Ruling
+	(*Program)(nil),      // 21: twinstep.v1.Program
+	(*Content)(nil),      // 22: twinstep.v1.Content
+	(*Spec)(nil),         // 23: twinstep.v1.Spec
+	(*Question)(nil),     // 24: twinstep.v1.Question
+	(*Finding)(nil),      // 25: twinstep.v1.Finding
+	(VerdictKind)(0),     // 26: twinstep.v1.VerdictKind
+	(*Ruling)(nil),       // 27: twinstep.v1.Ruling
+	(*Bundle)(nil),       // 28: twinstep.v1.Bundle
 }
 var file_twinstep_v1_records_proto_depIdxs = []int32{
 	8,  // 0: twinstep.v1.Batch.options:type_name -> twinstep.v1.BatchOptions
 	0,  // 1: twinstep.v1.Result.outcome:type_name -> twinstep.v1.Outcome
-	21, // 2: twinstep.v1.Result.output:type_name -> twinstep.v1.Content
-	22, // 3: twinstep.v1.Job.spec:type_name -> twinstep.v1.Spec
+	22, // 2: twinstep.v1.Result.output:type_name -> twinstep.v1.Content
+	23, // 3: twinstep.v1.Job.spec:type_name -> twinstep.v1.Spec
 	13, // 4: twinstep.v1.Job.attempts:type_name -> twinstep.v1.Attempt
 	14, // 5: twinstep.v1.Job.disputes:type_name -> twinstep.v1.Dispute
 	9,  // 6: twinstep.v1.Job.result:type_name -> twinstep.v1.Result
@@ -2158,21 +2246,22 @@ var file_twinstep_v1_records_proto_depIdxs = []int32{
 	9,  // 8: twinstep.v1.Alarm.accepted:type_name -> twinstep.v1.Result
 	9,  // 9: twinstep.v1.Alarm.replayed:type_name -> twinstep.v1.Result
 	1,  // 10: twinstep.v1.Attempt.state:type_name -> twinstep.v1.AttemptState
-	23, // 11: twinstep.v1.Attempt.question:type_name -> twinstep.v1.Question
+	24, // 11: twinstep.v1.Attempt.question:type_name -> twinstep.v1.Question
 	2,  // 12: twinstep.v1.Attempt.purpose:type_name -> twinstep.v1.Purpose
-	24, // 13: twinstep.v1.Attempt.finding:type_name -> twinstep.v1.Finding
-	25, // 14: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	25, // 13: twinstep.v1.Attempt.finding:type_name -> twinstep.v1.Finding
+	26, // 14: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
 	3,  // 15: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
 	15, // 16: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
-	26, // 17: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
+	27, // 17: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
 	4,  // 18: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
 	18, // 19: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
 	6,  // 20: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	28, // 21: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_records_proto_init() }
@@ -2188,7 +2277,7 @@ func file_twinstep_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_records_proto_rawDesc), len(file_twinstep_v1_records_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

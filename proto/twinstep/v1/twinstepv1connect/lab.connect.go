@@ -51,6 +51,10 @@ const (
 	LabServiceAuditProcedure = "/twinstep.v1.LabService/Audit"
 	// LabServiceListAlarmsProcedure is the fully-qualified name of the LabService's ListAlarms RPC.
 	LabServiceListAlarmsProcedure = "/twinstep.v1.LabService/ListAlarms"
+	// LabServiceAddProgramProcedure is the fully-qualified name of the LabService's AddProgram RPC.
+	LabServiceAddProgramProcedure = "/twinstep.v1.LabService/AddProgram"
+	// LabServiceListProgramsProcedure is the fully-qualified name of the LabService's ListPrograms RPC.
+	LabServiceListProgramsProcedure = "/twinstep.v1.LabService/ListPrograms"
 )
 
 // LabServiceClient is a client for the twinstep.v1.LabService service.
@@ -70,6 +74,10 @@ type LabServiceClient interface {
 	// raises an alarm. An audit that exists under that name is returned as it is.
 	Audit(context.Context, *v1.AuditRequest) (*v1.AuditResponse, error)
 	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
+	// AddProgram gives a name to a bundle that has been uploaded to this node. Only
+	// an operator may add native code.
+	AddProgram(context.Context, *v1.AddProgramRequest) (*v1.AddProgramResponse, error)
+	ListPrograms(context.Context, *v1.ListProgramsRequest) (*v1.ListProgramsResponse, error)
 }
 
 // NewLabServiceClient constructs a client for the twinstep.v1.LabService service. By default, it
@@ -137,6 +145,18 @@ func NewLabServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(labServiceMethods.ByName("ListAlarms")),
 			connect.WithClientOptions(opts...),
 		),
+		addProgram: connect.NewClient[v1.AddProgramRequest, v1.AddProgramResponse](
+			httpClient,
+			baseURL+LabServiceAddProgramProcedure,
+			connect.WithSchema(labServiceMethods.ByName("AddProgram")),
+			connect.WithClientOptions(opts...),
+		),
+		listPrograms: connect.NewClient[v1.ListProgramsRequest, v1.ListProgramsResponse](
+			httpClient,
+			baseURL+LabServiceListProgramsProcedure,
+			connect.WithSchema(labServiceMethods.ByName("ListPrograms")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -151,6 +171,8 @@ type labServiceClient struct {
 	getEvidence  *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
 	audit        *connect.Client[v1.AuditRequest, v1.AuditResponse]
 	listAlarms   *connect.Client[v1.ListAlarmsRequest, v1.ListAlarmsResponse]
+	addProgram   *connect.Client[v1.AddProgramRequest, v1.AddProgramResponse]
+	listPrograms *connect.Client[v1.ListProgramsRequest, v1.ListProgramsResponse]
 }
 
 // Submit calls twinstep.v1.LabService.Submit.
@@ -234,6 +256,24 @@ func (c *labServiceClient) ListAlarms(ctx context.Context, req *v1.ListAlarmsReq
 	return nil, err
 }
 
+// AddProgram calls twinstep.v1.LabService.AddProgram.
+func (c *labServiceClient) AddProgram(ctx context.Context, req *v1.AddProgramRequest) (*v1.AddProgramResponse, error) {
+	response, err := c.addProgram.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListPrograms calls twinstep.v1.LabService.ListPrograms.
+func (c *labServiceClient) ListPrograms(ctx context.Context, req *v1.ListProgramsRequest) (*v1.ListProgramsResponse, error) {
+	response, err := c.listPrograms.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LabServiceHandler is an implementation of the twinstep.v1.LabService service.
 type LabServiceHandler interface {
 	// Submit durably stores all of the jobs or none. The same jobs under the same
@@ -251,6 +291,10 @@ type LabServiceHandler interface {
 	// raises an alarm. An audit that exists under that name is returned as it is.
 	Audit(context.Context, *v1.AuditRequest) (*v1.AuditResponse, error)
 	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
+	// AddProgram gives a name to a bundle that has been uploaded to this node. Only
+	// an operator may add native code.
+	AddProgram(context.Context, *v1.AddProgramRequest) (*v1.AddProgramResponse, error)
+	ListPrograms(context.Context, *v1.ListProgramsRequest) (*v1.ListProgramsResponse, error)
 }
 
 // NewLabServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -314,6 +358,18 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(labServiceMethods.ByName("ListAlarms")),
 		connect.WithHandlerOptions(opts...),
 	)
+	labServiceAddProgramHandler := connect.NewUnaryHandlerSimple(
+		LabServiceAddProgramProcedure,
+		svc.AddProgram,
+		connect.WithSchema(labServiceMethods.ByName("AddProgram")),
+		connect.WithHandlerOptions(opts...),
+	)
+	labServiceListProgramsHandler := connect.NewUnaryHandlerSimple(
+		LabServiceListProgramsProcedure,
+		svc.ListPrograms,
+		connect.WithSchema(labServiceMethods.ByName("ListPrograms")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/twinstep.v1.LabService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LabServiceSubmitProcedure:
@@ -334,6 +390,10 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 			labServiceAuditHandler.ServeHTTP(w, r)
 		case LabServiceListAlarmsProcedure:
 			labServiceListAlarmsHandler.ServeHTTP(w, r)
+		case LabServiceAddProgramProcedure:
+			labServiceAddProgramHandler.ServeHTTP(w, r)
+		case LabServiceListProgramsProcedure:
+			labServiceListProgramsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -377,4 +437,12 @@ func (UnimplementedLabServiceHandler) Audit(context.Context, *v1.AuditRequest) (
 
 func (UnimplementedLabServiceHandler) ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.ListAlarms is not implemented"))
+}
+
+func (UnimplementedLabServiceHandler) AddProgram(context.Context, *v1.AddProgramRequest) (*v1.AddProgramResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.AddProgram is not implemented"))
+}
+
+func (UnimplementedLabServiceHandler) ListPrograms(context.Context, *v1.ListProgramsRequest) (*v1.ListProgramsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.ListPrograms is not implemented"))
 }

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/internal/bundle"
+	"github.com/twinstep/twinstep/internal/content"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Program is a model of your own, written to twinstep.h.
+type Program struct {
+	// Builds holds the code for each platform: "wasm", OS/ARCH or OS/ARCH/VARIANT.
+	Builds map[string][]byte
+	// MemoryBytes is what it may use beyond its input and state. Zero means 256 MiB.
+	MemoryBytes uint64
+	// StepLimit is the processor time that one step may take. Zero means 5 s.
+	StepLimit time.Duration
+}
+
+// AddProgram durably stores a program, and makes it the one that name stands for
+// in later submissions. Adding the same again changes nothing.
+func (c *Client) AddProgram(ctx context.Context, name string, p Program) (*pb.Program, error) {
+	b := bundle.Bundle{Limits: bundle.DefaultLimits, Builds: p.Builds}
+	if p.MemoryBytes != 0 {
+		b.MemoryBytes = p.MemoryBytes
+	}
+	if p.StepLimit != 0 {
+		b.StepMs = p.StepLimit.Milliseconds()
+	}
+	file, err := b.Pack()
+	if err != nil {
+		return nil, &failure{ErrInvalid, err.Error()}
+	}
+	request := &pb.AddProgramRequest{Name: name, Bundle: content.Of(file)}
+	return call(ctx, c, shape{write: true, bytes: uint64(len(file))}, func(ctx context.Context, n *node) (*pb.Program, error) {
+		if err := n.putBlob(ctx, request.Bundle, bytes.NewReader(file)); err != nil {
+			return nil, err
+		}
+		response, err := n.AddProgram(ctx, request)
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			return nil, cause(err) // the node has lost the blob since, so start over
+		}
+		return response.GetProgram(), err
+	})
+}
+
+// Programs yields every version of every program, the latest of each name first.
+func (c *Client) Programs(ctx context.Context) iter.Seq2[*pb.Program, error] {
+	return each(pages(ctx, func(ctx context.Context, page []byte) ([]*pb.Program, []byte, error) {
+		r, err := read(ctx, c, (*node).ListPrograms, &pb.ListProgramsRequest{Page: page})
+		return r.GetPrograms(), r.GetNextPage(), err
+	}))
+}
+
+// Fetch returns the bytes of an input, an output or a program's bundle, checked
+// against their digest.
+func (c *Client) Fetch(ctx context.Context, of *pb.Content) ([]byte, error) { return c.fetch(ctx, of) }

@@ -1,0 +1,245 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/catalog"
+	"github.com/twinstep/twinstep/internal/host"
+	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func init() { register(forLab, runCommand) }
+
+// A trial is a job that is given by flags, and run on this machine.
+type trial struct {
+	limits           programLimits
+	programs         host.Config
+	input, inputFile string
+	steps            uint64
+}
+
+func (t *trial) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&t.input, "input", "", "the job's input, as `TEXT`")
+	command.Flags().StringVar(&t.inputFile, "input-file", "", "read the job's input from `FILE`")
+	command.MarkFlagsMutuallyExclusive("input", "input-file")
+	t.limits.addFlags(command)
+	addNativeFlags(command, &t.programs)
+}
+
+func (t *trial) readInput() ([]byte, error) {
+	if t.inputFile == "" {
+		return []byte(t.input), nil
+	}
+	input, err := os.ReadFile(t.inputFile)
+	if err != nil {
+		return nil, badInput(err)
+	}
+	return input, nil
+}
+
+// builds returns, by platform, those among the files that may run here. The name
+// of a built-in program will do for a file.
+func (t *trial) builds(ctx context.Context, h *host.Host, files []string) (map[string]host.Runner, error) {
+	if digest, ok := catalog.ByName(files[0]); ok && len(files) == 1 {
+		runner, err := h.Open(&pb.Spec{Program: digest}, nil)
+		return map[string]host.Runner{"this binary": runner}, err
+	}
+	b, err := t.limits.bundle(files)
+	if err != nil {
+		return nil, err
+	}
+	builds, err := h.Builds(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	if len(builds) == 0 {
+		return nil, exit{fmt.Errorf("%w: it needs %s", host.ErrNoBuild, strings.Join(b.Platforms(), " or ")), exitBadInput, nativeHint}
+	}
+	for _, platform := range b.Platforms() {
+		if builds[platform] == nil {
+			note("Leaving out the build for %s, which is not allowed here.", platform)
+		}
+	}
+	return builds, nil
+}
+
+func refusedIsBadInput(err error) error {
+	if errors.Is(err, program.ErrRefused) {
+		return badInput(err)
+	}
+	return err
+}
+
+func programCheckCommand(a *app) *cobra.Command {
+	var t trial
+	command := &cobra.Command{
+		Use:   "check FILE... --input TEXT",
+		Short: "Find hidden state and nondeterminism before a night does",
+		Long: `Runs each build twice, again from restored checkpoints, and again with its declared
+sums, and compares every state, between the builds too. It names the first step that
+differs. It needs no cluster.`,
+		Example: `  twinstep program check ice.wasm --input 'floes=100 seed=1'
+  twinstep program check ice.wasm ice.so --allow-native --input-file arctic.bin --steps 50`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	t.addFlags(command)
+	command.Flags().Uint64Var(&t.steps, "steps", 1000, "take this many steps")
+	command.RunE = func(cmd *cobra.Command, files []string) error {
+		if t.steps < 2 || t.steps > host.MaxCheckedSteps {
+			return badInput(fmt.Errorf("--steps must be from 2 to %d", host.MaxCheckedSteps))
+		}
+		input, inputErr := t.readInput()
+		h, err := newHost(t.programs)
+		if err = cmp.Or(inputErr, err); err != nil {
+			return err
+		}
+		defer h.Close()
+		builds, err := t.builds(cmd.Context(), h, files)
+		if err != nil {
+			return err
+		}
+		err = host.Check(cmd.Context(), builds, input, t.steps)
+		if flaw, ok := errors.AsType[*host.Flaw](err); ok {
+			return exit{err, exitFailed, flaw.Cause}
+		} else if err != nil {
+			return refusedIsBadInput(err)
+		}
+		a.line("Every state was the same, over %s: run twice, restored, and with its own sums. Builds: %s.",
+			count(t.steps, "step"), strings.Join(slices.Sorted(maps.Keys(builds)), ", "))
+		return nil
+	}
+	return command
+}
+
+func runCommand(a *app) *cobra.Command {
+	var (
+		t         trial
+		file, out string
+	)
+	command := &cobra.Command{
+		Use:   "run BATCH JOB",
+		Short: "Replay one job on this machine",
+		Long: `Fetches a job's program and input, runs it here to its end or to --steps, and prints
+the SHA-256 of that state. It exits 1 if the cluster accepted another output.
+
+With --program it runs a job of your own, and needs no cluster.`,
+		Example: `  twinstep run mon m00001
+  twinstep run mon m00001 --steps 73211 --out state.bin
+  twinstep run --program ice.wasm --input 'floes=100 seed=1' --steps 5000`,
+	}
+	t.addFlags(command)
+	command.Flags().Uint64Var(&t.steps, "steps", 0, "stop at state `N` (default the job's last)")
+	command.Flags().StringVar(&file, "program", "", "run this `FILE`, or built-in program")
+	command.Flags().StringVar(&out, "out", "", "also write the state to `FILE`")
+	command.Args = func(cmd *cobra.Command, args []string) error {
+		switch changed := cmd.Flags().Changed; {
+		case file != "" && !changed("steps"):
+			return errors.New("--program needs --steps")
+		case file != "":
+			return arguments()(cmd, args)
+		case slices.ContainsFunc([]string{"input", "input-file", "memory-mib", "step-limit"}, changed):
+			return errors.New("a job of a batch has its own input and limits; these flags go with --program")
+		}
+		return arguments("BATCH", "JOB")(cmd, args)
+	}
+	a.listing(command, func(ctx context.Context, c *client.Client, args []string) error {
+		return a.replay(ctx, c, args[0], args[1], &t, command.Flags().Changed("steps"), out)
+	})
+	fromCluster := command.RunE
+	command.RunE = func(cmd *cobra.Command, args []string) error {
+		if file == "" {
+			return fromCluster(cmd, args)
+		}
+		return a.runOwn(cmd.Context(), file, &t, out)
+	}
+	return command
+}
+
+func (a *app) runOwn(ctx context.Context, file string, t *trial, out string) error {
+	input, inputErr := t.readInput()
+	h, err := newHost(t.programs)
+	if err = cmp.Or(inputErr, err); err != nil {
+		return err
+	}
+	defer h.Close()
+	builds, err := t.builds(ctx, h, []string{file})
+	if err != nil {
+		return err
+	}
+	runner := slices.Collect(maps.Values(builds))[0]
+	job, err := host.NewJob(ctx, runner, input, t.steps)
+	if err == nil {
+		_, err = a.walk(ctx, runner, job, out)
+	}
+	return refusedIsBadInput(err)
+}
+
+func (a *app) replay(ctx context.Context, c *client.Client, batch, name string, t *trial, stopEarly bool, out string) error {
+	h, err := newHost(t.programs)
+	if err != nil {
+		return err
+	}
+	defer h.Close()
+	found, err := c.Job(ctx, batch, name)
+	if err != nil {
+		return err
+	}
+	spec, accepted := found.Job.Spec, found.Job.Result.GetOutput()
+	if stopEarly && t.steps > spec.Steps {
+		return badInput(fmt.Errorf("--steps: the job has only %s", count(spec.Steps, "step")))
+	} else if stopEarly && t.steps < spec.Steps {
+		spec.Steps, accepted = t.steps, nil
+	}
+	runner, err := h.Open(spec, func(of *pb.Content) ([]byte, error) { return c.Fetch(ctx, of) })
+	if err != nil {
+		return withHint(err, host.ErrNoBuild, nativeHint)
+	}
+	input, err := c.Fetch(ctx, spec.Input)
+	if err != nil {
+		return err
+	}
+	digest, err := a.walk(ctx, runner, trace.Job{Task: &pb.Task{Spec: spec}, Input: input}, out)
+	switch {
+	case err != nil || accepted == nil:
+		return err
+	case digest != hex.EncodeToString(accepted.Sha256):
+		return exit{fmt.Errorf("the cluster accepted another output, %x", accepted.Sha256), exitFailed,
+			"Run `twinstep program check` on this machine, and then `twinstep audit` to have the cluster replay it."}
+	}
+	note("That is the output that the cluster accepted.")
+	return nil
+}
+
+// walk runs a job, and prints and returns the digest of its last state.
+func (a *app) walk(ctx context.Context, runner host.Runner, job trace.Job, out string) (digest string, err error) {
+	state, err := runner.Walk(ctx, host.Walk{Job: job})
+	if err == nil && out != "" {
+		err = os.WriteFile(out, state, 0o666)
+	}
+	if err != nil {
+		return "", err
+	}
+	digest = fmt.Sprintf("%x", sha256.Sum256(state))
+	if !a.json {
+		a.line("%s", digest)
+		return digest, nil
+	}
+	return digest, writeJSON(a.out, struct {
+		Step   uint64 `json:"step"`
+		SHA256 string `json:"sha256"`
+	}{job.Task.Spec.Steps, digest})
+}
