@@ -11,7 +11,7 @@ export const link = (page, query, ...children) => h("a", { href: address(page, q
 // Red is kept for what is proved wrong or is down. Drift has a colour of its own,
 // because it is not a milder kind of fault.
 const tones = {
-  good: ["accepted", "active", "done", "follower", "leader", "right"],
+  good: ["accepted", "active", "done", "follower", "leader"],
   busy: ["running", "open", "committed", "disputed"],
   warn: ["waiting", "unresolved", "incomplete", "stopped", "suspect", "timed-out", "silent", "recovering", "drained", "abandoned", "probation", "failed", "refuted"],
   bad: ["both-wrong", "wrong-step", "bad-proof", "convicted", "quarantined", "suspended", "revoked", "unreachable", "alarm"],

@@ -19,11 +19,10 @@ export function duration(ms) {
   return `${Math.floor(hours / 24)} d ${hours % 24} h`;
 }
 
-export function rate(perSecond) {
-  if (perSecond >= 1 || perSecond === 0) return `${number(perSecond)} jobs/s`;
-  if (perSecond >= 1 / 60) return `${number(perSecond * 60)} jobs/min`;
-  return `${number(perSecond * 3600)} jobs/h`;
-}
+// unitOf returns the seconds in which such a rate comes to a job or more.
+export const unitOf = (perSecond) => (perSecond >= 1 || perSecond === 0 ? 1 : perSecond >= 1 / 60 ? 60 : 3600);
+
+export const rate = (perSecond, unit = unitOf(perSecond)) => `${number(perSecond * unit)} jobs/${{ 1: "s", 60: "min", 3600: "h" }[unit]}`;
 
 // clock leaves out the date if it is today's.
 export function clock(ms) {

@@ -3,8 +3,11 @@
 import { get } from "../api.js";
 import { h } from "../dom.js";
 import { address, badge, card, figure, finder, heading, link, notice, pager, table, tiles } from "../parts.js";
-import { clock, count, duration, number, percent, rate, sentence } from "../words.js";
+import { clock, count, duration, number, percent, rate, sentence, unitOf } from "../words.js";
 import { jobState } from "./job.js";
+import { verdictTable } from "./verdicts.js";
+
+const latestVerdicts = 5;
 
 const ended = (b) => b.accepted + b.bothWrong + b.unresolved;
 
@@ -31,11 +34,11 @@ function progress(b) {
     Object.entries(parts).map(([tone, n]) => n > 0 && h("i", { tone, style: { width: percent(n / b.jobs) } })));
 }
 
-// ceiling returns a round number, in the unit that rate() will use, at or above every rate.
-function ceiling(rates) {
-  const peak = Math.max(...rates) || 1, unit = peak >= 1 ? 1 : peak >= 1 / 60 ? 60 : 3600;
-  const power = 10 ** Math.floor(Math.log10(peak * unit));
-  return ([1, 2, 3, 4, 6, 8, 10].find((m) => m * power >= peak * unit) * power) / unit;
+const peak = (b) => Math.max(...b.pace.rates) || 2;
+
+function roundUp(n) {
+  const power = 10 ** Math.floor(Math.log10(n));
+  return [1, 1.2, 1.6, 2, 3, 4, 5, 6, 8, 10].find((m) => m * power >= n) * power;
 }
 
 function bars(b, top) {
@@ -45,9 +48,9 @@ function bars(b, top) {
 }
 
 function chart(b) {
-  const top = ceiling(b.pace.rates);
+  const unit = unitOf(peak(b)), top = roundUp(peak(b) * unit) / unit;
   return h(".chart",
-    h(".plot", [1, 0.5].map((at) => h(".gridline", { style: { bottom: percent(at) } }, rate(top * at))), bars(b, top)),
+    h(".plot", [1, 0.5].map((at) => h(".gridline", { style: { bottom: percent(at) } }, rate(top * at, unit))), bars(b, top)),
     h(".axis", [0, 0.5, 1].map((at) => h("span", clock(b.submittedMs + at * (b.pace.untilMs - b.submittedMs))))));
 }
 
@@ -59,7 +62,7 @@ function time(b) {
 }
 
 export async function batches(query) {
-  const { all, nextPage } = await find({ page: query.page });
+  const [{ all, nextPage }, { verdicts }] = await Promise.all([find({ page: query.page }), get("verdicts")]);
   return [
     heading([], "Batches"),
     card("", "",
@@ -68,11 +71,12 @@ export async function batches(query) {
         ["State", (b) => badge(state(b))],
         ["Progress", (b) => [progress(b), h(".note", (b.wait || b.stopped) ? sentence(b.wait || b.stopped) : `${number(ended(b))} of ${number(b.jobs)}`)], ".grow"],
         ["Not accepted", (b) => figure(b.bothWrong + b.unresolved, "warn"), ".number.wide"],
-        ["Disputes", (b) => figure(b.openDisputes, "busy"), ".number.wide"],
-        ["Rate", (b) => h(".spark", bars(b, Math.max(...b.pace.rates) || 1)), ".wide"],
-        ["", (b) => [time(b), h(".note", rate(b.pace.rate))], ".number.wide"],
+        ["Open disputes", (b) => figure(b.openDisputes, "busy"), ".number.wide"],
+        ["Rate", (b) => h(".spark", bars(b, peak(b))), ".wide"],
+        ["Time", (b) => [time(b), h(".note", rate(b.pace.rate))], ".number.wide"],
       ], ["No batches yet. ", h("code", "twinstep submit --help"), " shows how to make one."]),
       pager("batches", query, nextPage)),
+    verdicts.length > 0 && card("Latest verdicts", link("verdicts", {}, "See all"), verdictTable(verdicts.slice(0, latestVerdicts))),
   ];
 }
 
@@ -115,7 +119,7 @@ export async function batch(query) {
       ["Rate", rate(b.pace.rate), b.endedMs ? "over the whole batch" : "of late"],
       b.endedMs ? ["Took", duration(b.endedMs - b.submittedMs), `until ${clock(b.endedMs)}`]
         : ["Time left", left(b) || "–", left(b) ? `until about ${clock(b.pace.untilMs + b.pace.leftMs)}` : "no telling yet"],
-      ["Open disputes", number(b.openDisputes), link("verdicts", { batch: b.name }, "Verdicts so far")]),
+      ["Open disputes", number(b.openDisputes), link("verdicts", { batch: b.name }, "See the verdicts")]),
     card("Progress", h(".keys",
       key("good", b.accepted, "accepted"), key("bad", b.bothWrong, "both wrong"), key("warn", b.unresolved, "unresolved"),
       key("busy", Math.max(0, b.started - ended(b)), "in progress")),

@@ -34,7 +34,7 @@ function hashes({ worker, ruling }) {
   const { step, before, claimed, correct } = ruling;
   const fingerprint = hex(claimed).length < hex(correct).length;
   return h(".hashes",
-    step > 0 ? hash("plain", `State ${number(step - 1)}`, `The last on which both agree, signed by ${worker}`, before)
+    step > 0 ? hash("plain", `State ${number(step - 1)}`, "The last on which both runs agree", before)
       : h(".hash.plain", h("strong", "The input"), h(".note", "State 0 follows from it alone")),
     h(".fork"),
     hash("good", `State ${number(step)}, by the referee`, "It re-ran this one step", correct),
@@ -66,10 +66,13 @@ function title(d, verdicts) {
   return word(d.state) === "open" ? "Narrowing down a disagreement" : "A dispute that could not finish";
 }
 
-function side(story, d, a) {
-  const verdict = verdictOf(story, d, a);
-  const state = verdict ? word(verdict.ruling.kind) : a.silent && word(d.state) === "abandoned" && "silent";
-  return h(".side", h(".title", h("strong", workerLink(story, a)), state && badge(state)),
+// Winning proves one step, not a result, and against a bad proof not even that.
+function side(story, d, verdicts, a) {
+  const verdict = verdicts.find((v) => v.attempt === a.id);
+  const standing = (verdict && badge(word(verdict.ruling.kind)))
+    || (verdicts.some((v) => word(v.ruling.kind) !== "bad-proof") && h("span.badge.good", "right on this step"))
+    || (a.silent && word(d.state) === "abandoned" && badge("silent"));
+  return h(".side", h(".title", h("strong", workerLink(story, a)), standing),
     h(".note", `${a.owner} · root `, h("code", hex(a.root).slice(0, 12))));
 }
 
@@ -84,12 +87,13 @@ export async function dispute({ batch, job: name, dispute, attempt }) {
     return [heading(trail, finding(alone)), verdictCard(alone)];
   }
   const sides = sidesOf(job, d), verdicts = sides.map((a) => verdictOf(story, d, a)).filter(Boolean);
-  const took = verdicts.length > 0 ? `, in ${duration(verdicts[0].issuedMs - d.rounds[0].askedMs)}` : "";
+  const [first, last] = [d.rounds[0], d.rounds.at(-1)];
+  const took = count(d.rounds.length, "round") + (verdicts.length > 0 ? ` and ${duration(verdicts[0].issuedMs - first.askedMs)}` : "");
   return [
     heading(trail, title(d, verdicts), verdicts.length === 0 && badge(word(d.state))),
-    h(".sides", side(story, d, sides[0]), h("span.note", "against"), side(story, d, sides[1])),
-    card(`${count(size(d.rounds[0]), "state")} narrowed to ${number(size(d.rounds.at(-1)))}, by ${count(d.rounds.length, "round")}${took}`,
-      h(".keys", h("span.key.good", "the runs agree"), h("span.key.busy", "they first differ"), h("span.key.plain", "no matter")),
+    h(".sides", side(story, d, verdicts, sides[0]), h("span.note", "against"), side(story, d, verdicts, sides[1])),
+    card(first === last ? "The first round" : `From ${count(size(first), "state")} to ${number(size(last))}, in ${took}`,
+      first !== last && h(".keys", h("span.key.good", "the two runs agree"), h("span.key.busy", "they first differ in here")),
       h(".body", funnel(d.rounds, verdicts.length > 0 ? toneOf(word(verdicts[0].ruling.kind)) : "busy")),
       word(d.state) === "abandoned" && h(".foot", h("p", "A side fell silent or had lost its trace. Silence is never blame: a trusted replay settles the job."))),
     verdicts.map(verdictCard),

@@ -19,9 +19,9 @@ const meanings = {
 
 const summary = (t) => tiles(
   ["Online", `${number(t.online)} of ${number(t.machines)}`, count(t.slots, "slot")],
-  ["Faults", figure(t.faults, "bad"), `proved; ${number(t.convicted)} convicted`],
-  ["Suspicion", figure(t.suspicionMilli / 1000, "warn"), `timeouts, no blame; ${number(t.suspect)} suspect`],
-  ["Drift", figure(t.drifts, "drift"), `rounding, no blame; ${number(t.benched)} benched`]);
+  ["Faults", figure(t.faults, "bad"), `proved · ${number(t.convicted)} convicted`],
+  ["Suspicion", figure(t.suspicionMilli / 1000, "warn"), `timeouts, no blame · ${number(t.suspect)} suspect`],
+  ["Drift", figure(t.drifts, "drift"), `rounding, no blame · ${number(t.benched)} benched`]);
 
 const record = (of) => [
   ["Vouched for", (row) => number(of(row).vouched), ".number.wide"],

@@ -72,7 +72,7 @@ function timeline(story, query) {
       h(".name", who),
       h(".stretch",
         h(".track", { tone: toneOf(state) },
-          h("i.queued", { title: "queued on the machine", style: place(fromMs, fromMs + queuedMs) }),
+          h("i.queued", { style: place(fromMs, fromMs + queuedMs) }),
           h("i", { style: place(fromMs + queuedMs, toMs) })),
         h(".note", [duration(toMs - fromMs - queuedMs), ...notes].filter(Boolean).map((note, i) => [i > 0 && " · ", note]))),
       h(".state", badge(state)))),
@@ -92,7 +92,8 @@ export async function job(query) {
   return [
     heading([link("batches", {}, "Batches"), link("batch", { batch: query.batch }, query.batch)], job.name, badge(jobState(job))),
     h("", outcome(job)),
-    card("Attempts", job.drawn && h("span.note", "drawn for a trusted replay"), timeline(story, query)),
+    card(job.drawn ? "Attempts (drawn for a trusted replay)" : "Attempts",
+      h(".keys", h("span.key.plain.queued", "queued on the machine"), h("span.key.plain", "running")), timeline(story, query)),
     story.verdicts.length > 0 && card("Verdicts", "", verdictTable(story.verdicts)),
     card("The run", "", facts(
       ["Program", h("code", hex(job.spec.program))],

@@ -8,7 +8,7 @@ import { clock, number, word } from "../words.js";
 export const verdictTable = (all) => table(all, [
   ["Verdict", (v) => link("dispute", { batch: v.batch, job: v.job, attempt: v.attempt }, h("strong", `No. ${v.id}`)), ".tight"],
   ["Kind", (v) => badge(word(v.ruling.kind))],
-  ["Worker", (v) => [v.worker, h(".note", link("owner", { owner: v.owner }, v.owner))], ".name"],
+  ["Worker", (v) => [link("owner", { owner: v.owner, find: v.worker }, v.worker), h(".note", v.owner)], ".name"],
   ["Job", (v) => [link("job", { batch: v.batch, job: v.job }, v.job), h(".note", v.batch)], ".name.wide"],
   ["Step", (v) => word(v.ruling.kind) !== "bad-proof" && number(v.ruling.step), ".number.wide"],
   ["Rounds", (v) => v.rounds, ".number.wide"],
