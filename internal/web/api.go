@@ -32,7 +32,7 @@ type object = map[string]any
 func (a *api) handler() http.Handler {
 	mux := http.NewServeMux()
 	for name, call := range map[string]func(context.Context, url.Values) (any, error){
-		"batches": a.batches, "jobs": a.jobs, "job": a.job, "verdicts": a.verdicts,
+		"batches": a.batches, "waits": a.waits, "jobs": a.jobs, "job": a.job, "verdicts": a.verdicts,
 		"owners": a.owners, "workers": a.workers, "nodes": a.nodes, "alarms": a.alarms,
 	} {
 		mux.HandleFunc("/api/"+name, func(w http.ResponseWriter, r *http.Request) {
@@ -84,12 +84,10 @@ func number(q url.Values, name string) int {
 
 func (a *api) batches(ctx context.Context, q url.Values) (any, error) {
 	found, err := a.cluster.FindBatches(ctx, &pb.FindBatchesRequest{Batch: q.Get("batch"), Page: page(q)})
-	if err != nil {
-		return nil, err
-	}
-	waits, err := a.cluster.Waits(ctx)
-	return object{"found": record{found}, "waits": waits}, err
+	return record{found}, err
 }
+
+func (a *api) waits(ctx context.Context, _ url.Values) (any, error) { return a.cluster.Waits(ctx) }
 
 func (a *api) jobs(ctx context.Context, q url.Values) (any, error) {
 	found, err := a.cluster.FindJobs(ctx, &pb.FindJobsRequest{

@@ -14,7 +14,7 @@ const ended = (b) => b.accepted + b.bothWrong + b.unresolved;
 const share = (b) => `${Math.floor((100 * ended(b)) / b.jobs)}%`;
 
 async function find(query) {
-  const { found, waits } = await get("batches", query);
+  const [found, waits] = await Promise.all([get("batches", query), get("waits")]);
   const reasons = new Map(Object.entries(waits ?? {}));
   return { nextPage: found.nextPage, all: found.batches.map(({ batch, pace }) => ({ ...batch, pace, wait: reasons.get(batch.name) })) };
 }
