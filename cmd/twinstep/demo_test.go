@@ -5,6 +5,8 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -94,4 +96,36 @@ func TestAKilledDemoTakesItsProcessesWithIt(t *testing.T) {
 			t.Fatalf("still running: %q", processesIn(dir))
 		}
 	}
+}
+
+func TestADemoThatStaysShowsItsNightUntilItIsInterrupted(t *testing.T) {
+	dir := t.TempDir()
+	cmd := demoIn(t, dir, "--steps", "20000", "--stay")
+	story, err := cmd.StdoutPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	var link string
+	for lines := bufio.NewScanner(story); link == "" && lines.Scan(); {
+		_, link, _ = strings.Cut(lines.Text(), "The dashboard is at ")
+	}
+	root, key, _ := strings.Cut(link, "#key=")
+	request, _ := http.NewRequest("GET", root+"api/verdicts", nil)
+	request.Header.Set("Authorization", "Bearer "+key)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if verdicts, _ := io.ReadAll(response.Body); !bytes.Contains(verdicts, []byte("bargain")) {
+		t.Errorf("the liar is not among the verdicts: %s", verdicts)
+	}
+	cmd.Process.Signal(syscall.SIGINT)
+	if err := cmd.Wait(); err != nil {
+		t.Error(err)
+	}
+	requireNothingLeft(t, dir)
 }

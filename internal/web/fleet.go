@@ -15,8 +15,12 @@ import (
 )
 
 const (
-	censusLife = 3 * time.Second
 	screenRows = 25
+
+	// A census lasts in proportion to its cost, so a fleet of any size takes the
+	// same small share of a coordinator's time.
+	censusLifePerWorker = time.Millisecond
+	minCensusLife       = time.Second
 )
 
 // A census is the whole fleet, worst first. It is fetched now and then however
@@ -30,7 +34,7 @@ type census struct {
 func (c *census) take(ctx context.Context, cluster *client.Client) ([]*pb.WorkerStatus, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Since(c.takenAt) < censusLife {
+	if time.Since(c.takenAt) < max(minCensusLife, time.Duration(len(c.workers))*censusLifePerWorker) {
 		return c.workers, nil
 	}
 	var workers []*pb.WorkerStatus
