@@ -46,7 +46,10 @@ claim, and cleans up. It takes less than a minute on two cores.`,
 			eraseProgress()
 			if err == nil {
 				fmt.Printf("\nDone in %s, with nothing left behind.\n", brief(time.Since(began)))
-				fmt.Println("`twinstep demo --stay` leaves the dashboard up. `twinstep init --help` starts a cluster of your own.")
+				if !stay {
+					fmt.Println("`twinstep demo --stay` keeps the dashboard up, for a closer look.")
+				}
+				fmt.Println("`twinstep init --help` starts a cluster of your own.")
 			}
 			return err
 		},

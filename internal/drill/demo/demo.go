@@ -150,7 +150,7 @@ func (d *demo) hire(ctx context.Context) error {
 		return err
 	}
 	d.tell.Say("%d coordinators and %d workers are up, each a process of its own.", nodes, len(fleet))
-	d.tell.Say("Watch them at %s", d.dashboard.Link())
+	d.tell.Say("While they run, watch them at %s", d.dashboard.Link())
 	d.tell.Table([]string{"WORKER", "OWNER", "WHAT THE COORDINATORS DO NOT KNOW"}, rows)
 	return nil
 }

@@ -24,7 +24,7 @@ const cluster = new Cluster();
 let browser, page, link, origin, problems = [];
 
 async function newPage() {
-  const fresh = await browser.newPage({ viewport: { width: 1200, height: 800 } });
+  const fresh = await browser.newPage({ viewport: { width: 1200, height: 800 }, deviceScaleFactor: process.env.SCREENSHOTS ? 2 : 1 });
   fresh.on("console", (m) => ["error", "warning"].includes(m.type()) && problems.push(m.text()));
   fresh.on("pageerror", (error) => problems.push(error.stack));
   fresh.on("dialog", (dialog) => problems.push(`a dialog: ${dialog.message()}`));
@@ -182,8 +182,42 @@ test("a dispute of many rounds is drawn whole", async () => {
   });
 });
 
+test("a dispute with a silent side ends with no blame", async () => {
+  await cluster.kill("campus-7", "odd-sums", "bargain", "old-ram", "forger");
+  await cluster.hire("clam", "oyster", "mute");
+  await cluster.submit("quiet", ["hush"], 20_000);
+  await visit("job", { batch: "quiet", job: "hush" });
+  await follow("Dispute 1");
+  await see("Round 1");
+  await inspect("open-dispute");
+  await titled("A dispute that could not finish");
+  await inspect("abandoned-dispute");
+  await cluster.do("wait", "quiet");
+});
+
+test("jobs that were not accepted are listed with their reasons", async () => {
+  await cluster.kill("fjord-1", "clam");
+  await cluster.hire("left", "lefty", "lie:seed=1,step=500");
+  await cluster.hire("right", "righty", "lie:seed=2,step=500");
+  await cluster.submit("doomed", Array.from({ length: 500 }, (_, i) => `d${i}`), 1000);
+  await until("a verdict", async () => (await cluster.list("verdicts", "doomed")).length > 0);
+  await cluster.do("cancel", "doomed");
+  await visit("batch", { batch: "doomed" });
+  await see("Stopped early.");
+  await follow("Not accepted");
+  await rows(25);
+  await inspect("stopped");
+  await page.getByRole("searchbox").fill((await cluster.list("verdicts", "doomed"))[0].job);
+  await see("both workers were wrong at step 500");
+  await page.getByRole("searchbox").fill("d499");
+  await page.getByRole("row", { name: /d499 unresolved the batch was cancelled/ }).waitFor();
+  await follow("See the verdicts");
+  await page.getByRole("link", { name: /^No\./ }).last().click();
+  await titled("Neither run holds at step 500");
+  await inspect("both-wrong");
+});
+
 test("an alarm is shown above every page", async () => {
-  await cluster.kill("fjord-1", "campus-7", "odd-sums", "bargain", "old-ram", "forger");
   await cluster.hire("b", "bonnie", "lie:seed=7,step=200000");
   await cluster.hire("c", "clyde", "lie:seed=7,step=200000");
   await cluster.submit("rigged", ["heist"], 400_000, "nx=4 ny=4");
@@ -198,7 +232,7 @@ test("an alarm is shown above every page", async () => {
 
 // The coordinators refuse such names, but the page must not count on that.
 test("hostile names and errors are shown as text on every page", async () => {
-  const [v] = await cluster.list("verdicts"), { batch, job, attempt } = v;
+  const [v] = await cluster.list("verdicts", "monday"), { batch, job, attempt } = v;
   const hostile = (value) => (typeof value === "string" ? markup : value);
   const edit = (field, value) => {
     if (/^(name|owner|worker|batch|job|audit|auditJob|error|reason|stopped|address|\d+)$/.test(field)) return hostile(value);

@@ -83,7 +83,7 @@ export async function batches(query) {
 function standing(b) {
   if (b.alarms) return notice("bad", `${count(b.alarms, "trusted replay differs", "trusted replays differ")} from what was accepted.`, link("alarms", {}, "See the alarms."));
   if (b.wait) return notice("warn", "This batch is waiting.", sentence(b.wait));
-  if (b.stopped) return notice("warn", "This batch was stopped early.", sentence(b.stopped));
+  if (b.stopped) return notice("warn", "Stopped early.", sentence(b.stopped));
   if (b.accepted === b.jobs && b.audit) return notice("good", "The audit found nothing.", "Every trusted replay matches what was accepted.");
   if (b.accepted === b.jobs) return notice("good", "Every job is accepted.", "Two owners agreed on each result, and every run that differed was refuted.");
   return b.endedMs > 0 && ended(b) > b.accepted && notice("warn", `${count(ended(b) - b.accepted, "job")} ended with no result.`,
