@@ -51,7 +51,7 @@ func nodeNote(n client.Node) string {
 		notes = append(notes, fmt.Sprint("node ", other))
 	}
 	if len(notes) > 0 {
-		notes = []string{"waiting to hear from " + strings.Join(notes, " and ")}
+		notes = []string{"waiting for " + strings.Join(notes, " and ") + ": " + n.Status.WaitingBecause}
 	}
 	if missing := n.Status.MissingBlobs; missing > 0 {
 		notes = append(notes, "fetching "+count(missing, "blob"))

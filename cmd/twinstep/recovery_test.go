@@ -256,7 +256,7 @@ func TestARestartWaitsForADeadNodeUntilItIsDeclaredLost(t *testing.T) {
 	s.must(s.Coordinators[2].Wipe())
 	s.run("without-3", blobSide)
 	s.must(s.Coordinators[1].Restart())
-	s.awaitStatus("waiting to hear from node 3")
+	s.awaitStatus("waiting for node 3: they may hold writes")
 
 	s.Coordinators[1].Kill()
 	s.must(s.Coordinators[1].Start("--lost", "3"))
@@ -275,7 +275,7 @@ func TestALostMajorityIsRebuiltFromTheSurvivorOnlyOnTheOperatorsWord(t *testing.
 
 	lost := s.Coordinators[:2]
 	s.must(lost[0].Wipe(), lost[1].Wipe(), lost[0].Start(), lost[1].Start())
-	s.awaitStatus("waiting to hear from node 1 and node 2")
+	s.awaitStatus("waiting for node 1 and node 2: a majority have lost their disks")
 
 	for _, node := range s.Coordinators {
 		node.Kill()
@@ -286,4 +286,16 @@ func TestALostMajorityIsRebuiltFromTheSurvivorOnlyOnTheOperatorsWord(t *testing.
 	s.healthy()
 	s.run("after", blobSide)
 	s.checkPromises()
+}
+
+func TestABlobThatEveryNodeHasLostDoesNotStopABackupOfTheRest(t *testing.T) {
+	s := newSite(t, 1)
+	s.run("large", blobSide)
+	s.Coordinators[0].Kill()
+	look := s.witness.Record().Batches[0].Last()
+	digest := look.Results[0].SHA256
+	s.must(os.Remove(filepath.Join(s.Coordinators[0].Disk(), "blobs", digest[:2], digest)), s.Coordinators[0].Start())
+	if output := s.twinstep("backup", "backup.tar"); !strings.Contains(output, "lacks 1 blob") || !strings.Contains(output, "and 3 blobs") {
+		t.Error(output)
+	}
 }

@@ -249,6 +249,21 @@ func TestAWipedNodeGetsBackAllItWants(t *testing.T) {
 	})
 }
 
+func TestABlobIsWorthWaitingForUntilEveryPeerHasSaidThatItLacksIt(t *testing.T) {
+	inCluster(t, 3, func(t *testing.T, m []*member) {
+		b := newSample(1, 1000)
+		m[1].down.Store(true)
+		m[0].Want(b.digest, b.size)
+		if time.Sleep(time.Minute); !m[0].Fetching() {
+			t.Error("it gave up on a peer that has not spoken")
+		}
+		m[1].down.Store(false)
+		if time.Sleep(2 * maxRepairDelay); m[0].Fetching() || m[0].Missing() != 1 {
+			t.Errorf("fetching is %v, with %d missing", m[0].Fetching(), m[0].Missing())
+		}
+	})
+}
+
 func TestASweepSparesABlobThatIsAboutToBeNamedAgain(t *testing.T) {
 	old, again := newSample(1, 1000), newSample(2, 1000)
 	inCluster(t, 3, func(t *testing.T, m []*member) {

@@ -23,6 +23,7 @@ type want struct {
 	digest Digest
 	size   int64
 	named  bool // by the log; otherwise only a corrupt copy suggests that it matters
+	lost   bool // at the latest try, every peer said that it has none
 	delay  time.Duration
 	cancel context.CancelFunc // of the latest fetch, if any
 }
@@ -84,6 +85,19 @@ func (c *Cluster) Missing() int {
 	return len(c.wants)
 }
 
+// Fetching reports whether a wanted blob may yet be had. One that every peer
+// lacks is still tried, but is not worth waiting for.
+func (c *Cluster) Fetching() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, w := range c.wants {
+		if !w.lost {
+			return true
+		}
+	}
+	return false
+}
+
 // Run fetches wanted blobs and scrubs the store until ctx ends, and then returns
 // nil. If an fsync fails anywhere in the store, it returns that [ErrDisk]: the
 // node should stop, since it will acknowledge nothing more. So it should after an
@@ -131,6 +145,7 @@ func (c *Cluster) repairNext(ctx context.Context) (tried bool, fatal error) {
 	case w.named && errors.Is(err, ErrFull) && w.delay > fullPatience:
 		return true, err
 	default:
+		w.lost = errors.Is(err, ErrMissing)
 		time.AfterFunc(jitter(w.delay), func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()

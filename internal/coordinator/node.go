@@ -175,7 +175,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, config *tls.Con
 // watch follows the replica's health. A node that cannot reach the log sends
 // its workers elsewhere, rather than leave them with orders that go stale.
 func (n *node) watch(ctx context.Context) error {
-	// A blob that no node has must not keep every node from serving the rest.
+	// A blob that only a silent node may have must not keep the others from serving the rest.
 	const blobPatience = time.Minute
 	// An election is no reason to move ten thousand workers.
 	const outOfTouchPatience = 2 * time.Second
@@ -196,7 +196,7 @@ func (n *node) watch(ctx context.Context) error {
 		if now := n.blobs.Missing(); now != missing || status.State == replica.Recovering {
 			missing, fetchedAt = now, time.Now()
 		}
-		if status.State != replica.Recovering && (missing == 0 || time.Since(fetchedAt) > blobPatience) {
+		if status.State != replica.Recovering && (!n.blobs.Fetching() || time.Since(fetchedAt) > blobPatience) {
 			n.log.Info("caught up", "applied", status.Applied, "missing_blobs", missing)
 			n.ready.Store(true)
 		}

@@ -19,7 +19,7 @@ func (s operator) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeRespo
 	resp := &pb.GetNodeResponse{
 		Node: uint32(s.cfg.Node), State: pb.NodeState_NODE_STATE_RECOVERING, Term: status.Term, Applied: status.Applied,
 		MissingBlobs: uint32(s.blobs.Missing()), Workers: uint32(s.attendees.size()),
-		CpuMs: uint64(cpuTime().Milliseconds()), MemoryBytes: memoryBytes(),
+		CpuMs: uint64(cpuTime().Milliseconds()), MemoryBytes: memoryBytes(), WaitingBecause: status.Because,
 	}
 	for _, node := range status.WaitingFor {
 		resp.WaitingFor = append(resp.WaitingFor, uint32(node))

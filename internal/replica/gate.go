@@ -83,11 +83,11 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 	case len(strangers) > 0:
 		return ruling{waitingFor: strangers, why: "they hold the data of another cluster, or of this one before a restore"}
 	case len(unexcused(silent)) > 0:
-		return ruling{waitingFor: unexcused(silent), why: "they may hold writes that this node lacks; start them, on an empty disk if need be, or override"}
+		return ruling{waitingFor: unexcused(silent), why: "they may hold writes that this node lacks; start them, on an empty disk if need be, or declare them lost"}
 	case len(silent) > nodes/2 || len(silent) > 0 && r.history == "":
 		return ruling{waitingFor: silent, why: "even an override needs a majority to be running, and some node to have data"}
 	case majorityLost && len(unexcused(empty)) > 0:
-		return ruling{waitingFor: empty, why: "a majority have lost their disks, and confirmed writes may be gone; bring one of those disks back, or override"}
+		return ruling{waitingFor: empty, why: "a majority have lost their disks, and confirmed writes may be gone; bring one of those disks back, or declare them lost"}
 	case r.history == "" && self != 1:
 		return ruling{waitingFor: []int{1}, why: "it founds a new cluster"}
 	}
@@ -113,7 +113,7 @@ func (r *Replica) passGate() error {
 				verdict = vouched
 			}
 		}
-		r.waitingFor.Store(&verdict.waitingFor)
+		r.ruling.Store(&verdict)
 		if verdict.waitingFor == nil {
 			r.enter(verdict)
 			return nil

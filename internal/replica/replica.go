@@ -86,14 +86,14 @@ type Replica struct {
 	windowFull wakeup
 	installing sync.Mutex // held while a snapshot comes in, or Raft starts or stops
 
-	floor      atomic.Pointer[floor] // nil until the gate has learnt it
-	waitingFor atomic.Pointer[[]int]
-	caughtUp   atomic.Bool
-	engine     atomic.Pointer[engine] // nil before the gate, and while a snapshot is installed
-	reign      atomic.Pointer[reign]
-	contact    contact
-	observed   wakeup // Raft's state or leader has changed
-	bereaved   wakeup // the leader may be gone
+	floor    atomic.Pointer[floor]  // nil until the gate has learnt it
+	ruling   atomic.Pointer[ruling] // the gate's latest
+	caughtUp atomic.Bool
+	engine   atomic.Pointer[engine] // nil before the gate, and while a snapshot is installed
+	reign    atomic.Pointer[reign]
+	contact  contact
+	observed wakeup // Raft's state or leader has changed
+	bereaved wakeup // the leader may be gone
 
 	commitGap  atomic.Int64 // a time.Duration
 	proposals  chan *proposal

@@ -32,6 +32,8 @@ type Status struct {
 	// WaitingFor lists the nodes that keep this one at the vote gate. They do not
 	// answer, or hold another cluster's data, or are a majority that lost their disks.
 	WaitingFor []int
+	// Because says which of these it is, for a person.
+	Because string
 }
 
 const maxLagEntries = 4096
@@ -47,8 +49,8 @@ type contact struct {
 func (r *Replica) Status() Status {
 	reign, applied := r.reign.Load(), r.disk.State.Applied()
 	s := Status{Leader: reign.leader, Term: reign.term, Applied: applied.Index}
-	if waiting := r.waitingFor.Load(); waiting != nil {
-		s.WaitingFor = *waiting
+	if ruling := r.ruling.Load(); ruling != nil {
+		s.WaitingFor, s.Because = ruling.waitingFor, ruling.why
 	}
 	switch {
 	case r.ctx.Err() != nil:

@@ -121,10 +121,12 @@ type GetNodeResponse struct {
 	// Workers connected to this node.
 	Workers uint32 `protobuf:"varint,7,opt,name=workers,proto3" json:"workers,omitempty"`
 	// The processor time that its process has used, and the memory that it holds.
-	CpuMs         uint64 `protobuf:"varint,8,opt,name=cpu_ms,json=cpuMs,proto3" json:"cpu_ms,omitempty"`
-	MemoryBytes   uint64 `protobuf:"varint,9,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CpuMs       uint64 `protobuf:"varint,8,opt,name=cpu_ms,json=cpuMs,proto3" json:"cpu_ms,omitempty"`
+	MemoryBytes uint64 `protobuf:"varint,9,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// Why it waits for the nodes in waiting_for.
+	WaitingBecause string `protobuf:"bytes,10,opt,name=waiting_because,json=waitingBecause,proto3" json:"waiting_because,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetNodeResponse) Reset() {
@@ -218,6 +220,13 @@ func (x *GetNodeResponse) GetMemoryBytes() uint64 {
 		return x.MemoryBytes
 	}
 	return 0
+}
+
+func (x *GetNodeResponse) GetWaitingBecause() string {
+	if x != nil {
+		return x.WaitingBecause
+	}
+	return ""
 }
 
 type BackupRequest struct {
@@ -1284,7 +1293,7 @@ var File_twinstep_v1_operator_proto protoreflect.FileDescriptor
 const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x1atwinstep/v1/operator.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/records.proto\"\x10\n" +
-	"\x0eGetNodeRequest\"\x9b\x02\n" +
+	"\x0eGetNodeRequest\"\xc4\x02\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.twinstep.v1.NodeStateR\x05state\x12\x12\n" +
@@ -1295,7 +1304,9 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\rmissing_blobs\x18\x06 \x01(\rR\fmissingBlobs\x12\x18\n" +
 	"\aworkers\x18\a \x01(\rR\aworkers\x12\x15\n" +
 	"\x06cpu_ms\x18\b \x01(\x04R\x05cpuMs\x12!\n" +
-	"\fmemory_bytes\x18\t \x01(\x04R\vmemoryBytes\"\x0f\n" +
+	"\fmemory_bytes\x18\t \x01(\x04R\vmemoryBytes\x12'\n" +
+	"\x0fwaiting_because\x18\n" +
+	" \x01(\tR\x0ewaitingBecause\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\xa2\x01\n" +
