@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/bundle"
 	"github.com/twinstep/twinstep/internal/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -81,7 +83,7 @@ func (d *Dispatcher) commonObstacle(jobs []*pb.Job) (reason string) {
 // obstacle puts the fleet through each test that a grant must pass, and names
 // the one that leaves a job too few owners.
 func (d *Dispatcher) obstacle(job *pb.Job) string {
-	var working, admitted, fitting bool
+	var working, hasBuild, admitted, fitting bool
 	online, able := map[string]bool{}, map[string]bool{}
 	runs := d.ledger.Needs(job).Runs
 	for _, m := range d.machines {
@@ -93,7 +95,8 @@ func (d *Dispatcher) obstacle(job *pb.Job) string {
 		if m.capacity.GetDraining() || !d.ledger.MayWork(w) {
 			continue
 		}
-		working, admitted = true, admitted || m.mayRun(w, job.Spec)
+		working, hasBuild = true, hasBuild || bundle.Runs(m.capacity.GetPlatforms(), job.Spec)
+		admitted = admitted || m.mayRun(w, job.Spec)
 		if !m.mayRun(w, job.Spec) || !m.couldFit(job) {
 			continue
 		}
@@ -109,6 +112,8 @@ func (d *Dispatcher) obstacle(job *pb.Job) string {
 		return "no machine is online"
 	case !working:
 		return "every machine that is online is draining or kept from work"
+	case !hasBuild:
+		return "no machine may run a build of its program, which is for " + strings.Join(job.Spec.Bundle.GetPlatforms(), ", ")
 	case !admitted:
 		return "no machine has passed the admission test for its program"
 	case !fitting:

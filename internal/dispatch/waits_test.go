@@ -21,6 +21,7 @@ func TestAWaitingBatchIsToldWhatHoldsItUp(t *testing.T) {
 		want    string
 		fleet   []online
 		program string // if not the one that machines are admitted for
+		bundle  *pb.Bundle
 		options *pb.BatchOptions
 		rival   *pb.BatchOptions // of a large batch beside it
 		run     bool             // machines finish what they are given
@@ -32,6 +33,7 @@ func TestAWaitingBatchIsToldWhatHoldsItUp(t *testing.T) {
 		{want: "only one owner is online", fleet: []online{{owner: "ada"}}, run: true},
 		{want: "only one owner has a machine that may run it", fleet: []online{{owner: "ada"}, {"bob", &pb.Capacity{Draining: true}}}},
 		{want: "every machine that is online is draining or kept from work", fleet: []online{{"ada", &pb.Capacity{Draining: true}}}},
+		{want: "no machine may run a build of its program, which is for plan9/arm", fleet: pair, bundle: &pb.Bundle{Platforms: []string{"plan9/arm"}}},
 		{want: "no machine has passed the admission test for its program", fleet: pair, program: "other"},
 		{want: "no machine has room for a job that needs 4.0 kB of memory and 810 B of disk", fleet: []online{{"ada", &pb.Capacity{MemoryBytes: 999}}}},
 		{want: "it is behind rival, which has a higher priority", fleet: pair, rival: &pb.BatchOptions{Priority: 1}},
@@ -44,6 +46,7 @@ func TestAWaitingBatchIsToldWhatHoldsItUp(t *testing.T) {
 			var specs []*pb.Spec
 			for i := range jobs {
 				spec := ledgertest.Spec(ledgertest.Lasting, uint16(i), 4)
+				spec.Bundle = c.bundle
 				if !c.run {
 					spec.StateBytes = 1000
 				}

@@ -33,7 +33,7 @@ func (a *api) handler() http.Handler {
 	mux := http.NewServeMux()
 	for name, call := range map[string]func(context.Context, url.Values) (any, error){
 		"batches": a.batches, "waits": a.waits, "jobs": a.jobs, "job": a.job, "verdicts": a.verdicts,
-		"owners": a.owners, "workers": a.workers, "nodes": a.nodes, "alarms": a.alarms,
+		"owners": a.owners, "workers": a.workers, "nodes": a.nodes, "alarms": a.alarms, "program": a.program,
 	} {
 		mux.HandleFunc("/api/"+name, func(w http.ResponseWriter, r *http.Request) {
 			ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
@@ -99,6 +99,16 @@ func (a *api) jobs(ctx context.Context, q url.Values) (any, error) {
 func (a *api) job(ctx context.Context, q url.Values) (any, error) {
 	story, err := a.cluster.Job(ctx, q.Get("batch"), q.Get("job"))
 	return record{story}, err
+}
+
+// program returns the name of the program with a digest, or "" if it has none.
+func (a *api) program(ctx context.Context, q url.Values) (any, error) {
+	for p, err := range a.cluster.Programs(ctx) {
+		if err != nil || base64.StdEncoding.EncodeToString(p.Digest) == q.Get("digest") {
+			return p.GetName(), err
+		}
+	}
+	return "", nil
 }
 
 func (a *api) verdicts(ctx context.Context, q url.Values) (any, error) {

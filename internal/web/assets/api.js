@@ -36,6 +36,13 @@ export async function get(name, query = {}) {
   return JSON.parse(text, (field, value) => (wide.test(field) && /^\d+$/.test(value) ? Number(value) : value));
 }
 
+const programNames = new Map();
+
+export async function programName(digest) {
+  if (!programNames.has(digest)) programNames.set(digest, await get("program", { digest }));
+  return programNames.get(digest);
+}
+
 export async function saveEvidence(verdict) {
   const link = document.createElement("a");
   link.href = URL.createObjectURL(await (await call("evidence", { verdict })).blob());

@@ -162,6 +162,7 @@ test("the fleet leads from an owner to the machine to pull, and to a job's timel
   await inspect("worker");
   await page.getByRole("link", { name: /^m0/ }).first().click();
   await see("Dispute 1");
+  await see(/^ocean/);
   await inspect("job");
   await follow("Dispute 1");
   await see("Round 1");

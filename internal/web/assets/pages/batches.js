@@ -112,7 +112,9 @@ export async function batch(query) {
   const [{ all: [b] }, found] = await Promise.all([find({ batch: query.batch }), get("jobs", query)]);
   const key = (tone, n, label) => h("span.key", { tone }, h("strong", number(n)), ` ${label}`);
   return [
-    heading([link("batches", {}, "Batches")], b.name, badge(state(b)), b.options?.priority ? h("span.note", `priority ${b.options.priority}`) : ""),
+    heading([link("batches", {}, "Batches")], b.name, badge(state(b)),
+      Boolean(b.options?.priority) && h("span.note", `priority ${b.options.priority}`),
+      b.droppedMs > 0 && h("span.note", `outputs dropped at ${clock(b.droppedMs)}`)),
     h("", standing(b)),
     tiles(
       ["Ended", share(b), `${number(ended(b))} of ${count(b.jobs, "job")}`],

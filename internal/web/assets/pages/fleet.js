@@ -1,6 +1,6 @@
 // The fleet by owner, one owner's machines, and one machine.
 
-import { get, Refusal } from "../api.js";
+import { get, programName, Refusal } from "../api.js";
 import { h } from "../dom.js";
 import { badge, card, facts, figure, finder, heading, link, notice, pager, table, tiles, toneOf } from "../parts.js";
 import { clock, count, hex, number } from "../words.js";
@@ -75,7 +75,9 @@ export async function worker(query) {
   const [found, verdicts] = await Promise.all([get("workers", { worker: query.worker }), get("verdicts", query)]);
   if (found.workers.length !== 1) throw new Refusal(404, "there is no such machine");
   const [{ worker, state, slots, running }] = found.workers;
-  const admission = (a) => h("", h("code", hex(a.program).slice(0, 12)), " ", a.passesNeeded ? `must pass ${count(a.passesNeeded, "test")}` : "admitted");
+  const admissions = await Promise.all(worker.admissions.map(async (a) => h("",
+    await programName(a.program), " ", h("code.note", hex(a.program).slice(0, 12)), " ",
+    a.passesNeeded ? `must pass ${count(a.passesNeeded, "test")}` : "admitted")));
   return [
     heading([link("fleet", {}, "Fleet"), link("owner", { owner: worker.owner }, worker.owner)], worker.name, badge(state)),
     h("", meanings[state] && notice(toneOf(state), `This machine is ${state === "probation" ? "on probation" : state}.`, meanings[state])),
@@ -88,6 +90,6 @@ export async function worker(query) {
     card("The machine", "", facts(
       ["Now", slots ? `${count(slots, "slot")}, with ${count(running, "attempt")} in hand` : "offline"],
       ["Enrolled", clock(worker.enrolledMs), worker.trusted && ", and trusted for replays"],
-      ["Programs", worker.admissions.length > 0 ? worker.admissions.map(admission) : "none tested yet"])),
+      ["Programs", admissions.length > 0 ? admissions : "none tested yet"])),
   ];
 }

@@ -1,6 +1,6 @@
 // One job: its attempts and disputes on a timeline.
 
-import { get } from "../api.js";
+import { get, programName } from "../api.js";
 import { h } from "../dom.js";
 import { badge, card, facts, heading, link, notice, toneOf } from "../parts.js";
 import { clock, count, duration, hex, number, percent, sentence, text, word } from "../words.js";
@@ -96,7 +96,7 @@ export async function job(query) {
       h(".keys", h("span.key.plain.queued", "queued on the machine"), h("span.key.plain", "running")), timeline(story, query)),
     story.verdicts.length > 0 && card("Verdicts", "", verdictTable(story.verdicts)),
     card("The run", "", facts(
-      ["Program", h("code", hex(job.spec.program))],
+      ["Program", await programName(job.spec.program), h(".note", h("code", hex(job.spec.program)))],
       ["Steps", number(job.spec.steps), h("span.note", ` over states of ${count(job.spec.stateBytes, "byte")}`)],
       ["Input", input.inline && input.size <= maxInputShown ? h("code", text(input.inline)) : digest(input)],
       job.result?.output && ["Output", digest(job.result.output)])),
