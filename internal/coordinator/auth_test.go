@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -59,7 +60,7 @@ func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
 
 	// The names say what is expected, so that the rules are not their own witness.
 	reads := func(method string) bool {
-		return (strings.HasPrefix(method, "Get") || strings.HasPrefix(method, "List")) && method != "ListTokens"
+		return regexp.MustCompile("^(Get|List|Find)").MatchString(method) && method != "ListTokens"
 	}
 	nothing := func(string, string) bool { return false }
 	for name, c := range map[string]struct {
@@ -74,9 +75,9 @@ func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
 		"a certificate":    {r.puppet("south").web, func(_, m string) bool { return m == "Attend" }},
 		"a reader":         {with(r.token(pb.Role_ROLE_READER, "r", 0)), func(s, m string) bool { return s != "PeerService" && reads(m) }},
 		"a submitter": {with(r.token(pb.Role_ROLE_SUBMITTER, "s", 0)), func(s, m string) bool {
-			return s == "LabService" || s == "OperatorService" && reads(m)
+			return s == "LabService" || s != "PeerService" && reads(m)
 		}},
-		"an operator": {with(r.admin), func(s, _ string) bool { return s == "LabService" || s == "OperatorService" }},
+		"an operator": {with(r.admin), func(s, _ string) bool { return s != "FleetService" && s != "PeerService" }},
 	} {
 		for _, path := range procedures() {
 			service, method, _ := strings.Cut(path[strings.LastIndex(path, ".")+1:], "/")
