@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -157,4 +158,25 @@ func TestAWorkerReadsNoOthersBlobsAndUploadsOnlyWhatItIsAsked(t *testing.T) {
 	refused("a join token's download", blob.Download(r.ctx, r.web(&cheat.token, nil), r.url(), state, size, &got))
 	refused("a stranger's download", blob.Download(r.ctx, r.web(nil, nil), r.url(), state, size, &got))
 	must(0, blob.Download(r.ctx, r.web(&r.admin, nil), r.url(), state, size, &got))
+}
+
+func TestAWorkerThatFloodsIsSlowedEvenIfItDialsAgain(t *testing.T) {
+	r := newRig(t, 1)
+	p := r.puppet("rogue")
+	must(p.say(&pb.Report{}))
+	// Each costs 17 reports, so these are a second's allowance over the burst.
+	flood := &pb.Report{Failures: []*pb.Failure{{Error: string(make([]byte, 1<<20))}}}
+	began := time.Now()
+	for sent := 0; sent < 60; {
+		_, err := p.say(flood)
+		if err == nil {
+			sent++
+		}
+		if err != nil || sent%5 == 0 {
+			p.dial()
+		}
+	}
+	if took := time.Since(began); took < 900*time.Millisecond {
+		t.Errorf("the node took in 60 MiB in %v", took)
+	}
 }
