@@ -68,8 +68,11 @@ func (e *examiner) examine(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *
 	if w.Owner == ledger.Referee || !l.MayWork(w) {
 		return next
 	}
+	// In a fixed order, a machine that fails two or three tests of the stock might
+	// never pass enough in a row.
+	first := int(rand.NewPCG(uint64(w.Id), uint64(e.sat)).Uint64() >> 40)
 	for i := range tests {
-		test := &tests[(i+e.sat+int(w.Id))%len(tests)]
+		test := &tests[(first+i)%len(tests)]
 		if !room.ToRun(test.Probe.Spec).Within(c) {
 			continue
 		}

@@ -118,7 +118,7 @@ func TestBenchingGoesByDriftRate(t *testing.T) {
 	for _, c := range []struct {
 		rate         float64
 		fewest, most int // runs for each time that it is benched
-	}{{0.005, runs, runs}, {0.2, 40, runs}, {0.7, 1, 15}, {1, 1, 6}} {
+	}{{0.2, runs, runs}, {0.7, 1, 30}, {1, 1, 11}} {
 		y := newYard(t)
 		w := y.join("north", "drifter", Player{Kind: Drift, Step: -1, Spares: 1 - c.rate})
 		partner, third := y.join("south", "s", truthful), y.join("east", "e", truthful)

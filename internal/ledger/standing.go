@@ -35,7 +35,7 @@ const (
 // A machine's drift rate is a moving average over about this many runs. Past
 // one half it is benched, until it has passed this many tests in a row.
 const (
-	driftWindow       = 8
+	driftWindow       = 16
 	passesAfterBench  = 3
 	benchedDriftMilli = 500
 )
@@ -99,7 +99,9 @@ func (t *tx) tested(c *ledgerpb.Tested) {
 	case a.PassesNeeded == 1:
 		a.PassesNeeded, a.Failures, a.DriftMilli = 0, 0, a.DriftMilli/2
 	case a.PassesNeeded > 1:
+		// The wait between tests grows only for a machine that fails most of them.
 		a.PassesNeeded--
+		a.Failures -= min(a.Failures, 1)
 	}
 	t.dirtyWorkers.add(w)
 }

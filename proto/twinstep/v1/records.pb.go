@@ -1655,7 +1655,7 @@ type Admission struct {
 	Program []byte                 `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
 	// Its runs count once this is zero.
 	PassesNeeded uint32 `protobuf:"varint,2,opt,name=passes_needed,json=passesNeeded,proto3" json:"passes_needed,omitempty"`
-	// Tests failed since it was last admitted.
+	// Tests failed, less those passed, since it was last admitted.
 	Failures uint32 `protobuf:"varint,3,opt,name=failures,proto3" json:"failures,omitempty"`
 	TestedMs int64  `protobuf:"varint,4,opt,name=tested_ms,json=testedMs,proto3" json:"tested_ms,omitempty"`
 	// The share of its recent runs that drifted, in thousandths.
