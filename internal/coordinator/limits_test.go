@@ -44,9 +44,9 @@ func TestATokenMayUploadOnlySoMuchThatNoJobNames(t *testing.T) {
 	upload := func(n int) bool {
 		return account.mayUpload(digestNumber(n), maxInputBytes, now, func(d blob.Digest) bool { return int(d[0]) < used })
 	}
-	for n := range inputs {
-		if !upload(n) || !upload(n) {
-			t.Fatalf("input %d was refused", n)
+	for try := range 2 * inputs {
+		if !upload(try / 2) {
+			t.Fatalf("input %d was refused", try/2)
 		}
 	}
 	if now = now.Add(time.Minute); upload(inputs) {
