@@ -51,7 +51,7 @@ func (n *node) setTests(ctx context.Context) {
 				return same(t) && room.MemoryBytes(t.Probe.Spec) <= room.MemoryBytes(spec)
 			})
 			stock := len(tests) - len(slices.DeleteFunc(slices.Clone(tests), same))
-			dear := room.MemoryBytes(spec) > maxMediumBytes // and so one will do
+			dear := room.DataBytes(spec) > maxMediumBytes // and so one will do
 			if !smaller && (dear || stock == testsPerProgram && !refresh) {
 				continue
 			}

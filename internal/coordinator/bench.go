@@ -11,7 +11,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Jobs are told apart by the memory that they take, as package room counts it.
+// Jobs are told apart by the memory that their data take, as package room counts it.
 const (
 	maxSmallBytes  = 256 << 10
 	maxMediumBytes = 32 << 20
@@ -32,7 +32,7 @@ func newBench() bench {
 func halfOf(cores int64) int64 { return (cores + 1) / 2 }
 
 func (b bench) enter(ctx context.Context, spec *pb.Spec) (leave func(), err error) {
-	memory := int64(room.MemoryBytes(spec))
+	memory := int64(room.DataBytes(spec))
 	if memory <= maxMediumBytes {
 		line := b.medium
 		if memory <= maxSmallBytes {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -68,8 +69,13 @@ func (s *server) finish(results [][]byte, err error) {
 		s.send(f.kind, []byte(f.text))
 		return
 	}
-	for _, r := range results {
-		s.queue(field, r)
+	for i := range results {
+		s.queue(field, results[i])
+		// The parent has this state now, and is about to make room for the next.
+		if len(results[i]) > maxKeptBytes {
+			results[i] = nil
+			debug.FreeOSMemory()
+		}
 	}
 	s.send(done, nil)
 }

@@ -40,8 +40,17 @@ func ToRun(spec *pb.Spec) Room {
 
 // MemoryBytes returns the memory of [ToRun].
 func MemoryBytes(spec *pb.Spec) uint64 {
-	program := min(spec.GetBundle().GetMemoryBytes(), mostBytes) // the most that it may use for itself
-	return statesPerSlot*min(spec.GetStateBytes(), mostBytes/statesPerSlot) + min(spec.GetInput().GetSize(), mostBytes) + program
+	return DataBytes(spec) + min(spec.GetBundle().GetMemoryBytes(), mostBytes)
+}
+
+// DataBytes returns the part of that which is sure to be used: the states and
+// the input, without what the program is allowed for itself.
+func DataBytes(spec *pb.Spec) uint64 {
+	inputs := uint64(1)
+	if spec.GetBundle() != nil {
+		inputs = 3 // in the worker, in its child, and in the program's own memory
+	}
+	return statesPerSlot*min(spec.GetStateBytes(), mostBytes/statesPerSlot) + inputs*min(spec.GetInput().GetSize(), mostBytes/inputs)
 }
 
 // Plus returns the two together.

@@ -38,7 +38,7 @@ func (cfg *Config) diskForCache() int64 {
 // makeRoom returns the last large job's memory before the next takes its own.
 // Left alone, the collector lets garbage grow to the size of what is in use.
 func makeRoom(spec *pb.Spec) {
-	if room.MemoryBytes(spec) >= largeJobBytes {
+	if room.DataBytes(spec) >= largeJobBytes {
 		debug.FreeOSMemory()
 	}
 }
