@@ -49,6 +49,25 @@ func TestALongRunIsNotRacedOnTheStrengthOfAnotherBatchsPace(t *testing.T) {
 	wantUndisturbed(t, s.Job(long))
 }
 
+func TestALongRunIsNotRacedForASlowStart(t *testing.T) {
+	s := newShift(t, manyJobs("night", 20))
+	a, b := s.hire(1), s.hire(1)
+	s.pass(5 * time.Second)
+	long := s.submitLong()
+	s.plod(a)
+	s.plod(b)
+	steady, began := s.stalling[b], s.beats
+	s.stalling[b] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+		if steady(p, held); len(p.Progress) > 0 && s.beats > began+10 {
+			p.Progress[0].RunUs += 5e6 // to load the program, say
+		}
+	}
+	s.pass(2 * time.Second)
+	s.hire(3)
+	s.pass(time.Minute)
+	wantUndisturbed(t, s.Job(long))
+}
+
 func TestANewLeaderDoesNotMoveARunThatItHasYetToHearOf(t *testing.T) {
 	s := newShift(t, manyJobs("night", 0))
 	long := s.submitLong()

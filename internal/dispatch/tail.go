@@ -102,7 +102,9 @@ func (d *Dispatcher) mayOvertake(q *queue, h ledger.Held, wait time.Duration) bo
 	if !known && !seen {
 		ours = d.patience.Progress + handling(spec) // its first step may just be long
 	}
-	return w.due-d.now >= 2*(wait+ours)+worthRacing
+	// A slow start, or a report just before a step ends, says little of the rest.
+	const watchedShare = 16
+	return max(w.ran, d.now-w.began) >= ours/watchedShare && w.due-d.now >= 2*(wait+ours)+worthRacing
 }
 
 // waitAt returns how long a job of q would wait at m if it went ahead of other
