@@ -3,6 +3,12 @@ package sim
 import (
 	"maps"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/ledger/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // weather is what goes wrong in one night.
@@ -40,6 +46,7 @@ var faults = []fault{
 	{"workers cut off", false, func(w *world) { pick(w, w.workers...).cutUntil = w.now + w.outage() }},
 	{"disks filled", false, func(w *world) { pick(w, w.workers...).fullUntil = w.now + w.outage() }},
 	{"workers drained", false, (*world).drainWorker},
+	{"measures taken", false, (*world).meddle},
 }
 
 // forecast draws the weather, and schedules its faults.
@@ -47,7 +54,7 @@ func (w *world) forecast() {
 	w.weather = weather{
 		lasts:          pick(w, 3*time.Second, 8*time.Second, 20*time.Second),
 		latency:        pick(w, time.Millisecond, 10*time.Millisecond, 80*time.Millisecond),
-		logLatency:     pick(w, 2*time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
+		logLatency:     pick(w, 2*time.Millisecond, 10*time.Millisecond, 60*time.Millisecond, 200*time.Millisecond),
 		skew:           pick(w, 0, 0, 5*time.Second, 24*time.Hour),
 		loss:           pick(w, 0, 0.05, 0.2),
 		echo:           pick(w, 0, 0.1),
@@ -147,4 +154,33 @@ func (w *world) drainWorker() {
 	if worker := pick(w, w.workers...); worker.up {
 		worker.ending(0, worker.agenda.Drain)
 	}
+}
+
+// meddle has the operator take a measure on an honest machine, and undo it later.
+func (w *world) meddle() {
+	machine := w.workers[w.rand.IntN(2)]
+	record := w.log.ledger.WorkerNamed(machine.owner, machine.name)
+	if record == nil {
+		return
+	}
+	measure := func(m pb.Measure) proto.Message {
+		return &ledgerpb.TakeMeasure{Worker: record.Id, Measure: m, Key: record.Key}
+	}
+	steps := pick(w,
+		[2]proto.Message{measure(pb.Measure_MEASURE_DRAIN), measure(pb.Measure_MEASURE_REINSTATE)},
+		[2]proto.Message{measure(pb.Measure_MEASURE_QUARANTINE), measure(pb.Measure_MEASURE_REINSTATE)},
+		[2]proto.Message{measure(pb.Measure_MEASURE_TRUST), measure(pb.Measure_MEASURE_UNTRUST)},
+		[2]proto.Message{&ledgerpb.SetOwner{Name: record.Owner, Suspended: new(true)}, &ledgerpb.SetOwner{Name: record.Owner, Suspended: new(false)}},
+	)
+	do := func(step proto.Message) bool {
+		return w.log.append(&ledgerpb.Proposal{Commands: []*ledgerpb.Command{ledgertest.Command(step)}})
+	}
+	var undo func()
+	undo = func() {
+		if !do(steps[1]) {
+			w.after(time.Second, undo)
+		}
+	}
+	do(steps[0])
+	w.after(w.outage(), undo)
 }

@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// Each bug is one replacement in one file of the real code.
+var plantedBugs = []struct{ name, file, right, wrong string }{
+	{
+		"accept the dispute's winner", "ledger/rules.go",
+		"if len(vouchers) < 2 || len(ownersOf(vouchers)) < 2 ||",
+		"if len(vouchers) == 0 || len(ownersOf(vouchers)) < 2 && len(job.Disputes) == 0 ||",
+	},
+	{
+		"accept over an unrefuted attempt", "ledger/rules.go",
+		"} else if differ(first, a) {\n\t\t\treturn nil",
+		"} else if differ(first, a) {\n\t\t\tif len(vouchers) < 2 {\n\t\t\t\tfirst, vouchers = a, []*pb.Attempt{a}\n\t\t\t}\n\t\t\tcontinue",
+	},
+	{
+		"skip the fence on attempts", "ledger/attempt.go",
+		"return h, ok && h.State == Granted", "return h, ok",
+	},
+	{
+		"skip the fence on rounds", "ledger/dispute.go",
+		"Awaited(h.Attempt) && h.Serial == serial", "Awaited(h.Attempt)",
+	},
+	{
+		"skip the fence on leaders", "ledger/ledger.go",
+		"term != 0 && term != e.Term", "term != 0 && term > e.Term",
+	},
+	{
+		"blame on timeout", "ledger/dispute.go",
+		"t.reconsider(h.Job)\n\t\tt.fallSilent(h)",
+		"t.reconsider(h.Job)\n\t\tt.fallSilent(h)\n\t\tt.convict(t.Worker(h.Worker))",
+	},
+	{
+		"free a trace early, on the node", "desk/orders.go",
+		"orders.Keep = append(orders.Keep, h.Id)",
+		"if h.Job.Result == nil {\n\t\t\torders.Keep = append(orders.Keep, h.Id)\n\t\t}",
+	},
+	{
+		"free a trace early, on the worker", "worker/agenda/attempts.go",
+		"over := !t.mentioned && t.id < o.Horizon", "over := !t.mentioned",
+	},
+	{
+		"apply a verdict twice", "ledger/dispute.go",
+		"committed(a) && a.Verdict == 0 && !a.Silent", "committed(a) && !a.Silent",
+	},
+	{
+		"let a backup agree with its straggler", "ledger/attempt.go",
+		"other.State == Granted && Race(other) == Race(h.Attempt)", "false",
+	},
+	{
+		"forget on restart that a job is open", "ledger/attempt.go",
+		"t.store.Set(openJobs.key().job(id), nil)", "",
+	},
+}
+
+// A simulator that cannot fail shows nothing. This builds it again with each bug
+// laid over the source, and expects the seeds of an ordinary run to find it.
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if os.Getenv("TWINSTEP_THOROUGH") != "1" {
+		t.Skip("it compiles the simulator once for each bug; set TWINSTEP_THOROUGH=1")
+	}
+	findings := regexp.MustCompile(`(\d+ of \d+ seeds failed)(?s:.*?)(seed \d+: .*)`)
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			out, _ := exec.Command("go", "test", "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-run", "Night", ".").CombinedOutput()
+			found := findings.FindSubmatch(out)
+			if found == nil {
+				t.Fatalf("it was not caught:\n%s", out)
+			}
+			t.Logf("%s, first %s", found[1], found[2])
+		})
+	}
+}
+
+// overlay returns a file for the go command's -overlay flag that makes one replacement.
+func overlay(t *testing.T, file, right, wrong string) string {
+	original, _ := filepath.Abs(filepath.Join("..", file))
+	source, err := os.ReadFile(original)
+	if err != nil || strings.Count(string(source), right) != 1 {
+		t.Fatalf("%s no longer has %q just once (%v)", file, right, err)
+	}
+	planted, index := filepath.Join(t.TempDir(), "planted.go"), filepath.Join(t.TempDir(), "overlay.json")
+	replacements, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: planted}})
+	for name, data := range map[string][]byte{planted: []byte(strings.Replace(string(source), right, wrong, 1)), index: replacements} {
+		if err := os.WriteFile(name, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return index
+}
