@@ -227,19 +227,19 @@ func (d *Dispatcher) suits(m *machine, w *ledger.Worker) func(waiting) bool {
 	}
 }
 
-// strikes says how far back in line w is for a job that has timed out. Those that
-// have had their turn go behind the rest, the latest last.
+// strikes says how far back in line w is for a job that has timed out or
+// failed a check. Those that have had their turn go behind the rest, the latest last.
 func strikes(job *pb.Job, w *ledger.Worker) (n int) {
-	timeouts := 0
+	setbacks := 0
 	for _, a := range job.Attempts {
-		if !timedOut(a) {
+		if !timedOut(a) && !a.CheckFailed {
 			continue
 		}
-		if timeouts++; a.Worker == w.Id {
-			n = timeouts
+		if setbacks++; a.Worker == w.Id {
+			n = setbacks
 		}
 	}
-	if timeouts > 0 && w.Suspect() {
+	if setbacks > 0 && w.Suspect() {
 		n++
 	}
 	return n

@@ -55,8 +55,11 @@ func (t *tx) openDisputes(job *pb.Job) {
 		if !available(a) || !stands(job, a) {
 			continue
 		}
+		// Those that are refuted already can wait. They decide nothing, and a
+		// supply of them could keep two standing roots from ever meeting.
+		contested := opposed(job, a)
 		for _, b := range job.Attempts {
-			if available(b) && differ(a, b) {
+			if available(b) && differ(a, b) && (stands(job, b) || !contested || job.Result != nil) {
 				d := &pb.Dispute{Left: a.Id, Right: b.Id, State: pb.DisputeState_DISPUTE_STATE_OPEN}
 				job.Disputes = append(job.Disputes, d)
 				t.countDisputes(job, +1)

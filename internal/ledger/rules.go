@@ -110,9 +110,12 @@ func awaitsReplay(job *pb.Job) bool {
 
 // deadlocked reports whether a stands, will not defend itself, and is opposed.
 func deadlocked(job *pb.Job, a *pb.Attempt) bool {
-	return a.Silent && stands(job, a) && slices.ContainsFunc(job.Attempts, func(b *pb.Attempt) bool {
-		return stands(job, b) && differ(a, b)
-	})
+	return a.Silent && stands(job, a) && opposed(job, a)
+}
+
+// opposed reports whether a root other than a's stands.
+func opposed(job *pb.Job, a *pb.Attempt) bool {
+	return slices.ContainsFunc(job.Attempts, func(b *pb.Attempt) bool { return differ(a, b) && stands(job, b) })
 }
 
 // A Need is the attempts that a job lacks.

@@ -12,6 +12,9 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
+// maxEntries is dozens of times what a night takes.
+const maxEntries = 5000
+
 // The log stands in for Raft. Its own ledger never lags and never restarts, and
 // is the one that the auditor watches.
 type log struct {
@@ -79,6 +82,9 @@ func (l *log) append(p *ledgerpb.Proposal) bool {
 		}
 	}
 	l.fail(l.auditor.Check(l.ledger, l.store, changes))
+	if len(l.entries) == maxEntries {
+		l.fail(errors.New("the log grows, and the night does not end"))
+	}
 	l.checkTests(p)
 	l.checkPatience(changes)
 	l.checkPairs(changes)
