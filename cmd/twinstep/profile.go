@@ -1,0 +1,87 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinstep/twinstep/client"
+)
+
+func init() { register(forOperator, profileCommand) }
+
+func profileCommand(a *app) *cobra.Command {
+	var (
+		node int
+		over time.Duration
+		path string
+	)
+	kinds := []string{"cpu", "heap", "allocs", "goroutine", "trace"}
+	command := &cobra.Command{
+		Use:   "profile [KIND]",
+		Short: "Save a profile of a running node",
+		Long: `Saves one of a node's Go profiles: cpu (the default), heap, allocs, goroutine or
+trace. With --node it needs no leader, so it works on a cluster in trouble.`,
+		Example: `  twinstep profile --for 30s && go tool pprof -top node-1-cpu.prof
+  twinstep profile heap --node 2 --out heap.prof`,
+		Args:      arguments("[KIND]"),
+		ValidArgs: kinds,
+	}
+	command.Flags().IntVar(&node, "node", 0, "profile the node of this `NUMBER` (default the leader)")
+	command.Flags().DurationVar(&over, "for", 10*time.Second, "watch this long, for cpu and trace")
+	command.Flags().StringVar(&path, "out", "", "save it as `FILE` (default node-NUMBER-KIND.prof)")
+
+	return a.remote(command, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		kind := cmp.Or(optional(args), "cpu")
+		switch {
+		case !slices.Contains(kinds, kind):
+			return badInput(fmt.Errorf("KIND is one of %s, not %q", strings.Join(kinds, ", "), kind))
+		case over < time.Second:
+			return badInput(errors.New("--for must be at least 1s"))
+		case node == 0:
+			if node, err = findLeader(ctx, c); err != nil {
+				return err
+			}
+		}
+		name, tool := kind, "pprof"
+		switch kind {
+		case "cpu":
+			name = "profile"
+		case "trace":
+			tool = "trace"
+		default:
+			over = 0
+		}
+		if over > 0 {
+			note("Watching node %d for %v.", node, over)
+		}
+		data, err := c.Profile(ctx, node, name, over)
+		if err != nil {
+			return err
+		}
+		path = cmp.Or(path, fmt.Sprintf("node-%d-%s.prof", node, kind))
+		if err := os.WriteFile(path, data, 0o666); err != nil {
+			return err
+		}
+		a.line("Saved. Read it with `go tool %s %s`.", tool, path)
+		return nil
+	})
+}
+
+func findLeader(ctx context.Context, c *client.Client) (node int, err error) {
+	for _, n := range c.Nodes(ctx) {
+		if nodeState(n) == "leader" {
+			return n.Number, nil
+		} else if errors.Is(n.Err, client.ErrDenied) {
+			err = n.Err
+		}
+	}
+	return 0, cmp.Or[error](err, exit{errors.New("no node leads"), exitFailed, "Choose one with --node. `twinstep cluster status` shows which are up."})
+}

@@ -1,0 +1,97 @@
+package batchfile
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math/big"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	// As in a shell, braces are special only around a list or a range. That
+	// leaves alone those of an input in JSON.
+	axisPattern   = regexp.MustCompile(`\{[^{}\s"':]*(,|\.\.)[^{}\s"':]*\}`)
+	labelPattern  = regexp.MustCompile(`(\w+)["']?\s*[=:]\s*["']?$`)
+	numberPattern = regexp.MustCompile(`^-?\d{1,30}(\.\d{1,30})?$`)
+)
+
+// An axis is one parameter of a sweep.
+type axis struct {
+	before string // the template's text since the last axis
+	label  string // what the parameter is called there, and "=", or nothing
+	values []string
+}
+
+// Sweep yields a name and an input for every combination of the values in a
+// template such as "seed={1..100} wind={50,100}". The last varies fastest.
+func Sweep(template string) (iter.Seq2[string, string], error) {
+	var axes []axis
+	jobs, end := 1, 0
+	for _, at := range axisPattern.FindAllStringIndex(template, -1) {
+		values, err := expand(template[at[0]+1 : at[1]-1])
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", template[at[0]:at[1]], err)
+		}
+		if len(values) > MaxJobs/jobs {
+			return nil, fmt.Errorf("a batch holds at most %d jobs: split the sweep into several", MaxJobs)
+		}
+		a := axis{before: template[end:at[0]], values: values}
+		if label := labelPattern.FindStringSubmatch(a.before); label != nil {
+			a.label = label[1] + "="
+		}
+		axes, jobs, end = append(axes, a), jobs*len(values), at[1]
+	}
+	if len(axes) == 0 {
+		return nil, errors.New("the input has nothing to vary: write a range as {1..100}, or a list as {50,100} with no spaces")
+	}
+	return func(yield func(name, input string) bool) {
+		names, parts := make([]string, len(axes)), make([]string, len(axes))
+		for job := range jobs {
+			for i, a := range slices.Backward(axes) {
+				value := a.values[job%len(a.values)]
+				names[i], parts[i], job = a.label+value, a.before+value, job/len(a.values)
+			}
+			if !yield(strings.Join(names, ","), strings.Join(parts, "")+template[end:]) {
+				return
+			}
+		}
+	}, nil
+}
+
+// expand returns the values of "a,b,c", "first..last" or "first..last..step".
+func expand(text string) ([]string, error) {
+	if !strings.Contains(text, "..") {
+		values := strings.Split(text, ",")
+		if slices.Contains(values, "") || len(slices.Compact(slices.Sorted(slices.Values(values)))) < len(values) {
+			return nil, errors.New("a value is empty or repeated")
+		}
+		return values, nil
+	}
+	words := strings.Split(text, "..")
+	if len(words) > 3 || slices.ContainsFunc(words, func(w string) bool { return !numberPattern.MatchString(w) }) {
+		return nil, errors.New("a range is {FIRST..LAST} or {FIRST..LAST..STEP}, in decimal numbers")
+	}
+	// Exact fractions, because in binary 0.1 + 0.2 would overshoot 0.3.
+	first, last, step, decimals := new(big.Rat), new(big.Rat), big.NewRat(1, 1), 0
+	for i, word := range words {
+		whole, fraction, _ := strings.Cut(word, ".")
+		[]*big.Rat{first, last, step}[i].SetString(whole + "." + fraction)
+		decimals = max(decimals, len(fraction))
+	}
+	if step.Sign() <= 0 || first.Cmp(last) > 0 {
+		return nil, errors.New("a range goes upwards, by a step above 0")
+	}
+	padded := len(words[0]) > 1 && words[0][0] == '0' && decimals == 0
+	var values []string
+	for v := first; v.Cmp(last) <= 0 && len(values) <= MaxJobs; v.Add(v, step) {
+		value := v.FloatString(decimals)
+		if padded {
+			value = strings.Repeat("0", max(0, len(words[0])-len(value))) + value
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}
