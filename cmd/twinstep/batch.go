@@ -58,18 +58,23 @@ the program reads. "input_file" names a file instead, relative to the batch file
 		}
 		options.DeadlineAfterMs = deadline.Milliseconds()
 		b, err := submitFile(ctx, c, args[0], name, &options)
-		switch {
-		case err != nil:
+		if err != nil {
 			return withHint(err, client.ErrExists, "Choose another name for --batch, or see `twinstep status %s`.", name)
-		case wait:
-			note("Submitted %s as %s. They carry on if you stop waiting.", count(b.Jobs, "job"), name)
-			return a.wait(ctx, command, c, b)
-		case a.json:
-			return batchView.print(a, these(b))
 		}
-		a.line("Submitted %s as %s. Follow it with `twinstep wait %[2]s`.", count(b.Jobs, "job"), name)
-		return nil
+		return a.submitted(ctx, command, c, b, wait)
 	})
+}
+
+func (a *app) submitted(ctx context.Context, command *cobra.Command, c *client.Client, b *pb.Batch, wait bool) error {
+	switch {
+	case wait:
+		note("Submitted %s as %s. The batch carries on if you stop waiting.", count(b.Jobs, "job"), b.Name)
+		return a.wait(ctx, command, c, b)
+	case a.json:
+		return batchView.print(a, these(b))
+	}
+	a.line("Submitted %s as %s. Follow it with `twinstep wait %[2]s`.", count(b.Jobs, "job"), b.Name)
+	return nil
 }
 
 func submitFile(ctx context.Context, c *client.Client, path, name string, options *pb.BatchOptions) (*pb.Batch, error) {
@@ -166,7 +171,7 @@ func (a *app) wait(ctx context.Context, command *cobra.Command, c *client.Client
 	}
 	if err == nil && b.Accepted < b.Jobs {
 		return exit{fmt.Errorf("%d of %s not accepted", b.Jobs-b.Accepted, count(b.Jobs, "job")), exitNotAccepted,
-			fmt.Sprintf("`twinstep results %s` gives the reason for each.", b.Name)}
+			fmt.Sprintf("`twinstep results %s` gives the reason for each, and `twinstep retry %[1]s` runs them again.", b.Name)}
 	}
 	return err
 }

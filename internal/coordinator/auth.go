@@ -41,6 +41,7 @@ var (
 var rules = map[string]rule{
 	api.LabServiceSubmitProcedure:       maySubmit,
 	api.LabServiceCancelProcedure:       maySubmit,
+	api.LabServiceRetryProcedure:        maySubmit,
 	api.LabServiceListBatchesProcedure:  mayRead,
 	api.LabServiceListResultsProcedure:  mayRead,
 	api.LabServiceListVerdictsProcedure: mayRead,
@@ -123,7 +124,7 @@ func (n *node) admit(r *http.Request, rule rule) (caller, error) {
 		}
 		return caller{}, connect.NewError(connect.CodeUnauthenticated, errors.New("this call needs another certificate"))
 	}
-	secret, err := identity.ParseSecret(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer "))
+	secret, err := bearerSecret(r)
 	if err != nil {
 		return caller{}, connect.NewError(connect.CodeUnauthenticated, errors.New("this call needs a token"))
 	}
@@ -149,6 +150,16 @@ func (n *node) admit(r *http.Request, rule rule) (caller, error) {
 		return caller{token: token}, nil
 	}
 	return caller{}, connect.NewError(connect.CodeUnauthenticated, err)
+}
+
+// bearerSecret also takes a whole token, since curl and Prometheus cannot open one.
+func bearerSecret(r *http.Request) (identity.Secret, error) {
+	word := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+	if secret, err := identity.ParseSecret(word); err == nil {
+		return secret, nil
+	}
+	token, err := identity.ParseToken(word)
+	return token.Secret, err
 }
 
 func (n *node) token(secret identity.Secret) (token *pb.Token) {

@@ -32,21 +32,26 @@ func (s lab) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.SubmitRespo
 	if err != nil {
 		return nil, err
 	}
-	header := describe(req, jobs)
-	batch := s.batch(req.Batch)
+	batch, err := s.enter(ctx, describe(req, jobs), jobs)
+	return &pb.SubmitResponse{Batch: batch}, err
+}
+
+// enter returns the batch that header describes, once it is whole in the ledger.
+func (s lab) enter(ctx context.Context, header *pb.Batch, jobs []*ledgerpb.StagedJob) (*pb.Batch, error) {
+	batch := s.batch(header.Name)
 	if batch == nil {
 		if err := s.stage(ctx, header, jobs); err != nil {
 			return nil, err
 		}
-		batch = s.batch(req.Batch)
+		batch = s.batch(header.Name)
 	}
 	switch {
 	case batch == nil:
-		return nil, unavailable("another submission named %q got in the way", req.Batch)
+		return nil, unavailable("another submission named %q got in the way", header.Name)
 	case batch.Audit || !bytes.Equal(batch.Digest, header.Digest):
-		return nil, connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("batch %q already exists with other jobs", req.Batch))
+		return nil, connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("batch %q already exists with other jobs", header.Name))
 	}
-	return &pb.SubmitResponse{Batch: batch}, nil
+	return batch, nil
 }
 
 func checkBatch(req *pb.SubmitRequest) error {

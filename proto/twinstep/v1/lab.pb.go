@@ -375,6 +375,104 @@ func (x *CancelResponse) GetBatch() *Batch {
 	return nil
 }
 
+type RetryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// The new batch's name.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetryRequest) Reset() {
+	*x = RetryRequest{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetryRequest) ProtoMessage() {}
+
+func (x *RetryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetryRequest.ProtoReflect.Descriptor instead.
+func (*RetryRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RetryRequest) GetBatch() string {
+	if x != nil {
+		return x.Batch
+	}
+	return ""
+}
+
+func (x *RetryRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type RetryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if every job was accepted.
+	Batch         *Batch `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetryResponse) Reset() {
+	*x = RetryResponse{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetryResponse) ProtoMessage() {}
+
+func (x *RetryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetryResponse.ProtoReflect.Descriptor instead.
+func (*RetryResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RetryResponse) GetBatch() *Batch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
 type ListBatchesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all.
@@ -386,7 +484,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[6]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +496,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[6]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +509,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListBatchesRequest) GetBatch() string {
@@ -439,7 +537,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[7]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +549,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[7]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +562,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListBatchesResponse) GetBatches() []*Batch {
@@ -494,7 +592,7 @@ type ListResultsRequest struct {
 
 func (x *ListResultsRequest) Reset() {
 	*x = ListResultsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[8]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +604,7 @@ func (x *ListResultsRequest) String() string {
 func (*ListResultsRequest) ProtoMessage() {}
 
 func (x *ListResultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[8]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +617,7 @@ func (x *ListResultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResultsRequest.ProtoReflect.Descriptor instead.
 func (*ListResultsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListResultsRequest) GetBatch() string {
@@ -553,7 +651,7 @@ type ListResultsResponse struct {
 
 func (x *ListResultsResponse) Reset() {
 	*x = ListResultsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[9]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +663,7 @@ func (x *ListResultsResponse) String() string {
 func (*ListResultsResponse) ProtoMessage() {}
 
 func (x *ListResultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[9]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +676,7 @@ func (x *ListResultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResultsResponse.ProtoReflect.Descriptor instead.
 func (*ListResultsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListResultsResponse) GetResults() []*JobResult {
@@ -607,7 +705,7 @@ type JobResult struct {
 
 func (x *JobResult) Reset() {
 	*x = JobResult{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[10]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +717,7 @@ func (x *JobResult) String() string {
 func (*JobResult) ProtoMessage() {}
 
 func (x *JobResult) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[10]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +730,7 @@ func (x *JobResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
 func (*JobResult) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JobResult) GetName() string {
@@ -667,7 +765,7 @@ type ListVerdictsRequest struct {
 
 func (x *ListVerdictsRequest) Reset() {
 	*x = ListVerdictsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[11]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +777,7 @@ func (x *ListVerdictsRequest) String() string {
 func (*ListVerdictsRequest) ProtoMessage() {}
 
 func (x *ListVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[11]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +790,7 @@ func (x *ListVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*ListVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListVerdictsRequest) GetBatch() string {
@@ -719,7 +817,7 @@ type ListVerdictsResponse struct {
 
 func (x *ListVerdictsResponse) Reset() {
 	*x = ListVerdictsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[12]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +829,7 @@ func (x *ListVerdictsResponse) String() string {
 func (*ListVerdictsResponse) ProtoMessage() {}
 
 func (x *ListVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[12]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +842,7 @@ func (x *ListVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*ListVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListVerdictsResponse) GetVerdicts() []*Verdict {
@@ -771,7 +869,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[13]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +881,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[13]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +894,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetJobRequest) GetBatch() string {
@@ -825,7 +923,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[14]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +935,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[14]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +948,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -883,7 +981,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[15]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +993,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[15]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1006,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetEvidenceRequest) GetVerdict() uint64 {
@@ -930,7 +1028,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[16]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1040,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[16]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1053,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{16}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetEvidenceResponse) GetEvidence() *Evidence {
@@ -993,7 +1091,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[17]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1103,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[17]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1116,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AuditRequest) GetName() string {
@@ -1072,7 +1170,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[18]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1182,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[18]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1195,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{18}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AuditResponse) GetAudit() *Batch {
@@ -1118,7 +1216,7 @@ type ListAlarmsRequest struct {
 
 func (x *ListAlarmsRequest) Reset() {
 	*x = ListAlarmsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1228,7 @@ func (x *ListAlarmsRequest) String() string {
 func (*ListAlarmsRequest) ProtoMessage() {}
 
 func (x *ListAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1241,7 @@ func (x *ListAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*ListAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListAlarmsRequest) GetBatch() string {
@@ -1170,7 +1268,7 @@ type ListAlarmsResponse struct {
 
 func (x *ListAlarmsResponse) Reset() {
 	*x = ListAlarmsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1280,7 @@ func (x *ListAlarmsResponse) String() string {
 func (*ListAlarmsResponse) ProtoMessage() {}
 
 func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1293,7 @@ func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*ListAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{20}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListAlarmsResponse) GetAlarms() []*Alarm {
@@ -1222,7 +1320,7 @@ type AddProgramRequest struct {
 
 func (x *AddProgramRequest) Reset() {
 	*x = AddProgramRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1332,7 @@ func (x *AddProgramRequest) String() string {
 func (*AddProgramRequest) ProtoMessage() {}
 
 func (x *AddProgramRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1345,7 @@ func (x *AddProgramRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddProgramRequest.ProtoReflect.Descriptor instead.
 func (*AddProgramRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{21}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AddProgramRequest) GetName() string {
@@ -1273,7 +1371,7 @@ type AddProgramResponse struct {
 
 func (x *AddProgramResponse) Reset() {
 	*x = AddProgramResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1383,7 @@ func (x *AddProgramResponse) String() string {
 func (*AddProgramResponse) ProtoMessage() {}
 
 func (x *AddProgramResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1396,7 @@ func (x *AddProgramResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddProgramResponse.ProtoReflect.Descriptor instead.
 func (*AddProgramResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{22}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddProgramResponse) GetProgram() *Program {
@@ -1317,7 +1415,7 @@ type ListProgramsRequest struct {
 
 func (x *ListProgramsRequest) Reset() {
 	*x = ListProgramsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1427,7 @@ func (x *ListProgramsRequest) String() string {
 func (*ListProgramsRequest) ProtoMessage() {}
 
 func (x *ListProgramsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1440,7 @@ func (x *ListProgramsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProgramsRequest.ProtoReflect.Descriptor instead.
 func (*ListProgramsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{23}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListProgramsRequest) GetPage() []byte {
@@ -1363,7 +1461,7 @@ type ListProgramsResponse struct {
 
 func (x *ListProgramsResponse) Reset() {
 	*x = ListProgramsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1473,7 @@ func (x *ListProgramsResponse) String() string {
 func (*ListProgramsResponse) ProtoMessage() {}
 
 func (x *ListProgramsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1486,7 @@ func (x *ListProgramsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProgramsResponse.ProtoReflect.Descriptor instead.
 func (*ListProgramsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{24}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListProgramsResponse) GetPrograms() []*Program {
@@ -1431,6 +1529,11 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\rCancelRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\":\n" +
 	"\x0eCancelResponse\x12(\n" +
+	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\"8\n" +
+	"\fRetryRequest\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"9\n" +
+	"\rRetryResponse\x12(\n" +
 	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\">\n" +
 	"\x12ListBatchesRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +
@@ -1496,11 +1599,12 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x04page\x18\x01 \x01(\fR\x04page\"e\n" +
 	"\x14ListProgramsResponse\x120\n" +
 	"\bprograms\x18\x01 \x03(\v2\x14.twinstep.v1.ProgramR\bprograms\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\xd3\x06\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\x93\a\n" +
 	"\n" +
 	"LabService\x12A\n" +
 	"\x06Submit\x12\x1a.twinstep.v1.SubmitRequest\x1a\x1b.twinstep.v1.SubmitResponse\x12A\n" +
-	"\x06Cancel\x12\x1a.twinstep.v1.CancelRequest\x1a\x1b.twinstep.v1.CancelResponse\x12P\n" +
+	"\x06Cancel\x12\x1a.twinstep.v1.CancelRequest\x1a\x1b.twinstep.v1.CancelResponse\x12>\n" +
+	"\x05Retry\x12\x19.twinstep.v1.RetryRequest\x1a\x1a.twinstep.v1.RetryResponse\x12P\n" +
 	"\vListBatches\x12\x1f.twinstep.v1.ListBatchesRequest\x1a .twinstep.v1.ListBatchesResponse\x12P\n" +
 	"\vListResults\x12\x1f.twinstep.v1.ListResultsRequest\x1a .twinstep.v1.ListResultsResponse\x12S\n" +
 	"\fListVerdicts\x12 .twinstep.v1.ListVerdictsRequest\x1a!.twinstep.v1.ListVerdictsResponse\x12A\n" +
@@ -1525,7 +1629,7 @@ func file_twinstep_v1_lab_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_lab_proto_rawDescData
 }
 
-var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_twinstep_v1_lab_proto_goTypes = []any{
 	(*SubmitRequest)(nil),        // 0: twinstep.v1.SubmitRequest
 	(*NewJob)(nil),               // 1: twinstep.v1.NewJob
@@ -1533,82 +1637,87 @@ var file_twinstep_v1_lab_proto_goTypes = []any{
 	(*SubmitResponse)(nil),       // 3: twinstep.v1.SubmitResponse
 	(*CancelRequest)(nil),        // 4: twinstep.v1.CancelRequest
 	(*CancelResponse)(nil),       // 5: twinstep.v1.CancelResponse
-	(*ListBatchesRequest)(nil),   // 6: twinstep.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),  // 7: twinstep.v1.ListBatchesResponse
-	(*ListResultsRequest)(nil),   // 8: twinstep.v1.ListResultsRequest
-	(*ListResultsResponse)(nil),  // 9: twinstep.v1.ListResultsResponse
-	(*JobResult)(nil),            // 10: twinstep.v1.JobResult
-	(*ListVerdictsRequest)(nil),  // 11: twinstep.v1.ListVerdictsRequest
-	(*ListVerdictsResponse)(nil), // 12: twinstep.v1.ListVerdictsResponse
-	(*GetJobRequest)(nil),        // 13: twinstep.v1.GetJobRequest
-	(*GetJobResponse)(nil),       // 14: twinstep.v1.GetJobResponse
-	(*GetEvidenceRequest)(nil),   // 15: twinstep.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),  // 16: twinstep.v1.GetEvidenceResponse
-	(*AuditRequest)(nil),         // 17: twinstep.v1.AuditRequest
-	(*AuditResponse)(nil),        // 18: twinstep.v1.AuditResponse
-	(*ListAlarmsRequest)(nil),    // 19: twinstep.v1.ListAlarmsRequest
-	(*ListAlarmsResponse)(nil),   // 20: twinstep.v1.ListAlarmsResponse
-	(*AddProgramRequest)(nil),    // 21: twinstep.v1.AddProgramRequest
-	(*AddProgramResponse)(nil),   // 22: twinstep.v1.AddProgramResponse
-	(*ListProgramsRequest)(nil),  // 23: twinstep.v1.ListProgramsRequest
-	(*ListProgramsResponse)(nil), // 24: twinstep.v1.ListProgramsResponse
-	nil,                          // 25: twinstep.v1.GetJobResponse.WorkersEntry
-	(*BatchOptions)(nil),         // 26: twinstep.v1.BatchOptions
-	(*Content)(nil),              // 27: twinstep.v1.Content
-	(*Batch)(nil),                // 28: twinstep.v1.Batch
-	(*Result)(nil),               // 29: twinstep.v1.Result
-	(*Verdict)(nil),              // 30: twinstep.v1.Verdict
-	(*Job)(nil),                  // 31: twinstep.v1.Job
-	(*Evidence)(nil),             // 32: twinstep.v1.Evidence
-	(*Alarm)(nil),                // 33: twinstep.v1.Alarm
-	(*Program)(nil),              // 34: twinstep.v1.Program
+	(*RetryRequest)(nil),         // 6: twinstep.v1.RetryRequest
+	(*RetryResponse)(nil),        // 7: twinstep.v1.RetryResponse
+	(*ListBatchesRequest)(nil),   // 8: twinstep.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),  // 9: twinstep.v1.ListBatchesResponse
+	(*ListResultsRequest)(nil),   // 10: twinstep.v1.ListResultsRequest
+	(*ListResultsResponse)(nil),  // 11: twinstep.v1.ListResultsResponse
+	(*JobResult)(nil),            // 12: twinstep.v1.JobResult
+	(*ListVerdictsRequest)(nil),  // 13: twinstep.v1.ListVerdictsRequest
+	(*ListVerdictsResponse)(nil), // 14: twinstep.v1.ListVerdictsResponse
+	(*GetJobRequest)(nil),        // 15: twinstep.v1.GetJobRequest
+	(*GetJobResponse)(nil),       // 16: twinstep.v1.GetJobResponse
+	(*GetEvidenceRequest)(nil),   // 17: twinstep.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),  // 18: twinstep.v1.GetEvidenceResponse
+	(*AuditRequest)(nil),         // 19: twinstep.v1.AuditRequest
+	(*AuditResponse)(nil),        // 20: twinstep.v1.AuditResponse
+	(*ListAlarmsRequest)(nil),    // 21: twinstep.v1.ListAlarmsRequest
+	(*ListAlarmsResponse)(nil),   // 22: twinstep.v1.ListAlarmsResponse
+	(*AddProgramRequest)(nil),    // 23: twinstep.v1.AddProgramRequest
+	(*AddProgramResponse)(nil),   // 24: twinstep.v1.AddProgramResponse
+	(*ListProgramsRequest)(nil),  // 25: twinstep.v1.ListProgramsRequest
+	(*ListProgramsResponse)(nil), // 26: twinstep.v1.ListProgramsResponse
+	nil,                          // 27: twinstep.v1.GetJobResponse.WorkersEntry
+	(*BatchOptions)(nil),         // 28: twinstep.v1.BatchOptions
+	(*Content)(nil),              // 29: twinstep.v1.Content
+	(*Batch)(nil),                // 30: twinstep.v1.Batch
+	(*Result)(nil),               // 31: twinstep.v1.Result
+	(*Verdict)(nil),              // 32: twinstep.v1.Verdict
+	(*Job)(nil),                  // 33: twinstep.v1.Job
+	(*Evidence)(nil),             // 34: twinstep.v1.Evidence
+	(*Alarm)(nil),                // 35: twinstep.v1.Alarm
+	(*Program)(nil),              // 36: twinstep.v1.Program
 }
 var file_twinstep_v1_lab_proto_depIdxs = []int32{
-	26, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
+	28, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
 	1,  // 1: twinstep.v1.SubmitRequest.jobs:type_name -> twinstep.v1.NewJob
-	27, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
-	28, // 3: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
-	28, // 4: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
-	28, // 5: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
-	10, // 6: twinstep.v1.ListResultsResponse.results:type_name -> twinstep.v1.JobResult
-	29, // 7: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
-	30, // 8: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	31, // 9: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
-	25, // 10: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
-	30, // 11: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
-	32, // 12: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
-	28, // 13: twinstep.v1.AuditResponse.audit:type_name -> twinstep.v1.Batch
-	33, // 14: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	27, // 15: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
-	34, // 16: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
-	34, // 17: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
-	0,  // 18: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
-	4,  // 19: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
-	6,  // 20: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
-	8,  // 21: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
-	11, // 22: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
-	13, // 23: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
-	15, // 24: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
-	17, // 25: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
-	19, // 26: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
-	21, // 27: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
-	23, // 28: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
-	3,  // 29: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
-	5,  // 30: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
-	7,  // 31: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
-	9,  // 32: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
-	12, // 33: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
-	14, // 34: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
-	16, // 35: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
-	18, // 36: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
-	20, // 37: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
-	22, // 38: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
-	24, // 39: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
-	29, // [29:40] is the sub-list for method output_type
-	18, // [18:29] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	29, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
+	30, // 3: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
+	30, // 4: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
+	30, // 5: twinstep.v1.RetryResponse.batch:type_name -> twinstep.v1.Batch
+	30, // 6: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
+	12, // 7: twinstep.v1.ListResultsResponse.results:type_name -> twinstep.v1.JobResult
+	31, // 8: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
+	32, // 9: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	33, // 10: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
+	27, // 11: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
+	32, // 12: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
+	34, // 13: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
+	30, // 14: twinstep.v1.AuditResponse.audit:type_name -> twinstep.v1.Batch
+	35, // 15: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	29, // 16: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
+	36, // 17: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
+	36, // 18: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
+	0,  // 19: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
+	4,  // 20: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
+	6,  // 21: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
+	8,  // 22: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
+	10, // 23: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
+	13, // 24: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
+	15, // 25: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
+	17, // 26: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
+	19, // 27: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
+	21, // 28: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
+	23, // 29: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
+	25, // 30: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
+	3,  // 31: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
+	5,  // 32: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
+	7,  // 33: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
+	9,  // 34: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
+	11, // 35: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
+	14, // 36: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
+	16, // 37: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
+	18, // 38: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
+	20, // 39: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
+	22, // 40: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
+	24, // 41: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
+	26, // 42: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
+	31, // [31:43] is the sub-list for method output_type
+	19, // [19:31] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_lab_proto_init() }
@@ -1623,14 +1732,14 @@ func file_twinstep_v1_lab_proto_init() {
 		(*NewJob_Input)(nil),
 		(*NewJob_InputBlob)(nil),
 	}
-	file_twinstep_v1_lab_proto_msgTypes[17].OneofWrappers = []any{}
+	file_twinstep_v1_lab_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_lab_proto_rawDesc), len(file_twinstep_v1_lab_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,6 +37,8 @@ const (
 	LabServiceSubmitProcedure = "/twinstep.v1.LabService/Submit"
 	// LabServiceCancelProcedure is the fully-qualified name of the LabService's Cancel RPC.
 	LabServiceCancelProcedure = "/twinstep.v1.LabService/Cancel"
+	// LabServiceRetryProcedure is the fully-qualified name of the LabService's Retry RPC.
+	LabServiceRetryProcedure = "/twinstep.v1.LabService/Retry"
 	// LabServiceListBatchesProcedure is the fully-qualified name of the LabService's ListBatches RPC.
 	LabServiceListBatchesProcedure = "/twinstep.v1.LabService/ListBatches"
 	// LabServiceListResultsProcedure is the fully-qualified name of the LabService's ListResults RPC.
@@ -65,6 +67,9 @@ type LabServiceClient interface {
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Cancel ends the batch's remaining jobs as unresolved.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
+	// Retry makes a new batch of the jobs of an ended one that were not accepted,
+	// with the same priority and trusted share, and no deadline.
+	Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error)
 	ListBatches(context.Context, *v1.ListBatchesRequest) (*v1.ListBatchesResponse, error)
 	ListResults(context.Context, *v1.ListResultsRequest) (*v1.ListResultsResponse, error)
 	ListVerdicts(context.Context, *v1.ListVerdictsRequest) (*v1.ListVerdictsResponse, error)
@@ -101,6 +106,12 @@ func NewLabServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			httpClient,
 			baseURL+LabServiceCancelProcedure,
 			connect.WithSchema(labServiceMethods.ByName("Cancel")),
+			connect.WithClientOptions(opts...),
+		),
+		retry: connect.NewClient[v1.RetryRequest, v1.RetryResponse](
+			httpClient,
+			baseURL+LabServiceRetryProcedure,
+			connect.WithSchema(labServiceMethods.ByName("Retry")),
 			connect.WithClientOptions(opts...),
 		),
 		listBatches: connect.NewClient[v1.ListBatchesRequest, v1.ListBatchesResponse](
@@ -164,6 +175,7 @@ func NewLabServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 type labServiceClient struct {
 	submit       *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
 	cancel       *connect.Client[v1.CancelRequest, v1.CancelResponse]
+	retry        *connect.Client[v1.RetryRequest, v1.RetryResponse]
 	listBatches  *connect.Client[v1.ListBatchesRequest, v1.ListBatchesResponse]
 	listResults  *connect.Client[v1.ListResultsRequest, v1.ListResultsResponse]
 	listVerdicts *connect.Client[v1.ListVerdictsRequest, v1.ListVerdictsResponse]
@@ -187,6 +199,15 @@ func (c *labServiceClient) Submit(ctx context.Context, req *v1.SubmitRequest) (*
 // Cancel calls twinstep.v1.LabService.Cancel.
 func (c *labServiceClient) Cancel(ctx context.Context, req *v1.CancelRequest) (*v1.CancelResponse, error) {
 	response, err := c.cancel.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Retry calls twinstep.v1.LabService.Retry.
+func (c *labServiceClient) Retry(ctx context.Context, req *v1.RetryRequest) (*v1.RetryResponse, error) {
+	response, err := c.retry.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -282,6 +303,9 @@ type LabServiceHandler interface {
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Cancel ends the batch's remaining jobs as unresolved.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
+	// Retry makes a new batch of the jobs of an ended one that were not accepted,
+	// with the same priority and trusted share, and no deadline.
+	Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error)
 	ListBatches(context.Context, *v1.ListBatchesRequest) (*v1.ListBatchesResponse, error)
 	ListResults(context.Context, *v1.ListResultsRequest) (*v1.ListResultsResponse, error)
 	ListVerdicts(context.Context, *v1.ListVerdictsRequest) (*v1.ListVerdictsResponse, error)
@@ -314,6 +338,12 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 		LabServiceCancelProcedure,
 		svc.Cancel,
 		connect.WithSchema(labServiceMethods.ByName("Cancel")),
+		connect.WithHandlerOptions(opts...),
+	)
+	labServiceRetryHandler := connect.NewUnaryHandlerSimple(
+		LabServiceRetryProcedure,
+		svc.Retry,
+		connect.WithSchema(labServiceMethods.ByName("Retry")),
 		connect.WithHandlerOptions(opts...),
 	)
 	labServiceListBatchesHandler := connect.NewUnaryHandlerSimple(
@@ -376,6 +406,8 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 			labServiceSubmitHandler.ServeHTTP(w, r)
 		case LabServiceCancelProcedure:
 			labServiceCancelHandler.ServeHTTP(w, r)
+		case LabServiceRetryProcedure:
+			labServiceRetryHandler.ServeHTTP(w, r)
 		case LabServiceListBatchesProcedure:
 			labServiceListBatchesHandler.ServeHTTP(w, r)
 		case LabServiceListResultsProcedure:
@@ -409,6 +441,10 @@ func (UnimplementedLabServiceHandler) Submit(context.Context, *v1.SubmitRequest)
 
 func (UnimplementedLabServiceHandler) Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.Cancel is not implemented"))
+}
+
+func (UnimplementedLabServiceHandler) Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.Retry is not implemented"))
 }
 
 func (UnimplementedLabServiceHandler) ListBatches(context.Context, *v1.ListBatchesRequest) (*v1.ListBatchesResponse, error) {
