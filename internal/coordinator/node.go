@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinstep/twinstep/internal/blob"
@@ -39,6 +40,8 @@ type node struct {
 	cfg *Config
 	dir string
 	log *slog.Logger
+
+	logWrites prometheus.Histogram
 
 	replica *replica.Replica
 	ledger  *ledger.Ledger // reach it through view
@@ -82,7 +85,7 @@ func Run(ctx context.Context, cfg *Config, dataDir string, log *slog.Logger) err
 	defer listener.Close()
 
 	n := &node{
-		cfg: cfg, dir: dataDir, log: log,
+		cfg: cfg, dir: dataDir, log: log, logWrites: newLogWrites(),
 		outbox: newOutbox(), pulses: newPulses(), lead: newLeadership(), admission: newAdmission(), bench: newBench(), blobsFreed: newBell(),
 		submits: make(chan struct{}, submitsAtOnce), host: host.New(cfg.Programs, trace.Honest),
 	}
@@ -109,7 +112,7 @@ func Run(ctx context.Context, cfg *Config, dataDir string, log *slog.Logger) err
 	group.Go(func() error { return n.blobs.Run(ctx) })
 	group.Go(func() error { return n.runReplays(ctx) })
 	group.Go(func() error { return n.watch(ctx) })
-	for _, loop := range []func(context.Context){n.drainOutbox, n.relayPulses, n.dispatch, n.setTests, n.takeStock} {
+	for _, loop := range []func(context.Context){n.keepChronicle, n.tellReadiness, n.drainOutbox, n.relayPulses, n.dispatch, n.setTests, n.takeStock} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	// After a failure, closing only repeats it.
@@ -142,6 +145,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, config *tls.Con
 	_, submit := twinstepv1connect.NewLabServiceHandler(lab{n}, limit.Messages(maxSubmitBytes, maxSubmitNested))
 	mux.Handle(twinstepv1connect.LabServiceSubmitProcedure, n.inTurn(slowest.Requests(submit)))
 	mux.Handle(twinstepv1connect.LabServiceAddProgramProcedure, n.inTurn(slowest.Requests(labHandler)))
+	mux.Handle(twinstepv1connect.LabServiceRetryProcedure, n.inTurn(slowest.Requests(labHandler)))
 	mux.Handle(twinstepv1connect.LabServiceAuditProcedure, n.inTurn(slowest.Requests(labHandler)))
 	_, attend := twinstepv1connect.NewFleetServiceHandler(fleet{n}, limit.Messages(maxReportBytes, maxReportNested))
 	mux.Handle(twinstepv1connect.FleetServiceAttendProcedure, attend)
@@ -151,6 +155,8 @@ func (n *node) serve(ctx context.Context, listener net.Listener, config *tls.Con
 	outer.Handle("/", slowest.Responses(n.guard(mux)))
 	outer.Handle(blob.PathPrefix, slowest.Responses(n.blobHandler()))
 	outer.Handle(profilePrefix, n.profiles())
+	outer.Handle("GET /metrics", slowest.Responses(n.metrics()))
+	n.handleHealth(outer)
 
 	var requests inFlight
 	server := &http.Server{
@@ -197,7 +203,7 @@ func (n *node) watch(ctx context.Context) error {
 			missing, fetchedAt = now, time.Now()
 		}
 		if status.State != replica.Recovering && (!n.blobs.Fetching() || time.Since(fetchedAt) > blobPatience) {
-			n.log.Info("caught up", "applied", status.Applied, "missing_blobs", missing)
+			n.log.Info("ready to serve", "applied", status.Applied, "missing_blobs", missing)
 			n.ready.Store(true)
 		}
 	}

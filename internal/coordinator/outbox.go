@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -79,6 +80,7 @@ func (n *node) propose(ctx context.Context, term uint64, commands ...*ledgerpb.C
 	}
 	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
 	defer cancel()
+	defer prometheus.NewTimer(n.logWrites).ObserveDuration()
 	if _, err := n.replica.Propose(ctx, data); err != nil {
 		return unavailable("node %d could not write to the log: %w", n.cfg.Node, err)
 	}

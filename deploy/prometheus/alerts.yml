@@ -1,0 +1,66 @@
+# Every node reports the whole ledger, so a rule about it takes the maximum.
+# What to do about each alert is in docs/runbook.md, under its name.
+groups:
+  - name: twinstep
+    rules:
+      - alert: WrongResultAccepted
+        expr: max(twinstep_alarms) > (max(max_over_time(twinstep_alarms[1d] offset 1d)) or vector(0))
+        labels: {severity: page}
+        annotations: {summary: "A trusted replay differs from an accepted result. See `twinstep alarms`."}
+
+      - alert: NoLeader
+        expr: absent(twinstep_node_leader == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No node leads, so nothing is accepted. See `twinstep cluster status`."}
+
+      - alert: TooFewOwners
+        expr: max(twinstep_owners_online) < 2 and max(twinstep_jobs_left) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "Jobs are waiting, and fewer than two owners can work. See `twinstep owners`."}
+
+      - alert: DiskFilling
+        expr: twinstep_node_disk_free_bytes / twinstep_node_disk_size_bytes < 0.1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has under a tenth of its disk left."}
+
+      - alert: NodeNotServing
+        expr: up{job="twinstep"} == 0 or twinstep_node_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is not serving. Do not restart another node."}
+
+      - alert: BlobsMissing
+        expr: twinstep_node_missing_blobs > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has lacked blobs for an hour."}
+
+      - alert: LeaderUnsteady
+        expr: max(delta(twinstep_node_term[30m])) > 8
+        labels: {severity: ticket}
+        annotations: {summary: "Elections keep happening. Look at the nodes' disks, load and network."}
+
+      - alert: SlowLog
+        expr: histogram_quantile(0.9, sum by (le) (rate(twinstep_log_write_seconds_bucket[10m]))) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "A tenth of the writes to the log take over a second."}
+
+      - alert: BatchHeldUp
+        expr: max(twinstep_batches_held_up) > 0 and max(delta(twinstep_jobs_ended_total{outcome="accepted"}[30m])) == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "A batch is held up, and nothing is being accepted. `twinstep status` says why."}
+
+      - alert: MachineConvicted
+        expr: max(delta(twinstep_verdicts_total{kind="fault"}[1h])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A machine was proved wrong. See `twinstep verdicts`."}
+
+      - alert: JobsNotAccepted
+        expr: max(delta(twinstep_jobs_ended_total{outcome!="accepted"}[1h])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Jobs ended without a result. See `twinstep status`, then `twinstep retry`."}
