@@ -35,6 +35,7 @@ const (
 type child struct {
 	*wire
 	cmd    *exec.Cmd
+	from   io.Closer // the pipe from it
 	native bool
 	said   func([]byte)
 	output lastWords
@@ -66,13 +67,14 @@ func startChild(cfg Config, native bool) (*child, error) {
 	if err := errors.Join(outErr, inErr, c.cmd.Start()); err != nil {
 		return nil, fmt.Errorf("%w: starting a process: %w", program.ErrUnfit, err)
 	}
-	c.wire = newWire(in, out)
+	c.wire, c.from = newWire(in, out), in
 	return c, nil
 }
 
 // end may be called twice.
 func (c *child) end() {
 	if c.cmd.ProcessState == nil {
+		c.from.Close()
 		c.cmd.Process.Kill()
 		c.cmd.Wait()
 	}

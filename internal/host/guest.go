@@ -1,7 +1,9 @@
 package host
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -9,6 +11,7 @@ import (
 	"github.com/twinstep/twinstep/internal/bundle"
 	"github.com/twinstep/twinstep/internal/catalog"
 	"github.com/twinstep/twinstep/internal/referee"
+	"github.com/twinstep/twinstep/internal/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -38,17 +41,38 @@ func (h *Host) newGuest(digest string, b *bundle.Bundle) *guest {
 // that cannot be run here: nothing could prove it a fault.
 func (g *guest) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byte, error) {
 	f, output, err := g.build.Examine(ctx, c)
-	stated := g.statedIn(c.Answer)
-	if err != nil || !wrongStep(f) || stated == "" || stated == g.Platform {
+	if err != nil || !wrongStep(f) {
 		return f, output, err
 	}
-	if theirs := g.builds[stated]; theirs != nil {
-		if own, _, err := theirs.Examine(ctx, c); err != nil || own.Unavailable || wrongStep(own) {
+	theirs := g.builds[cmp.Or(g.statedIn(c.Answer), g.Platform)]
+	own := f
+	if theirs != nil && theirs != g.build {
+		if own, _, err = theirs.Examine(ctx, c); err != nil || own.Unavailable {
 			return own, nil, err
 		}
 	}
-	f.Ruling.Kind, f.Ruling.Evidence = pb.VerdictKind_VERDICT_KIND_DRIFT, nil
-	return f, nil, nil
+	if theirs == nil || !wrongStep(own) {
+		f.Ruling.Kind, f.Ruling.Evidence = pb.VerdictKind_VERDICT_KIND_DRIFT, nil
+		return f, nil, nil
+	}
+	if sound, err := theirs.repeatsItself(ctx, c.Job); err != nil || !sound {
+		return &pb.Finding{Unavailable: true}, nil, err
+	}
+	return own, nil, nil
+}
+
+// repeatsItself checks a job's first steps. A program with hidden state, such as
+// the last tendency in a SAVE, would make every honest step look wrong.
+func (b *build) repeatsItself(ctx context.Context, job trace.Job) (bool, error) {
+	const steps = 4
+	err := Check(ctx, map[string]Runner{b.Platform: b}, job.Input, min(steps, job.Task.Spec.Steps))
+	if _, flawed := errors.AsType[*Flaw](err); flawed {
+		return false, nil
+	}
+	if errors.Is(err, trace.ErrProgram) {
+		return true, nil // a worker that claims to have gone on past that is wrong all the same
+	}
+	return err == nil, err
 }
 
 func wrongStep(f *pb.Finding) bool {

@@ -1,4 +1,4 @@
-//go:build darwin || (linux && (native || cgo))
+//go:build darwin || (linux && (amd64 || arm64) && (native || cgo))
 
 package native
 
@@ -19,51 +19,50 @@ import (
 // Supported reports whether this binary can load shared libraries.
 const Supported = true
 
-// Load loads a shared library, which runs its constructors.
+// A referee that finds a step wrong takes it again, on a second machine.
+const maxMachines = 2
+
+// Load gives this process over to a shared library, for at most two machines. It
+// runs the library's constructors, and then confines the process.
 func Load(code []byte) (program.Program, error) {
-	first, err := loadCopy(code)
-	if err != nil {
-		return nil, err
+	l := new(library)
+	for i := range l.copies {
+		var err error
+		if l.copies[i], err = loadCopy(code); err != nil {
+			return nil, err
+		}
 	}
-	return &library{code: code, unused: first}, nil
+	confine()
+	return l, nil
 }
 
 type library struct {
-	code []byte
-
-	mu     sync.Mutex
-	unused *funcs
-	sizer  *funcs // one copy answers for all inputs: a batch has too many for one each
+	mu      sync.Mutex
+	copies  [maxMachines]*funcs
+	started int
 }
 
-func (l *library) StateSize(input []byte) (size int, err error) {
+// StateSize asks one copy about all inputs: a batch has too many for one each.
+func (l *library) StateSize(input []byte) (int, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.sizer == nil {
-		if l.sizer, err = l.fresh(); err != nil {
-			return 0, err
-		}
+	if l.started > 0 {
+		return 0, errSpent
 	}
-	return abi.SizeOf(&instance{funcs: l.sizer}, input)
+	return abi.SizeOf(&instance{funcs: l.copies[0]}, input)
 }
 
 func (l *library) Start(input []byte) (program.Machine, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	funcs, err := l.fresh()
-	if err != nil {
-		return nil, err
+	if l.started == maxMachines {
+		return nil, errSpent
 	}
-	return abi.NewMachine(&instance{funcs: funcs}, input)
+	l.started++
+	return abi.NewMachine(&instance{funcs: l.copies[maxMachines-l.started]}, input)
 }
 
-func (l *library) fresh() (*funcs, error) {
-	if f := l.unused; f != nil {
-		l.unused = nil
-		return f, nil
-	}
-	return loadCopy(l.code)
-}
+var errSpent = fmt.Errorf("%w: this process has no fresh copy of the library left", program.ErrUnfit)
 
 type funcs [abi.Funcs]uintptr
 

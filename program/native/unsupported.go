@@ -1,4 +1,4 @@
-//go:build !(darwin || (linux && (native || cgo)))
+//go:build !(darwin || (linux && (amd64 || arm64) && (native || cgo)))
 
 package native
 

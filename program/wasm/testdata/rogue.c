@@ -5,6 +5,11 @@
 #include <string.h>
 #include <unistd.h>
 
+#ifndef __wasm__
+#include <signal.h>
+#include <sys/socket.h>
+#endif
+
 #include "twinstep.h"
 
 #ifndef STRIDE
@@ -39,6 +44,8 @@ int twinstep_step(void *state, void *sums) {
 	s->count += STRIDE;
 	if (is("hidden") && ++hidden >= 700)
 		s->count += hidden;
+	if (is("saved"))
+		s->count += hidden++;
 	if (is("chatter"))
 		printf("step %u\n", s->step), fflush(stdout);
 	if (++s->step != 3 && !s->poison)
@@ -60,8 +67,12 @@ int twinstep_step(void *state, void *sums) {
 #ifndef __wasm__
 	if (is("pid"))
 		s->count += getpid();
-	if (is("open"))
-		s->count += fopen("stolen", "w") != NULL;
+	if (is("files") && !fopen("/etc/passwd", "r"))
+		perror("/etc/passwd"), exit(1);
+	if (is("sockets") && socket(AF_INET, SOCK_STREAM, 0) < 0)
+		perror("socket"), exit(1);
+	if (is("murder") && kill(getppid(), 0) < 0)
+		perror("kill"), exit(1);
 #endif
 	return is("fail") ? TWINSTEP_FAILED : TWINSTEP_OK;
 }
