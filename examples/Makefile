@@ -5,17 +5,19 @@
 # and then different machines get different bits.
 FLAGS = -O2 -ffp-contract=off
 
-all: build/ocean.wasm build/ocean.so build/lorenz96.so
+BUILD = build
 
-build/%.wasm: c/%.c ../program/twinstep.h | build
+all: $(BUILD)/ocean.wasm $(BUILD)/ocean.so $(BUILD)/lorenz96.so
+
+$(BUILD)/%.wasm: c/%.c ../program/twinstep.h | $(BUILD)
 	clang --target=wasm32-wasi -mexec-model=reactor $(FLAGS) -s -I../program -o $@ $<
 
-build/%.so: c/%.c ../program/twinstep.h | build
+$(BUILD)/%.so: c/%.c ../program/twinstep.h | $(BUILD)
 	$(CC) -shared -fPIC $(FLAGS) -I../program -o $@ $<
 
 # Workers need libgfortran, which Debian cannot link into a shared library.
-build/%.so: fortran/%.f90 | build
-	gfortran -shared -fPIC $(FLAGS) -Jbuild -o $@ $<
+$(BUILD)/%.so: fortran/%.f90 | $(BUILD)
+	gfortran -shared -fPIC $(FLAGS) -J$(BUILD) -o $@ $<
 
-build:
-	mkdir -p build
+$(BUILD):
+	mkdir -p $(BUILD)

@@ -3,17 +3,21 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
+	"golang.org/x/sys/cpu"
 
 	"github.com/twinstep/twinstep/internal/drill/local"
 	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/program/native"
 )
 
 const scriptPatience = time.Minute
@@ -22,8 +26,8 @@ const scriptPatience = time.Minute
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"twinstep": main}) }
 
 // TestScripts runs testdata/*.txtar. In each, $ADDRESS is free for a node, and
-// $STRANGER is the token of an unknown cluster at that address. $MODULES holds
-// programs that are built as WebAssembly.
+// $STRANGER is the token of an unknown cluster at that address. $ROOT is the
+// repository, and $MODULES holds programs that are built as WebAssembly.
 func TestScripts(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir:                 "testdata",
@@ -36,14 +40,29 @@ func TestScripts(t *testing.T) {
 			env.Setenv("ADDRESS", addresses[0])
 			env.Setenv("STRANGER", identity.Token{Nodes: addresses}.String())
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
-			modules, err := filepath.Abs("../../program/wasm/testdata")
-			env.Setenv("MODULES", modules)
+			root, err := filepath.Abs("../..")
+			env.Setenv("ROOT", root)
+			env.Setenv("MODULES", filepath.Join(root, "program/wasm/testdata"))
+			env.Setenv("FMA_FLAG", map[string]string{"amd64": "-mfma", "arm64": "-O2"}[runtime.GOARCH])
 			return err
 		},
+		Condition: condition,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "until": until, "capture": capture, "write": write, "series": series,
 		},
 	})
+}
+
+// condition answers a script's [thorough] and [native].
+func condition(name string) (bool, error) {
+	switch name {
+	case "thorough":
+		return os.Getenv("TWINSTEP_THOROUGH") == "1", nil
+	case "native":
+		_, err := exec.LookPath("cc")
+		return err == nil && native.Supported && (cpu.X86.HasFMA || runtime.GOARCH == "arm64"), nil
+	}
+	return false, fmt.Errorf("unknown condition %q", name)
 }
 
 // exits STATUS COMMAND... requires that exit status.
