@@ -1,0 +1,93 @@
+# Drills and recovery
+
+The simulator tries many schedules, but not sockets, disks, signals or a starved scheduler. The drills try those, on real
+processes, and an operator can run them too. Every figure here is from one run on a 32-core machine that was busy with other
+work. The load average stands beside each, and none of them is a benchmark.
+
+## Design
+
+**One checker, which reads only a record.** A witness writes down what a lab sent and got back, and `promise.Check` holds that
+against the bare model and the cheats' confessions. Because it does no I/O, a test can spoil a good record in 25 ways and
+require the right promise to break each time.
+
+**Workers share a process; coordinators never do.** `disputes` needs 900 workers. Each has its own key, connection and directory,
+but they run as goroutines, so the drill can reach into their links. That has a price, which is the second failure below.
+
+**Disputes are held by losing answers.** Blocking in the prover would not do: a worker runs 8 replies at once. Hiding questions
+would make the time to drain depend on the next heartbeat. A dispute stops when its question is about few enough states, a
+number drawn for each job. So the drill did not change when rounds fell from 11 to 3 on the same jobs. In two jobs of three
+only one side is held, which leaves half a round in the log.
+
+**A backup is a tar stream with the manifest last.** Its blobs are listed from the very snapshot that it holds: a second snapshot
+could miss a blob that was released in between. The client reads the file back before naming it.
+
+**Ids are reused after a restore.** Skipping them ahead would need a guess at how far the lost history went, or ids made from
+the clock. Instead nothing depends on their being fresh, since signatures cover the job and answers the root. A test gives a
+worker the numbers of traces that it still holds, for other jobs, and fails if no number was in fact reused.
+
+## Figures
+
+| drill | result | load average |
+| --- | --- | --- |
+| `disputes`: 6,000 held at rounds 1 to 4, leader killed | leader after 0.2 s, drained 2.5 s later | 100 |
+| the same, every node killed | leader after 1.9 s, drained 3.0 s later | 100 |
+| the same on 1,000 steps (3 rounds) | drained in 2.1 s and 0.9 s | 20 |
+| the same with the earlier binary tree (11 rounds), leader killed | drained in 5.7 s | 22 |
+| `storm`, 5% loss | 1,906 disputes, none abandoned; slowest round 9.4 s | 170 |
+| `storm`, 20% loss | 1,118 disputes, none abandoned; slowest round 6.0 s | 170 |
+| `disks`, old and empty | waited the full 10 s; caught up 1.1 s and 0.9 s after the third node returned | 140 |
+| `backup` of 40,000 results | 160 MB in 1.2 s | about 100 |
+| `restore` to the middle of that night | 1.7 s; the same 40,000 outputs, no verdict, no suspicion left | about 100 |
+
+The first figures from `load`, before any tuning:
+
+| workers | jobs | jobs/s | p50 / p99 latency | CPU a job, each node | peak memory | load average |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300 | 40,000 | 6,140 | 1.6 / 6.2 s | 310 to 560 µs | 657 MB | rising to 130 |
+| 300 | 100,000 | 1,854 | 2.6 / 15.4 s | 290 to 450 µs | 587 MB | 65 to 130 |
+| 3,000 | 100,000 | 2,981 | 1.0 / 4.1 s | 440 to 490 µs | 561 MB | 105 |
+| 3,000 | 100,000 | 2,703 | 1.5 / 2.8 s | 460 to 550 µs | 596 MB | 130 to 180 |
+| 30,000 | 90,000 | 1,872 | 9.2 / 27.3 s | 850 to 1,040 µs | 2,302 MB | 120 to 190 |
+
+The rates mostly measure the other work on the machine. CPU for each job is the steadier guide. Latency is mostly time in a
+worker's queue.
+
+## What failed
+
+**A node with no room for blobs went on leading (fixed in 9773ae7).** On a 50 MB tmpfs the log's files had been allocated ahead, so
+only blobs failed. The node kept its workers and refused their uploads. After 35 s, 572 of 800 jobs had ended. Now a node stops
+when a blob that the log names does not fit, and the same batch takes 2.1 s on the other two. On 8 MB and 80 MB the log failed
+first, and the node had always stopped, though it printed its reason twice.
+
+**`storm` abandoned 47 of 2,303 disputes at 5% loss (fixed in ba66aaf).** It had passed with shorter runs at a load average of 22,
+and failed at 100. Loss was not the cause. With 400 workers short of CPU, a message took seconds, workers took their node for
+silent and redialled, and 5 s for an answer ran out. Confined to 8 busy cores, it abandoned 137 disputes and timed out 238 runs.
+It was tempting to blame the drill, but a congested link does the same to a real fleet, and the replays that follow add load.
+Timeouts now grow by 16 times the fleet's median time to deliver an output, up to a minute. The unchanged drill, on the same 8
+cores, then abandoned none, with rounds of up to 14.7 s. Rounds of disputes would have been a bad measure, as a cheat sets their
+pace. The price is that a mute cheat is waited for longer, by 16 usual deliveries. The 16 is a guess that held; no other was tried.
+
+**A blob that no node had cost a minute at every start (fixed in a6d26b2).** After a lost majority, each node waited out its
+patience for a blob that all the others had denied having. It now waits only while some peer has not spoken.
+
+**`cluster status` misled (fixed in a6d26b2).** After two disks were lost, node 1 said that it was "waiting to hear from node 1 and
+node 2", which were both up. It now gives the gate's reason.
+
+**`disputes` first found two verdicts on a job.** The drill was wrong. With only two owners online, the job went back to the liars'
+owner after the first verdict, and another of its machines lied too. Both verdicts were just. The third owner now joins before
+the crash, and the check is as strict as it was.
+
+**A test's node found its port taken.** Most likely two tests drew the same free block. A process now never draws one twice.
+
+## Can the drills fail?
+
+Four bugs were planted, one at a time.
+
+| bug | drill | what it said |
+| --- | --- | --- |
+| the vote gate waits for nobody | `disks` | node 1 did not wait for node 2 |
+| a node does not fetch the blobs that an entry names | `disks` | no coordinator could serve the output of j1 |
+| one verdict in 97 names the next step | `disputes` | promise 3 is broken: the verdict fits no confession |
+| timeouts are a twentieth as long | `storm` | the referee gave up on a worker that was answering |
+
+Not tried on real processes: a failed fsync, which only the tests of `replica` and `blob` inject, and power loss.
