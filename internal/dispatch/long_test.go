@@ -127,3 +127,26 @@ func TestSmallDisksAreNeverOverfilledAndNeverAllWaitForEachOther(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeAnswerIsNotTimedOutWhileTheRefereeIsBusyWithTheOneBeforeIt(t *testing.T) {
+	stage := manyJobs("night", 2)
+	for _, job := range stage.Jobs {
+		job.Spec.StateBytes = 1 << 20
+	}
+	s := newShift(t, stage)
+	a, b := s.hire(1), s.hire(1)
+	for index := range uint32(2) {
+		for _, worker := range []uint32{a, b} {
+			s.Do(s.Grant(ledger.JobID{Batch: 1, Index: index}, worker))
+			s.Do(ledgertest.Command(&ledgerpb.Commit{Attempt: s.Horizon() - 1, Root: []byte("root")}))
+		}
+	}
+	s.stalling[a] = func(*ledgerpb.Pulse, []ledger.Held) {}
+	s.stalling[b] = func(p *ledgerpb.Pulse, held []ledger.Held) { p.Answering = []uint64{held[0].Id} }
+	s.pass(90 * time.Second)
+	for _, h := range s.Worker(b).Held {
+		if !ledger.Awaited(h.Attempt) {
+			t.Errorf("it is no longer asked in %v", h.Job)
+		}
+	}
+}

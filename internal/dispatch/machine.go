@@ -131,6 +131,7 @@ func (d *Dispatcher) Hear(node uint32, pulses []*ledgerpb.Pulse) {
 				w.since = d.now
 			}
 		}
+		d.hearAnswering(m, p)
 		d.markStale(m)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/twinstep/twinstep/internal/bundle"
+	"github.com/twinstep/twinstep/internal/content"
 	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/room"
 	"github.com/twinstep/twinstep/internal/trace"
@@ -79,6 +80,27 @@ func (d *Dispatcher) hearPreparing(m *machine, p *ledgerpb.Pulse) {
 		running := slices.ContainsFunc(p.Progress, func(p *pb.Progress) bool { return p.Attempt == h.Id })
 		if w := d.watch(m, h.Id); !running && w.excused < maxPreparation {
 			w.excused, w.since = w.excused+d.now-w.since, d.now
+		}
+	}
+}
+
+// hearAnswering stops the clock on all of a worker's answers about large states
+// while a node has one of them in hand: the worker keeps that one in memory until
+// it is logged, and the others wait for the room.
+func (d *Dispatcher) hearAnswering(m *machine, p *ledgerpb.Pulse) {
+	if len(p.Answering) == 0 {
+		return
+	}
+	large := func(h ledger.Held) bool {
+		return h.Job.Spec.StateBytes > content.MaxInlineBytes && ledger.Awaited(h.Attempt)
+	}
+	held := d.ledger.Worker(m.id).Held
+	if !slices.ContainsFunc(held, func(h ledger.Held) bool { return large(h) && slices.Contains(p.Answering, h.Id) }) {
+		return
+	}
+	for _, h := range held {
+		if large(h) {
+			d.watch(m, h.Id).since = d.now
 		}
 	}
 }

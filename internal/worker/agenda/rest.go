@@ -1,6 +1,7 @@
 package agenda
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -68,6 +69,11 @@ func (a *Agenda) planLeaving(now time.Time) {
 	}
 	if d.leaveBy.IsZero() {
 		d.leaveBy = now.Add(maxLinger)
+	}
+	// An answer about large states can take longer than that, and the node will
+	// not wait for it for ever.
+	if a.link.up && slices.ContainsFunc(a.questions, func(q *question) bool { return q.largeStateBytes() > 0 }) {
+		return
 	}
 	// Until the node has heard of the drain, it may have more work on its way.
 	told := !a.link.up || !a.link.waiting() && !a.link.changed

@@ -1,8 +1,11 @@
 package agenda_test
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/room"
 	"github.com/twinstep/twinstep/internal/worker/agenda"
@@ -62,5 +65,22 @@ func TestAnInterruptedRunOutlastsALaggingNodeAndGoesFirst(t *testing.T) {
 	s.expect("run 2, free unfinished 3")
 	if s.connect(); s.last().Held[1].RunUs < uint64(time.Hour.Microseconds()) {
 		t.Errorf("its earlier life is not counted in %v", s.last().Held)
+	}
+}
+
+func TestADrainingWorkerStaysToHandOverALargeState(t *testing.T) {
+	s, _ := withTraces(t, 1)
+	orders := ask(2, 1, 1)
+	orders.Tasks[0].Spec.StateBytes = 1 << 30
+	s.Drain()
+	for range 60 {
+		s.orders(proto.CloneOf(orders))
+		s.wait(time.Second)
+	}
+	if slices.Contains(s.did, "leave") {
+		t.Fatal("it left in the middle of an answer")
+	}
+	if s.orders(keep(2)); !slices.Contains(s.did, "leave") {
+		t.Errorf("afterwards it did %v", s.did)
 	}
 }
