@@ -25,6 +25,7 @@ type Room struct{ MemoryBytes, DiskBytes uint64 }
 // ToKeep returns what a finished attempt takes until its job closes.
 func ToKeep(spec *pb.Spec) Room {
 	r := Room{DiskBytes: min(uint64(trace.MaxTapeBytes(spec)), mostBytes)}
+	r.DiskBytes += min(spec.GetBundle().GetSize(), mostBytes)
 	if content.IsBlob(spec.GetInput()) {
 		r.DiskBytes += min(spec.Input.Size, mostBytes)
 	}

@@ -30,7 +30,7 @@ func (w *worker) checkFree(id agenda.ID) {
 		return
 	}
 	for other, r := range w.disk.traces {
-		if other != id && r.task.Attempt == freed.task.Attempt {
+		if other != id && r.commitment != nil && r.task.Attempt == freed.task.Attempt {
 			return
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
+	"io"
 	"maps"
 	"slices"
 	"time"
@@ -44,7 +45,7 @@ type workerDisk struct {
 	traces map[agenda.ID]*run
 }
 
-// A run is work in a slot and, once it has finished, a trace.
+// A run is work in a slot and, once it has finished or been interrupted, a trace.
 type run struct {
 	id         agenda.ID
 	task       *pb.Task
@@ -67,6 +68,10 @@ func (w *worker) start() {
 	w.disk.traces = map[agenda.ID]*run{}
 	for _, id := range slices.Sorted(maps.Keys(found)) {
 		r := *found[id]
+		if r.commitment == nil {
+			w.disk.traces[w.agenda.Interrupted(r.task, r.takes)] = &r
+			continue
+		}
 		r.commitment = w.commit(&r, r.commitment.Root)
 		w.disk.traces[w.agenda.Found(r.task, r.commitment)] = &r
 	}
@@ -76,10 +81,24 @@ func (w *worker) start() {
 func (w *worker) crash() {
 	w.tell("%s stops", w.name)
 	w.die()
+	w.interrupt()
 	if w.stream != nil && w.chance(0.7) {
 		w.stream.hangUpOnNode()
 	}
 	w.stream = nil
+}
+
+// interrupt leaves on the disk as much of each honest run as had been done.
+func (w *worker) interrupt() {
+	for _, r := range w.runs {
+		if w.player.Kind == ledgertest.Honest && r.commitment != nil && r.takes > 0 && !r.stopped {
+			ran := min(w.now-r.began, r.takes)
+			unfinished := &run{task: r.task, takes: ran, stopped: true}
+			io.Copy(&unfinished.tape, io.NewSectionReader(&r.tape, 0, r.tape.Size()*int64(ran)/int64(r.takes)))
+			w.disk.traces[r.id] = unfinished
+		}
+	}
+	w.runs = nil
 }
 
 func (w *worker) dial() {
@@ -158,12 +177,18 @@ func (w *worker) ending(d time.Duration, tell func()) {
 }
 
 func (w *worker) run(a agenda.Run) {
+	from := w.disk.traces[a.Resume]
+	delete(w.disk.traces, a.Resume)
 	if w.now < w.fullUntil {
 		w.ending(0, func() { w.agenda.Failed(w.clock(), a.ID, "the disk is full", false) })
 		return
 	}
 	r := &run{id: a.ID, task: a.Task, began: w.now}
 	w.runs = append(w.runs, r)
+	if from != nil {
+		w.tell("%s resumes attempt %d", w.name, a.Task.Attempt)
+		io.Copy(&r.tape, io.NewSectionReader(&from.tape, 0, from.tape.Size()))
+	}
 	root, err := w.prover.Run(context.Background(), ledgertest.JobOf(a.Task), &r.tape, nil)
 	if errors.Is(err, ledgertest.ErrNever) {
 		return

@@ -34,7 +34,8 @@ var errBadInput = errors.New("the input does not match its digest")
 // needs no syncing, and can be written in place.
 type inputs struct {
 	dir      string
-	maxBytes int64
+	maxBytes int64                  // of the files that are not needed
+	needed   func() map[string]bool // by name
 	up       Uplink
 	log      *slog.Logger
 
@@ -42,8 +43,8 @@ type inputs struct {
 	busy map[string]chan struct{} // by path; closed when its holder is done
 }
 
-func newInputs(dir string, maxBytes int64, up Uplink, log *slog.Logger) *inputs {
-	return &inputs{dir: dir, maxBytes: maxBytes, up: up, log: log, busy: make(map[string]chan struct{})}
+func newInputs(dir string, maxBytes int64, needed func() map[string]bool, up Uplink, log *slog.Logger) *inputs {
+	return &inputs{dir: dir, maxBytes: maxBytes, needed: needed, up: up, log: log, busy: make(map[string]chan struct{})}
 }
 
 // prefetch gets a blob into the cache. It fails only if ctx ends or the disk does.
@@ -141,7 +142,7 @@ func (in *inputs) claim(ctx context.Context, path string) (release func(), err e
 }
 
 func (in *inputs) store(path string, data []byte) error {
-	in.trim(in.maxBytes - int64(len(data)))
+	in.trim(in.maxBytes)
 	err := os.MkdirAll(in.dir, 0o700)
 	if err == nil {
 		err = os.WriteFile(path, data, 0o600)
@@ -153,11 +154,13 @@ func (in *inputs) store(path string, data []byte) error {
 }
 
 // trim keeps the inputs used last that fit in roomBytes, with room for one more.
+// It spares those of open attempts, whose answers could not wait for a download.
 func (in *inputs) trim(roomBytes int64) {
 	entries, _ := os.ReadDir(in.dir)
+	needed := in.needed()
 	var files []fs.FileInfo
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
+		if info, err := entry.Info(); err == nil && !needed[entry.Name()] {
 			files = append(files, info)
 		}
 	}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"encoding/hex"
 	"runtime/debug"
 
 	"github.com/twinstep/twinstep/internal/room"
@@ -33,6 +34,18 @@ func (cfg *Config) diskForCache() int64 {
 		return maxCachedBytes
 	}
 	return int64(cfg.DiskBytes / cacheShare)
+}
+
+// neededInputs returns the digests, in hex, of what the worker's attempts may read.
+func (w *worker) neededInputs() map[string]bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	needed := map[string]bool{}
+	for _, spec := range w.agenda.Specs() {
+		needed[hex.EncodeToString(spec.GetInput().GetSha256())] = true
+		needed[hex.EncodeToString(spec.GetProgram())] = true
+	}
+	return needed
 }
 
 // makeRoom returns the last large job's memory before the next takes its own.

@@ -3,11 +3,15 @@ package worker_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/content"
 	"github.com/twinstep/twinstep/internal/trace"
 	"github.com/twinstep/twinstep/internal/worker"
 	"github.com/twinstep/twinstep/program"
@@ -132,5 +136,31 @@ func TestAnInterruptedRunThatIsNoLongerWantedLeavesNothingBehind(t *testing.T) {
 	stop()
 	if left := must(os.ReadDir(filepath.Join(dir, "traces"))); len(left) > 0 {
 		t.Errorf("it left %v", left)
+	}
+}
+
+func TestUnderADiskLimitOnlyTheInputsOfOpenAttemptsStay(t *testing.T) {
+	t.Parallel()
+	c, dir := newCluster(t, 1), t.TempDir()
+	task, input := oceanTask(0, 16, 10)
+	c.start(worker.Config{Dir: dir, DiskBytes: 500_000, Prover: hook(func(_ context.Context, job *trace.Job) { job.Input = input })})
+	var digests []string
+	for attempt := uint64(1); attempt <= 4; attempt++ {
+		large := bytes.Repeat([]byte{byte(attempt)}, 100_000)
+		d, _, err := c.blobs[0].Add(bytes.NewReader(large))
+		digests = append(digests, fmt.Sprintf("%x", must(d, err)))
+		task = proto.CloneOf(task)
+		task.Attempt, task.Spec.Input = attempt, content.Of(large)
+		orders := &pb.Orders{Run: []uint64{attempt}, Tasks: []*pb.Task{task}}
+		if attempt > 1 {
+			orders.Keep = []uint64{1}
+		}
+		c.order(orders)
+		await(c, attempt, (*pb.Report).GetCommitments)
+	}
+	for i, digest := range digests {
+		if _, err := os.Stat(filepath.Join(dir, "inputs", digest)); (err == nil) != (i == 0 || i == 3) {
+			t.Errorf("input %d: %v", i+1, err)
+		}
 	}
 }

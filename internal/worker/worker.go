@@ -167,7 +167,6 @@ type worker struct {
 func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) error {
 	w := &worker{
 		cfg: cfg, key: key, up: up,
-		inputs: newInputs(filepath.Join(cfg.Dir, "inputs"), cfg.diskForCache(), up, cfg.Log),
 		agenda: agenda.New(agenda.Config{
 			Slots: cfg.Slots, MemoryBytes: cfg.memoryForJobs(), DiskBytes: cfg.diskForJobs(),
 			Platforms: cfg.Programs.Platforms(), Seed: rand.Uint64(),
@@ -176,6 +175,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 		stops:  make(map[agenda.ID]context.CancelFunc),
 		traces: make(map[agenda.ID]*shelf.Trace),
 	}
+	w.inputs = newInputs(filepath.Join(cfg.Dir, "inputs"), cfg.diskForCache(), w.neededInputs, up, cfg.Log)
 	w.ctx, w.quit = context.WithCancel(ctx)
 	w.alarm = time.AfterFunc(time.Hour, func() { w.tell(func(time.Time) {}) })
 

@@ -80,3 +80,13 @@ func (a *Agenda) capacity() *pb.Capacity {
 	c.Draining, c.Preparing = a.drain.begun || a.rest.on, a.preparing()
 	return c
 }
+
+// Specs returns the jobs of all the attempts that the worker holds.
+func (a *Agenda) Specs() (specs []*pb.Spec) {
+	for _, t := range a.attempts {
+		if t.task != nil {
+			specs = append(specs, t.task.Spec)
+		}
+	}
+	return specs
+}
