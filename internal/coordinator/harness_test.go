@@ -65,6 +65,9 @@ func newRig(t *testing.T, nodes int, edits ...func(*coordinator.Config)) *rig {
 		cfg := must(coordinator.LoadConfig(filepath.Join(r.dir, fmt.Sprintf("node-%d.conf", i))))
 		// No test waits for a timeout, and a busy machine must not cause one.
 		cfg.ProgressPatienceMs, cfg.AnswerPatienceMs = 600_000, 600_000
+		for _, edit := range edits {
+			edit(cfg) // for what the file does not hold
+		}
 		r.running.Go(func() {
 			if err := coordinator.Run(ctx, cfg, filepath.Join(r.dir, fmt.Sprint("node", i)), slog.New(slog.DiscardHandler)); err != nil && ctx.Err() == nil {
 				t.Errorf("node %d: %v", i, err)
@@ -138,13 +141,14 @@ func (r *rig) web(token *identity.Token, certificate *tls.Certificate) *http.Cli
 // A puppet is a worker that says exactly what a test tells it to.
 type puppet struct {
 	*rig
-	token  identity.Token
-	key    ed25519.PrivateKey
-	web    *http.Client
-	stream *connect.BidiStreamForClientSimple[pb.Report, pb.Orders]
-	seq    uint64
-	probes []*pb.ProbeResult
-	tapes  map[uint64]*trace.MemoryTape
+	token     identity.Token
+	key       ed25519.PrivateKey
+	web       *http.Client
+	stream    *connect.BidiStreamForClientSimple[pb.Report, pb.Orders]
+	seq       uint64
+	platforms []string
+	probes    []*pb.ProbeResult
+	tapes     map[uint64]*trace.MemoryTape
 }
 
 func (r *rig) enrol(token identity.Token, name string) (*puppet, error) {
@@ -170,7 +174,7 @@ func (p *puppet) dial() { p.stream = must(api.NewFleetServiceClient(p.web, p.url
 // say sends a report, and returns the first orders that have heard it.
 func (p *puppet) say(report *pb.Report) (*pb.Orders, error) {
 	p.seq++
-	report.Seq, report.Capacity = p.seq, &pb.Capacity{Slots: 1}
+	report.Seq, report.Capacity = p.seq, &pb.Capacity{Slots: 1, Platforms: p.platforms}
 	p.stream.Send(report) // Receive says what went wrong
 	for {
 		if orders, err := p.stream.Receive(); err != nil || orders.Heard == p.seq {

@@ -1,0 +1,80 @@
+package coordinator_test
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/blob"
+	"github.com/twinstep/twinstep/internal/coordinator"
+	"github.com/twinstep/twinstep/internal/host"
+	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/native"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// TestMain lets this binary be the child in which a node runs a program.
+func TestMain(m *testing.M) {
+	if len(os.Args) < 2 || os.Args[1] != host.ChildCommand {
+		os.Exit(m.Run())
+	}
+	must(0, host.Serve(func(p program.Program, _ io.Writer) trace.Prover { return trace.Honest(p) }))
+}
+
+func (r *rig) addModule(name string) *pb.Program {
+	code := must(os.ReadFile("../../program/wasm/testdata/" + name + ".wasm"))
+	return must(r.AddProgram(r.ctx, "my-"+name, client.Program{Builds: map[string][]byte{"wasm": code}}))
+}
+
+func TestAWorkerFetchesOnlyTheProgramThatItIsTestedOn(t *testing.T) {
+	r := newRig(t, 1)
+	wanted, secret := r.addModule("ocean"), r.addModule("rogue")
+	must(r.Submit(r.ctx, "night", []client.Job{{Name: "j", Program: wanted.Name, Steps: 9, Input: []byte("nx=2 ny=2 seed=0 wind=0")}}, nil))
+	fetch := func(p *puppet, of *pb.Program) error {
+		return blob.Download(r.ctx, p.web, r.url(), blob.Digest(of.Digest), int64(of.Bundle.Size), io.Discard)
+	}
+
+	able, unable := r.puppet("north"), r.puppet("south")
+	able.platforms = []string{"wasm"}
+	r.until("it is tested", func() bool { return len(must(able.say(&pb.Report{})).Probes) > 0 })
+	if orders := must(unable.say(&pb.Report{})); len(orders.Probes) > 0 {
+		t.Error("a worker with no build of the program is tested on it")
+	}
+	must(0, fetch(able, wanted))
+	for who, err := range map[string]error{"another program": fetch(able, secret), "another worker": fetch(unable, wanted)} {
+		if !errors.Is(err, blob.ErrRefused) {
+			t.Errorf("%s: the error is %v", who, err)
+		}
+	}
+}
+
+func TestNativeCodeNeedsAnOperatorAndEveryNodesLeave(t *testing.T) {
+	if _, err := exec.LookPath("cc"); err != nil || !native.Supported {
+		t.Skip("native code needs a C compiler, and a binary that can load it")
+	}
+	path := filepath.Join(t.TempDir(), "sea.so")
+	must(0, exec.Command("cc", "-shared", "-fPIC", "-I../../program", "-o", path, "../../examples/c/ocean.c").Run())
+	sea := client.Program{Builds: map[string][]byte{runtime.GOOS + "/" + runtime.GOARCH: must(os.ReadFile(path))}}
+	r := newRig(t, 3, func(cfg *coordinator.Config) { cfg.Programs.Native = cfg.Node != 3 })
+
+	submitter := must(client.New(r.token(pb.Role_ROLE_SUBMITTER, "lab", 0).String()))
+	defer submitter.Close()
+	if _, err := submitter.AddProgram(r.ctx, "sea", sea); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("a submitter adds it: %v", err)
+	}
+	must(r.AddProgram(r.ctx, "sea", sea))
+	r.until("the other nodes have said what they allow", func() bool {
+		_, err := r.Submit(r.ctx, "night", []client.Job{{Name: "j", Program: "sea", Steps: 9, Input: []byte("nx=2 ny=2 seed=0 wind=0")}}, nil)
+		if err == nil {
+			t.Fatal("the batch was taken")
+		}
+		return strings.Contains(err.Error(), "node-3 cannot referee")
+	})
+}
