@@ -1,0 +1,79 @@
+"""A real cluster on loopback, for the tests. It needs Go."""
+
+import json
+import random
+import socket
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+_PATIENCE_S = 120
+
+
+def _free_addresses(count):
+    """A node uses ten ports. These lie below those that the kernel hands out."""
+    addresses = []
+    for port in random.sample(range(10_000, 30_000, 10), 1000):
+        try:
+            with socket.create_server(("127.0.0.1", port)), socket.create_server(("127.0.0.1", port + 1)):
+                addresses.append(f"127.0.0.1:{port}")
+        except OSError:
+            continue
+        if len(addresses) == count:
+            return addresses
+    raise OSError("no free ports")
+
+
+def until(what, done):
+    deadline = time.monotonic() + _PATIENCE_S
+    while not (value := done()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited in vain until {what}")
+        time.sleep(0.05)
+    return value
+
+
+class Rig:
+    """Three nodes, and a worker for each of two owners."""
+
+    def __init__(self, add_cleanup):
+        self._add_cleanup = add_cleanup
+        directory = tempfile.TemporaryDirectory()
+        add_cleanup(directory.cleanup)
+        self.dir = Path(directory.name)
+        self.binary = self.dir / "twinstep"
+        subprocess.run(["go", "build", "-o", self.binary, "./cmd/twinstep"], cwd=ROOT, check=True)
+        self.addresses, self.nodes, self.token = _free_addresses(3), {}, ""
+        self.run("init", "keys", "--nodes", ",".join(self.addresses))
+        self.token = (self.dir / "keys/admin.token").read_text()
+        for node in (1, 2, 3):
+            self.start_node(node)
+        for owner in ("ada", "bob"):
+            self._start("worker", "--name", owner, "--data", owner, "--slots", "2", "--token", self.run("owner", "add", owner))
+
+    def run(self, *arguments):
+        command = [self.binary, *arguments]
+        return subprocess.check_output(command, cwd=self.dir, env={"TWINSTEP_TOKEN": self.token}, text=True)
+
+    def lines(self, *arguments):
+        return [json.loads(line) for line in self.run(*arguments, "--json").splitlines()]
+
+    def _start(self, *arguments):
+        process = subprocess.Popen([self.binary, *arguments, "--log-level", "error"], cwd=self.dir)
+        self._add_cleanup(process.wait)
+        self._add_cleanup(process.kill)
+        return process
+
+    def start_node(self, node):
+        self.nodes[node] = self._start("coordinator", "--config", f"keys/node-{node}.conf", "--data", f"node-{node}")
+
+    def leader(self):
+        """Waits until every node is well, and returns the leader's number."""
+
+        def settled():
+            states = [line["state"] for line in self.lines("cluster", "status")]
+            return sorted(states) == ["follower", "follower", "leader"] and states.index("leader") + 1
+
+        return until("the cluster is whole", settled)

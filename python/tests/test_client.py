@@ -1,0 +1,203 @@
+"""Run from python/ with `python3 -m unittest discover tests`."""
+
+import base64
+import contextlib
+import hashlib
+import http.server
+import io
+import json
+import os
+import signal
+import ssl
+import subprocess
+import sys
+import threading
+import unittest
+import zlib
+from unittest import mock
+
+from rig import ROOT, Rig, until
+
+import twinstep
+from twinstep import Job, cluster, identity
+
+
+def setUpModule():
+    global rig
+    rig = Rig(unittest.addModuleCleanup)
+
+
+def ocean(count, steps=500, size=8):
+    return [Job(f"m{seed}", "ocean", steps, f"nx={size} ny={size} seed={seed} wind=100") for seed in range(count)]
+
+
+def token_for(addresses):
+    """The rig's token, with other addresses in it."""
+    word = rig.token.strip().removeprefix("twinstep1_")
+    body = base64.b32decode(word + "=" * (-len(word) % 8), casefold=True)[:64] + ",".join(addresses).encode()
+    return "twinstep1_" + base64.b32encode(body + zlib.crc32(body).to_bytes(4, "big")).decode().rstrip("=").lower()
+
+
+class Case(unittest.TestCase):
+    def connect(self, token=None, first=1, **options):
+        """Returns a client that begins with the given node."""
+        with mock.patch("random.shuffle", lambda nodes: nodes.insert(0, nodes.pop(first - 1))):
+            client = twinstep.Client(token or rig.token, **options)
+        self.addCleanup(client.close)
+        return client
+
+    def run_batch(self, client, name, jobs):
+        client.submit(name, jobs)
+        self.assertEqual(client.wait(name, progress=False).accepted, len(jobs))
+
+    def assert_outputs_are_the_commands(self, client, name, count):
+        digests = {job: hashlib.sha256(data).hexdigest() for job, data in client.outputs(name)}
+        self.assertEqual(len(digests), count)
+        self.assertEqual(digests, {line["name"]: line["sha256"] for line in rig.lines("results", name)})
+
+
+class Batches(Case):
+    def test_a_batch_runs_and_submitting_it_again_changes_nothing(self):
+        client = self.connect()
+        client.submit("plain", ocean(5))
+        with contextlib.redirect_stderr(io.StringIO()) as progress:
+            client.wait("plain")
+        self.assertIn("100%  5/5", progress.getvalue())
+        self.assertEqual(client.submit("plain", ocean(5)).accepted, 5)
+        self.assertRaises(twinstep.Exists, client.submit, "plain", ocean(6))
+        self.assertEqual({(r.outcome, r.size) for r in client.results("plain")}, {("accepted", 32 + 12 * 64)})
+        self.assert_outputs_are_the_commands(client, "plain", 5)
+
+    def test_large_inputs_and_outputs_travel_as_blobs(self):
+        client, path = self.connect(), rig.dir / "input"
+        small = "nx=64 ny=64 seed=7 wind=100"
+        path.write_text(small.replace("seed=", "seed=" + "0" * 3_000_000))
+        inputs = {"small": small, "file": path, "same-file": path, "bytes": small.replace("wind=", "wind=" + "0" * 40_000).encode()}
+        self.run_batch(client, "large", [Job(name, "ocean", 100, source) for name, source in inputs.items()])
+        self.assert_outputs_are_the_commands(client, "large", 4)
+        paths = client.download("large", rig.dir / "large")
+        self.assertEqual(sorted(os.listdir(rig.dir / "large")), sorted(inputs))
+        self.assertEqual({p.read_bytes() for p in paths}, {dict(client.outputs("large"))["small"]})
+
+    def test_results_span_pages_and_say_why_a_job_was_not_accepted(self):
+        client = self.connect()
+        client.submit("unwanted", ocean(10_050, steps=4_000_000_000))
+        self.assertTrue(client.cancel("unwanted").done)
+        results = list(client.results("unwanted"))
+        self.assertEqual(len({r.name for r in results}), 10_050)
+        self.assertEqual({(r.outcome, r.reason, r.sha256) for r in results}, {("unresolved", "the batch was cancelled", None)})
+        self.assertEqual(list(client.outputs("unwanted")), [])
+
+    def test_each_refusal_has_its_own_error(self):
+        client = self.connect()
+        self.assertRaises(twinstep.NotFound, client.wait, "unknown")
+        self.assertRaisesRegex(twinstep.Invalid, "job 2", client.submit, "bad", [*ocean(1), Job("x", "ocean", 1, "nonsense")])
+        self.assertRaises(twinstep.Invalid, client.submit, "bad", [Job("x", "ocean", 1, rig.dir / "absent")])
+        self.assertRaises(twinstep.Invalid, twinstep.Client, rig.token.strip()[:-3])
+        reader = self.connect(rig.run("token", "create", "--role", "reader"))
+        self.assertRaises(twinstep.Denied, reader.submit, "bad", ocean(1))
+        self.assertRaises(twinstep.Denied, reader.submit, "bad", [Job("x", "ocean", 1, bytes(8 << 20))])
+
+    def test_an_output_that_changed_on_the_way_is_never_handed_over(self):
+        client, honest = self.connect(), cluster.Node._request
+
+        def damaging(node, method, path, *arguments, **options):
+            response = honest(node, method, path, *arguments, **options)
+            body = bytearray(response.read())
+            at = 0 if method == "GET" else body.index(b'"', body.index(b'"inline"') + 8) + 1 if b'"inline"' in body else None
+            if at is not None:
+                body[at] = ord("B") if body[at] == ord("A") else ord("A")
+            response.read = io.BytesIO(body).read
+            return response
+
+        for name, size in (("damaged-inline", 8), ("damaged-blob", 64)):
+            self.run_batch(client, name, ocean(1, size=size))
+            with mock.patch.object(cluster.Node, "_request", damaging):
+                self.assertRaises(twinstep.Damaged, list, client.outputs(name))
+                self.assertRaises(twinstep.Damaged, client.download, name, rig.dir / name)
+            self.assertEqual(os.listdir(rig.dir / name), [])
+
+    def test_the_example_draws_its_picture(self):
+        picture = rig.dir / "ensemble.png"
+        environment = {**os.environ, "TWINSTEP_TOKEN": rig.token, "PYTHONPATH": ROOT / "python"}
+        subprocess.run([sys.executable, ROOT / "python/examples/ensemble.py", picture], env=environment, check=True)
+        self.assertEqual(picture.read_bytes()[:4], b"\x89PNG")
+
+
+class Failover(Case):
+    def test_a_wait_outlives_the_leader_that_it_was_asking(self):
+        leader = rig.leader()
+        client = self.connect(first=leader)
+        client.submit("killed", ocean(200, steps=50_000))
+        until("some jobs are accepted", lambda: client.status("killed").accepted)
+        rig.nodes[leader].kill()
+        rig.nodes[leader].wait()
+        self.addCleanup(rig.start_node, leader)
+        self.assertFalse(client.status("killed").done, "the kill came too late to test anything")
+        self.assertEqual(client.wait("killed", progress=False).accepted, 200)
+        self.assert_outputs_are_the_commands(client, "killed", 200)
+
+    def test_a_submission_gets_past_a_paused_leader(self):
+        leader = rig.leader()
+        client = self.connect(first=leader)
+        self.assertRaises(twinstep.NotFound, client.status, "paused")
+        rig.nodes[leader].send_signal(signal.SIGSTOP)
+        self.addCleanup(rig.nodes[leader].send_signal, signal.SIGCONT)
+        self.run_batch(client, "paused", ocean(3))
+
+
+class Impostors(Case):
+    def openssl(self, name, *arguments):
+        """Makes a key and its certificate, and returns their paths."""
+        key, certificate = rig.dir / f"{name}.key", rig.dir / f"{name}.crt"
+        command = ["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-keyout", key, "-out", certificate, *arguments]
+        subprocess.run(command, check=True, capture_output=True)
+        return certificate, key
+
+    def serve(self, credentials, ca_pem):
+        """Starts a server, and returns its address and all the headers that it hears."""
+        heard = []
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                heard.append(str(self.headers))
+                self.send_response(200)
+                self.end_headers()
+                self.wfile.write(ca_pem.encode())
+
+            do_POST = do_GET
+
+            def log_message(self, *_):
+                pass
+
+        server = http.server.HTTPServer(("127.0.0.1", 0), Handler)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(*credentials)
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return f"127.0.0.1:{server.server_port}", heard
+
+    def test_the_secret_reaches_only_a_node_that_the_pinned_ca_certified(self):
+        real_ca = (rig.dir / "keys/ca.pem").read_text()
+        authority = rig.dir / "authority.pem"
+        authority.write_text(json.loads((rig.dir / "keys/node-1.conf").read_text())["ca"])
+        certified = ("-CA", authority, "-CAkey", authority)
+        forged = self.openssl("forged", "-subj", "/OU=node/CN=twinstep node 1")
+        forged_ca = forged[0].read_text()
+        both = ssl.DER_cert_to_PEM_cert(ssl.PEM_cert_to_DER_cert(real_ca) + ssl.PEM_cert_to_DER_cert(forged_ca))
+        secret = identity.Token.parse(rig.token).secret
+        for case, credentials, ca_pem, hears in (
+            ("another CA", forged, forged_ca, False),
+            ("the real CA, without its key", forged, real_ca, False),
+            ("its own CA, hidden behind the real one", forged, both, False),
+            ("no CA", forged, "hello", False),
+            ("a worker of this cluster", self.openssl("worker", "-subj", "/OU=worker/CN=w", *certified), real_ca, False),
+            ("a node, to show that this test can fail", self.openssl("node", "-subj", "/OU=node/CN=n", *certified), real_ca, True),
+        ):
+            with self.subTest(case):
+                address, heard = self.serve(credentials, ca_pem)
+                self.assertRaises(twinstep.NotFound, self.connect(token_for([address, *rig.addresses])).status, "unknown")
+                self.assertTrue(heard)
+                self.assertEqual(secret in "".join(heard), hears)

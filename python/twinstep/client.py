@@ -1,0 +1,219 @@
+"""The client, and the records that it takes and returns."""
+
+import base64
+import functools
+import hashlib
+import io
+import os
+import secrets
+import time
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from pathlib import Path, PureWindowsPath
+
+from .cluster import Cluster, Unmet
+from .errors import Damaged, Invalid, NotFound, Unavailable
+from .identity import Token
+from .inputs import MAX_INLINE_BYTES, Input
+from .progress import Progress
+
+# A night's wait must outlast a reboot of the coordinators.
+_WAIT_PATIENCE_S = 30 * 60
+_MIN_POLL_S, _MAX_POLL_S = 0.05, 1
+
+
+@dataclass(frozen=True)
+class Job:
+    """One run of a program. Its name is unique in its batch, and safe as a file name."""
+
+    name: str
+    program: str
+    steps: int
+    #: Text or bytes are the input itself. A Path names a file that holds it.
+    input: str | bytes | Path
+
+
+@dataclass(frozen=True)
+class Batch:
+    """How far a batch was when it was asked."""
+
+    name: str
+    jobs: int
+    accepted: int
+    both_wrong: int
+    unresolved: int
+    open_disputes: int
+    #: Accepted results that a trusted replay has since contradicted.
+    alarms: int
+
+    @property
+    def ended(self) -> int:
+        return self.accepted + self.both_wrong + self.unresolved
+
+    @property
+    def done(self) -> bool:
+        return self.ended == self.jobs
+
+
+@dataclass(frozen=True)
+class Result:
+    """How a job ended: "accepted", "both-wrong" or "unresolved". It never changes."""
+
+    name: str
+    outcome: str
+    #: Why it was not accepted.
+    reason: str | None
+    #: The output's digest in hex, its size, and who vouched for it.
+    sha256: str | None
+    size: int | None
+    owners: tuple[str, ...]
+
+
+class Client:
+    """Talks to one cluster, from one thread at a time.
+
+    The token defaults to $TWINSTEP_TOKEN. A call goes on trying for patience_s
+    while no node can serve it.
+    """
+
+    def __init__(self, token: str | None = None, patience_s: float = 60):
+        if token is None:
+            token = os.environ.get("TWINSTEP_TOKEN")
+        if token is None:
+            raise Invalid("no token: pass one, or set TWINSTEP_TOKEN")
+        self._cluster = Cluster(Token.parse(token))
+        self.patience_s = patience_s
+
+    def close(self):
+        self._cluster.close()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
+
+    def submit(
+        self, batch: str, jobs: Iterable[Job], *, priority: int = 0, deadline_s: float | None = None, trusted_share: float = 0
+    ) -> Batch:
+        """Durably stores all of the jobs, or none.
+
+        The same jobs under the same name again change nothing; others raise Exists.
+        A large input is uploaded once, however many jobs share it.
+        """
+        if deadline_s is not None and deadline_s < 0.001:
+            raise Invalid("deadline_s must be at least 0.001")
+        read, blobs, messages = functools.cache(Input), {}, []
+        for job in jobs:
+            source = read(job.input)
+            messages.append({"name": job.name, "program": job.program, "steps": int(job.steps), **source.fields})
+            if source.is_blob:
+                blobs[source.sha256] = source
+        options = {"priority": priority, "deadlineAfterMs": int(1000 * (deadline_s or 0)), "trustedShare": trusted_share}
+
+        def send(node):
+            for blob in blobs.values():
+                blob.upload(node)
+            try:
+                return node.call("Submit", {"batch": batch, "options": options, "jobs": messages}, sum(b.size for b in blobs.values()))
+            except Unmet as error:
+                if blobs:  # the node has lost one since, perhaps with its disk
+                    raise Unavailable(error) from None
+                raise
+
+        return _batch(self._cluster.on_any(send, self.patience_s)["batch"])
+
+    def status(self, batch: str) -> Batch:
+        return self._status(batch, self.patience_s)
+
+    def wait(self, batch: str, *, progress: bool = True) -> Batch:
+        """Returns once every job has its outcome, whatever that is."""
+        bar, began, status = Progress(), time.monotonic(), self.status(batch)
+        while True:
+            if progress:
+                bar.show(status)
+            if status.done:
+                return status
+            time.sleep(min(max((time.monotonic() - began) / 100, _MIN_POLL_S), _MAX_POLL_S))
+            status = self._status(batch, max(self.patience_s, _WAIT_PATIENCE_S))
+
+    def cancel(self, batch: str) -> Batch:
+        """Ends the jobs that have no outcome yet as unresolved. Results so far are kept."""
+        return _batch(self._call("Cancel", {"batch": batch})["batch"])
+
+    def results(self, batch: str) -> Iterator[Result]:
+        """Yields the jobs that have ended so far."""
+        return (result for result, _ in self._results(batch, outputs=False))
+
+    def outputs(self, batch: str) -> Iterator[tuple[str, bytes]]:
+        """Yields the name and the checked output of each job accepted so far."""
+        for result, inline in self._results(batch, outputs=True):
+            if result.outcome == "accepted":
+                file = io.BytesIO()
+                self._fetch(result, inline, file)
+                yield result.name, file.getvalue()
+
+    def download(self, batch: str, directory: str | os.PathLike) -> list[Path]:
+        """Streams each accepted output to directory/NAME, which appears only once it is checked."""
+        directory, paths = Path(directory), []
+        directory.mkdir(parents=True, exist_ok=True)
+        partial = directory / f".partial-{secrets.token_hex(8)}"
+        try:
+            for result, inline in self._results(batch, outputs=True):
+                if result.outcome != "accepted":
+                    continue
+                # The coordinators check names too, but this disk is not theirs.
+                if PureWindowsPath(result.name).name != result.name or result.name in ("", ".."):
+                    raise Invalid(f"the job name {result.name!r} is unsafe as a file name")
+                with partial.open("wb") as file:
+                    self._fetch(result, inline, file)
+                paths.append(partial.replace(directory / result.name))
+        finally:
+            partial.unlink(missing_ok=True)
+        return paths
+
+    def _call(self, method, request):
+        return self._cluster.on_any(lambda node: node.call(method, request), self.patience_s)
+
+    def _status(self, batch, patience_s):
+        if not batch:  # which would ask for all
+            raise NotFound("a batch's name is never empty")
+        answer = self._cluster.on_any(lambda node: node.call("ListBatches", {"batch": batch}), patience_s)
+        return _batch(answer["batches"][0])
+
+    def _results(self, batch, outputs):
+        request = {"batch": batch, "outputs": outputs}
+        while True:
+            answer = self._call("ListResults", request)
+            yield from map(_result, answer.get("results", []))
+            if "nextPage" not in answer:
+                return
+            request["page"] = answer["nextPage"]
+
+    def _fetch(self, result, inline, file):
+        if result.size > MAX_INLINE_BYTES:
+            self._cluster.on_any(lambda node: node.download(result.sha256, result.size, file), self.patience_s)
+        elif hashlib.sha256(inline).hexdigest() == result.sha256:
+            file.write(inline)
+        else:
+            raise Damaged(f"the output of {result.name} does not match its digest")
+
+
+# Protobuf's JSON leaves out whatever is zero, and writes 64-bit numbers as text.
+
+
+def _batch(record):
+    counts = ("jobs", "accepted", "bothWrong", "unresolved", "openDisputes", "alarms")
+    return Batch(record["name"], *(record.get(count, 0) for count in counts))
+
+
+def _result(record):
+    result, output = record["result"], record["result"].get("output", {})
+    return Result(
+        name=record["name"],
+        outcome=result["outcome"].removeprefix("OUTCOME_").lower().replace("_", "-"),
+        reason=result.get("reason"),
+        sha256=base64.b64decode(output["sha256"]).hex() if output else None,
+        size=int(output.get("size", 0)) if output else None,
+        owners=tuple(result.get("owners", ())),
+    ), base64.b64decode(output.get("inline", ""))

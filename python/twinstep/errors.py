@@ -1,0 +1,29 @@
+"""The kinds of error."""
+
+
+class Error(Exception):
+    """Anything that the cluster refused, or could not do."""
+
+
+class Invalid(Error):
+    """The request is at fault, and changed nothing."""
+
+
+class Exists(Error):
+    """The name is taken by a different batch."""
+
+
+class NotFound(Error):
+    """There is no such batch."""
+
+
+class Denied(Error):
+    """The token is unknown, or may not do this."""
+
+
+class Unavailable(Error):
+    """No node could serve. A write may still have happened, and is safe to repeat."""
+
+
+class Damaged(Error):
+    """Bytes do not match their digest."""
