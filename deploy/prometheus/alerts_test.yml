@@ -1,0 +1,37 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a failover is no emergency, but a cluster with no leader is
+    interval: 1m
+    input_series:
+      - {series: 'twinstep_node_leader{instance="a"}', values: 1x4 0x20}
+      - {series: 'twinstep_node_leader{instance="b"}', values: 0x5 1x4 0x14}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples: [{labels: '{alertname="NoLeader"}', value: 1}]
+
+  - name: an alarm pages for a while, although it stays on record for ever
+    interval: 5m
+    input_series:
+      - {series: twinstep_node_leader, values: 1x700}
+      - {series: twinstep_alarms, values: 0x300 1x400}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 24h}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 26h
+        exp_samples: [{labels: '{alertname="WrongResultAccepted"}', value: 1}]
+      - {expr: ALERTS, eval_time: 50h}
+
+  - name: one owner is too few only while there is work
+    interval: 1m
+    input_series:
+      - {series: twinstep_node_leader, values: 1x60}
+      - {series: twinstep_owners_online, values: 1x60}
+      - {series: twinstep_jobs_left, values: 0x30 9x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 29m}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples: [{labels: '{alertname="TooFewOwners"}', value: 1}]
