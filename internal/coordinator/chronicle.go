@@ -46,8 +46,11 @@ func (n *node) keepChronicle(ctx context.Context) {
 	for running := true; running; {
 		running = sleep(ctx, time.Second)
 		n.browse(func(r ledger.Reader) error { // fails only if the disk has, which is told elsewhere
+			ended := c.tellSubmissions(r)
 			c.tellVerdicts(r, time.Now())
-			c.tellBatches(r)
+			for _, b := range ended {
+				c.tellEnd(b)
+			}
 			return nil
 		})
 	}
@@ -75,7 +78,8 @@ func newestBatch(r ledger.Reader) uint32 {
 	return 0
 }
 
-func (c *chronicle) tellBatches(r ledger.Reader) {
+// tellSubmissions also returns the batches that have ended since the last look.
+func (c *chronicle) tellSubmissions(r ledger.Reader) (ended []*pb.Batch) {
 	for newest := newestBatch(r); c.lastBatch < newest; {
 		c.lastBatch++
 		c.unended[c.lastBatch] = false
@@ -92,9 +96,10 @@ func (c *chronicle) tellBatches(r ledger.Reader) {
 		}
 		if b.EndedMs != 0 {
 			delete(c.unended, id)
-			c.tellEnd(b)
+			ended = append(ended, b)
 		}
 	}
+	return ended
 }
 
 func (c *chronicle) tellEnd(b *pb.Batch) {
