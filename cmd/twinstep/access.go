@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,10 +13,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 )
 
-const (
-	tokenVariable      = "TWINSTEP_TOKEN"
-	completionPatience = time.Second
-)
+const tokenVariable = "TWINSTEP_TOKEN"
 
 // access is how the flags say to reach the cluster.
 type access struct {
@@ -31,6 +29,8 @@ func (a *access) addTokenFlags(command *cobra.Command) {
 
 func (a *access) readToken() (string, error) {
 	switch {
+	case strings.ContainsAny(a.token, `./\`):
+		return "", exit{errors.New("--token takes the token itself"), exitBadInput, "For a file, use --token-file."}
 	case a.token != "":
 		return a.token, nil
 	case a.tokenFile != "":
@@ -79,24 +79,6 @@ func (a *app) remote(command *cobra.Command, run func(ctx context.Context, c *cl
 func (a *app) listing(command *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
 	command.Flags().BoolVar(&a.json, "json", false, "print one JSON object per line")
 	return a.remote(command, run)
-}
-
-// completeBatch offers the cluster's batches for a first argument.
-func (a *app) completeBatch(cmd *cobra.Command, args []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {
-	c, err := a.access.connect()
-	if err != nil || len(args) > 0 {
-		return nil, cobra.ShellCompDirectiveNoFileComp
-	}
-	defer c.Close()
-	ctx, cancel := context.WithTimeout(cmd.Context(), completionPatience)
-	defer cancel()
-	var names []cobra.Completion
-	for b, err := range c.Batches(ctx) {
-		if err == nil {
-			names = append(names, cobra.CompletionWithDesc(printable(b.Name), fmt.Sprintf("%d of %d ended", client.Ended(b), b.Jobs)))
-		}
-	}
-	return names, cobra.ShellCompDirectiveNoFileComp
 }
 
 // optional returns the first argument, or nothing.

@@ -32,8 +32,7 @@ its name.`,
 		Example: `  twinstep audit mon --share 0.01
   twinstep audit mon m00017
   twinstep audit --machine north-cloud/n17   # all that it ever vouched for`,
-		Args:              arguments("[BATCH]", "[JOB]"),
-		ValidArgsFunction: a.completeBatch,
+		Args: arguments("[BATCH]", "[JOB]"),
 	}
 	flags := command.Flags()
 	flags.StringVar(&request.Worker, "machine", "", "only jobs that this `MACHINE` vouched for")
@@ -59,12 +58,11 @@ func alarmed(n uint32) error {
 
 func alarmsCommand(a *app) *cobra.Command {
 	return a.listing(&cobra.Command{
-		Use:               "alarms [BATCH]",
-		Short:             "List the accepted jobs that an audit contradicts",
-		Long:              "Lists the accepted jobs whose trusted replay differed, and exits 1 if there are any.",
-		Example:           `  twinstep alarms mon`,
-		Args:              arguments("[BATCH]"),
-		ValidArgsFunction: a.completeBatch,
+		Use:     "alarms [BATCH]",
+		Short:   "List the accepted jobs that an audit contradicts",
+		Long:    "Lists the accepted jobs whose trusted replay differed, and exits 1 if there are any.",
+		Example: `  twinstep alarms mon`,
+		Args:    arguments("[BATCH]"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		var n uint32
 		err := alarmView.print(a, func(yield func(*pb.Alarm, error) bool) {

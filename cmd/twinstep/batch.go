@@ -109,8 +109,7 @@ func statusCommand(a *app) *cobra.Command {
 		Short: "Show how far each batch is, and what holds it up",
 		Example: `  twinstep status
   twinstep status mon --json | jq .accepted`,
-		Args:              arguments("[BATCH]"),
-		ValidArgsFunction: a.completeBatch,
+		Args: arguments("[BATCH]"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		waits, err := c.Waits(ctx)
 		if err != nil {
@@ -134,9 +133,8 @@ func waitCommand(a *app) *cobra.Command {
 		Long: `Waits until every job has its outcome, and exits 3 unless all were accepted.
 Once it has found the batch, it sits out an outage of half an hour, unless
 --patience says otherwise.`,
-		Example:           `  twinstep wait mon && twinstep results mon --out outputs`,
-		Args:              arguments("BATCH"),
-		ValidArgsFunction: a.completeBatch,
+		Example: `  twinstep wait mon && twinstep results mon --out outputs`,
+		Args:    arguments("BATCH"),
 	}
 	return a.listing(command, func(ctx context.Context, c *client.Client, args []string) error {
 		b, err := c.Batch(ctx, args[0])
@@ -178,12 +176,11 @@ func (a *app) wait(ctx context.Context, command *cobra.Command, c *client.Client
 
 func cancelCommand(a *app) *cobra.Command {
 	return a.listing(&cobra.Command{
-		Use:               "cancel BATCH",
-		Short:             "End a batch's remaining jobs as unresolved",
-		Long:              "Ends the jobs that have no outcome yet as unresolved, for good. Results so far are kept.",
-		Example:           `  twinstep cancel mon`,
-		Args:              arguments("BATCH"),
-		ValidArgsFunction: a.completeBatch,
+		Use:     "cancel BATCH",
+		Short:   "End a batch's remaining jobs as unresolved",
+		Long:    "Ends the jobs that have no outcome yet as unresolved, for good. Results so far are kept.",
+		Example: `  twinstep cancel mon`,
+		Args:    arguments("BATCH"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		b, err := c.Cancel(ctx, args[0])
 		if err == nil && client.Ended(b) < b.Jobs {

@@ -108,7 +108,6 @@ a service file.`,
 	command.Flags().IntSliceVar(&lost, "lost", nil, "for this start, give up on the data of `NODE,...`")
 	command.MarkFlagRequired("config")
 	command.MarkFlagRequired("data")
-	command.MarkFlagDirname("data")
 	addNativeFlags(command, &programs)
 	logs.addFlags(command)
 	return command

@@ -20,9 +20,8 @@ results prints the same lines as before.
 
 The space comes back in the background. What was stored in the last two hours stays
 on disk until it is that old.`,
-		Example:           `  twinstep results mon --out /archive/mon && twinstep drop mon`,
-		Args:              arguments("BATCH"),
-		ValidArgsFunction: a.completeBatch,
+		Example: `  twinstep results mon --out /archive/mon && twinstep drop mon`,
+		Args:    arguments("BATCH"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		b, err := c.DropOutputs(ctx, args[0])
 		switch {

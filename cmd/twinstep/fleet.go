@@ -29,11 +29,10 @@ that is bound to it. One token serves any number of machines, and opens nothing 
 
 A result needs the word of two different owners. So give one name to all machines
 that one party controls.`,
-		Example:           `  twinstep owner add north-cloud > north-cloud.token`,
-		Args:              arguments("NAME"),
-		ValidArgsFunction: cobra.NoFileCompletions,
+		Example: `  twinstep owner add north-cloud > north-cloud.token`,
+		Args:    arguments("NAME"),
 	}
-	command.Flags().DurationVar(&lifetime, "expires", 0, "enrol no more machines after this long (default never)")
+	command.Flags().Var((*days)(&lifetime), "expires", "enrol no more machines after this long, such as 90d (default never)")
 	return a.remote(command, func(ctx context.Context, c *client.Client, args []string) error {
 		if err := identity.CheckName("owner", args[0]); err != nil {
 			return badInput(err)
@@ -46,7 +45,8 @@ that one party controls.`,
 			return err
 		}
 		if isTerminal(os.Stdout) {
-			note("On each machine of %s, set %s to this, and run `twinstep worker --name NAME --data DIR`:", args[0], tokenVariable)
+			note("Save this as join.token on each machine of %s, and run there:", args[0])
+			note(`  twinstep worker --token-file join.token --name "$(hostname)" --data ~/.twinstep`)
 		}
 		a.line("%s", token)
 		return nil
@@ -55,8 +55,9 @@ that one party controls.`,
 
 func workersCommand(a *app) *cobra.Command {
 	return a.listing(&cobra.Command{
-		Use:   "workers",
-		Short: "List the enrolled machines and their standing",
+		Use:     "workers",
+		Aliases: []string{"machines"},
+		Short:   "List the enrolled machines and their standing",
 		Long: `Lists every enrolled machine. FAULTS are proved. DRIFTS are honest numerical
 differences, and SUSPICION is what timeouts earn: neither is blame.`,
 		Example: `  twinstep workers

@@ -12,11 +12,14 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -38,6 +41,12 @@ const (
 	forOperator = "For the operator:"
 	forAnyone   = "For anyone:"
 )
+
+// helpOrder is the order in which people come to need the commands.
+var helpOrder = []string{
+	"sweep", "submit", "status", "wait", "results", "dashboard", "cancel", "retry", "job", "verdicts", "evidence", "program", "run",
+	"init", "coordinator", "cluster", "token", "owner", "owners", "workers", "machine", "audit", "alarms", "drop", "backup", "restore",
+}
 
 var commands = map[string][]func(*app) *cobra.Command{}
 
@@ -91,13 +100,21 @@ machine at fault, with evidence that anyone can check.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	var all []*cobra.Command
 	for _, heading := range []string{forLab, forOwner, forOperator, forAnyone} {
 		root.AddGroup(&cobra.Group{ID: heading, Title: heading})
 		for _, build := range commands[heading] {
 			command := build(a)
 			command.GroupID = heading
-			root.AddCommand(command)
+			all = append(all, command)
 		}
+	}
+	// As unsigned, the -1 of a command that is not listed puts it last.
+	place := func(c *cobra.Command) uint { return uint(slices.Index(helpOrder, c.Name())) }
+	slices.SortStableFunc(all, func(a, b *cobra.Command) int { return cmp.Compare(place(a), place(b)) })
+	root.AddCommand(all...)
+	if len(os.Args) > 1 && strings.HasPrefix(os.Args[1], cobra.ShellCompRequestCmd) {
+		a.addCompletions(root)
 	}
 	root.SetHelpCommandGroupID(forAnyone)
 	root.SetCompletionCommandGroupID(forAnyone)
@@ -124,11 +141,25 @@ func parent(use, short string, children ...*cobra.Command) *cobra.Command {
 		Use:   use,
 		Short: short,
 		// Left to itself, cobra answers a mistyped subcommand with help and status 0.
-		Args: cobra.NoArgs,
+		Args: noSubcommand, SuggestionsMinimumDistance: 2,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	command.AddCommand(children...)
 	return command
+}
+
+func noSubcommand(command *cobra.Command, args []string) error {
+	err := cobra.NoArgs(command, args)
+	if err == nil {
+		return nil
+	}
+	if list, _, missing := command.Root().Find([]string{command.Name() + "s"}); args[0] == "list" && missing == nil {
+		return fmt.Errorf("%w; did you mean `%s`?", err, list.CommandPath())
+	}
+	if near := command.SuggestionsFor(args[0]); len(near) > 0 {
+		return fmt.Errorf("%w; did you mean %q?", err, near[0])
+	}
+	return err
 }
 
 // An exit is an error with its own exit status, or a hint on what to try next.

@@ -66,7 +66,6 @@ empty directories. Whatever happened after the backup is forgotten.`,
 	}
 	command.Flags().StringVar(&dataDir, "data", "", "unpack into `DIR`, which is new or empty (required)")
 	command.MarkFlagRequired("data")
-	command.MarkFlagDirname("data")
 	return command
 }
 

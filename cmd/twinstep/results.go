@@ -25,11 +25,9 @@ With --out, it saves each accepted output as DIR/NAME, checked against its diges
 People then see only the jobs that were not accepted; --json still lists all.`,
 		Example: `  twinstep results mon --out outputs
   twinstep results mon --json | jq -r 'select(.outcome != "accepted") | .name'`,
-		Args:              arguments("BATCH"),
-		ValidArgsFunction: a.completeBatch,
+		Args: arguments("BATCH"),
 	}
 	command.Flags().StringVar(&dir, "out", "", "save each accepted output in `DIR`")
-	command.MarkFlagDirname("out")
 
 	return a.listing(command, func(ctx context.Context, c *client.Client, args []string) error {
 		if dir == "" {

@@ -24,8 +24,7 @@ keep their names, inputs and version of the program. The batch keeps its priorit
 trusted share, and has no deadline. Repeating the command changes nothing.`,
 		Example: `  twinstep retry mon --wait
   twinstep results mon-retry --out outputs    # beside those of mon`,
-		Args:              arguments("BATCH"),
-		ValidArgsFunction: a.completeBatch,
+		Args: arguments("BATCH"),
 	}
 	command.Flags().StringVar(&name, "batch", "", "the new batch's `NAME` (default BATCH-retry)")
 	command.Flags().BoolVar(&wait, "wait", false, "then wait for every job's outcome; exit 3 unless all are accepted")

@@ -17,12 +17,11 @@ func machineCommand(a *app) *cobra.Command {
 	measure := func(measure pb.Measure, short, long, done string) *cobra.Command {
 		verb := word(measure, "MEASURE_")
 		return a.remote(&cobra.Command{
-			Use:               verb + " MACHINE",
-			Short:             short,
-			Long:              long + "\n\nMACHINE is OWNER/NAME, or just NAME if only one owner has it.",
-			Example:           "  twinstep machine " + verb + " north-cloud/n17",
-			Args:              arguments("MACHINE"),
-			ValidArgsFunction: cobra.NoFileCompletions,
+			Use:     verb + " MACHINE",
+			Short:   short,
+			Long:    long + "\n\nMACHINE is OWNER/NAME, or just NAME if only one owner has it.",
+			Example: "  twinstep machine " + verb + " north-cloud/n17",
+			Args:    arguments("MACHINE"),
 		}, func(ctx context.Context, c *client.Client, args []string) error {
 			w, err := c.TakeMeasure(ctx, args[0], measure)
 			switch {
@@ -53,13 +52,13 @@ func machineCommand(a *app) *cobra.Command {
 // ownerMeasures are the commands under `owner`, beside add.
 func ownerMeasures(a *app) []*cobra.Command {
 	measure := func(verb, short, long, done string, take func(context.Context, *client.Client, []string) error, more ...string) *cobra.Command {
-		use := verb + " NAME"
+		use := verb + " OWNER"
 		for _, name := range more {
 			use += " " + name
 		}
 		return a.remote(&cobra.Command{
 			Use: use, Short: short, Long: long,
-			Args: arguments(append([]string{"NAME"}, more...)...), ValidArgsFunction: cobra.NoFileCompletions,
+			Args: arguments(append([]string{"OWNER"}, more...)...),
 		}, func(ctx context.Context, c *client.Client, args []string) error {
 			if err := take(ctx, c, args); err != nil {
 				return withHint(err, client.ErrNotFound, "`twinstep owners` lists the owners.")

@@ -18,15 +18,14 @@ func init() { register(forLab, jobCommand) }
 
 func jobCommand(a *app) *cobra.Command {
 	return a.listing(&cobra.Command{
-		Use:               "job BATCH NAME",
-		Short:             "Tell one job's story: who ran it, who disagreed, and how it ended",
-		Example:           `  twinstep job mon m00417`,
-		Args:              arguments("BATCH", "NAME"),
-		ValidArgsFunction: a.completeBatch,
+		Use:     "job BATCH JOB",
+		Short:   "Tell one job's story: who ran it, who disagreed, and how it ended",
+		Example: `  twinstep job mon m00417`,
+		Args:    arguments("BATCH", "JOB"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		r, err := c.Job(ctx, args[0], args[1])
 		if err != nil {
-			return err
+			return withHint(err, client.ErrNotFound, "`twinstep status` lists the batches, and `twinstep results BATCH` the jobs that have ended.")
 		}
 		if a.json {
 			return writeJSON(a.out, newStoryLine(args[0], r))

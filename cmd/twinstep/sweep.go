@@ -36,7 +36,6 @@ Each job is named after its values, such as seed=7,wind=100.`,
 			}
 			return arguments("PROGRAM", "INPUT")(cmd, args)
 		},
-		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(_ *cobra.Command, args []string) error {
 			if job.Steps < 1 {
 				return badInput(errors.New("--steps must be at least 1"))

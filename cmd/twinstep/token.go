@@ -29,12 +29,12 @@ func tokenCreateCommand(a *app) *cobra.Command {
 		Long: `Prints a new token, once: the cluster keeps only its digest. A reader sees every
 batch, result and verdict. A submitter also submits, cancels and audits. An operator
 may do anything. Machines need a join token instead, from ` + "`twinstep owner add`.",
-		Example: `  twinstep token create --role submitter --holder ocean-lab --expires 2160h > lab.token`,
+		Example: `  twinstep token create --role submitter --holder ocean-lab --expires 90d > lab.token`,
 		Args:    arguments(),
 	}
-	command.Flags().StringVar(&role, "role", "", "operator, submitter or reader (required)")
+	command.Flags().StringVar(&role, "role", "", "its `ROLE`: operator, submitter or reader (required)")
 	command.Flags().StringVar(&holder, "holder", "unnamed", "note that the token is for `NAME`")
-	command.Flags().DurationVar(&lifetime, "expires", 0, "stop working after this long (default never)")
+	command.Flags().Var((*days)(&lifetime), "expires", "stop working after this long, such as 90d (default never)")
 	command.MarkFlagRequired("role")
 	return a.remote(command, func(ctx context.Context, c *client.Client, _ []string) error {
 		if _, known := roles[role]; !known {
@@ -63,13 +63,12 @@ func tokenListCommand(a *app) *cobra.Command {
 
 func tokenRevokeCommand(a *app) *cobra.Command {
 	return a.remote(&cobra.Command{
-		Use:   "revoke ID",
+		Use:   "revoke TOKEN-ID",
 		Short: "Revoke a token for good",
 		Long: `Revokes a token on every node at once. Machines that enrolled with a join token are
 cut off, until they enrol with another. The token in admin.token can be revoked too,
 but one operator token that never expires must remain.`,
-		Args:              arguments("ID"),
-		ValidArgsFunction: cobra.NoFileCompletions,
+		Args: arguments("TOKEN-ID"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		if err := c.RevokeToken(ctx, args[0]); err != nil {
 			return withHint(err, client.ErrNotFound, "`twinstep token list` shows the ids.")

@@ -33,8 +33,7 @@ func verdictsCommand(a *app) *cobra.Command {
   drift       an honest numerical difference, which blames nobody`,
 		Example: `  twinstep verdicts mon
   twinstep verdicts --json | jq -r 'select(.kind != "drift") | .owner' | sort | uniq -c`,
-		Args:              arguments("[BATCH]"),
-		ValidArgsFunction: a.completeBatch,
+		Args: arguments("[BATCH]"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		return verdictView.print(a, c.Verdicts(ctx, optional(args)))
 	})
@@ -71,8 +70,7 @@ func evidenceCommand(a *app) *cobra.Command {
 		Long:  "Prints all that is needed to check a fault verdict, for the machine's owner or anyone else.",
 		Example: `  twinstep evidence 17 > 17.evidence
   twinstep verify 17.evidence`,
-		Args:              arguments("ID"),
-		ValidArgsFunction: cobra.NoFileCompletions,
+		Args: arguments("ID"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		const hint = "`twinstep verdicts` lists the ids. Drift is no fault, and has no evidence."
 		id, err := strconv.ParseUint(args[0], 10, 64)

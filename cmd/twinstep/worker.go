@@ -53,7 +53,6 @@ seed and factor. The worker then confesses each misdeed on standard output.`,
 	flags.StringVar(&misbehave, "misbehave", "", "rehearse: cheat or fail in the way of `KIND`")
 	command.MarkFlagRequired("name")
 	command.MarkFlagRequired("data")
-	command.MarkFlagDirname("data")
 	addNativeFlags(command, &config.Programs)
 	a.access.addTokenFlags(command)
 	logs.addFlags(command)
@@ -83,7 +82,7 @@ seed and factor. The worker then confesses each misdeed on standard output.`,
 		}
 		config.Log = logs.logger()
 		err = work(cmd.Context(), config)
-		return withHint(err, worker.ErrRefused, "Ask the operator for a join token from `twinstep owner add`, and check that no other owner has a machine of this name.")
+		return withHint(err, worker.ErrRefused, "Ask the operator for a join token from `twinstep owner add`. A name that has enrolled before needs the token that it used then.")
 	}
 	return command
 }
