@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"strings"
 	"time"
@@ -44,7 +45,9 @@ func (a *app) completions(placeholder string) cobra.CompletionFunc {
 	}
 	switch placeholder {
 	case "BATCH":
-		return offer(a, (*client.Client).Batches, func(b *pb.Batch) (string, string) { return b.Name, batchState(b) })
+		return offer(a, (*client.Client).Batches, func(b *pb.Batch) (string, string) {
+			return b.Name, fmt.Sprintf("%d of %d ended", client.Ended(b), b.Jobs)
+		})
 	case "JOB":
 		return a.completeJob
 	case "MACHINE":
