@@ -227,12 +227,12 @@ func (d *Dispatcher) suits(m *machine, w *ledger.Worker) func(waiting) bool {
 	}
 }
 
-// strikes says how far back in line w is for a job that has timed out or
-// failed a check. Those that have had their turn go behind the rest, the latest last.
+// strikes says how far back in line w is for a job whose attempts have come to
+// nothing. Those that have had their turn go behind the rest, the latest last.
 func strikes(job *pb.Job, w *ledger.Worker) (n int) {
 	setbacks := 0
 	for _, a := range job.Attempts {
-		if !timedOut(a) && !a.CheckFailed {
+		if !timedOut(a) && !a.CheckFailed && a.Verdict == 0 {
 			continue
 		}
 		if setbacks++; a.Worker == w.Id {

@@ -134,7 +134,7 @@ func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
 		// The clock stops while an answer arrives or is examined, and a worker can
 		// arrange for that to go on. So there is an end to it.
 		uploading += duration(float64(h.Job.Spec.StateBytes) * 4 / slowestUploadBytesPerSecond * float64(time.Second))
-		spent := d.now-w.began > excusedAnswers*patience+uploading && !d.full()
+		spent := d.now-w.began > excusedAnswers*d.patience.Answer+4*patience+uploading && !d.full()
 		if spent || d.overdue(m, w, patience) {
 			silence := &ledgerpb.Silence{Attempt: h.Id, Serial: h.Serial}
 			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: silence}})

@@ -101,20 +101,31 @@ func TestAFrozenNodesWorkersAreWaitedFor(t *testing.T) {
 }
 
 func TestStallersCannotKeepAJobFromTheOneMachineThatWouldRunIt(t *testing.T) {
-	s := newShift(t, manyJobs("night", 1))
-	s.hire(1)
-	ada := s.hire(1)
-	s.stalling[ada] = stuck // until it has timed out, and is no better a choice than they
-	s.pass(beat * 3)
-	run := s.Worker(ada).Held[0]
-	for run.State == ledger.Granted {
-		s.pass(beat)
-	}
-	delete(s.stalling, ada)
-	for range 4 {
-		s.stalling[s.hire(1)] = stuck
-	}
-	if took := s.until(t, "night"); took > 9*time.Minute {
-		t.Errorf("it took %v", took)
+	const stallers = 4
+	for seed := range byte(4) {
+		s := newShift(t, manyJobs("night", 1))
+		s.newLeader(seed)
+		s.hire(1)
+		ada := s.hire(1)
+		s.stalling[ada] = stuck // until it has timed out, and is no better a choice than they
+		s.pass(3 * beat)
+		run := s.Worker(ada).Held[0]
+		for run.State == ledger.Granted {
+			s.pass(beat)
+		}
+		delete(s.stalling, ada)
+		for range stallers {
+			s.stalling[s.hire(1)] = stuck
+		}
+		s.until(t, "night")
+		turns := map[uint32]int{}
+		for _, a := range run.Job.Attempts {
+			if a.State != pb.AttemptState_ATTEMPT_STATE_TIMED_OUT {
+				continue
+			}
+			if turns[a.Worker]++; turns[a.Worker] > 1 {
+				t.Fatalf("a staller had a second turn first: %s", ledgertest.Describe(run.Job))
+			}
+		}
 	}
 }

@@ -69,10 +69,7 @@ func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) offer {
 		straggling := d.watchOf(h.Attempt)
 		// A machine that claims to be faster than most could otherwise oust any
 		// honest worker that its accomplice is paired with.
-		typical, known := d.typicalRun(h.Job.Spec)
-		if !known && straggling.step > 0 {
-			continue // nothing says that it is slow, and it is not stuck
-		}
+		typical, _ := d.typicalRun(h.Job.Spec)
 		theirs, ours := straggling.due-d.now, wait+max(typical, d.runTime(m, h.Job.Spec))
 		if straggling.started && theirs < 2*ours+worthRacing || theirs < ours+ours/4+worthMoving || !d.mayOvertake(q, h, wait) {
 			continue

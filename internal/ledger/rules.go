@@ -91,6 +91,12 @@ func (l *Ledger) agreement(job *pb.Job) []*pb.Attempt {
 	if len(vouchers) < 2 || len(ownersOf(vouchers)) < 2 || awaitsReplay(job) {
 		return nil
 	}
+	// A run is left over if a voucher was out of favour for a while. It may be
+	// the one honest worker.
+	running := slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool { return a.State == Granted })
+	if running && !slices.ContainsFunc(vouchers, trusted) {
+		return nil
+	}
 	return vouchers
 }
 

@@ -19,8 +19,11 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	},
 	{
 		"accept over an unrefuted attempt", "ledger/rules.go",
-		"} else if differ(first, a) {\n\t\t\treturn nil",
-		"} else if differ(first, a) {\n\t\t\tif len(vouchers) < 2 {\n\t\t\t\tfirst, vouchers = a, []*pb.Attempt{a}\n\t\t\t}\n\t\t\tcontinue",
+		"\t\tif first == nil {",
+		`if count(job.Attempts, func(b *pb.Attempt) bool { return stands(job, b) && !differ(a, b) }) < 2 {
+			continue // outvoted
+		}
+		if first == nil {`,
 	},
 	{
 		"skip the fence on attempts", "ledger/attempt.go",
@@ -63,7 +66,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 }
 
 // A simulator that cannot fail shows nothing. This builds it again with each bug
-// laid over the source, and expects the seeds of an ordinary run to find it.
+// laid over the source, and expects some of the first seeds to find it.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if os.Getenv("TWINSTEP_THOROUGH") != "1" {
 		t.Skip("it compiles the simulator once for each bug; set TWINSTEP_THOROUGH=1")
@@ -71,7 +74,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	findings := regexp.MustCompile(`(\d+ of \d+ seeds failed)(?s:.*?)(seed \d+: .*)`)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			out, _ := exec.Command("go", "test", "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-run", "Night", ".").CombinedOutput()
+			out, _ := exec.Command("go", "test", "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-run", "Night", ".", "-seeds", "1500").CombinedOutput()
 			found := findings.FindSubmatch(out)
 			if found == nil {
 				t.Fatalf("it was not caught:\n%s", out)

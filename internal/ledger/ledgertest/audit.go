@@ -168,6 +168,9 @@ func (au *Auditor) checkVerdict(store ledger.Reader, v *pb.Verdict) error {
 }
 
 func checkRounds(job *pb.Job) error {
+	if len(job.Disputes) > len(job.Attempts) {
+		return errors.New("a dispute has ended, and put neither side out of play")
+	}
 	for _, d := range job.Disputes {
 		if len(d.Rounds) > bits.Len64(job.Spec.Steps)+spareRounds {
 			return fmt.Errorf("promise 5: a dispute over %d steps is in round %d", job.Spec.Steps, len(d.Rounds))
