@@ -129,3 +129,20 @@ func TestStallersCannotKeepAJobFromTheOneMachineThatWouldRunIt(t *testing.T) {
 		}
 	}
 }
+
+func TestADrifterCannotUseUpAJobsAttempts(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	s.hire(1)
+	bob := s.hire(1)
+	s.stalling[bob] = stuck // once, which puts it behind a machine that has never timed out
+	s.pass(3 * beat)
+	run := s.Worker(bob).Held[0]
+	for run.State == ledger.Granted {
+		s.pass(beat)
+	}
+	delete(s.stalling, bob)
+	s.Seat("dee", "w", ledgertest.Player{Kind: ledgertest.Drift, Step: 5})
+	if s.until(t, "night"); len(run.Job.Attempts) > 4 {
+		t.Error(ledgertest.Describe(run.Job))
+	}
+}

@@ -139,6 +139,8 @@ func (s *script) proposal(verb string, args []string) *ledgerpb.Proposal {
 		add(Command(s.stage(args)))
 	case "cancel":
 		add(Command(&ledgerpb.Stop{Batch: ledger.ReadBatch(s.Store, args[0]).GetId(), Reason: "cancelled"}))
+	case "suspend", "restore":
+		add(Command(&ledgerpb.SetOwner{Name: args[0], Suspended: new(verb == "suspend")}))
 	case "discard":
 		add(Command(&ledgerpb.Discard{Batch: uint32(s.number(args[0]))}))
 	case "grant":

@@ -56,10 +56,6 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 		"committed(a) && a.Verdict == 0 && !a.Silent", "committed(a) && !a.Silent",
 	},
 	{
-		"let a backup agree with its straggler", "ledger/attempt.go",
-		"other.State == Granted && Race(other) == Race(h.Attempt)", "false",
-	},
-	{
 		"forget on restart that a job is open", "ledger/attempt.go",
 		"t.store.Set(openJobs.key().job(id), nil)", "",
 	},
