@@ -20,6 +20,16 @@ const (
 	strikeWait = 2 * sameWorkerAfter
 )
 
+// A job of a millisecond costs less than the messages about it, and a large fleet
+// can finish such jobs faster than any log can take them. So they are handed out
+// in helpings that share their messages, and only so many are under way: more
+// would just queue at the nodes.
+const (
+	helping          = 100 * time.Millisecond
+	maxHelping       = 16
+	maxBriefUnderway = 8192
+)
+
 // A queue is a running batch's supply of work.
 //
 // A job's two attempts are granted apart: the first puts it in the pool of
@@ -37,6 +47,7 @@ type queue struct {
 	// The best pace and the shortest run among those under way, or zero.
 	fastest float64
 	run     time.Duration
+	brief   bool // its latest grant was of less than a helping
 
 	// Within one plan.
 	starting uint32         // jobs that it starts
@@ -59,24 +70,41 @@ func (d *Dispatcher) file(job *pb.Job) {
 }
 
 // feed grants attempts to the machines that want them: in random order, idle
-// slots first, one each in turn.
+// slots first, a helping each in turn.
 func (d *Dispatcher) feed(store ledger.Reader, queues []*queue) {
 	queues = d.rank(queues)
-	if len(queues) == 0 && len(d.replays.entries) == 0 {
-		return
-	}
-	d.rand.Shuffle(len(d.hungry), func(i, j int) { d.hungry[i], d.hungry[j] = d.hungry[j], d.hungry[i] })
 	for _, idleOnly := range []bool{true, false} {
-		for turn := slices.Clone(d.hungry); len(turn) > 0; {
-			turn = slices.DeleteFunc(turn, func(m *machine) bool {
-				return d.full() || idleOnly && m.queued >= m.slots || !d.wants(m) || !d.serve(store, queues, m)
-			})
+		for n := len(d.hungry); n > 0; {
+			n = d.turn(store, queues, n, idleOnly)
 		}
 	}
-	d.hungry = slices.DeleteFunc(d.hungry, func(m *machine) bool {
-		m.listed = d.wants(m)
-		return !m.listed
-	})
+}
+
+// turn offers a helping to each of the first n hungry machines. It moves those
+// that got one to the front, and returns how many they are. It shuffles as it
+// goes, so that it costs little when the work runs out before the machines do.
+func (d *Dispatcher) turn(store ledger.Reader, queues []*queue, n int, idleOnly bool) (served int) {
+	swap := func(i, j int) { d.hungry[i], d.hungry[j] = d.hungry[j], d.hungry[i] }
+	for i := 0; i < n; {
+		if d.full() || len(d.replays.entries) == 0 && !slices.ContainsFunc(queues, (*queue).supplied) {
+			return 0
+		}
+		swap(i, i+d.rand.IntN(n-i))
+		m := d.hungry[i]
+		if m.listed = d.wants(m); !m.listed {
+			n--
+			swap(i, n)
+			swap(n, len(d.hungry)-1)
+			d.hungry = d.hungry[:len(d.hungry)-1]
+			continue
+		}
+		if (!idleOnly || m.queued < m.slots) && d.serveHelping(store, queues, m) {
+			swap(i, served)
+			served++
+		}
+		i++
+	}
+	return served
 }
 
 // rank readies the queues that have work to give, and puts them in order.
@@ -88,7 +116,7 @@ func (d *Dispatcher) rank(queues []*queue) []*queue {
 	queues = slices.DeleteFunc(queues, func(q *queue) bool {
 		q.starting, q.misses = 0, map[string]int{}
 		q.urgent = q.priority() > lowest || d.young(q)
-		return q.unstarted() == 0 && len(q.halves.entries)+len(q.repairs.entries)+len(q.late) == 0
+		return !q.supplied()
 	})
 	slices.SortStableFunc(queues, d.compare)
 	return queues
@@ -110,7 +138,29 @@ func (d *Dispatcher) compare(a, b *queue) int {
 
 func (q *queue) priority() int32 { return q.batch.Options.GetPriority() }
 
-func (q *queue) unstarted() uint32 { return q.batch.Jobs - q.batch.Started - q.starting }
+// mayStart reports whether the batch has a job to start now.
+func (q *queue) mayStart() bool {
+	b := q.batch
+	started := int(b.Started + q.starting)
+	underway := started - int(b.Accepted+b.BothWrong+b.Unresolved+b.OpenDisputes)
+	return started < int(b.Jobs) && (!q.brief || underway < maxBriefUnderway)
+}
+
+// supplied reports whether the batch has work for anyone.
+func (q *queue) supplied() bool {
+	return q.mayStart() || len(q.halves.entries)+len(q.repairs.entries)+len(q.late) > 0
+}
+
+// serveHelping plans one grant for m, or several if they are brief. It reports
+// whether there may be more.
+func (d *Dispatcher) serveHelping(store ledger.Reader, queues []*queue, m *machine) bool {
+	for cover, queued := m.cover, m.queued; m.cover-cover < helping && m.queued-queued < maxHelping && d.wants(m); {
+		if !d.serve(store, queues, m) {
+			return false
+		}
+	}
+	return true
+}
 
 // serve plans one grant for m, from the first queue that has one for it.
 func (d *Dispatcher) serve(store ledger.Reader, queues []*queue, m *machine) bool {
@@ -131,7 +181,8 @@ func (d *Dispatcher) serve(store ledger.Reader, queues []*queue, m *machine) boo
 		}
 		// Start-time fair queueing: a batch saves up no credit while it is idle.
 		d.virtual = max(d.virtual, q.service)
-		q.service = d.virtual + d.grant(o, m)
+		run := d.grant(o, m)
+		q.service, q.brief = d.virtual+run, run < helping
 		for ; i+1 < len(queues) && d.compare(queues[i], queues[i+1]) > 0; i++ {
 			queues[i], queues[i+1] = queues[i+1], queues[i]
 		}
@@ -196,7 +247,7 @@ func (d *Dispatcher) offer(store ledger.Reader, q *queue, m *machine, w *ledger.
 // start returns the batch's next job, if m can run it. One that m cannot run is
 // started for others to draw, lest it hold up those behind it.
 func (d *Dispatcher) start(store ledger.Reader, q *queue, m *machine, w *ledger.Worker) *pb.Job {
-	if q.unstarted() == 0 {
+	if !q.mayStart() {
 		return nil
 	}
 	job := ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: q.batch.Started + q.starting})

@@ -207,7 +207,7 @@ func (d *Dispatcher) wants(m *machine) bool {
 		return m.queued == 0 && d.now >= m.restUntil
 	case m.queued < m.slots:
 		return true
-	case m.paces == nil && m.queued >= 2*m.slots:
+	case m.paces == nil && m.queued >= 2*m.slots && (m.cover >= helping || m.queued >= maxHelping):
 		return false // it has yet to show that it finishes anything
 	}
 	return m.cover < time.Duration(m.slots)*lead && m.queued < m.slots*maxDepthPerSlot &&
