@@ -53,6 +53,7 @@ type node struct {
 	peers      []ledgerpbconnect.PeerServiceClient // by node, from 1
 
 	attendees roster
+	shares    shares
 	outbox    *outbox
 	pulses    *pulses
 	lead      leadership

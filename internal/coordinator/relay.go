@@ -60,13 +60,18 @@ func (n *node) relayPulses(ctx context.Context) {
 		if len(request.Pulses) == 0 && time.Since(toldAt) < relayAtLeast {
 			continue
 		}
+		if n.ready.Load() && status.InTouch {
+			request.Workers = new(uint32(n.attendees.size()))
+		}
 		callCtx, cancel := context.WithTimeout(ctx, relayTimeout)
-		_, err := n.peerAt(status.Leader).Relay(callCtx, request)
+		response, err := n.peerAt(status.Leader).Relay(callCtx, request)
 		cancel()
 		toldTerm, toldAt = status.Term, time.Now()
 		if err != nil {
 			toldTerm = 0
+			continue
 		}
+		n.attendees.shed(int(response.FairShare))
 	}
 }
 
@@ -89,7 +94,7 @@ type peer struct{ *node }
 
 func (p peer) Relay(_ context.Context, req *ledgerpb.RelayRequest) (*ledgerpb.RelayResponse, error) {
 	_, err := p.leading(func(d *dispatch.Dispatcher, _ ledger.Reader) { d.Hear(req.Node, req.Pulses) })
-	return &ledgerpb.RelayResponse{}, err
+	return &ledgerpb.RelayResponse{FairShare: p.shares.note(req.Node, req.Workers, time.Now())}, err
 }
 
 func (p peer) ListPresent(context.Context, *ledgerpb.ListPresentRequest) (*ledgerpb.ListPresentResponse, error) {

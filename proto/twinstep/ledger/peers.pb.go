@@ -24,9 +24,11 @@ const (
 
 // RelayRequest tells the leader what a node has heard from its workers.
 type RelayRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Pulses        []*Pulse               `protobuf:"bytes,2,rep,name=pulses,proto3" json:"pulses,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Node   uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Pulses []*Pulse               `protobuf:"bytes,2,rep,name=pulses,proto3" json:"pulses,omitempty"`
+	// How many workers it has. Absent if it is taking none.
+	Workers       *uint32 `protobuf:"varint,3,opt,name=workers,proto3,oneof" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,8 +77,17 @@ func (x *RelayRequest) GetPulses() []*Pulse {
 	return nil
 }
 
+func (x *RelayRequest) GetWorkers() uint32 {
+	if x != nil && x.Workers != nil {
+		return *x.Workers
+	}
+	return 0
+}
+
 type RelayResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The mean over the nodes that are taking workers.
+	FairShare     uint32 `protobuf:"varint,1,opt,name=fair_share,json=fairShare,proto3" json:"fair_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +120,13 @@ func (x *RelayResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
 func (*RelayResponse) Descriptor() ([]byte, []int) {
 	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RelayResponse) GetFairShare() uint32 {
+	if x != nil {
+		return x.FairShare
+	}
+	return 0
 }
 
 // Pulse is a sign of life from a worker, or word that it has gone.
@@ -276,11 +294,16 @@ var File_twinstep_ledger_peers_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/peers.proto\x12\x0ftwinstep.ledger\x1a\x17twinstep/v1/fleet.proto\x1a\x1atwinstep/v1/overview.proto\"R\n" +
+	"\x1btwinstep/ledger/peers.proto\x12\x0ftwinstep.ledger\x1a\x17twinstep/v1/fleet.proto\x1a\x1atwinstep/v1/overview.proto\"}\n" +
 	"\fRelayRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12.\n" +
-	"\x06pulses\x18\x02 \x03(\v2\x16.twinstep.ledger.PulseR\x06pulses\"\x0f\n" +
-	"\rRelayResponse\"\xb7\x01\n" +
+	"\x06pulses\x18\x02 \x03(\v2\x16.twinstep.ledger.PulseR\x06pulses\x12\x1d\n" +
+	"\aworkers\x18\x03 \x01(\rH\x00R\aworkers\x88\x01\x01B\n" +
+	"\n" +
+	"\b_workers\".\n" +
+	"\rRelayResponse\x12\x1d\n" +
+	"\n" +
+	"fair_share\x18\x01 \x01(\rR\tfairShare\"\xb7\x01\n" +
 	"\x05Pulse\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\x121\n" +
@@ -347,6 +370,7 @@ func file_twinstep_ledger_peers_proto_init() {
 	if File_twinstep_ledger_peers_proto != nil {
 		return
 	}
+	file_twinstep_ledger_peers_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
