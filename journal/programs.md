@@ -112,3 +112,13 @@ child therefore collects only between calls.
 
 The default of 5 s for a step is below the leader's 10 s of patience, so an endless loop is reported as what it is, and
 does not earn one worker after another a timeout.
+
+## What a real cluster showed
+
+Three nodes and twelve workers, eight of them misbehaving, ran 300 jobs on a module and a library, beside one job that
+loops for ever. All 299 accepted outputs matched the reference C, one job was rightly both-wrong, and only the misbehaving
+workers had verdicts.
+
+But nothing ran for the first 12 s. A node set admission tests for one program after another, so the loop held up the
+other batch, and then every worker sat the same loop. Now each program's tests are set apart, and a job that fails gives
+a test of state 0 alone, which is dropped as soon as there is a better one.

@@ -1,12 +1,17 @@
 package coordinator
 
 import (
-	"bytes"
+	"cmp"
 	"context"
+	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/desk"
 	"github.com/twinstep/twinstep/internal/ledger"
@@ -24,7 +29,7 @@ const (
 // admission is this node's stock of tests, for each program that is in demand.
 type admission struct {
 	tests *atomic.Pointer[[]desk.Test]
-	bell  bell // a batch has come
+	bell  bell // a batch has come, or a test has been set
 }
 
 func newAdmission() admission {
@@ -35,48 +40,89 @@ func newAdmission() admission {
 
 func (a admission) current() []desk.Test { return *a.tests.Load() }
 
+// A stock is one program's tests, the oldest first.
+type stock struct {
+	tests     []desk.Test
+	refreshAt time.Time
+	setting   chan *desk.Test // while one is being set; it gets nil if that fails
+	began     time.Time
+	retryAt   time.Time
+}
+
+// setTests sets each program's tests apart, so that one that hangs delays no other.
 func (n *node) setTests(ctx context.Context) {
-	r := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	refreshAt := time.Now()
+	var setting sync.WaitGroup
+	defer setting.Wait()
+	r, stocks := newRand(), map[string]*stock{}
 	for n.admission.bell.wait(ctx, time.Second) {
-		began, refresh := time.Now(), time.Now().After(refreshAt)
 		samples := n.sampleJobs(r)
-		tests := slices.DeleteFunc(slices.Clone(n.admission.current()), func(t desk.Test) bool {
-			return samples[string(t.Probe.Spec.Program)] == nil
+		maps.DeleteFunc(stocks, func(program string, s *stock) bool {
+			return samples[program] == nil && (s.setting == nil || len(s.setting) > 0)
 		})
-		for _, spec := range samples {
-			same := func(t desk.Test) bool { return bytes.Equal(t.Probe.Spec.Program, spec.Program) }
-			// A machine may have room for this job, and none for the tests in stock.
-			smaller := !slices.ContainsFunc(tests, func(t desk.Test) bool {
-				return same(t) && room.MemoryBytes(t.Probe.Spec) <= room.MemoryBytes(spec)
+		var tests []desk.Test
+		news := false
+		for _, program := range slices.Sorted(maps.Keys(samples)) {
+			s, spec := cmp.Or(stocks[program], new(stock)), samples[program]
+			stocks[program] = s
+			news = s.collect() || news
+			tests = append(tests, s.tests...)
+			if !s.wants(spec) {
+				continue
+			}
+			set := make(chan *desk.Test, 1)
+			s.setting, s.began = set, time.Now()
+			setting.Go(func() {
+				defer n.admission.bell.ring()
+				test, err := n.newTest(ctx, spec)
+				if err != nil && ctx.Err() == nil {
+					n.log.Warn("cannot set an admission test", "error", err)
+				}
+				set <- test
 			})
-			stock := len(tests) - len(slices.DeleteFunc(slices.Clone(tests), same))
-			dear := room.DataBytes(spec) > maxMediumBytes // and so one will do
-			if !smaller && (dear || stock == testsPerProgram && !refresh) {
-				continue
-			}
-			test, err := n.newTest(ctx, spec, r)
-			if err != nil {
-				n.log.Warn("cannot set an admission test", "error", err)
-				continue
-			}
-			if stock == testsPerProgram {
-				oldest := slices.IndexFunc(tests, same)
-				tests = slices.Delete(tests, oldest, oldest+1)
-			} else {
-				n.admission.bell.ring() // for the next
-			}
-			tests = append(tests, test)
-			if smaller {
-				n.admission.tests.Store(new(slices.Clone(tests)))
-				n.attendees.each((*attendee).wake)
-			}
 		}
 		n.admission.tests.Store(&tests)
-		if refresh {
-			refreshAt = time.Now().Add(max(refreshAfter, 100*time.Since(began)))
+		if news {
+			n.attendees.each((*attendee).wake)
 		}
 	}
+}
+
+func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
+
+// lacks reports whether a machine may have room for this job, and none for the tests in stock.
+func (s *stock) lacks(spec *pb.Spec) bool {
+	return !slices.ContainsFunc(s.tests, func(t desk.Test) bool { return room.MemoryBytes(t.Probe.Spec) <= room.MemoryBytes(spec) })
+}
+
+// wants reports whether to set a test on this job now.
+func (s *stock) wants(spec *pb.Spec) bool {
+	if s.setting != nil || time.Now().Before(s.retryAt) {
+		return false
+	}
+	dear := room.DataBytes(spec) > maxMediumBytes // and so one will do
+	return s.lacks(spec) || !dear && (len(s.tests) < testsPerProgram || time.Now().After(s.refreshAt))
+}
+
+// collect takes in the test that was being set, if it is ready, and reports
+// whether some machine may have been waiting for it.
+func (s *stock) collect() (awaited bool) {
+	if len(s.setting) == 0 {
+		return false
+	}
+	test := <-s.setting
+	s.setting, s.refreshAt = nil, time.Now().Add(max(refreshAfter, 100*time.Since(s.began)))
+	// A test of no steps is kept only for want of any other.
+	stepless := func(t desk.Test) bool { return t.Probe.Spec.Steps == 0 }
+	if test == nil || stepless(*test) && len(s.tests) > 0 && !stepless(s.tests[0]) {
+		s.retryAt = time.Now().Add(max(time.Second, 10*time.Since(s.began)))
+		return false
+	}
+	if !stepless(*test) {
+		s.tests = slices.DeleteFunc(s.tests, stepless)
+	}
+	awaited = s.lacks(test.Probe.Spec)
+	s.tests = append(s.tests[max(0, len(s.tests)+1-testsPerProgram):], *test)
+	return awaited
 }
 
 // sampleJobs draws a job for each program of each running batch, and returns each
@@ -103,19 +149,36 @@ func (n *node) sampleJobs(r *rand.Rand) map[string]*pb.Spec {
 	return samples
 }
 
-func (n *node) newTest(ctx context.Context, spec *pb.Spec, r *rand.Rand) (desk.Test, error) {
-	leave, err := n.bench.enter(ctx, spec)
+func (n *node) newTest(ctx context.Context, spec *pb.Spec) (*desk.Test, error) {
+	leave, err := n.bench.enterToSetTest(ctx, spec)
 	if err != nil {
-		return desk.Test{}, err
+		return nil, err
 	}
 	defer leave()
 	p, err := n.program(ctx, spec)
 	if err != nil {
-		return desk.Test{}, err
+		return nil, err
 	}
 	input, err := n.read(ctx, spec.Input)
 	if err != nil {
-		return desk.Test{}, err
+		return nil, err
 	}
-	return desk.NewTest(ctx, p, spec, input, r)
+	// A test is sized by its states, and a lab's model may take seconds over a small one.
+	const patience, fewSteps = 3 * time.Second, 8
+	hurried := ctx
+	if spec.Bundle != nil && spec.Steps > fewSteps {
+		var cancel func()
+		hurried, cancel = context.WithTimeout(ctx, patience)
+		defer cancel()
+	}
+	test, err := desk.NewTest(hurried, p, spec, input, newRand())
+	if errors.Is(err, context.DeadlineExceeded) {
+		short := proto.CloneOf(spec)
+		short.Steps = fewSteps
+		test, err = desk.NewTest(ctx, p, short, input, newRand())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &test, nil
 }

@@ -18,18 +18,34 @@ const (
 	// The large jobs under examination take this much in all, unless one alone
 	// takes more.
 	largeLineBytes = 2 << 30
+
+	testsAtOnce = 4
 )
 
 // The bench is where answers wait for the referee. It has three lines, since a
 // job may keep the referee for a millisecond, a second or many minutes.
-type bench struct{ small, medium, large *semaphore.Weighted }
+type bench struct {
+	small, medium, large *semaphore.Weighted
+	// Admission tests on all but large jobs. A program may hang in one.
+	tests *semaphore.Weighted
+}
 
 func newBench() bench {
 	cores := int64(runtime.GOMAXPROCS(0))
-	return bench{semaphore.NewWeighted(cores), semaphore.NewWeighted(halfOf(cores)), semaphore.NewWeighted(largeLineBytes)}
+	return bench{
+		small: semaphore.NewWeighted(cores), medium: semaphore.NewWeighted(halfOf(cores)),
+		large: semaphore.NewWeighted(largeLineBytes), tests: semaphore.NewWeighted(testsAtOnce),
+	}
 }
 
 func halfOf(cores int64) int64 { return (cores + 1) / 2 }
+
+func (b bench) enterToSetTest(ctx context.Context, spec *pb.Spec) (leave func(), err error) {
+	if room.DataBytes(spec) > maxMediumBytes {
+		return b.enter(ctx, spec)
+	}
+	return func() { b.tests.Release(1) }, b.tests.Acquire(ctx, 1)
+}
 
 func (b bench) enter(ctx context.Context, spec *pb.Spec) (leave func(), err error) {
 	memory := int64(room.DataBytes(spec))

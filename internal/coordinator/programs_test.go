@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/blob"
@@ -28,9 +29,10 @@ func TestMain(m *testing.M) {
 	must(0, host.Serve(func(p program.Program, _ io.Writer) trace.Prover { return trace.Honest(p) }))
 }
 
+// addModule gives each step an hour, so that no endless loop ends during a test.
 func (r *rig) addModule(name string) *pb.Program {
 	code := must(os.ReadFile("../../program/wasm/testdata/" + name + ".wasm"))
-	return must(r.AddProgram(r.ctx, "my-"+name, client.Program{Builds: map[string][]byte{"wasm": code}}))
+	return must(r.AddProgram(r.ctx, "my-"+name, client.Program{Builds: map[string][]byte{"wasm": code}, StepLimit: time.Hour}))
 }
 
 func TestAWorkerFetchesOnlyTheProgramThatItIsTestedOn(t *testing.T) {
@@ -52,6 +54,17 @@ func TestAWorkerFetchesOnlyTheProgramThatItIsTestedOn(t *testing.T) {
 		if !errors.Is(err, blob.ErrRefused) {
 			t.Errorf("%s: the error is %v", who, err)
 		}
+	}
+}
+
+func TestAProgramThatHangsDelaysNoOtherBatch(t *testing.T) {
+	r := newRig(t, 1)
+	must(r.Submit(r.ctx, "stuck", []client.Job{{Name: "j", Program: r.addModule("rogue").Name, Steps: 8, Input: []byte("loop")}}, nil))
+	r.hire("north", "")
+	r.hire("south", "")
+	r.submit("night", nil, 100, "nx=2 ny=2 seed=0 wind=0")
+	if batch := must(r.Wait(r.ctx, "night")); batch.Accepted != 1 {
+		t.Errorf("the batch ended as %v", batch)
 	}
 }
 

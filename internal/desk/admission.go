@@ -29,7 +29,7 @@ const (
 // arithmetic differs, not cheats, so many workers can sit the same one.
 type Test struct {
 	Probe *pb.Probe
-	// Root is empty if the program fails, as it then should on the worker.
+	// Root is empty if the program cannot even start, and nor should it on the worker.
 	Root []byte
 }
 
@@ -40,7 +40,16 @@ func NewTest(ctx context.Context, prover trace.Prover, job *pb.Spec, input []byt
 	steps := min(job.Steps, mostSteps, max(fewestSteps, budgetBytes/max(job.StateBytes, 1)))
 	spec := proto.CloneOf(job)
 	spec.Steps = steps - r.Uint64N(steps/2+1)
-	root, err := prover.Run(ctx, trace.Job{Task: &pb.Task{Spec: spec}, Input: input}, &trace.MemoryTape{}, func(uint64) {})
+	run := func() ([]byte, error) {
+		return prover.Run(ctx, trace.Job{Task: &pb.Task{Spec: spec}, Input: input}, &trace.MemoryTape{}, func(uint64) {})
+	}
+	root, err := run()
+	if errors.Is(err, trace.ErrProgram) {
+		// Workers must be admitted for such a job to end. Having each of them
+		// wait out an endless loop first would show nothing.
+		spec.Steps = 0
+		root, err = run()
+	}
 	if err != nil && !errors.Is(err, trace.ErrProgram) {
 		return Test{}, err
 	}
