@@ -180,6 +180,9 @@ func (n *node) catchUp(ctx context.Context) error {
 	if !n.ready.Load() {
 		return unavailable("node %d is still catching up", n.cfg.Node)
 	}
+	if n.adrift.Load() && !n.replica.Status().InTouch {
+		return unavailable("node %d cannot reach a leader", n.cfg.Node)
+	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	if err := n.replica.Sync(ctx); err != nil {

@@ -46,6 +46,7 @@ type node struct {
 	replica *replica.Replica
 	ledger  *ledger.Ledger // reach it through view
 	ready   atomic.Bool    // it has caught up since it started, blobs included
+	adrift  atomic.Bool    // it has been out of touch with the log for longer than an election
 
 	store      *blob.Store
 	blobs      *blob.Cluster
@@ -194,7 +195,8 @@ func (n *node) watch(ctx context.Context) error {
 		status := n.replica.Status()
 		if status.InTouch {
 			touchedAt = time.Now()
-		} else if time.Since(touchedAt) > outOfTouchPatience {
+		}
+		if n.adrift.Store(time.Since(touchedAt) > outOfTouchPatience); n.adrift.Load() {
 			n.attendees.each(func(a *attendee) { a.dismiss() })
 		}
 		if n.ready.Load() {

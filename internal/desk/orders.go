@@ -130,5 +130,5 @@ var notices = map[string]string{
 	"drained":     "the operator has drained this machine",
 	"benched":     "this machine's arithmetic differs from the referee's; that is no fault, and it will be tested again",
 	"probation":   "another of this owner's machines was convicted lately, so this new one gets less work at first",
-	"suspect":     "this machine has missed several deadlines, and gets less work until it has met some",
+	"suspect":     "this machine has missed deadlines or given work back, and gets less until it has finished some",
 }

@@ -92,11 +92,11 @@ func (d *Dispatcher) Notice(changes ledger.Changes) {
 }
 
 // Plan returns the commands that are due. elapsed is the time since the last
-// call, and wallMs serves only for the deadlines that users set.
+// call, and wallMs serves only to notice abandoned submissions.
 func (d *Dispatcher) Plan(store ledger.Reader, elapsed time.Duration, wallMs int64) []*ledgerpb.Command {
 	d.now += min(elapsed, MaxTick)
 	d.plan = nil
-	queues := d.openQueues(wallMs)
+	queues := d.openQueues(elapsed, wallMs)
 
 	for _, job := range d.staleJobs {
 		d.learnFrom(job)
@@ -119,25 +119,21 @@ func (d *Dispatcher) Plan(store ledger.Reader, elapsed time.Duration, wallMs int
 }
 
 // openQueues returns a queue for each running batch, and ends overdue batches.
-func (d *Dispatcher) openQueues(wallMs int64) []*queue {
+func (d *Dispatcher) openQueues(elapsed time.Duration, wallMs int64) []*queue {
 	var queues []*queue
 	pruning := false
 	for _, b := range d.ledger.Batches() {
-		age, deadline := wallMs-b.SubmittedMs, b.Options.GetDeadlineAfterMs()
 		switch {
-		case !ledger.Whole(b.Batch) && age > abandonedAfterMs:
+		case !ledger.Whole(b.Batch) && wallMs-b.SubmittedMs > abandonedAfterMs:
 			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Discard{Discard: &ledgerpb.Discard{Batch: b.Id}}})
 		case ledger.Pruning(b.Batch) && !pruning:
 			pruning = true // one at a time, so that no entry is long
 			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Drop{Drop: &ledgerpb.Drop{Batch: b.Id}}})
 		case !ledger.Running(b.Batch):
-		case deadline > 0 && age >= deadline:
-			stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch's deadline passed"}
-			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Stop{Stop: stop}})
-		default:
-			if d.queues[b.Id] == nil {
-				d.queues[b.Id] = &queue{batch: b.Batch}
-			}
+		case d.queues[b.Id] == nil:
+			d.queues[b.Id] = &queue{batch: b.Batch, age: time.Duration(b.AgeMs)*time.Millisecond + min(elapsed, MaxTick)}
+			queues = append(queues, d.queues[b.Id])
+		case d.inTime(d.queues[b.Id], elapsed):
 			queues = append(queues, d.queues[b.Id])
 		}
 	}
@@ -147,6 +143,23 @@ func (d *Dispatcher) openQueues(wallMs int64) []*queue {
 		}
 	}
 	return queues
+}
+
+// inTime ages a batch, and stops it at its deadline. Unresolved is final, so no
+// wall clock has a say: one that steps ahead would end the night. Each leader
+// counts on from the age that the last one logged.
+func (d *Dispatcher) inTime(q *queue, elapsed time.Duration) bool {
+	q.age += elapsed
+	switch b, ageMs := q.batch, q.age.Milliseconds(); {
+	case b.Options.GetDeadlineAfterMs() == 0:
+	case ageMs >= b.Options.DeadlineAfterMs:
+		stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch's deadline passed"}
+		d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Stop{Stop: stop}})
+		return false
+	case ageMs-b.AgeMs >= min(max(b.Options.DeadlineAfterMs/100, 1000), 30_000):
+		d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Age{Age: &ledgerpb.Age{Batch: b.Id, AgeMs: ageMs}}})
+	}
+	return true
 }
 
 func (d *Dispatcher) propose(c *ledgerpb.Command) { d.plan = append(d.plan, c) }

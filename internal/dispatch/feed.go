@@ -43,6 +43,7 @@ type queue struct {
 	repairs pool        // jobs that need another run, after a dispute or a timeout
 	late    []straggler // from the last sweep, latest first
 	service time.Duration
+	age     time.Duration
 	typical median // of the paces of its finished runs
 	// The best pace and the shortest run among those under way, or zero.
 	fastest float64

@@ -9,9 +9,9 @@ import (
 
 // When the whole fleet is slow to answer, as behind a congested link, a fixed
 // timeout fails honest workers by the hundred, and the replays that follow add
-// to the load. So every timeout also allows for this many usual answers.
+// to the load. So no timeout is shorter than this many usual answers.
 const (
-	usualAnswers = 16
+	usualAnswers = 24
 	maxSlack     = time.Minute
 )
 
@@ -30,12 +30,19 @@ func (d *Dispatcher) learnLag(job *pb.Job) {
 			askedMs = max(askedMs, a.EndedMs)
 		}
 	}
-	d.lag.add(float64(max(job.Result.EndedMs-askedMs, 0)) * float64(time.Millisecond))
+	// A wait longer than this leader has led took in an election, or a pause of ours.
+	if lag := time.Duration(max(job.Result.EndedMs-askedMs, 0)) * time.Millisecond; lag <= d.now {
+		d.lag.add(float64(lag))
+	}
 }
 
 // slack returns what to add to a timeout. It never shrinks during one wait,
 // since the last worker to get through a bad spell does so after the rest.
-func (d *Dispatcher) slack(w *watch) time.Duration {
-	w.slack = max(w.slack, min(duration(usualAnswers*d.lag.value), maxSlack))
+// It is for the slow: a worker that has hung up and stayed away gets none.
+func (d *Dispatcher) slack(m *machine, w *watch) time.Duration {
+	if (m.hungUp || m.node == 0) && d.now-m.heardAt > absentAfter {
+		return 0
+	}
+	w.slack = max(w.slack, min(duration(usualAnswers*d.lag.value)-d.patience.Answer, maxSlack))
 	return w.slack
 }

@@ -30,8 +30,9 @@ const (
 // A machine is what the leader has seen of a worker.
 type machine struct {
 	id      uint32
-	node    uint32 // that it is connected to
+	node    uint32 // that it is connected to; 0 until this leader hears of it
 	present bool
+	hungUp  bool
 	heardAt time.Duration
 	met     bool // by this leader
 	metAt   time.Duration
@@ -107,7 +108,9 @@ func (d *Dispatcher) Hear(node uint32, pulses []*ledgerpb.Pulse) {
 		}
 		m := d.machine(p.Worker)
 		if p.Gone {
-			m.present = m.present && m.node != node // it may have moved already
+			if m.node == node { // or it has moved already
+				m.present, m.hungUp = false, true
+			}
 			continue
 		}
 		if !m.met {
@@ -119,7 +122,7 @@ func (d *Dispatcher) Hear(node uint32, pulses []*ledgerpb.Pulse) {
 				w.since = d.now
 			}
 		}
-		m.node, m.present, m.heardAt = node, true, d.now
+		m.node, m.present, m.hungUp, m.heardAt = node, true, false, d.now
 		m.slots = int(min(max(p.Capacity.GetSlots(), 1), MaxSlots))
 		m.capacity = p.Capacity
 		d.hearPreparing(m, p)

@@ -89,7 +89,7 @@ func (d *Dispatcher) checkPresence(m *machine) {
 }
 
 func (d *Dispatcher) overdue(m *machine, w *watch, patience time.Duration) bool {
-	return d.now-w.since > patience+d.slack(w) && d.now >= m.excusedUntil && !d.full()
+	return d.now-w.since > patience+d.slack(m, w) && d.now >= m.excusedUntil && !d.full()
 }
 
 // progressPatience lets a long run survive its worker's restart, and doubles the

@@ -100,6 +100,13 @@ func (t *tx) discard(b *Batch) {
 	t.retire(b)
 }
 
+func (t *tx) age(b *Batch, ageMs int64) {
+	if b != nil && Running(b.Batch) && ageMs > b.AgeMs {
+		b.AgeMs = ageMs
+		t.dirtyBatches.add(b)
+	}
+}
+
 // stop ends a batch early. Jobs that never started are only counted, however
 // many they are: their result follows from the batch's record when it is read.
 func (t *tx) stop(b *Batch, reason string) {

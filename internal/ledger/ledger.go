@@ -153,6 +153,8 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.stage(c.Stage)
 	case *ledgerpb.Command_Stop:
 		t.stop(t.batches[c.Stop.Batch], c.Stop.Reason)
+	case *ledgerpb.Command_Age:
+		t.age(t.batches[c.Age.Batch], c.Age.AgeMs)
 	case *ledgerpb.Command_Discard:
 		t.discard(t.batches[c.Discard.Batch])
 	case *ledgerpb.Command_Drop:

@@ -100,6 +100,7 @@ type Command struct {
 	//	*Command_Revoke
 	//	*Command_Silence
 	//	*Command_Discard
+	//	*Command_Age
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -295,6 +296,15 @@ func (x *Command) GetDiscard() *Discard {
 	return nil
 }
 
+func (x *Command) GetAge() *Age {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Age); ok {
+			return x.Age
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -370,6 +380,10 @@ type Command_Discard struct {
 	Discard *Discard `protobuf:"bytes,23,opt,name=discard,proto3,oneof"`
 }
 
+type Command_Age struct {
+	Age *Age `protobuf:"bytes,24,opt,name=age,proto3,oneof"`
+}
+
 func (*Command_Stage) isCommand_Kind() {}
 
 func (*Command_Stop) isCommand_Kind() {}
@@ -403,6 +417,8 @@ func (*Command_Revoke) isCommand_Kind() {}
 func (*Command_Silence) isCommand_Kind() {}
 
 func (*Command_Discard) isCommand_Kind() {}
+
+func (*Command_Age) isCommand_Kind() {}
 
 // Stage adds a run of jobs to a batch. The last run brings the batch into being.
 type Stage struct {
@@ -625,6 +641,59 @@ func (x *Drop) GetBatch() uint32 {
 	return 0
 }
 
+// Age records how long a batch has run, for the next leader to count on from.
+type Age struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	AgeMs         int64                  `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Age) Reset() {
+	*x = Age{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Age) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Age) ProtoMessage() {}
+
+func (x *Age) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Age.ProtoReflect.Descriptor instead.
+func (*Age) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Age) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Age) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 // Discard drops a batch whose submitter went away before it was whole.
 type Discard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -635,7 +704,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +716,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +729,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Discard) GetBatch() uint32 {
@@ -681,7 +750,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +762,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +775,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RevokeTokens) GetId() string {
@@ -737,7 +806,7 @@ type TakeMeasure struct {
 
 func (x *TakeMeasure) Reset() {
 	*x = TakeMeasure{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +818,7 @@ func (x *TakeMeasure) String() string {
 func (*TakeMeasure) ProtoMessage() {}
 
 func (x *TakeMeasure) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +831,7 @@ func (x *TakeMeasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeMeasure.ProtoReflect.Descriptor instead.
 func (*TakeMeasure) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TakeMeasure) GetWorker() uint32 {
@@ -805,7 +874,7 @@ type SetOwner struct {
 
 func (x *SetOwner) Reset() {
 	*x = SetOwner{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +886,7 @@ func (x *SetOwner) String() string {
 func (*SetOwner) ProtoMessage() {}
 
 func (x *SetOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +899,7 @@ func (x *SetOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwner.ProtoReflect.Descriptor instead.
 func (*SetOwner) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetOwner) GetName() string {
@@ -868,7 +937,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +949,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +962,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Enrol) GetOwner() string {
@@ -945,7 +1014,7 @@ type Tested struct {
 
 func (x *Tested) Reset() {
 	*x = Tested{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1026,7 @@ func (x *Tested) String() string {
 func (*Tested) ProtoMessage() {}
 
 func (x *Tested) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1039,7 @@ func (x *Tested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tested.ProtoReflect.Descriptor instead.
 func (*Tested) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tested) GetWorker() uint32 {
@@ -1012,7 +1081,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1093,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1106,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Commit) GetAttempt() uint64 {
@@ -1072,7 +1141,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1153,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1166,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fail) GetAttempt() uint64 {
@@ -1132,7 +1201,7 @@ type Answered struct {
 
 func (x *Answered) Reset() {
 	*x = Answered{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1213,7 @@ func (x *Answered) String() string {
 func (*Answered) ProtoMessage() {}
 
 func (x *Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1226,7 @@ func (x *Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answered.ProtoReflect.Descriptor instead.
 func (*Answered) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Answered) GetAttempt() uint64 {
@@ -1200,7 +1269,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1281,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1294,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Grant) GetBatch() uint32 {
@@ -1287,7 +1356,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1368,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1381,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Revoke) GetAttempt() uint64 {
@@ -1333,7 +1402,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1414,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1427,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Silence) GetAttempt() uint64 {
@@ -1388,7 +1457,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1469,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1482,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -1455,7 +1524,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1536,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1549,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -1507,7 +1576,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1588,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1601,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -1549,7 +1618,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"T\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
-	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\"\x95\a\n" +
+	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\"\xbf\a\n" +
 	"\aCommand\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
 	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x121\n" +
@@ -1569,7 +1638,8 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05grant\x18\x14 \x01(\v2\x16.twinstep.ledger.GrantH\x00R\x05grant\x121\n" +
 	"\x06revoke\x18\x15 \x01(\v2\x17.twinstep.ledger.RevokeH\x00R\x06revoke\x124\n" +
 	"\asilence\x18\x16 \x01(\v2\x18.twinstep.ledger.SilenceH\x00R\asilence\x124\n" +
-	"\adiscard\x18\x17 \x01(\v2\x18.twinstep.ledger.DiscardH\x00R\adiscardB\x06\n" +
+	"\adiscard\x18\x17 \x01(\v2\x18.twinstep.ledger.DiscardH\x00R\adiscard\x12(\n" +
+	"\x03age\x18\x18 \x01(\v2\x14.twinstep.ledger.AgeH\x00R\x03ageB\x06\n" +
 	"\x04kind\"w\n" +
 	"\x05Stage\x12(\n" +
 	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\x12\x14\n" +
@@ -1583,7 +1653,10 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x1c\n" +
 	"\x04Drop\x12\x14\n" +
-	"\x05batch\x18\x01 \x01(\rR\x05batch\"\x1f\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\"2\n" +
+	"\x03Age\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\x1f\n" +
 	"\aDiscard\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\"4\n" +
 	"\fRevokeTokens\x12\x0e\n" +
@@ -1662,7 +1735,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_commands_proto_rawDescData
 }
 
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Proposal)(nil),     // 0: twinstep.ledger.Proposal
 	(*Command)(nil),      // 1: twinstep.ledger.Command
@@ -1670,60 +1743,62 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*StagedJob)(nil),    // 3: twinstep.ledger.StagedJob
 	(*Stop)(nil),         // 4: twinstep.ledger.Stop
 	(*Drop)(nil),         // 5: twinstep.ledger.Drop
-	(*Discard)(nil),      // 6: twinstep.ledger.Discard
-	(*RevokeTokens)(nil), // 7: twinstep.ledger.RevokeTokens
-	(*TakeMeasure)(nil),  // 8: twinstep.ledger.TakeMeasure
-	(*SetOwner)(nil),     // 9: twinstep.ledger.SetOwner
-	(*Enrol)(nil),        // 10: twinstep.ledger.Enrol
-	(*Tested)(nil),       // 11: twinstep.ledger.Tested
-	(*Commit)(nil),       // 12: twinstep.ledger.Commit
-	(*Fail)(nil),         // 13: twinstep.ledger.Fail
-	(*Answered)(nil),     // 14: twinstep.ledger.Answered
-	(*Grant)(nil),        // 15: twinstep.ledger.Grant
-	(*Revoke)(nil),       // 16: twinstep.ledger.Revoke
-	(*Silence)(nil),      // 17: twinstep.ledger.Silence
-	(*Counters)(nil),     // 18: twinstep.ledger.Counters
-	(*BlobUse)(nil),      // 19: twinstep.ledger.BlobUse
-	(*Versions)(nil),     // 20: twinstep.ledger.Versions
-	(*v1.Token)(nil),     // 21: twinstep.v1.Token
-	(*v1.Program)(nil),   // 22: twinstep.v1.Program
-	(*v1.Batch)(nil),     // 23: twinstep.v1.Batch
-	(*v1.Spec)(nil),      // 24: twinstep.v1.Spec
-	(*v1.Audited)(nil),   // 25: twinstep.v1.Audited
-	(v1.Measure)(0),      // 26: twinstep.v1.Measure
-	(*v1.Finding)(nil),   // 27: twinstep.v1.Finding
+	(*Age)(nil),          // 6: twinstep.ledger.Age
+	(*Discard)(nil),      // 7: twinstep.ledger.Discard
+	(*RevokeTokens)(nil), // 8: twinstep.ledger.RevokeTokens
+	(*TakeMeasure)(nil),  // 9: twinstep.ledger.TakeMeasure
+	(*SetOwner)(nil),     // 10: twinstep.ledger.SetOwner
+	(*Enrol)(nil),        // 11: twinstep.ledger.Enrol
+	(*Tested)(nil),       // 12: twinstep.ledger.Tested
+	(*Commit)(nil),       // 13: twinstep.ledger.Commit
+	(*Fail)(nil),         // 14: twinstep.ledger.Fail
+	(*Answered)(nil),     // 15: twinstep.ledger.Answered
+	(*Grant)(nil),        // 16: twinstep.ledger.Grant
+	(*Revoke)(nil),       // 17: twinstep.ledger.Revoke
+	(*Silence)(nil),      // 18: twinstep.ledger.Silence
+	(*Counters)(nil),     // 19: twinstep.ledger.Counters
+	(*BlobUse)(nil),      // 20: twinstep.ledger.BlobUse
+	(*Versions)(nil),     // 21: twinstep.ledger.Versions
+	(*v1.Token)(nil),     // 22: twinstep.v1.Token
+	(*v1.Program)(nil),   // 23: twinstep.v1.Program
+	(*v1.Batch)(nil),     // 24: twinstep.v1.Batch
+	(*v1.Spec)(nil),      // 25: twinstep.v1.Spec
+	(*v1.Audited)(nil),   // 26: twinstep.v1.Audited
+	(v1.Measure)(0),      // 27: twinstep.v1.Measure
+	(*v1.Finding)(nil),   // 28: twinstep.v1.Finding
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	1,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	2,  // 1: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	4,  // 2: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
-	21, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
-	7,  // 4: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
-	8,  // 5: twinstep.ledger.Command.take_measure:type_name -> twinstep.ledger.TakeMeasure
-	9,  // 6: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
+	22, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	8,  // 4: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
+	9,  // 5: twinstep.ledger.Command.take_measure:type_name -> twinstep.ledger.TakeMeasure
+	10, // 6: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
 	5,  // 7: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
-	22, // 8: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
-	10, // 9: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
-	11, // 10: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
-	12, // 11: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
-	13, // 12: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
-	14, // 13: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
-	15, // 14: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	16, // 15: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
-	17, // 16: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
-	6,  // 17: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
-	23, // 18: twinstep.ledger.Stage.batch:type_name -> twinstep.v1.Batch
-	3,  // 19: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	24, // 20: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	25, // 21: twinstep.ledger.StagedJob.audited:type_name -> twinstep.v1.Audited
-	26, // 22: twinstep.ledger.TakeMeasure.measure:type_name -> twinstep.v1.Measure
-	27, // 23: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	22, // 24: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	23, // 8: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	11, // 9: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
+	12, // 10: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
+	13, // 11: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
+	14, // 12: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
+	15, // 13: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
+	16, // 14: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
+	17, // 15: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
+	18, // 16: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	7,  // 17: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
+	6,  // 18: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
+	24, // 19: twinstep.ledger.Stage.batch:type_name -> twinstep.v1.Batch
+	3,  // 20: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	25, // 21: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	26, // 22: twinstep.ledger.StagedJob.audited:type_name -> twinstep.v1.Audited
+	27, // 23: twinstep.ledger.TakeMeasure.measure:type_name -> twinstep.v1.Measure
+	28, // 24: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	23, // 25: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -1749,15 +1824,16 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_Revoke)(nil),
 		(*Command_Silence)(nil),
 		(*Command_Discard)(nil),
+		(*Command_Age)(nil),
 	}
-	file_twinstep_ledger_commands_proto_msgTypes[9].OneofWrappers = []any{}
+	file_twinstep_ledger_commands_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

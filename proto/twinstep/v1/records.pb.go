@@ -447,7 +447,9 @@ type Batch struct {
 	// Its jobs are trusted replays of accepted jobs of other batches.
 	Audit bool `protobuf:"varint,20,opt,name=audit,proto3" json:"audit,omitempty"`
 	// Its jobs whose replay in an audit differed; for an audit, those it found.
-	Alarms        uint32 `protobuf:"varint,21,opt,name=alarms,proto3" json:"alarms,omitempty"`
+	Alarms uint32 `protobuf:"varint,21,opt,name=alarms,proto3" json:"alarms,omitempty"`
+	// If it has a deadline: how long it has run, as last logged.
+	AgeMs         int64 `protobuf:"varint,22,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,11 +624,19 @@ func (x *Batch) GetAlarms() uint32 {
 	return 0
 }
 
+func (x *Batch) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 type BatchOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A batch gets work only when those of higher priority can use no more.
 	Priority int32 `protobuf:"varint,1,opt,name=priority,proto3" json:"priority,omitempty"`
-	// Jobs with no outcome this long after submission end as unresolved.
+	// Jobs with no outcome this long after submission end as unresolved. Time
+	// without a leader does not count.
 	DeadlineAfterMs int64 `protobuf:"varint,2,opt,name=deadline_after_ms,json=deadlineAfterMs,proto3" json:"deadline_after_ms,omitempty"`
 	// The share of jobs, 0 to 1, that also need a run on a trusted machine.
 	TrustedShare  float64 `protobuf:"fixed64,3,opt,name=trusted_share,json=trustedShare,proto3" json:"trusted_share,omitempty"`
@@ -1994,7 +2004,7 @@ var File_twinstep_v1_records_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\xaf\x04\n" +
+	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\xc6\x04\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2020,7 +2030,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"dropped_ms\x18\x12 \x01(\x03R\tdroppedMs\x12\x16\n" +
 	"\x06pruned\x18\x13 \x01(\rR\x06pruned\x12\x14\n" +
 	"\x05audit\x18\x14 \x01(\bR\x05audit\x12\x16\n" +
-	"\x06alarms\x18\x15 \x01(\rR\x06alarms\"{\n" +
+	"\x06alarms\x18\x15 \x01(\rR\x06alarms\x12\x15\n" +
+	"\x06age_ms\x18\x16 \x01(\x03R\x05ageMs\"{\n" +
 	"\fBatchOptions\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x05R\bpriority\x12*\n" +
 	"\x11deadline_after_ms\x18\x02 \x01(\x03R\x0fdeadlineAfterMs\x12#\n" +
