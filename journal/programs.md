@@ -33,7 +33,7 @@ State sizes are asked one input at a time (0.1 to 0.2 ms), which tells at once w
 | WebAssembly | 4.24 | 4.5 |
 
 Medians of five, timed by turns (`BenchmarkCommittedRun`). Single timings varied by a third, so the margins are within
-this machine's noise.
+this machine's noise. A later seven gave 1.11 and 4.18.
 
 ## Loading a library without cgo
 
@@ -121,4 +121,4 @@ workers had verdicts.
 
 But nothing ran for the first 12 s. A node set admission tests for one program after another, so the loop held up the
 other batch, and then every worker sat the same loop. Now each program's tests are set apart, and a job that fails gives
-a test of state 0 alone, which is dropped as soon as there is a better one.
+a test of state 0 alone, which is dropped as soon as there is a better one (ec4ddbc).
