@@ -10,12 +10,13 @@ import (
 	"strings"
 )
 
-var (
+// These are compiled only when used, since every command would pay at its start.
+const (
 	// As in a shell, braces are special only around a list or a range. That
 	// leaves alone those of an input in JSON.
-	axisPattern   = regexp.MustCompile(`\{[^{}\s"':]*(,|\.\.)[^{}\s"':]*\}`)
-	labelPattern  = regexp.MustCompile(`(\w+)["']?\s*[=:]\s*["']?$`)
-	numberPattern = regexp.MustCompile(`^-?\d{1,30}(\.\d{1,30})?$`)
+	axisPattern   = `\{[^{}\s"':]*(,|\.\.)[^{}\s"':]*\}`
+	labelPattern  = `(\w+)["']?\s*[=:]\s*["']?$`
+	numberPattern = `^-?\d{1,30}(\.\d{1,30})?$`
 )
 
 // An axis is one parameter of a sweep.
@@ -30,7 +31,7 @@ type axis struct {
 func Sweep(template string) (iter.Seq2[string, string], error) {
 	var axes []axis
 	jobs, end := 1, 0
-	for _, at := range axisPattern.FindAllStringIndex(template, -1) {
+	for _, at := range regexp.MustCompile(axisPattern).FindAllStringIndex(template, -1) {
 		values, err := expand(template[at[0]+1 : at[1]-1])
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", template[at[0]:at[1]], err)
@@ -39,7 +40,7 @@ func Sweep(template string) (iter.Seq2[string, string], error) {
 			return nil, fmt.Errorf("a batch holds at most %d jobs: split the sweep into several", MaxJobs)
 		}
 		a := axis{before: template[end:at[0]], values: values}
-		if label := labelPattern.FindStringSubmatch(a.before); label != nil {
+		if label := regexp.MustCompile(labelPattern).FindStringSubmatch(a.before); label != nil {
 			a.label = label[1] + "="
 		}
 		axes, jobs, end = append(axes, a), jobs*len(values), at[1]
@@ -71,7 +72,7 @@ func expand(text string) ([]string, error) {
 		return values, nil
 	}
 	words := strings.Split(text, "..")
-	if len(words) > 3 || slices.ContainsFunc(words, func(w string) bool { return !numberPattern.MatchString(w) }) {
+	if len(words) > 3 || slices.ContainsFunc(words, func(w string) bool { return !regexp.MustCompile(numberPattern).MatchString(w) }) {
 		return nil, errors.New("a range is {FIRST..LAST} or {FIRST..LAST..STEP}, in decimal numbers")
 	}
 	// Exact fractions, because in binary 0.1 + 0.2 would overshoot 0.3.
