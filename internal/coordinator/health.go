@@ -41,6 +41,9 @@ func (n *node) unready(status replica.Status) string {
 // tellReadiness looks seldom enough that an ordinary election mostly passes unseen.
 func (n *node) tellReadiness(ctx context.Context) {
 	for was := ""; sleep(ctx, 5*time.Second); {
+		if !n.ready.Load() {
+			continue // the replica says what it waits for
+		}
 		switch why := n.unready(n.replica.Status()); why {
 		case was:
 		case "":
