@@ -1,14 +1,21 @@
 package coordinator_test
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/twinstep/twinstep/internal/coordinator"
+	"github.com/twinstep/twinstep/internal/drill/local"
+	"github.com/twinstep/twinstep/internal/identity"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -55,4 +62,29 @@ func TestMetricsTellOfACheatAndNameNobody(t *testing.T) {
 			t.Errorf("without a reader's token: %d %.100s", status, body)
 		}
 	}
+}
+
+func TestANodeThatWaitsForOthersIsLiveButNotReady(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
+	r := &rig{t: t, ctx: ctx, dir: t.TempDir()}
+	t.Cleanup(func() { cancel(); r.running.Wait() })
+	must(0, coordinator.Init(r.dir, must(local.FreeAddresses(3))))
+	r.admin = must(identity.ParseToken(string(must(os.ReadFile(filepath.Join(r.dir, "admin.token"))))))
+	start := func(node string) {
+		cfg := must(coordinator.LoadConfig(filepath.Join(r.dir, node+".conf")))
+		r.running.Go(func() { coordinator.Run(ctx, cfg, filepath.Join(r.dir, node), slog.New(slog.DiscardHandler)) })
+	}
+
+	start("node-1")
+	r.until("it is live", func() bool { status, _ := r.get("/livez", ""); return status == http.StatusOK })
+	if status, why := r.get("/readyz", ""); status != http.StatusServiceUnavailable {
+		t.Errorf("alone, it says %d %s", status, why)
+	}
+	if _, metrics := r.get("/metrics", r.admin.String()); !strings.Contains(metrics, "\ntwinstep_node_ready 0\n") {
+		t.Errorf("alone, its metrics are:\n%s", metrics)
+	}
+	start("node-2")
+	start("node-3")
+	r.until("it is ready", func() bool { status, _ := r.get("/readyz", ""); return status == http.StatusOK })
 }
