@@ -31,3 +31,21 @@ code measured BOINC at 1.11 to 1.16 on runs of 21 s and 4.7 to 11.9 on runs of 0
 The study put SHA-256 of every state at 2.9 times the bare model, so we expected the baseline's ratio to be about 3, with
 hashing as the whole story. The stand-in's runs are 4,000 times shorter than the lab's, which makes every millisecond of
 idleness visible, and is why no timeout may be a constant.
+
+## The baseline
+
+Commit `1a6bec6`, tagged `baseline`: the plain tree over the SHA-256 of every state, one level a round. Later versions are
+measured against it. All runs are on 32 hardware threads of an AMD EPYC, where a bare run takes 0.27 s alone and about
+0.43 s with every thread busy.
+
+| workload | ratio | coordinators' CPU, of the ideal | rounds |
+| --- | --- | --- | --- |
+| the calm night at 5%, beside other builds (one run, a few commits earlier) | 3.03 | 4.4% | |
+| the calm night at 1.5%, on an idle machine | 2.31, 2.39, 2.63 | 3.4 to 3.9% | |
+| every kind of cheat, with 3 coordinators and with 1 | passes | | 19 |
+
+The demo took 16.6 s on 2 cores.
+
+The guess about hashing was right in kind and too high: [the commitment](commitment.md) alone brought the same small night
+to 1.09, 1.11 and 1.18. The baseline is not a naive one, though. Its dispatcher already fetched ahead and raced stragglers
+([dispatch](dispatch.md)), so the gain from those does not show in the comparison.

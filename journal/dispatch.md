@@ -1,0 +1,68 @@
+# Who runs what next
+
+## Pairing
+
+**The problem.** A few owners hold most machines, and a job needs two owners. The most that a fleet can do is
+min(half the fleet, the fleet less its largest owner). A worker must also be unable to predict or steer its partner.
+
+These were weighed by argument. Only the last was built.
+
+| option | why not |
+| --- | --- |
+| Grant both attempts at once, to two free machines | A free machine waits for a second one. With long runs it waits for minutes. |
+| Always pair the two owners with most free slots | Optimal, but wholly predictable, and it counts owners for every grant. |
+| Give a machine any job that lacks its second attempt, or else start one | Optimal, but the pool holds one job, so two colluders pair up by asking in turn. |
+| **The same, from a pool kept stocked at half the fleet's slots, drawn at random** | Chosen. |
+
+The pool balances itself. The largest owner finds the fewest halves that are not its own, so it starts jobs, and the pool
+fills with them until everyone else does nothing but finish them. `feed_test.go` checks the bound and the draw.
+
+The price is that a job's second attempt starts about half a run later than it might. Nobody waits for that: the pool
+drains as soon as a batch has nothing left to start.
+
+## Fetching ahead
+
+A fixed depth is wrong at both ends: one queued run of 0.25 s does not cover an election, and one of 18 minutes sits
+behind a slow machine. So the queue is measured in time, 2 s for each slot, from each machine's own measured pace.
+
+A small batch must not wait behind that queue. Its attempts are marked urgent, and go to the front. A batch counts as small
+until it has started a job for each slot of the fleet, which needs no state that a new leader would lack.
+
+## Timeouts and the tail are two things
+
+A timeout that is short enough for the tail brings suspicion on honest machines, and one that is long enough for them
+ruins the tail. So a lease is generous, and a straggler is handled apart: once its batch has nothing left to start, an
+attempt that is still queued moves to a machine that will get to it sooner, and one that is running is raced.
+
+The first version let both runners of a race commit. [The simulator](simulator.md) found what was wrong with that.
+
+## The tempo of the log
+
+**The problem.** With the commitment cheap, the calm night met its ratio and missed its limit on coordinator CPU: 2.6% of
+the ideal against 1.5%. A profile showed little work and much waking: system calls were 23%, the scheduler 19%, and the
+referee 4%. Three outboxes and the dispatcher each proposed up to 50 times a second, and
+[a round of the log costs the same whatever it carries](log-engine.md).
+
+| option | commit | coordinator CPU a job, side by side on a loaded machine | of the ideal, small night, idle machine |
+| --- | --- | --- | --- |
+| each proposer waits 20 ms | 379d82e | 16.9 ms | 2.6, 2.7, 2.6% |
+| a fixed gap of 100 ms | | not built: it adds 200 ms to every round of a dispute, and to the start and end of every batch | |
+| **100 ms while every worker has work queued, else 10 ms** | 28c32d0 | 9.3 ms | 1.7% (one run, of which start-up is a large part) |
+
+The dispatcher already knows whether anyone is waiting: it sees a grant go to an idle slot, a batch begin or end, or a
+backlog of disputes. The leader's commit gap is the only knob, since every proposer has one proposal out at a time.
+
+## Deadlines
+
+The first version compared the leader's wall clock with the time of submission.
+[An independent check](independent-check.md) stepped that clock, and a batch with an hour to go ended within a second.
+Unresolved is final, so that was a loss that no restart could mend. Now each leader adds its own monotonic time to an age
+that it logs now and then. Time without a leader does not count, so a deadline can be late, and is never early by more
+than one tick of 200 ms.
+
+## Allowing for a slow fleet
+
+[The storm drill](drills.md) showed that a fixed timeout fails starved workers by the dozen, and the fix added 16 usual
+answers to every timeout. The same independent check then saw a job wait 111 s in a healthy cluster. We read three causes
+from the code: waits that spanned an election counted as slow answers, the allowance was paid to workers that had hung up,
+and it was added to the base timeout rather than compared with it. All three are gone.
