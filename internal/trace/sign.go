@@ -82,7 +82,16 @@ func (m message) task(t *pb.Task) message {
 func (m message) spec(s *pb.Spec) message {
 	m = m.bytes(s.GetProgram()).content(s.GetInput()).numbers(s.GetSteps(), s.GetStateBytes())
 	grain := s.GetGrain()
-	return m.flag(grain != nil).numbers(uint64(grain.GetStretchStates()), uint64(grain.GetFingerprintBytes()))
+	m = m.flag(grain != nil).numbers(uint64(grain.GetStretchStates()), uint64(grain.GetFingerprintBytes()))
+	return m.bundle(s.GetBundle())
+}
+
+func (m message) bundle(b *pb.Bundle) message {
+	m = m.flag(b != nil).numbers(b.GetSize(), b.GetMemoryBytes(), uint64(b.GetStepMs()), uint64(len(b.GetPlatforms())))
+	for _, platform := range b.GetPlatforms() {
+		m = m.bytes([]byte(platform))
+	}
+	return m
 }
 
 func (m message) question(q *pb.Question) message {

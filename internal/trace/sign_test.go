@@ -25,7 +25,7 @@ func alterEachField(m protoreflect.Message, try func(protoreflect.Name)) {
 			for j := range list.Len() {
 				alterEachField(list.Get(j).Message(), try)
 			}
-			list.AppendMutable()
+			list.Append(list.NewElement())
 			try(field.Name())
 			list.Truncate(list.Len() - 1)
 			continue
@@ -53,6 +53,10 @@ func altered(v protoreflect.Value) protoreflect.Value {
 		return protoreflect.ValueOf(v + 1)
 	case uint64:
 		return protoreflect.ValueOf(v + 1)
+	case int64:
+		return protoreflect.ValueOf(v + 1)
+	case string:
+		return protoreflect.ValueOf(v + "x")
 	case protoreflect.EnumNumber:
 		return protoreflect.ValueOf(v + 1)
 	case []byte:
