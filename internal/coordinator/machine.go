@@ -31,6 +31,10 @@ func (m *machine) Apply(w replica.Writer, e replica.Entry) []byte {
 	if err := proto.Unmarshal(e.Data, &proposal); err != nil {
 		panic(fmt.Sprintf("entry %d of the log is damaged: %v", e.Index, err))
 	}
+	if proposal.Edition > ledger.Edition {
+		panic(fmt.Sprintf("entry %d of the log needs edition %d of the rules, and this twinstep has edition %d: upgrade it",
+			e.Index, proposal.Edition, ledger.Edition))
+	}
 	changes := m.ledger.Apply(w, ledger.Entry{Term: e.Term, NowMs: e.Time.UnixMilli(), Seed: e.Seed, Proposal: &proposal})
 	for _, c := range changes.Blobs {
 		if c.Named {

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -74,7 +75,7 @@ func fitting[M proto.Message](messages []M) (count int) {
 // propose returns nil once the commands are committed and applied here. A term
 // other than 0 makes them void unless they are logged in it.
 func (n *node) propose(ctx context.Context, term uint64, commands ...*ledgerpb.Command) error {
-	data, err := proto.Marshal(&ledgerpb.Proposal{Term: term, Commands: commands})
+	data, err := proto.Marshal(&ledgerpb.Proposal{Edition: ledger.Edition, Term: term, Commands: commands})
 	if err != nil {
 		return err
 	}

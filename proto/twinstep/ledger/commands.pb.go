@@ -29,8 +29,10 @@ type Proposal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set by a leader on its own decisions. They are void unless they are logged
 	// in this very term.
-	Term          uint64     `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Commands      []*Command `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	Term     uint64     `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Commands []*Command `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	// The edition of the ledger's rules on the node that proposed it.
+	Edition       uint32 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -77,6 +79,13 @@ func (x *Proposal) GetCommands() []*Command {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *Proposal) GetEdition() uint32 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
 }
 
 type Command struct {
@@ -1615,10 +1624,11 @@ var File_twinstep_ledger_commands_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"T\n" +
+	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"n\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
-	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\"\xbf\a\n" +
+	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\x12\x18\n" +
+	"\aedition\x18\x03 \x01(\rR\aedition\"\xbf\a\n" +
 	"\aCommand\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
 	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x121\n" +
