@@ -90,7 +90,7 @@ type extra struct {
 func (e extra) deed(spec *pb.Spec) Deed {
 	draw := uint64(crc32.ChecksumIEEE(fmt.Append(nil, spec.Input.Sha256, spec.Steps, e.Seed)))
 	switch {
-	case float64(draw>>16)/(1<<16) < e.Spares:
+	case spec.Steps == 0, float64(draw>>16)/(1<<16) < e.Spares:
 		return Deed{Kind: Honest}
 	case e.Step < 0:
 		return Deed{e.Kind, 1 + draw%spec.Steps}
