@@ -16,12 +16,13 @@ const (
 	maxDraws            = 200
 )
 
-// drawn holds the blocks that this process has drawn. One may look free only
-// because its node has yet to start, or is down on purpose.
-var drawn sync.Map
+// A block may look free only because its node has yet to start, or is down on
+// purpose. So whoever draws it listens on its last port, which no node uses yet,
+// and claims keeps those listeners for the life of the process.
+var claims sync.Map
 
-// FreeAddresses returns loopback addresses for so many nodes, each with its port
-// and the nine after it free just now.
+// FreeAddresses returns loopback addresses for so many nodes, each with a block
+// of ten ports that are free, and that no other caller on this machine will get.
 func FreeAddresses(nodes int) ([]string, error) {
 	var addresses []string
 	for range maxDraws {
@@ -29,7 +30,7 @@ func FreeAddresses(nodes int) ([]string, error) {
 			return addresses, nil
 		}
 		port := firstPort + portsPerNode*rand.IntN((lastPort-firstPort)/portsPerNode)
-		if _, again := drawn.LoadOrStore(port, true); !again && blockIsFree(port) {
+		if claim(port) && blockIsFree(port) {
 			addresses = append(addresses, loopback(port))
 		}
 	}
@@ -38,8 +39,16 @@ func FreeAddresses(nodes int) ([]string, error) {
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
+func claim(first int) bool {
+	listener, err := net.Listen("tcp", loopback(first+portsPerNode-1))
+	if err == nil {
+		claims.Store(first, listener)
+	}
+	return err == nil
+}
+
 func blockIsFree(first int) bool {
-	for i := range portsPerNode {
+	for i := range portsPerNode - 1 {
 		listener, err := net.Listen("tcp", loopback(first+i))
 		if err != nil {
 			return false
