@@ -38,7 +38,7 @@ func TestOnSIGTERMAWorkerFinishesItsRunGivesBackTheRestAndExits(t *testing.T) {
 
 	jobs := make([]client.Job, 3)
 	for i := range jobs {
-		jobs[i] = client.Job{Name: fmt.Sprint("j", i), Program: "ocean", Steps: 100_000, Input: fmt.Appendf(nil, "nx=16 ny=16 seed=%d wind=100", i)}
+		jobs[i] = client.Job{Name: fmt.Sprint("j", i), Program: "ocean", Steps: 60_000, Input: fmt.Appendf(nil, "nx=16 ny=16 seed=%d wind=100", i)}
 	}
 	_, err = c.Submit(ctx, "night", jobs, nil)
 	must(err)

@@ -58,11 +58,11 @@ func peakMemory(ctx context.Context, home string) (peak int) {
 }
 
 // With TWINSTEP_THOROUGH=1 the states have 256 MiB, and it needs 12 GB of memory
-// and 20 GB of disk.
+// and 20 GB of disk. Only then do they outweigh the runtime, and are the limits checked.
 func TestLargeStatesGoThroughADisputeInBoundedMemoryWhileSmallJobsFlow(t *testing.T) {
 	t.Parallel()
-	stateMiB, nodes := 1, 1
-	if os.Getenv("TWINSTEP_THOROUGH") == "1" {
+	stateMiB, nodes, thorough := 1, 1, os.Getenv("TWINSTEP_THOROUGH") == "1"
+	if thorough {
 		stateMiB, nodes = 256, 3
 	}
 	const steps, wrongStep = 260, 150
@@ -89,7 +89,7 @@ func TestLargeStatesGoThroughADisputeInBoundedMemoryWhileSmallJobsFlow(t *testin
 	measure := func(name string, limitBytes int) {
 		meters.Go(func() {
 			peak := peakMemory(measuring, filepath.Join(dir, name))
-			if t.Logf("%s peaked at %d MB, of %d allowed", name, peak/1e6, limitBytes/1e6); peak == 0 || peak > limitBytes {
+			if t.Logf("%s peaked at %d MB, of %d allowed", name, peak/1e6, limitBytes/1e6); peak == 0 || thorough && peak > limitBytes {
 				t.Fail()
 			}
 		})

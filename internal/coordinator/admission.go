@@ -91,7 +91,7 @@ func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint
 
 // lacks reports whether a machine may have room for this job, and none for the tests in stock.
 func (s *stock) lacks(spec *pb.Spec) bool {
-	return !slices.ContainsFunc(s.tests, func(t desk.Test) bool { return room.MemoryBytes(t.Probe.Spec) <= room.MemoryBytes(spec) })
+	return !slices.ContainsFunc(s.tests, func(t desk.Test) bool { return room.DataBytes(t.Probe.Spec) <= room.DataBytes(spec) })
 }
 
 // wants reports whether to set a test on this job now.
@@ -139,7 +139,7 @@ func (n *node) sampleJobs(r *rand.Rand) map[string]*pb.Spec {
 			for i, from := uint32(0), r.Uint32N(b.Jobs); ledger.Running(b.Batch) && i < b.Jobs && slices.ContainsFunc(b.Programs, lacking); i++ {
 				spec := ledger.ReadJob(store, ledger.JobID{Batch: b.Id, Index: (from + i) % b.Jobs}).Spec
 				program := string(spec.Program)
-				if other := samples[program]; other == nil || room.MemoryBytes(spec) < room.MemoryBytes(other) {
+				if other := samples[program]; other == nil || room.DataBytes(spec) < room.DataBytes(other) {
 					samples[program] = spec
 				}
 				drawn[program] = true

@@ -106,7 +106,7 @@ func TestSmallDisksAreNeverOverfilledAndNeverAllWaitForEachOther(t *testing.T) {
 	each := room.ToRun(stage.Jobs[0].Spec)
 	for _, limits := range []*pb.Capacity{
 		{Slots: 4, DiskBytes: 2 * each.DiskBytes},
-		{Slots: 4, DiskBytes: 5 * each.DiskBytes, MemoryBytes: 2 * each.MemoryBytes},
+		{Slots: 4, DiskBytes: 5 * each.DiskBytes, MemoryBytes: each.Plus(each).MemoryBytes()},
 	} {
 		t.Run(fmt.Sprint(limits), func(t *testing.T) {
 			s := newShift(t, stage)
@@ -114,7 +114,7 @@ func TestSmallDisksAreNeverOverfilledAndNeverAllWaitForEachOther(t *testing.T) {
 				w := s.Worker(s.hire(1))
 				s.stalling[w.Id] = func(p *ledgerpb.Pulse, held []ledger.Held) {
 					p.Capacity = limits
-					used := room.Room{MemoryBytes: uint64(len(w.Queue())) * each.MemoryBytes, DiskBytes: uint64(len(held)) * each.DiskBytes}
+					used := room.Room{RunBytes: uint64(len(w.Queue())) * each.RunBytes, AnswerBytes: each.AnswerBytes, DiskBytes: uint64(len(held)) * each.DiskBytes}
 					if !used.Within(limits) {
 						t.Fatalf("a machine was given %+v", used)
 					}

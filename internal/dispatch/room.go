@@ -67,7 +67,7 @@ func (m *machine) couldFit(job *pb.Job) bool { return toJoin(job).Within(m.capac
 func lackOfRoom(job *pb.Job) string {
 	need := toJoin(job)
 	return fmt.Sprintf("no machine has room for a job that needs %s of memory and %s of disk",
-		humanize.Bytes(need.MemoryBytes), humanize.Bytes(need.DiskBytes))
+		humanize.Bytes(need.MemoryBytes()), humanize.Bytes(need.DiskBytes))
 }
 
 // hearPreparing renews the leases of the attempts that a worker is not running,

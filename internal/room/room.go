@@ -11,21 +11,29 @@ import (
 )
 
 const (
-	// A slot holds the machine that runs. Beside it, an answer may need a
-	// second machine and the states that it opens.
-	statesPerSlot = 4
+	// An answer needs a machine of its own, and opens up to two states.
+	statesPerAnswer = 3
 
-	// mostBytes is more than any machine has, and a million of it can be added up.
+	// mostBytes is more than any machine has, and many thousands of it can be added up.
 	mostBytes = 1 << 44
 )
 
 // Room is what some attempts take.
-type Room struct{ MemoryBytes, DiskBytes uint64 }
+type Room struct {
+	// RunBytes is the memory of those that are running.
+	RunBytes uint64
+	// AnswerBytes is the memory for an answer about the largest. A worker gives
+	// one large answer at a time, so it is not added up.
+	AnswerBytes uint64
+	DiskBytes   uint64
+}
 
 // ToKeep returns what a finished attempt takes until its job closes.
 func ToKeep(spec *pb.Spec) Room {
-	r := Room{DiskBytes: min(uint64(trace.MaxTapeBytes(spec)), mostBytes)}
-	r.DiskBytes += min(spec.GetBundle().GetSize(), mostBytes)
+	r := Room{
+		AnswerBytes: statesPerAnswer*stateBytes(spec) + inputBytes(spec) + programBytes(spec),
+		DiskBytes:   min(uint64(trace.MaxTapeBytes(spec)), mostBytes) + min(spec.GetBundle().GetSize(), mostBytes),
+	}
 	if content.IsBlob(spec.GetInput()) {
 		r.DiskBytes += min(spec.Input.Size, mostBytes)
 	}
@@ -35,34 +43,37 @@ func ToKeep(spec *pb.Spec) Room {
 // ToRun returns what an attempt takes while it runs.
 func ToRun(spec *pb.Spec) Room {
 	r := ToKeep(spec)
-	r.MemoryBytes = MemoryBytes(spec)
+	r.RunBytes = stateBytes(spec) + inputBytes(spec) + programBytes(spec)
 	return r
 }
 
-// MemoryBytes returns the memory of [ToRun].
-func MemoryBytes(spec *pb.Spec) uint64 {
-	return DataBytes(spec) + min(spec.GetBundle().GetMemoryBytes(), mostBytes)
-}
+// DataBytes returns the memory that a run and an answer are sure to use, which
+// tells a large job from a small one whose program is allowed a lot.
+func DataBytes(spec *pb.Spec) uint64 { return (1+statesPerAnswer)*stateBytes(spec) + inputBytes(spec) }
 
-// DataBytes returns the part of that which is sure to be used: the states and
-// the input, without what the program is allowed for itself.
-func DataBytes(spec *pb.Spec) uint64 {
-	inputs := uint64(1)
+func stateBytes(spec *pb.Spec) uint64   { return min(spec.GetStateBytes(), mostBytes) }
+func programBytes(spec *pb.Spec) uint64 { return min(spec.GetBundle().GetMemoryBytes(), mostBytes) }
+
+func inputBytes(spec *pb.Spec) uint64 {
+	size := min(spec.GetInput().GetSize(), mostBytes)
 	if spec.GetBundle() != nil {
-		inputs = 3 // in the worker, in its child, and in the program's own memory
+		return 3 * size // in the worker, in its child, and in the program's own memory
 	}
-	return statesPerSlot*min(spec.GetStateBytes(), mostBytes/statesPerSlot) + inputs*min(spec.GetInput().GetSize(), mostBytes/inputs)
+	return size
 }
 
 // Plus returns the two together.
 func (r Room) Plus(other Room) Room {
-	return Room{r.MemoryBytes + other.MemoryBytes, r.DiskBytes + other.DiskBytes}
+	return Room{r.RunBytes + other.RunBytes, max(r.AnswerBytes, other.AnswerBytes), r.DiskBytes + other.DiskBytes}
 }
+
+// MemoryBytes returns all the memory that r takes.
+func (r Room) MemoryBytes() uint64 { return r.RunBytes + r.AnswerBytes }
 
 // Within reports whether a worker's limits allow r.
 func (r Room) Within(c *pb.Capacity) bool {
 	within := func(bytes, limit uint64) bool { return limit == 0 || bytes <= limit }
-	return within(r.MemoryBytes, c.GetMemoryBytes()) && within(r.DiskBytes, c.GetDiskBytes())
+	return within(r.MemoryBytes(), c.GetMemoryBytes()) && within(r.DiskBytes, c.GetDiskBytes())
 }
 
 // Limited reports whether a worker has any limit, and so any need of these sums.

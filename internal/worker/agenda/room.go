@@ -43,24 +43,24 @@ func (a *Agenda) hasRoom(t *attempt) bool {
 		t.failure = &pb.Failure{Attempt: t.id, Error: "the job does not fit the worker's limits"}
 		return false
 	}
-	return a.hasMemory(t.task.Spec)
+	return a.hasMemory(need)
 }
 
 // hasMemory reports whether a run can start beside those in the slots. If not,
 // it keeps later ones from starting, or small ones could hold it off for ever.
-func (a *Agenda) hasMemory(spec *pb.Spec) bool {
+func (a *Agenda) hasMemory(need room.Room) bool {
 	var running uint64
 	for _, w := range a.busy {
 		running += w.memoryBytes
 	}
-	a.crowded = a.crowded || running > 0 && !(room.Room{MemoryBytes: running + room.MemoryBytes(spec)}).Within(a.limits())
+	a.crowded = a.crowded || running > 0 && !need.Plus(room.Room{RunBytes: running}).Within(a.limits())
 	return !a.crowded
 }
 
 // beginRun takes a slot, and the memory for a job.
 func (a *Agenda) beginRun(spec *pb.Spec) ID {
 	id := a.begin(running, None)
-	a.busy[len(a.busy)-1].memoryBytes = room.MemoryBytes(spec)
+	a.busy[len(a.busy)-1].memoryBytes = room.ToRun(spec).RunBytes
 	return id
 }
 

@@ -27,7 +27,8 @@ func (s *script) wantPreparing(want bool) {
 }
 
 func TestARunWaitsForMemoryAndSaysSo(t *testing.T) {
-	s := limited(t, agenda.Config{Slots: 4, MemoryBytes: 2 * room.MemoryBytes(task(1).Spec)})
+	each := room.ToRun(task(1).Spec)
+	s := limited(t, agenda.Config{Slots: 4, MemoryBytes: each.Plus(each).MemoryBytes()})
 	s.orders(run(4, 1, 2, 3))
 	s.expect("run 1, run 2")
 	s.wantPreparing(true)

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/room"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -110,7 +111,7 @@ func (a *Agenda) planRuns(now time.Time) {
 	}
 	free := a.cfg.Slots - a.count(running)
 	for _, p := range a.probes {
-		if free > 0 && p.run == None && p.result == nil && a.hasMemory(p.order.Spec) {
+		if free > 0 && p.run == None && p.result == nil && a.hasMemory(room.ToRun(p.order.Spec)) {
 			free--
 			p.run = a.beginRun(p.order.Spec)
 			a.do(Probe{p.run, &pb.Task{Spec: p.order.Spec}})
