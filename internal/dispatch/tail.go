@@ -101,7 +101,7 @@ func (d *Dispatcher) mayOvertake(q *queue, h ledger.Held, wait time.Duration) bo
 	}
 	// A slow start, or a report just before a step ends, says little of the rest.
 	const watchedShare = 16
-	return max(w.ran, d.now-w.began) >= ours/watchedShare && w.due-d.now >= 2*(wait+ours)+worthRacing
+	return d.now-w.began >= ours/watchedShare && w.due-d.now >= 2*(wait+ours)+worthRacing
 }
 
 // waitAt returns how long a job of q would wait at m if it went ahead of other

@@ -51,6 +51,7 @@ type run struct {
 	task       *pb.Task
 	tape       trace.MemoryTape
 	commitment *pb.Commitment
+	progress   *pb.Progress // when it was interrupted
 	began      time.Duration
 	takes      time.Duration
 	stopped    bool
@@ -69,7 +70,7 @@ func (w *worker) start() {
 	for _, id := range slices.Sorted(maps.Keys(found)) {
 		r := *found[id]
 		if r.commitment == nil {
-			w.disk.traces[w.agenda.Interrupted(r.task, r.takes)] = &r
+			w.disk.traces[w.agenda.Interrupted(r.task, r.progress)] = &r
 			continue
 		}
 		r.commitment = w.commit(&r, r.commitment.Root)
@@ -93,7 +94,8 @@ func (w *worker) interrupt() {
 	for _, r := range w.runs {
 		if w.player.Kind == ledgertest.Honest && r.commitment != nil && r.takes > 0 && !r.stopped {
 			ran := min(w.now-r.began, r.takes)
-			unfinished := &run{task: r.task, takes: ran, stopped: true}
+			progress := &pb.Progress{Step: r.task.Spec.Steps * uint64(ran) / uint64(r.takes), RunUs: uint64(ran.Microseconds())}
+			unfinished := &run{task: r.task, progress: progress, stopped: true}
 			io.Copy(&unfinished.tape, io.NewSectionReader(&r.tape, 0, r.tape.Size()*int64(ran)/int64(r.takes)))
 			w.disk.traces[r.id] = unfinished
 		}

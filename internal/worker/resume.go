@@ -19,6 +19,7 @@ type recording struct {
 	*shelf.Tape
 	task  *pb.Task
 	began time.Time
+	step  uint64
 
 	savedAt    time.Duration
 	savedBytes int64
@@ -29,8 +30,9 @@ func (w *worker) record(task *pb.Task, from *shelf.Trace) (*recording, error) {
 	if from != nil {
 		tape, err := w.shelf.Resume(from)
 		if err == nil {
-			w.cfg.Log.Info("resuming a run from its last checkpoint", "attempt", task.Attempt, "ran", from.Ran.Round(time.Second))
-			return &recording{Tape: tape, task: task, began: time.Now().Add(-from.Ran), savedAt: from.Ran}, nil
+			ran := time.Duration(from.Progress.RunUs) * time.Microsecond
+			w.cfg.Log.Info("resuming a run from its last checkpoint", "attempt", task.Attempt, "ran", ran.Round(time.Second))
+			return &recording{Tape: tape, task: task, began: time.Now().Add(-ran), step: from.Progress.Step, savedAt: ran}, nil
 		}
 		w.cfg.Log.Warn("cannot resume a run, so it starts again", "attempt", task.Attempt, "error", err)
 	}
@@ -40,17 +42,23 @@ func (w *worker) record(task *pb.Task, from *shelf.Trace) (*recording, error) {
 
 func (r *recording) ran() time.Duration { return time.Since(r.began) }
 
-// saveIfDue leaves its error on the tape, for the run's next write to find.
-func (r *recording) saveIfDue() {
+func (r *recording) save() error {
+	return r.Save(r.task, &pb.Progress{Step: r.step, RunUs: uint64(r.ran().Microseconds())})
+}
+
+// progressed saves the run if that is due. It leaves any error on the tape, for
+// the run's next write to find.
+func (r *recording) progressed(step uint64) {
+	r.step = max(r.step, step)
 	if ran := r.ran(); ran-r.savedAt >= max(minSaveGap, ran/savesPerAge) && r.Size() != r.savedBytes {
-		r.Save(r.task, ran)
+		r.save()
 		r.savedAt, r.savedBytes = r.ran(), r.Size()
 	}
 }
 
 // interrupt leaves the tape for the worker's next life.
 func (r *recording) interrupt() {
-	if r.Size() == 0 || r.Save(r.task, r.ran()) != nil {
+	if r.Size() == 0 || r.save() != nil {
 		r.Discard()
 		return
 	}

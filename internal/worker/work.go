@@ -39,7 +39,7 @@ func (w *worker) compute(ctx context.Context, a agenda.Run, from *shelf.Trace) (
 	prover, job, err := w.prepare(ctx, a.Task)
 	if err == nil {
 		root, err = prover.Run(ctx, job, tape, func(step uint64) {
-			tape.saveIfDue()
+			tape.progressed(step)
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			w.agenda.Progressed(a.ID, step)

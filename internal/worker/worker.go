@@ -184,7 +184,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 	w.shelf.Frugal = cfg.DiskBytes != 0
 	for _, t := range found {
 		if t.Commitment == nil {
-			w.traces[w.agenda.Interrupted(t.Task, t.Ran)] = t
+			w.traces[w.agenda.Interrupted(t.Task, t.Progress)] = t
 			continue
 		}
 		trace.SignCommitment(key, t.Task, t.Commitment) // the key may be new

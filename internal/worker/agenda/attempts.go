@@ -31,8 +31,8 @@ type attempt struct {
 	startedAt  time.Time
 	step       uint64
 
-	unfinished ID // a trace from an earlier life, until its run resumes
-	ranBefore  time.Duration
+	unfinished ID           // a trace from an earlier life, until its run resumes
+	before     *pb.Progress // in that life
 
 	commitment *pb.Commitment
 	trace      ID

@@ -137,7 +137,7 @@ func (a *Agenda) held(now time.Time) []*pb.Progress {
 		if t.commitment != nil {
 			p.Started, p.Step, p.RunUs = true, t.task.GetSpec().GetSteps(), t.commitment.RunUs
 		} else if t.run != None {
-			p.Started, p.Step, p.RunUs = true, t.step, uint64(now.Sub(t.startedAt).Microseconds())
+			p.Started, p.Step, p.RunUs = true, t.step, t.runUs(now)
 		}
 		held = append(held, p)
 	}

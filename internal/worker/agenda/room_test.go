@@ -57,15 +57,18 @@ func TestAnAttemptThatWaitsBehindATestSaysSo(t *testing.T) {
 
 func TestAnInterruptedRunOutlastsALaggingNodeAndGoesFirst(t *testing.T) {
 	s := offline(t, 1)
-	s.names[s.Interrupted(task(2), time.Hour)] = "unfinished 2"
-	s.names[s.Interrupted(task(3), time.Hour)] = "unfinished 3"
+	s.names[s.Interrupted(task(2), &pb.Progress{Step: 50, RunUs: 50e6})] = "unfinished 2"
+	s.names[s.Interrupted(task(3), &pb.Progress{Step: 50, RunUs: 50e6})] = "unfinished 3"
 	s.connect()
 	s.orders(run(2))
 	s.expect("")
 	s.orders(run(4, 1, 2))
 	s.expect("run 2, free unfinished 3")
-	if s.connect(); s.last().Held[1].RunUs < uint64(time.Hour.Microseconds()) {
-		t.Errorf("its earlier life is not counted in %v", s.last().Held)
+	for _, step := range []uint64{0, 5, 50} {
+		s.Progressed(s.ids["run 2"], step)
+		if s.connect(); s.last().Held[1].RunUs != step*1e6 {
+			t.Errorf("it took a second a step, and reports %v", s.last().Held[1])
+		}
 	}
 }
 

@@ -126,7 +126,7 @@ func (a *Agenda) planRuns(now time.Time) {
 			// A slot does not wait for an input while other work is ready.
 			if resuming == (t.unfinished != None) && t.queued() && a.believed(now, t) && !t.lacksInput() && a.hasRoom(t) {
 				free--
-				t.run, t.startedAt = a.beginRun(t.task.Spec), now.Add(-t.ranBefore)
+				t.run, t.startedAt = a.beginRun(t.task.Spec), now
 				a.do(Run{t.run, t.task, t.unfinished})
 				t.unfinished = None
 			}

@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"os"
 	"runtime"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,19 +14,19 @@ import (
 
 // A bookmark is a small file beside an unfinished tape, which says whose it is:
 //
-//	time run so far  CRC-32 of the task  the task
-//	8                4
+//	steps taken  microseconds run  CRC-32 of the task  the task
+//	8            8                 4
 //
-// Only the time is ever rewritten, and it only informs scheduling. Nothing says
-// how much of the tape is good, because the prover checks that for itself.
+// Only the first two are ever rewritten, and they only inform scheduling. Nothing
+// says how much of the tape is good, because the prover checks that for itself.
 const (
 	bookmarkSuffix    = ".run"
-	bookmarkHeadBytes = 12
+	bookmarkHeadBytes = 20
 )
 
 // Save makes what has been written so far outlive a power loss, as an unfinished
 // trace that [Open] will find. A saved tape's [Tape.Seal] is as durable.
-func (t *Tape) Save(task *pb.Task, ran time.Duration) error {
+func (t *Tape) Save(task *pb.Task, p *pb.Progress) error {
 	// The buffer stays as it is, so that writes stay aligned.
 	if t.writeFail == nil {
 		_, t.writeFail = t.f.WriteAt(t.buffer, t.flushed)
@@ -38,17 +37,17 @@ func (t *Tape) Save(task *pb.Task, ran time.Duration) error {
 	}
 	// The bookmark goes last: until the sync, the file might be an earlier trace.
 	if t.writeFail == nil {
-		t.writeFail = t.writeBookmark(task, ran)
+		t.writeFail = t.writeBookmark(task, p)
 	}
 	return t.writeFail
 }
 
-func (t *Tape) writeBookmark(task *pb.Task, ran time.Duration) error {
+func (t *Tape) writeBookmark(task *pb.Task, p *pb.Progress) error {
 	f, err := os.OpenFile(t.shelf.path(t.name)+bookmarkSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	data := binary.LittleEndian.AppendUint64(nil, uint64(ran))
+	data := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, p.Step), p.RunUs)
 	if t.saved {
 		_, err = f.Write(data)
 		return errors.Join(err, f.Close())
@@ -72,11 +71,11 @@ func (s *Shelf) readUnfinished(name uint64) (*Trace, error) {
 		return nil, err
 	}
 	if len(data) <= bookmarkHeadBytes || info.Size() < headBytes ||
-		binary.LittleEndian.Uint32(data[8:]) != crc32.ChecksumIEEE(data[bookmarkHeadBytes:]) {
+		binary.LittleEndian.Uint32(data[16:]) != crc32.ChecksumIEEE(data[bookmarkHeadBytes:]) {
 		return nil, errTorn
 	}
 	t := &Trace{
-		Task: new(pb.Task), Ran: max(0, time.Duration(binary.LittleEndian.Uint64(data))),
+		Task: new(pb.Task), Progress: &pb.Progress{Step: binary.LittleEndian.Uint64(data), RunUs: binary.LittleEndian.Uint64(data[8:])},
 		file: file{name: name, sizeBytes: info.Size(), saved: true}, tapeBytes: info.Size() - headBytes,
 	}
 	return t, proto.Unmarshal(data[bookmarkHeadBytes:], t.Task)

@@ -58,8 +58,8 @@ type Trace struct {
 	Task *pb.Task
 	// Commitment is as it was given to [Tape.Seal], or nil if the run is unfinished.
 	Commitment *pb.Commitment
-	// Ran is how long an unfinished run had gone on when it was last saved.
-	Ran time.Duration
+	// Progress is the step and the time at which an unfinished run was last saved.
+	Progress *pb.Progress
 
 	file
 	tapeBytes int64

@@ -146,20 +146,20 @@ func TestWritingGoesOnFromWhereATapeWasCut(t *testing.T) {
 }
 
 func TestASavedTapeIsFoundAfterACrashAndCarriesOn(t *testing.T) {
-	data, task := noise(200_000), &pb.Task{Attempt: 2}
+	data, task, progress := noise(200_000), &pb.Task{Attempt: 2}, &pb.Progress{Step: 3, RunUs: 4}
 	for _, saved := range []int{1, 65_512, 100_000} {
 		dir := t.TempDir()
 		s, _ := shelf.Open(dir)
 		s.Free(record(s, 1, noise(500_000)))
 		tape := must(s.Blank())
 		must(tape.Write(data[:saved]))
-		must(0, tape.Save(task, time.Minute))
-		must(0, tape.Save(task, time.Hour))
+		must(0, tape.Save(task, &pb.Progress{Step: 1, RunUs: 2}))
+		must(0, tape.Save(task, progress))
 		must(tape.Write(data[saved:][:10]))
 		tape.Close()
 
 		s, found := shelf.Open(dir)
-		if len(found) != 1 || found[0].Commitment != nil || !proto.Equal(found[0].Task, task) || found[0].Ran != time.Hour {
+		if len(found) != 1 || found[0].Commitment != nil || !proto.Equal(found[0].Task, task) || !proto.Equal(found[0].Progress, progress) {
 			t.Fatalf("the shelf holds %v", found)
 		}
 		tape = must(s.Resume(found[0]))
