@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -100,5 +101,22 @@ func TestClaimingSpeedDoesNotLetAMachineOustAnHonestRun(t *testing.T) {
 	s.Do(s.Grant(ledger.JobID{Batch: 2}, bob))
 	if s.until(t, "second"); s.backups("second") > 0 {
 		t.Errorf("it had %d backups", s.backups("second"))
+	}
+}
+
+// In a new batch the only time to go by is the one that a cheat has just claimed.
+func TestTwoColludersCannotPassAnHonestRunOffAsAStraggler(t *testing.T) {
+	s := newShift(t, ledgertest.Stage("night", nil, ledgertest.Spec(ledgertest.Lasting, 0, 5000)))
+	job, colluder := ledger.JobID{Batch: 1}, ledgertest.Player{Kind: ledgertest.Lie, Step: 2500}
+	ada, eve := s.hire(1), s.Seat("eve", "w", colluder)
+	s.slowly(ada, 10*time.Second, 10*time.Second)
+	s.Do(s.Grant(job, ada))
+	s.Do(s.Grant(job, eve))
+	s.Seat("mal", "w", colluder)
+	s.until(t, "night")
+
+	ended := ledger.ReadJob(s.Store, job)
+	if root, _ := ledgertest.Replay(ended.Spec); !bytes.Equal(ended.Result.Root, root) {
+		t.Errorf("a wrong result was accepted: %s", ledgertest.Describe(ended))
 	}
 }

@@ -87,8 +87,9 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 	}
 	// The draw comes with the second commitment, when it is too late for a
 	// pair to choose honesty.
-	if count(h.Job.Attempts, committed) == 1 {
-		h.Job.Drawn = t.rand.Float64() < t.batches[h.Job.Batch].Options.GetTrustedShare()
+	b := t.batches[h.Job.Batch]
+	if count(h.Job.Attempts, committed) == 1 && t.rand.Float64() < b.Options.GetTrustedShare() {
+		h.Job.Drawn = true
 	}
 	h.State, h.Root, h.EndedMs = Committed, c.Root, t.nowMs
 	h.RunUs = min(c.RunUs, uint64(max(0, t.nowMs-h.GrantedMs)+1)*1000) // no claim can stretch a timeout
@@ -97,12 +98,21 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 		// up, and the two would agree while the honest worker is still running.
 		if other.State == Granted && Race(other) == Race(h.Attempt) {
 			t.takeBack(Held{other, h.Job}, cancelled)
+			overtaken := other.Id < h.Id && other.Owner != h.Owner
+			h.Job.Drawn = h.Job.Drawn || overtaken && distrustsBackups(b)
 		}
 		// The next check of a root might not look where an earlier one failed.
 		h.CheckFailed = h.CheckFailed || other.CheckFailed && !differ(other, h.Attempt)
 	}
 	t.told.add(h.Worker)
 	t.reconsider(h.Job)
+}
+
+// distrustsBackups reports whether a job needs a trusted replay once a backup has
+// overtaken a run. That run may have been the pair's honest half, made to look
+// slow by what its partner claimed.
+func distrustsBackups(b *Batch) bool {
+	return b.Accepted < jobsToKnowPace || b.Options.GetTrustedShare() > 0
 }
 
 func (t *tx) fail(c *ledgerpb.Fail) {

@@ -118,7 +118,7 @@ func TestBenchingGoesByDriftRate(t *testing.T) {
 	for _, c := range []struct {
 		rate         float64
 		fewest, most int // runs for each time that it is benched
-	}{{0.2, runs, runs}, {0.7, 1, 30}, {1, 1, 11}} {
+	}{{0.005, runs, runs}, {0.2, runs, runs}, {0.7, 1, 15}, {1, 1, 11}} {
 		y := newYard(t)
 		w := y.join("north", "drifter", Player{Kind: Drift, Step: -1, Spares: 1 - c.rate})
 		partner, third := y.join("south", "s", truthful), y.join("east", "e", truthful)
@@ -138,6 +138,22 @@ func TestBenchingGoesByDriftRate(t *testing.T) {
 		if each := runs / max(benched, 1); each < c.fewest || each > c.most || w.Faults+w.SuspicionMilli > 0 {
 			t.Errorf("at rate %v it is benched every %d runs, and is %v", c.rate, each, w.Worker)
 		}
+	}
+}
+
+func TestAnAuditNeverRestsOnMachinesThatHaveLostTheirTrust(t *testing.T) {
+	y := newYard(t)
+	stage := Stage("audit", nil, Spec(Lasting, 1, 50))
+	stage.Batch.Audit, stage.Jobs[0].Audited = true, &pb.Audited{}
+	y.do(stage)
+	for _, owner := range []string{"north", "south"} {
+		w := y.join(owner, "w", truthful)
+		y.measure(w, pb.Measure_MEASURE_TRUST)
+		runOn(y.Table, theJob, w.Id)
+		y.measure(w, pb.Measure_MEASURE_UNTRUST)
+	}
+	if job := y.finish(y.Job(theJob)); job.Result != nil || !y.Needs(job).Replay {
+		t.Errorf("got %s", Describe(job))
 	}
 }
 

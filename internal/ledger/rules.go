@@ -19,6 +19,9 @@ const (
 	// One delivery in this many also has a stretch drawn at random re-run.
 	sampleOneIn = 16
 
+	// Until a batch has this many results, its usual run time may be one cheat's word.
+	jobsToKnowPace = 32
+
 	// A batch stops once this many jobs have failed and none is accepted.
 	hopelessFailures = 10
 )
@@ -85,8 +88,11 @@ func (l *Ledger) agreement(job *pb.Job) []*pb.Attempt {
 			vouchers = append(vouchers, a)
 		}
 	}
-	if job.Audited != nil && slices.ContainsFunc(vouchers, trusted) {
-		return vouchers // an audit wants the referee's word alone
+	if job.Audited != nil { // an audit wants the referee's word alone
+		if !slices.ContainsFunc(vouchers, trusted) {
+			return nil
+		}
+		return vouchers
 	}
 	if len(vouchers) < 2 || len(ownersOf(vouchers)) < 2 || awaitsReplay(job) {
 		return nil

@@ -107,8 +107,9 @@ func (au *Auditor) checkAccepted(store ledger.Reader, job *pb.Job) error {
 		return errors.New("promise 1: it is accepted, and its output is not stored")
 	case honest && !(bytes.Equal(root, job.Result.Root) && bytes.Equal(last, output)):
 		return errors.New("promise 2: a wrong result was accepted over an honest worker")
-	case job.Audited != nil && owners[ledger.Referee]:
-	case len(owners) < 2:
+	case job.Audited != nil && !owners[ledger.Referee]:
+		return errors.New("an audit was accepted without a trusted replay")
+	case job.Audited == nil && len(owners) < 2:
 		return errors.New("promise 2: it was accepted on one owner's word")
 	}
 	return nil
