@@ -18,6 +18,10 @@ const (
 
 	proposeTimeout = 10 * time.Second
 	proposeRetry   = 20 * time.Millisecond
+
+	// A finding may name an output that no record names yet. If it waited much
+	// longer than this, it could be logged after that blob has been swept.
+	staleNews = orphanAge / 2
 )
 
 // The outbox holds workers' news until it is in the log. It needs no bound of
@@ -26,6 +30,7 @@ const (
 type outbox struct {
 	mu       sync.Mutex
 	commands []*ledgerpb.Command
+	since    time.Time // of the oldest, by the wall clock, which blobs age by
 	bell     bell
 }
 
@@ -37,25 +42,39 @@ func (o *outbox) add(commands ...*ledgerpb.Command) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.commands == nil {
+		o.since = time.Now().Round(0)
+	}
 	o.commands = append(o.commands, commands...)
 	o.bell.ring()
 }
 
-func (o *outbox) take() []*ledgerpb.Command {
+func (o *outbox) take() ([]*ledgerpb.Command, time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	commands := o.commands
 	o.commands = nil
-	return commands
+	return commands, o.since
 }
 
-// drainOutbox has one proposal on its way at a time, so news gathers at whatever
-// tempo the leader commits.
 func (n *node) drainOutbox(ctx context.Context) {
-	for n.outbox.bell.wait(ctx, time.Hour) {
-		for commands := n.outbox.take(); len(commands) > 0 && ctx.Err() == nil; {
+	n.outbox.drain(ctx,
+		func(commands []*ledgerpb.Command) error { return n.propose(ctx, 0, commands...) },
+		func() { n.attendees.each(func(a *attendee) { a.dismiss() }) })
+}
+
+// drain has one proposal on its way at a time, so news gathers at whatever tempo
+// the leader commits. If it gives any up it calls hangUp, so that the workers
+// tell it afresh.
+func (o *outbox) drain(ctx context.Context, propose func([]*ledgerpb.Command) error, hangUp func()) {
+	for o.bell.wait(ctx, time.Hour) {
+		for commands, since := o.take(); len(commands) > 0 && ctx.Err() == nil; {
+			if time.Since(since) > staleNews {
+				hangUp()
+				break
+			}
 			count := fitting(commands)
-			if err := n.propose(ctx, 0, commands[:count]...); err != nil {
+			if err := propose(commands[:count]); err != nil {
 				sleep(ctx, proposeRetry) // it may have been logged; twice does no harm
 				continue
 			}
