@@ -28,7 +28,7 @@ func profileCommand(a *app) *cobra.Command {
 		Use:   "profile [KIND]",
 		Short: "Save a profile of a running node",
 		Long: `Saves one of a node's Go profiles: cpu (the default), heap, allocs, goroutine or
-trace. With --node it needs no leader, so it works on a cluster in trouble.`,
+trace. The node must be in touch with a leader, to check the token.`,
 		Example: `  twinstep profile --for 30s && go tool pprof -top node-1-cpu.prof
   twinstep profile heap --node 2 --out heap.prof`,
 		Args:      arguments("[KIND]"),

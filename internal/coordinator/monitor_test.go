@@ -84,6 +84,10 @@ func TestANodeThatWaitsForOthersIsLiveButNotReady(t *testing.T) {
 	if _, metrics := r.get("/metrics", r.admin.String()); !strings.Contains(metrics, "\ntwinstep_node_ready 0\n") {
 		t.Errorf("alone, its metrics are:\n%s", metrics)
 	}
+	// An empty disk has not heard that the first token was revoked.
+	if status, _ := r.get("/debug/pprof/heap", r.admin.String()); status != http.StatusServiceUnavailable {
+		t.Errorf("alone, it answers a request for a profile with %d", status)
+	}
 	start("node-2")
 	start("node-3")
 	r.until("it is ready", func() bool { status, _ := r.get("/readyz", ""); return status == http.StatusOK })
