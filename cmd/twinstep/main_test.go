@@ -48,7 +48,7 @@ func TestScripts(t *testing.T) {
 		},
 		Condition: condition,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"exits": exits, "until": until, "capture": capture, "write": write, "series": series,
+			"exits": exits, "until": until, "capture": capture, "write": write, "series": series, "accepted": accepted,
 		},
 	})
 }
@@ -85,6 +85,18 @@ func until(ts *testscript.TestScript, _ bool, args []string) {
 		}
 	}
 	ts.Fatalf("no match for %s within %v", args[0], scriptPatience)
+}
+
+// accepted FILE submits it as one batch after another, until one is accepted
+// whole, and sets $BATCH to that one's name.
+func accepted(ts *testscript.TestScript, _ bool, args []string) {
+	for i, began := 1, time.Now(); time.Since(began) < scriptPatience; i++ {
+		ts.Setenv("BATCH", fmt.Sprint("night-", i))
+		if ts.Exec("twinstep", "submit", args[0], "--batch", ts.Getenv("BATCH"), "--wait", "--deadline", "20s") == nil {
+			return
+		}
+	}
+	ts.Fatalf("no batch was accepted within %v", scriptPatience)
 }
 
 // capture VARIABLE FILE PATTERN sets the variable to the pattern's first group.

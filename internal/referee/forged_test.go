@@ -80,17 +80,21 @@ func TestForgedFingerprintsMisleadNoRuling(t *testing.T) {
 }
 
 // checkDeserts fails unless whoever went wrong first is named at that step, and
-// nobody else. A flip is the exception, since nothing records where it was: it
-// may go unnamed, or be named by a sum that it spoiled later.
+// nobody else. The stretch that holds a flip is the exception, since nothing
+// records where in it the flip was: a dispute there may end without a verdict,
+// or name a later step of it whose sum the flip spoiled.
 func checkDeserts(t *testing.T, d *dispute, left, right rival) {
 	t.Helper()
+	g, _ := trace.GrainOf(left.job.Task.Spec)
+	contested := g.Stretch(min(left.step, right.step))
+	blurs := func(r rival) bool { return r.flipped() && r.step <= contested.Last }
 	for i, r := range []rival{left, right} {
 		got := d.rulings[i]
 		var just bool
 		switch {
-		case r.flipped():
-			just = got == nil || got.Kind != badProof && got.Step >= r.step
-		case left.flipped() || right.flipped():
+		case blurs(r):
+			just = got == nil || got.Kind == wrongStep && r.step <= got.Step && got.Step <= contested.Last
+		case blurs(left) || blurs(right):
 			just = got == nil || verdict(got) == r.deserves
 		case r.step == min(left.step, right.step):
 			just = verdict(got) == r.deserves

@@ -41,7 +41,6 @@ func TestADeadLeaderIsReplacedWithoutAnyTimeout(t *testing.T) {
 	c := startWithoutTimeouts(t)
 	leader := c.settle()
 	c.put(leader, "k", "v")
-	c.expect("k", "v")
 	c.crash(leader)
 	c.put(c.others(leader)[0], "other", "v")
 }

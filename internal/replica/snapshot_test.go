@@ -28,14 +28,18 @@ func (c *testCluster) outrun(behind int, index uint64) {
 	}
 }
 
+// loads counts a node's start, and the snapshots that it has installed since.
+func (c *testCluster) loads(number int) (loads int) {
+	n := c.nodes[number]
+	n.View(func(Reader) { loads = n.machine.loads })
+	return loads
+}
+
 func (c *testCluster) expectSnapshotOn(number int) {
 	c.Helper()
-	n := c.nodes[number]
-	n.View(func(Reader) {
-		if n.machine.loads < 2 {
-			c.Errorf("node %d caught up without a snapshot", number)
-		}
-	})
+	if c.loads(number) < 2 {
+		c.Errorf("node %d caught up without a snapshot", number)
+	}
 }
 
 func TestANodeThatFellBehindTheLogGetsTheWholeState(t *testing.T) {
@@ -100,7 +104,15 @@ func TestALongUncommittedTailDoesNotLoopOnSnapshots(t *testing.T) {
 	c.put(old, "k", "v")
 	c.expect("k", "v")
 	c.expectSnapshotOn(old)
-	c.eventually("it takes appends again", func() bool { return c.nodes[old].report().Last == c.nodes[c.settle()].report().Last })
+	// A snapshot is the state as it is now, so a node can keep up by them alone.
+	const writes = 20
+	before := c.loads(old)
+	for range writes {
+		c.put(old, "k", "v")
+	}
+	if n := c.loads(old) - before; n > writes/4 {
+		t.Errorf("%d more writes took %d more snapshots", writes, n)
+	}
 }
 
 func TestTheLogIsBoundedByBytesAndNeverCutPastTheState(t *testing.T) {
