@@ -1,0 +1,51 @@
+# An independent review
+
+An independent review read `trace`, `referee`, `ledger`, `replica` and the coordinator's wiring as an enemy would, against
+the five promises. It then checked each fault test that had been changed after it was written. It was one reading, of under
+an hour, on a busy machine.
+
+## Bugs
+
+| | what was wrong | shown by | now |
+| --- | --- | --- | --- |
+| 1 | **Two colluders could oust the honest half of a pair at will, and have a wrong result accepted.** One commits at once, which sets the usual run time of a new batch. The honest run then looks slow, and the other is sent to race it. | `TestTwoColludersCannotPassAnHonestRunOffAsAStraggler` | Closed for small batches, and for all with a trusted share. See below. |
+| 2 | **An accepted output could be lost.** A finding waited in a node's outbox without limit, and a blob that no record names is swept after two hours. After an outage that long, the entry raced the sweep. The race itself was not reproduced. | `TestNewsIsNeverLoggedAfterItsBlobsMayHaveBeenSwept` | News is given up after an hour, and the workers tell it again. |
+| 3 | While one cheat drew out its dispute with an honest worker, two more could lose to each other at one step, and end the job as `both-wrong` over the true root. | `ledger/testdata/colluding.txt` | That outcome needs that no earlier attempt stands. |
+| 4 | An audit could be accepted on two machines that had both lost their trust. | reading; `TestAnAuditNeverRestsOnMachinesThatHaveLostTheirTrust` | It always takes a trusted replay. |
+| 5 | A node with an empty or old disk served profiles to a revoked operator's token. | `TestANodeThatWaitsForOthersIsLiveButNotReady` | Profiles need a leader. Status and metrics still do not. |
+
+Two ledger tables could be given one letter, which a test now forbids. The audit script failed whenever a sampled stretch
+found its colluders, once in 12,000 runs; they now try another batch.
+
+Nothing was found in the two-tier tree, the rulings, evidence files, the determinism of `Apply`, the vote gate, `Sync`,
+snapshots or the empty append. Among the things tried on paper: failing the check of a true root with a forged opening,
+marks of another size, a flip during a reply, a forgotten vote on five nodes, and a late snapshot over an acknowledged tail.
+
+## Backups and the second promise
+
+To accept without the straggler is to decide without it, and only a trusted replay can stand in for an honest worker. Only
+the last option was built.
+
+| option | |
+| --- | --- |
+| Wait for every straggler | No backups at all, and a cheat that creeps holds up the batch. |
+| Replay every job whose backup wins | Closes it. But the end of each night would queue for a pool of a few slots. |
+| A third owner for such a job | Three colluders do the same, and a fleet of three owners waits for the straggler. |
+| **Replay it while the batch has under 32 results, or if it has any trusted share** | Chosen. The end of a night costs no more, and a lab that fears colluders is covered. |
+
+The price is one more run time for a raced job in a small batch. What stays open is in the
+[threat model](../docs/threat-model.md#a-backup-for-the-honest-half).
+
+## Fault tests that had been changed
+
+| test | the change | finding |
+| --- | --- | --- |
+| forged fingerprints | A flip may go unnamed, or be named late. | The criterion allows that, and with real fingerprints every flip is still named exactly. But the test also let a flip pass as drift, or be named at any later step, and let any lie go unnamed against a flip. **Tightened** to a wrong step within the flip's own stretch. It passes, in full too. |
+| the vote of a bad disk | The partition heals in another order. | Stricter. Without the check on incoming votes it fails 3 times in 3. |
+| the long uncommitted tail | Rewritten. | **Still blind**: with Raft not restarted after a snapshot it passed, as the node kept up by snapshots alone. It now counts them, and fails with 20 for 20 writes. |
+| a dead leader | A wait for the followers before the crash. | It hid a death straight after a commit. **Removed**; 860 runs of 860 pass. |
+| `drill disputes` | The third owner joins before the crash. | Sound: it still demands one dispute, one verdict and every logged round. It no longer has a new leader grant the third run, which the simulator does. The first form was never committed. |
+| the auditor | An audit needs only the referee. | Right, but it did not demand the referee, which hid bug 4. **Tightened.** |
+| benching | New bounds with the new window. | 11 runs follows from the window, and the bound at rate 0.2 got stricter. The bound at 0.7 had doubled without need, and the case of 0.005 had gone. **Both restored.** |
+| the standing tests' beat | Pinned to 100 ms. | Sound: it keeps the workload and the limits as they were. |
+| the simulator's planted bugs | 1,500 seeds for 300, and one bug removed. | That bug is now masked by a second guard, and a transcript still pins the first. Nothing enforces any more that an ordinary run's 300 seeds catch the rest. Left. |
