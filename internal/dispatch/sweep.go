@@ -130,6 +130,7 @@ func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
 		}
 		run := time.Duration(h.RunUs) * time.Microsecond
 		rebuilding += run/16 + replaying(h.Job.Spec, run) + handling(h.Job.Spec) + 10*time.Millisecond
+		d.replayEarly(h, d.now-w.began-rebuilding, run)
 		patience := d.patience.Answer + run/2 + rebuilding
 		// The clock stops while an answer arrives or is examined, and a worker can
 		// arrange for that to go on. So there is an end to it.

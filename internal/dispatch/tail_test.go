@@ -120,3 +120,20 @@ func TestTwoColludersCannotPassAnHonestRunOffAsAStraggler(t *testing.T) {
 		t.Errorf("a wrong result was accepted: %s", ledgertest.Describe(ended))
 	}
 }
+
+func TestTheEndOfABatchDoesNotWaitForALiarToAnswer(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	ada, eve := s.hire(1), s.Seat("eve", "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 5})
+	s.Do(s.Grant(ledger.JobID{Batch: 1}, ada))
+	s.Do(s.Grant(ledger.JobID{Batch: 1}, eve))
+	s.work(s.Worker(eve))
+	s.stalling[eve] = stuck
+	lie := s.Worker(eve).Held[0]
+	if took := s.until(t, "night"); took > 1500*time.Millisecond || lie.Silent {
+		t.Fatalf("after %v: %s", took, ledgertest.Describe(lie.Job))
+	}
+	delete(s.stalling, eve)
+	if s.pass(time.Second); s.Worker(eve).Faults != 1 {
+		t.Errorf("its late answers brought no verdict: %s", ledgertest.Describe(lie.Job))
+	}
+}
