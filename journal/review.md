@@ -13,11 +13,12 @@ an hour, on a busy machine.
 | 3 | While one cheat drew out its dispute with an honest worker, two more could lose to each other at one step, and end the job as `both-wrong` over the true root. | `ledger/testdata/colluding.txt` | That outcome needs that no earlier attempt stands. |
 | 4 | An audit could be accepted on two machines that had both lost their trust. | reading; `TestAnAuditNeverRestsOnMachinesThatHaveLostTheirTrust` | It always takes a trusted replay. |
 | 5 | A node with an empty or old disk served profiles to a revoked operator's token. | `TestANodeThatWaitsForOthersIsLiveButNotReady` | Profiles need a leader. Status and metrics still do not. |
+| 6 | A node said that it was voting just before its Raft started, so an election could be called and refused, at the cost of a timeout. | `TestFollowersLearnOfACommitWithoutAnyTimeout` hung once, and does at once with a delay put in that gap | It says so only once Raft runs. |
 
 Two ledger tables could be given one letter, which a test now forbids. The audit script failed whenever a sampled stretch
 found its colluders, once in 12,000 runs; they now try another batch.
 
-Nothing was found in the two-tier tree, the rulings, evidence files, the determinism of `Apply`, the vote gate, `Sync`,
+Nothing unsafe was found in the two-tier tree, the rulings, evidence files, the determinism of `Apply`, the vote gate, `Sync`,
 snapshots or the empty append. Among the things tried on paper: failing the check of a true root with a forged opening,
 marks of another size, a flip during a reply, a forgotten vote on five nodes, and a late snapshot over an acknowledged tail.
 

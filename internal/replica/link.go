@@ -59,7 +59,7 @@ type report struct {
 	Term    uint64
 	Last    store.Position
 
-	Voting     bool // it is past the gate
+	Voting     bool // it is past the gate, and Raft is running
 	Leading    bool
 	Standing   bool // for election
 	Leaderless bool
@@ -67,11 +67,12 @@ type report struct {
 
 func (r *Replica) report() report {
 	// Voting is read first, so that it vouches for the term.
-	own := report{Voting: r.floor.Load() != nil, Leaderless: r.leaderless()}
+	e := r.engine.Load()
+	own := report{Voting: e != nil, Leaderless: r.leaderless()}
 	id := r.disk.Log.Identity()
 	own.History, own.Last, own.Term = id.History, r.disk.Log.Last(), r.disk.Log.Term()
 	own.Used = own.Last.Index > id.Origin
-	if e := r.engine.Load(); e != nil {
+	if e != nil {
 		state := e.State()
 		own.Leading, own.Standing = state == raft.Leader, state == raft.Candidate
 	}
