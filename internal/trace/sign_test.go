@@ -23,7 +23,13 @@ func alterEachField(m protoreflect.Message, try func(protoreflect.Name)) {
 		case field.IsList():
 			list := m.Mutable(field).List()
 			for j := range list.Len() {
-				alterEachField(list.Get(j).Message(), try)
+				if element := list.Get(j); field.Kind() == protoreflect.MessageKind {
+					alterEachField(element.Message(), try)
+				} else {
+					list.Set(j, altered(element))
+					try(field.Name())
+					list.Set(j, element)
+				}
 			}
 			list.Append(list.NewElement())
 			try(field.Name())
@@ -75,6 +81,8 @@ func TestSignaturesCannotBeMovedOrForged(t *testing.T) {
 	task := r.job.Task
 	ask, answer, _ := r.reply(t, question(delivery, 0, 5000, grainOf(r.job).Ending()))
 	commitment := &pb.Commitment{Root: bytes.Clone(r.root)}
+	// Were these absent, adding them would break the signature whichever field changed.
+	task.Spec.Grain, task.Spec.Bundle = &pb.Grain{}, &pb.Bundle{Platforms: []string{"linux/amd64"}}
 	SignAnswer(key, task, ask, answer)
 	SignCommitment(key, task, commitment)
 
