@@ -50,3 +50,31 @@ The price is one more run time for a raced job in a small batch. What stays open
 | benching | New bounds with the new window. | 11 runs follows from the window, and the bound at rate 0.2 got stricter. The bound at 0.7 had doubled without need, and the case of 0.005 had gone. **Both restored.** |
 | the standing tests' beat | Pinned to 100 ms. | Sound: it keeps the workload and the limits as they were. |
 | the simulator's planted bugs | 1,500 seeds for 300, and one bug removed. | That bug is now masked by a second guard, and a transcript still pins the first. Nothing enforces any more that an ordinary run's 300 seeds catch the rest. Left. |
+
+## A second independent check
+
+The changes above had an author too, so someone else read each one, and planted a bug for it with `-overlay`.
+
+| test | the planted bug | finding |
+| --- | --- | --- |
+| forged fingerprints | The referee takes a wrong state for drift. | Stricter, and fails. |
+| the long uncommitted tail | Raft is not restarted after a snapshot. | Stricter, and fails with 20 snapshots for 20 writes. |
+| a dead leader | Its hanging up is ignored. | Stricter, and hangs until the test's timeout. |
+| the auditor | Two untrusted machines settle an audit. | Stricter, and objects. |
+| benching | A higher threshold; a rate that never decays. | Stricter, and fails on each. |
+| `audit.txtar` | The alarm is not counted. | Fails. Only its setup tries again, and every assertion is kept. |
+| the tests of bugs 1 and 3 | Each guard is removed. | They fail. |
+| a slow fleet | No slack; slack always; slack for a worker that has left. | The same steps and limits, moved to a helper. It fails on each. |
+| signatures | `step_ms`, or a platform's name, is left unsigned. | No weaker, but **blind to both**: the task had no bundle, so adding one broke the signature whichever field changed. It now has a bundle and a grain, and fails. The signatures were right. |
+
+Four corrections to the simulator came in c046327.
+
+| correction | finding |
+| --- | --- |
+| A second pause no longer cuts the first short. | Harsher. |
+| Workers dial nodes in turn, not at random. | Kinder, but it is what the real worker does. Unfair timeouts are still caught: 3 seeds in 300, with 1 s for an answer and no time to find a node. |
+| The lab submits a discarded batch again. | Sound: the night does not end until it is in. Read only. |
+| An attempt counts as an owner's word if its verdict comes in the entry that accepts the job. | **Slightly weaker**, and needed, since one entry can accept and then judge. The auditor cannot see the order within an entry. Accepting on one owner's word still fails 148 seeds in 300, and the old check passes 3,000. |
+
+Allowing no time at all to find another node passes 3,000 seeds, so only the dispatcher's own tests guard the simulator's
+bug 5. Two of them fail. Its bugs 10 and 11 now have tests, in `dispatch/hogs_test.go`, and each fails with its fix undone.

@@ -54,7 +54,7 @@ It copies the coordinator's wiring by hand, so a bug in that wiring is beyond it
 
 Its first run also hung on a lease renewed by going back and forth, and on an answer that was dropped and resent for ever.
 Both were being fixed at that moment for other reasons (f6adb44). The seeds are those of the code at the time: any change
-to the rules sends a seed down another path, which is why the fixes have tests of their own. Those for 10 and 11 have none yet.
+to the rules sends a seed down another path, which is why the fixes have tests of their own.
 
 The first 100,000 seeds had 8 failures, where 20,000 had had none. After the fixes, **100,000 of 100,000 passed** at 3e9ad05, in
 133 s on 12 cores of a busy machine: 467,000 jobs, 169,000 disputes, 145,000 verdicts and 256,000 elections.
