@@ -3,4 +3,12 @@
 One file for each design decision: the problem and how we knew of it, the options with their numbers and commits, and why
 one won. What failed stays in. Figures from the study that came before the code are marked as such.
 
-Start with [the main job and its target](main-job.md).
+| | |
+| --- | --- |
+| **The target** | [the main job](main-job.md), and the baseline |
+| **The game** | [the dispute game](dispute-game.md), [the commitment](commitment.md), [drift](drift.md), [standing](standing.md) |
+| **The record** | [the ledger](ledger.md), [the log engine](log-engine.md), [the vote gate](vote-gate.md), [snapshots](snapshots.md), [blobs](blobs.md) |
+| **The fleet** | [dispatch](dispatch.md), [the transport](transport.md), [tapes](tapes.md), [programs](programs.md), [long runs](long-runs.md) |
+| **Speed** | [scale](scale.md), [separate machines](separate-machines.md) |
+| **People** | [the client](client.md), [the dashboard](dashboard.md), [operations](operations.md) |
+| **Does it hold?** | [the simulator](simulator.md), [drills](drills.md), [a review](review.md), [an independent check](independent-check.md) |
