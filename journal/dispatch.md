@@ -66,3 +66,14 @@ than one tick of 200 ms.
 answers to every timeout. The same independent check then saw a job wait 111 s in a healthy cluster. We read three causes
 from the code: waits that spanned an election counted as slow answers, the allowance was paid to workers that had hung up,
 and it was added to the base timeout rather than compared with it. All three are gone.
+
+## Silence, or loss?
+
+That change took away some margin, and the storm drill then failed in CI on a loaded machine: at 20% loss, one of 1,815
+disputes was abandoned. The margin had only hidden a race. A worker under load repeats itself every second or more, so 5 s
+holds about five tries, and one answer in a few thousand loses all five.
+
+A longer timeout for everyone would let a mute cheat hold up the end of the night. But the two cases can be told apart. An
+answer rides in every report until one arrives, and each report says which orders the worker has. So a worker that has the
+question and keeps reporting without an answer is not losing messages, and gets 5 s. One of whom that is not known gets
+14 s, and a worker with a question open now reports at least once a second. The drill itself was not changed.

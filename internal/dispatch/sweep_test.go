@@ -11,7 +11,15 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func stuck(*ledgerpb.Pulse, []ledger.Held) {}
+// stuck is the pulse of a machine that has all its questions and answers none.
+func stuck(p *ledgerpb.Pulse, held []ledger.Held) {
+	p.Withheld = map[uint64]uint32{}
+	for _, h := range held {
+		if ledger.Awaited(h.Attempt) {
+			p.Withheld[h.Id] = h.Serial
+		}
+	}
+}
 
 // owing returns a shift in which one machine, now stuck, has just been asked a
 // question and has a run to make. Nobody can relieve it of either.

@@ -148,6 +148,9 @@ func (a *Agenda) await(now time.Time) {
 	}
 	// Counting time, not reports, keeps a busy worker from backing off sooner.
 	wait := l.timeout() + now.Sub(l.silentSince)/8
+	if len(a.questions) > 0 {
+		wait = min(wait, minBeat) // the referee's patience must hold many tries
+	}
 	l.awaited, l.lastAt, l.repeatAt = l.seq, now, now.Add(a.jitter(min(wait, maxTimeout)))
 	l.beatSkew = a.jitter(minBeat) - minBeat
 	if len(l.sent) < maxTimed {

@@ -102,8 +102,12 @@ func (a *Agenda) reportDue(now time.Time) bool {
 }
 
 // beat is the longest that the node goes without a report. The younger a run,
-// the sooner its lease needs a sign of progress.
+// the sooner its lease needs a sign of progress, and an open question has less
+// time still.
 func (a *Agenda) beat() time.Duration {
+	if len(a.questions) > 0 {
+		return minBeat
+	}
 	beat := maxBeat
 	for _, t := range a.wanted {
 		if t.run != None {
