@@ -73,7 +73,16 @@ That change took away some margin, and the storm drill then failed in CI on a lo
 disputes was abandoned. The margin had only hidden a race. A worker under load repeats itself every second or more, so 5 s
 holds about five tries, and one answer in a few thousand loses all five.
 
-A longer timeout for everyone would let a mute cheat hold up the end of the night. But the two cases can be told apart. An
-answer rides in every report until one arrives, and each report says which orders the worker has. So a worker that has the
-question and keeps reporting without an answer is not losing messages, and gets 5 s. One of whom that is not known gets
-14 s, and a worker with a question open now reports at least once a second. The drill itself was not changed.
+| option | three storms at once, on a machine that was already full |
+| --- | --- |
+| Tell the cases apart: 5 s for a worker that has the question and keeps reporting, 14 s for one that may be losing messages (COMMIT) | 5 of 6 failed, abandoning 2 to 23 disputes |
+| **20 s for everyone, and a trusted replay as soon as a late answer holds up the end of a batch** | RESULT |
+
+The first rested on a wrong guess: that a worker which reports could also have answered. A log of every timeout showed
+machines so starved that they sent heartbeats for 6 s without finishing a reply, or took 9 s to redial, while the fleet's
+median answer took 0.2 s. No test of one worker tells that from a mute cheat.
+
+The second avoids the question. The timeout was short only for the sake of the tail, and the tail does not need a timeout:
+a replay can settle the job while the dispute stays open. The price is that a mute cheat earns its suspicion 15 s later. A
+worker with a question open also reports at least once a second now. The drill itself was not changed, and the dispatcher's
+own tests keep their 5 s by passing it in.

@@ -40,7 +40,7 @@ type Config struct {
 	ReplaySlots int `json:"replay_slots,omitempty"`
 
 	// The least time that a worker is given to make progress, and to answer a
-	// question. Unset, they are 10 s and 5 s.
+	// question. Unset, they are 10 s and 30 s.
 	ProgressPatienceMs int64 `json:"progress_patience_ms,omitempty"`
 	AnswerPatienceMs   int64 `json:"answer_patience_ms,omitempty"`
 

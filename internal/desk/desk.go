@@ -48,10 +48,6 @@ type Desk struct {
 	sendAt  time.Time  // when orders go out, changed or not; zero for never
 	unheard uint64     // the seq of orders that the worker must not miss, until it has them
 	resends int
-	// The seq of the orders that first carried each open question, and of the
-	// latest that the worker has received.
-	askedIn  map[item]uint64
-	received uint64
 
 	examiner
 }
@@ -66,7 +62,7 @@ type item struct {
 // New returns the desk for a worker that has proved that it holds key.
 func New(worker uint32, key ed25519.PublicKey) *Desk {
 	return &Desk{
-		worker: worker, key: key, held: map[uint64]bool{}, inHand: map[item]bool{}, askedIn: map[item]uint64{}, sent: &pb.Orders{},
+		worker: worker, key: key, held: map[uint64]bool{}, inHand: map[item]bool{}, sent: &pb.Orders{},
 		examiner: examiner{markedAt: map[string]time.Time{}},
 	}
 }
@@ -104,7 +100,6 @@ func (d *Desk) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News {
 	if c := d.capacity; c != nil && !bundle.Plausible(c.Platforms) {
 		c.Platforms = nil // they go to the leader with every pulse
 	}
-	d.received = r.Heard
 	if r.Heard >= d.unheard {
 		d.unheard, d.resends = 0, 0
 	}
@@ -214,14 +209,6 @@ func (d *Desk) Pulse(uploading bool) *ledgerpb.Pulse {
 	p := &ledgerpb.Pulse{Worker: d.worker, Capacity: d.capacity, Progress: d.progress}
 	for it := range d.inHand {
 		p.Answering = append(p.Answering, it.attempt)
-	}
-	for it, seq := range d.askedIn {
-		if seq <= d.received && !d.inHand[it] {
-			if p.Withheld == nil {
-				p.Withheld = map[uint64]uint32{}
-			}
-			p.Withheld[it.attempt] = it.serial
-		}
 	}
 	if uploading {
 		for _, ask := range d.sent.Asks {

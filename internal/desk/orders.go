@@ -1,7 +1,6 @@
 package desk
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -53,7 +52,6 @@ func (d *Desk) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*pb.Orders
 
 	orders.Seq, orders.Heard = d.sent.Seq+1, d.heard
 	d.sent, d.sendAt = orders, time.Time{}
-	d.noteAsks(orders)
 	if pressing {
 		d.unheard = orders.Seq
 	} else if d.unheard != 0 {
@@ -64,19 +62,6 @@ func (d *Desk) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*pb.Orders
 		d.sendAt = now.Add(resendAfter + resendAfter*time.Duration(d.resends*d.resends)/32)
 	}
 	return orders, earliest(d.sendAt, testAt)
-}
-
-// noteAsks remembers when each of the orders' questions was first sent.
-func (d *Desk) noteAsks(orders *pb.Orders) {
-	if len(orders.Asks)+len(d.askedIn) == 0 {
-		return
-	}
-	askedIn := make(map[item]uint64, len(orders.Asks))
-	for _, ask := range orders.Asks {
-		it := item{ask.Attempt, ask.Serial}
-		askedIn[it] = cmp.Or(d.askedIn[it], orders.Seq)
-	}
-	d.askedIn = askedIn
 }
 
 func (d *Desk) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {

@@ -27,9 +27,10 @@ type Patience struct {
 	Answer time.Duration
 }
 
-// DefaultPatience allows dozens of retries over a link that loses a fifth of
-// its messages.
-var DefaultPatience = Patience{Progress: 10 * time.Second, Answer: 5 * time.Second}
+// DefaultPatience outlasts a starved machine on a link that loses a fifth of its
+// messages. It can be generous because the end of a batch does not wait for it:
+// see tail.go.
+var DefaultPatience = Patience{Progress: 10 * time.Second, Answer: 30 * time.Second}
 
 const (
 	// MaxTick is the most that one Plan advances the dispatcher's clock. If the

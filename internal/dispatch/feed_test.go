@@ -29,7 +29,7 @@ func (s *shift) until(t *testing.T, batch string) time.Duration {
 
 // newLeader replaces the dispatcher, as an election does.
 func (s *shift) newLeader(seed byte) {
-	s.dispatcher = dispatch.New(s.Ledger, dispatch.DefaultPatience, [32]byte{seed})
+	s.dispatcher = dispatch.New(s.Ledger, patience, [32]byte{seed})
 }
 
 // pairs returns the two machines that each job of a batch was first given to.

@@ -9,9 +9,10 @@ import (
 
 // When the whole fleet is slow to answer, as behind a congested link, a fixed
 // timeout fails honest workers by the hundred, and the replays that follow add
-// to the load. So no timeout is shorter than this many usual answers.
+// to the load. So timeouts grow by this many times the fleet's lateness.
 const (
 	usualAnswers = 24
+	healthyLag   = 200 * time.Millisecond
 	maxSlack     = time.Minute
 )
 
@@ -43,6 +44,6 @@ func (d *Dispatcher) slack(m *machine, w *watch) time.Duration {
 	if (m.hungUp || m.node == 0) && d.now-m.heardAt > absentAfter {
 		return 0
 	}
-	w.slack = max(w.slack, min(duration(usualAnswers*d.lag.value)-d.patience.Answer, maxSlack))
+	w.slack = max(w.slack, min(duration(usualAnswers*d.lag.value)-usualAnswers*healthyLag, maxSlack))
 	return w.slack
 }

@@ -77,7 +77,7 @@ func TestANewLeaderDoesNotMoveARunThatItHasYetToHearOf(t *testing.T) {
 	s.pass(time.Minute)
 	s.hire(3)
 
-	s.dispatcher = dispatch.New(s.Ledger, dispatch.DefaultPatience, [32]byte{})
+	s.dispatcher = dispatch.New(s.Ledger, patience, [32]byte{})
 	back := s.stalling[a]
 	s.stalling[a] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
 	s.pass(time.Minute)

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -65,8 +64,6 @@ type watch struct {
 	excused time.Duration // for preparing
 	// began is when it started running or was asked, whatever it has said since.
 	began time.Duration
-	// The first and latest reports that show that it has the question. Zero for none.
-	withheldFrom, withheldTo time.Duration
 
 	started bool
 	rewinds int
@@ -131,11 +128,6 @@ func (d *Dispatcher) Hear(node uint32, pulses []*ledgerpb.Pulse) {
 		d.hearPreparing(m, p)
 		for _, progress := range p.Progress {
 			d.hearProgress(m, progress)
-		}
-		for attempt, serial := range p.Withheld {
-			if w := m.watches[attempt]; w != nil && w.serial == serial {
-				w.withheldFrom, w.withheldTo = cmp.Or(w.withheldFrom, d.now), d.now
-			}
 		}
 		for _, attempt := range p.Answering {
 			if w := m.watches[attempt]; w != nil {

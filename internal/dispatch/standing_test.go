@@ -14,6 +14,8 @@ import (
 
 const beat = 100 * time.Millisecond
 
+var patience = dispatch.Patience{Progress: 10 * time.Second, Answer: 5 * time.Second}
+
 // A shift is a dispatcher over one-slot machines that take a beat for each run.
 type shift struct {
 	*ledgertest.Table
@@ -29,7 +31,7 @@ func newShift(t *testing.T, stage *ledgerpb.Stage) *shift {
 		Table:    ledgertest.NewTable(func(err error) { t.Fatal(err) }),
 		stalling: map[uint32]func(*ledgerpb.Pulse, []ledger.Held){}, runs: map[uint32]int{},
 	}
-	s.dispatcher = dispatch.New(s.Ledger, dispatch.DefaultPatience, [32]byte{})
+	s.dispatcher = dispatch.New(s.Ledger, patience, [32]byte{})
 	s.Applied = func(_ ledger.Entry, changes ledger.Changes) { s.dispatcher.Notice(changes) }
 	s.Do(ledgertest.Command(stage))
 	s.Seat(ledger.Referee, "pool", ledgertest.Player{Kind: ledgertest.Honest})

@@ -20,10 +20,10 @@ const (
 	untimedStep = 5 * time.Minute
 	// Without a limit, a dozen stallers in a row could hold a job all night.
 	maxDoublings = 4
-	// The same for an answer's states, and how many times its usual wait an
+	// The same for an answer's states, and how much longer an
 	// answer may take if it seems to be on its way.
 	slowestUploadBytesPerSecond = 32 << 10
-	excusedAnswers              = 24
+	excused                     = 2 * time.Minute
 )
 
 // sweepInterval keeps sweeping to a few percent of a core on any fleet, and to
@@ -116,17 +116,6 @@ func (d *Dispatcher) progressPatience(h ledger.Held) time.Duration {
 
 func timedOut(a *pb.Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT }
 
-// forLoss returns how much longer to wait in case the question or its answer
-// keeps being lost. An answer rides in every report until one arrives. So a
-// worker that has the question, and goes on reporting without an answer, is not
-// the victim of loss. Nor is one that hung up and has stayed away.
-func (d *Dispatcher) forLoss(m *machine, w *watch, patience time.Duration) time.Duration {
-	if w.withheldTo-w.withheldFrom > patience || m.hungUp && d.now-m.heardAt > patience+d.patience.Answer/2 {
-		return 0
-	}
-	return d.patience.Answer * 9 / 5
-}
-
 // checkAnswers gives up on questions that have gone unanswered. An answer may
 // mean rebuilding states from a checkpoint, and may wait behind others.
 func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
@@ -137,17 +126,21 @@ func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
 		}
 		w := d.watch(m, h.Id)
 		if w.serial != h.Serial {
-			*w = watch{serial: h.Serial, since: d.now, began: d.now}
+			w.serial, w.since, w.began, w.slack = h.Serial, d.now, d.now, 0
 		}
 		run := time.Duration(h.RunUs) * time.Microsecond
 		rebuilding += run/16 + replaying(h.Job.Spec, run) + handling(h.Job.Spec) + 10*time.Millisecond
-		d.replayEarly(h, d.now-w.began-rebuilding, run)
+		waitingSince := w.began
+		if h.Purpose == pb.Purpose_PURPOSE_DELIVERY {
+			waitingSince = w.since // an output that is on its way is quicker than a replay
+		}
+		d.replayEarly(h, d.now-waitingSince-rebuilding, run)
 		patience := d.patience.Answer + run/2 + rebuilding
 		// The clock stops while an answer arrives or is examined, and a worker can
 		// arrange for that to go on. So there is an end to it.
 		uploading += duration(float64(h.Job.Spec.StateBytes) * 4 / slowestUploadBytesPerSecond * float64(time.Second))
-		spent := d.now-w.began > excusedAnswers*d.patience.Answer+4*patience+uploading && !d.full()
-		if spent || d.overdue(m, w, patience+d.forLoss(m, w, patience)) {
+		spent := d.now-w.began > excused+4*patience+uploading && !d.full()
+		if spent || d.overdue(m, w, patience) {
 			silence := &ledgerpb.Silence{Attempt: h.Id, Serial: h.Serial}
 			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: silence}})
 		}

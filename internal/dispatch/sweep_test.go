@@ -4,22 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/dispatch"
 	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/ledger/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// stuck is the pulse of a machine that has all its questions and answers none.
-func stuck(p *ledgerpb.Pulse, held []ledger.Held) {
-	p.Withheld = map[uint64]uint32{}
-	for _, h := range held {
-		if ledger.Awaited(h.Attempt) {
-			p.Withheld[h.Id] = h.Serial
-		}
-	}
-}
+func stuck(*ledgerpb.Pulse, []ledger.Held) {}
 
 // owing returns a shift in which one machine, now stuck, has just been asked a
 // question and has a run to make. Nobody can relieve it of either.
@@ -103,7 +94,7 @@ func TestAFrozenNodesWorkersAreWaitedFor(t *testing.T) {
 	s.pass(time.Second)
 	s.dispatcher.Hear(2, []*ledgerpb.Pulse{{Worker: run.Worker}})
 	s.idle(15*time.Second, beat)
-	if s.pass(dispatch.DefaultPatience.Answer - time.Second); !waitedFor(question, run) {
+	if s.pass(patience.Answer - time.Second); !waitedFor(question, run) {
 		t.Fatalf("%v and %v", question.Attempt, run.Attempt)
 	}
 }

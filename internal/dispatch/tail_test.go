@@ -137,3 +137,16 @@ func TestTheEndOfABatchDoesNotWaitForALiarToAnswer(t *testing.T) {
 		t.Errorf("its late answers brought no verdict: %s", ledgertest.Describe(lie.Job))
 	}
 }
+
+func TestTheEndOfABatchDoesNotWaitForAnOutputThatIsWithheld(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	for _, id := range []uint32{s.hire(1), s.hire(1)} {
+		s.Do(s.Grant(ledger.JobID{Batch: 1}, id))
+		s.Do(s.Run(s.Worker(id).Held[0]))
+		s.stalling[id] = stuck
+	}
+	took := s.until(t, "night")
+	if job := ledger.ReadJob(s.Store, ledger.JobID{Batch: 1}); took > 1500*time.Millisecond || job.Result.Output == nil {
+		t.Fatalf("after %v: %s", took, ledgertest.Describe(job))
+	}
+}

@@ -40,7 +40,7 @@ func TestAWaitingBatchIsToldWhatHoldsItUp(t *testing.T) {
 		{want: "3 jobs are waiting for a trusted replay", fleet: pair, options: &pb.BatchOptions{TrustedShare: 1}, run: true},
 	} {
 		table := ledgertest.NewTable(func(err error) { t.Fatal(err) })
-		d := dispatch.New(table.Ledger, dispatch.DefaultPatience, [32]byte{})
+		d := dispatch.New(table.Ledger, patience, [32]byte{})
 		table.Applied = func(_ ledger.Entry, changes ledger.Changes) { d.Notice(changes) }
 		submit := func(name string, jobs int, options *pb.BatchOptions) {
 			var specs []*pb.Spec

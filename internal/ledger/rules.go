@@ -225,8 +225,14 @@ func (l *Ledger) deadEnd(job *pb.Job) string {
 	return ""
 }
 
-// askForOutput has one of the vouchers deliver, unless one is at it.
+// askForOutput has one of the vouchers deliver, unless one is at it. A trusted
+// replay does not wait for a worker.
 func (t *tx) askForOutput(job *pb.Job, vouchers []*pb.Attempt) {
+	if i := slices.IndexFunc(vouchers, func(a *pb.Attempt) bool {
+		return trusted(a) && (available(a) || a.Purpose == delivery)
+	}); i >= 0 {
+		vouchers = vouchers[i : i+1]
+	}
 	var latest *pb.Attempt // the likeliest to be online
 	for _, a := range vouchers {
 		if a.Purpose == delivery {

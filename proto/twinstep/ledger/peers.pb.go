@@ -139,10 +139,7 @@ type Pulse struct {
 	Progress []*v1.Progress `protobuf:"bytes,4,rep,name=progress,proto3" json:"progress,omitempty"`
 	// Attempts whose answer the node is receiving, examining or logging: that
 	// wait is not the worker's doing.
-	Answering []uint64 `protobuf:"varint,5,rep,packed,name=answering,proto3" json:"answering,omitempty"`
-	// The questions that the worker had received when it made its latest report,
-	// and has not answered: the serial of each, by attempt.
-	Withheld      map[uint64]uint32 `protobuf:"bytes,10,rep,name=withheld,proto3" json:"withheld,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Answering     []uint64 `protobuf:"varint,5,rep,packed,name=answering,proto3" json:"answering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,13 +205,6 @@ func (x *Pulse) GetProgress() []*v1.Progress {
 func (x *Pulse) GetAnswering() []uint64 {
 	if x != nil {
 		return x.Answering
-	}
-	return nil
-}
-
-func (x *Pulse) GetWithheld() map[uint64]uint32 {
-	if x != nil {
-		return x.Withheld
 	}
 	return nil
 }
@@ -313,18 +303,13 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\b_workers\".\n" +
 	"\rRelayResponse\x12\x1d\n" +
 	"\n" +
-	"fair_share\x18\x01 \x01(\rR\tfairShare\"\xb6\x02\n" +
+	"fair_share\x18\x01 \x01(\rR\tfairShare\"\xb7\x01\n" +
 	"\x05Pulse\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\x121\n" +
 	"\bcapacity\x18\x03 \x01(\v2\x15.twinstep.v1.CapacityR\bcapacity\x121\n" +
 	"\bprogress\x18\x04 \x03(\v2\x15.twinstep.v1.ProgressR\bprogress\x12\x1c\n" +
-	"\tanswering\x18\x05 \x03(\x04R\tanswering\x12@\n" +
-	"\bwithheld\x18\n" +
-	" \x03(\v2$.twinstep.ledger.Pulse.WithheldEntryR\bwithheld\x1a;\n" +
-	"\rWithheldEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x14\n" +
+	"\tanswering\x18\x05 \x03(\x04R\tanswering\"\x14\n" +
 	"\x12ListPresentRequest\"\x96\x01\n" +
 	"\x13ListPresentResponse\x12E\n" +
 	"\x05slots\x18\x01 \x03(\v2/.twinstep.ledger.ListPresentResponse.SlotsEntryR\x05slots\x1a8\n" +
@@ -349,37 +334,35 @@ func file_twinstep_ledger_peers_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_peers_proto_rawDescData
 }
 
-var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_twinstep_ledger_peers_proto_goTypes = []any{
 	(*RelayRequest)(nil),         // 0: twinstep.ledger.RelayRequest
 	(*RelayResponse)(nil),        // 1: twinstep.ledger.RelayResponse
 	(*Pulse)(nil),                // 2: twinstep.ledger.Pulse
 	(*ListPresentRequest)(nil),   // 3: twinstep.ledger.ListPresentRequest
 	(*ListPresentResponse)(nil),  // 4: twinstep.ledger.ListPresentResponse
-	nil,                          // 5: twinstep.ledger.Pulse.WithheldEntry
-	nil,                          // 6: twinstep.ledger.ListPresentResponse.SlotsEntry
-	(*v1.Capacity)(nil),          // 7: twinstep.v1.Capacity
-	(*v1.Progress)(nil),          // 8: twinstep.v1.Progress
-	(*v1.ListWaitsRequest)(nil),  // 9: twinstep.v1.ListWaitsRequest
-	(*v1.ListWaitsResponse)(nil), // 10: twinstep.v1.ListWaitsResponse
+	nil,                          // 5: twinstep.ledger.ListPresentResponse.SlotsEntry
+	(*v1.Capacity)(nil),          // 6: twinstep.v1.Capacity
+	(*v1.Progress)(nil),          // 7: twinstep.v1.Progress
+	(*v1.ListWaitsRequest)(nil),  // 8: twinstep.v1.ListWaitsRequest
+	(*v1.ListWaitsResponse)(nil), // 9: twinstep.v1.ListWaitsResponse
 }
 var file_twinstep_ledger_peers_proto_depIdxs = []int32{
-	2,  // 0: twinstep.ledger.RelayRequest.pulses:type_name -> twinstep.ledger.Pulse
-	7,  // 1: twinstep.ledger.Pulse.capacity:type_name -> twinstep.v1.Capacity
-	8,  // 2: twinstep.ledger.Pulse.progress:type_name -> twinstep.v1.Progress
-	5,  // 3: twinstep.ledger.Pulse.withheld:type_name -> twinstep.ledger.Pulse.WithheldEntry
-	6,  // 4: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
-	0,  // 5: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
-	3,  // 6: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
-	9,  // 7: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	1,  // 8: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
-	4,  // 9: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
-	10, // 10: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	8,  // [8:11] is the sub-list for method output_type
-	5,  // [5:8] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	2, // 0: twinstep.ledger.RelayRequest.pulses:type_name -> twinstep.ledger.Pulse
+	6, // 1: twinstep.ledger.Pulse.capacity:type_name -> twinstep.v1.Capacity
+	7, // 2: twinstep.ledger.Pulse.progress:type_name -> twinstep.v1.Progress
+	5, // 3: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
+	0, // 4: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
+	3, // 5: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
+	8, // 6: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	1, // 7: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
+	4, // 8: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
+	9, // 9: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_peers_proto_init() }
@@ -394,7 +377,7 @@ func file_twinstep_ledger_peers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_peers_proto_rawDesc), len(file_twinstep_ledger_peers_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
