@@ -73,16 +73,18 @@ That change took away some margin, and the storm drill then failed in CI on a lo
 disputes was abandoned. The margin had only hidden a race. A worker under load repeats itself every second or more, so 5 s
 holds about five tries, and one answer in a few thousand loses all five.
 
-| option | three storms at once, on a machine that was already full |
+| option | three storms at once, on a busy machine |
 | --- | --- |
-| Tell the cases apart: 5 s for a worker that has the question and keeps reporting, 14 s for one that may be losing messages (COMMIT) | 5 of 6 failed, abandoning 2 to 23 disputes |
-| **20 s for everyone, and a trusted replay as soon as a late answer holds up the end of a batch** | RESULT |
+| Tell the cases apart: 5 s for a worker that has the question and keeps reporting, 14 s for one that may be losing messages (a1219bd) | 5 of 6 failed, abandoning 2 to 23 disputes |
+| 20 s for everyone, and a trusted replay as soon as a late answer holds up the end of a batch | with 32 busy loops and a test run as well: 1 of 3 failed, by one dispute; rounds took up to 22 s |
+| **The same with 30 s** | under that same load: 3 of 3 passed; rounds took up to 16 s |
 
 The first rested on a wrong guess: that a worker which reports could also have answered. A log of every timeout showed
 machines so starved that they sent heartbeats for 6 s without finishing a reply, or took 9 s to redial, while the fleet's
 median answer took 0.2 s. No test of one worker tells that from a mute cheat.
 
-The second avoids the question. The timeout was short only for the sake of the tail, and the tail does not need a timeout:
-a replay can settle the job while the dispute stays open. The price is that a mute cheat earns its suspicion 15 s later. A
+The others avoid the question. The timeout was short only for the sake of the tail, and the tail does not need a timeout:
+a replay can settle the job while the dispute stays open. The price is that a mute cheat earns its suspicion 25 s later. A
 worker with a question open also reports at least once a second now. The drill itself was not changed, and the dispatcher's
-own tests keep their 5 s by passing it in.
+own tests keep their 5 s by passing it in. Some degree of starvation beats any timeout; what it costs then is suspicion and a
+replay, never blame.
