@@ -43,7 +43,12 @@ export class Cluster {
     while (addresses.length < nodes) addresses.push(await freeAddress(addresses));
     await this.do("init", "config", "--nodes", addresses.join(","));
     this.options.env.TWINSTEP_TOKEN = readFileSync(join(this.dir, "config/admin.token"), "utf8");
-    for (let n = 1; n <= nodes; n++) this.spawn(`node-${n}`, "coordinator", "--config", `config/node-${n}.conf`, "--data", `node-${n}`);
+    for (let n = 1; n <= nodes; n++) {
+      // One test watches the referee give up on a silent worker.
+      const config = join(this.dir, `config/node-${n}.conf`);
+      writeFileSync(config, JSON.stringify({ ...JSON.parse(readFileSync(config, "utf8")), answer_patience_ms: 5000 }));
+      this.spawn(`node-${n}`, "coordinator", "--config", config, "--data", `node-${n}`);
+    }
     await until("every node", async () => (await this.list("cluster", "status")).every(({ state }) => /leader|follower/.test(state)));
   }
 
