@@ -216,3 +216,30 @@ func TestAMachineThatFailsIsBenchedAndTestedLessAndLess(t *testing.T) {
 		t.Errorf("it sat %d tests, and is %v", sat, w.Worker)
 	}
 }
+
+func TestOnlyATaskForTheBackOfALongQueueWaitsForCompany(t *testing.T) {
+	for _, c := range []struct {
+		queued        uint32
+		urgent, waits bool
+	}{{1, false, false}, {2, false, true}, {2, true, false}} {
+		v := newVisit(t)
+		v.Do(ledgertest.Command(ledgertest.Stage("b", nil, visitSpec, visitSpec, visitSpec)))
+		held := []*pb.Progress{{Attempt: 1, Started: true}}
+		for index := range c.queued {
+			held = append(held, &pb.Progress{Attempt: v.Horizon()})
+			v.Do(v.Grant(ledger.JobID{Batch: 2, Index: index}, 1))
+		}
+		v.report(&pb.Report{Held: held})
+		v.ordersWithin(time.Second)
+
+		grant := v.Grant(ledger.JobID{Batch: 2, Index: c.queued}, 1)
+		grant.GetGrant().Urgent = c.urgent
+		v.Do(grant)
+		if waited := len(v.ordersWithin(10*time.Millisecond)) == 0; waited != c.waits {
+			t.Errorf("with %+v, it waited: %v", c, waited)
+		}
+		if sent := v.ordersWithin(time.Second); len(sent) == 0 || len(sent[0].Tasks) != 1 {
+			t.Errorf("with %+v, the orders of the next second are %v", c, sent)
+		}
+	}
+}

@@ -93,13 +93,24 @@ func (d *Desk) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
 // pressing reports whether orders ask for something that the last did not, or
 // call off a run.
 func (d *Desk) pressing(l *ledger.Ledger, orders *pb.Orders) bool {
-	return hasNew(orders.Tasks, d.sent.Tasks, func(t *pb.Task) item { return item{attempt: t.Attempt} }) ||
+	return !d.canWait(l, orders.Tasks) && hasNew(orders.Tasks, d.sent.Tasks, func(t *pb.Task) item { return item{attempt: t.Attempt} }) ||
 		hasNew(orders.Asks, d.sent.Asks, func(a *pb.Ask) item { return item{a.Attempt, a.Serial} }) ||
 		hasNew(orders.Probes, d.sent.Probes, func(p *pb.Probe) item { return item{attempt: p.Id} }) ||
 		slices.ContainsFunc(d.sent.Run, func(id uint64) bool {
 			_, live := l.Attempt(id)
 			return !live && !d.inHand[item{attempt: id}]
 		})
+}
+
+// canWait reports whether tasks may ride with the next acknowledgement, which
+// spares a message and its receipt. They may if they go to the back of a queue
+// so long that the worker will report twice before it gets to them.
+func (d *Desk) canWait(l *ledger.Ledger, tasks []*pb.Task) bool {
+	queued := len(d.held) - len(d.progress)
+	return queued >= 2*int(max(d.capacity.GetSlots(), 1)) && !slices.ContainsFunc(tasks, func(t *pb.Task) bool {
+		h, _ := l.Attempt(t.Attempt)
+		return h.Urgent
+	})
 }
 
 func hasNew[T any](now, before []T, key func(T) item) bool {
