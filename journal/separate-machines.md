@@ -1,0 +1,86 @@
+# The night on separate machines
+
+One machine hides the network: loopback loses nothing, and a killed process keeps its unsynced writes. The aims were a ratio
+of at most 1.5 on 100 workers under faults, and of 2.5 on 1,000 machines. **The first was met. The second was not run.**
+
+## Method
+
+100 one-core VMs worked, and three coordinators and the lab had four cores each. Five owners held the honest machines in
+shares of 4:3:2:1:1, each with `reorder:rate=0.0025`. Five rogues had an owner each: `lie`, `flip`, `mute` and `stall` at a
+rate of 0.1, and `slow:factor=20`. The clock ran from `submit` until `results --out` had finished.
+
+Outside that time, the reference C program (`-O2`) ran every job, an equal share on each VM, for the true outputs and the
+bare time. The VMs differ: a run took from 0.148 to 0.212 s, with a median of 0.167 s. So there are two ideals: twice the
+summed CPU time over 100 cores, and the runs over the fleet's summed speed. Both count the rogues' cores.
+
+Traffic went through tunnels that use the VMs' own cores, with round trips of 2 ms or more and an MTU of 60,000 bytes. So an
+answer is one packet here, and would be three on most networks.
+
+## 100 workers, lost packets and a power cut
+
+40,000 jobs at `f777f3e`, **one run**. The workers' links lost 5% of packets each way. At 101.5 s the leader lost its power,
+and its unsynced writes with it, and it was started again 10 s later.
+
+| | |
+| --- | --- |
+| time | 174.8 s |
+| **ratio** | **1.30** (ideal 134.9 s; by summed speed 134.2 s, and 1.30 too) |
+| outputs equal to the reference's | 40,000 of 40,000 |
+| results read before the cut that changed | 0 of 16,051 |
+| lies and flips confessed, and named at their step | 5 and 5, in at most 4 rounds; all the evidence verified offline |
+| runs summed in the wrong order, and ruled to be drift | 191 and 191 |
+| mute runs, and jobs settled by a trusted replay | 10 and 10 |
+| honest workers blamed or under suspicion at the end | 0 |
+| longest time with no job seen to end | 2.8 s, at the cut |
+| from 90% and from 99% to the last job | 16.7 s and 1.8 s |
+| each coordinator | 0.2 to 0.4 of a core (0.5 with one down), and at most 250 MB |
+
+Where the 40 s over the ideal went, going by each VM's CPU counters:
+
+| | about |
+| --- | --- |
+| A worker spends 0.195 s on a run, with its commitment and messages, against 0.169 s bare. | 21 s |
+| Workers used 92 of the 100 cores. Five were the rogues', who were convicted, suspect or asleep. | 14 s |
+| The download. | 2.1 s |
+| The start, the cut and the tail, at about a second each. | 3 s |
+
+The bottleneck is the workers' own CPU. Two seconds of queued work kept them busy through the lost packets: TCP waits 200 ms
+or more to send one again. The restarted node had caught up in 0.4 s, but then stood nearly idle, since nothing moved workers
+back to it.
+
+## The shape of 1,000 machines, at a tenth of the size
+
+Three workers on each of the 100 VMs, the five rogues besides, and 4,000 jobs, with no loss and no cut. A worker then makes
+27 runs in all, as it would among 3,000, and the ideal is 13.5 s. Every output and verdict was right in all three runs.
+
+| | first job | 99.9% | last job | with the download | ratio |
+| --- | --- | --- | --- | --- | --- |
+| `f777f3e` | 0.95 s | 17.1 s | 20.4 s | 20.8 s | 1.54 |
+| with early replays | 0.91 s | 17.3 s | 17.3 s | 17.4 s | 1.28 |
+| the same again | 0.92 s | 17.3 s | 18.7 s | 19.1 s | 1.41 |
+
+Admission and the depth of the queues had been among the suspects, wrongly: the workers were 98% busy in the second second.
+The loss was at the end. In the first run the whole fleet stood idle for 3.3 s while one job waited for a mute liar's
+question to time out, since only that brought the trusted replay.
+
+A shorter timeout would put honest machines on bad links under suspicion. Instead, once a batch has nothing left to start,
+an answer that is later than a run is long starts the replay at once, and the question stays open (`c5a789f`). A side that
+was only late loses nothing, and a liar that does answer is still named. The rogues had new seeds in each run, so the table
+is no controlled comparison. In the dispatcher's test of that case, the batch took 5.4 s before and at most 1.5 s after.
+
+## 1,000 machines: not run
+
+The request for 1,000 VMs failed after twenty minutes with none started, and there was no time for another. So there is no
+ratio at that size, and no measured bottleneck.
+
+These are the figures to check it against. At 245 jobs/s the three coordinators used 1.1 cores in all. In their profiles the
+largest item was the referee's examination of answers, nearly all of it re-running stretches: 26% on the leader and 35% on a
+follower. The dispatcher took 11% of the leader's. Ten times that rate would need about 11 cores. Submitting and downloading
+40,000 jobs took 2.8 s, which more workers do not shorten, and which is 0.2 of the ratio when the ideal is 13.5 s.
+
+## Mistakes in measuring
+
+- The first small run seemed to have 3,952 wrong outputs. The script drew other winds for 4,000 jobs than for the first 4,000
+  of 40,000, so the check was against other jobs. With the reference run on the right ones, all 4,000 matched.
+- A rehearsal with hundreds of sleeping workers on one busy machine told nothing. The script gave many of them the same
+  name, and the rogues, who did not sleep, took a large share of the work.
