@@ -45,8 +45,8 @@ Where the 40 s over the ideal went, going by each VM's CPU counters:
 | The start, the cut and the tail, at about a second each. | 3 s |
 
 The bottleneck is the workers' own CPU. Two seconds of queued work kept them busy through the lost packets: TCP waits 200 ms
-or more to send one again. The restarted node had caught up in 0.4 s, but then stood nearly idle, since nothing moved workers
-back to it.
+or more to send one again. The restarted node had caught up in 0.4 s, but then stood nearly idle: nodes even out their
+workers only in larger fleets.
 
 ## The shape of 1,000 machines, at a tenth of the size
 
