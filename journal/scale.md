@@ -1,0 +1,54 @@
+# Scale: 30,000 workers, and 2 million jobs of history
+
+## The problem
+
+Three coordinators should accept 5,000 jobs/s from 3,000 workers and 80% of their own rate from 30,000, in under 4 GB each, and
+history should change nothing. `twinstep drill load` first gave 6,556 and 3,081 jobs/s. The larger fleet was slower by half, and a
+job took 5.2 s from grant to acceptance.
+
+All figures are from VMs of 32 threads that also carried the workers. The same code gave 7,726 to 9,590 jobs/s on different VMs,
+so single runs from different rows show only large effects. The final figures are in [performance](../docs/performance.md).
+
+## The rate
+
+A job of a millisecond costs less than the messages about it. With one job for each of 30,000 workers, no message carries two
+things, and the fleet holds far more work than the log can take in.
+
+| option | 3,000 workers | 30,000 workers | |
+| --- | --- | --- | --- |
+| one grant for each machine in turn | 6,556 jobs/s, p50 565 ms, 585 µs a job on each node | 3,081, p50 5.2 s, 2.4 GB | |
+| brief jobs in helpings of up to 16, and at most 8,192 under way (`fe7484f`) | 9,055, p50 455 ms, 400 µs | 6,702, p50 971 ms, 3.7 GB | kept |
+| and a shuffle that stops when the work does (`fe7484f`), and nodes that shed surplus workers (`923d058`) | 7,726, p50 505 ms | 6,718, p50 933 ms, 2.6 GB | kept |
+| and plans of 4,096 commands, not 2,048 | 9,940, p50 581 ms | lost to a busy host | |
+| and 16,384 under way | 8,835, p50 1,550 ms | 8,063, p50 2.2 s, 2.9 GB | |
+
+Helpings were the gain. They apply only to runs under 100 ms, so the night never sees them. The lazy shuffle cut planning from 0.37
+to 0.20 of a core, under the ledger's lock, and we expected the rate to follow. It did not move. Shedding was for memory: the rush
+of connections had left most workers on the leader.
+
+No one cost stands out now. The leader's 4.5 cores at 30,000 workers go on garbage collection (17%, half of it scanning the
+stacks and other roots), three signatures a job (14%), the referee's stretch checks (11%), applying the log (10%), compaction (6%)
+and planning (5%). Almost a third of the machine is idle, so the limit is the loop: a plan waits until the last is applied, and a
+job goes round the log several times. At 30,000 workers a trip takes twice as long, and the bound on jobs under way sets the rate.
+
+## History
+
+The rate held (8,149 jobs/s at first, 8,328 after 2 million) and a restart took 0.65 s. But the leader grew from 616 to 1,496 MB,
+while the followers ended near 800. We had suspected Pebble's settings. A heap profile showed only 186 MB, and Pebble's cache
+was not in it: a plain `go build` turns cgo on where there is a C compiler, and Pebble then calls `malloc`. glibc keeps an arena for
+each thread, and a cache that is refilled from many threads leaves memory in all of them.
+
+| largest node, MB, after | 200,000 jobs | 400,000 | 600,000 | 800,000 | 2 million |
+| --- | --- | --- | --- | --- | --- |
+| glibc's default | 616 | 959 | 1,124 | 1,189 | 1,439 |
+| two arenas (`2aac9ce`, kept) | 629 | 795 | 816 | 849 | not run |
+
+Releases are built without cgo, and leave that file out. We did not measure them, nor a smaller cache.
+
+## What went wrong, and what is left
+
+One VM's host was busy: our threads waited for it for a quarter of the time. It gave 3,439 to 7,742 jobs/s at 3,000 workers and
+4,688 at 30,000, and two runs met our time limit. We kept only its figures for memory, the second row above.
+
+30,000 workers that enrol at the same instant take 25 s to connect, and 10,000 take 4 s. We have not found out why it is not 12.
+`ListWorkers` decodes its page under the ledger's lock.
