@@ -38,7 +38,7 @@ const (
 	MaxTick = 200 * time.Millisecond
 
 	// maxCommands bounds a plan, and so an entry of the log.
-	maxCommands = 2048
+	maxCommands = 4096
 
 	// A batch that is half submitted for this long has lost its submitter.
 	abandonedAfterMs = 60 * 60 * 1000

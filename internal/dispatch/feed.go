@@ -23,11 +23,12 @@ const (
 // A job of a millisecond costs less than the messages about it, and a large fleet
 // can finish such jobs faster than any log can take them. So they are handed out
 // in helpings that share their messages, and only so many are under way: more
-// would just queue at the nodes.
+// would just queue at the nodes. A larger fleet needs more, since each is slower.
 const (
 	helping          = 100 * time.Millisecond
 	maxHelping       = 16
-	maxBriefUnderway = 8192
+	minBriefUnderway = 8192
+	maxBriefUnderway = 16384
 )
 
 // A queue is a running batch's supply of work.
@@ -51,9 +52,10 @@ type queue struct {
 	brief   bool // its latest grant was of less than a helping
 
 	// Within one plan.
-	starting uint32         // jobs that it starts
-	misses   map[string]int // by owner
-	urgent   bool
+	starting   uint32         // jobs that it starts
+	misses     map[string]int // by owner
+	urgent     bool
+	briefLimit int // on jobs under way
 }
 
 // file puts a job in the pool that its needs call for.
@@ -116,6 +118,7 @@ func (d *Dispatcher) rank(queues []*queue) []*queue {
 	lowest := slices.MinFunc(queues, func(a, b *queue) int { return cmp.Compare(a.priority(), b.priority()) }).priority()
 	queues = slices.DeleteFunc(queues, func(q *queue) bool {
 		q.starting, q.misses = 0, map[string]int{}
+		q.briefLimit = min(max(d.slots/2, minBriefUnderway), maxBriefUnderway)
 		q.urgent = q.priority() > lowest || d.young(q)
 		return !q.supplied()
 	})
@@ -144,7 +147,7 @@ func (q *queue) mayStart() bool {
 	b := q.batch
 	started := int(b.Started + q.starting)
 	underway := started - int(b.Accepted+b.BothWrong+b.Unresolved+b.OpenDisputes)
-	return started < int(b.Jobs) && (!q.brief || underway < maxBriefUnderway)
+	return started < int(b.Jobs) && (!q.brief || underway < q.briefLimit)
 }
 
 // supplied reports whether the batch has work for anyone.
