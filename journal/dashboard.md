@@ -74,7 +74,8 @@ With Chromium loading nine pages from nothing, over and over, while that batch r
 
 In alternate runs the coordinators accepted 2,035, 2,343 and 2,839 jobs a second with that browser, and 1,891, 2,306 and 3,537
 without. That shows no large effect, and is far too noisy to show a small one. A comparison of whole nights was given up for the
-same reason. The claim that the ratio is unchanged rests on the processor times above.
+same reason. Later, on a quiet machine, the dashboard was open for three minutes of a calm night of 40,000 jobs: they
+ended at 48.1 a second with it, and at 47.7 in the four minutes around it.
 
 ## Plain modules, and polling
 

@@ -52,6 +52,11 @@ referee 4%. Three outboxes and the dispatcher each proposed up to 50 times a sec
 The dispatcher already knows whether anyone is waiting: it sees a grant go to an idle slot, a batch begin or end, or a
 backlog of disputes. The leader's commit gap is the only knob, since every proposer has one proposal out at a time.
 
+At full size a night with faults still took 0.47 of a core, and each node was waking 2,500 times a second. An attempt cost five
+or six messages, two of them a grant and its receipt. A grant for the back of a long queue now rides with the next
+acknowledgement (`8c64e92`). The calm night that followed took 0.38 of a core, 1.3% of the ideal. It has no loss and no disputes,
+so that does not isolate the gain.
+
 ## Deadlines
 
 The first version compared the leader's wall clock with the time of submission.

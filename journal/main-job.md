@@ -32,6 +32,13 @@ The study put SHA-256 of every state at 2.9 times the bare model, so we expected
 hashing as the whole story. The stand-in's runs are 4,000 times shorter than the lab's, which makes every millisecond of
 idleness visible, and is why no timeout may be a constant.
 
+## A mistake in measuring
+
+To fit two full nights into a quiet half hour, we timed their reference runs ahead, at idle priority beside other work. That
+assumed that a run's processor time is steady, and on a VM it is not: the same runs averaged 0.270 s then and 0.313 s during the
+night. So one night's ratio reads 1.24 and the other's 1.09, for times of 841 s and 820 s. Time the reference straight before the
+night, and sample it during the night as well ([figures](../docs/performance.md#the-full-night)).
+
 ## The baseline
 
 Commit `1a6bec6`, tagged `baseline`: the plain tree over the SHA-256 of every state, one level a round. Later versions are
