@@ -21,7 +21,7 @@ things, and the fleet holds far more work than the log can take in.
 | and a shuffle that stops when the work does (`fe7484f`), and nodes that shed surplus workers (`923d058`) | 7,726, p50 505 ms | 6,718, p50 933 ms, 2.6 GB | kept |
 | and plans of 4,096 commands, not 2,048 | 9,940, p50 581 ms | lost to a busy host | |
 | and 16,384 under way | 8,835, p50 1,550 ms | 8,063, p50 2.2 s, 2.9 GB | |
-| plans of 4,096, and under way half the fleet's slots, from 8,192 to 16,384 | 10,229 and 9,903, p50 550 ms | 8,095, p50 2.0 s, 2.9 GB | |
+| plans of 4,096, and under way half the fleet's slots, from 8,192 to 16,384 (`3fd953e`) | 10,229 and 9,903, p50 550 ms | 8,095, p50 2.0 s, 2.9 GB | kept |
 
 Helpings were the gain. They apply only to runs under 100 ms, so the night never sees them. The lazy shuffle cut planning from 0.37
 to 0.20 of a core, under the ledger's lock, and we expected the rate to follow. It did not move. Shedding was for memory: the rush
@@ -32,9 +32,11 @@ stacks and other roots), three signatures a job (14%), the referee's stretch che
 and planning (5%). Almost a third of the machine is idle, so the limit is the loop: a plan waits until the last is applied, and a
 job goes round the log several times. At 30,000 workers a trip takes twice as long, and the bound on jobs under way sets the rate.
 
-The kept rows, run three times, give medians of 8,972 and 6,682 jobs/s: 74%, short of the target. The last row is faster at both
-sizes and just reaches 80%, for twice the latency at 30,000. It came after the final figures, and has not been through the night
-or the drills.
+Before the last row (`2aac9ce`), three runs gave medians of 8,972 and 6,682 jobs/s: 74%, short of the target. The last row just
+reached 80% in its one run at 30,000, but that did not repeat. Timed alternately on an idle VM, `3fd953e` gave 9,652, 9,501 and
+9,523 jobs/s at 3,000 workers, and 7,385, 7,280 and 6,609 at 30,000. The medians make 76%, so the target is still missed. They are
+6% and 9% above the older ones, which is less than VMs differ by, and the two commits were not timed on the same VM. The cost is
+clear: p50 at 30,000 workers went from 0.95 to 2.1 s.
 
 ## History
 
