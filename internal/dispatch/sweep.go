@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/ledger"
@@ -116,6 +117,15 @@ func (d *Dispatcher) progressPatience(h ledger.Held) time.Duration {
 
 func timedOut(a *pb.Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT }
 
+// answerPatience is shorter once a job has its outcome and has waited out one
+// silence. Its other sides are asked in turn, and may well have vanished too.
+func (d *Dispatcher) answerPatience(job *pb.Job) time.Duration {
+	if job.Result != nil && slices.ContainsFunc(job.Attempts, (*pb.Attempt).GetSilent) {
+		return d.patience.Answer / 4
+	}
+	return d.patience.Answer
+}
+
 // checkAnswers gives up on questions that have gone unanswered. An answer may
 // mean rebuilding states from a checkpoint, and may wait behind others.
 func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
@@ -135,7 +145,7 @@ func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
 			waitingSince = w.since // an output that is on its way is quicker than a replay
 		}
 		d.replayEarly(h, d.now-waitingSince-rebuilding, run)
-		patience := d.patience.Answer + run/2 + rebuilding
+		patience := d.answerPatience(h.Job) + run/2 + rebuilding
 		// The clock stops while an answer arrives or is examined, and a worker can
 		// arrange for that to go on. So there is an end to it.
 		uploading += duration(float64(h.Job.Spec.StateBytes) * 4 / slowestUploadBytesPerSecond * float64(time.Second))

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -51,6 +52,21 @@ func TestATimeoutBringsSuspicionAndNoBlame(t *testing.T) {
 	s.pass(5 * time.Second)
 	if w := s.Worker(run.Worker); run.State != pb.AttemptState_ATTEMPT_STATE_TIMED_OUT || w.SuspicionMilli == 0 || w.Faults > 0 {
 		t.Fatalf("after 11 s: %v of %v", run.Attempt, w.Worker)
+	}
+}
+
+func TestAJobThatHasEndedDoesNotWaitOutEachSilentSideInFull(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	for i := range 3 {
+		liar := s.Seat(fmt.Sprint("liar", i), "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 3 + i})
+		s.Do(s.Grant(ledger.JobID{Batch: 1}, liar))
+		s.Do(s.Run(s.Worker(liar).Held[0]))
+		s.stalling[liar] = stuck
+	}
+	s.hire(1)
+	s.until(t, "night")
+	if s.pass(patience.Answer + patience.Answer/2); len(s.OpenJobs()) > 0 {
+		t.Errorf("it is still open: %s", ledgertest.Describe(s.Job(ledger.JobID{Batch: 1})))
 	}
 }
 
