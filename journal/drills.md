@@ -91,3 +91,12 @@ Four bugs were planted, one at a time.
 | timeouts are a twentieth as long | `storm` | the referee gave up on a worker that was answering |
 
 Not tried on real processes: a failed fsync, which only the tests of `replica` and `blob` inject, and power loss.
+
+## The acceptance workloads
+
+At `3fd953e`, several at once on one 32-thread machine: every kind of cheat with 3 coordinators and with 1, the drift workload on
+five new seeds, and the crash workload on five new seeds and with 5 coordinators. All passed. Each crash run was confined to 5
+cores, for which that workload has 12,550 jobs.
+
+At `eb32196` the same crash runs passed too, but left 0 to 20% of the cheats unnamed, against a limit of 20%. Now it is 0 to 6%.
+We think that is the longer wait for answers, which outlasts the workload's pause of 15 s, and did not isolate it.

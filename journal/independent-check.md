@@ -75,3 +75,37 @@ targets. No job ended as both-wrong, so that outcome was not exercised.
 | Jobs waited minutes for workers that had vanished | The allowance for congestion ignores elections, and is not given to a worker that has hung up. |
 | Submits took 3 s at a node that was cut off | After 2 s out of touch, a node turns clients away at once. |
 | A leader with a slow disk keeps leading | Left as it is. It costs time only, and one whose disk hangs for 10 s is replaced. |
+
+## The repeat
+
+An independent check repeated the campaigns on commit 4327072, on 10 VMs, with the same faults, seeds, workload and limits. Each ran
+once. The VMs came ten minutes late, so **only the second half of the first campaign ran** (disks and clocks). Its first half (power loss,
+partitions and pauses, one node at a time) was not repeated. Later commits were not checked.
+
+| | first campaign, second half | second campaign |
+| --- | --- | --- |
+| client calls | 32,374 | 31,745 |
+| accepted results, all equal to the reference | 75,181 | 88,629 |
+| outputs downloaded and hashed | 146,585 | 163,022 |
+| fault verdicts, all deserved, with evidence that verifies | 2,149 | 2,515 |
+| drift verdicts, all on drifters | 1,446 | 1,792 |
+| **promises broken** | **0** (before: 1) | **0** (before: 1) |
+| all jobs ended after the last submit, 3 / 5 nodes | 11 / 10 s (36 / 18) | 9 / 4 s (93 / 59) |
+| all disputes closed too (the limit is 120 s) | 67 / 47 s (37 / 20) | 62 / 93 s (93 / 59) |
+| longest batch | 154 s (94) | 100 s (281) |
+| longest batch of three jobs or fewer | 148 s (20) | 21 s (173) |
+
+Earlier figures are in brackets; those of the first campaign cover both halves. The checker caught 16 of 16 doctored records.
+
+- **A stepped clock ending batches early: gone.** Eight batches, on both clusters, were open when the leader's clock jumped past their
+  deadline, and none ended early. One with a deadline of 20 s spanned three steps of three days, and ended after 20.1 s.
+- **Jobs waiting minutes for vanished workers: much better in the second campaign, but not gone.** In the first, a batch of three jobs
+  took 148 s across several elections, which probably each restart the wait. Disputes now outlast their jobs: one closed 93 s after the last
+  submit, with no fault in force. Trusted replays rose from 0.7% to 4.2% of accepted results.
+- **A slow follower delaying submits: not gone.** 16 of 122 submits and cancels took 3 s or more, and one took 11 s.
+- **A leader with a slow disk keeps leading: not gone.** Nothing was accepted for up to 9.6 s.
+- The full-disk message no longer repeats itself, but it names a healthy peer's address. The brief spells in which workers are shown as
+  suspect or offline were not examined again.
+
+Since then, a job that has ended no longer waits out each vanished side in full (`a2f31e6`), which should shorten the disputes
+that outlast their jobs. It has a unit test, and has not been through this check. The other findings cost time only, and are open.
