@@ -89,16 +89,22 @@ func (w *worker) crash() {
 	w.stream = nil
 }
 
-// interrupt leaves on the disk as much of each honest run as had been done.
+// interrupt leaves on the disk as much of some honest runs as had been done. The
+// others leave nothing, like real runs that are killed before their first save.
 func (w *worker) interrupt() {
 	for _, r := range w.runs {
-		if w.player.Kind == ledgertest.Honest && r.commitment != nil && r.takes > 0 && !r.stopped {
-			ran := min(w.now-r.began, r.takes)
-			progress := &pb.Progress{Step: r.task.Spec.Steps * uint64(ran) / uint64(r.takes), RunUs: uint64(ran.Microseconds())}
-			unfinished := &run{task: r.task, progress: progress, stopped: true}
-			io.Copy(&unfinished.tape, io.NewSectionReader(&r.tape, 0, r.tape.Size()*int64(ran)/int64(r.takes)))
-			w.disk.traces[r.id] = unfinished
+		if w.player.Kind != ledgertest.Honest || r.commitment == nil || r.takes == 0 || r.stopped {
+			continue
 		}
+		if saved := (r.task.Attempt+uint64(w.life))%2 == 0; !saved {
+			w.tally["runs lost"]++
+			continue
+		}
+		ran := min(w.now-r.began, r.takes)
+		progress := &pb.Progress{Step: r.task.Spec.Steps * uint64(ran) / uint64(r.takes), RunUs: uint64(ran.Microseconds())}
+		unfinished := &run{task: r.task, progress: progress, stopped: true}
+		io.Copy(&unfinished.tape, io.NewSectionReader(&r.tape, 0, r.tape.Size()*int64(ran)/int64(r.takes)))
+		w.disk.traces[r.id] = unfinished
 	}
 	w.runs = nil
 }
@@ -189,6 +195,7 @@ func (w *worker) run(a agenda.Run) {
 	w.runs = append(w.runs, r)
 	if from != nil {
 		w.tell("%s resumes attempt %d", w.name, a.Task.Attempt)
+		w.tally["runs resumed"]++
 		io.Copy(&r.tape, io.NewSectionReader(&from.tape, 0, from.tape.Size()))
 	}
 	root, err := w.prover.Run(context.Background(), ledgertest.JobOf(a.Task), &r.tape, nil)
