@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/blob/s3"
 	"github.com/twinstep/twinstep/internal/coordinator"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/host"
 )
 
@@ -32,12 +33,12 @@ port and the nine after it.`,
 		Args: arguments("DIR"),
 		RunE: func(_ *cobra.Command, args []string) error {
 			dir := args[0]
-			useBucket := func(c *coordinator.Config) {
+			useBucket := func(c *config.Config) {
 				if bucket != (s3.Config{}) {
 					c.Bucket = &bucket
 				}
 			}
-			if err := coordinator.Init(dir, nodes, useBucket); errors.Is(err, coordinator.ErrBadConfig) || errors.Is(err, fs.ErrExist) {
+			if err := config.Init(dir, nodes, useBucket); errors.Is(err, config.ErrBad) || errors.Is(err, fs.ErrExist) {
 				return badInput(err)
 			} else if err != nil {
 				return err
@@ -81,23 +82,23 @@ a service file.`,
 		Example: `  twinstep coordinator --config config/node-1.conf --data /var/lib/twinstep`,
 		Args:    arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			config, err := coordinator.LoadConfig(configFile)
+			cfg, err := config.Load(configFile)
 			if err != nil {
 				return exit{err, exitBadInput, "`twinstep init` writes each node's configuration."}
 			}
 			for _, node := range lost {
-				if node < 1 || node > len(config.Nodes) {
-					return badInput(fmt.Errorf("--lost: there is no node %d in a cluster of %d", node, len(config.Nodes)))
+				if node < 1 || node > len(cfg.Nodes) {
+					return badInput(fmt.Errorf("--lost: there is no node %d in a cluster of %d", node, len(cfg.Nodes)))
 				}
 			}
 			if err := programs.Check(); err != nil {
 				return badInput(err)
 			}
-			config.Lost, config.Programs = lost, programs
+			cfg.Lost, cfg.Programs = lost, programs
 			ctx, stop := interruptible(cmd.Context())
 			defer stop()
 			context.AfterFunc(ctx, stop) // so that a second signal kills at once
-			if err := coordinator.Run(ctx, config, dataDir, logs.logger()); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+			if err := coordinator.Run(ctx, cfg, dataDir, logs.logger()); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
 				return err
 			}
 			return nil

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/client"
-	"github.com/twinstep/twinstep/internal/coordinator"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/drill/local"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -26,7 +26,7 @@ func TestOnSIGTERMAWorkerFinishesItsRunGivesBackTheRestAndExits(t *testing.T) {
 		}
 	}
 	ctx, dir := t.Context(), t.TempDir()
-	cluster, err := local.Start(ctx, "twinstep", dir, 1, func(c *coordinator.Config) { c.ProgressPatienceMs = 600_000 })
+	cluster, err := local.Start(ctx, "twinstep", dir, 1, func(c *config.Config) { c.ProgressPatienceMs = 600_000 })
 	must(err)
 	defer cluster.Stop()
 	c := cluster.Client

@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 )
 
 func init() { register(forOperator, backupCommand, restoreCommand) }
@@ -54,7 +55,7 @@ empty directories. Whatever happened after the backup is forgotten.`,
 			}
 			defer file.Close()
 			manifest, err := coordinator.Restore(dataDir, bufio.NewReader(file))
-			if errors.Is(err, coordinator.ErrBadConfig) {
+			if errors.Is(err, config.ErrBad) {
 				return badInput(err)
 			} else if err != nil {
 				return fmt.Errorf("cannot restore %s: %w", args[0], err)
@@ -90,7 +91,7 @@ address. Other tokens go on working through the addresses that they still have r
 			if err != nil {
 				return badInput(fmt.Errorf("NODE is a number, not %q", args[1]))
 			}
-			if err := coordinator.Move(args[0], node, args[2]); errors.Is(err, coordinator.ErrBadConfig) {
+			if err := config.Move(args[0], node, args[2]); errors.Is(err, config.ErrBad) {
 				return badInput(err)
 			} else if err != nil {
 				return err

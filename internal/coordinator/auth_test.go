@@ -16,7 +16,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
-	"github.com/twinstep/twinstep/internal/coordinator"
 	"github.com/twinstep/twinstep/internal/identity"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	api "github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
@@ -34,17 +33,6 @@ func procedures() (paths []string) {
 		return true
 	})
 	return paths
-}
-
-func TestEveryProcedureHasARule(t *testing.T) {
-	for _, path := range procedures() {
-		if _, ok := coordinator.Rules[path]; !ok {
-			t.Errorf("%s has no rule", path)
-		}
-	}
-	if len(procedures()) != len(coordinator.Rules) {
-		t.Errorf("there are %d procedures and %d rules", len(procedures()), len(coordinator.Rules))
-	}
 }
 
 func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {

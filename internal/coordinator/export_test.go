@@ -1,8 +1,3 @@
 package coordinator
 
-const (
-	MaxReportBytes, MaxReportNested = maxReportBytes, maxReportNested
-	StatesPerAnswer                 = statesPerAnswer
-)
-
-var Rules = rules
+const MaxReportBytes, MaxReportNested = maxReportBytes, maxReportNested

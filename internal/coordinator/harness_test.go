@@ -18,6 +18,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/drill/cheat"
 	"github.com/twinstep/twinstep/internal/drill/local"
 	"github.com/twinstep/twinstep/internal/identity"
@@ -53,16 +54,16 @@ func collect[T any](items iter.Seq2[T, error]) (all []T) {
 	return all
 }
 
-func newRig(t *testing.T, nodes int, edits ...func(*coordinator.Config)) *rig {
+func newRig(t *testing.T, nodes int, edits ...func(*config.Config)) *rig {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	r := &rig{t: t, ctx: ctx, dir: t.TempDir()}
 	t.Cleanup(func() { cancel(); r.running.Wait() })
-	if err := coordinator.Init(r.dir, must(local.FreeAddresses(nodes)), edits...); err != nil {
+	if err := config.Init(r.dir, must(local.FreeAddresses(nodes)), edits...); err != nil {
 		t.Fatal(err)
 	}
 	for i := 1; i <= nodes; i++ {
-		cfg := must(coordinator.LoadConfig(filepath.Join(r.dir, fmt.Sprintf("node-%d.conf", i))))
+		cfg := must(config.Load(filepath.Join(r.dir, fmt.Sprintf("node-%d.conf", i))))
 		// No test waits for a timeout, and a busy machine must not cause one.
 		cfg.ProgressPatienceMs, cfg.AnswerPatienceMs = 600_000, 600_000
 		for _, edit := range edits {

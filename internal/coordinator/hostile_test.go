@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/blob"
 	"github.com/twinstep/twinstep/internal/coordinator"
+	"github.com/twinstep/twinstep/internal/coordinator/fleet"
 	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -144,12 +145,12 @@ func TestAWorkerReadsNoOthersBlobsAndUploadsOnlyWhatItIsAsked(t *testing.T) {
 	cheat.awaitAsk()
 	_, err = upload(cheat, 0, size+1)
 	refused("an upload of another size", err)
-	for i := range coordinator.StatesPerAnswer {
+	for i := range fleet.StatesPerAnswer {
 		must(upload(cheat, byte(i), size))
 	}
 	cheat.dial()
 	must(cheat.say(&pb.Report{}))
-	_, err = upload(cheat, coordinator.StatesPerAnswer, size)
+	_, err = upload(cheat, fleet.StatesPerAnswer, size)
 	refused("one upload too many, on a new stream", err)
 
 	state := must(upload(victim, 0xff, size))

@@ -20,7 +20,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/blob/s3"
 	"github.com/twinstep/twinstep/internal/content"
-	"github.com/twinstep/twinstep/internal/coordinator"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/referee"
 	"github.com/twinstep/twinstep/internal/worker"
 	"github.com/twinstep/twinstep/program/ocean"
@@ -101,7 +101,7 @@ func TestWithABucketOutputsOutliveEveryNodesCopies(t *testing.T) {
 	must(0, backend.CreateBucket("lab"))
 	store := httptest.NewServer(gofakes3.New(backend).Server())
 	t.Cleanup(store.Close)
-	r := newRig(t, 3, func(c *coordinator.Config) { c.Bucket = &s3.Config{URL: store.URL + "/lab"} })
+	r := newRig(t, 3, func(c *config.Config) { c.Bucket = &s3.Config{URL: store.URL + "/lab"} })
 	input := largeInput(1)
 	r.submit("night", nil, 100, input, input)
 	wipe := func() {

@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinstep/twinstep/internal/content"
 	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -16,13 +15,13 @@ import (
 type machine node
 
 func (m *machine) Load(r replica.Reader) error {
-	m.ledger = ledger.Load(r)
-	m.lead.resign()
+	m.record.ledger = ledger.Load(r)
+	m.lead.Resign()
 	for c := range ledger.ReadBlobs(r) {
-		m.blobs.Want(content.Digest(c), int64(c.Size))
+		m.depot.Want(c)
 	}
-	m.attendees.each((*attendee).wake)
-	m.admission.bell.ring()
+	m.fleet.WakeAll()
+	m.bench.Restock()
 	return nil
 }
 
@@ -35,19 +34,18 @@ func (m *machine) Apply(w replica.Writer, e replica.Entry) []byte {
 		panic(fmt.Sprintf("entry %d of the log needs edition %d of the rules, and this twinstep has edition %d: upgrade it",
 			e.Index, proposal.Edition, ledger.Edition))
 	}
-	changes := m.ledger.Apply(w, ledger.Entry{Term: e.Term, NowMs: e.Time.UnixMilli(), Seed: e.Seed, Proposal: &proposal})
+	changes := m.record.ledger.Apply(w, ledger.Entry{Term: e.Term, NowMs: e.Time.UnixMilli(), Seed: e.Seed, Proposal: &proposal})
 	for _, c := range changes.Blobs {
 		if c.Named {
-			m.blobs.Want(content.Digest(c.Content), int64(c.Size))
+			m.depot.Want(c.Content)
 		} else {
-			m.blobs.Forget(content.Digest(c.Content))
-			m.blobsFreed.ring()
+			m.depot.Forget(c.Content)
 		}
 	}
-	m.attendees.wake(changes.Workers)
-	m.lead.notice(changes)
+	m.fleet.Wake(changes.Workers)
+	m.lead.Notice(changes)
 	if len(proposal.Commands) > 0 && proposal.Commands[0].GetStage() != nil {
-		m.admission.bell.ring()
+		m.bench.Restock()
 	}
 	return nil
 }

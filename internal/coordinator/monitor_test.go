@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/drill/local"
 	"github.com/twinstep/twinstep/internal/identity"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -69,10 +70,10 @@ func TestANodeThatWaitsForOthersIsLiveButNotReady(t *testing.T) {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	r := &rig{t: t, ctx: ctx, dir: t.TempDir()}
 	t.Cleanup(func() { cancel(); r.running.Wait() })
-	must(0, coordinator.Init(r.dir, must(local.FreeAddresses(3))))
+	must(0, config.Init(r.dir, must(local.FreeAddresses(3))))
 	r.admin = must(identity.ParseToken(string(must(os.ReadFile(filepath.Join(r.dir, "admin.token"))))))
 	start := func(node string) {
-		cfg := must(coordinator.LoadConfig(filepath.Join(r.dir, node+".conf")))
+		cfg := must(config.Load(filepath.Join(r.dir, node+".conf")))
 		r.running.Go(func() { coordinator.Run(ctx, cfg, filepath.Join(r.dir, node), slog.New(slog.DiscardHandler)) })
 	}
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/blob"
-	"github.com/twinstep/twinstep/internal/coordinator"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/host"
 	"github.com/twinstep/twinstep/internal/trace"
 	"github.com/twinstep/twinstep/program"
@@ -75,7 +75,7 @@ func TestNativeCodeNeedsAnOperatorAndEveryNodesLeave(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "sea.so")
 	must(0, exec.Command("cc", "-shared", "-fPIC", "-I../../program", "-o", path, "../../examples/c/ocean.c").Run())
 	sea := client.Program{Builds: map[string][]byte{runtime.GOOS + "/" + runtime.GOARCH: must(os.ReadFile(path))}}
-	r := newRig(t, 3, func(cfg *coordinator.Config) { cfg.Programs.Native = cfg.Node != 3 })
+	r := newRig(t, 3, func(cfg *config.Config) { cfg.Programs.Native = cfg.Node != 3 })
 
 	submitter := must(client.New(r.token(pb.Role_ROLE_SUBMITTER, "lab", 0).String()))
 	defer submitter.Close()

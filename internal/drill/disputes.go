@@ -12,7 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinstep/twinstep/internal/coordinator"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/drill/crowd"
 	"github.com/twinstep/twinstep/internal/drill/local"
 	"github.com/twinstep/twinstep/internal/drill/promise"
@@ -36,7 +36,7 @@ type Disputes struct {
 }
 
 func (d Disputes) play(ctx context.Context, r *rehearsal) error {
-	err := r.startCluster(ctx, func(c *coordinator.Config) { c.AnswerPatienceMs = holdPatience.Milliseconds() })
+	err := r.startCluster(ctx, func(c *config.Config) { c.AnswerPatienceMs = holdPatience.Milliseconds() })
 	if err != nil {
 		return err
 	}

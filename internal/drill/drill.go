@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/client"
-	"github.com/twinstep/twinstep/internal/coordinator"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/drill/local"
 	"github.com/twinstep/twinstep/internal/drill/promise"
 )
@@ -102,7 +102,7 @@ func (r *rehearsal) perform(ctx context.Context, scenario Scenario) error {
 	return err
 }
 
-func (r *rehearsal) startCluster(ctx context.Context, edits ...func(*coordinator.Config)) (err error) {
+func (r *rehearsal) startCluster(ctx context.Context, edits ...func(*config.Config)) (err error) {
 	if r.cluster, err = local.Start(ctx, r.Binary, r.dir, r.Nodes, edits...); err != nil {
 		return err
 	}

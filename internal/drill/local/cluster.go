@@ -28,7 +28,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/client"
-	"github.com/twinstep/twinstep/internal/coordinator"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -53,7 +53,7 @@ type Cluster struct {
 
 // Start runs so many coordinators from binary, with their files in dir, and
 // returns once all have caught up. Each node's configuration passes through edits.
-func Start(ctx context.Context, binary, dir string, nodes int, edits ...func(*coordinator.Config)) (_ *Cluster, err error) {
+func Start(ctx context.Context, binary, dir string, nodes int, edits ...func(*config.Config)) (_ *Cluster, err error) {
 	addresses, err := FreeAddresses(nodes)
 	if err != nil {
 		return nil, err
@@ -93,15 +93,15 @@ func Start(ctx context.Context, binary, dir string, nodes int, edits ...func(*co
 	return c, nil
 }
 
-func editConfig(path string, edits []func(*coordinator.Config)) error {
-	config, err := coordinator.LoadConfig(path)
+func editConfig(path string, edits []func(*config.Config)) error {
+	cfg, err := config.Load(path)
 	if err != nil {
 		return err
 	}
 	for _, edit := range edits {
-		edit(config)
+		edit(cfg)
 	}
-	text, err := json.MarshalIndent(config, "", "  ")
+	text, err := json.MarshalIndent(cfg, "", "  ")
 	if err != nil {
 		return err
 	}

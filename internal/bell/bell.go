@@ -1,0 +1,36 @@
+// Package bell lets a loop sleep until there is work, a timeout or the end.
+package bell
+
+import (
+	"context"
+	"time"
+)
+
+// A Bell wakes one loop. Ringing it never blocks, and many rings are one.
+type Bell chan struct{}
+
+// New returns a bell that has not been rung.
+func New() Bell { return make(Bell, 1) }
+
+// Ring ends the current Wait, or else the next.
+func (b Bell) Ring() {
+	select {
+	case b <- struct{}{}:
+	default:
+	}
+}
+
+// Wait returns at a ring or after d, and reports whether ctx is still live.
+func (b Bell) Wait(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-b:
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// Sleep reports whether ctx is still live.
+func Sleep(ctx context.Context, d time.Duration) bool { return Bell(nil).Wait(ctx, d) }

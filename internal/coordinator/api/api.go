@@ -1,0 +1,67 @@
+// Package api answers people: the [Lab], the [Operator], and whoever watches the
+// [Overview]. Each method implements the procedure of its name, which the schema
+// in proto/ documents.
+//
+// By the time one runs, package access has checked the caller and brought this node
+// up to date, so a read is only a read. A write checks what it can, proposes a
+// command, and then reads what the ledger made of it, since another node's command
+// may have come first. Clients repeat calls through a failover, so every one is
+// safe to repeat.
+package api
+
+import (
+	"context"
+	"iter"
+
+	"github.com/twinstep/twinstep/internal/coordinator/refuse"
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Ledger is this node's copy, and the way into the log. View may hold the log
+// up, so whatever takes long uses Browse.
+type Ledger interface {
+	View(func(*ledger.Ledger, ledger.Reader))
+	Browse(func(ledger.Reader) error) error
+	Propose(context.Context, ...*ledgerpb.Command) error
+}
+
+// A Leader answers what is in no ledger, from whichever node leads.
+type Leader interface {
+	Present(context.Context) (slots map[uint32]uint32, err error)
+	ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error)
+}
+
+// Bounds on a page of a list.
+const pageRecords, pageBytes = 10_000, 2 << 20
+
+// fillPage passes records to add, which returns the bytes that it took on, and
+// returns where the next page starts.
+func fillPage[R any](records iter.Seq2[[]byte, R], add func(R) int) (next []byte) {
+	count, size := 0, 0
+	for at, record := range records {
+		if count == pageRecords || size >= pageBytes {
+			return at
+		}
+		count++
+		size += add(record)
+	}
+	return nil
+}
+
+func readBatch(l Ledger, name string) (b *pb.Batch) {
+	l.View(func(_ *ledger.Ledger, r ledger.Reader) { b = ledger.ReadBatch(r, name) })
+	return b
+}
+
+// browseBatch runs f on a snapshot in which the named batch exists.
+func browseBatch(l Ledger, name string, f func(ledger.Reader, *pb.Batch) error) error {
+	return l.Browse(func(r ledger.Reader) error {
+		b := ledger.ReadBatch(r, name)
+		if b == nil {
+			return refuse.NotFound("there is no batch %q", name)
+		}
+		return f(r, b)
+	})
+}

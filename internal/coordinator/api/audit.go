@@ -1,0 +1,155 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/batchfile"
+	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/coordinator/refuse"
+	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func (s Lab) Audit(ctx context.Context, req *pb.AuditRequest) (*pb.AuditResponse, error) {
+	switch err := identity.CheckName("audit", req.Name); {
+	case err != nil:
+		return nil, refuse.Invalid("%w", err)
+	case req.Batch == "" && (req.Job != "" || req.Worker == "" && req.Owner == ""):
+		return nil, refuse.Invalid("an audit needs a batch, a job and its batch, a machine or an owner")
+	case req.Share != nil && !(*req.Share > 0 && *req.Share <= 1):
+		return nil, refuse.Invalid("the share to audit is above 0, and 1 at most")
+	}
+	if readBatch(s.Ledger, req.Name) == nil {
+		jobs, err := s.chooseForAudit(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		header := describe(&pb.SubmitRequest{Batch: req.Name}, jobs)
+		header.Audit = true
+		if err := s.stage(ctx, header, jobs); err != nil {
+			return nil, err
+		}
+	}
+	switch audit := readBatch(s.Ledger, req.Name); {
+	case audit == nil:
+		return nil, refuse.Unavailable("another audit named %q got in the way", req.Name)
+	case !audit.Audit:
+		return nil, refuse.Exists("batch %q already exists", req.Name)
+	default:
+		return &pb.AuditResponse{Audit: audit}, nil
+	}
+}
+
+// underAudit returns the machines whose word a request is about, or nil for all.
+func (s Lab) underAudit(req *pb.AuditRequest) (workers map[uint32]bool, err error) {
+	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		switch {
+		case req.Worker != "":
+			var w *ledger.Worker
+			if w, err = findWorker(l, req.Worker); err == nil {
+				workers = map[uint32]bool{w.Id: req.Owner == "" || req.Owner == w.Owner}
+			}
+		case req.Owner != "":
+			workers, err = map[uint32]bool{}, checkOwner(l, req.Owner)
+			for _, w := range l.Workers() {
+				if w.Owner == req.Owner {
+					workers[w.Id] = true
+				}
+			}
+		}
+	})
+	return workers, err
+}
+
+// chooseForAudit reads only the batch that is named, or those in which the
+// machines vouched, and does so on a snapshot: nothing waits for it.
+func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*ledgerpb.StagedJob, err error) {
+	workers, err := s.underAudit(req)
+	if err != nil {
+		return nil, err
+	}
+	sizeBytes := 0
+	consider := func(b *pb.Batch, job *pb.Job) error {
+		if job.GetResult().GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED || req.Share != nil && rand.Float64() >= *req.Share ||
+			workers != nil && !slices.ContainsFunc(ledger.Vouchers(job), func(id uint32) bool { return workers[id] }) {
+			return ctx.Err()
+		}
+		if b.DroppedMs != 0 && content.IsBlob(job.Spec.Input) {
+			if req.Batch == "" {
+				return nil // the rest of the machine's work can still be audited
+			}
+			return errDropped("large inputs", b)
+		}
+		staged := &ledgerpb.StagedJob{Name: job.Name, Spec: job.Spec, Audited: &pb.Audited{Batch: job.Batch, Index: job.Index}}
+		if req.Batch == "" {
+			staged.Name = fmt.Sprintf("%d-%d", job.Batch, job.Index) // names differ only within a batch
+		}
+		jobs, sizeBytes = append(jobs, staged), sizeBytes+proto.Size(staged)
+		if len(jobs) > batchfile.MaxJobs || sizeBytes > MaxSubmitBytes {
+			return refuse.Invalid("that is too much for one audit; take a batch at a time, or a share")
+		}
+		return nil
+	}
+	considerAll := func(r ledger.Reader, b *pb.Batch) error {
+		if req.Job != "" {
+			return consider(b, ledger.ReadJobNamed(r, b, req.Job))
+		}
+		for _, job := range ledger.ReadJobs(r, b, nil) {
+			if err := consider(b, job); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if req.Batch != "" {
+		err = browseBatch(s.Ledger, req.Batch, considerAll)
+	} else {
+		err = s.Ledger.Browse(func(r ledger.Reader) error {
+			for _, id := range batchesOf(r, workers) {
+				if err := considerAll(r, ledger.ReadBatchByID(r, id)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err == nil && len(jobs) == 0 {
+		err = refuse.NotFound("no accepted job fits that, so there is nothing to audit")
+	}
+	return jobs, err
+}
+
+func batchesOf(r ledger.Reader, workers map[uint32]bool) (ids []uint32) {
+	seen := map[uint32]bool{}
+	for worker := range workers {
+		for _, id := range ledger.ReadVouchedBatches(r, worker) {
+			if !seen[id] {
+				seen[id], ids = true, append(ids, id)
+			}
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func (s Lab) ListAlarms(_ context.Context, req *pb.ListAlarmsRequest) (*pb.ListAlarmsResponse, error) {
+	var resp pb.ListAlarmsResponse
+	list := func(r ledger.Reader, b *pb.Batch) error {
+		resp.NextPage = fillPage(ledger.ReadAlarms(r, b, req.Page), func(alarm *pb.Alarm) int {
+			resp.Alarms = append(resp.Alarms, alarm)
+			return proto.Size(alarm)
+		})
+		return nil
+	}
+	if req.Batch != "" {
+		return &resp, browseBatch(s.Ledger, req.Batch, list)
+	}
+	return &resp, s.Ledger.Browse(func(r ledger.Reader) error { return list(r, nil) })
+}

@@ -1,0 +1,37 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/internal/coordinator/refuse"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func (s Operator) DropOutputs(ctx context.Context, req *pb.DropOutputsRequest) (*pb.DropOutputsResponse, error) {
+	b := readBatch(s.Ledger, req.Batch)
+	if b == nil {
+		return nil, refuse.NotFound("there is no batch %q", req.Batch)
+	}
+	if b.DroppedMs == 0 {
+		if err := s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Drop{Drop: &ledgerpb.Drop{Batch: b.Id}}}); err != nil {
+			return nil, err
+		}
+		b = readBatch(s.Ledger, req.Batch)
+	}
+	if b.DroppedMs == 0 {
+		return nil, refuse.Precondition("batch %q has jobs or disputes that have not ended; wait for it, or cancel it", b.Name)
+	}
+	return &pb.DropOutputsResponse{Batch: b}, nil
+}
+
+// errDropped is the answer to whoever wants what a drop has given up.
+func errDropped(what string, b *pb.Batch) error {
+	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
+		"the %s of batch %q were dropped on %s; its outcomes, digests and verdicts remain",
+		what, b.Name, time.UnixMilli(b.DroppedMs).UTC().Format(time.DateOnly)))
+}

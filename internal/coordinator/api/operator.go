@@ -1,0 +1,60 @@
+package api
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Operator serves those who look after the cluster. Every field must be set.
+type Operator struct {
+	Config *config.Config
+	Log    *slog.Logger
+	Ledger interface {
+		Ledger
+		Backup(ctx context.Context, w io.Writer, also func(ledger.Reader) error) error
+	}
+	Blobs interface {
+		OpenBlob(context.Context, *pb.Content) (*os.File, error)
+	}
+	Leader Leader
+	Node   interface{ Describe() *pb.GetNodeResponse }
+}
+
+func (s Operator) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
+	return s.Node.Describe(), nil
+}
+
+func (s Operator) ListWorkers(ctx context.Context, req *pb.ListWorkersRequest) (*pb.ListWorkersResponse, error) {
+	present, err := s.Leader.Present(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var resp pb.ListWorkersResponse
+	s.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) {
+		resp.NextPage = fillPage(ledger.ReadWorkers(r, req.Page), func(record *pb.Worker) int {
+			if record.Owner == ledger.Referee && record.Hold == pb.Hold_HOLD_UNSPECIFIED {
+				return 0 // the coordinators' own pool is no part of the fleet, until it needs seeing to
+			}
+			w := l.Worker(record.Id)
+			status := &pb.WorkerStatus{Worker: record, State: l.Standing(w), Slots: present[w.Id], Running: uint32(len(w.Queue()))}
+			switch {
+			case status.State != "":
+			case status.Slots > 0:
+				status.State = "active"
+			default:
+				status.State = "offline"
+			}
+			resp.Workers = append(resp.Workers, status)
+			return proto.Size(status)
+		})
+	})
+	return &resp, nil
+}

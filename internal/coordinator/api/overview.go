@@ -1,0 +1,98 @@
+package api
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/coordinator/refuse"
+	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/pace"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const screenRecords = 25
+
+// Overview serves people who are watching. Apart from ListWaits it reads only
+// snapshots of the store, so it never holds up the log.
+type Overview struct {
+	Ledger Ledger
+	Leader Leader
+}
+
+// fillScreen returns the first few records, and where the next page starts.
+func fillScreen[R any](records iter.Seq2[[]byte, R]) (screen []R, next []byte) {
+	for at, record := range records {
+		if len(screen) == screenRecords {
+			return screen, at
+		}
+		screen = append(screen, record)
+	}
+	return screen, nil
+}
+
+func (s Overview) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
+	return s.Leader.ListWaits(ctx, req)
+}
+
+func (s Overview) FindBatches(_ context.Context, req *pb.FindBatchesRequest) (*pb.FindBatchesResponse, error) {
+	var resp pb.FindBatchesResponse
+	add := func(r ledger.Reader, b *pb.Batch) {
+		resp.Batches = append(resp.Batches, &pb.PacedBatch{Batch: b, Pace: pace.Of(b, ledger.ReadMilestones(r, b), time.Now().UnixMilli())})
+	}
+	if req.Batch != "" {
+		return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error { add(r, b); return nil })
+	}
+	return &resp, s.Ledger.Browse(func(r ledger.Reader) error {
+		var batches []*pb.Batch
+		batches, resp.NextPage = fillScreen(ledger.FindBatches(r, req.Page))
+		for _, b := range batches {
+			add(r, b)
+		}
+		return nil
+	})
+}
+
+func (s Overview) FindJobs(_ context.Context, req *pb.FindJobsRequest) (*pb.FindJobsResponse, error) {
+	if req.Prefix != "" && req.Filter != pb.JobFilter_JOB_FILTER_UNSPECIFIED {
+		return nil, refuse.Invalid("give a filter or the start of a name, not both")
+	}
+	var resp pb.FindJobsResponse
+	return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
+		jobs := ledger.FindJobs(r, b, req.Filter, req.Page)
+		if req.Prefix != "" {
+			jobs = ledger.FindJobsNamed(r, b, req.Prefix, req.Page)
+		}
+		resp.Jobs, resp.NextPage = fillScreen(jobs)
+		for _, job := range resp.Jobs {
+			job.Spec = nil
+			for _, a := range job.Attempts {
+				a.Finding = nil // half a round is no verdict
+			}
+		}
+		return nil
+	})
+}
+
+func (s Overview) FindVerdicts(_ context.Context, req *pb.FindVerdictsRequest) (*pb.FindVerdictsResponse, error) {
+	if req.Batch != "" && req.Worker != 0 {
+		return nil, refuse.Invalid("give a batch or a worker, not both")
+	}
+	var resp pb.FindVerdictsResponse
+	find := func(r ledger.Reader, b *pb.Batch) error {
+		resp.Verdicts, resp.NextPage = fillScreen(ledger.FindVerdicts(r, b.GetId(), req.Worker, req.Page))
+		return nil
+	}
+	if req.Batch != "" {
+		return &resp, browseBatch(s.Ledger, req.Batch, find)
+	}
+	return &resp, s.Ledger.Browse(func(r ledger.Reader) error { return find(r, nil) })
+}
+
+func (s Overview) FindAlarms(_ context.Context, req *pb.FindAlarmsRequest) (*pb.FindAlarmsResponse, error) {
+	var resp pb.FindAlarmsResponse
+	return &resp, s.Ledger.Browse(func(r ledger.Reader) error {
+		resp.Alarms, resp.NextPage = fillScreen(ledger.ReadAlarms(r, nil, req.Page))
+		return nil
+	})
+}

@@ -1,0 +1,159 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/blob"
+	"github.com/twinstep/twinstep/internal/bundle"
+	"github.com/twinstep/twinstep/internal/catalog"
+	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/coordinator/access"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/coordinator/refuse"
+	"github.com/twinstep/twinstep/internal/host"
+	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+var errProgramLost = errors.New("this node cannot read the program just now")
+
+func (s Lab) AddProgram(ctx context.Context, req *pb.AddProgramRequest) (*pb.AddProgramResponse, error) {
+	b, err := s.checkProgram(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Blobs.Spread(ctx, req.Bundle); err != nil {
+		return nil, refuse.Unavailable("cannot store the program: %w", err)
+	}
+	add := &pb.Program{Name: req.Name, Digest: req.Bundle.Sha256, Bundle: b.Describe(req.Bundle.Size)}
+	if err := s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddProgram{AddProgram: add}}); err != nil {
+		return nil, err
+	}
+	for _, p := range s.versions(req.Name) {
+		if bytes.Equal(p.Digest, add.Digest) {
+			return &pb.AddProgramResponse{Program: p}, nil
+		}
+	}
+	return nil, refuse.Invalid("%q has %d versions already; choose another name", req.Name, ledger.MaxVersions)
+}
+
+// checkProgram loads each build that this node may run, so that one which could
+// never work is refused now, and not in the night.
+func (s Lab) checkProgram(ctx context.Context, req *pb.AddProgramRequest) (*bundle.Bundle, error) {
+	if err := identity.CheckName("program", req.Name); err != nil {
+		return nil, refuse.Invalid("%w", err)
+	}
+	if _, taken := catalog.ByName(req.Name); taken {
+		return nil, refuse.Invalid("%q is built in; choose another name", req.Name)
+	}
+	if !content.Valid(req.Bundle) || !content.IsBlob(req.Bundle) || req.Bundle.Size > bundle.MaxBytes {
+		return nil, refuse.Invalid("a bundle is a blob of at most %d MiB", bundle.MaxBytes>>20)
+	}
+	file, err := s.Blobs.ReadUpload(req.Bundle)
+	if errors.Is(err, blob.ErrMissing) || errors.Is(err, blob.ErrMismatch) {
+		return nil, refuse.Precondition("the bundle was not uploaded to this node")
+	} else if err != nil {
+		return nil, refuse.Unavailable("cannot read the bundle: %w", err)
+	}
+	b, err := bundle.Unpack(file)
+	if err != nil {
+		return nil, refuse.Invalid("%w", err)
+	}
+	if !slices.Equal(b.Platforms(), []string{bundle.Wasm}) && access.CallerOf(ctx).Token.Role != pb.Role_ROLE_OPERATOR {
+		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("only an operator may add native code, since coordinators run it"))
+	}
+	if err := s.Referee.CheckBuilds(ctx, b); err != nil {
+		return nil, refuse.Invalid("%w", err)
+	}
+	return b, nil
+}
+
+func (s Lab) ListPrograms(_ context.Context, req *pb.ListProgramsRequest) (*pb.ListProgramsResponse, error) {
+	var resp pb.ListProgramsResponse
+	if len(req.Page) == 0 {
+		for _, name := range catalog.Names() {
+			resp.Programs = append(resp.Programs, s.versions(name)...)
+		}
+	}
+	s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
+		resp.NextPage = fillPage(ledger.ReadPrograms(r, req.Page), func(v *ledgerpb.Versions) int {
+			resp.Programs = append(resp.Programs, v.Programs...)
+			return proto.Size(v)
+		})
+	})
+	return &resp, nil
+}
+
+func (s Lab) versions(name string) (versions []*pb.Program) {
+	if digest, ok := catalog.ByName(name); ok {
+		return []*pb.Program{{Name: name, Digest: digest}}
+	}
+	s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { versions = ledger.ReadVersions(r, name) })
+	return versions
+}
+
+// programsNamed are those of one submission. A name means one version throughout
+// it, whatever is added meanwhile.
+type programsNamed map[string]*pinned
+
+type pinned struct {
+	*pb.Program
+	host.Runner
+}
+
+// resolve finds the program that a job names, and makes sure that it can be refereed.
+func (s Lab) resolve(ctx context.Context, reference string, known programsNamed) (*pinned, error) {
+	if p := known[reference]; p != nil {
+		return p, nil
+	}
+	const minDigits = 8
+	name, digits, exact := strings.Cut(reference, "@")
+	versions := s.versions(name)
+	i := slices.IndexFunc(versions, func(p *pb.Program) bool {
+		return !exact || len(digits) >= minDigits && strings.HasPrefix(hex.EncodeToString(p.Digest), digits)
+	})
+	if i < 0 {
+		return nil, fmt.Errorf("unknown program %.200q", reference)
+	}
+	spec := &pb.Spec{Program: versions[i].Digest, Bundle: versions[i].Bundle}
+	if node := s.unableToReferee(spec); node != "" {
+		return nil, fmt.Errorf("%q is built only for %s, which coordinator %s cannot referee: add a WebAssembly build, or start every coordinator with --allow-native on such a machine",
+			name, strings.Join(spec.Bundle.Platforms, " and "), node)
+	}
+	runner, err := s.Referee.Program(ctx, spec)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %v", errProgramLost, err)
+	}
+	known[reference] = &pinned{versions[i], runner}
+	return known[reference], nil
+}
+
+// unableToReferee names a node that cannot run a program, as it last said. One
+// is too many, since each node referees the workers that happen to dial it.
+func (s Lab) unableToReferee(spec *pb.Spec) (name string) {
+	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		for node := 1; node <= len(s.Config.Nodes) && name == ""; node++ {
+			platforms := []string{bundle.Wasm}
+			if node == s.Config.Node {
+				platforms = s.Config.Programs.Platforms()
+			} else if pool := l.WorkerNamed(ledger.Referee, config.PoolName(node)); pool != nil {
+				platforms = append(platforms, pool.Platforms...)
+			}
+			if !bundle.Runs(platforms, spec) {
+				name = config.PoolName(node)
+			}
+		}
+	})
+	return name
+}

@@ -1,0 +1,45 @@
+package api
+
+import (
+	"context"
+
+	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/coordinator/refuse"
+	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Retry waits for the batch's end because only then is the choice of jobs the
+// same each time, which is what makes the call safe to repeat.
+func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse, error) {
+	if err := identity.CheckName("batch", req.Name); err != nil {
+		return nil, refuse.Invalid("%w", err)
+	}
+	var jobs []*ledgerpb.StagedJob
+	var options pb.BatchOptions
+	err := browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
+		switch {
+		case req.Name == b.Name:
+			return refuse.Invalid("a retry is a new batch, and needs a name of its own")
+		case b.Audit:
+			return refuse.Invalid("%s is an audit; start another audit instead", b.Name)
+		case ledger.Running(b):
+			return refuse.Precondition("%s is still running; wait for it or cancel it first", b.Name)
+		}
+		options.Priority, options.TrustedShare = b.Options.GetPriority(), b.Options.GetTrustedShare()
+		for _, job := range ledger.FindJobs(r, b, pb.JobFilter_JOB_FILTER_NOT_ACCEPTED, nil) {
+			if b.DroppedMs != 0 && content.IsBlob(job.Spec.Input) {
+				return errDropped("large inputs", b)
+			}
+			jobs = append(jobs, &ledgerpb.StagedJob{Name: job.Name, Spec: job.Spec})
+		}
+		return nil
+	})
+	if err != nil || len(jobs) == 0 {
+		return &pb.RetryResponse{}, err
+	}
+	batch, err := s.enter(ctx, describe(&pb.SubmitRequest{Batch: req.Name, Options: &options}, jobs), jobs)
+	return &pb.RetryResponse{Batch: batch}, err
+}

@@ -1,0 +1,117 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/coordinator/refuse"
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// findWorker looks up owner/name, or a name that only one owner has.
+func findWorker(l *ledger.Ledger, name string) (found *ledger.Worker, err error) {
+	if owner, bare, qualified := strings.Cut(name, "/"); qualified {
+		found = l.WorkerNamed(owner, bare)
+	} else {
+		for _, w := range l.Workers() {
+			if w.Name != name {
+				continue
+			}
+			if found != nil {
+				return nil, refuse.Invalid("%s and %s both have a machine %q; say which, as in %[1]s/%[3]s", found.Owner, w.Owner, name)
+			}
+			found = w
+		}
+	}
+	if found == nil {
+		return nil, refuse.NotFound("there is no machine %q", name)
+	}
+	return found, nil
+}
+
+func checkOwner(l *ledger.Ledger, name string) error {
+	if l.Owner(name) == nil || name == ledger.Referee {
+		return refuse.NotFound("there is no owner %q", name)
+	}
+	return nil
+}
+
+func (s Operator) TakeMeasure(ctx context.Context, req *pb.TakeMeasureRequest) (resp *pb.TakeMeasureResponse, err error) {
+	if _, known := pb.Measure_name[int32(req.Measure)]; !known || req.Measure == pb.Measure_MEASURE_UNSPECIFIED {
+		return nil, refuse.Invalid("say which measure to take")
+	}
+	c := &ledgerpb.TakeMeasure{Measure: req.Measure}
+	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		var w *ledger.Worker
+		if w, err = findWorker(l, req.Worker); err == nil {
+			c.Worker, c.Faults, c.Key = w.Id, w.Faults, w.Key
+		}
+	})
+	if err == nil {
+		err = s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_TakeMeasure{TakeMeasure: c}})
+	}
+	if err != nil {
+		return nil, err
+	}
+	var w *pb.Worker
+	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { w = proto.CloneOf(l.Worker(c.Worker).Worker) })
+	switch {
+	case req.Measure == pb.Measure_MEASURE_TRUST && !w.Trusted:
+		err = errors.New("a machine that is convicted, quarantined, suspended or cut off cannot be trusted")
+	case req.Measure == pb.Measure_MEASURE_UNTRUST && w.Trusted:
+		err = errors.New("the coordinators' own pool is always trusted; drain or quarantine it instead")
+	case req.Measure == pb.Measure_MEASURE_REINSTATE && w.Faults != c.Faults:
+		err = errors.New("the machine was found at fault again just now; look at its verdicts first")
+	default:
+		return &pb.TakeMeasureResponse{Worker: w}, nil
+	}
+	return nil, refuse.Precondition("%w", err)
+}
+
+func (s Operator) SetOwner(ctx context.Context, req *pb.SetOwnerRequest) (resp *pb.SetOwnerResponse, err error) {
+	if s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { err = checkOwner(l, req.Name) }); err != nil {
+		return nil, err
+	}
+	set := &ledgerpb.SetOwner{Name: req.Name, Suspended: req.Suspended, MaxMachines: req.MaxMachines}
+	return &pb.SetOwnerResponse{}, s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_SetOwner{SetOwner: set}})
+}
+
+func (s Operator) ListOwners(_ context.Context, req *pb.ListOwnersRequest) (*pb.ListOwnersResponse, error) {
+	var resp pb.ListOwnersResponse
+	s.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) {
+		listed := map[string]*pb.OwnerStatus{}
+		resp.NextPage = fillPage(ledger.ReadOwners(r, req.Page), func(owner *pb.Owner) int {
+			if owner.Name != ledger.Referee {
+				listed[owner.Name] = &pb.OwnerStatus{Owner: owner}
+				resp.Owners = append(resp.Owners, listed[owner.Name])
+			}
+			return proto.Size(owner)
+		})
+		for _, w := range l.Workers() {
+			if status := listed[w.Owner]; status != nil {
+				addStanding(status, w)
+			}
+		}
+	})
+	return &resp, nil
+}
+
+func addStanding(sum *pb.OwnerStatus, w *ledger.Worker) {
+	sum.Vouched += w.Vouched
+	sum.Faults += w.Faults
+	sum.SuspicionMilli += uint64(w.SuspicionMilli)
+	sum.Drifts += w.Drifts
+	if w.Hold == pb.Hold_HOLD_CONVICTED {
+		sum.Convicted++
+	} else if w.Suspect() {
+		sum.Suspect++
+	}
+	if w.Benched() {
+		sum.Benched++
+	}
+}

@@ -1,0 +1,189 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/internal/batchfile"
+	"github.com/twinstep/twinstep/internal/blob"
+	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/coordinator/refuse"
+	"github.com/twinstep/twinstep/internal/dispatch"
+	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// MaxSubmitBytes bounds a submission, and the jobs of an audit.
+const MaxSubmitBytes = 128 << 20
+
+const maxSteps = 1 << 40
+
+func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+	if err := checkBatch(req); err != nil {
+		return nil, refuse.Invalid("%w", err)
+	}
+	jobs, err := s.checkJobs(ctx, req.Jobs)
+	if err != nil {
+		return nil, err
+	}
+	batch, err := s.enter(ctx, describe(req, jobs), jobs)
+	return &pb.SubmitResponse{Batch: batch}, err
+}
+
+// enter returns the batch that header describes, once it is whole in the ledger.
+func (s Lab) enter(ctx context.Context, header *pb.Batch, jobs []*ledgerpb.StagedJob) (*pb.Batch, error) {
+	batch := readBatch(s.Ledger, header.Name)
+	if batch == nil {
+		if err := s.stage(ctx, header, jobs); err != nil {
+			return nil, err
+		}
+		batch = readBatch(s.Ledger, header.Name)
+	}
+	switch {
+	case batch == nil:
+		return nil, refuse.Unavailable("another submission named %q got in the way", header.Name)
+	case batch.Audit || !bytes.Equal(batch.Digest, header.Digest):
+		return nil, refuse.Exists("batch %q already exists with other jobs", header.Name)
+	}
+	return batch, nil
+}
+
+func checkBatch(req *pb.SubmitRequest) error {
+	switch share := req.Options.GetTrustedShare(); {
+	case len(req.Jobs) == 0 || len(req.Jobs) > batchfile.MaxJobs:
+		return fmt.Errorf("a batch has 1 to %d jobs, not %d", batchfile.MaxJobs, len(req.Jobs))
+	case !(share >= 0 && share <= 1):
+		return errors.New("the trusted share lies between 0 and 1")
+	case req.Options.GetDeadlineAfterMs() < 0:
+		return errors.New("the deadline has passed already")
+	}
+	return identity.CheckName("batch", req.Batch)
+}
+
+func (s Lab) checkJobs(ctx context.Context, jobs []*pb.NewJob) ([]*ledgerpb.StagedJob, error) {
+	staged := make([]*ledgerpb.StagedJob, len(jobs))
+	names := make(map[string]bool, len(jobs))
+	sizes, programs := stateSizes{}, programsNamed{}
+	for i, job := range jobs {
+		spec, err := s.specify(ctx, job, programs, sizes)
+		folded := strings.ToLower(job.Name) // as some file systems do
+		if names[folded] {
+			err = fmt.Errorf("the name %q is used twice", job.Name)
+		}
+		if errors.Is(err, errProgramLost) || ctx.Err() != nil {
+			return nil, refuse.Unavailable("%w", cmp.Or(ctx.Err(), err))
+		}
+		if errors.Is(err, blob.ErrMissing) {
+			return nil, refuse.Precondition("the input of %q was not uploaded to this node", job.Name)
+		}
+		if err != nil {
+			refusal := connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("job %d: %w", i+1, err))
+			if detail, err := connect.NewErrorDetail(&pb.RefusedJob{Index: uint32(i), Reason: err.Error()}); err == nil {
+				refusal.AddDetail(detail)
+			}
+			return nil, refusal
+		}
+		names[folded] = true
+		staged[i] = &ledgerpb.StagedJob{Name: job.Name, Spec: spec}
+	}
+	return staged, nil
+}
+
+// stateSizes spares reading a large input once for every job that shares it.
+type stateSizes map[sharedInput]uint64
+
+type sharedInput struct {
+	program string
+	digest  blob.Digest
+	size    uint64
+}
+
+func (s Lab) specify(ctx context.Context, job *pb.NewJob, programs programsNamed, sizes stateSizes) (*pb.Spec, error) {
+	if err := batchfile.CheckJobName(job.Name); err != nil {
+		return nil, err
+	}
+	if job.Steps < 1 || job.Steps > maxSteps {
+		return nil, fmt.Errorf("steps must be 1 to %d", uint64(maxSteps))
+	}
+	p, err := s.resolve(ctx, job.Program, programs)
+	if err != nil {
+		return nil, err
+	}
+
+	input := job.GetInput()
+	spec := &pb.Spec{Program: p.Digest, Bundle: p.Bundle, Steps: job.Steps, Input: cmp.Or(job.GetInputBlob(), content.Of(input))}
+	if !content.Valid(spec.Input) || content.IsBlob(spec.Input) != (job.GetInputBlob() != nil) {
+		return nil, fmt.Errorf("an input is uploaded as a blob if, and only if, it is over %d bytes", content.MaxInlineBytes)
+	}
+	shared := sharedInput{job.Program, content.Digest(spec.Input), spec.Input.Size}
+	if content.IsBlob(spec.Input) {
+		if size, known := sizes[shared]; known {
+			spec.StateBytes = size
+			return spec, nil
+		}
+		if input, err = s.Blobs.ReadUpload(spec.Input); err != nil {
+			return nil, err
+		}
+		defer func() { sizes[shared] = spec.StateBytes }()
+	}
+	size, err := p.StateSize(ctx, input)
+	spec.StateBytes = uint64(size)
+	return spec, err
+}
+
+// describe returns the record that a batch starts with.
+func describe(req *pb.SubmitRequest, jobs []*ledgerpb.StagedJob) *pb.Batch {
+	batch := &pb.Batch{Name: req.Batch, Options: req.Options, Jobs: uint32(len(jobs))}
+	hash := sha256.New()
+	var line []byte
+	for _, job := range jobs {
+		line = append(append(line[:0], job.Name...), 0)
+		if job.Audited != nil {
+			line = binary.BigEndian.AppendUint32(line, job.Audited.Batch)
+		}
+		line = append(append(line, job.Spec.Program...), job.Spec.Input.Sha256...)
+		hash.Write(binary.BigEndian.AppendUint64(line, job.Spec.Steps))
+		if !slices.ContainsFunc(batch.Programs, func(p []byte) bool { return bytes.Equal(p, job.Spec.Program) }) {
+			batch.Programs = append(batch.Programs, job.Spec.Program)
+		}
+	}
+	batch.Digest = hash.Sum(nil)
+	return batch
+}
+
+// stage logs the jobs, longest first so that the night ends on short ones. If
+// the node dies midway, nobody has seen the batch, and a retry completes it.
+func (s Lab) stage(ctx context.Context, batch *pb.Batch, jobs []*ledgerpb.StagedJob) error {
+	durable := map[blob.Digest]bool{}
+	for _, job := range jobs {
+		if input := job.Spec.Input; content.IsBlob(input) && !durable[content.Digest(input)] {
+			if err := s.Blobs.Spread(ctx, input); err != nil {
+				return refuse.Unavailable("cannot store the input of %q: %w", job.Name, err)
+			}
+			durable[content.Digest(input)] = true
+		}
+	}
+	slices.SortStableFunc(jobs, func(a, b *ledgerpb.StagedJob) int {
+		return cmp.Compare(dispatch.Work(b.Spec), dispatch.Work(a.Spec))
+	})
+	for first := 0; first < len(jobs); {
+		count := ledger.Fitting(jobs[first:])
+		stage := &ledgerpb.Stage{Batch: batch, First: uint32(first), Jobs: jobs[first : first+count]}
+		if err := s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Stage{Stage: stage}}); err != nil {
+			return err
+		}
+		first += count
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/coordinator/refuse"
+	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const maxLifetimeMs = 100 * 365 * 24 * 60 * 60 * 1000
+
+func (s Operator) CreateToken(ctx context.Context, req *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error) {
+	if _, known := pb.Role_name[int32(req.Role)]; !known || req.Role == pb.Role_ROLE_UNSPECIFIED {
+		return nil, refuse.Invalid("a token needs a role")
+	}
+	if len(req.SecretDigest) != sha256.Size || req.ExpiresAfterMs < 0 || req.ExpiresAfterMs > maxLifetimeMs {
+		return nil, refuse.Invalid("a token needs the SHA-256 of its secret, and a lifetime of up to a century")
+	}
+	if err := identity.CheckName("owner", req.Holder); err != nil {
+		return nil, refuse.Invalid("%w", err)
+	}
+	if req.Holder == ledger.Referee {
+		return nil, refuse.Invalid("the name %q is kept for trusted replays", ledger.Referee)
+	}
+	token := &pb.Token{SecretDigest: req.SecretDigest, Role: req.Role, Holder: req.Holder}
+	if req.ExpiresAfterMs > 0 {
+		token.ExpiresMs = time.Now().UnixMilli() + req.ExpiresAfterMs
+	}
+	if err := s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddToken{AddToken: token}}); err != nil {
+		return nil, err
+	}
+	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { token = proto.CloneOf(l.Token(req.SecretDigest)) })
+	return &pb.CreateTokenResponse{Token: token}, nil
+}
+
+// recordAdmin puts the first token, which only the configuration knows, in the
+// ledger. From then on the ledger's word on it is what counts.
+func (s Operator) recordAdmin(ctx context.Context) error {
+	digest, err := hex.DecodeString(s.Config.AdminDigest)
+	recorded := err != nil || len(digest) != sha256.Size
+	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { recorded = recorded || l.Token(digest) != nil })
+	if recorded {
+		return nil
+	}
+	admin := &pb.Token{SecretDigest: digest, Role: pb.Role_ROLE_OPERATOR, Holder: "admin"}
+	return s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddToken{AddToken: admin}})
+}
+
+func (s Operator) ListTokens(ctx context.Context, req *pb.ListTokensRequest) (*pb.ListTokensResponse, error) {
+	if err := s.recordAdmin(ctx); err != nil {
+		return nil, err
+	}
+	var resp pb.ListTokensResponse
+	return &resp, s.Ledger.Browse(func(r ledger.Reader) error {
+		resp.NextPage = fillPage(ledger.ReadTokens(r, req.Page), func(token *pb.Token) int {
+			resp.Tokens = append(resp.Tokens, token)
+			return proto.Size(token)
+		})
+		return nil
+	})
+}
+
+func (s Operator) RevokeTokens(ctx context.Context, req *pb.RevokeTokensRequest) (resp *pb.RevokeTokensResponse, err error) {
+	if err := s.recordAdmin(ctx); err != nil {
+		return nil, err
+	}
+	revoke := &ledgerpb.RevokeTokens{Id: req.GetId(), Owner: req.GetOwner()}
+	if err := s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_RevokeTokens{RevokeTokens: revoke}}); err != nil {
+		return nil, err
+	}
+	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		switch token := l.TokenByID(revoke.Id); {
+		case revoke.Owner != "":
+			err = checkOwner(l, revoke.Owner)
+		case token == nil:
+			err = refuse.NotFound("there is no token %q", revoke.Id)
+		case !token.Revoked:
+			err = refuse.Precondition("that would leave no operator token that never expires; create another first")
+		}
+	})
+	return &pb.RevokeTokensResponse{}, err
+}

@@ -1,0 +1,215 @@
+// Package config makes, reads and changes the files that a cluster starts from:
+// one for each node, which holds the CA's key, and the operator's first token.
+package config
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/blob/s3"
+	"github.com/twinstep/twinstep/internal/dispatch"
+	"github.com/twinstep/twinstep/internal/host"
+	"github.com/twinstep/twinstep/internal/identity"
+)
+
+// ErrBad marks a mistake in what the operator asked for.
+var ErrBad = errors.New("bad configuration")
+
+// A node serves its API on its port, and talks to other nodes on the next ones.
+const replicaPortOffset, portsPerNode = 1, 10
+
+// Config is one node's configuration file. It holds the CA's key: keep it secret.
+type Config struct {
+	// Node counts from 1, and Nodes lists the API addresses of all of them.
+	Node  int      `json:"node"`
+	Nodes []string `json:"nodes"`
+
+	// AdminDigest is the SHA-256 of the first operator token's secret, in hex.
+	AdminDigest string `json:"admin_digest"`
+
+	// ReplaySlots bounds the trusted replays that this node runs at once.
+	// Unset, it is one for every 8 cores.
+	ReplaySlots int `json:"replay_slots,omitempty"`
+
+	// The least time that a worker is given to make progress, and to answer a
+	// question. Unset, they are 10 s and 30 s.
+	ProgressPatienceMs int64 `json:"progress_patience_ms,omitempty"`
+	AnswerPatienceMs   int64 `json:"answer_patience_ms,omitempty"`
+
+	// Bucket, if set, keeps the blobs, in place of a majority of the nodes' disks.
+	Bucket *s3.Config `json:"bucket,omitempty"`
+
+	CA *identity.CA `json:"ca"`
+
+	// Lost lists the nodes that the operator declares gone for good. It is an
+	// order for one start, and so never part of the file.
+	Lost []int `json:"-"`
+
+	// Programs says whether this node referees native code. It comes from flags.
+	Programs host.Config `json:"-"`
+}
+
+// Init makes a new cluster's CA, and writes into dir a configuration for each
+// node, the operator's token, and the CA's certificate. Each configuration passes
+// through edits.
+func Init(dir string, nodes []string, edits ...func(*Config)) error {
+	if err := checkNodes(nodes); err != nil {
+		return err
+	}
+	ca, err := identity.NewCA()
+	if err != nil {
+		return err
+	}
+	token := identity.Token{Nodes: nodes, Pin: ca.Pin(), Secret: identity.NewSecret()}
+	digest := token.Secret.Digest()
+	files := map[string][]byte{"admin.token": []byte(token.String() + "\n"), "ca.pem": ca.CertificatePEM()}
+	for i := range nodes {
+		cfg := Config{Node: i + 1, Nodes: nodes, AdminDigest: hex.EncodeToString(digest[:]), CA: ca}
+		for _, edit := range edits {
+			edit(&cfg)
+		}
+		if err := cfg.checkBucket(); err != nil {
+			return err
+		}
+		text, err := json.MarshalIndent(cfg, "", "  ")
+		if err != nil {
+			return err
+		}
+		files[fmt.Sprintf("node-%d.conf", i+1)] = append(text, '\n')
+	}
+	for name := range files {
+		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+			return fmt.Errorf("%w: %s already holds a cluster's keys; choose another directory", ErrBad, dir)
+		}
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for name, data := range files {
+		if err := writeSynced(filepath.Join(dir, name), data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeSynced(path string, data []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+// Load reads a file that Init wrote.
+func Load(path string) (*Config, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBad, err)
+	}
+	var cfg Config
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&cfg); err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrBad, path, err)
+	}
+	if cfg.CA == nil || cfg.Node < 1 || cfg.Node > len(cfg.Nodes) {
+		return nil, fmt.Errorf("%w: %s lacks its CA or its node's number; was it written by `twinstep init`?", ErrBad, path)
+	}
+	return &cfg, errors.Join(checkNodes(cfg.Nodes), cfg.checkBucket())
+}
+
+// OpenBucket needs Bucket to be set.
+func (c *Config) OpenBucket() (*s3.Bucket, error) { return s3.Open(*c.Bucket, c.CA.Pin().String()) }
+
+func (c *Config) checkBucket() error {
+	if c.Bucket == nil {
+		return nil
+	}
+	if _, err := c.OpenBucket(); err != nil {
+		return fmt.Errorf("%w: the bucket: %w", ErrBad, err)
+	}
+	return nil
+}
+
+func checkNodes(nodes []string) error {
+	if !slices.Contains([]int{1, 3, 5}, len(nodes)) {
+		return fmt.Errorf("%w: a cluster has 1, 3 or 5 nodes, not %d", ErrBad, len(nodes))
+	}
+	for i, node := range nodes {
+		host, port := splitAddress(node)
+		if host == "" || port < 1 || port > 65536-portsPerNode {
+			return fmt.Errorf("%w: %q is not HOST:PORT", ErrBad, node)
+		}
+		for _, other := range nodes[:i] {
+			if otherHost, otherPort := splitAddress(other); otherHost == host && max(port-otherPort, otherPort-port) < portsPerNode {
+				return fmt.Errorf("%w: %s and %s are too close; a node uses its port and the nine after it", ErrBad, other, node)
+			}
+		}
+	}
+	return nil
+}
+
+// splitAddress returns zero values for what it cannot read.
+func splitAddress(address string) (host string, port int) {
+	host, digits, _ := net.SplitHostPort(address)
+	port, _ = strconv.Atoi(digits)
+	return host, port
+}
+
+// ListenAddress is on every interface, unless the node is known by a loopback
+// address: a rented machine seldom has its public address on an interface.
+func (c *Config) ListenAddress() string {
+	host, port := splitAddress(c.Nodes[c.Node-1])
+	if host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		host = ""
+	}
+	return net.JoinHostPort(host, strconv.Itoa(port))
+}
+
+// ReplicaAddresses are where the nodes replicate the log.
+func (c *Config) ReplicaAddresses() []string {
+	addresses := make([]string, len(c.Nodes))
+	for i, node := range c.Nodes {
+		host, port := splitAddress(node)
+		addresses[i] = net.JoinHostPort(host, strconv.Itoa(port+replicaPortOffset))
+	}
+	return addresses
+}
+
+// URL is that of a node's API.
+func (c *Config) URL(node int) string { return "https://" + c.Nodes[node-1] }
+
+// PoolSlots is ReplaySlots, or its default.
+func (c *Config) PoolSlots() int {
+	if c.ReplaySlots > 0 {
+		return c.ReplaySlots
+	}
+	return max(1, runtime.NumCPU()/8)
+}
+
+// Patience is the dispatcher's, with what the file overrides.
+func (c *Config) Patience() dispatch.Patience {
+	p := dispatch.DefaultPatience
+	if c.ProgressPatienceMs > 0 {
+		p.Progress = time.Duration(c.ProgressPatienceMs) * time.Millisecond
+	}
+	if c.AnswerPatienceMs > 0 {
+		p.Answer = time.Duration(c.AnswerPatienceMs) * time.Millisecond
+	}
+	return p
+}
+
+// PoolName is that of a node's worker for trusted replays.
+func PoolName(node int) string { return fmt.Sprint("node-", node) }

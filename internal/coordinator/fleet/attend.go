@@ -1,0 +1,216 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/bell"
+	"github.com/twinstep/twinstep/internal/coordinator/access"
+	"github.com/twinstep/twinstep/internal/coordinator/refuse"
+	"github.com/twinstep/twinstep/internal/desk"
+	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A worker reports every few seconds even when idle.
+const quietFor = 30 * time.Second
+
+var errEnrolAgain = connect.NewError(connect.CodeUnauthenticated, errors.New("this key is not enrolled; enrol again"))
+
+// Attend implements the procedure of that name.
+func (f *Fleet) Attend(ctx context.Context, stream *connect.BidiStream[pb.Report, pb.Orders]) error {
+	return f.attend(ctx, access.CallerOf(ctx).Peer, stream)
+}
+
+// A link is the node's end of a worker's stream.
+type link interface {
+	Receive() (*pb.Report, error)
+	Send(*pb.Orders) error
+}
+
+// An attendee is a worker connected to this node.
+type attendee struct {
+	fleet   *Fleet
+	peer    identity.Peer
+	worker  uint32
+	bell    bell.Bell // its orders may have changed
+	dismiss func()
+
+	desk      *desk.Desk // belongs to the attending goroutine
+	dropped   chan desk.Answer
+	pulse     atomic.Pointer[ledgerpb.Pulse] // the latest
+	probe     atomic.Pointer[pb.Probe]       // the test that it is sitting, if any
+	uploading atomic.Bool
+	account   *account
+}
+
+// attend carries one worker's stream until either side ends it.
+func (f *Fleet) attend(ctx context.Context, peer identity.Peer, stream link) error {
+	if !f.ledger.Ready() || !f.ledger.Status().InTouch {
+		return refuse.Unavailable("node %d is not in touch with the log", f.cfg.Node)
+	}
+	id, err := f.recognise(ctx, peer)
+	if err != nil {
+		return err
+	}
+	recogniseWorker(ctx, id)
+	account := f.account(id)
+	if !account.effort.AllowN(time.Now(), streamReports) || !f.streams.Take(id, streamsPerWorker) {
+		return refuse.Unavailable("this worker is asking too much of node %d", f.cfg.Node)
+	}
+	defer f.streams.Return(id)
+	var examinations sync.WaitGroup
+	defer examinations.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	a := &attendee{
+		fleet: f, peer: peer, worker: id, bell: bell.New(), dismiss: cancel,
+		desk: desk.New(id, peer.Key), dropped: make(chan desk.Answer), account: account,
+	}
+	f.attendees.join(a)
+	defer func() {
+		if f.attendees.leave(a) {
+			f.pulses.add(&ledgerpb.Pulse{Worker: id, Gone: true})
+		}
+	}()
+
+	reports := a.receive(ctx, stream)
+	alarm, heardAt := time.NewTimer(quietFor), time.Now()
+	defer alarm.Stop()
+	for time.Since(heardAt) < quietFor {
+		select {
+		case report := <-reports:
+			heardAt = time.Now()
+			for _, answer := range a.hear(report) {
+				examinations.Go(func() { a.examine(ctx, answer) })
+			}
+		case answer := <-a.dropped:
+			a.desk.Dropped(answer)
+		case <-a.bell:
+			if a.uploading.Swap(false) {
+				a.beat(true)
+			}
+		case <-alarm.C:
+		case <-ctx.Done():
+			return refuse.Unavailable("node %d has ended the stream", f.cfg.Node)
+		}
+		orders, next, err := a.orders()
+		if err == nil && orders != nil {
+			err = stream.Send(orders)
+		}
+		if err != nil {
+			return err
+		}
+		if quiet := heardAt.Add(quietFor); next.IsZero() || quiet.Before(next) {
+			next = quiet
+		}
+		alarm.Reset(time.Until(next))
+	}
+	return refuse.Unavailable("no report for %v", quietFor)
+}
+
+// recognise returns the id of the worker that a certificate names, provided
+// that its key is still the one enrolled.
+func (f *Fleet) recognise(ctx context.Context, peer identity.Peer) (id uint32, err error) {
+	lookUp := func(l *ledger.Ledger, _ ledger.Reader) {
+		if w := l.WorkerNamed(peer.Owner, peer.Name); enrolled(l, w, peer.Key) {
+			id = w.Id
+		}
+	}
+	if f.ledger.View(lookUp); id != 0 {
+		return id, nil
+	}
+	if err := f.ledger.CatchUp(ctx); err != nil { // it may have enrolled elsewhere a moment ago
+		return 0, err
+	}
+	if f.ledger.View(lookUp); id == 0 {
+		return 0, errEnrolAgain
+	}
+	return id, nil
+}
+
+// enrolled reports whether key speaks for w.
+func enrolled(l *ledger.Ledger, w *ledger.Worker, key ed25519.PublicKey) bool {
+	return w != nil && bytes.Equal(w.Key, key) && !l.CutOff(w)
+}
+
+func (a *attendee) receive(ctx context.Context, stream link) <-chan *pb.Report {
+	reports := make(chan *pb.Report)
+	go func() {
+		defer a.dismiss()
+		for a.account.effort.Wait(ctx) == nil {
+			report, err := stream.Receive()
+			if err != nil {
+				return
+			}
+			a.account.charge(proto.Size(report) / bytesPerReport)
+			select {
+			case reports <- report:
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return reports
+}
+
+// hear passes a report's news on, and returns the answers in it.
+func (a *attendee) hear(report *pb.Report) []desk.Answer {
+	var news desk.News
+	a.fleet.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		if enrolled(l, l.Worker(a.worker), a.peer.Key) {
+			news = a.desk.Hear(l, report, time.Now())
+		}
+	})
+	commands, answers := a.desk.Check(news)
+	a.account.charge(wasteReports * (news.Len() - len(commands) - len(answers)))
+	a.fleet.outbox.add(commands...)
+	a.beat(false)
+	return answers
+}
+
+// examine has an answer judged and the finding logged. If anything goes wrong
+// on our side, the answer counts as lost and the worker sends it again.
+func (a *attendee) examine(ctx context.Context, answer desk.Answer) {
+	finding, err := a.fleet.referee.Judge(ctx, answer, a.peer.Certificate)
+	if err == nil {
+		a.fleet.outbox.add(answer.Found(finding))
+		return
+	}
+	a.account.charge(wasteReports)
+	a.fleet.log.Debug("an answer came to nothing", "worker", a.peer.Name, "attempt", answer.Attempt, "error", err)
+	select {
+	case a.dropped <- answer:
+	case <-ctx.Done():
+	}
+}
+
+func (a *attendee) orders() (orders *pb.Orders, next time.Time, err error) {
+	a.fleet.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		if !enrolled(l, l.Worker(a.worker), a.peer.Key) {
+			err = errEnrolAgain
+			return
+		}
+		orders, next = a.desk.Orders(l, a.fleet.referee.Tests(), time.Now())
+		a.probe.Store(a.desk.Probe())
+	})
+	return orders, next, err
+}
+
+func (a *attendee) beat(uploading bool) {
+	a.pulse.Store(a.desk.Pulse(uploading))
+	a.repeatPulse()
+}
+
+func (a *attendee) repeatPulse() { a.fleet.pulses.add(a.pulse.Load()) }
+
+func (a *attendee) wake() { a.bell.Ring() }

@@ -1,0 +1,71 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/twinstep/twinstep/internal/blob"
+	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/coordinator/refuse"
+	"github.com/twinstep/twinstep/internal/desk"
+	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/ledger"
+)
+
+// AuthorizeBlob lets a worker read only the inputs and programs of its own
+// attempts and tests, and write only the states that it has been asked for.
+func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Digest, upload bool, size int64) (string, error) {
+	if err := f.ledger.CatchUp(ctx); err != nil {
+		return "", err
+	}
+	var worker uint32
+	var owed []question
+	var isInput bool
+	f.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		w := l.WorkerNamed(peer.Owner, peer.Name)
+		if !enrolled(l, w, peer.Key) {
+			return
+		}
+		worker = w.Id
+		isInput = l.MayWork(w) && slices.ContainsFunc(f.referee.Tests(), func(t desk.Test) bool {
+			return bytes.Equal(t.Probe.Spec.Input.Sha256, d[:])
+		})
+		if a := f.attendees.find(worker); a != nil && bytes.Equal(a.probe.Load().GetSpec().GetProgram(), d[:]) {
+			isInput = true
+		}
+		for _, h := range w.Held {
+			isInput = isInput || bytes.Equal(h.Job.Spec.Input.Sha256, d[:]) || bytes.Equal(h.Job.Spec.Program, d[:])
+			if stateBytes := int64(h.Job.Spec.StateBytes); ledger.Awaited(h.Attempt) && stateBytes > content.MaxInlineBytes {
+				owed = append(owed, question{h.Id, h.Serial, stateBytes})
+			}
+		}
+	})
+	if worker == 0 {
+		return "", errEnrolAgain
+	}
+	recogniseWorker(ctx, worker)
+	switch account := f.account(worker); {
+	case account.effort.Wait(ctx) != nil:
+		return "", refuse.Unavailable("this worker is asking too much of node %d", f.cfg.Node)
+	case !upload && !isInput:
+		return "", errors.New("that is no input of yours")
+	case upload && f.attendees.find(worker) == nil:
+		return "", refuse.Unavailable("upload to the node that you attend")
+	case upload && !account.mayUpload(d, size, owed):
+		return "", errors.New("no such state was asked for")
+	}
+	return strconv.Itoa(int(worker)), nil
+}
+
+// Uploading takes an upload's progress as a sign of life, if AuthorizeBlob named the uploader.
+func (f *Fleet) Uploading(uploader string, _ blob.Digest, _ int64) {
+	if id, err := strconv.ParseUint(uploader, 10, 32); err == nil {
+		if a := f.attendees.find(uint32(id)); a != nil {
+			a.uploading.Store(true)
+			a.wake()
+		}
+	}
+}

@@ -1,0 +1,85 @@
+// Package fleet is the face that a node shows to workers, none of which it trusts.
+//
+// A worker enrols (enrol.go), and then attends one node on one stream (attend.go).
+// Package desk does the thinking; this one carries messages. What a worker has to
+// tell goes to the log through the outbox, its answers by way of the referee, and
+// its signs of life go to the leader as pulses. Its orders are read from the ledger
+// whenever an entry may have changed them. limits.go and blobs.go bound what it can
+// cost, read and write.
+//
+// The node's own pool for trusted replays is one more worker (replay.go).
+package fleet
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/desk"
+	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/limit"
+	"github.com/twinstep/twinstep/internal/replica"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Ledger is what workers' orders are read from, and where their news goes.
+type Ledger interface {
+	View(func(*ledger.Ledger, ledger.Reader))
+	Propose(context.Context, ...*ledgerpb.Command) error
+	CatchUp(context.Context) error
+	Status() replica.Status
+	Ready() bool
+}
+
+// A Referee judges answers, and has the admission tests.
+type Referee interface {
+	Judge(ctx context.Context, answer desk.Answer, certificate []byte) (*pb.Finding, error)
+	Tests() []desk.Test
+}
+
+// A Fleet is the workers as one node serves them.
+type Fleet struct {
+	cfg     *config.Config
+	ledger  Ledger
+	referee Referee
+	log     *slog.Logger
+
+	attendees roster
+	outbox    *outbox
+	pulses    *pulses
+
+	// What workers have in hand: see limits.go.
+	streams  limit.Quota[uint32]
+	accounts limit.Accounts[uint32, account]
+}
+
+// New returns a fleet that no worker has dialled yet.
+func New(cfg *config.Config, l Ledger, referee Referee, log *slog.Logger) *Fleet {
+	return &Fleet{cfg: cfg, ledger: l, referee: referee, log: log, outbox: newOutbox(), pulses: newPulses()}
+}
+
+// Size counts the workers that are connected to this node.
+func (f *Fleet) Size() int { return f.attendees.size() }
+
+// Wake has some workers' orders read again.
+func (f *Fleet) Wake(workers []uint32) { f.attendees.wake(workers) }
+
+// WakeAll has every worker's orders read again.
+func (f *Fleet) WakeAll() { f.attendees.each((*attendee).wake) }
+
+// DismissAll ends every stream. The workers carry on working, and dial again.
+func (f *Fleet) DismissAll() { f.attendees.each(func(a *attendee) { a.dismiss() }) }
+
+// Shed dismisses some workers, and spares those whose answers this node is busy with.
+func (f *Fleet) Shed(count int) {
+	if count == 0 {
+		return
+	}
+	f.attendees.each(func(a *attendee) {
+		if count > 0 && len(a.pulse.Load().GetAnswering()) == 0 {
+			a.dismiss()
+			count--
+		}
+	})
+}

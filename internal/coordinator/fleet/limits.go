@@ -1,0 +1,94 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/twinstep/twinstep/internal/blob"
+	"github.com/twinstep/twinstep/internal/limit"
+)
+
+// Bounds on what one worker holds at once.
+const (
+	connectionsPerWorker = 16
+	streamsPerWorker     = 8 // all but the latest are on their way out
+)
+
+// StatesPerAnswer is the most states that an answer opens.
+const StatesPerAnswer = 4
+
+// A worker's effort is counted in reports. Beyond its allowance it waits, and
+// the stream's flow control does the rest.
+const (
+	reportsPerSecond = 500
+	// These count as one report more.
+	bytesPerReport = 64 << 10
+	// What a new stream costs, and a signature or an answer that came to nothing.
+	streamReports, wasteReports = 10, 5
+)
+
+// An account is what a worker has used.
+type account struct {
+	effort *rate.Limiter
+
+	mu          sync.Mutex
+	credited    map[question]bool
+	creditBytes int64
+	uploads     []blob.Digest // the latest, which are paid for
+}
+
+// A question is one that a worker owes an answer to, about states that are blobs.
+type question struct {
+	attempt    uint64
+	serial     uint32
+	stateBytes int64
+}
+
+func (f *Fleet) account(id uint32) *account {
+	return f.accounts.Of(id, func() *account {
+		return &account{effort: rate.NewLimiter(reportsPerSecond, reportsPerSecond)}
+	})
+}
+
+// charge takes effort that is already spent out of the worker's next reports.
+func (a *account) charge(reports int) {
+	if reports > 0 {
+		a.effort.ReserveN(time.Now(), min(reports, reportsPerSecond))
+	}
+}
+
+// mayUpload keeps a worker from filling the disk. Each question brings credit
+// for a few states, once, and credit cannot be saved up.
+func (a *account) mayUpload(d blob.Digest, size int64, owed []question) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	credited, most := map[question]bool{}, int64(0)
+	for _, q := range owed {
+		if !a.credited[q] {
+			a.creditBytes += StatesPerAnswer * q.stateBytes
+		}
+		credited[q] = true
+		most += StatesPerAnswer * q.stateBytes
+	}
+	a.credited, a.creditBytes = credited, min(a.creditBytes, most)
+	switch {
+	case !slices.ContainsFunc(owed, func(q question) bool { return q.stateBytes == size }):
+		return false
+	case slices.Contains(a.uploads, d):
+		return true
+	case a.creditBytes < size:
+		return false
+	}
+	a.creditBytes -= size
+	a.uploads = append(a.uploads[max(0, len(a.uploads)-2*StatesPerAnswer*len(owed)):], d)
+	return true
+}
+
+func recogniseWorker(ctx context.Context, id uint32) {
+	limit.Recognised(ctx, fmt.Sprint("worker ", id), connectionsPerWorker)
+}

@@ -1,0 +1,78 @@
+package fleet
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/bell"
+	"github.com/twinstep/twinstep/internal/coordinator/depot"
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+const (
+	proposeRetry = 20 * time.Millisecond
+
+	// A finding may name an output that no record names yet. If it waited much
+	// longer than this, it could be logged after that blob has been swept.
+	staleNews = depot.OrphanAge / 2
+)
+
+// The outbox holds workers' news until it is in the log. It needs no bound of
+// its own: a desk hands over each thing that the ledger waits for only once.
+// If the node dies, the workers tell another.
+type outbox struct {
+	mu       sync.Mutex
+	commands []*ledgerpb.Command
+	since    time.Time // of the oldest, by the wall clock, which blobs age by
+	bell     bell.Bell
+}
+
+func newOutbox() *outbox { return &outbox{bell: bell.New()} }
+
+func (o *outbox) add(commands ...*ledgerpb.Command) {
+	if len(commands) == 0 {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.commands == nil {
+		o.since = time.Now().Round(0)
+	}
+	o.commands = append(o.commands, commands...)
+	o.bell.Ring()
+}
+
+func (o *outbox) take() ([]*ledgerpb.Command, time.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	commands := o.commands
+	o.commands = nil
+	return commands, o.since
+}
+
+// DrainOutbox logs the workers' news until ctx ends.
+func (f *Fleet) DrainOutbox(ctx context.Context) {
+	f.outbox.drain(ctx, func(commands []*ledgerpb.Command) error { return f.ledger.Propose(ctx, commands...) }, f.DismissAll)
+}
+
+// drain has one proposal on its way at a time, so news gathers at whatever tempo
+// the leader commits. If it gives any up it calls hangUp, so that the workers
+// tell it afresh.
+func (o *outbox) drain(ctx context.Context, propose func([]*ledgerpb.Command) error, hangUp func()) {
+	for o.bell.Wait(ctx, time.Hour) {
+		for commands, since := o.take(); len(commands) > 0 && ctx.Err() == nil; {
+			if time.Since(since) > staleNews {
+				hangUp()
+				break
+			}
+			count := ledger.Fitting(commands)
+			if err := propose(commands[:count]); err != nil {
+				bell.Sleep(ctx, proposeRetry) // it may have been logged; twice does no harm
+				continue
+			}
+			commands = commands[count:]
+		}
+	}
+}

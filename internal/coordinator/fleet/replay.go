@@ -1,0 +1,105 @@
+package fleet
+
+import (
+	"context"
+	"crypto/ed25519"
+	"sync"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/bell"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/worker"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Blobs are this node's, which its own worker need not ask for.
+type Blobs interface {
+	Read(context.Context, *pb.Content) ([]byte, error)
+	Write(*pb.Content, []byte) error
+}
+
+// RunReplays is this node's share of the pool for trusted replays. It is an
+// ordinary worker, owned by the referee and attending this node through a pipe,
+// so a replay is leased, disputed and delivered like any other attempt.
+func (f *Fleet) RunReplays(ctx context.Context, dir string, blobs Blobs) error {
+	public, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return err
+	}
+	up := &inProcess{fleet: f, blobs: blobs, peer: identity.Peer{Owner: ledger.Referee, Name: config.PoolName(f.cfg.Node), Key: public}}
+	defer up.streams.Wait()
+	for up.peer.Certificate == nil {
+		if !bell.Sleep(ctx, 100*time.Millisecond) {
+			return nil
+		}
+		if f.ledger.Ready() {
+			up.peer.Certificate, _ = f.enrol(ctx, &ledgerpb.Enrol{Owner: up.peer.Owner, Name: up.peer.Name, Key: public, Platforms: f.cfg.Programs.Platforms()})
+		}
+	}
+	err = worker.RunOn(ctx, worker.Config{
+		Name: up.peer.Name, Dir: dir, Slots: f.cfg.PoolSlots(), Log: f.log.With("in", "replays"),
+		Programs: f.cfg.Programs,
+	}, key, up)
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// inProcess is a worker's uplink to the node that it lives in.
+type inProcess struct {
+	fleet   *Fleet
+	blobs   Blobs
+	peer    identity.Peer
+	streams sync.WaitGroup
+}
+
+func (u *inProcess) Dial(ctx context.Context) (worker.Link, error) {
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	reports, orders := make(chan *pb.Report, 16), make(chan *pb.Orders, 16)
+	u.streams.Go(func() {
+		cancel(u.fleet.attend(ctx, u.peer, pipeEnd[pb.Orders, pb.Report]{ctx, cancel, orders, reports}))
+	})
+	return pipeEnd[pb.Report, pb.Orders]{ctx, cancel, reports, orders}, nil
+}
+
+func (u *inProcess) Upload(_ context.Context, c *pb.Content, data []byte) error {
+	return u.blobs.Write(c, data)
+}
+
+func (u *inProcess) Download(ctx context.Context, c *pb.Content) ([]byte, error) {
+	return u.blobs.Read(ctx, c)
+}
+
+type pipeEnd[Out, In any] struct {
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	out    chan<- *Out
+	in     <-chan *In
+}
+
+func (p pipeEnd[Out, In]) Send(message *Out) error {
+	select {
+	case p.out <- message:
+		return nil
+	case <-p.ctx.Done():
+		return context.Cause(p.ctx)
+	}
+}
+
+func (p pipeEnd[Out, In]) Receive() (*In, error) {
+	select {
+	case message := <-p.in:
+		return message, nil
+	case <-p.ctx.Done():
+		return nil, context.Cause(p.ctx)
+	}
+}
+
+func (p pipeEnd[Out, In]) Close() error {
+	p.cancel(nil)
+	return nil
+}

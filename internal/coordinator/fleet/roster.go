@@ -1,0 +1,62 @@
+package fleet
+
+import "sync"
+
+// A roster is the workers connected to this node, each by its latest stream.
+type roster struct {
+	mu   sync.RWMutex
+	byID map[uint32]*attendee
+}
+
+func (r *roster) join(a *attendee) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byID == nil {
+		r.byID = map[uint32]*attendee{}
+	}
+	if earlier := r.byID[a.worker]; earlier != nil {
+		earlier.dismiss()
+	}
+	r.byID[a.worker] = a
+}
+
+// leave reports whether a was still the worker's stream.
+func (r *roster) leave(a *attendee) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.byID[a.worker] != a {
+		return false
+	}
+	delete(r.byID, a.worker)
+	return true
+}
+
+func (r *roster) find(worker uint32) *attendee {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.byID[worker]
+}
+
+func (r *roster) size() int {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return len(r.byID)
+}
+
+func (r *roster) wake(workers []uint32) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, id := range workers {
+		if a := r.byID[id]; a != nil {
+			a.wake()
+		}
+	}
+}
+
+func (r *roster) each(f func(*attendee)) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, a := range r.byID {
+		f(a)
+	}
+}

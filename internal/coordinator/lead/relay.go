@@ -1,0 +1,115 @@
+package lead
+
+import (
+	"context"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/bell"
+	"github.com/twinstep/twinstep/internal/coordinator/refuse"
+	"github.com/twinstep/twinstep/internal/dispatch"
+	"github.com/twinstep/twinstep/internal/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	"github.com/twinstep/twinstep/proto/twinstep/ledger/ledgerpbconnect"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	relayGap     = 100 * time.Millisecond
+	relayAtLeast = 400 * time.Millisecond
+	relayTimeout = 2 * time.Second
+	askTimeout   = 3 * time.Second
+)
+
+// Workers are those that are connected to this node.
+type Workers interface {
+	Size() int
+	// TakePulses returns their signs of life since the last call, and RepeatPulses
+	// makes the next call return everyone's latest.
+	TakePulses() []*ledgerpb.Pulse
+	RepeatPulses()
+	// Shed sends so many of them to other nodes.
+	Shed(count int)
+}
+
+// RelayPulses keeps the leader told of this node's workers, until ctx ends.
+func (l *Leadership) RelayPulses(ctx context.Context, workers Workers) {
+	var toldTerm uint64 // whose leader knows of all this node's workers
+	var toldAt time.Time
+	for bell.Sleep(ctx, relayGap) {
+		status := l.ledger.Status()
+		if status.Leader == 0 {
+			continue
+		}
+		if status.Term != toldTerm || time.Since(toldAt) > relayTimeout {
+			workers.RepeatPulses()
+		}
+		request := &ledgerpb.RelayRequest{Node: uint32(l.cfg.Node), Pulses: workers.TakePulses()}
+		if len(request.Pulses) == 0 && time.Since(toldAt) < relayAtLeast {
+			continue
+		}
+		if l.ledger.Ready() && status.InTouch {
+			request.Workers = new(uint32(workers.Size()))
+		}
+		callCtx, cancel := context.WithTimeout(ctx, relayTimeout)
+		response, err := l.peerAt(status.Leader).Relay(callCtx, request)
+		cancel()
+		toldTerm, toldAt = status.Term, time.Now()
+		if err != nil {
+			toldTerm = 0
+			continue
+		}
+		workers.Shed(surplus(workers.Size(), int(response.FairShare)))
+	}
+}
+
+// peerAt returns a node, which may be this one. So is 0, for want of a leader.
+func (l *Leadership) peerAt(id int) ledgerpbconnect.PeerServiceClient {
+	if id == l.cfg.Node || id == 0 {
+		return peer{l}
+	}
+	return l.peers[id-1]
+}
+
+// Present asks the leader for the slots of each worker that is online.
+func (l *Leadership) Present(ctx context.Context) (map[uint32]uint32, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	resp, err := l.peerAt(l.ledger.Status().Leader).ListPresent(ctx, &ledgerpb.ListPresentRequest{})
+	if err != nil {
+		return nil, refuse.Unavailable("cannot ask the leader who is online: %w", err)
+	}
+	return resp.Slots, nil
+}
+
+// ListWaits asks the leader what batches wait for.
+func (l *Leadership) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	resp, err := l.peerAt(l.ledger.Status().Leader).ListWaits(ctx, req)
+	if err != nil {
+		return nil, refuse.Unavailable("cannot ask the leader what batches wait for: %w", err)
+	}
+	return resp, nil
+}
+
+// Service answers other nodes, if this one leads.
+func (l *Leadership) Service() ledgerpbconnect.PeerServiceHandler { return peer{l} }
+
+type peer struct{ *Leadership }
+
+func (p peer) Relay(_ context.Context, req *ledgerpb.RelayRequest) (*ledgerpb.RelayResponse, error) {
+	_, err := p.leading(func(d *dispatch.Dispatcher, _ ledger.Reader) { d.Hear(req.Node, req.Pulses) })
+	return &ledgerpb.RelayResponse{FairShare: p.shares.note(req.Node, req.Workers, time.Now())}, err
+}
+
+func (p peer) ListPresent(context.Context, *ledgerpb.ListPresentRequest) (*ledgerpb.ListPresentResponse, error) {
+	var resp ledgerpb.ListPresentResponse
+	_, err := p.leading(func(d *dispatch.Dispatcher, _ ledger.Reader) { resp.Slots = d.Present() })
+	return &resp, err
+}
+
+func (p peer) ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
+	var resp pb.ListWaitsResponse
+	_, err := p.leading(func(d *dispatch.Dispatcher, r ledger.Reader) { resp.Reasons = d.Waits(r) })
+	return &resp, err
+}

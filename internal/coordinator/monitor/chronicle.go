@@ -1,0 +1,147 @@
+package monitor
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/twinstep/twinstep/internal/bell"
+	"github.com/twinstep/twinstep/internal/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Faults get a line each, within these bounds. The rest, and all drifts, are counted.
+const (
+	faultLinesAtOnce = 50
+	faultLineEvery   = 10 * time.Second
+	countEvery       = time.Minute
+)
+
+// A chronicle tells the operator what has happened in the ledger. It looks once a
+// second, rather than hear from Apply, so that a blocked standard error cannot hold
+// up the log, and a restart does not tell old news again.
+type chronicle struct {
+	log         *slog.Logger
+	lastBatch   uint32
+	lastVerdict uint64
+	unended     map[uint32]bool // by batch: whether its start has been told
+
+	faultLines     *rate.Limiter
+	faults, drifts int // that got no line, since countedAt
+	countedAt      time.Time
+}
+
+// KeepChronicle logs batches and verdicts as they come, until ctx ends.
+func (m *Monitor) KeepChronicle(ctx context.Context) {
+	for !m.Ledger.Ready() {
+		if !bell.Sleep(ctx, 10*time.Millisecond) {
+			return
+		}
+	}
+	var c *chronicle
+	m.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) { c = newChronicle(m.Log, l, r) })
+	for running := true; running; {
+		running = bell.Sleep(ctx, time.Second)
+		m.Ledger.Browse(func(r ledger.Reader) error { // fails only if the disk has, which is told elsewhere
+			ended := c.tellSubmissions(r)
+			c.tellVerdicts(r, time.Now())
+			for _, b := range ended {
+				c.tellEnd(b)
+			}
+			return nil
+		})
+	}
+}
+
+func newChronicle(log *slog.Logger, l *ledger.Ledger, r ledger.Reader) *chronicle {
+	c := &chronicle{log: log, unended: map[uint32]bool{}, faultLines: rate.NewLimiter(rate.Every(faultLineEvery), faultLinesAtOnce)}
+	for _, b := range l.Batches() {
+		if b.EndedMs == 0 {
+			c.unended[b.Id] = ledger.Whole(b.Batch)
+		}
+	}
+	c.lastBatch = newestBatch(r)
+	for _, v := range ledger.FindVerdicts(r, 0, 0, nil) {
+		c.lastVerdict = v.Id
+		break
+	}
+	return c
+}
+
+func newestBatch(r ledger.Reader) uint32 {
+	for _, b := range ledger.FindBatches(r, nil) {
+		return b.Id
+	}
+	return 0
+}
+
+// tellSubmissions also returns the batches that have ended since the last look.
+func (c *chronicle) tellSubmissions(r ledger.Reader) (ended []*pb.Batch) {
+	for newest := newestBatch(r); c.lastBatch < newest; {
+		c.lastBatch++
+		c.unended[c.lastBatch] = false
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.unended)) {
+		b := ledger.ReadBatchByID(r, id)
+		if b == nil { // its submission was abandoned
+			delete(c.unended, id)
+			continue
+		}
+		if ledger.Whole(b) && !c.unended[id] {
+			c.unended[id] = true
+			c.log.Info("batch submitted", "batch", b.Name, "jobs", b.Jobs)
+		}
+		if b.EndedMs != 0 {
+			delete(c.unended, id)
+			ended = append(ended, b)
+		}
+	}
+	return ended
+}
+
+func (c *chronicle) tellEnd(b *pb.Batch) {
+	level, facts := slog.LevelInfo, []any{"batch", b.Name, "accepted", b.Accepted, "both_wrong", b.BothWrong, "unresolved", b.Unresolved,
+		"seconds", float64(b.EndedMs-b.SubmittedMs) / 1000}
+	if b.Accepted < b.Jobs {
+		level = slog.LevelWarn
+	}
+	if b.Stopped != "" {
+		facts = append(facts, "reason", b.Stopped)
+	}
+	c.log.Log(context.Background(), level, "batch ended", facts...)
+	if b.Audit && b.Alarms > 0 {
+		c.log.Error("trusted replays differ from accepted results; see `twinstep alarms`", "audit", b.Name, "alarms", b.Alarms)
+	}
+}
+
+func (c *chronicle) tellVerdicts(r ledger.Reader, now time.Time) {
+	var told []*pb.Verdict
+	since := c.lastVerdict
+	for _, v := range ledger.FindVerdicts(r, 0, 0, nil) {
+		if v.Id <= since {
+			break
+		}
+		c.lastVerdict = max(c.lastVerdict, v.Id)
+		switch {
+		case v.Ruling.Kind == pb.VerdictKind_VERDICT_KIND_DRIFT:
+			c.drifts++
+		case c.faultLines.AllowN(now, 1):
+			told = append(told, v)
+		default:
+			c.faults++
+		}
+	}
+	for _, v := range slices.Backward(told) {
+		kind := strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(v.Ruling.Kind.String(), "VERDICT_KIND_")), "_", "-")
+		c.log.Warn("fault verdict", "verdict", v.Id, "kind", kind, "owner", v.Owner, "worker", v.Worker, "batch", v.Batch, "job", v.Job, "step", v.Ruling.Step)
+	}
+	if c.faults+c.drifts > 0 && now.Sub(c.countedAt) >= countEvery {
+		c.log.Info("other verdicts; see `twinstep verdicts`", "faults", c.faults, "drifts", c.drifts)
+		c.faults, c.drifts, c.countedAt = 0, 0, now
+	}
+}

@@ -1,0 +1,141 @@
+package monitor
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/replica"
+)
+
+const scrapesAtOnce = 4
+
+// NewLogWrites returns the only metric that is kept as things happen. All others
+// are read from the ledger when Prometheus asks.
+func NewLogWrites() prometheus.Histogram {
+	return prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: "twinstep_log_write_seconds", Help: "From proposing an entry on this node until it is applied or given up.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+	})
+}
+
+// Metrics serves Prometheus. It needs no leader.
+func (m *Monitor) Metrics(logWrites prometheus.Histogram) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(gauges{m}, logWrites, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: scrapesAtOnce})
+}
+
+// gauges reads a node for Prometheus. No label names a batch, a job, a worker or
+// an owner, so the number of series is fixed.
+type gauges struct{ *Monitor }
+
+func (gauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g gauges) Collect(out chan<- prometheus.Metric) {
+	s, status := series(out), g.Ledger.Status()
+	s.gauge("nodes", "Nodes that the cluster should have.", float64(len(g.Config.Nodes)))
+	s.gauge("node_ready", "1 if this node can serve, as /readyz says.", oneIf(g.unready(status) == ""))
+	s.gauge("node_leader", "1 if this node leads.", oneIf(status.State == replica.Leader))
+	s.gauge("node_term", "The latest term that this node knows. It rises with each election.", float64(status.Term))
+	s.gauge("node_applied_index", "The last entry of the log that this node has applied.", float64(status.Applied))
+	s.gauge("node_missing_blobs", "Blobs that this node has yet to fetch.", float64(g.Blobs.Missing()))
+	s.gauge("node_workers", "Workers connected to this node.", float64(g.Fleet.Size()))
+	if disk, err := vfs.Default.GetDiskUsage(g.DataDir); err == nil {
+		s.gauge("node_disk_free_bytes", "Room left for the data directory.", float64(disk.AvailBytes))
+		s.gauge("node_disk_size_bytes", "The size of the data directory's file system.", float64(disk.TotalBytes))
+	}
+	// Totals from a ledger that is behind would look like counters that were reset.
+	if g.Ledger.Ready() {
+		g.collectBatches(s)
+		g.collectFleet(s)
+		g.collectLeader(s)
+	}
+}
+
+func (g gauges) collectBatches(s series) {
+	var accepted, bothWrong, unresolved, alarms, running, left, disputes float64
+	err := g.Ledger.Browse(func(r ledger.Reader) error {
+		for _, b := range ledger.ReadBatches(r, nil) {
+			if b.Audit {
+				continue
+			}
+			accepted, bothWrong, unresolved = accepted+float64(b.Accepted), bothWrong+float64(b.BothWrong), unresolved+float64(b.Unresolved)
+			alarms, disputes = alarms+float64(b.Alarms), disputes+float64(b.OpenDisputes)
+			running, left = running+oneIf(ledger.Running(b)), left+float64(b.Jobs-b.Accepted-b.BothWrong-b.Unresolved)
+		}
+		return nil
+	})
+	if err != nil {
+		return // the node is stopping
+	}
+	s.by("outcome", prometheus.CounterValue, "jobs_ended_total", "Jobs that have their outcome.",
+		map[string]float64{"accepted": accepted, "both-wrong": bothWrong, "unresolved": unresolved})
+	s.gauge("jobs_left", "Jobs that have no outcome yet.", left)
+	s.gauge("batches_running", "Batches that have jobs left.", running)
+	s.gauge("disputes_open", "Disputes in play.", disputes)
+	s.gauge("alarms", "Accepted results that a trusted replay has contradicted.", alarms)
+}
+
+func (g gauges) collectFleet(s series) {
+	verdicts := map[string]float64{"fault": 0, "drift": 0}
+	standings := map[string]float64{
+		"good": 0, "probation": 0, "suspect": 0, "benched": 0, "convicted": 0, "drained": 0, "quarantined": 0, "suspended": 0, "revoked": 0,
+	}
+	g.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		var faults, drifts float64
+		for _, w := range l.Workers() {
+			faults, drifts = faults+float64(w.Faults), drifts+float64(w.Drifts)
+			if standing := l.Standing(w); standing != "" || w.Owner != ledger.Referee {
+				standings[cmp.Or(standing, "good")]++
+			}
+		}
+		verdicts["fault"], verdicts["drift"] = faults, drifts
+	})
+	s.by("kind", prometheus.CounterValue, "verdicts_total", "Verdicts. Only a fault is blame.", verdicts)
+	s.by("standing", prometheus.GaugeValue, "workers", "Enrolled machines, online or not.", standings)
+}
+
+// collectLeader adds what only the leader knows.
+func (g gauges) collectLeader(s series) {
+	present, heldUp, err := g.Leader.Census()
+	if err != nil {
+		return
+	}
+	slots, owners := 0.0, map[string]bool{}
+	g.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		for id, n := range present {
+			if w := l.Worker(id); w != nil && w.Owner != ledger.Referee && l.MayWork(w) {
+				slots, owners[w.Owner] = slots+float64(n), true
+			}
+		}
+	})
+	s.gauge("slots_online", "Slots of the machines that are online and may work. From the leader only.", slots)
+	s.gauge("owners_online", "Owners of those machines. A result needs two. From the leader only.", float64(len(owners)))
+	s.gauge("batches_held_up", "Batches for which status gives a reason. From the leader only.", float64(heldUp))
+}
+
+type series chan<- prometheus.Metric
+
+func (s series) gauge(name, help string, value float64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("twinstep_"+name, help, nil, nil), prometheus.GaugeValue, value)
+}
+
+func (s series) by(label string, kind prometheus.ValueType, name, help string, values map[string]float64) {
+	desc := prometheus.NewDesc("twinstep_"+name, help, []string{label}, nil)
+	for word, value := range values {
+		s <- prometheus.MustNewConstMetric(desc, kind, value, word)
+	}
+}
+
+func oneIf(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

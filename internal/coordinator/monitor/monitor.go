@@ -1,0 +1,58 @@
+// Package monitor tells the operator how a node and its cluster are doing: by
+// metrics, health checks and profiles, and by a chronicle on standard error.
+//
+// It looks at the rest of the node, which knows nothing of it. So it changes
+// nothing, and a reader that is slow or stuck holds nothing up.
+package monitor
+
+import (
+	"log/slog"
+
+	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/replica"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Ledger is read, and never written.
+type Ledger interface {
+	View(func(*ledger.Ledger, ledger.Reader))
+	Browse(func(ledger.Reader) error) error
+	Status() replica.Status
+	Ready() bool
+}
+
+// A Monitor reports on one node. Every field must be set.
+type Monitor struct {
+	Config  *config.Config
+	DataDir string
+	Log     *slog.Logger
+	Ledger  Ledger
+	Blobs   interface{ Missing() int }
+	Fleet   interface{ Size() int }
+	Leader  interface {
+		// Census fails unless this node leads.
+		Census() (present map[uint32]uint32, heldUp int, err error)
+	}
+}
+
+// Describe says how this node is doing.
+func (m *Monitor) Describe() *pb.GetNodeResponse {
+	status := m.Ledger.Status()
+	resp := &pb.GetNodeResponse{
+		Node: uint32(m.Config.Node), State: pb.NodeState_NODE_STATE_RECOVERING, Term: status.Term, Applied: status.Applied,
+		MissingBlobs: uint32(m.Blobs.Missing()), Workers: uint32(m.Fleet.Size()),
+		CpuMs: uint64(cpuTime().Milliseconds()), MemoryBytes: memoryBytes(), WaitingBecause: status.Because,
+	}
+	for _, node := range status.WaitingFor {
+		resp.WaitingFor = append(resp.WaitingFor, uint32(node))
+	}
+	switch {
+	case !m.Ledger.Ready():
+	case status.State == replica.Leader:
+		resp.State = pb.NodeState_NODE_STATE_LEADER
+	case status.State == replica.Follower:
+		resp.State = pb.NodeState_NODE_STATE_FOLLOWER
+	}
+	return resp
+}

@@ -1,0 +1,88 @@
+package coordinator
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/coordinator/refuse"
+	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/replica"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+const (
+	catchUpTimeout = 3 * time.Second
+	proposeTimeout = 10 * time.Second
+)
+
+// A record is this node's copy of the ledger, and its way into the log. Each of
+// the node's parts declares the few of these methods that it needs, as its Ledger.
+type record struct {
+	node      int
+	replica   *replica.Replica
+	ledger    *ledger.Ledger // reach it through View
+	logWrites prometheus.Histogram
+
+	ready  atomic.Bool // it has caught up since it started, blobs included
+	adrift atomic.Bool // it has been out of touch with the log for longer than an election
+}
+
+func (r *record) Ready() bool                    { return r.ready.Load() }
+func (r *record) Status() replica.Status         { return r.replica.Status() }
+func (r *record) SetCommitGap(gap time.Duration) { r.replica.SetCommitGap(gap) }
+
+// View runs f on the ledger as this node has it, which may lag behind the log.
+func (r *record) View(f func(*ledger.Ledger, ledger.Reader)) {
+	r.replica.View(func(store replica.Reader) { f(r.ledger, store) })
+}
+
+// Browse runs f on a snapshot of the ledger's store, for as long as it takes.
+func (r *record) Browse(f func(ledger.Reader) error) error {
+	return r.replica.Browse(func(store replica.Reader) error { return f(store) })
+}
+
+// Backup writes an image of the ledger's store to w, and then runs also on the same snapshot.
+func (r *record) Backup(ctx context.Context, w io.Writer, also func(ledger.Reader) error) error {
+	return r.replica.Backup(ctx, w, func(store replica.Reader) error { return also(store) })
+}
+
+// CatchUp returns once this node has applied all that was committed before.
+func (r *record) CatchUp(ctx context.Context) error {
+	if !r.Ready() {
+		return refuse.Unavailable("node %d is still catching up", r.node)
+	}
+	if r.adrift.Load() && !r.Status().InTouch {
+		return refuse.Unavailable("node %d cannot reach a leader", r.node)
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	if err := r.replica.Sync(ctx); err != nil {
+		return refuse.Unavailable("node %d cannot reach a leader: %w", r.node, err)
+	}
+	return nil
+}
+
+// Propose returns nil once the commands are committed and applied here.
+func (r *record) Propose(ctx context.Context, commands ...*ledgerpb.Command) error {
+	return r.ProposeIn(ctx, 0, commands...)
+}
+
+// ProposeIn also makes the commands void unless they are logged in the term, if that is not 0.
+func (r *record) ProposeIn(ctx context.Context, term uint64, commands ...*ledgerpb.Command) error {
+	data, err := proto.Marshal(&ledgerpb.Proposal{Edition: ledger.Edition, Term: term, Commands: commands})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
+	defer cancel()
+	defer prometheus.NewTimer(r.logWrites).ObserveDuration()
+	if _, err := r.replica.Propose(ctx, data); err != nil {
+		return refuse.Unavailable("node %d could not write to the log: %w", r.node, err)
+	}
+	return nil
+}

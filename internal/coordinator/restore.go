@@ -1,0 +1,62 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/twinstep/twinstep/internal/backup"
+	"github.com/twinstep/twinstep/internal/blob"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/replica"
+)
+
+// Restore turns a backup into the directory of one node, any one, of a cluster
+// whose other nodes start empty. If it fails, it leaves the directory empty.
+func Restore(dataDir string, from io.Reader) (backup.Manifest, error) {
+	if entries, err := os.ReadDir(dataDir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return backup.Manifest{}, err
+	} else if len(entries) > 0 {
+		return backup.Manifest{}, fmt.Errorf("%w: %s is not empty; restore into a new directory", config.ErrBad, dataDir)
+	}
+	if err := os.MkdirAll(dataDir, 0o700); err != nil {
+		return backup.Manifest{}, err
+	}
+	marker := filepath.Join(dataDir, restoringFile)
+	if err := createMarker(marker); err != nil {
+		return backup.Manifest{}, err
+	}
+	manifest, err := unpack(dataDir, from)
+	if err != nil {
+		if left := errors.Join(os.RemoveAll(filepath.Join(dataDir, ledgerDir)), os.RemoveAll(filepath.Join(dataDir, blobsDir))); left != nil {
+			return manifest, errors.Join(err, left)
+		}
+	}
+	return manifest, errors.Join(err, os.Remove(marker))
+}
+
+func createMarker(path string) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func unpack(dataDir string, from io.Reader) (backup.Manifest, error) {
+	store, err := blob.Open(filepath.Join(dataDir, blobsDir))
+	if err != nil {
+		return backup.Manifest{}, err
+	}
+	return backup.Read(from, func(image io.Reader) error { return replica.Restore(filepath.Join(dataDir, ledgerDir), image) }, store.Put)
+}
+
+func refuseHalfRestored(dataDir string) error {
+	if _, err := os.Lstat(filepath.Join(dataDir, restoringFile)); err == nil {
+		return fmt.Errorf("a restore into %s has not finished: wait for it, or empty the directory and restore again", dataDir)
+	}
+	return nil
+}

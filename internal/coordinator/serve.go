@@ -1,0 +1,142 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/internal/batchfile"
+	"github.com/twinstep/twinstep/internal/blob"
+	"github.com/twinstep/twinstep/internal/coordinator/access"
+	"github.com/twinstep/twinstep/internal/coordinator/api"
+	"github.com/twinstep/twinstep/internal/coordinator/monitor"
+	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/limit"
+	"github.com/twinstep/twinstep/proto/twinstep/ledger/ledgerpbconnect"
+	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
+)
+
+// Bounds on one message from each kind of caller: its bytes, and the messages in it.
+const (
+	maxSubmitBytes, maxSubmitNested   = api.MaxSubmitBytes, 2*batchfile.MaxJobs + 1
+	maxReportBytes, maxReportNested   = 2 << 20, 8192
+	maxRelayBytes, maxRelayNested     = 64 << 20, 32 << 20
+	maxRequestBytes, maxRequestNested = 64 << 10, 16
+)
+
+// A whole fleet may be shaking hands or enrolling at the same moment, and until
+// then all are strangers.
+const (
+	maxStrangers = 32_768
+	strangerStay = 30 * time.Second
+)
+
+var slowest = limit.Pace{Grace: 30 * time.Second, BytesPerSecond: 16 << 10}
+
+// routes returns all that a node serves on its port.
+func (n *node) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", slowest.Responses(n.guard.Procedures(n.procedures())))
+	mux.Handle(blob.PathPrefix, slowest.Responses(n.blobs()))
+	// Profiles take a leader, since a node that lags may not have heard that a token was revoked.
+	mux.Handle(monitor.ProfilePrefix, n.guard.Page(access.MayOperate, monitor.Profiles()))
+	mux.Handle("GET /metrics", slowest.Responses(n.guard.Page(access.MayMonitor, n.monitor.Metrics(n.record.logWrites))))
+	n.monitor.HandleHealth(mux)
+	return mux
+}
+
+func (n *node) procedures() http.Handler {
+	lab := api.Lab{Config: n.cfg, Ledger: n.record, Blobs: n.depot, Referee: n.bench}
+	operator := api.Operator{Config: n.cfg, Log: n.log, Ledger: n.record, Blobs: n.depot, Leader: n.lead, Node: n.monitor}
+	overview := api.Overview{Ledger: n.record, Leader: n.lead}
+
+	mux := http.NewServeMux()
+	small := limit.Messages(maxRequestBytes, maxRequestNested)
+	handle := func(path string, h http.Handler) { mux.Handle(path, slowest.Requests(h)) }
+	labPath, labHandler := twinstepv1connect.NewLabServiceHandler(lab, small)
+	handle(labPath, labHandler)
+	handle(twinstepv1connect.NewOperatorServiceHandler(operator, small))
+	handle(twinstepv1connect.NewOverviewServiceHandler(overview, small))
+	handle(twinstepv1connect.NewFleetServiceHandler(n.fleet, small))
+
+	// These hold a whole batch or program in memory.
+	_, submit := twinstepv1connect.NewLabServiceHandler(lab, limit.Messages(maxSubmitBytes, maxSubmitNested))
+	handleInTurn := func(path string, h http.Handler) { mux.Handle(path, n.guard.InTurn(slowest.Requests(h))) }
+	handleInTurn(twinstepv1connect.LabServiceSubmitProcedure, submit)
+	handleInTurn(twinstepv1connect.LabServiceAddProgramProcedure, labHandler)
+	handleInTurn(twinstepv1connect.LabServiceRetryProcedure, labHandler)
+	handleInTurn(twinstepv1connect.LabServiceAuditProcedure, labHandler)
+
+	_, attend := twinstepv1connect.NewFleetServiceHandler(n.fleet, limit.Messages(maxReportBytes, maxReportNested))
+	mux.Handle(twinstepv1connect.FleetServiceAttendProcedure, attend)
+	mux.Handle(ledgerpbconnect.NewPeerServiceHandler(n.lead.Service(), limit.Messages(maxRelayBytes, maxRelayNested)))
+	return mux
+}
+
+func (n *node) blobs() http.Handler {
+	forNodes, forOthers := n.depot.ForNodes(), n.depot.ForOthers(n.authorizeBlob)
+	forOthers.Progress = n.fleet.Uploading
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if peer, ok := identity.PeerOf(r.TLS); ok && !peer.IsWorker() {
+			access.RecogniseNode(r.Context(), peer.Node)
+			forNodes.ServeHTTP(w, r)
+		} else {
+			forOthers.ServeHTTP(w, r)
+		}
+	})
+}
+
+func (n *node) authorizeBlob(r *http.Request, d blob.Digest, upload bool, size int64) (uploader string, err error) {
+	if peer, ok := identity.PeerOf(r.TLS); ok {
+		uploader, err = n.fleet.AuthorizeBlob(r.Context(), peer, d, upload, size)
+	} else {
+		uploader, err = n.guard.AuthorizeBlob(r, d, upload, size, n.depot.Names)
+	}
+	if connect.CodeOf(err) == connect.CodeUnavailable {
+		err = errors.Join(blob.ErrUnavailable, err)
+	}
+	return uploader, err
+}
+
+func (n *node) serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
+	var requests inFlight
+	server := &http.Server{
+		Handler: requests.track(n.routes()), TLSConfig: tlsConfig, ConnContext: limit.ConnContext,
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: 64, MaxReadFrameSize: 16 << 10,
+			SendPingTimeout: 30 * time.Second, WriteByteTimeout: 30 * time.Second,
+		},
+		ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
+	}
+	defer requests.wait() // the replica must outlive them
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	door := &limit.Door{Listener: listener, MaxStrangers: maxStrangers, StrangerStay: strangerStay}
+	if err := server.ServeTLS(door, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		server.Close()
+		return err
+	}
+	return nil
+}
+
+// inFlight lets a server wait for its handlers, which closing it does not.
+type inFlight struct{ mu sync.RWMutex }
+
+func (f *inFlight) track(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if f.mu.TryRLock() {
+			defer f.mu.RUnlock()
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// wait returns when the handlers have, and lets no more start.
+func (f *inFlight) wait() { f.mu.Lock() }
