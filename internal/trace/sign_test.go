@@ -75,14 +75,20 @@ func altered(v protoreflect.Value) protoreflect.Value {
 }
 
 func TestSignaturesCannotBeMovedOrForged(t *testing.T) {
+	// Where these are absent, adding them must break a signature. But then it
+	// breaks whichever of their fields changed, so they must also be present.
+	t.Run("bare", func(t *testing.T) { alterWhatIsSigned(t, nil, nil) })
+	t.Run("full", func(t *testing.T) { alterWhatIsSigned(t, &pb.Grain{}, &pb.Bundle{Platforms: []string{"linux/amd64"}}) })
+}
+
+func alterWhatIsSigned(t *testing.T, grain *pb.Grain, bundle *pb.Bundle) {
 	public, key, _ := ed25519.GenerateKey(nil)
 	stranger, _, _ := ed25519.GenerateKey(nil)
 	r := newRun(t, oceanJob(2, 5000))
 	task := r.job.Task
 	ask, answer, _ := r.reply(t, question(delivery, 0, 5000, grainOf(r.job).Ending()))
 	commitment := &pb.Commitment{Root: bytes.Clone(r.root)}
-	// Were these absent, adding them would break the signature whichever field changed.
-	task.Spec.Grain, task.Spec.Bundle = &pb.Grain{}, &pb.Bundle{Platforms: []string{"linux/amd64"}}
+	task.Spec.Grain, task.Spec.Bundle = grain, bundle
 	SignAnswer(key, task, ask, answer)
 	SignCommitment(key, task, commitment)
 
@@ -105,6 +111,19 @@ func TestSignaturesCannotBeMovedOrForged(t *testing.T) {
 		}
 		if !test.signed(public) || test.signed(stranger) || test.signed(nil) {
 			t.Errorf("the %s's signature is not for its key alone", test.name)
+		}
+	}
+}
+
+// Changing one number alone fails because the messages then disagree, signed or not.
+func TestAnAnswerCannotBeRenumbered(t *testing.T) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	for name, to := range map[string]*pb.Ask{"question": {Attempt: 1, Serial: 2}, "attempt": {Attempt: 2, Serial: 1}} {
+		answer := new(pb.Answer)
+		SignAnswer(key, &pb.Task{Attempt: 1}, &pb.Ask{Attempt: 1, Serial: 1}, answer)
+		answer.Attempt, answer.Serial = to.Attempt, to.Serial
+		if AnswerSigned(public, &pb.Task{Attempt: to.Attempt}, to, answer) {
+			t.Errorf("it passed for another %s", name)
 		}
 	}
 }
