@@ -8,8 +8,8 @@ import (
 	"unicode/utf8"
 )
 
-// MaxJobNameBytes leaves room for a suffix within the 255 bytes of a file name.
-const MaxJobNameBytes = 200
+// maxJobNameBytes leaves room for a suffix within the 255 bytes of a file name.
+const maxJobNameBytes = 200
 
 // CheckJobName refuses a name that is not one safe path element on Linux, macOS
 // and Windows alike. A job's output is saved under its name, perhaps on another
@@ -18,8 +18,8 @@ func CheckJobName(name string) error {
 	switch {
 	case name == "":
 		return errors.New("the job has no name")
-	case len(name) > MaxJobNameBytes:
-		return fmt.Errorf("the job name %.20q... has %d bytes; the limit is %d", name, len(name), MaxJobNameBytes)
+	case len(name) > maxJobNameBytes:
+		return fmt.Errorf("the job name %.20q... has %d bytes; the limit is %d", name, len(name), maxJobNameBytes)
 	case !utf8.ValidString(name):
 		return fmt.Errorf("the job name %q is not UTF-8", name)
 	}

@@ -136,11 +136,11 @@ func (b *build) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byt
 }
 
 func (b *build) Walk(ctx context.Context, w Walk) ([]byte, error) {
-	options, err := json.Marshal(walkOptions{w.FromStep, w.Marks != nil, w.WithSums})
+	options, err := json.Marshal(walkOptions{w.FromStep, w.Hashes != nil, w.WithSums})
 	if err != nil {
 		return nil, err
 	}
-	results, err := b.call(ctx, walkOp, w.Job, services{tape: w.Marks}, options, w.From)
+	results, err := b.call(ctx, walkOp, w.Job, services{tape: w.Hashes}, options, w.From)
 	if err != nil {
 		return nil, err
 	}
@@ -148,6 +148,6 @@ func (b *build) Walk(ctx context.Context, w Walk) ([]byte, error) {
 }
 
 type walkOptions struct {
-	FromStep        uint64
-	Marks, WithSums bool
+	FromStep         uint64
+	Hashes, WithSums bool
 }

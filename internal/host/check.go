@@ -11,7 +11,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// MaxCheckedSteps bounds a [Check], which keeps a mark for each.
+// MaxCheckedSteps bounds a [Check], which keeps a hash for each.
 const MaxCheckedSteps = 10_000_000
 
 // A Flaw is the first step at which a program gave two different states.
@@ -44,7 +44,7 @@ func Check(ctx context.Context, builds map[string]Runner, input []byte, steps ui
 		if first == nil {
 			first = c
 		}
-		if err := c.compare(first.marks, 0, "from the build for "+first.platform,
+		if err := c.compare(first.hashes, 0, "from the build for "+first.platform,
 			"Fused multiply-add, fast math and the system's exp, sin or pow all change bits."); err != nil {
 			return err
 		}
@@ -58,11 +58,11 @@ type checker struct {
 	platform string
 	input    []byte
 	steps    uint64
-	marks    []byte // of the first run
+	hashes   []byte // of the first run
 }
 
 func (c *checker) check() (err error) {
-	if c.marks, _, err = c.walk(Walk{}, c.steps); err != nil {
+	if c.hashes, _, err = c.walk(Walk{}, c.steps); err != nil {
 		return err
 	}
 	if err := c.repeat(Walk{}, "when it is run again",
@@ -84,32 +84,32 @@ func (c *checker) check() (err error) {
 		"twinstep_step_with must do just what twinstep_step does.")
 }
 
-func (c *checker) walk(w Walk, steps uint64) (marks, last []byte, err error) {
+func (c *checker) walk(w Walk, steps uint64) (hashes, last []byte, err error) {
 	var tape trace.MemoryTape
-	w.Marks = &tape
+	w.Hashes = &tape
 	if w.Job, err = NewJob(c.ctx, c.runner, c.input, steps); err == nil {
 		last, err = c.runner.Walk(c.ctx, w)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("the build for %s: %w", c.platform, err)
 	}
-	marks = make([]byte, tape.Size())
-	tape.ReadAt(marks, 0)
-	return marks, last, nil
+	hashes = make([]byte, tape.Size())
+	tape.ReadAt(hashes, 0)
+	return hashes, last, nil
 }
 
 func (c *checker) repeat(w Walk, when, cause string) error {
-	marks, _, err := c.walk(w, c.steps)
+	hashes, _, err := c.walk(w, c.steps)
 	if err != nil {
 		return err
 	}
-	return c.compare(marks, c.steps+1-uint64(len(marks)/MarkBytes), when, cause)
+	return c.compare(hashes, c.steps+1-uint64(len(hashes)/hashBytes), when, cause)
 }
 
-// compare compares the first run with marks that start at this state.
-func (c *checker) compare(marks []byte, step uint64, when, cause string) error {
-	for mark := range slices.Chunk(marks, MarkBytes) {
-		if !bytes.HasPrefix(c.marks[step*MarkBytes:], mark) {
+// compare compares the first run with hashes that start at this state.
+func (c *checker) compare(hashes []byte, step uint64, when, cause string) error {
+	for hash := range slices.Chunk(hashes, hashBytes) {
+		if !bytes.HasPrefix(c.hashes[step*hashBytes:], hash) {
 			return &Flaw{c.platform, step, when, cause}
 		}
 		step++

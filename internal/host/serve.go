@@ -146,8 +146,8 @@ func (s *server) do(op kind, fields [][]byte) ([][]byte, error) {
 			return nil, err
 		}
 		w := Walk{Job: job, From: more[1], FromStep: options.FromStep, WithSums: options.WithSums}
-		if options.Marks {
-			w.Marks = tape
+		if options.Hashes {
+			w.Hashes = tape
 		}
 		last, err := s.local.Walk(ctx, w)
 		return [][]byte{last}, err

@@ -13,8 +13,8 @@ import (
 	"github.com/twinstep/twinstep/program"
 )
 
-// MarkBytes is what a [Walk] writes for each state.
-const MarkBytes = 8
+// hashBytes is what a [Walk] writes for each state.
+const hashBytes = 8
 
 // A Walk is plain steps, up to the last of a job.
 type Walk struct {
@@ -22,9 +22,9 @@ type Walk struct {
 	// From, unless it is empty, is state FromStep, and the walk starts there.
 	From     []byte
 	FromStep uint64
-	// Marks, unless it is nil, gets a hash of each state that the walk makes, and
+	// Hashes, unless it is nil, gets a hash of each state that the walk makes, and
 	// of the sums that came with it.
-	Marks trace.Tape
+	Hashes trace.Tape
 	// WithSums takes each step a second time, with the sums that the first gave.
 	WithSums bool
 }
@@ -36,16 +36,16 @@ func (l local) Walk(ctx context.Context, w Walk) ([]byte, error) {
 	}
 	defer m.Close()
 	var scratch []byte
-	mark := func(sums []byte) (err error) {
-		if w.Marks != nil {
+	hash := func(sums []byte) (err error) {
+		if w.Hashes != nil {
 			scratch = binary.LittleEndian.AppendUint64(scratch[:0], xxh3.HashSeed(m.State(), xxh3.Hash(sums)))
-			_, err = w.Marks.Write(scratch)
+			_, err = w.Hashes.Write(scratch)
 		}
 		return err
 	}
 	if len(w.From) > 0 {
 		copy(m.State(), w.From)
-	} else if err := mark(nil); err != nil {
+	} else if err := hash(nil); err != nil {
 		return nil, err
 	}
 	if w.WithSums {
@@ -55,7 +55,7 @@ func (l local) Walk(ctx context.Context, w Walk) ([]byte, error) {
 		if err := m.Step(); err != nil {
 			return nil, fmt.Errorf("%w at step %d: %w", trace.ErrProgram, s, err)
 		}
-		if err := errors.Join(mark(m.Sums()), ctx.Err()); err != nil {
+		if err := errors.Join(hash(m.Sums()), ctx.Err()); err != nil {
 			return nil, err
 		}
 	}
