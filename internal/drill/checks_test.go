@@ -46,7 +46,7 @@ func TestADisputeThatDidNotResumeAtItsRoundFailsTheDrill(t *testing.T) {
 
 func TestAStormFailsOnAnyQuestionGivenUpAndWithoutDisputes(t *testing.T) {
 	_, story := ruled()
-	if err := weather([]*pb.GetJobResponse{story}).check(); err != nil {
+	if err := damageTo([]*pb.GetJobResponse{story}).check(); err != nil {
 		t.Fatal(err)
 	}
 	for name, spoil := range map[string]func(*pb.Job){
@@ -55,7 +55,7 @@ func TestAStormFailsOnAnyQuestionGivenUpAndWithoutDisputes(t *testing.T) {
 		"no dispute":           func(j *pb.Job) { j.Disputes = nil },
 	} {
 		_, story := ruled()
-		if spoil(story.Job); weather([]*pb.GetJobResponse{story}).check() == nil {
+		if spoil(story.Job); damageTo([]*pb.GetJobResponse{story}).check() == nil {
 			t.Errorf("a storm with %s passed", name)
 		}
 	}

@@ -46,7 +46,7 @@ func (d Disputes) play(ctx context.Context, r *rehearsal) error {
 	return d.wave(ctx, r, "all", true)
 }
 
-func (d Disputes) wave(ctx context.Context, r *rehearsal, name string, killAll bool) error {
+func (d Disputes) wave(ctx context.Context, r *rehearsal, name string, everyNode bool) error {
 	// With only two owners, every job pairs a liar with an honest worker. No
 	// liar is convicted, and so taken out of work, before all have started.
 	h := newHold()
@@ -82,7 +82,7 @@ func (d Disputes) wave(ctx context.Context, r *rehearsal, name string, killAll b
 		return err
 	}
 
-	if err := r.crashAndDrain(ctx, b, killAll, h.release); err != nil {
+	if err := r.crashAndDrain(ctx, b, everyNode, h.release); err != nil {
 		return err
 	}
 	if err := r.awaitEnd(ctx, b); err != nil {
@@ -150,21 +150,19 @@ func (r *rehearsal) heldDisputes(ctx context.Context, b *promise.Batch) ([]*pb.D
 
 // crashAndDrain lets the answers go at the moment of the crash, and returns once
 // no dispute is open and every node is back.
-func (r *rehearsal) crashAndDrain(ctx context.Context, b *promise.Batch, killAll bool, release func()) error {
+func (r *rehearsal) crashAndDrain(ctx context.Context, b *promise.Batch, everyNode bool, release func()) error {
 	leader, err := r.cluster.Healthy(ctx)
 	if err != nil {
 		return err
 	}
 	victims, whom := []*local.Process{leader}, "the leader"
-	if killAll = killAll || r.Nodes == 1; killAll {
+	if everyNode = everyNode || r.Nodes == 1; everyNode {
 		victims, whom = r.cluster.Coordinators, "every coordinator"
 	}
 	killed := time.Now()
-	for _, node := range victims {
-		node.Kill()
-	}
+	killAll(victims...)
 	release()
-	if killAll {
+	if everyNode {
 		if err := startAll(victims...); err != nil {
 			return err
 		}
@@ -182,22 +180,13 @@ func (r *rehearsal) crashAndDrain(ctx context.Context, b *promise.Batch, killAll
 	}
 	r.Say("Killed %s. A leader was up after %.1f s, and the disputes had drained %.1f s after that.",
 		whom, led.Sub(killed).Seconds(), time.Since(led).Seconds())
-	if !killAll {
+	if !everyNode {
 		if err := leader.Start(); err != nil {
 			return err
 		}
 	}
 	_, err = r.cluster.Healthy(ctx)
 	return err
-}
-
-func startAll(nodes ...*local.Process) error {
-	for _, node := range nodes {
-		if err := node.Start(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // resumed checks that a dispute went on from where it was held, to one verdict.

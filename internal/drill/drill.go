@@ -4,6 +4,9 @@
 // (package crowd), acts as a lab, and hurts the cluster. Whatever else it
 // checks, it ends by holding what the lab saw against the five promises
 // (package promise). The honest code knows nothing of any of this.
+//
+// The scenarios are [Disputes], [Storm], [Disks], [Load] and [RealTime], each in
+// a file of its own. lab.go has the moves that they share.
 package drill
 
 import (

@@ -7,12 +7,14 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/drill/crowd"
+	"github.com/twinstep/twinstep/internal/drill/local"
 	"github.com/twinstep/twinstep/internal/drill/promise"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -65,6 +67,38 @@ func (r *rehearsal) hire(ctx context.Context, members []crowd.Member) (dismiss f
 		}
 		return absent, err
 	})
+}
+
+// startHost runs so many honest workers in a process of their own. It ends with
+// the drill, and ends the drill if it crashes.
+func (r *rehearsal) startHost(ctx context.Context, name string, workers int, flags ...string) (*local.Process, error) {
+	args := append([]string{"drill", "host", "--name", name, "--workers", strconv.Itoa(workers)}, flags...)
+	host := local.Command(r.Binary, filepath.Join(r.dir, name), r.Token, args...)
+	if err := host.Start(); err != nil {
+		return nil, err
+	}
+	r.spawn(ctx, func(ctx context.Context) error {
+		defer host.Kill()
+		for host.Crash() == nil && sleep(ctx, pollInterval) == nil {
+		}
+		return host.Crash()
+	})
+	return host, nil
+}
+
+func killAll(processes ...*local.Process) {
+	for _, p := range processes {
+		p.Kill()
+	}
+}
+
+func startAll(processes ...*local.Process) error {
+	for _, p := range processes {
+		if err := p.Start(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // present returns the names of the workers that the leader can give work to.

@@ -5,13 +5,10 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/twinstep/twinstep/client"
-	"github.com/twinstep/twinstep/internal/drill/local"
 	"github.com/twinstep/twinstep/internal/drill/promise"
 )
 
@@ -75,13 +72,9 @@ func (l Load) gather(ctx context.Context, r *rehearsal, run string) error {
 	began := time.Now()
 	hosts := max((l.Workers+workersPerHost-1)/workersPerHost, min(minHosts, (l.Workers+99)/100))
 	for i := range hosts {
-		name := fmt.Sprint(run, "-", i+1)
-		host := local.Command(r.Binary, filepath.Join(r.dir, name), r.Token,
-			"drill", "host", "--name", name, "--workers", strconv.Itoa((l.Workers+i)/hosts))
-		if err := host.Start(); err != nil {
+		if _, err := r.startHost(ctx, fmt.Sprint(run, "-", i+1), (l.Workers+i)/hosts); err != nil {
 			return err
 		}
-		r.watchOver(ctx, host)
 	}
 
 	// Counting connections is cheap, and listing a large fleet is not.
@@ -100,16 +93,6 @@ func (l Load) gather(ctx context.Context, r *rehearsal, run string) error {
 		r.Say("%d workers connected in %.1f s.", l.Workers+l.Others, time.Since(began).Seconds())
 	}
 	return err
-}
-
-// watchOver ends the drill if host crashes, and host when the drill ends.
-func (r *rehearsal) watchOver(ctx context.Context, host *local.Process) {
-	r.spawn(ctx, func(ctx context.Context) error {
-		defer host.Kill()
-		for host.Crash() == nil && sleep(ctx, pollInterval) == nil {
-		}
-		return host.Crash()
-	})
 }
 
 // makeHistory checks each batch as it ends and then forgets it, so that the

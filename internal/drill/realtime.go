@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/twinstep/twinstep/client"
@@ -72,13 +70,10 @@ func (s RealTime) gather(ctx context.Context, r *rehearsal) (hosts []*local.Proc
 		if i >= killedHosts {
 			workers = (s.Workers - killed + i - killedHosts) / steadyHosts
 		}
-		name := fmt.Sprint("host-", i+1)
-		host := local.Command(r.Binary, filepath.Join(r.dir, name), r.Token,
-			"drill", "host", "--name", name, "--workers", strconv.Itoa(workers), "--pace", (s.Run / pacedSteps).String())
-		if err := host.Start(); err != nil {
+		host, err := r.startHost(ctx, fmt.Sprint("host-", i+1), workers, "--pace", (s.Run / pacedSteps).String())
+		if err != nil {
 			return nil, err
 		}
-		r.watchOver(ctx, host)
 		hosts = append(hosts, host)
 	}
 	return hosts, r.until(ctx, "workers to connect", func() (int, error) {
@@ -91,20 +86,10 @@ func (s RealTime) gather(ctx context.Context, r *rehearsal) (hosts []*local.Proc
 // when there is no leader to see it, and when the timeouts have tightened.
 func (s RealTime) hurt(ctx context.Context, r *rehearsal, b *promise.Batch, hosts []*local.Process, began time.Time) error {
 	kill := func(processes ...*local.Process) func() error {
-		return func() error {
-			for _, p := range processes {
-				p.Kill()
-			}
-			return nil
-		}
+		return func() error { killAll(processes...); return nil }
 	}
 	start := func(processes ...*local.Process) func() error {
-		return func() (err error) {
-			for _, p := range processes {
-				err = errors.Join(err, p.Start())
-			}
-			return err
-		}
+		return func() error { return startAll(processes...) }
 	}
 	reboot, down := s.Run/10, s.Run*7/10
 	up := down + s.Outage

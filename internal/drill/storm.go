@@ -72,10 +72,10 @@ func (s Storm) blow(ctx context.Context, r *rehearsal, name string, loss float64
 	if err != nil {
 		return err
 	}
-	w := weather(stories)
+	d := damageTo(stories)
 	r.Say("With %g%% loss, %d jobs took %.1f s: %d disputes of %d rounds in all, %d abandoned, %d questions unanswered, %d runs timed out. The slowest round took %v.",
-		100*loss, s.Jobs, took.Seconds(), w.disputes, w.rounds, w.abandoned, w.unanswered, w.timedOut, w.slowestRound)
-	return w.check()
+		100*loss, s.Jobs, took.Seconds(), d.disputes, d.rounds, d.abandoned, d.unanswered, d.timedOut, d.slowestRound)
+	return d.check()
 }
 
 // damage is what a storm did to a batch.
@@ -86,7 +86,7 @@ type damage struct {
 	example                         *pb.GetJobResponse // of a job with a question unanswered
 }
 
-func weather(stories []*pb.GetJobResponse) (d damage) {
+func damageTo(stories []*pb.GetJobResponse) (d damage) {
 	for _, story := range stories {
 		for _, dispute := range story.Job.Disputes {
 			d.disputes++

@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/drill/cheat"
+	"github.com/twinstep/twinstep/internal/drill/promise"
 	"github.com/twinstep/twinstep/internal/identity"
 	"github.com/twinstep/twinstep/internal/referee"
 	"github.com/twinstep/twinstep/program/ocean"
@@ -127,23 +128,11 @@ func compare(ctx context.Context, jobs []client.Job, outputs map[string][]byte) 
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, job := range jobs {
 		group.Go(func() error {
-			m, err := ocean.Program{}.Start(job.Input)
-			if err != nil {
-				return err
-			}
-			defer m.Close()
-			for range job.Steps {
-				if err := m.Step(); err != nil {
-					return err
-				}
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-			}
-			if !bytes.Equal(m.State(), outputs[job.Name]) {
+			output, err := promise.Job{Input: string(job.Input), Steps: job.Steps}.Replay(ctx)
+			if err == nil && !bytes.Equal(output, outputs[job.Name]) {
 				return fmt.Errorf("the output of %s differs from a local replay", job.Name)
 			}
-			return nil
+			return err
 		})
 	}
 	return group.Wait()

@@ -115,10 +115,9 @@ func (c *Cluster) process(name, token string, args ...string) *Process {
 // A Worker describes a machine to add.
 type Worker struct {
 	Name, Owner string
-	Slots       int     // zero means one
-	Misbehave   string  // as for --misbehave
-	Drop        float64 // as for --drop
-	MemoryBytes uint64  // as for --memory
+	Slots       int    // zero means one
+	Misbehave   string // as for --misbehave
+	MemoryBytes uint64 // as for --memory
 }
 
 // AddWorker registers the worker's owner if need be, and starts it. It does not
@@ -134,7 +133,7 @@ func (c *Cluster) AddWorker(ctx context.Context, w Worker) (*Process, error) {
 		}
 	}
 	p := c.process(w.Name, token, "worker", "--name", w.Name, "--slots", strconv.Itoa(max(w.Slots, 1)),
-		"--misbehave", w.Misbehave, "--drop", fmt.Sprint(w.Drop), "--memory", fmt.Sprint(w.MemoryBytes))
+		"--misbehave", w.Misbehave, "--memory", fmt.Sprint(w.MemoryBytes))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.joins[w.Owner] = token

@@ -31,7 +31,6 @@ type Process struct {
 
 type life struct {
 	process *os.Process
-	paused  bool
 	ended   chan struct{}
 	err     error // valid once ended is closed
 }
@@ -106,31 +105,12 @@ func (p *Process) Restart() error {
 	return p.Start()
 }
 
-// Pause freezes the process, with its connections open. Windows cannot do this.
-func (p *Process) Pause() error { return p.setPaused(true) }
-
-// Resume undoes [Process.Pause].
-func (p *Process) Resume() error { return p.setPaused(false) }
-
-func (p *Process) setPaused(paused bool) error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.life == nil {
-		return fmt.Errorf("%s is not running", p.Name)
-	}
-	if err := freeze(p.life.process, paused); err != nil {
-		return fmt.Errorf("%s: %w", p.Name, err)
-	}
-	p.life.paused = paused
-	return nil
-}
-
 // CopyDisk keeps the disk as it is at this instant, for [Process.RollBack]. A
 // running process is frozen meanwhile.
 func (p *Process) CopyDisk() (err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if l := p.life; l != nil && !l.paused {
+	if l := p.life; l != nil {
 		if err := freeze(l.process, true); err != nil {
 			return fmt.Errorf("%s: %w", p.Name, err)
 		}

@@ -42,16 +42,15 @@ func awaitWrite(t *testing.T, c *Cluster, p *Process) {
 	must(t, c.Until(t.Context(), "a write", func() (bool, error) { return written(p) > before, nil }))
 }
 
-func TestAPausedProcessStaysStillUntilResumed(t *testing.T) {
+func TestAFrozenProcessStaysStillUntilItIsThawed(t *testing.T) {
 	c, p := shell(t, scribbler)
 	awaitWrite(t, c, p)
-	must(t, p.Pause())
+	must(t, freeze(p.life.process, true))
 	before := written(p)
-	must(t, p.CopyDisk())
 	if time.Sleep(50 * time.Millisecond); written(p) != before {
 		t.Error("it went on writing")
 	}
-	must(t, p.Resume())
+	must(t, freeze(p.life.process, false))
 	awaitWrite(t, c, p)
 }
 

@@ -180,8 +180,9 @@ func (c *checker) outputs(ctx context.Context) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, r := range results {
 		if job, sent := c.jobs[r.Job]; sent && r.Outcome == accepted {
-			group.Go(func() (err error) {
-				replays[i], err = replay(ctx, job)
+			group.Go(func() error {
+				output, err := job.Replay(ctx)
+				replays[i] = digest(output)
 				return err
 			})
 		}
@@ -203,20 +204,20 @@ func (c *checker) outputs(ctx context.Context) error {
 	return nil
 }
 
-// replay runs the bare model, and returns its output's digest.
-func replay(ctx context.Context, job Job) (string, error) {
+// Replay runs the bare model, and returns its output.
+func (job Job) Replay(ctx context.Context) ([]byte, error) {
 	m, err := ocean.Program{}.Start([]byte(job.Input))
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer m.Close()
 	for range job.Steps {
 		if err := m.Step(); err != nil {
-			return "", err
+			return nil, err
 		}
 		if err := ctx.Err(); err != nil {
-			return "", err
+			return nil, err
 		}
 	}
-	return digest(m.State()), nil
+	return slices.Clone(m.State()), nil
 }

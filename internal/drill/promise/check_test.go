@@ -17,10 +17,11 @@ func goodRecord(t *testing.T) *Record {
 	}
 	var results []Result
 	for _, job := range b.Jobs {
-		sum, err := replay(t.Context(), job)
+		output, err := job.Replay(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}
+		sum := digest(output)
 		b.Downloads[job.Name] = sum
 		results = append(results, Result{Job: job.Name, Outcome: accepted, SHA256: sum, Owners: "north,south"})
 	}

@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/drill/crowd"
 	"github.com/twinstep/twinstep/internal/drill/local"
 	"github.com/twinstep/twinstep/internal/drill/promise"
@@ -88,50 +87,6 @@ func (r *rehearsal) accountForRuns(ctx context.Context, b *promise.Batch, hosts 
 		return errors.New("no run was interrupted, so nothing was shown: try more workers")
 	case resumed < interrupted:
 		return fmt.Errorf("%d interrupted runs started again from nothing", interrupted-resumed)
-	}
-	return nil
-}
-
-// A cpuMeter adds up the coordinators' time over all their lives.
-type cpuMeter struct {
-	used, up    time.Duration // up leaves out the time when no node answered
-	busiest     float64       // cores, over one reading
-	memoryBytes uint64
-}
-
-const cpuReadingGap = 5 * time.Second
-
-func (m *cpuMeter) follow(ctx context.Context, c *client.Client) error {
-	before := map[int]time.Duration{}
-	for last := time.Now(); ; {
-		var used time.Duration
-		first, answered := len(before) == 0, false
-		for _, n := range c.Nodes(ctx) {
-			if n.Status == nil {
-				continue
-			}
-			total := time.Duration(n.Status.CpuMs) * time.Millisecond
-			if total < before[n.Number] {
-				before[n.Number] = 0 // it has restarted
-			}
-			used, before[n.Number], answered = used+total-before[n.Number], total, true
-			m.memoryBytes = max(m.memoryBytes, n.Status.MemoryBytes)
-		}
-		if elapsed := time.Since(last); answered && !first {
-			m.used, m.up, m.busiest = m.used+used, m.up+elapsed, max(m.busiest, used.Seconds()/elapsed.Seconds())
-		}
-		if last = time.Now(); sleep(ctx, cpuReadingGap) != nil {
-			return nil
-		}
-	}
-}
-
-func (m *cpuMeter) report(say func(string, ...any)) error {
-	cores := m.used.Seconds() / m.up.Seconds()
-	say("Coordinators: %.2f cores in all while they were up, %.2f in their busiest %v, and at most %d MB each.",
-		cores, m.busiest, cpuReadingGap, m.memoryBytes/1e6)
-	if cores >= 1 {
-		return errors.New("the coordinators needed a core or more")
 	}
 	return nil
 }
