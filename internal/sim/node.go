@@ -13,7 +13,7 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// As in package coordinator, whose wiring a node repeats.
+// A node repeats the wiring of package coordinator, at about its pace.
 const (
 	proposalGap        = 20 * time.Millisecond
 	relayGap           = 50 * time.Millisecond
