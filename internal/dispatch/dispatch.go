@@ -29,7 +29,7 @@ type Patience struct {
 
 // DefaultPatience outlasts a starved machine on a link that loses a fifth of its
 // messages. It can be generous because the end of a batch does not wait for it:
-// see tail.go.
+// see tail.go and bypass.go.
 var DefaultPatience = Patience{Progress: 10 * time.Second, Answer: 30 * time.Second}
 
 const (
@@ -65,6 +65,7 @@ type Dispatcher struct {
 
 	queues  map[uint32]*queue // by batch
 	replays pool              // jobs that wait for a trusted machine
+	detours int               // of this sweep, with the replays that were waiting
 	virtual time.Duration     // the clock of fair queueing
 
 	staleJobs     []*pb.Job

@@ -43,7 +43,7 @@ func (d *Dispatcher) sweepInterval(queues []*queue) time.Duration {
 
 // sweep visits every machine, for all that depends only on time passing.
 func (d *Dispatcher) sweep(queues []*queue) {
-	d.sweptAt, d.slots = d.now, 0
+	d.sweptAt, d.slots, d.detours = d.now, 0, len(d.replays.entries)
 	var tail []ledger.Held
 	for _, q := range queues {
 		q.fastest, q.run = 0, 0
@@ -66,13 +66,16 @@ func (d *Dispatcher) sweep(queues []*queue) {
 			}
 			if d.overdue(m, m.watches[h.Id], d.progressPatience(h)) {
 				d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Revoke{Revoke: &ledgerpb.Revoke{Attempt: h.Id}}})
-			} else if q != nil && q.batch.Started == q.batch.Jobs && !w.Trusted {
+			} else if q.ending() && w.Trusted {
+				d.checkReplay(m, h)
+			} else if q.ending() {
 				tail = append(tail, h)
 			}
 		}
 		d.checkAnswers(m, w)
 	}
 	d.listStragglers(queues, tail)
+	d.standIn(queues)
 }
 
 // checkPresence notices a machine that has gone quiet. If its node went quiet
@@ -140,11 +143,7 @@ func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
 		}
 		run := time.Duration(h.RunUs) * time.Microsecond
 		rebuilding += run/16 + replaying(h.Job.Spec, run) + handling(h.Job.Spec) + 10*time.Millisecond
-		waitingSince := w.began
-		if h.Purpose == pb.Purpose_PURPOSE_DELIVERY {
-			waitingSince = w.since // an output that is on its way is quicker than a replay
-		}
-		d.replayEarly(h, d.now-waitingSince-rebuilding, run)
+		d.checkLateness(m, h, w, rebuilding)
 		patience := d.answerPatience(h.Job) + run/2 + rebuilding
 		// The clock stops while an answer arrives or is examined, and a worker can
 		// arrange for that to go on. So there is an end to it.

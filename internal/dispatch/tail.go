@@ -117,20 +117,3 @@ func (d *Dispatcher) waitAt(m *machine, w *ledger.Worker, q *queue) (wait time.D
 	}
 	return wait / time.Duration(m.slots)
 }
-
-// replayEarly starts a trusted replay in place of h's answer, if its batch has
-// nothing left to start and the question has been open for longer than the
-// replay takes. A dispute goes on, so a side that is only late loses nothing.
-func (d *Dispatcher) replayEarly(h ledger.Held, waited, run time.Duration) {
-	// Many late answers at once mean congestion, which replays would add to.
-	const enoughWaiting = 8
-	q := d.queues[h.Job.Batch]
-	if q == nil || q.batch.Started < q.batch.Jobs || h.Job.Result != nil || h.Purpose == pb.Purpose_PURPOSE_SPOT_CHECK ||
-		waited < run+worthRacing+2*duration(d.lag.value) {
-		return
-	}
-	replayed := slices.ContainsFunc(h.Job.Attempts, func(a *pb.Attempt) bool { return a.Owner == ledger.Referee })
-	if !replayed && len(h.Job.Attempts) < maxAttemptsForBackup && len(d.replays.entries) < enoughWaiting {
-		d.replays.set(h.Job, true, d.now)
-	}
-}

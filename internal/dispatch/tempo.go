@@ -29,7 +29,7 @@ func (d *Dispatcher) Tempo() time.Duration {
 // noteRush keeps the log brisk unless every running batch is in mid-course.
 func (d *Dispatcher) noteRush(queues []*queue) {
 	if len(queues) == 0 || slices.ContainsFunc(queues, func(q *queue) bool {
-		return d.young(q) || q.batch.Started == q.batch.Jobs || q.batch.OpenDisputes >= manyDisputes
+		return d.young(q) || q.ending() || q.batch.OpenDisputes >= manyDisputes
 	}) {
 		d.rushedAt = d.now
 	}

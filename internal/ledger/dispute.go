@@ -37,7 +37,7 @@ func (t *tx) withdraw(a *pb.Attempt) {
 	for _, state := range evidenceStates(a.Finding.GetRuling()) {
 		t.releaseBlob(state)
 	}
-	a.Question, a.Purpose, a.Finding = nil, pb.Purpose_PURPOSE_UNSPECIFIED, nil
+	a.Question, a.Purpose, a.Finding, a.Bypassed = nil, pb.Purpose_PURPOSE_UNSPECIFIED, nil, false
 	t.told.add(a.Worker)
 }
 
@@ -139,7 +139,7 @@ func (t *tx) badProof(h Held, ruling *pb.Ruling) {
 
 // weigh keeps one side's finding and, once both are in, ends the round.
 func (t *tx) weigh(h Held, f *pb.Finding) {
-	h.Finding = f
+	h.Finding, h.Bypassed = f, false
 	t.told.add(h.Worker)
 	for _, state := range evidenceStates(f.Ruling) {
 		t.useBlob(state)

@@ -20,7 +20,7 @@ import (
 
 // Edition numbers the rules. Raise it with any change to what Apply makes of a
 // command, so that a node with older rules stops instead of parting from the rest.
-const Edition = 3
+const Edition = 4
 
 // A Ledger is not safe for concurrent use. The records that it hands out are
 // its own: read them, and only until the next Apply.
@@ -189,6 +189,8 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.answered(c.Answered)
 	case *ledgerpb.Command_Silence:
 		t.silence(c.Silence)
+	case *ledgerpb.Command_Bypass:
+		t.bypass(c.Bypass)
 	}
 }
 

@@ -122,7 +122,7 @@ func awaitsReplay(job *pb.Job) bool {
 
 // deadlocked reports whether a stands, will not defend itself, and is opposed.
 func deadlocked(job *pb.Job, a *pb.Attempt) bool {
-	return a.Silent && stands(job, a) && opposed(job, a)
+	return unresponsive(a) && stands(job, a) && opposed(job, a)
 }
 
 // opposed reports whether a root other than a's stands.
@@ -159,7 +159,7 @@ func (l *Ledger) Needs(job *pb.Job) Need {
 		}
 		lacking = min(lacking, 1)
 		// A pair is no use unless one of the two can hand over the output.
-		if !a.Silent && slices.ContainsFunc(job.Attempts, func(b *pb.Attempt) bool {
+		if l.canDeliver(job, a) && slices.ContainsFunc(job.Attempts, func(b *pb.Attempt) bool {
 			return b.Owner != a.Owner && !differ(a, b) && l.vouches(job, b)
 		}) {
 			lacking = 0
@@ -195,7 +195,7 @@ func (l *Ledger) Kinship(job *pb.Job, w *Worker, replacing *pb.Attempt) Kinship 
 	for _, a := range job.Attempts {
 		switch {
 		case a.Owner != w.Party():
-		case a.State == Granted && a != replacing, l.vouches(job, a) && !a.Silent:
+		case a.State == Granted && a != replacing, l.vouches(job, a) && !unresponsive(a):
 			return Barred
 		case a.Worker == w.Id:
 			kinship = SameWorker
@@ -212,7 +212,7 @@ func (l *Ledger) deadEnd(job *pb.Job) string {
 		if trusted(a) && a.State == failed {
 			return "on a trusted replay, " + a.Error
 		}
-		if trusted(a) && deadlocked(job, a) {
+		if trusted(a) && a.Silent && deadlocked(job, a) {
 			return "two trusted replays disagree, and one has lost its trace"
 		}
 	}
@@ -228,6 +228,7 @@ func (l *Ledger) deadEnd(job *pb.Job) string {
 // askForOutput has one of the vouchers deliver, unless one is at it. A trusted
 // replay does not wait for a worker.
 func (t *tx) askForOutput(job *pb.Job, vouchers []*pb.Attempt) {
+	vouchers = slices.DeleteFunc(vouchers, unresponsive)
 	if i := slices.IndexFunc(vouchers, func(a *pb.Attempt) bool {
 		return trusted(a) && (available(a) || a.Purpose == delivery)
 	}); i >= 0 {

@@ -165,6 +165,10 @@ func (s *script) proposal(verb string, args []string) *ledgerpb.Proposal {
 	case "fail-check":
 		h := s.held(args[0])
 		add(Command(&ledgerpb.Answered{Attempt: h.Id, Serial: h.Serial, Finding: &pb.Finding{CheckFailed: true}}))
+	case "bypass":
+		h := s.held(args[0])
+		p.Term = s.Term
+		add(Command(&ledgerpb.Bypass{Attempt: h.Id, Serial: h.Serial}))
 	case "time-out":
 		p.Term = s.Term
 		if h := s.held(args[0]); h.State == ledger.Granted {

@@ -25,7 +25,7 @@ func Describe(job *pb.Job) string {
 			text    string
 			applies bool
 		}{
-			{"silent", a.Silent}, {"check-failed", a.CheckFailed}, {Word(a.VerdictKind), a.Verdict != 0},
+			{"bypassed", a.Bypassed}, {"silent", a.Silent}, {"check-failed", a.CheckFailed}, {Word(a.VerdictKind), a.Verdict != 0},
 			{"in-" + Word(a.Purpose), a.Question != nil},
 		} {
 			if note.applies {

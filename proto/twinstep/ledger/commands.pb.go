@@ -110,6 +110,7 @@ type Command struct {
 	//	*Command_Silence
 	//	*Command_Discard
 	//	*Command_Age
+	//	*Command_Bypass
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -314,6 +315,15 @@ func (x *Command) GetAge() *Age {
 	return nil
 }
 
+func (x *Command) GetBypass() *Bypass {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Bypass); ok {
+			return x.Bypass
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -393,6 +403,10 @@ type Command_Age struct {
 	Age *Age `protobuf:"bytes,24,opt,name=age,proto3,oneof"`
 }
 
+type Command_Bypass struct {
+	Bypass *Bypass `protobuf:"bytes,25,opt,name=bypass,proto3,oneof"`
+}
+
 func (*Command_Stage) isCommand_Kind() {}
 
 func (*Command_Stop) isCommand_Kind() {}
@@ -428,6 +442,8 @@ func (*Command_Silence) isCommand_Kind() {}
 func (*Command_Discard) isCommand_Kind() {}
 
 func (*Command_Age) isCommand_Kind() {}
+
+func (*Command_Bypass) isCommand_Kind() {}
 
 // Stage adds a run of jobs to a batch. The last run brings the batch into being.
 type Stage struct {
@@ -1453,6 +1469,60 @@ func (x *Silence) GetSerial() uint32 {
 	return 0
 }
 
+// Bypass has a job go on without a late answer, or without a trusted replay whose
+// machine has gone. It brings no suspicion.
+type Bypass struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Serial        uint32                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bypass) Reset() {
+	*x = Bypass{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bypass) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bypass) ProtoMessage() {}
+
+func (x *Bypass) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
+func (*Bypass) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Bypass) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Bypass) GetSerial() uint32 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
 // Counters are the last ids given out.
 type Counters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1466,7 +1536,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1548,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1561,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -1533,7 +1603,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1615,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1628,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -1585,7 +1655,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1667,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1680,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -1628,7 +1698,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
 	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\x12\x18\n" +
-	"\aedition\x18\x03 \x01(\rR\aedition\"\xbf\a\n" +
+	"\aedition\x18\x03 \x01(\rR\aedition\"\xf2\a\n" +
 	"\aCommand\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
 	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x121\n" +
@@ -1649,7 +1719,8 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x06revoke\x18\x15 \x01(\v2\x17.twinstep.ledger.RevokeH\x00R\x06revoke\x124\n" +
 	"\asilence\x18\x16 \x01(\v2\x18.twinstep.ledger.SilenceH\x00R\asilence\x124\n" +
 	"\adiscard\x18\x17 \x01(\v2\x18.twinstep.ledger.DiscardH\x00R\adiscard\x12(\n" +
-	"\x03age\x18\x18 \x01(\v2\x14.twinstep.ledger.AgeH\x00R\x03ageB\x06\n" +
+	"\x03age\x18\x18 \x01(\v2\x14.twinstep.ledger.AgeH\x00R\x03age\x121\n" +
+	"\x06bypass\x18\x19 \x01(\v2\x17.twinstep.ledger.BypassH\x00R\x06bypassB\x06\n" +
 	"\x04kind\"w\n" +
 	"\x05Stage\x12(\n" +
 	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\x12\x14\n" +
@@ -1721,6 +1792,9 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\";\n" +
 	"\aSilence\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\":\n" +
+	"\x06Bypass\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\"l\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
@@ -1745,7 +1819,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_commands_proto_rawDescData
 }
 
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Proposal)(nil),     // 0: twinstep.ledger.Proposal
 	(*Command)(nil),      // 1: twinstep.ledger.Command
@@ -1766,27 +1840,28 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Grant)(nil),        // 16: twinstep.ledger.Grant
 	(*Revoke)(nil),       // 17: twinstep.ledger.Revoke
 	(*Silence)(nil),      // 18: twinstep.ledger.Silence
-	(*Counters)(nil),     // 19: twinstep.ledger.Counters
-	(*BlobUse)(nil),      // 20: twinstep.ledger.BlobUse
-	(*Versions)(nil),     // 21: twinstep.ledger.Versions
-	(*v1.Token)(nil),     // 22: twinstep.v1.Token
-	(*v1.Program)(nil),   // 23: twinstep.v1.Program
-	(*v1.Batch)(nil),     // 24: twinstep.v1.Batch
-	(*v1.Spec)(nil),      // 25: twinstep.v1.Spec
-	(*v1.Audited)(nil),   // 26: twinstep.v1.Audited
-	(v1.Measure)(0),      // 27: twinstep.v1.Measure
-	(*v1.Finding)(nil),   // 28: twinstep.v1.Finding
+	(*Bypass)(nil),       // 19: twinstep.ledger.Bypass
+	(*Counters)(nil),     // 20: twinstep.ledger.Counters
+	(*BlobUse)(nil),      // 21: twinstep.ledger.BlobUse
+	(*Versions)(nil),     // 22: twinstep.ledger.Versions
+	(*v1.Token)(nil),     // 23: twinstep.v1.Token
+	(*v1.Program)(nil),   // 24: twinstep.v1.Program
+	(*v1.Batch)(nil),     // 25: twinstep.v1.Batch
+	(*v1.Spec)(nil),      // 26: twinstep.v1.Spec
+	(*v1.Audited)(nil),   // 27: twinstep.v1.Audited
+	(v1.Measure)(0),      // 28: twinstep.v1.Measure
+	(*v1.Finding)(nil),   // 29: twinstep.v1.Finding
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	1,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	2,  // 1: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	4,  // 2: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
-	22, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	23, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
 	8,  // 4: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
 	9,  // 5: twinstep.ledger.Command.take_measure:type_name -> twinstep.ledger.TakeMeasure
 	10, // 6: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
 	5,  // 7: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
-	23, // 8: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	24, // 8: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
 	11, // 9: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
 	12, // 10: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
 	13, // 11: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
@@ -1797,18 +1872,19 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	18, // 16: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
 	7,  // 17: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
 	6,  // 18: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	24, // 19: twinstep.ledger.Stage.batch:type_name -> twinstep.v1.Batch
-	3,  // 20: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	25, // 21: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	26, // 22: twinstep.ledger.StagedJob.audited:type_name -> twinstep.v1.Audited
-	27, // 23: twinstep.ledger.TakeMeasure.measure:type_name -> twinstep.v1.Measure
-	28, // 24: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	23, // 25: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 19: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	25, // 20: twinstep.ledger.Stage.batch:type_name -> twinstep.v1.Batch
+	3,  // 21: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	26, // 22: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	27, // 23: twinstep.ledger.StagedJob.audited:type_name -> twinstep.v1.Audited
+	28, // 24: twinstep.ledger.TakeMeasure.measure:type_name -> twinstep.v1.Measure
+	29, // 25: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	24, // 26: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -1835,6 +1911,7 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_Silence)(nil),
 		(*Command_Discard)(nil),
 		(*Command_Age)(nil),
+		(*Command_Bypass)(nil),
 	}
 	file_twinstep_ledger_commands_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
@@ -1843,7 +1920,7 @@ func file_twinstep_ledger_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1062,6 +1062,8 @@ type Attempt struct {
 	Question *Question `protobuf:"bytes,11,opt,name=question,proto3" json:"question,omitempty"`
 	Purpose  Purpose   `protobuf:"varint,12,opt,name=purpose,proto3,enum=twinstep.v1.Purpose" json:"purpose,omitempty"`
 	Finding  *Finding  `protobuf:"bytes,13,opt,name=finding,proto3" json:"finding,omitempty"`
+	// The answer is late, and the job goes on without it. It still counts if it comes.
+	Bypassed bool `protobuf:"varint,20,opt,name=bypassed,proto3" json:"bypassed,omitempty"`
 	// It left a question unanswered, and is asked no more.
 	Silent bool `protobuf:"varint,14,opt,name=silent,proto3" json:"silent,omitempty"`
 	// A stretch that the referee re-ran differs from its trace.
@@ -1196,6 +1198,13 @@ func (x *Attempt) GetFinding() *Finding {
 		return x.Finding
 	}
 	return nil
+}
+
+func (x *Attempt) GetBypassed() bool {
+	if x != nil {
+		return x.Bypassed
+	}
+	return false
 }
 
 func (x *Attempt) GetSilent() bool {
@@ -2063,7 +2072,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\aworkers\x18\x04 \x03(\tR\aworkers\x12\x14\n" +
 	"\x05audit\x18\x05 \x01(\tR\x05audit\x12\x1b\n" +
 	"\taudit_job\x18\x06 \x01(\tR\bauditJob\x12/\n" +
-	"\breplayed\x18\a \x01(\v2\x13.twinstep.v1.ResultR\breplayed\"\xde\x04\n" +
+	"\breplayed\x18\a \x01(\v2\x13.twinstep.v1.ResultR\breplayed\"\xfa\x04\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2079,7 +2088,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	" \x01(\rR\x06serial\x121\n" +
 	"\bquestion\x18\v \x01(\v2\x15.twinstep.v1.QuestionR\bquestion\x12.\n" +
 	"\apurpose\x18\f \x01(\x0e2\x14.twinstep.v1.PurposeR\apurpose\x12.\n" +
-	"\afinding\x18\r \x01(\v2\x14.twinstep.v1.FindingR\afinding\x12\x16\n" +
+	"\afinding\x18\r \x01(\v2\x14.twinstep.v1.FindingR\afinding\x12\x1a\n" +
+	"\bbypassed\x18\x14 \x01(\bR\bbypassed\x12\x16\n" +
 	"\x06silent\x18\x0e \x01(\bR\x06silent\x12!\n" +
 	"\fcheck_failed\x18\x0f \x01(\bR\vcheckFailed\x12\x18\n" +
 	"\averdict\x18\x10 \x01(\x04R\averdict\x12;\n" +

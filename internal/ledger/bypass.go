@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"slices"
+
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// bypass has a job go on as if an answer would never come, while the question
+// stays open. It costs the worker nothing, so the leader need not be sure, and it
+// is logged, so the next leader does not begin the wait again.
+//
+// A trusted replay is simply taken back. No other run may be: it could be the
+// honest half of its pair.
+func (t *tx) bypass(c *ledgerpb.Bypass) {
+	if h, ok := t.awaited(c.Attempt, c.Serial); ok {
+		h.Bypassed = true
+		t.reconsider(h.Job)
+	} else if h, ok := t.running(c.Attempt); ok && trusted(h.Attempt) {
+		t.takeBack(h, cancelled)
+	}
+}
+
+// unresponsive reports whether a job has stopped counting on a's answers.
+func unresponsive(a *pb.Attempt) bool { return a.Silent || a.Bypassed }
+
+// canDeliver reports whether a can be expected to hand over its output. It cannot
+// while it waits in a dispute for a side that does not answer.
+func (l *Ledger) canDeliver(job *pb.Job, a *pb.Attempt) bool {
+	if d := disputeOf(Held{a, job}); d != nil {
+		return !l.attempts[d.Left].Bypassed && !l.attempts[d.Right].Bypassed
+	}
+	return !unresponsive(a)
+}
+
+// HasOtherHolder reports whether the output that h is asked for could be had
+// from another attempt, with nothing run again.
+func (l *Ledger) HasOtherHolder(h Held) bool {
+	return h.Purpose == delivery && slices.ContainsFunc(l.agreement(h.Job), available)
+}
