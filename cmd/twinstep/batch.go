@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/batchfile"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -18,9 +20,7 @@ import (
 // waitPatience lets a night's wait outlast a reboot of the coordinators.
 const waitPatience = 30 * time.Minute
 
-func init() { register(forLab, submitCommand, statusCommand, waitCommand, cancelCommand) }
-
-func submitCommand(a *app) *cobra.Command {
+func submitCommand(a *cli.App) *cobra.Command {
 	var (
 		name     string
 		wait     bool
@@ -39,7 +39,7 @@ the program reads. "input_file" names a file instead, relative to the batch file
   {"name": "m00001", "program": "ocean", "steps": 200000, "input": "nx=16 ny=16 seed=7 wind=100"}`,
 		Example: `  twinstep submit night.jsonl --batch mon --deadline 8h
   twinstep submit check.jsonl --batch check --priority 1 --wait`,
-		Args: arguments("FILE"),
+		Args: cli.Arguments("FILE"),
 	}
 	flags := command.Flags()
 	flags.StringVar(&name, "batch", "", "the batch's `NAME` (required)")
@@ -49,44 +49,42 @@ the program reads. "input_file" names a file instead, relative to the batch file
 	flags.Float64Var(&options.TrustedShare, "trusted-share", 0, "also run this `SHARE` of the jobs, 0 to 1, on a trusted machine")
 	command.MarkFlagRequired("batch")
 
-	return a.listing(command, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
 		switch share := options.TrustedShare; {
 		case deadline < time.Millisecond && flags.Changed("deadline"):
-			return badInput(errors.New("--deadline must be at least 1ms"))
+			return cli.BadInput(errors.New("--deadline must be at least 1ms"))
 		case !(0 <= share && share <= 1):
-			return badInput(errors.New("--trusted-share must be from 0 to 1"))
+			return cli.BadInput(errors.New("--trusted-share must be from 0 to 1"))
 		}
 		options.DeadlineAfterMs = deadline.Milliseconds()
 		b, err := submitFile(ctx, c, args[0], name, &options)
 		if err != nil {
-			return withHint(err, client.ErrExists, "Choose another name for --batch, or see `twinstep status %s`.", name)
+			return cli.WithHint(err, client.ErrExists, "Choose another name for --batch, or see `twinstep status %s`.", name)
 		}
-		return a.submitted(ctx, command, c, b, wait)
+		return submitted(ctx, a, command, c, b, wait)
 	})
 }
 
-func (a *app) submitted(ctx context.Context, command *cobra.Command, c *client.Client, b *pb.Batch, wait bool) error {
+func submitted(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch, wait bool) error {
 	switch {
 	case wait:
-		note("Submitted %s as %s. The batch carries on if you stop waiting.", count(b.Jobs, "job"), b.Name)
-		return a.wait(ctx, command, c, b)
-	case a.json:
-		return batchView.print(a, these(b))
+		terminal.Note("Submitted %s as %s. The batch carries on if you stop waiting.", terminal.Count(b.Jobs, "job"), b.Name)
+		return await(ctx, a, command, c, b)
+	case a.Out.JSON:
+		return show.Batches.Print(a.Out, show.These(b))
 	}
-	a.line("Submitted %s as %s. Follow it with `twinstep wait %[2]s`.", count(b.Jobs, "job"), b.Name)
+	a.Out.Line("Submitted %s as %s. Follow it with `twinstep wait %[2]s`.", terminal.Count(b.Jobs, "job"), b.Name)
 	return nil
 }
 
 func submitFile(ctx context.Context, c *client.Client, path, name string, options *pb.BatchOptions) (*pb.Batch, error) {
-	file := os.Stdin
+	file, err := cli.OpenInput(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
 	if path == "-" {
 		path = "stdin"
-	} else {
-		var err error
-		if file, err = os.Open(path); err != nil {
-			return nil, badInput(err)
-		}
-		defer file.Close()
 	}
 	lines, err := batchfile.Read(file, path)
 	if err != nil {
@@ -103,30 +101,30 @@ func submitFile(ctx context.Context, c *client.Client, path, name string, option
 	return b, err
 }
 
-func statusCommand(a *app) *cobra.Command {
-	return a.listing(&cobra.Command{
+func statusCommand(a *cli.App) *cobra.Command {
+	return a.Listing(&cobra.Command{
 		Use:   "status [BATCH]",
 		Short: "Show how far each batch is, and what holds it up",
 		Example: `  twinstep status
   twinstep status mon --json | jq .accepted`,
-		Args: arguments("[BATCH]"),
+		Args: cli.Arguments("[BATCH]"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		waits, err := c.Waits(ctx)
 		if err != nil {
 			return err
 		}
 		if len(args) == 0 {
-			return explainedBatches(waits).print(a, c.Batches(ctx))
+			return show.ExplainedBatches(waits).Print(a.Out, c.Batches(ctx))
 		}
 		b, err := c.Batch(ctx, args[0])
 		if err != nil {
 			return err
 		}
-		return explainedBatches(waits).print(a, these(b))
+		return show.ExplainedBatches(waits).Print(a.Out, show.These(b))
 	})
 }
 
-func waitCommand(a *app) *cobra.Command {
+func waitCommand(a *cli.App) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "wait BATCH",
 		Short: "Wait until every job of a batch has its outcome",
@@ -134,53 +132,53 @@ func waitCommand(a *app) *cobra.Command {
 Once it has found the batch, it sits out an outage of half an hour, unless
 --patience says otherwise.`,
 		Example: `  twinstep wait mon && twinstep results mon --out outputs`,
-		Args:    arguments("BATCH"),
+		Args:    cli.Arguments("BATCH"),
 	}
-	return a.listing(command, func(ctx context.Context, c *client.Client, args []string) error {
+	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
 		b, err := c.Batch(ctx, args[0])
 		if err != nil {
 			return err
 		}
-		return a.wait(ctx, command, c, b)
+		return await(ctx, a, command, c, b)
 	})
 }
 
-func (a *app) wait(ctx context.Context, command *cobra.Command, c *client.Client, b *pb.Batch) (err error) {
+func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch) (err error) {
 	if !command.Flags().Changed("patience") {
 		c.Patience = waitPatience
 	}
-	var bar progress
+	var bar show.Progress
 	for b, err = range c.Watch(ctx, b.Name) {
 		if err == nil {
-			bar.show(b)
+			bar.Update(b)
 		}
 	}
-	eraseProgress()
+	terminal.EraseProgress()
 	if err != nil {
 		return err
 	}
-	if a.json {
-		err = batchView.print(a, these(b))
+	if a.Out.JSON {
+		err = show.Batches.Print(a.Out, show.These(b))
 	} else {
-		a.line("%s ended after %s: %s.", b.Name, between(b.SubmittedMs, b.EndedMs), tally(b))
+		a.Out.Line("%s ended after %s: %s.", b.Name, terminal.Between(b.SubmittedMs, b.EndedMs), show.Tally(b))
 	}
 	if err == nil && b.Alarms > 0 {
 		return alarmed(b.Alarms)
 	}
 	if err == nil && b.Accepted < b.Jobs {
-		return exit{fmt.Errorf("%d of %s not accepted", b.Jobs-b.Accepted, count(b.Jobs, "job")), exitNotAccepted,
-			fmt.Sprintf("`twinstep results %s` gives the reason for each, and `twinstep retry %[1]s` runs them again.", b.Name)}
+		return cli.Exit(fmt.Errorf("%d of %s not accepted", b.Jobs-b.Accepted, terminal.Count(b.Jobs, "job")), cli.ExitNotAccepted,
+			fmt.Sprintf("`twinstep results %s` gives the reason for each, and `twinstep retry %[1]s` runs them again.", b.Name))
 	}
 	return err
 }
 
-func cancelCommand(a *app) *cobra.Command {
-	return a.listing(&cobra.Command{
+func cancelCommand(a *cli.App) *cobra.Command {
+	return a.Listing(&cobra.Command{
 		Use:     "cancel BATCH",
 		Short:   "End a batch's remaining jobs as unresolved",
 		Long:    "Ends the jobs that have no outcome yet as unresolved, for good. Results so far are kept.",
 		Example: `  twinstep cancel mon`,
-		Args:    arguments("BATCH"),
+		Args:    cli.Arguments("BATCH"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		b, err := c.Cancel(ctx, args[0])
 		if err == nil && client.Ended(b) < b.Jobs {
@@ -189,84 +187,41 @@ func cancelCommand(a *app) *cobra.Command {
 		switch {
 		case err != nil:
 			return err
-		case a.json:
-			return batchView.print(a, these(b))
+		case a.Out.JSON:
+			return show.Batches.Print(a.Out, show.These(b))
 		}
-		a.line("%s has ended: %s.", b.Name, tally(b))
+		a.Out.Line("%s has ended: %s.", b.Name, show.Tally(b))
 		return nil
 	})
 }
 
-func tally(b *pb.Batch) string {
-	text := fmt.Sprintf("%d accepted", b.Accepted)
-	if b.Audit {
-		text = fmt.Sprintf("%d replayed, %s", b.Accepted, count(b.Alarms, "alarm"))
+func retryCommand(a *cli.App) *cobra.Command {
+	var (
+		name string
+		wait bool
+	)
+	command := &cobra.Command{
+		Use:   "retry BATCH",
+		Short: "Resubmit the jobs that were not accepted, as a new batch",
+		Long: `Makes a new batch of the jobs of an ended one that are both-wrong or unresolved. They
+keep their names, inputs and version of the program. The batch keeps its priority and
+trusted share, and has no deadline. Repeating the command changes nothing.`,
+		Example: `  twinstep retry mon --wait
+  twinstep results mon-retry --out outputs    # beside those of mon`,
+		Args: cli.Arguments("BATCH"),
 	}
-	if b.BothWrong > 0 {
-		text += fmt.Sprintf(", %d both-wrong", b.BothWrong)
-	}
-	if b.Unresolved > 0 {
-		text += fmt.Sprintf(", %d unresolved", b.Unresolved)
-	}
-	if b.Stopped != "" {
-		text += " (" + b.Stopped + ")"
-	}
-	return text
-}
+	command.Flags().StringVar(&name, "batch", "", "the new batch's `NAME` (default BATCH-retry)")
+	command.Flags().BoolVar(&wait, "wait", false, "then wait for every job's outcome; exit 3 unless all are accepted")
 
-func batchState(b *pb.Batch) string {
-	switch {
-	case b.Alarms > 0:
-		return "alarm"
-	case b.DroppedMs != 0:
-		return "dropped"
-	case b.Accepted == b.Jobs:
-		return "done"
-	case b.Stopped != "":
-		return "stopped"
-	case client.Ended(b) == b.Jobs:
-		return "incomplete"
-	case b.Started == 0:
-		return "queued"
-	}
-	return "running"
-}
-
-var batchView = explainedBatches(nil)
-
-// explainedBatches also says what each batch waits for.
-func explainedBatches(waits map[string]string) view[*pb.Batch] {
-	return view[*pb.Batch]{
-		none:    "There are no batches yet. `twinstep submit --help` shows how to make one.",
-		headers: []string{"BATCH", "STATE", "ENDED", "JOBS", "ACCEPTED", "BOTH-WRONG", "UNRESOLVED", "DISPUTES", "TIME", "REASON"},
-		cells: func(b *pb.Batch) []any {
-			until := b.EndedMs
-			if until == 0 {
-				until = time.Now().UnixMilli()
-			}
-			return []any{b.Name, coloured(batchState(b)), cell{text: fmt.Sprintf("%d%%", percent(b)), right: true},
-				b.Jobs, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, between(b.SubmittedMs, until), cmp.Or(b.Stopped, waits[b.Name])}
-		},
-		json: func(b *pb.Batch) any {
-			return struct {
-				Batch        string `json:"batch"`
-				State        string `json:"state"`
-				Jobs         uint32 `json:"jobs"`
-				Started      uint32 `json:"started"`
-				Accepted     uint32 `json:"accepted"`
-				BothWrong    uint32 `json:"both_wrong"`
-				Unresolved   uint32 `json:"unresolved"`
-				OpenDisputes uint32 `json:"open_disputes"`
-				Alarms       uint32 `json:"alarms"`
-				Audit        bool   `json:"audit,omitempty"`
-				Priority     int32  `json:"priority"`
-				SubmittedMs  int64  `json:"submitted_ms"`
-				EndedMs      int64  `json:"ended_ms,omitempty"`
-				DroppedMs    int64  `json:"dropped_ms,omitempty"`
-				Reason       string `json:"reason,omitempty"`
-				Waiting      string `json:"waiting,omitempty"`
-			}{b.Name, batchState(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.Alarms, b.Audit,
-				b.GetOptions().GetPriority(), b.SubmittedMs, b.EndedMs, b.DroppedMs, b.Stopped, waits[b.Name]}
-		},
-	}
+	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
+		b, err := c.Retry(ctx, args[0], cmp.Or(name, args[0]+"-retry"))
+		switch {
+		case err != nil:
+			return cli.WithHint(err, client.ErrExists, "Choose another name with --batch.")
+		case b == nil:
+			terminal.Note("Every job of %s was accepted, so there is nothing to retry.", args[0])
+			return nil
+		}
+		return submitted(ctx, a, command, c, b, wait)
+	})
 }

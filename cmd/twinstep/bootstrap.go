@@ -9,15 +9,15 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/blob/s3"
 	"github.com/twinstep/twinstep/internal/coordinator"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/host"
 )
 
-func init() { register(forOperator, initCommand, coordinatorCommand) }
-
-func initCommand(a *app) *cobra.Command {
+func initCommand(a *cli.App) *cobra.Command {
 	var (
 		nodes  []string
 		bucket s3.Config
@@ -30,7 +30,7 @@ DIR. All of them are secret. A cluster has 1, 3 or 5 nodes, and each may use its
 port and the nine after it.`,
 		Example: `  twinstep init config --nodes localhost:7400
   twinstep init config --nodes a.lab.example:7400,b.lab.example:7400,c.lab.example:7400`,
-		Args: arguments("DIR"),
+		Args: cli.Arguments("DIR"),
 		RunE: func(_ *cobra.Command, args []string) error {
 			dir := args[0]
 			useBucket := func(c *config.Config) {
@@ -39,18 +39,18 @@ port and the nine after it.`,
 				}
 			}
 			if err := config.Init(dir, nodes, useBucket); errors.Is(err, config.ErrBad) || errors.Is(err, fs.ErrExist) {
-				return badInput(err)
+				return cli.BadInput(err)
 			} else if err != nil {
 				return err
 			}
-			a.line("Wrote the configuration of %s in %s. Start each on its machine:", count(len(nodes), "node"), dir)
+			a.Out.Line("Wrote the configuration of %s in %s. Start each on its machine:", terminal.Count(len(nodes), "node"), dir)
 			for i, address := range nodes {
-				config := filepath.Join(dir, fmt.Sprintf("node-%d.conf", i+1))
-				a.line("  twinstep coordinator --config %s --data node-%d    # on %s", config, i+1, address)
+				path := filepath.Join(dir, fmt.Sprintf("node-%d.conf", i+1))
+				a.Out.Line("  twinstep coordinator --config %s --data node-%d    # on %s", path, i+1, address)
 			}
-			a.line("Then:")
-			a.line("  export %s=$(cat %s)", tokenVariable, filepath.Join(dir, "admin.token"))
-			a.line("  twinstep cluster status")
+			a.Out.Line("Then:")
+			a.Out.Line("  export %s=$(cat %s)", cli.TokenVariable, filepath.Join(dir, "admin.token"))
+			a.Out.Line("  twinstep cluster status")
 			return nil
 		},
 	}
@@ -61,12 +61,12 @@ port and the nine after it.`,
 	return command
 }
 
-func coordinatorCommand(*app) *cobra.Command {
+func coordinatorCommand() *cobra.Command {
 	var (
 		configFile, dataDir string
 		lost                []int
 		programs            host.Config
-		logs                logging
+		logs                cli.Logging
 	)
 	command := &cobra.Command{
 		Use:   "coordinator --config FILE --data DIR",
@@ -80,25 +80,25 @@ it waits for. If those disks are gone for good, --lost lets it go on without the
 whatever only they held is lost. Read docs/recovery.md first, and never put --lost in
 a service file.`,
 		Example: `  twinstep coordinator --config config/node-1.conf --data /var/lib/twinstep`,
-		Args:    arguments(),
+		Args:    cli.Arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cfg, err := config.Load(configFile)
 			if err != nil {
-				return exit{err, exitBadInput, "`twinstep init` writes each node's configuration."}
+				return cli.Exit(err, cli.ExitBadInput, "`twinstep init` writes each node's configuration.")
 			}
 			for _, node := range lost {
 				if node < 1 || node > len(cfg.Nodes) {
-					return badInput(fmt.Errorf("--lost: there is no node %d in a cluster of %d", node, len(cfg.Nodes)))
+					return cli.BadInput(fmt.Errorf("--lost: there is no node %d in a cluster of %d", node, len(cfg.Nodes)))
 				}
 			}
 			if err := programs.Check(); err != nil {
-				return badInput(err)
+				return cli.BadInput(err)
 			}
 			cfg.Lost, cfg.Programs = lost, programs
-			ctx, stop := interruptible(cmd.Context())
+			ctx, stop := cli.Interruptible(cmd.Context())
 			defer stop()
 			context.AfterFunc(ctx, stop) // so that a second signal kills at once
-			if err := coordinator.Run(ctx, cfg, dataDir, logs.logger()); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+			if err := coordinator.Run(ctx, cfg, dataDir, logs.Logger()); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
 				return err
 			}
 			return nil
@@ -109,7 +109,7 @@ a service file.`,
 	command.Flags().IntSliceVar(&lost, "lost", nil, "for this start, give up on the data of `NODE,...`")
 	command.MarkFlagRequired("config")
 	command.MarkFlagRequired("data")
-	addNativeFlags(command, &programs)
-	logs.addFlags(command)
+	cli.AddNativeFlags(command, &programs)
+	logs.AddFlags(command)
 	return command
 }

@@ -12,12 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/web"
 )
 
-func init() { register(forLab, dashboardCommand) }
-
-func dashboardCommand(a *app) *cobra.Command {
+func dashboardCommand(a *cli.App) *cobra.Command {
 	var (
 		port uint16
 		open bool
@@ -32,12 +32,12 @@ The token stays in this process. The link can only read, works only from this
 machine, and dies with the command.`,
 		Example: `  twinstep dashboard
   ssh -t -L 7480:localhost:7480 login-node twinstep dashboard --port 7480`,
-		Args: arguments(),
+		Args: cli.Arguments(),
 	}
 	command.Flags().Uint16Var(&port, "port", 0, "listen on this `PORT` of 127.0.0.1 (default: any free one)")
 	command.Flags().BoolVar(&open, "open", true, "open a browser, when run from a terminal on a desktop")
 
-	return a.remote(command, func(ctx context.Context, c *client.Client, _ []string) error {
+	return a.Remote(command, func(ctx context.Context, c *client.Client, _ []string) error {
 		// A refused token is better told here. An outage is what the page is for.
 		if nodes := c.Nodes(ctx); !slices.ContainsFunc(nodes, func(n client.Node) bool { return !errors.Is(n.Err, client.ErrDenied) }) {
 			return nodes[0].Err
@@ -47,11 +47,11 @@ machine, and dies with the command.`,
 		if err != nil {
 			return err
 		}
-		ctx, stop := interruptible(ctx)
+		ctx, stop := cli.Interruptible(ctx)
 		defer stop()
 		fmt.Println(dashboard.Link())
-		note("The dashboard is up at that link. Press Ctrl-C to stop it.")
-		if browser := desktopBrowser(); open && browser != nil && isTerminal(os.Stdout) {
+		terminal.Note("The dashboard is up at that link. Press Ctrl-C to stop it.")
+		if browser := desktopBrowser(); open && browser != nil && terminal.IsTerminal(os.Stdout) {
 			go exec.Command(browser[0], append(browser[1:], dashboard.OneTimeLink())...).Run() // if it fails, there is the link
 		}
 		return dashboard.Serve(ctx)

@@ -6,12 +6,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 )
 
-func init() { register(forOperator, dropCommand) }
-
-func dropCommand(a *app) *cobra.Command {
-	return a.listing(&cobra.Command{
+func dropCommand(a *cli.App) *cobra.Command {
+	return a.Listing(&cobra.Command{
 		Use:   "drop BATCH",
 		Short: "Delete an old batch's outputs, and keep its record",
 		Long: `Deletes, for good, the outputs of a batch that has ended, and the large inputs that no
@@ -21,16 +22,16 @@ results prints the same lines as before.
 The space comes back in the background. What was stored in the last two hours stays
 on disk until it is that old.`,
 		Example: `  twinstep results mon --out /archive/mon && twinstep drop mon`,
-		Args:    arguments("BATCH"),
+		Args:    cli.Arguments("BATCH"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		b, err := c.DropOutputs(ctx, args[0])
 		switch {
 		case err != nil:
 			return err
-		case a.json:
-			return batchView.print(a, these(b))
+		case a.Out.JSON:
+			return show.Batches.Print(a.Out, show.These(b))
 		}
-		a.line("Dropped %s of %s. Its outcomes, digests, verdicts and evidence remain.", count(b.Accepted, "output"), b.Name)
+		a.Out.Line("Dropped %s of %s. Its outcomes, digests, verdicts and evidence remain.", terminal.Count(b.Accepted, "output"), b.Name)
 		return nil
 	})
 }

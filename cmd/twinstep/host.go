@@ -5,6 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/drill/cheat"
 	"github.com/twinstep/twinstep/internal/host"
 	"github.com/twinstep/twinstep/internal/trace"
@@ -13,38 +15,31 @@ import (
 
 const nativeHint = "Native code has no sandbox. If you trust it, pass --allow-native on a machine of that kind."
 
-func init() { register(forAnyone, childCommand) }
-
 // childCommand is the child process in which a lab's program runs.
-func childCommand(*app) *cobra.Command {
+func childCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:    host.ChildCommand + " [MISBEHAVIOUR]",
 		Short:  "Run programs for the twinstep that started this one",
 		Hidden: true,
-		Args:   arguments("[MISBEHAVIOUR]"),
+		Args:   cli.Arguments("[MISBEHAVIOUR]"),
 		RunE: func(_ *cobra.Command, args []string) error {
 			if len(args) == 0 {
 				return host.Serve(func(p program.Program, _ io.Writer) trace.Prover { return trace.Honest(p) })
 			}
 			plan, err := cheat.Parse(args[0])
 			if err != nil {
-				return badInput(err)
+				return cli.BadInput(err)
 			}
 			return host.Serve(func(p program.Program, say io.Writer) trace.Prover {
-				return plan.Prover(p, func(m cheat.Misdeed) { writeJSON(say, m) }, cheat.Sleep)
+				return plan.Prover(p, func(m cheat.Misdeed) { terminal.WriteJSON(say, m) }, cheat.Sleep)
 			})
 		},
 	}
 }
 
-func addNativeFlags(command *cobra.Command, config *host.Config) {
-	command.Flags().BoolVar(&config.Native, "allow-native", false, "run programs that are shared libraries, which have no sandbox")
-	command.Flags().StringVar(&config.Variant, "native-variant", "", "prefer the builds that were added as FILE@`VARIANT`")
-}
-
 func newHost(config host.Config) (*host.Host, error) {
 	if err := config.Check(); err != nil {
-		return nil, badInput(err)
+		return nil, cli.BadInput(err)
 	}
 	return host.New(config, trace.Honest), nil
 }

@@ -6,87 +6,28 @@
 // status is 0 when done, 1 on failure, 2 for bad usage or input, and 3 when a
 // batch that was waited for ended with a job not accepted.
 //
-// Each file holds a group of commands. To add one, write a function that returns
-// it, and pass that to register.
+// Each file here holds a few commands: their help, their flags, and the calls that
+// they make. Under internal/, package cli has what they share, show and terminal
+// what they print, and drills the commands that bring a cluster of their own.
 package main
 
 import (
-	"bufio"
-	"cmp"
-	"context"
-	"errors"
-	"fmt"
 	"os"
-	"os/signal"
-	"slices"
-	"strings"
-	"syscall"
+	"runtime"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
-	"github.com/twinstep/twinstep/client"
-	"github.com/twinstep/twinstep/internal/batchfile"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/drills"
 )
-
-const (
-	exitFailed      = 1
-	exitBadInput    = 2
-	exitNotAccepted = 3
-)
-
-// The headings of the help page.
-const (
-	forLab      = "For a lab:"
-	forOwner    = "For a machine's owner:"
-	forOperator = "For the operator:"
-	forAnyone   = "For anyone:"
-)
-
-// helpOrder is the order in which people come to need the commands.
-var helpOrder = []string{
-	"sweep", "submit", "status", "wait", "results", "dashboard", "cancel", "retry", "job", "verdicts", "evidence", "program", "run",
-	"init", "coordinator", "cluster", "token", "owner", "owners", "workers", "machine", "audit", "alarms", "drop", "backup", "restore",
-}
-
-var commands = map[string][]func(*app) *cobra.Command{}
-
-// register lists commands under a heading of the help page.
-func register(heading string, more ...func(*app) *cobra.Command) {
-	commands[heading] = append(commands[heading], more...)
-}
-
-// An app is what the commands of one invocation share.
-type app struct {
-	out *bufio.Writer // standard output, flushed on exit
-
-	// Set by the flags of remote and listing.
-	access access
-	json   bool
-}
 
 func main() {
-	a := &app{out: bufio.NewWriterSize(os.Stdout, 64<<10)}
-	root := a.root()
-	running := false
-	noteRunning(root, &running)
-	command, err := root.ExecuteC()
-	if flushErr := a.out.Flush(); err == nil {
-		err = flushErr
-	}
-	switch {
-	case err == nil:
-		return
-	case !running:
-		fmt.Fprintf(os.Stderr, "twinstep: %s\nSee `%s --help`.\n", printableLines(err.Error()), command.CommandPath())
-		os.Exit(exitBadInput)
-	case errors.Is(err, context.Canceled):
-		err = errors.New("interrupted")
-	}
-	os.Exit(report(err))
+	a := cli.NewApp()
+	os.Exit(a.Run(rootCommand(a)))
 }
 
-func (a *app) root() *cobra.Command {
-	cobra.EnableCommandSorting = false
+func rootCommand(a *cli.App) *cobra.Command {
 	root := &cobra.Command{
 		Use:   "twinstep",
 		Short: "Run batch jobs on machines that nobody trusts, and accept only correct results",
@@ -96,123 +37,48 @@ machine at fault, with evidence that anyone can check.`,
 		Example: `  twinstep demo                                     # see it all happen, on this machine
   twinstep submit night.jsonl --batch mon --wait
   twinstep results mon --out outputs`,
-		Version:       version(),
-		SilenceErrors: true,
-		SilenceUsage:  true,
+		Version: version(),
 	}
-	var all []*cobra.Command
-	for _, heading := range []string{forLab, forOwner, forOperator, forAnyone} {
-		root.AddGroup(&cobra.Group{ID: heading, Title: heading})
-		for _, build := range commands[heading] {
-			command := build(a)
-			command.GroupID = heading
-			all = append(all, command)
+	heading := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, command := range commands {
+			command.GroupID = title
 		}
+		root.AddCommand(commands...)
 	}
-	// As unsigned, the -1 of a command that is not listed puts it last.
-	place := func(c *cobra.Command) uint { return uint(slices.Index(helpOrder, c.Name())) }
-	slices.SortStableFunc(all, func(a, b *cobra.Command) int { return cmp.Compare(place(a), place(b)) })
-	root.AddCommand(all...)
-	if len(os.Args) > 1 && strings.HasPrefix(os.Args[1], cobra.ShellCompRequestCmd) {
-		a.addCompletions(root)
-	}
+
+	// The help lists commands in the order in which people come to need them.
+	cobra.EnableCommandSorting = false
+	heading("For a lab:",
+		sweepCommand(a), submitCommand(a), statusCommand(a), waitCommand(a), resultsCommand(a), dashboardCommand(a),
+		cancelCommand(a), retryCommand(a), jobCommand(a), verdictsCommand(a), evidenceCommand(a), programCommand(a), runCommand(a))
+	heading("For a machine's owner:", workerCommand(a))
+	heading("For the operator:",
+		initCommand(a), coordinatorCommand(), clusterCommand(a), tokenCommand(a), ownerCommand(a), ownersCommand(a),
+		workersCommand(a), machineCommand(a), auditCommand(a), alarmsCommand(a), dropCommand(a),
+		backupCommand(a), restoreCommand(a), drills.Drill(a), profileCommand(a))
+	const forAnyone = "For anyone:"
+	heading(forAnyone, drills.Demo(), childCommand(), verifyCommand(a), versionCommand(a))
 	root.SetHelpCommandGroupID(forAnyone)
 	root.SetCompletionCommandGroupID(forAnyone)
 	return root
 }
 
-// noteRunning sets running once a command's own code starts. Any error before
-// that is about usage.
-func noteRunning(command *cobra.Command, running *bool) {
-	if run := command.RunE; run != nil {
-		command.RunE = func(cmd *cobra.Command, args []string) error {
-			*running = true
-			return run(cmd, args)
-		}
-	}
-	for _, child := range command.Commands() {
-		noteRunning(child, running)
+func versionCommand(a *cli.App) *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version of this binary",
+		Args:  cli.Arguments(),
+		Run: func(*cobra.Command, []string) {
+			a.Out.Line("twinstep %s (%s, %s/%s)", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		},
 	}
 }
 
-// parent returns a command that only holds others.
-func parent(use, short string, children ...*cobra.Command) *cobra.Command {
-	command := &cobra.Command{
-		Use:   use,
-		Short: short,
-		// Left to itself, cobra answers a mistyped subcommand with help and status 0.
-		Args: noSubcommand, SuggestionsMinimumDistance: 2,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+// version is the tag or the commit that the go command stamped on the binary.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
 	}
-	command.AddCommand(children...)
-	return command
-}
-
-func noSubcommand(command *cobra.Command, args []string) error {
-	err := cobra.NoArgs(command, args)
-	if err == nil {
-		return nil
-	}
-	if list, _, missing := command.Root().Find([]string{command.Name() + "s"}); args[0] == "list" && missing == nil {
-		return fmt.Errorf("%w; did you mean `%s`?", err, list.CommandPath())
-	}
-	if near := command.SuggestionsFor(args[0]); len(near) > 0 {
-		return fmt.Errorf("%w; did you mean %q?", err, near[0])
-	}
-	return err
-}
-
-// An exit is an error with its own exit status, or a hint on what to try next.
-type exit struct {
-	error
-	status int
-	hint   string
-}
-
-func (e exit) Unwrap() error { return e.error }
-
-func badInput(err error) error { return exit{error: err, status: exitBadInput} }
-
-// withHint adds the next thing to try to err, if it is of that kind.
-func withHint(err, kind error, format string, args ...any) error {
-	if !errors.Is(err, kind) {
-		return err
-	}
-	return exit{err, explain(err).status, fmt.Sprintf(format, args...)}
-}
-
-func explain(err error) exit {
-	if e, ok := errors.AsType[exit](err); ok {
-		return exit{err, e.status, e.hint}
-	}
-	if _, ok := errors.AsType[*batchfile.Error](err); ok {
-		return exit{err, exitBadInput, "Nothing was submitted."}
-	}
-	switch {
-	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrExists):
-		return exit{err, exitBadInput, ""}
-	case errors.Is(err, client.ErrNotFound):
-		return exit{err, exitFailed, "`twinstep status` lists the batches."}
-	case errors.Is(err, client.ErrDenied):
-		return exit{err, exitFailed, "Ask the operator for a token that allows this. A join token only runs `twinstep worker`."}
-	case errors.Is(err, client.ErrUnavailable):
-		return exit{err, exitFailed, "`twinstep cluster status` shows which nodes are up. It is safe to repeat this command."}
-	}
-	return exit{err, exitFailed, ""}
-}
-
-// report prints err, and returns the exit status that it calls for.
-func report(err error) int {
-	e := explain(err)
-	fmt.Fprintln(os.Stderr, paint(os.Stderr, red, "twinstep:"), printable(err.Error()))
-	if e.hint != "" {
-		fmt.Fprintln(os.Stderr, printable(e.hint))
-	}
-	return e.status
-}
-
-// interruptible is for a command that must tidy up when it is told to stop.
-// Others simply die of the signal.
-func interruptible(ctx context.Context) (context.Context, context.CancelFunc) {
-	return signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+	return "(devel)"
 }

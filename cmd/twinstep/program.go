@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"os"
@@ -12,19 +11,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/internal/bundle"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func init() { register(forLab, programCommand) }
-
-func programCommand(a *app) *cobra.Command {
-	return parent("program", "Add, list and check your own models", programAddCommand(a), programListCommand(a), programCheckCommand(a))
+func programCommand(a *cli.App) *cobra.Command {
+	return cli.Parent("program", "Add, list and check your own models", programAddCommand(a), programListCommand(a), programCheckCommand(a))
 }
 
-func programAddCommand(a *app) *cobra.Command {
+func programAddCommand(a *cli.App) *cobra.Command {
 	var limits programLimits
-	command := a.listing(&cobra.Command{
+	command := a.Listing(&cobra.Command{
 		Use:   "add NAME FILE...",
 		Short: "Store a program, for jobs to name",
 		Long: `Stores the builds of a program that is written to twinstep.h: a WebAssembly module,
@@ -45,42 +43,21 @@ when it is submitted, to the version added last; one that says NAME@DIGEST choos
 		if err != nil {
 			return err
 		}
-		return programView.print(a, these(added))
+		return show.Programs.Print(a.Out, show.These(added))
 	})
 	limits.addFlags(command)
 	return command
 }
 
-func programListCommand(a *app) *cobra.Command {
-	return a.listing(&cobra.Command{
+func programListCommand(a *cli.App) *cobra.Command {
+	return a.Listing(&cobra.Command{
 		Use:     "list",
 		Short:   "List the programs, the latest version of each first",
 		Example: `  twinstep program list`,
-		Args:    arguments(),
+		Args:    cli.Arguments(),
 	}, func(ctx context.Context, c *client.Client, _ []string) error {
-		return programView.print(a, c.Programs(ctx))
+		return show.Programs.Print(a.Out, c.Programs(ctx))
 	})
-}
-
-var programView = view[*pb.Program]{
-	headers: []string{"NAME", "DIGEST", "BUILDS", "MEMORY", "STEP", "ADDED"},
-	cells: func(p *pb.Program) []any {
-		digest, b := hex.EncodeToString(p.Digest[:min(6, len(p.Digest))]), p.Bundle
-		if b == nil {
-			return []any{p.Name, digest, "built in", "", "", ""}
-		}
-		return []any{p.Name, digest, strings.Join(b.Platforms, " "), fmt.Sprint(b.MemoryBytes>>20, " MiB"), between(0, b.StepMs), clock(p.AddedMs)}
-	},
-	json: func(p *pb.Program) any {
-		return struct {
-			Name        string   `json:"name"`
-			Digest      string   `json:"digest"`
-			Builds      []string `json:"builds,omitempty"`
-			MemoryBytes uint64   `json:"memory_bytes,omitempty"`
-			StepMs      int64    `json:"step_ms,omitempty"`
-			AddedMs     int64    `json:"added_ms,omitempty"`
-		}{p.Name, hex.EncodeToString(p.Digest), p.Bundle.GetPlatforms(), p.Bundle.GetMemoryBytes(), p.Bundle.GetStepMs(), p.AddedMs}
-	},
 }
 
 // programLimits are the flags that go with a program's files.
@@ -105,19 +82,19 @@ func (l *programLimits) bundle(files []string) (*bundle.Bundle, error) {
 			code, err = os.ReadFile(file)
 		}
 		if err != nil {
-			return nil, badInput(err)
+			return nil, cli.BadInput(err)
 		}
 		platform, err := bundle.PlatformOf(code, variant)
 		if err == nil && b.Builds[platform] != nil {
 			err = fmt.Errorf("it is the second build for %s; give one of them as FILE@VARIANT", platform)
 		}
 		if err != nil {
-			return nil, badInput(fmt.Errorf("%s: %w", file, err))
+			return nil, cli.BadInput(fmt.Errorf("%s: %w", file, err))
 		}
 		b.Builds[platform] = code
 	}
 	if err := b.Check(); err != nil {
-		return nil, badInput(err)
+		return nil, cli.BadInput(err)
 	}
 	return b, nil
 }

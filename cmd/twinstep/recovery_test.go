@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/internal/drill/local"
 	"github.com/twinstep/twinstep/internal/drill/promise"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -60,7 +61,7 @@ func (s *site) hire(name, misbehave string) *local.Process {
 func (s *site) twinstep(args ...string) string {
 	s.t.Helper()
 	cmd := exec.CommandContext(s.t.Context(), "twinstep", args...)
-	cmd.Dir, cmd.Env = s.dir, append(os.Environ(), tokenVariable+"="+s.Token)
+	cmd.Dir, cmd.Env = s.dir, append(os.Environ(), cli.TokenVariable+"="+s.Token)
 	output, err := cmd.CombinedOutput()
 	if err != nil {
 		s.t.Fatalf("twinstep %v: %v\n%s", args, err, output)

@@ -15,14 +15,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/catalog"
 	"github.com/twinstep/twinstep/internal/host"
 	"github.com/twinstep/twinstep/internal/trace"
 	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
-
-func init() { register(forLab, runCommand) }
 
 // A trial is a job that is given by flags, and run on this machine.
 type trial struct {
@@ -37,7 +37,7 @@ func (t *trial) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&t.inputFile, "input-file", "", "read the job's input from `FILE`")
 	command.MarkFlagsMutuallyExclusive("input", "input-file")
 	t.limits.addFlags(command)
-	addNativeFlags(command, &t.programs)
+	cli.AddNativeFlags(command, &t.programs)
 }
 
 func (t *trial) readInput() ([]byte, error) {
@@ -46,7 +46,7 @@ func (t *trial) readInput() ([]byte, error) {
 	}
 	input, err := os.ReadFile(t.inputFile)
 	if err != nil {
-		return nil, badInput(err)
+		return nil, cli.BadInput(err)
 	}
 	return input, nil
 }
@@ -67,11 +67,11 @@ func (t *trial) builds(ctx context.Context, h *host.Host, files []string) (map[s
 		return nil, err
 	}
 	if len(builds) == 0 {
-		return nil, exit{fmt.Errorf("%w: it needs %s", host.ErrNoBuild, strings.Join(b.Platforms(), " or ")), exitBadInput, nativeHint}
+		return nil, cli.Exit(fmt.Errorf("%w: it needs %s", host.ErrNoBuild, strings.Join(b.Platforms(), " or ")), cli.ExitBadInput, nativeHint)
 	}
 	for _, platform := range b.Platforms() {
 		if builds[platform] == nil {
-			note("Leaving out the build for %s, which is not allowed here.", platform)
+			terminal.Note("Leaving out the build for %s, which is not allowed here.", platform)
 		}
 	}
 	return builds, nil
@@ -79,12 +79,12 @@ func (t *trial) builds(ctx context.Context, h *host.Host, files []string) (map[s
 
 func refusedIsBadInput(err error) error {
 	if errors.Is(err, program.ErrRefused) {
-		return badInput(err)
+		return cli.BadInput(err)
 	}
 	return err
 }
 
-func programCheckCommand(a *app) *cobra.Command {
+func programCheckCommand(a *cli.App) *cobra.Command {
 	var t trial
 	command := &cobra.Command{
 		Use:   "check FILE... --input TEXT",
@@ -100,7 +100,7 @@ differs. It needs no cluster.`,
 	command.Flags().Uint64Var(&t.steps, "steps", 1000, "take this many steps")
 	command.RunE = func(cmd *cobra.Command, files []string) error {
 		if t.steps < 2 || t.steps > host.MaxCheckedSteps {
-			return badInput(fmt.Errorf("--steps must be from 2 to %d", host.MaxCheckedSteps))
+			return cli.BadInput(fmt.Errorf("--steps must be from 2 to %d", host.MaxCheckedSteps))
 		}
 		input, inputErr := t.readInput()
 		h, err := newHost(t.programs)
@@ -114,18 +114,18 @@ differs. It needs no cluster.`,
 		}
 		err = host.Check(cmd.Context(), builds, input, t.steps)
 		if flaw, ok := errors.AsType[*host.Flaw](err); ok {
-			return exit{err, exitFailed, flaw.Cause}
+			return cli.Exit(err, cli.ExitFailed, flaw.Cause)
 		} else if err != nil {
 			return refusedIsBadInput(err)
 		}
-		a.line("Every state was the same, over %s: run twice, restored, and with its own sums. Builds: %s.",
-			count(t.steps, "step"), strings.Join(slices.Sorted(maps.Keys(builds)), ", "))
+		a.Out.Line("Every state was the same, over %s: run twice, restored, and with its own sums. Builds: %s.",
+			terminal.Count(t.steps, "step"), strings.Join(slices.Sorted(maps.Keys(builds)), ", "))
 		return nil
 	}
 	return command
 }
 
-func runCommand(a *app) *cobra.Command {
+func runCommand(a *cli.App) *cobra.Command {
 	var (
 		t         trial
 		file, out string
@@ -150,26 +150,26 @@ With --program it runs a job of your own, and needs no cluster.`,
 		case file != "" && !changed("steps"):
 			return errors.New("--program needs --steps")
 		case file != "":
-			return arguments()(cmd, args)
+			return cli.Arguments()(cmd, args)
 		case slices.ContainsFunc([]string{"input", "input-file", "memory-mib", "step-limit"}, changed):
 			return errors.New("a job of a batch has its own input and limits; these flags go with --program")
 		}
-		return arguments("BATCH", "JOB")(cmd, args)
+		return cli.Arguments("BATCH", "JOB")(cmd, args)
 	}
-	a.listing(command, func(ctx context.Context, c *client.Client, args []string) error {
-		return a.replay(ctx, c, args[0], args[1], &t, command.Flags().Changed("steps"), out)
+	a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
+		return replay(ctx, a, c, args[0], args[1], &t, command.Flags().Changed("steps"), out)
 	})
 	fromCluster := command.RunE
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		if file == "" {
 			return fromCluster(cmd, args)
 		}
-		return a.runOwn(cmd.Context(), file, &t, out)
+		return runOwn(cmd.Context(), a, file, &t, out)
 	}
 	return command
 }
 
-func (a *app) runOwn(ctx context.Context, file string, t *trial, out string) error {
+func runOwn(ctx context.Context, a *cli.App, file string, t *trial, out string) error {
 	input, inputErr := t.readInput()
 	h, err := newHost(t.programs)
 	if err = cmp.Or(inputErr, err); err != nil {
@@ -183,12 +183,12 @@ func (a *app) runOwn(ctx context.Context, file string, t *trial, out string) err
 	runner := slices.Collect(maps.Values(builds))[0]
 	job, err := host.NewJob(ctx, runner, input, t.steps)
 	if err == nil {
-		_, err = a.walk(ctx, runner, job, out)
+		_, err = walk(ctx, a, runner, job, out)
 	}
 	return refusedIsBadInput(err)
 }
 
-func (a *app) replay(ctx context.Context, c *client.Client, batch, name string, t *trial, stopEarly bool, out string) error {
+func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name string, t *trial, stopEarly bool, out string) error {
 	h, err := newHost(t.programs)
 	if err != nil {
 		return err
@@ -200,32 +200,32 @@ func (a *app) replay(ctx context.Context, c *client.Client, batch, name string, 
 	}
 	spec, accepted := found.Job.Spec, found.Job.Result.GetOutput()
 	if stopEarly && t.steps > spec.Steps {
-		return badInput(fmt.Errorf("--steps: the job has only %s", count(spec.Steps, "step")))
+		return cli.BadInput(fmt.Errorf("--steps: the job has only %s", terminal.Count(spec.Steps, "step")))
 	} else if stopEarly && t.steps < spec.Steps {
 		spec.Steps, accepted = t.steps, nil
 	}
 	runner, err := h.Open(spec, func(of *pb.Content) ([]byte, error) { return c.Fetch(ctx, of) })
 	if err != nil {
-		return withHint(err, host.ErrNoBuild, nativeHint)
+		return cli.WithHint(err, host.ErrNoBuild, nativeHint)
 	}
 	input, err := c.Fetch(ctx, spec.Input)
 	if err != nil {
 		return err
 	}
-	digest, err := a.walk(ctx, runner, trace.Job{Task: &pb.Task{Spec: spec}, Input: input}, out)
+	digest, err := walk(ctx, a, runner, trace.Job{Task: &pb.Task{Spec: spec}, Input: input}, out)
 	switch {
 	case err != nil || accepted == nil:
 		return err
 	case digest != hex.EncodeToString(accepted.Sha256):
-		return exit{fmt.Errorf("the cluster accepted another output, %x", accepted.Sha256), exitFailed,
-			"Run `twinstep program check` on this machine, and then `twinstep audit` to have the cluster replay it."}
+		return cli.Exit(fmt.Errorf("the cluster accepted another output, %x", accepted.Sha256), cli.ExitFailed,
+			"Run `twinstep program check` on this machine, and then `twinstep audit` to have the cluster replay it.")
 	}
-	note("That is the output that the cluster accepted.")
+	terminal.Note("That is the output that the cluster accepted.")
 	return nil
 }
 
 // walk runs a job, and prints and returns the digest of its last state.
-func (a *app) walk(ctx context.Context, runner host.Runner, job trace.Job, out string) (digest string, err error) {
+func walk(ctx context.Context, a *cli.App, runner host.Runner, job trace.Job, out string) (digest string, err error) {
 	state, err := runner.Walk(ctx, host.Walk{Job: job})
 	if err == nil && out != "" {
 		err = os.WriteFile(out, state, 0o666)
@@ -234,11 +234,11 @@ func (a *app) walk(ctx context.Context, runner host.Runner, job trace.Job, out s
 		return "", err
 	}
 	digest = fmt.Sprintf("%x", sha256.Sum256(state))
-	if !a.json {
-		a.line("%s", digest)
+	if !a.Out.JSON {
+		a.Out.Line("%s", digest)
 		return digest, nil
 	}
-	return digest, writeJSON(a.out, struct {
+	return digest, terminal.WriteJSON(a.Out, struct {
 		Step   uint64 `json:"step"`
 		SHA256 string `json:"sha256"`
 	}{job.Task.Spec.Steps, digest})

@@ -8,34 +8,35 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func init() { register(forOperator, machineCommand, ownersCommand) }
-
-func machineCommand(a *app) *cobra.Command {
+func machineCommand(a *cli.App) *cobra.Command {
 	measure := func(measure pb.Measure, short, long, done string) *cobra.Command {
-		verb := word(measure, "MEASURE_")
-		return a.remote(&cobra.Command{
+		verb := terminal.Word(measure, "MEASURE_")
+		return a.Remote(&cobra.Command{
 			Use:     verb + " MACHINE",
 			Short:   short,
 			Long:    long + "\n\nMACHINE is OWNER/NAME, or just NAME if only one owner has it.",
 			Example: "  twinstep machine " + verb + " north-cloud/n17",
-			Args:    arguments("MACHINE"),
+			Args:    cli.Arguments("MACHINE"),
 		}, func(ctx context.Context, c *client.Client, args []string) error {
 			w, err := c.TakeMeasure(ctx, args[0], measure)
 			switch {
 			case err != nil:
-				return withHint(err, client.ErrNotFound, "`twinstep workers` lists the machines.")
+				return cli.WithHint(err, client.ErrNotFound, "`twinstep workers` lists the machines.")
 			case w.Hold != pb.Hold_HOLD_UNSPECIFIED && done == "":
-				a.line("%s/%s is %s.", w.Owner, w.Name, word(w.Hold, "HOLD_"))
+				a.Out.Line("%s/%s is %s.", w.Owner, w.Name, terminal.Word(w.Hold, "HOLD_"))
 			default:
-				a.line("%s/%s is %s.", w.Owner, w.Name, done)
+				a.Out.Line("%s/%s is %s.", w.Owner, w.Name, done)
 			}
 			return nil
 		})
 	}
-	return parent("machine", "Drain, quarantine, reinstate or trust a machine",
+	return cli.Parent("machine", "Drain, quarantine, reinstate or trust a machine",
 		measure(pb.Measure_MEASURE_DRAIN, "Give a machine no more work",
 			"The machine finishes what it has, and its word still counts.", ""),
 		measure(pb.Measure_MEASURE_QUARANTINE, "Take a machine's work away, and stop counting its word",
@@ -50,20 +51,20 @@ func machineCommand(a *app) *cobra.Command {
 }
 
 // ownerMeasures are the commands under `owner`, beside add.
-func ownerMeasures(a *app) []*cobra.Command {
+func ownerMeasures(a *cli.App) []*cobra.Command {
 	measure := func(verb, short, long, done string, take func(context.Context, *client.Client, []string) error, more ...string) *cobra.Command {
 		use := verb + " OWNER"
 		for _, name := range more {
 			use += " " + name
 		}
-		return a.remote(&cobra.Command{
+		return a.Remote(&cobra.Command{
 			Use: use, Short: short, Long: long,
-			Args: arguments(append([]string{"OWNER"}, more...)...),
+			Args: cli.Arguments(append([]string{"OWNER"}, more...)...),
 		}, func(ctx context.Context, c *client.Client, args []string) error {
 			if err := take(ctx, c, args); err != nil {
-				return withHint(err, client.ErrNotFound, "`twinstep owners` lists the owners.")
+				return cli.WithHint(err, client.ErrNotFound, "`twinstep owners` lists the owners.")
 			}
-			a.line(done, args[0])
+			a.Out.Line(done, args[0])
 			return nil
 		})
 	}
@@ -88,55 +89,23 @@ func ownerMeasures(a *app) []*cobra.Command {
 			func(ctx context.Context, c *client.Client, args []string) error {
 				machines, err := strconv.ParseUint(args[1], 10, 32)
 				if err != nil {
-					return badInput(fmt.Errorf("%q is not a number of machines", args[1]))
+					return cli.BadInput(fmt.Errorf("%q is not a number of machines", args[1]))
 				}
 				return c.LimitOwner(ctx, args[0], uint32(machines))
 			}, "MACHINES"),
 	}
 }
 
-func ownersCommand(a *app) *cobra.Command {
-	return a.listing(&cobra.Command{
+func ownersCommand(a *cli.App) *cobra.Command {
+	return a.Listing(&cobra.Command{
 		Use:   "owners",
 		Short: "List the owners and their standing",
 		Long: `Sums up each owner's machines. FAULTS are proved, and convict a machine. DRIFTS are
 honest numerical differences, and too many bench it. SUSPICION is what timeouts earn,
 and a suspect machine gets less work. Only faults are blame.`,
 		Example: `  twinstep owners`,
-		Args:    arguments(),
+		Args:    cli.Arguments(),
 	}, func(ctx context.Context, c *client.Client, _ []string) error {
-		return ownerView.print(a, c.Owners(ctx))
+		return show.Owners.Print(a.Out, c.Owners(ctx))
 	})
-}
-
-func ownerState(o *pb.Owner) string {
-	if o.GetSuspended() {
-		return "suspended"
-	}
-	return "active"
-}
-
-var ownerView = view[*pb.OwnerStatus]{
-	none:    "There are no owners yet. `twinstep owner add NAME` registers one.",
-	headers: []string{"OWNER", "STATE", "MACHINES", "VOUCHED", "FAULTS", "CONVICTED", "DRIFTS", "BENCHED", "SUSPICION", "SUSPECT"},
-	cells: func(s *pb.OwnerStatus) []any {
-		return []any{s.Owner.GetName(), coloured(ownerState(s.Owner)), s.Owner.GetMachines(), s.Vouched, s.Faults, s.Convicted,
-			s.Drifts, s.Benched, cell{text: fmt.Sprintf("%.1f", float64(s.SuspicionMilli)/1000), right: true}, s.Suspect}
-	},
-	json: func(s *pb.OwnerStatus) any {
-		return struct {
-			Name        string  `json:"name"`
-			State       string  `json:"state"`
-			Machines    uint32  `json:"machines"`
-			MaxMachines uint32  `json:"max_machines,omitempty"`
-			Vouched     uint64  `json:"vouched"`
-			Faults      uint32  `json:"faults"`
-			Convicted   uint32  `json:"convicted"`
-			Drifts      uint32  `json:"drifts"`
-			Benched     uint32  `json:"benched"`
-			Suspicion   float64 `json:"suspicion"`
-			Suspect     uint32  `json:"suspect"`
-		}{s.Owner.GetName(), ownerState(s.Owner), s.Owner.GetMachines(), s.Owner.GetMaxMachines(), s.Vouched, s.Faults, s.Convicted,
-			s.Drifts, s.Benched, float64(s.SuspicionMilli) / 1000, s.Suspect}
-	},
 }

@@ -5,12 +5,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/batchfile"
 )
 
-func init() { register(forLab, sweepCommand) }
-
-func sweepCommand(a *app) *cobra.Command {
+func sweepCommand(a *cli.App) *cobra.Command {
 	var job struct {
 		Name    string `json:"name"`
 		Program string `json:"program"`
@@ -34,25 +34,25 @@ Each job is named after its values, such as seed=7,wind=100.`,
 			if len(args) > 2 {
 				return errors.New("INPUT is one argument: put it in single quotes")
 			}
-			return arguments("PROGRAM", "INPUT")(cmd, args)
+			return cli.Arguments("PROGRAM", "INPUT")(cmd, args)
 		},
 		RunE: func(_ *cobra.Command, args []string) error {
 			if job.Steps < 1 {
-				return badInput(errors.New("--steps must be at least 1"))
+				return cli.BadInput(errors.New("--steps must be at least 1"))
 			}
 			jobs, err := batchfile.Sweep(args[1])
 			if err != nil {
-				return badInput(err)
+				return cli.BadInput(err)
 			}
 			// Half a sweep, piped to submit, would pass for a whole one.
 			for name := range jobs {
 				if err := batchfile.CheckJobName(name); err != nil {
-					return badInput(err)
+					return cli.BadInput(err)
 				}
 			}
 			job.Program = args[0]
 			for job.Name, job.Input = range jobs {
-				if err := writeJSON(a.out, job); err != nil {
+				if err := terminal.WriteJSON(a.Out, job); err != nil {
 					return err
 				}
 			}

@@ -11,19 +11,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/host"
 	"github.com/twinstep/twinstep/internal/identity"
 	"github.com/twinstep/twinstep/internal/referee"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func init() {
-	register(forLab, verdictsCommand, evidenceCommand)
-	register(forAnyone, verifyCommand)
-}
-
-func verdictsCommand(a *app) *cobra.Command {
-	return a.listing(&cobra.Command{
+func verdictsCommand(a *cli.App) *cobra.Command {
+	return a.Listing(&cobra.Command{
 		Use:   "verdicts [BATCH]",
 		Short: "List who was found wrong, and at which step",
 		Long: `Lists the referee's verdicts. A verdict's line never changes. Its kind is one of:
@@ -33,63 +30,39 @@ func verdictsCommand(a *app) *cobra.Command {
   drift       an honest numerical difference, which blames nobody`,
 		Example: `  twinstep verdicts mon
   twinstep verdicts --json | jq -r 'select(.kind != "drift") | .owner' | sort | uniq -c`,
-		Args: arguments("[BATCH]"),
+		Args: cli.Arguments("[BATCH]"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
-		return verdictView.print(a, c.Verdicts(ctx, optional(args)))
+		return show.Verdicts.Print(a.Out, c.Verdicts(ctx, cli.Optional(args)))
 	})
 }
 
-func verdictKind(k pb.VerdictKind) string { return word(k, "VERDICT_KIND_") }
-
-var verdictView = view[*pb.Verdict]{
-	none:    "There are no verdicts.",
-	headers: []string{"ID", "BATCH", "JOB", "WORKER", "OWNER", "KIND", "STEP", "ROUNDS", "ISSUED"},
-	cells: func(v *pb.Verdict) []any {
-		return []any{v.Id, v.Batch, v.Job, v.Worker, v.Owner, coloured(verdictKind(v.Ruling.GetKind())), v.Ruling.GetStep(), v.Rounds, clock(v.IssuedMs)}
-	},
-	json: func(v *pb.Verdict) any {
-		return struct {
-			ID       uint64 `json:"id,string"`
-			Batch    string `json:"batch"`
-			Job      string `json:"job"`
-			Attempt  uint64 `json:"attempt,string"`
-			Worker   string `json:"worker"`
-			Owner    string `json:"owner"`
-			Kind     string `json:"kind"`
-			Step     uint64 `json:"step"`
-			Rounds   uint32 `json:"rounds"`
-			IssuedMs int64  `json:"issued_ms"`
-		}{v.Id, v.Batch, v.Job, v.Attempt, v.Worker, v.Owner, verdictKind(v.Ruling.GetKind()), v.Ruling.GetStep(), v.Rounds, v.IssuedMs}
-	},
-}
-
-func evidenceCommand(a *app) *cobra.Command {
-	return a.remote(&cobra.Command{
+func evidenceCommand(a *cli.App) *cobra.Command {
+	return a.Remote(&cobra.Command{
 		Use:   "evidence ID",
 		Short: "Print a fault verdict's self-contained evidence",
 		Long:  "Prints all that is needed to check a fault verdict, for the machine's owner or anyone else.",
 		Example: `  twinstep evidence 17 > 17.evidence
   twinstep verify 17.evidence`,
-		Args: arguments("ID"),
+		Args: cli.Arguments("ID"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		const hint = "`twinstep verdicts` lists the ids. Drift is no fault, and has no evidence."
 		id, err := strconv.ParseUint(args[0], 10, 64)
 		if err != nil {
-			return exit{fmt.Errorf("%q is not the id of a verdict", args[0]), exitBadInput, hint}
+			return cli.Exit(fmt.Errorf("%q is not the id of a verdict", args[0]), cli.ExitBadInput, hint)
 		}
-		if !isTerminal(os.Stdout) {
-			return withHint(c.WriteEvidence(ctx, a.out, id), client.ErrNotFound, hint)
+		if !terminal.IsTerminal(os.Stdout) {
+			return cli.WithHint(c.WriteEvidence(ctx, a.Out, id), client.ErrNotFound, hint)
 		}
 		var text strings.Builder
 		if err := c.WriteEvidence(ctx, &text, id); err != nil {
-			return withHint(err, client.ErrNotFound, hint)
+			return cli.WithHint(err, client.ErrNotFound, hint)
 		}
-		fmt.Fprintln(a.out, printableLines(text.String()))
+		fmt.Fprintln(a.Out, terminal.PrintableLines(text.String()))
 		return nil
 	})
 }
 
-func verifyCommand(a *app) *cobra.Command {
+func verifyCommand(a *cli.App) *cobra.Command {
 	var ca string
 	var programs host.Config
 	command := &cobra.Command{
@@ -105,24 +78,22 @@ Evidence carries its program. WebAssembly is run in a sandbox. Native code is ru
 only with --allow-native, and can then do all that you can.`,
 		Example: `  twinstep verify 17.evidence
   twinstep evidence 17 | twinstep verify - --ca "$PIN"`,
-		Args: arguments("FILE"),
+		Args: cli.Arguments("FILE"),
 	}
 	command.Flags().StringVar(&ca, "ca", "", "require the CA with this `PIN` to vouch for the worker's name")
-	command.Flags().BoolVar(&a.json, "json", false, "print one JSON object")
-	addNativeFlags(command, &programs)
+	command.Flags().BoolVar(&a.Out.JSON, "json", false, "print one JSON object")
+	cli.AddNativeFlags(command, &programs)
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		pinned := cmd.Flags().Changed("ca") // an unset variable must not waive the check
 		pin, err := identity.ParsePin(ca)
 		if pinned && err != nil {
-			return badInput(fmt.Errorf("--ca: %w", err))
+			return cli.BadInput(fmt.Errorf("--ca: %w", err))
 		}
-		file := os.Stdin
-		if args[0] != "-" {
-			if file, err = os.Open(args[0]); err != nil {
-				return badInput(err)
-			}
-			defer file.Close()
+		file, err := cli.OpenInput(args[0])
+		if err != nil {
+			return err
 		}
+		defer file.Close()
 		h, err := newHost(programs)
 		if err != nil {
 			return err
@@ -130,7 +101,7 @@ only with --allow-native, and can then do all that you can.`,
 		defer h.Close()
 		proof, err := referee.VerifyEvidence(cmd.Context(), file, h.Retry)
 		if errors.Is(err, host.ErrNoBuild) {
-			return exit{fmt.Errorf("cannot check %s: %w", args[0], err), exitFailed, nativeHint}
+			return cli.Exit(fmt.Errorf("cannot check %s: %w", args[0], err), cli.ExitFailed, nativeHint)
 		}
 		if err != nil {
 			return fmt.Errorf("%s proves nothing: %w", args[0], err)
@@ -138,33 +109,7 @@ only with --allow-native, and can then do all that you can.`,
 		if pinned && proof.CA != pin {
 			return fmt.Errorf("%s is from another cluster: its CA is %s, not %s", args[0], proof.CA, pin)
 		}
-		return a.showProof(proof)
+		return show.Proof(a.Out, proof)
 	}
 	return command
-}
-
-func (a *app) showProof(p *referee.Proof) error {
-	spec, r := p.Task.Spec, p.Ruling
-	if a.json {
-		return writeJSON(a.out, struct {
-			Attempt uint64 `json:"attempt,string"`
-			Worker  string `json:"worker"`
-			Owner   string `json:"owner"`
-			Kind    string `json:"kind"`
-			Step    uint64 `json:"step"`
-			CA      string `json:"ca"`
-		}{p.Task.Attempt, p.Worker, p.Owner, verdictKind(r.Kind), r.Step, p.CA.String()})
-	}
-	a.line("Proved: %s", sentence(p.Worker, p.Owner, r))
-	a.line("  attempt  %d: %s for %s, on the input %s", p.Task.Attempt, programName(spec.Program), count(spec.Steps, "step"), shortHex(spec.Input.GetSha256()))
-	for _, hash := range []struct {
-		label string
-		value []byte
-	}{{"before", r.Before}, {"claimed", r.Claimed}, {"correct", r.Correct}} {
-		if len(hash.value) > 0 {
-			a.line("  %-7s  %x", hash.label, hash.value)
-		}
-	}
-	a.line("  CA       %s", p.CA)
-	return nil
 }

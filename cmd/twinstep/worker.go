@@ -11,6 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/drill/cheat"
 	"github.com/twinstep/twinstep/internal/drill/lossy"
 	"github.com/twinstep/twinstep/internal/identity"
@@ -19,12 +21,10 @@ import (
 	"github.com/twinstep/twinstep/program"
 )
 
-func init() { register(forOwner, workerCommand) }
-
-func workerCommand(a *app) *cobra.Command {
+func workerCommand(a *cli.App) *cobra.Command {
 	var (
 		config    worker.Config
-		logs      logging
+		logs      cli.Logging
 		drop      float64
 		misbehave string
 	)
@@ -41,48 +41,48 @@ lazy, badproof, badoutput, mute, stall, slow and reorder; the keys are rate, ste
 seed and factor. The worker then confesses each misdeed on standard output.`,
 		Example: `  twinstep worker --name "$(hostname)" --data ~/.twinstep --token-file join.token
   twinstep worker --name liar --data /tmp/liar --misbehave lie:rate=0.1,seed=7`,
-		Args: arguments(),
+		Args: cli.Arguments(),
 	}
 	flags := command.Flags()
 	flags.StringVar(&config.Name, "name", "", "this machine's `NAME` (required)")
 	flags.StringVar(&config.Dir, "data", "", "keep the key and the traces in `DIR` (required)")
 	flags.IntVar(&config.Slots, "slots", runtime.GOMAXPROCS(0), "run this many jobs at once")
-	flags.Var((*size)(&config.MemoryBytes), "memory", "take only jobs that keep it within this much memory, such as 8GB")
-	flags.Var((*size)(&config.DiskBytes), "disk", "take only jobs that keep it within this much disk, such as 100GB")
+	flags.Var((*cli.Size)(&config.MemoryBytes), "memory", "take only jobs that keep it within this much memory, such as 8GB")
+	flags.Var((*cli.Size)(&config.DiskBytes), "disk", "take only jobs that keep it within this much disk, such as 100GB")
 	flags.Float64Var(&drop, "drop", 0, "rehearse: lose each request, and each reply, with probability `P`")
 	flags.StringVar(&misbehave, "misbehave", "", "rehearse: cheat or fail in the way of `KIND`")
 	command.MarkFlagRequired("name")
 	command.MarkFlagRequired("data")
-	addNativeFlags(command, &config.Programs)
-	a.access.addTokenFlags(command)
-	logs.addFlags(command)
+	cli.AddNativeFlags(command, &config.Programs)
+	a.AddTokenFlags(command)
+	logs.AddFlags(command)
 
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := identity.CheckName("worker", config.Name); err != nil {
-			return badInput(err)
+			return cli.BadInput(err)
 		}
 		if config.Slots < 1 {
-			return badInput(errors.New("--slots must be at least 1"))
+			return cli.BadInput(errors.New("--slots must be at least 1"))
 		}
 		if config.MemoryBytes != 0 && config.MemoryBytes <= worker.OwnBytes {
-			return badInput(fmt.Errorf("--memory must be over the %v that the worker itself needs", size(worker.OwnBytes)))
+			return cli.BadInput(fmt.Errorf("--memory must be over the %v that the worker itself needs", cli.Size(worker.OwnBytes)))
 		}
 		if err := config.Programs.Check(); err != nil {
-			return badInput(err)
+			return cli.BadInput(err)
 		}
 		if err := rehearse(&config, drop, misbehave); err != nil {
-			return badInput(err)
+			return cli.BadInput(err)
 		}
-		token, err := a.access.readToken()
+		token, err := a.ReadToken()
 		if err != nil {
 			return err
 		}
 		if config.Token, err = identity.ParseToken(token); err != nil {
-			return badInput(err)
+			return cli.BadInput(err)
 		}
-		config.Log = logs.logger()
+		config.Log = logs.Logger()
 		err = work(cmd.Context(), config)
-		return withHint(err, worker.ErrRefused, "Ask the operator for a join token from `twinstep owner add`. A name that has enrolled before needs the token that it used then.")
+		return cli.WithHint(err, worker.ErrRefused, "Ask the operator for a join token from `twinstep owner add`. A name that has enrolled before needs the token that it used then.")
 	}
 	return command
 }
@@ -122,7 +122,7 @@ func rehearse(config *worker.Config, drop float64, misbehave string) error {
 	}
 	// One unbuffered write a line: the confession must be out before the
 	// commitment is, even if the process is killed next.
-	confess := func(m cheat.Misdeed) { writeJSON(os.Stdout, m) }
+	confess := func(m cheat.Misdeed) { terminal.WriteJSON(os.Stdout, m) }
 	config.Prover = func(p program.Program) trace.Prover { return plan.Prover(p, confess, cheat.Sleep) }
 	config.Programs.ChildArgs = []string{misbehave}
 	config.Programs.Said = func(line []byte) { os.Stdout.Write(line) }

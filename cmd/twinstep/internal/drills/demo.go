@@ -1,22 +1,22 @@
-package main
+package drills
 
 import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/drill/demo"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func init() { register(forAnyone, demoCommand) }
-
-func demoCommand(*app) *cobra.Command {
+// Demo returns `twinstep demo`.
+func Demo() *cobra.Command {
 	var (
 		steps uint64
 		stay  bool
@@ -27,25 +27,23 @@ func demoCommand(*app) *cobra.Command {
 		Long: `Starts a whole cluster as separate processes on loopback, runs a small night with a
 liar and a flipped bit in it, kills the leader, shows who was caught, checks every
 claim, and cleans up. It takes less than a minute on two cores.`,
-		Args: arguments(),
+		Args: cli.Arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if steps < 1 {
-				return badInput(errors.New("--steps must be at least 1"))
+				return cli.BadInput(errors.New("--steps must be at least 1"))
 			}
 			binary, err := os.Executable()
 			if err != nil {
 				return err
 			}
-			// A closed terminal or pipe must not stop it from cleaning up.
-			signal.Ignore(syscall.SIGPIPE)
-			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+			ctx, stop := untilSignal(cmd.Context())
 			defer stop()
 
 			began := time.Now()
 			err = demo.Run(ctx, binary, steps, stay, &narrator{})
-			eraseProgress()
+			terminal.EraseProgress()
 			if err == nil {
-				fmt.Printf("\nDone in %s, with nothing left behind.\n", brief(time.Since(began)))
+				fmt.Printf("\nDone in %s, with nothing left behind.\n", terminal.Brief(time.Since(began)))
 				if !stay {
 					fmt.Println("`twinstep demo --stay` keeps the dashboard up, for a closer look.")
 				}
@@ -62,38 +60,38 @@ claim, and cleans up. It takes less than a minute on two cores.`,
 // A narrator tells a story on standard output, unbuffered.
 type narrator struct {
 	scenes int
-	bar    progress
+	bar    show.Progress
 }
 
 func (n *narrator) print(prefix, format string, args ...any) {
-	eraseProgress()
-	fmt.Println(prefix + printable(fmt.Sprintf(format, args...)))
+	terminal.EraseProgress()
+	fmt.Println(prefix + terminal.Printable(fmt.Sprintf(format, args...)))
 }
 
 func (n *narrator) Scene(title string) {
 	if n.scenes++; n.scenes > 1 {
 		n.print("", "")
 	}
-	fmt.Println(paint(os.Stdout, bold, fmt.Sprintf("%d. %s", n.scenes, title)))
+	fmt.Println(terminal.Paint(os.Stdout, terminal.Bold, fmt.Sprintf("%d. %s", n.scenes, title)))
 }
 
 func (n *narrator) Say(format string, args ...any) { n.print("   ", format, args...) }
 
 func (n *narrator) Confirm(format string, args ...any) {
-	n.print("   "+paint(os.Stdout, green, "✓")+" ", format, args...)
+	n.print("   "+terminal.Paint(os.Stdout, terminal.Green, "✓")+" ", format, args...)
 }
 
 func (n *narrator) Table(headers []string, rows [][]any) {
-	t := table{headers: headers}
+	t := terminal.Table{Headers: headers}
 	for _, row := range rows {
-		t.add(row...)
+		t.Add(row...)
 	}
 	n.print("", "")
-	t.write(os.Stdout, "     ")
+	t.Write(os.Stdout, "     ")
 }
 
 func (n *narrator) Progress(b *pb.Batch) {
-	if escapes[os.Stderr] { // plain lines would only break up the story
-		n.bar.show(b)
+	if terminal.Animated() { // plain lines would only break up the story
+		n.bar.Update(b)
 	}
 }

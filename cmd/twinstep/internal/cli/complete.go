@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -11,13 +11,15 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 const completionPatience = time.Second
 
 // offer completes a word with what the cluster lists, if it answers promptly.
-func offer[T any](a *app, list func(*client.Client, context.Context) iter.Seq2[T, error], describe func(T) (word, about string)) cobra.CompletionFunc {
+func offer[T any](a *App, list func(*client.Client, context.Context) iter.Seq2[T, error], describe func(T) (word, about string)) cobra.CompletionFunc {
 	return func(cmd *cobra.Command, _ []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {
 		c, err := a.access.connect()
 		if err != nil {
@@ -30,7 +32,7 @@ func offer[T any](a *app, list func(*client.Client, context.Context) iter.Seq2[T
 		for item, err := range list(c, ctx) {
 			if err == nil {
 				word, about := describe(item)
-				words = append(words, cobra.CompletionWithDesc(printable(word), printable(about)))
+				words = append(words, cobra.CompletionWithDesc(terminal.Printable(word), terminal.Printable(about)))
 			}
 		}
 		return words, cobra.ShellCompDirectiveNoFileComp
@@ -39,7 +41,7 @@ func offer[T any](a *app, list func(*client.Client, context.Context) iter.Seq2[T
 
 // completions goes by what the help calls an argument or a flag's value, so a new
 // command has them without asking.
-func (a *app) completions(placeholder string) cobra.CompletionFunc {
+func (a *App) completions(placeholder string) cobra.CompletionFunc {
 	among := func(words ...string) cobra.CompletionFunc {
 		return cobra.FixedCompletions(words, cobra.ShellCompDirectiveNoFileComp)
 	}
@@ -53,11 +55,13 @@ func (a *app) completions(placeholder string) cobra.CompletionFunc {
 	case "MACHINE":
 		return offer(a, (*client.Client).Workers, func(s *pb.WorkerStatus) (string, string) { return s.Worker.Owner + "/" + s.Worker.Name, s.State })
 	case "OWNER":
-		return offer(a, (*client.Client).Owners, func(s *pb.OwnerStatus) (string, string) { return s.Owner.Name, count(s.Owner.Machines, "machine") })
+		return offer(a, (*client.Client).Owners, func(s *pb.OwnerStatus) (string, string) {
+			return s.Owner.Name, terminal.Count(s.Owner.Machines, "machine")
+		})
 	case "PROGRAM":
 		return offer(a, (*client.Client).Programs, func(p *pb.Program) (string, string) { return p.Name, "" })
 	case "TOKEN-ID":
-		return offer(a, (*client.Client).Tokens, func(t *pb.Token) (string, string) { return t.Id, word(t.Role, "ROLE_") + " " + t.Holder })
+		return offer(a, (*client.Client).Tokens, func(t *pb.Token) (string, string) { return t.Id, terminal.Word(t.Role, "ROLE_") + " " + t.Holder })
 	case "ROLE":
 		return among("operator", "submitter", "reader")
 	case "LEVEL":
@@ -72,14 +76,14 @@ func (a *app) completions(placeholder string) cobra.CompletionFunc {
 }
 
 // completeJob offers the first few jobs of the batch that was named before it.
-func (a *app) completeJob(cmd *cobra.Command, args []string, typed string) ([]cobra.Completion, cobra.ShellCompDirective) {
+func (a *App) completeJob(cmd *cobra.Command, args []string, typed string) ([]cobra.Completion, cobra.ShellCompDirective) {
 	return offer(a, func(c *client.Client, ctx context.Context) iter.Seq2[*pb.Job, error] {
-		found, _ := c.FindJobs(ctx, &pb.FindJobsRequest{Batch: optional(args), Prefix: typed})
-		return these(found.GetJobs()...)
+		found, _ := c.FindJobs(ctx, &pb.FindJobsRequest{Batch: Optional(args), Prefix: typed})
+		return show.These(found.GetJobs()...)
 	}, func(job *pb.Job) (string, string) { return job.Name, "" })(cmd, args, typed)
 }
 
-func (a *app) addCompletions(command *cobra.Command) {
+func (a *App) addCompletions(command *cobra.Command) {
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
 		if placeholder, _ := pflag.UnquoteUsage(flag); placeholder != "" {
 			command.RegisterFlagCompletionFunc(flag.Name, a.completions(placeholder))

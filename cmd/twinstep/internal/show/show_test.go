@@ -1,4 +1,4 @@
-package main
+package show
 
 import (
 	"bufio"
@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -15,14 +16,14 @@ func TestControlCharactersFromTheClusterNeverReachTheTerminal(t *testing.T) {
 	result := &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: hostile, Owners: []string{hostile}}
 	for _, asJSON := range []bool{false, true} {
 		var out strings.Builder
-		a := &app{out: bufio.NewWriter(&out), json: asJSON}
-		if err := resultView.print(a, these(&pb.JobResult{Name: hostile, Result: result})); err != nil {
+		o := &terminal.Output{Writer: bufio.NewWriter(&out), JSON: asJSON}
+		if err := Results.Print(o, These(&pb.JobResult{Name: hostile, Result: result})); err != nil {
 			t.Fatal(err)
 		}
 		if !asJSON {
-			a.tellJob(hostile, &pb.GetJobResponse{Job: &pb.Job{Result: result, Attempts: []*pb.Attempt{{Error: hostile}}}})
+			tellJob(o, hostile, &pb.GetJobResponse{Job: &pb.Job{Result: result, Attempts: []*pb.Attempt{{Error: hostile}}}})
 		}
-		a.out.Flush()
+		o.Flush()
 		if strings.ContainsFunc(out.String(), func(r rune) bool { return r != '\n' && (r < ' ' || r > '~') }) {
 			t.Errorf("got %q", out.String())
 		}
@@ -33,20 +34,8 @@ func TestControlCharactersFromTheClusterNeverReachTheTerminal(t *testing.T) {
 	}
 }
 
-func TestATableIsAlignedAndDropsEmptyColumns(t *testing.T) {
-	tab := table{headers: []string{"NAME", "NOTE", "JOBS", "STATE"}}
-	tab.add("Ålesund", "", 7, "done")
-	tab.add("b", "", 40000, "")
-	var got strings.Builder
-	tab.write(&got, "")
-	_, rows, _ := strings.Cut(got.String(), "\n") // the header may be bold
-	if want := "Ålesund      7  done\nb        40000\n"; rows != want {
-		t.Errorf("got\n%swant\n%s", rows, want)
-	}
-}
-
 func TestTheRateCountsOnlyWhatWasSeenToHappen(t *testing.T) {
-	var p progress
+	var p Progress
 	began := time.Unix(1e9, 0)
 	if got, want := p.describe(&pb.Batch{Jobs: 1000, Accepted: 500}, began), "50%  500/1000"; got != want {
 		t.Errorf("got %q, want %q", got, want)

@@ -1,4 +1,4 @@
-package main
+package drills
 
 import (
 	"context"
@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/batchfile"
 	"github.com/twinstep/twinstep/internal/drill"
 	"github.com/twinstep/twinstep/internal/drill/cheat"
@@ -18,7 +20,7 @@ import (
 	"github.com/twinstep/twinstep/internal/identity"
 )
 
-func loadCommand(a *app) *cobra.Command {
+func loadCommand(a *cli.App) *cobra.Command {
 	var (
 		load     drill.Load
 		existing bool
@@ -43,7 +45,7 @@ other machines.`,
 	flags.IntVar(&load.Jobs, "jobs", 0, "measure this many jobs (default 100,000, or 15 a worker if that is more)")
 	flags.IntVar(&load.History, "history", 0, "first run this many jobs, and afterwards time a node's restart")
 	flags.BoolVar(&existing, "existing", false, "use the token's cluster instead of starting one")
-	a.access.addTokenFlags(command)
+	a.AddTokenFlags(command)
 	return staged(command, func(stage *drill.Stage) (_ drill.Scenario, err error) {
 		if !flags.Changed("jobs") {
 			load.Jobs = min(max(100_000, 15*(load.Workers+load.Others)), batchfile.MaxJobs)
@@ -54,7 +56,7 @@ other machines.`,
 		case load.Jobs < 1 || load.Jobs > batchfile.MaxJobs:
 			err = fmt.Errorf("--jobs must be from 1 to %d", batchfile.MaxJobs)
 		case existing:
-			stage.Token, err = a.access.readToken()
+			stage.Token, err = a.ReadToken()
 		case load.Others > 0 || flags.Changed("token") || flags.Changed("token-file"):
 			err = errors.New("a token and --others go with --existing")
 		}
@@ -62,7 +64,7 @@ other machines.`,
 	})
 }
 
-func hostCommand(a *app) *cobra.Command {
+func hostCommand(a *cli.App) *cobra.Command {
 	var (
 		name, dir string
 		workers   int
@@ -76,7 +78,7 @@ register their owners: drill-1 to drill-8. Since one machine then speaks for sev
 owners, keep it away from a cluster that does real work. Each worker needs about four
 file descriptors.`,
 		Example: `  twinstep drill host --name "$(hostname)" --workers 300 --data /tmp/host --token-file admin.token`,
-		Args:    arguments(),
+		Args:    cli.Arguments(),
 	}
 	command.Flags().StringVar(&name, "name", "", "what its workers' names start with: a `NAME` of its own (required)")
 	command.Flags().StringVar(&dir, "data", "", "keep the workers' directories in `DIR` (required)")
@@ -84,15 +86,15 @@ file descriptors.`,
 	command.Flags().DurationVar(&pace, "pace", 0, "sleep this long in each step, and tell of each run on standard output")
 	command.MarkFlagRequired("name")
 	command.MarkFlagRequired("data")
-	return a.remote(command, func(ctx context.Context, c *client.Client, _ []string) error {
+	return a.Remote(command, func(ctx context.Context, c *client.Client, _ []string) error {
 		if err := identity.CheckName("host", name); err != nil {
-			return badInput(err)
+			return cli.BadInput(err)
 		}
 		if workers < 1 {
-			return badInput(errors.New("--workers must be at least 1"))
+			return cli.BadInput(errors.New("--workers must be at least 1"))
 		}
-		confess := func(_ string, m cheat.Misdeed) { writeJSON(os.Stdout, m) }
-		logs := logging{level: slog.LevelWarn}
-		return crowd.Crowd{Members: crowd.Honest(name, workers), Dir: dir, Pace: pace, Confess: confess, Log: logs.logger()}.Run(ctx, c)
+		confess := func(_ string, m cheat.Misdeed) { terminal.WriteJSON(os.Stdout, m) }
+		logs := cli.Logging{Level: slog.LevelWarn}
+		return crowd.Crowd{Members: crowd.Honest(name, workers), Dir: dir, Pace: pace, Confess: confess, Log: logs.Logger()}.Run(ctx, c)
 	})
 }

@@ -1,6 +1,9 @@
-package main
+// Package drills has the commands that start a cluster of their own and put it
+// through something: the demo, and the drills. Package drill does the work.
+package drills
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -11,13 +14,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/drill"
 )
 
-func init() { register(forOperator, drillCommand) }
-
-func drillCommand(a *app) *cobra.Command {
-	command := parent("drill", "Rehearse faults and load, and check the promises",
+// Drill returns `twinstep drill`.
+func Drill(a *cli.App) *cobra.Command {
+	command := cli.Parent("drill", "Rehearse faults and load, and check the promises",
 		disputesCommand(), stormCommand(), disksCommand(), rehearsalCommand(), loadCommand(a), hostCommand(a))
 	command.Long = `Each drill starts a cluster of its own on loopback, acts as a lab, and records what it
 sent and got back. It then holds the record against the five promises: outputs against
@@ -28,28 +32,33 @@ violation, and leaves nothing behind but the record of a drill that failed.`
 
 // staged makes command play a scenario, which prepare returns once the flags are read.
 func staged(command *cobra.Command, prepare func(*drill.Stage) (drill.Scenario, error)) *cobra.Command {
-	stage := drill.Stage{Say: func(format string, args ...any) { fmt.Println(printable(fmt.Sprintf(format, args...))) }}
+	stage := drill.Stage{Say: func(format string, args ...any) { fmt.Println(terminal.Printable(fmt.Sprintf(format, args...))) }}
 	command.Flags().IntVar(&stage.Nodes, "coordinators", 3, "run this many nodes: 1, 3 or 5")
 	command.Flags().StringVar(&stage.RecordFile, "record", "", "write what was sent and got back to `FILE`, as JSON")
-	command.Args = arguments()
+	command.Args = cli.Arguments()
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !slices.Contains([]int{1, 3, 5}, stage.Nodes) {
-			return badInput(errors.New("--coordinators must be 1, 3 or 5"))
+			return cli.BadInput(errors.New("--coordinators must be 1, 3 or 5"))
 		}
 		scenario, err := prepare(&stage)
 		if err != nil {
-			return badInput(err)
+			return cli.BadInput(err)
 		}
 		if stage.Binary, err = os.Executable(); err != nil {
 			return err
 		}
-		// A closed terminal or pipe must not stop it from cleaning up.
-		signal.Ignore(syscall.SIGPIPE)
-		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+		ctx, stop := untilSignal(cmd.Context())
 		defer stop()
 		return stage.Play(ctx, scenario)
 	}
 	return command
+}
+
+// untilSignal ends the context at any signal that asks for an end. A closed
+// terminal or pipe must not stop a command from cleaning up.
+func untilSignal(ctx context.Context) (context.Context, context.CancelFunc) {
+	signal.Ignore(syscall.SIGPIPE)
+	return signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 }
 
 func disputesCommand() *cobra.Command {
@@ -112,5 +121,26 @@ for the third, and then catch up with every result and blob.`,
 			return nil, errors.New("it takes 3 coordinators, and at least one job")
 		}
 		return disks, nil
+	})
+}
+
+func rehearsalCommand() *cobra.Command {
+	var night drill.RealTime
+	command := &cobra.Command{
+		Use:   "rehearsal",
+		Short: "Play a night of long runs in real time, with restarts and an outage",
+		Long: `Gives each worker two runs that take minutes, paced by sleeping. A tenth of the workers
+are killed with SIGKILL and started again, and so is every coordinator. No run that began
+may be thrown away, each interrupted one must resume from a checkpoint, and the
+coordinators must use under one core in all. It takes about three times --run.`,
+	}
+	command.Flags().IntVar(&night.Workers, "workers", 3000, "run this many workers, and as many jobs")
+	command.Flags().DurationVar(&night.Run, "run", 5*time.Minute, "the time of the shortest run")
+	command.Flags().DurationVar(&night.Outage, "outage", 2*time.Minute, "keep the coordinators down for this long")
+	return staged(command, func(*drill.Stage) (drill.Scenario, error) {
+		if night.Workers < 30 || night.Run < time.Minute || night.Outage < 0 {
+			return nil, errors.New("it takes at least 30 workers, and runs of a minute")
+		}
+		return night, nil
 	})
 }

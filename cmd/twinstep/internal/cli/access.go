@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+)
+
+// TokenVariable is the environment's name for the token.
+const TokenVariable = "TWINSTEP_TOKEN"
+
+// access is how the flags say to reach the cluster.
+type access struct {
+	token, tokenFile string
+	patience         time.Duration
+}
+
+// AddTokenFlags is for a command that calls ReadToken itself.
+func (a *App) AddTokenFlags(command *cobra.Command) {
+	command.Flags().StringVar(&a.access.token, "token", "", "the cluster's `TOKEN` (default $"+TokenVariable+", which other users cannot see)")
+	command.Flags().StringVar(&a.access.tokenFile, "token-file", "", "read the token from `FILE`")
+	command.MarkFlagsMutuallyExclusive("token", "token-file")
+}
+
+// ReadToken returns the token that the flags or the environment give.
+func (a *App) ReadToken() (string, error) { return a.access.readToken() }
+
+func (a *access) readToken() (string, error) {
+	switch {
+	case strings.ContainsAny(a.token, `./\`):
+		return "", Exit(errors.New("--token takes the token itself"), ExitBadInput, "For a file, use --token-file.")
+	case a.token != "":
+		return a.token, nil
+	case a.tokenFile != "":
+		text, err := os.ReadFile(a.tokenFile)
+		if err != nil {
+			return "", BadInput(err)
+		}
+		return string(text), nil
+	case os.Getenv(TokenVariable) != "":
+		return os.Getenv(TokenVariable), nil
+	}
+	return "", Exit(errors.New("no token"), ExitBadInput,
+		"Set "+TokenVariable+", or pass --token-file. `twinstep init` writes admin.token, and `twinstep owner add` prints a worker's.")
+}
+
+func (a *access) connect() (*client.Client, error) {
+	token, err := a.readToken()
+	if err != nil {
+		return nil, err
+	}
+	c, err := client.New(token)
+	if err != nil {
+		return nil, err
+	}
+	c.Patience = a.patience
+	return c, nil
+}
+
+// Remote makes command run against the cluster, and gives it the flags for that.
+func (a *App) Remote(command *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	a.AddTokenFlags(command)
+	command.Flags().DurationVar(&a.access.patience, "patience", client.DefaultPatience, "keep trying this long while no coordinator can serve")
+	command.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := a.access.connect()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		c.Delayed = func(why error) { terminal.Note("%v; still trying", why) }
+		return run(cmd.Context(), c, args)
+	}
+	return command
+}
+
+// Listing is Remote for a command that also takes --json.
+func (a *App) Listing(command *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	command.Flags().BoolVar(&a.Out.JSON, "json", false, "print one JSON object per line")
+	return a.Remote(command, run)
+}

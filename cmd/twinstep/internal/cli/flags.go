@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/twinstep/twinstep/internal/host"
+)
+
+// Days is a flag's duration that also takes a whole number of days, as in 90d.
+type Days time.Duration
+
+func (d *Days) Type() string { return "duration" }
+
+func (d *Days) String() string {
+	if *d == 0 {
+		return "" // so that the help shows no default
+	}
+	return time.Duration(*d).String()
+}
+
+func (d *Days) Set(text string) error {
+	span, err := time.ParseDuration(text)
+	if digits, ok := strings.CutSuffix(text, "d"); ok {
+		var n uint64
+		n, err = strconv.ParseUint(digits, 10, 16)
+		span = time.Duration(n) * 24 * time.Hour
+	}
+	if err != nil {
+		return errors.New("write it like 90d, 8h or 1h30m")
+	}
+	*d = Days(span)
+	return nil
+}
+
+// Size is a flag's number of bytes, as people write it: 512MB, 2GiB.
+type Size uint64
+
+func (s *Size) Set(text string) error {
+	bytes, err := humanize.ParseBytes(text)
+	if err != nil {
+		return errors.New("want a size such as 512MB or 2GiB")
+	}
+	*s = Size(bytes)
+	return nil
+}
+
+func (s Size) String() string {
+	if s == 0 {
+		return ""
+	}
+	return humanize.Bytes(uint64(s))
+}
+
+func (Size) Type() string { return "SIZE" }
+
+// Logging is how a long-running command logs.
+type Logging struct {
+	Level slog.Level
+	json  bool
+}
+
+// AddFlags lets a command's flags set l.
+func (l *Logging) AddFlags(command *cobra.Command) {
+	command.Flags().TextVar(&l.Level, "log-level", slog.LevelInfo, "log at this `LEVEL` and above: debug, info, warn or error")
+	command.Flags().BoolVar(&l.json, "log-json", false, "log one JSON object per line")
+}
+
+// Logger writes to standard error.
+func (l *Logging) Logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: l.Level}
+	if l.json {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+// AddNativeFlags says whether a command may run native code, and which.
+func AddNativeFlags(command *cobra.Command, config *host.Config) {
+	command.Flags().BoolVar(&config.Native, "allow-native", false, "run programs that are shared libraries, which have no sandbox")
+	command.Flags().StringVar(&config.Variant, "native-variant", "", "prefer the builds that were added as FILE@`VARIANT`")
+}

@@ -1,0 +1,95 @@
+package show
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func nodeState(n client.Node) string {
+	if n.Status == nil {
+		return "unreachable"
+	}
+	return terminal.Word(n.Status.State, "NODE_STATE_")
+}
+
+func nodeNote(n client.Node) string {
+	if n.Err != nil {
+		return n.Err.Error()
+	}
+	var notes []string
+	for _, other := range n.Status.WaitingFor {
+		notes = append(notes, fmt.Sprint("node ", other))
+	}
+	if len(notes) > 0 {
+		notes = []string{"waiting for " + strings.Join(notes, " and ") + ": " + n.Status.WaitingBecause}
+	}
+	if missing := n.Status.MissingBlobs; missing > 0 {
+		notes = append(notes, "fetching "+terminal.Count(missing, "blob"))
+	}
+	if len(notes) == 0 && n.Status.State == pb.NodeState_NODE_STATE_RECOVERING {
+		return "catching up, or waiting for a leader"
+	}
+	return strings.Join(notes, "; ")
+}
+
+// Nodes shows coordinators.
+var Nodes = View[client.Node]{
+	headers: []string{"NODE", "ADDRESS", "STATE", "TERM", "APPLIED", "WORKERS", "NOTE"},
+	cells: func(n client.Node) []any {
+		if s := n.Status; s != nil {
+			return []any{n.Number, n.Address, coloured(nodeState(n)), s.Term, s.Applied, s.Workers, nodeNote(n)}
+		}
+		return []any{n.Number, n.Address, coloured(nodeState(n)), "", "", "", nodeNote(n)}
+	},
+	json: func(n client.Node) any {
+		s := n.Status
+		return struct {
+			Node         int      `json:"node"`
+			State        string   `json:"state"`
+			Address      string   `json:"address"`
+			Term         uint64   `json:"term"`
+			Applied      uint64   `json:"applied"`
+			Workers      uint32   `json:"workers"`
+			MissingBlobs uint32   `json:"missing_blobs"`
+			WaitingFor   []uint32 `json:"waiting_for,omitempty"`
+			Note         string   `json:"note,omitempty"`
+		}{n.Number, nodeState(n), n.Address, s.GetTerm(), s.GetApplied(), s.GetWorkers(), s.GetMissingBlobs(), s.GetWaitingFor(), nodeNote(n)}
+	},
+}
+
+func tokenState(t *pb.Token) string {
+	switch {
+	case t.Revoked:
+		return "revoked"
+	case t.ExpiresMs != 0 && time.Now().UnixMilli() >= t.ExpiresMs:
+		return "expired"
+	}
+	return "active"
+}
+
+// Tokens shows tokens, without their secrets.
+var Tokens = View[*pb.Token]{
+	headers: []string{"ID", "ROLE", "HOLDER", "STATE", "CREATED", "EXPIRES"},
+	cells: func(t *pb.Token) []any {
+		expires := ""
+		if t.ExpiresMs != 0 {
+			expires = terminal.Clock(t.ExpiresMs)
+		}
+		return []any{t.Id, terminal.Word(t.Role, "ROLE_"), t.Holder, coloured(tokenState(t)), terminal.Clock(t.CreatedMs), expires}
+	},
+	json: func(t *pb.Token) any {
+		return struct {
+			ID        string `json:"id"`
+			Role      string `json:"role"`
+			Holder    string `json:"holder"`
+			State     string `json:"state"`
+			CreatedMs int64  `json:"created_ms"`
+			ExpiresMs int64  `json:"expires_ms,omitempty"`
+		}{t.Id, terminal.Word(t.Role, "ROLE_"), t.Holder, tokenState(t), t.CreatedMs, t.ExpiresMs}
+	},
+}

@@ -1,0 +1,144 @@
+package show
+
+import (
+	"encoding/hex"
+	"strings"
+
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/catalog"
+	"github.com/twinstep/twinstep/internal/content"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Story tells of one job: who ran it, who disagreed, and how it ended.
+func Story(out *terminal.Output, batch string, r *pb.GetJobResponse) error {
+	if out.JSON {
+		return terminal.WriteJSON(out, newStoryLine(batch, r))
+	}
+	tellJob(out, batch, r)
+	return nil
+}
+
+func programName(digest []byte) string {
+	if name, ok := catalog.Name(digest); ok {
+		return name
+	}
+	return hex.EncodeToString(digest)
+}
+
+func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
+	job, spec := r.Job, r.Job.GetSpec()
+	out.Line("Job      %s, in %s", job.GetName(), batch)
+	out.Line("Program  %s, for %s", programName(spec.GetProgram()), terminal.Count(spec.GetSteps(), "step"))
+	if input := spec.GetInput(); content.IsBlob(input) || input.GetSize() > 100 {
+		out.Line("Input    %d bytes, SHA-256 %x", input.Size, input.Sha256)
+	} else {
+		out.Line("Input    %s", strings.TrimSpace(string(input.GetInline())))
+	}
+	switch result := job.GetResult(); {
+	case result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED:
+		out.Line("Outcome  accepted at %s, on the word of %s", terminal.Clock(result.EndedMs), strings.Join(result.Owners, " and "))
+		out.Line("Output   %d bytes, SHA-256 %x", result.Output.GetSize(), result.Output.GetSha256())
+	case result != nil:
+		out.Line("Outcome  %s at %s: %s", outcome(result), terminal.Clock(result.EndedMs), result.Reason)
+	case len(job.GetAttempts()) == 0:
+		out.Line("Outcome  none yet: it is waiting for workers of two different owners")
+	default:
+		out.Line("Outcome  none yet")
+	}
+
+	attempts := terminal.Table{Headers: []string{"ATTEMPT", "WORKER", "OWNER", "GRANTED", "TOOK", "STATE", "ROOT", "NOTE"}}
+	for _, at := range job.GetAttempts() {
+		took := ""
+		if at.EndedMs != 0 {
+			took = terminal.Between(at.GrantedMs, at.EndedMs)
+		}
+		attempts.Add(at.Id, r.Workers[at.Worker], at.Owner, terminal.Clock(at.GrantedMs), took, coloured(attemptState(at)), shortHex(at.Root), attemptNote(at))
+	}
+	if !attempts.Empty() {
+		out.Line("")
+		attempts.Write(out, "")
+	}
+
+	for _, d := range job.GetDisputes() {
+		out.Line("")
+		out.Line("Dispute between attempts %d and %d: %s", d.Left, d.Right, disputeState(d))
+		for i, round := range d.Rounds {
+			out.Line("  round %d  states %d to %d", i+1, round.FirstState, round.LastState)
+		}
+	}
+	for _, v := range r.Verdicts {
+		out.Line("")
+		out.Line("Verdict %d on attempt %d: %s", v.Id, v.Attempt, sentence(v.Worker, v.Owner, v.Ruling))
+		if v.Ruling.GetKind() != pb.VerdictKind_VERDICT_KIND_DRIFT {
+			out.Line("  `twinstep evidence %d` prints the proof.", v.Id)
+		}
+	}
+}
+
+func attemptState(at *pb.Attempt) string { return terminal.Word(at.State, "ATTEMPT_STATE_") }
+func disputeState(d *pb.Dispute) string  { return terminal.Word(d.State, "DISPUTE_STATE_") }
+
+func attemptNote(at *pb.Attempt) terminal.Cell {
+	switch {
+	case at.VerdictKind != pb.VerdictKind_VERDICT_KIND_UNSPECIFIED:
+		return coloured(verdictKind(at.VerdictKind))
+	case at.CheckFailed:
+		return terminal.Cell{Text: "a stretch that the referee re-ran differs", Colour: terminal.Yellow}
+	case at.Silent:
+		return terminal.Cell{Text: "left a question unanswered", Colour: terminal.Yellow}
+	}
+	return terminal.Cell{Text: at.Error}
+}
+
+type storyLine struct {
+	Batch string `json:"batch"`
+	resultLine
+	Program  string        `json:"program"`
+	Steps    uint64        `json:"steps"`
+	Attempts []attemptLine `json:"attempts"`
+	Disputes []disputeLine `json:"disputes"`
+	Verdicts []any         `json:"verdicts"`
+}
+
+type attemptLine struct {
+	Attempt   uint64 `json:"attempt,string"`
+	Worker    string `json:"worker"`
+	Owner     string `json:"owner"`
+	State     string `json:"state"`
+	GrantedMs int64  `json:"granted_ms"`
+	EndedMs   int64  `json:"ended_ms,omitempty"`
+	Root      string `json:"root,omitempty"`
+	Note      string `json:"note,omitempty"`
+}
+
+type disputeLine struct {
+	Left   uint64      `json:"left,string"`
+	Right  uint64      `json:"right,string"`
+	State  string      `json:"state"`
+	Rounds [][2]uint64 `json:"rounds"` // the first and last state of each
+}
+
+func newStoryLine(batch string, r *pb.GetJobResponse) storyLine {
+	job := r.Job
+	s := storyLine{
+		batch, newResultLine(job.GetName(), job.GetResult()), programName(job.GetSpec().GetProgram()), job.GetSpec().GetSteps(),
+		[]attemptLine{}, []disputeLine{}, []any{},
+	}
+	for _, at := range job.GetAttempts() {
+		s.Attempts = append(s.Attempts, attemptLine{
+			at.Id, r.Workers[at.Worker], at.Owner, attemptState(at), at.GrantedMs, at.EndedMs, hex.EncodeToString(at.Root), attemptNote(at).Text,
+		})
+	}
+	for _, d := range job.GetDisputes() {
+		line := disputeLine{d.Left, d.Right, disputeState(d), [][2]uint64{}}
+		for _, round := range d.Rounds {
+			line.Rounds = append(line.Rounds, [2]uint64{round.FirstState, round.LastState})
+		}
+		s.Disputes = append(s.Disputes, line)
+	}
+	for _, v := range r.Verdicts {
+		s.Verdicts = append(s.Verdicts, Verdicts.json(v))
+	}
+	return s
+}

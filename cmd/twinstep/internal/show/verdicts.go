@@ -1,0 +1,108 @@
+package show
+
+import (
+	"bytes"
+	"encoding/hex"
+	"fmt"
+	"strings"
+
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/referee"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func verdictKind(k pb.VerdictKind) string { return terminal.Word(k, "VERDICT_KIND_") }
+
+// Verdicts shows verdicts.
+var Verdicts = View[*pb.Verdict]{
+	none:    "There are no verdicts.",
+	headers: []string{"ID", "BATCH", "JOB", "WORKER", "OWNER", "KIND", "STEP", "ROUNDS", "ISSUED"},
+	cells: func(v *pb.Verdict) []any {
+		return []any{v.Id, v.Batch, v.Job, v.Worker, v.Owner, coloured(verdictKind(v.Ruling.GetKind())), v.Ruling.GetStep(), v.Rounds, terminal.Clock(v.IssuedMs)}
+	},
+	json: func(v *pb.Verdict) any {
+		return struct {
+			ID       uint64 `json:"id,string"`
+			Batch    string `json:"batch"`
+			Job      string `json:"job"`
+			Attempt  uint64 `json:"attempt,string"`
+			Worker   string `json:"worker"`
+			Owner    string `json:"owner"`
+			Kind     string `json:"kind"`
+			Step     uint64 `json:"step"`
+			Rounds   uint32 `json:"rounds"`
+			IssuedMs int64  `json:"issued_ms"`
+		}{v.Id, v.Batch, v.Job, v.Attempt, v.Worker, v.Owner, verdictKind(v.Ruling.GetKind()), v.Ruling.GetStep(), v.Rounds, v.IssuedMs}
+	},
+}
+
+// sentence says what a ruling means.
+func sentence(worker, owner string, r *pb.Ruling) string {
+	who := fmt.Sprintf("%s, owned by %s,", worker, owner)
+	switch r.GetKind() {
+	case pb.VerdictKind_VERDICT_KIND_WRONG_STEP:
+		return fmt.Sprintf("%s got step %d wrong.", who, r.Step)
+	case pb.VerdictKind_VERDICT_KIND_DRIFT:
+		return fmt.Sprintf("%s summed in another order at step %d. That is drift, and no fault.", who, r.Step)
+	}
+	return who + " signed an answer that does not fit its own root."
+}
+
+// Proof shows what a file of evidence has proved.
+func Proof(out *terminal.Output, p *referee.Proof) error {
+	spec, r := p.Task.Spec, p.Ruling
+	if out.JSON {
+		return terminal.WriteJSON(out, struct {
+			Attempt uint64 `json:"attempt,string"`
+			Worker  string `json:"worker"`
+			Owner   string `json:"owner"`
+			Kind    string `json:"kind"`
+			Step    uint64 `json:"step"`
+			CA      string `json:"ca"`
+		}{p.Task.Attempt, p.Worker, p.Owner, verdictKind(r.Kind), r.Step, p.CA.String()})
+	}
+	out.Line("Proved: %s", sentence(p.Worker, p.Owner, r))
+	out.Line("  attempt  %d: %s for %s, on the input %s", p.Task.Attempt, programName(spec.Program), terminal.Count(spec.Steps, "step"), shortHex(spec.Input.GetSha256()))
+	for _, hash := range []struct {
+		label string
+		value []byte
+	}{{"before", r.Before}, {"claimed", r.Claimed}, {"correct", r.Correct}} {
+		if len(hash.value) > 0 {
+			out.Line("  %-7s  %x", hash.label, hash.value)
+		}
+	}
+	out.Line("  CA       %s", p.CA)
+	return nil
+}
+
+// differs says what an alarm is about: a trace can go astray and still end right.
+func differs(alarm *pb.Alarm) string {
+	if bytes.Equal(alarm.Accepted.GetOutput().GetSha256(), alarm.Replayed.GetOutput().GetSha256()) {
+		return "trace"
+	}
+	return "output"
+}
+
+// Alarms shows accepted jobs that a trusted replay contradicts.
+var Alarms = View[*pb.Alarm]{
+	none:    "No audit has raised an alarm.",
+	headers: []string{"BATCH", "JOB", "DIFFERS", "VOUCHED-BY", "RAISED", "AUDIT", "AUDIT-JOB"},
+	cells: func(m *pb.Alarm) []any {
+		return []any{m.Batch, m.Job, terminal.Cell{Text: differs(m), Colour: terminal.Red}, strings.Join(m.Workers, ", "),
+			terminal.Clock(m.Replayed.GetEndedMs()), m.Audit, m.AuditJob}
+	},
+	json: func(m *pb.Alarm) any {
+		return struct {
+			Batch    string   `json:"batch"`
+			Job      string   `json:"job"`
+			Differs  string   `json:"differs"`
+			Workers  []string `json:"workers"`
+			Accepted string   `json:"accepted_sha256"`
+			Replayed string   `json:"replayed_sha256"`
+			Audit    string   `json:"audit"`
+			AuditJob string   `json:"audit_job"`
+			RaisedMs int64    `json:"raised_ms"`
+		}{m.Batch, m.Job, differs(m), m.Workers, hex.EncodeToString(m.Accepted.GetOutput().GetSha256()),
+			hex.EncodeToString(m.Replayed.GetOutput().GetSha256()), m.Audit, m.AuditJob, m.Replayed.GetEndedMs()}
+	},
+}

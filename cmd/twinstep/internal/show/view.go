@@ -1,0 +1,66 @@
+// Package show says how each kind of record looks: as a table or a story for
+// people, and as JSON for scripts.
+//
+// The JSON is an interface. Its fields are written out here, apart from the API's
+// schema, so that they stay as they are when that changes.
+package show
+
+import (
+	"iter"
+
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+)
+
+// A View shows one kind of record, to scripts and to people.
+type View[T any] struct {
+	json    func(T) any
+	headers []string
+	cells   func(T) []any
+	none    string // what people are told when there are no records
+}
+
+// Print shows records as --json asks: a line each, or a table.
+func (v View[T]) Print(out *terminal.Output, records iter.Seq2[T, error]) error {
+	t := terminal.Table{Headers: v.headers}
+	for record, err := range records {
+		switch {
+		case err != nil:
+			return err
+		case out.JSON:
+			if err := terminal.WriteJSON(out, v.json(record)); err != nil {
+				return err
+			}
+		default:
+			t.Add(v.cells(record)...)
+		}
+	}
+	if !out.JSON && t.Empty() {
+		terminal.Note("%s", v.none)
+	}
+	t.Write(out, "")
+	return nil
+}
+
+// These yields records that are already at hand.
+func These[T any](records ...T) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		for _, record := range records {
+			if !yield(record, nil) {
+				return
+			}
+		}
+	}
+}
+
+// wordColours is the colour of a state, an outcome or a verdict, wherever it appears.
+var wordColours = map[string]terminal.Colour{
+	"accepted": terminal.Green, "active": terminal.Green, "done": terminal.Green, "follower": terminal.Green, "leader": terminal.Green,
+	"benched": terminal.Yellow, "drained": terminal.Yellow, "drift": terminal.Yellow, "incomplete": terminal.Yellow, "recovering": terminal.Yellow,
+	"stopped": terminal.Yellow, "suspect": terminal.Yellow, "timed-out": terminal.Yellow, "unresolved": terminal.Yellow,
+	"bad-proof": terminal.Red, "both-wrong": terminal.Red, "convicted": terminal.Red, "failed": terminal.Red, "quarantined": terminal.Red,
+	"suspended": terminal.Red, "unreachable": terminal.Red, "wrong-step": terminal.Red,
+	"alarm": terminal.Red, "revoked": terminal.Red, "probation": terminal.Yellow, "expired": terminal.Faint,
+	"cancelled": terminal.Faint, "offline": terminal.Faint,
+}
+
+func coloured(word string) terminal.Cell { return terminal.Cell{Text: word, Colour: wordColours[word]} }
