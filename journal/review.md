@@ -86,7 +86,7 @@ More tests had been changed by the author of the code that they test. A newcomer
 | test | the change | finding |
 | --- | --- | --- |
 | the dispatcher's | They bring their own 5 s of patience, now that the default is 30 s. | Every limit is as it was, but **no test held the default any more**. One now does, and fails with 5 s for 30. |
-| the browser's | The same, in the nodes' configuration. | As strict: it is the cluster that they had before. Read only. |
+| the browser's | The same, in the nodes' configuration. | As strict: it is the cluster that they had before, and no assertion changed. No bug was planted. |
 | `accepting.txt` | The referee delivers, where a worker did. | Right for the new rule, but it was the only story in which **a worker delivers beside a trusted replay**. A new one has the replay lose its trace, and fails if the ledger insists on it. |
 | the simulator's workers | They resume from tapes. | The check on freeing traces is no weaker. But every honest run then survived a crash that spared its disk, where **a real run under 10 s is lost**. Now about half are lost: 172 against 103 resumed, in 5,000 seeds. |
 | signatures | The task has a grain and a bundle. | Stricter for their fields, but **blind to whether they are there at all**, which it had noticed before. It now tries both. It had never noticed an unsigned serial, which has a test of its own. The signatures were right. |

@@ -93,6 +93,7 @@ class Batches(Case):
         self.assertRaises(twinstep.NotFound, client.wait, "unknown")
         self.assertRaisesRegex(twinstep.Invalid, "job 2", client.submit, "bad", [*ocean(1), Job("x", "ocean", 1, "nonsense")])
         self.assertRaises(twinstep.Invalid, client.submit, "bad", [Job("x", "ocean", 1, rig.dir / "absent")])
+        self.assertRaisesRegex(twinstep.Invalid, "not list", client.submit, "bad", [Job("x", "ocean", 1, [0.5, 1.5])])
         self.assertRaises(twinstep.Invalid, twinstep.Client, rig.token.strip()[:-3])
         reader = self.connect(rig.run("token", "create", "--role", "reader"))
         self.assertRaises(twinstep.Denied, reader.submit, "bad", ocean(1))

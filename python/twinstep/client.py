@@ -105,6 +105,8 @@ class Client:
             raise Invalid("deadline_s must be at least 0.001")
         read, blobs, messages = functools.cache(Input), {}, []
         for job in jobs:
+            if not isinstance(job.input, (str, bytes, Path)):
+                raise Invalid(f"the input of {job.name} must be text, bytes or a Path, not {type(job.input).__name__}")
             source = read(job.input)
             messages.append({"name": job.name, "program": job.program, "steps": int(job.steps), **source.fields})
             if source.is_blob:

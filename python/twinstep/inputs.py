@@ -14,8 +14,6 @@ class Input:
     """Bytes, text or a file. A large file is streamed, and never held in memory."""
 
     def __init__(self, source: str | bytes | Path):
-        if not isinstance(source, (str, bytes, Path)):
-            raise Invalid(f"an input is text, bytes or a Path, not {type(source).__name__}")
         # A pipe could not be read a second time, to upload it.
         if isinstance(source, Path) and not source.is_file():
             raise Invalid(f"the input {source} is not a regular file")
