@@ -4,13 +4,14 @@
 // A token is all that it needs: the token names the coordinators, pins the
 // cluster's CA and holds the secret. Every call is safe to repeat, so the client
 // rides through a failover by itself. It moves on from a node that is down,
-// paused or cut off, and stays with the one that answered. Every output is
+// paused, cut off or behind, and stays with the one that answered. Every output is
 // checked against its digest before the caller sees it.
 //
 // The records are the API's own messages, from the proto/twinstep/v1 package.
 package client
 
 import (
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -64,6 +65,8 @@ func New(token string) (*Client, error) {
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 		ForceAttemptHTTP2:   true,
+		// A write is not sent until a node asks for it.
+		ExpectContinueTimeout: math.MaxInt64,
 		// A paused node's kernel keeps its connections open. Only pings tell.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: pingTimeout},
 	}

@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"net/http/httptrace"
+	"net/textproto"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"connectrpc.com/connect"
 )
 
 const (
@@ -22,12 +26,15 @@ const (
 	pageBytes      = 4 << 20 // a guess, which only sets a timeout
 )
 
-var errNoAnswer = errors.New("no answer")
+var (
+	errNoAnswer  = errors.New("no answer")
+	errOvertaken = errors.New("another node was ready sooner")
+)
 
-// A shape says what a call costs, and so how soon to try it elsewhere as well.
+// A shape says what a call costs.
 type shape struct {
-	// A read is hedged until its answer begins. A write is too dear to make
-	// twice at once, so it is hedged only until a node has shaken hands.
+	// A write is too dear to make twice at once. It is offered, and sent only to
+	// the first node that asks for it, which a node does once it has caught up.
 	write bool
 	bytes uint64
 }
@@ -45,7 +52,7 @@ func write[Q, A any](ctx context.Context, c *Client, method func(*node, context.
 // A try is one call's standing with one node.
 type try struct {
 	running  bool
-	engaged  atomic.Bool // the node is at work on it, so there is no need to hedge
+	engaged  atomic.Bool // the node has begun to answer, so there is no need to hedge
 	hopeless bool
 	err      error // the latest
 }
@@ -68,6 +75,7 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 		none     T
 		answers  = make(chan answer, len(c.nodes))
 		tries    = make([]try, len(c.nodes))
+		taker    atomic.Pointer[try] // of a write
 		next     = int(c.preferred.Load())
 		since    = time.Now()
 		failures int
@@ -122,9 +130,10 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 				t.running = true
 				t.engaged.Store(false)
 				running.Go(func() {
-					ctx, cancel := s.watch(ctx, &t.engaged)
+					ctx, cancel := s.watch(ctx, t, &taker)
 					defer cancel()
 					value, err := do(ctx, c.nodes[i])
+					taker.CompareAndSwap(t, nil)
 					answers <- answer{i, value, err}
 				})
 				break
@@ -133,11 +142,19 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 	}
 }
 
-// watch returns the context of one try, and sets engaged once its node is at work.
-func (s shape) watch(ctx context.Context, engaged *atomic.Bool) (context.Context, context.CancelFunc) {
-	trace := &httptrace.ClientTrace{GotFirstResponseByte: func() { engaged.Store(true) }}
+// watch returns the context of one try.
+func (s shape) watch(ctx context.Context, t *try, taker *atomic.Pointer[try]) (context.Context, context.CancelFunc) {
+	trace := &httptrace.ClientTrace{GotFirstResponseByte: func() { t.engaged.Store(true) }}
 	if s.write {
-		trace.GotConn = func(httptrace.GotConnInfo) { engaged.Store(true) }
+		var info connect.CallInfo
+		ctx, info = connect.NewClientContext(ctx)
+		info.RequestHeader().Set("Expect", "100-continue")
+		trace.Got1xxResponse = func(code int, _ textproto.MIMEHeader) error {
+			if code == http.StatusContinue && !taker.CompareAndSwap(nil, t) {
+				return errOvertaken
+			}
+			return nil
+		}
 	}
 	// Pings find a dead node sooner. This is for one that is alive but stuck.
 	timeout := minTryTimeout + time.Duration(s.bytes/minBytesPerSec)*time.Second

@@ -28,6 +28,9 @@ func TestACallMovesOnFromABadNodeAndStaysWithAGoodOne(t *testing.T) {
 		"down":        func(_ *testing.T, _ *Client, f *fake) { f.server.Close() },
 		"unavailable": func(_ *testing.T, _ *Client, f *fake) { f.refuse = always(connect.CodeUnavailable, "no leader") },
 		"paused":      func(_ *testing.T, _ *Client, f *fake) { f.paused.Store(true) },
+		"behind the log": func(_ *testing.T, _ *Client, f *fake) {
+			f.admit = func(ctx context.Context) { <-ctx.Done() }
+		},
 		"paused once connected": func(t *testing.T, c *Client, f *fake) {
 			if _, err := c.nodes[0].GetNode(t.Context(), nil); err != nil {
 				t.Fatal(err)
@@ -75,6 +78,22 @@ func TestASlowWriteIsNotMadeTwice(t *testing.T) {
 	nodes[0].refuse = func(context.Context) error { time.Sleep(3 * hedgeAfter); return nil }
 	if err := writeOnce(t.Context(), c); err != nil || nodes[1].calls.Load() != 0 {
 		t.Errorf("got %v, and %d calls to the second node", err, nodes[1].calls.Load())
+	}
+}
+
+func TestAWriteGoesOnlyToTheFirstNodeThatIsReady(t *testing.T) {
+	t.Parallel()
+	c, nodes := fakeCluster(t, 2)
+	offered, taken, dropped := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	nodes[0].admit = func(ctx context.Context) {
+		close(offered)
+		<-taken
+		context.AfterFunc(ctx, func() { close(dropped) })
+	}
+	nodes[1].admit = func(context.Context) { <-offered }
+	nodes[1].refuse = func(context.Context) error { close(taken); <-dropped; return nil }
+	if err := writeOnce(t.Context(), c); err != nil || nodes[0].calls.Load() != 0 {
+		t.Errorf("got %v, and %d calls to the node that was late", err, nodes[0].calls.Load())
 	}
 }
 

@@ -35,6 +35,7 @@ type fake struct {
 	thaw   chan struct{}
 
 	// Set these before the first call.
+	admit    func(ctx context.Context)       // runs before each request is read
 	refuse   func(ctx context.Context) error // runs before each call of the lab's API
 	results  []*pb.JobResult
 	pageSize int
@@ -79,6 +80,7 @@ func newFake(t testing.TB, ca *identity.CA) *fake {
 		t.Fatal(err)
 	}
 	f := &fake{store: store, pageSize: 2, thaw: make(chan struct{}), refuse: func(context.Context) error { return nil }}
+	f.admit = func(context.Context) {}
 	f.blobs = blob.Handler(store, func(r *http.Request, _ blob.Digest, upload bool, _ int64) (string, error) {
 		if r.Header.Get("Authorization") == "" {
 			return "", errors.New("no token")
@@ -97,7 +99,10 @@ func newFake(t testing.TB, ca *identity.CA) *fake {
 	if config, _, _, err = ca.NodeTLS(1); err != nil {
 		t.Fatal(err)
 	}
-	f.server = httptest.NewUnstartedServer(mux)
+	f.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		f.admit(r.Context())
+		mux.ServeHTTP(w, r)
+	}))
 	f.server.Listener = pausableListener{f.server.Listener, f}
 	f.server.TLS, f.server.EnableHTTP2 = config, true
 	f.server.Config.ErrorLog = log.New(io.Discard, "", 0)
