@@ -98,6 +98,22 @@ func (r *Replica) beginReign(leader int, term uint64) *reign {
 	return next
 }
 
+// WhileLeads returns a context that ends with ctx, or once this node no longer
+// takes that one for the leader. A call to a leader that has fallen silent then
+// does not outlast the election of the next.
+func (r *Replica) WhileLeads(ctx context.Context, node int) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	reign := r.reign.Load()
+	if reign.leader != node {
+		cancel()
+	}
+	stop := context.AfterFunc(reign.ctx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
 func (r *Replica) followReigns() {
 	for await(r.ctx, r, r.observed) == nil {
 		leader, term := 0, r.disk.Log.Term()
@@ -137,19 +153,25 @@ func (r *Replica) hungUp(last *request) {
 	}
 }
 
+// leaderIsSilent reports whether another node leads, and has let its lease run out.
+func (r *Replica) leaderIsSilent() bool {
+	leader, at := r.reign.Load().leader, r.contact.at.Load()
+	return leader != 0 && leader != r.cfg.Node && at != nil && time.Since(*at) >= r.tuning.silence
+}
+
 func (r *Replica) leaderless() bool {
 	leader := r.reign.Load().leader
-	return leader == 0 || leader != r.cfg.Node && r.contact.hungUp.Load()
+	return leader == 0 || leader != r.cfg.Node && r.contact.hungUp.Load() || r.leaderIsSilent()
 }
 
 // replaceDeadLeaders calls an election without waiting for Raft's timeout when
 // a majority has lost its leader. It decides only when an election is held:
 // who may win is still up to Raft and the gate.
 func (r *Replica) replaceDeadLeaders() {
-	for {
+	for r.ctx.Err() == nil {
 		for since := time.Now(); r.leaderless(); {
 			term := r.disk.Log.Term()
-			ctx, cancel := context.WithTimeout(r.ctx, r.tuning.silence/2)
+			ctx, cancel := context.WithTimeout(r.ctx, r.tuning.silence/5) // a silent leader's last chance
 			reports := r.poll(ctx)
 			cancel()
 			if e := r.engine.Load(); e != nil && r.shouldStand(reports) && r.leaderless() && r.disk.Log.Term() == term {
@@ -159,30 +181,33 @@ func (r *Replica) replaceDeadLeaders() {
 				return
 			}
 		}
-		if await(r.ctx, r, r.bereaved) != nil {
-			return
+		select {
+		case <-r.bereaved:
+		case <-time.After(r.tuning.silence / 20):
+		case <-r.Done():
 		}
 	}
 }
 
 // shouldStand picks one candidate, so that the vote is not split: the node with
 // the most recent log, and of those the one with the lowest number. If
-// that node cannot stand, Raft's timeouts find another.
+// that node cannot stand, Raft's timeouts find another. A node with a slow disk
+// is left out of it, even if it still leads.
 func (r *Replica) shouldStand(reports map[int]report) bool {
 	own, supporters := reports[r.cfg.Node], 0
 	for node, other := range reports {
-		if other.History != own.History && other.History != "" {
+		if other.SlowDisk || other.History != own.History && other.History != "" {
 			continue
 		}
 		order := other.Last.Compare(own.Last)
-		if other.Leading || other.Standing || other.Term > own.Term || order > 0 || order == 0 && node < r.cfg.Node {
+		if other.Leading || other.Term > own.Term || order > 0 || order == 0 && (other.Standing || node < r.cfg.Node) {
 			return false
 		}
 		if other.Voting && other.Leaderless {
 			supporters++
 		}
 	}
-	return supporters >= r.majority() && r.floor.Load().admitsPreVote(own.Last)
+	return !own.SlowDisk && supporters >= r.majority() && r.floor.Load().admitsPreVote(own.Last)
 }
 
 func (r *Replica) raftHeader() raft.RPCHeader {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/hashicorp/raft"
+
+	"github.com/twinstep/twinstep/internal/replica/store"
 )
 
 func startWithoutTimeouts(t *testing.T) *testCluster {
@@ -29,11 +31,74 @@ func TestASilentLeaderIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	leader := c.settle()
+	call, cancel := c.nodes[c.others(leader)[0]].WhileLeads(t.Context(), leader)
+	defer cancel()
 	c.isolate(leader, true)
 	c.put(c.others(leader)[0], "k", "v")
+	c.eventually("calls to the old leader end", func() bool { return call.Err() != nil })
 	c.eventually("the old leader stands down", func() bool { return !c.nodes[leader].Status().InTouch })
 	c.isolate(leader, false)
 	c.expect("k", "v")
+}
+
+// stopRaftsTimer leaves a follower's Raft believing in its leader for ever.
+func (c *testCluster) stopRaftsTimer(number int) {
+	e := c.nodes[number].engine.Load()
+	config := e.ReloadableConfig()
+	config.HeartbeatTimeout, config.ElectionTimeout = 10*patience, 10*patience
+	if err := e.ReloadConfig(config); err != nil {
+		c.Fatal(err)
+	}
+}
+
+// Raft's timer takes up to three silences, and an election needs it on a majority.
+func TestReplacingASilentLeaderDoesNotWaitForRaftsTimer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.tuning.silence = standard.silence
+	c.start(c.all()...)
+	leader := c.settle()
+	c.put(leader, "k", "v")
+	c.expect("k", "v")
+	for _, follower := range c.others(leader) {
+		c.stopRaftsTimer(follower)
+	}
+	c.isolate(leader, true)
+	c.put(c.others(leader)[0], "other", "v")
+}
+
+func TestAFollowerVotesOnceItsLeaderIsSilent(t *testing.T) {
+	t.Parallel()
+	c := startWithoutTimeouts(t)
+	leader := c.settle()
+	c.put(leader, "k", "v")
+	c.expect("k", "v")
+	c.isolate(leader, true)
+	voter, candidate := c.nodes[c.others(leader)[0]], c.nodes[c.others(leader)[1]]
+	own := voter.report()
+	grants := func(last store.Position, term uint64) (preVote, vote bool) {
+		a := voter.handle(&request{To: voter.number, History: own.History, PreVote: &raft.RequestPreVoteRequest{
+			RPCHeader: candidate.raftHeader(), Term: term, LastLogTerm: last.Term, LastLogIndex: last.Index}}, nil)
+		if !a.PreVote.Granted {
+			return false, false
+		}
+		b := voter.handle(&request{To: voter.number, History: own.History, Vote: &raft.RequestVoteRequest{
+			RPCHeader: candidate.raftHeader(), Term: term, LastLogTerm: last.Term, LastLogIndex: last.Index}}, nil)
+		return true, b.Vote.Granted
+	}
+	if preVote, _ := grants(own.Last, own.Term+1); preVote {
+		t.Fatal("it backed a rival of a leader that it has just heard")
+	}
+	silence := func() { voter.contact.at.Store(new(time.Now().Add(-c.tuning.silence))) }
+	silence()
+	if preVote, _ := grants(store.Position{Term: own.Last.Term, Index: own.Last.Index - 1}, own.Term+1); preVote {
+		t.Fatal("it backed a candidate that lacks a confirmed write")
+	}
+	c.eventually("it votes", func() bool { // a message that was on its way may break the silence
+		silence()
+		_, vote := grants(own.Last, own.Term+1)
+		return vote
+	})
 }
 
 func TestADeadLeaderIsReplacedWithoutAnyTimeout(t *testing.T) {

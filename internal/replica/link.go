@@ -25,6 +25,7 @@ type request struct {
 	History  string
 
 	Report    bool
+	WriteTime bool
 	Barrier   bool
 	ReadIndex bool
 	Propose   [][]byte
@@ -38,13 +39,14 @@ type reply struct {
 	Refused string // why nothing was done
 	Failed  string // why the outcome is unknown
 
-	Report   report
-	Position store.Position
-	Outcomes []outcome
-	Append   *raft.AppendEntriesResponse
-	PreVote  *raft.RequestPreVoteResponse
-	Vote     *raft.RequestVoteResponse
-	Snapshot *raft.InstallSnapshotResponse
+	Report    report
+	WriteTime time.Duration
+	Position  store.Position
+	Outcomes  []outcome
+	Append    *raft.AppendEntriesResponse
+	PreVote   *raft.RequestPreVoteResponse
+	Vote      *raft.RequestVoteResponse
+	Snapshot  *raft.InstallSnapshotResponse
 }
 
 // errRefused marks a request that certainly had no effect, and can be made again.
@@ -63,12 +65,13 @@ type report struct {
 	Leading    bool
 	Standing   bool // for election
 	Leaderless bool
+	SlowDisk   bool
 }
 
 func (r *Replica) report() report {
 	// Voting is read first, so that it vouches for the term.
 	e := r.engine.Load()
-	own := report{Voting: e != nil, Leaderless: r.leaderless()}
+	own := report{Voting: e != nil, Leaderless: r.leaderless(), SlowDisk: r.slowDisk.Load()}
 	id := r.disk.Log.Identity()
 	own.History, own.Last, own.Term = id.History, r.disk.Log.Last(), r.disk.Log.Term()
 	own.Used = own.Last.Index > id.Origin
@@ -84,7 +87,9 @@ type link struct {
 	replica *Replica
 	node    int
 	client  *peer.Client[request, reply]
-	report  shared[report] // so that a node that hangs ties up one call, not one per read
+
+	// Shared, so that a node that hangs ties up one call, not one per caller.
+	report, writeTime shared[*reply]
 
 	mu       sync.Mutex
 	follower followerProgress
@@ -97,13 +102,8 @@ func (r *Replica) connect() {
 			continue
 		}
 		l := &link{replica: r, node: i + 1, client: peer.NewClient[request, reply](address, r.cfg.ClientTLS), behind: newWakeup()}
-		l.report.run = func() (report, error) {
-			answer, err := l.callWithin(r.ctx, callTimeout, &request{Report: true})
-			if err != nil {
-				return report{}, err
-			}
-			return answer.Report, nil
-		}
+		l.report.run = func() (*reply, error) { return l.callWithin(r.ctx, callTimeout, &request{Report: true}) }
+		l.writeTime.run = func() (*reply, error) { return l.callWithin(r.ctx, callTimeout, &request{WriteTime: true}) }
 		r.links = append(r.links, l)
 	}
 }
@@ -114,6 +114,13 @@ func (r *Replica) link(node int) *link {
 		node--
 	}
 	return r.links[node-1]
+}
+
+// hangUp closes this node's spare connections. If it leads, the others take it for gone.
+func (r *Replica) hangUp() {
+	for _, l := range r.links {
+		l.client.CloseIdle()
+	}
 }
 
 func (l *link) call(ctx context.Context, q *request, body func(io.Writer) error) (*reply, error) {
@@ -148,17 +155,34 @@ func (r *Replica) poll(ctx context.Context) map[int]report {
 	var calls sync.WaitGroup
 	for _, l := range r.links {
 		calls.Go(func() {
-			report, err := l.report.do(ctx)
+			answer, err := l.report.do(ctx)
 			if err != nil {
 				r.cfg.Log.Debug("no report", "error", err)
 				return
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			reports[l.node] = report
+			reports[l.node] = answer.Report
 		})
 	}
 	calls.Wait()
 	reports[r.cfg.Node] = r.report()
 	return reports
+}
+
+// holdsForSome asks all other nodes at once, and returns as soon as it is known
+// whether holds is true of as many as needed. It ends the calls that are left.
+func (r *Replica) holdsForSome(ctx context.Context, needed int, holds func(context.Context, *link) bool) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan bool, len(r.links))
+	for _, l := range r.links {
+		go func() { answers <- holds(ctx, l) }()
+	}
+	for pending := len(r.links); 0 < needed && needed <= pending; pending-- {
+		if <-answers {
+			needed--
+		}
+	}
+	return needed == 0
 }

@@ -9,6 +9,7 @@
 //     elect a leader that lacks a confirmed write, which plain Raft would.
 //   - propose.go and commit.go are a write, and sync.go a linearizable read.
 //   - election.go follows the leader, and replaces a dead one at once.
+//   - slow.go takes a node out of service while its disk is far slower than the others'.
 //   - transport.go is what Raft sends and serve.go what it receives. They steer
 //     around the library's traps.
 //   - snapshot.go treats the state itself as the snapshot, and bounds the log.
@@ -52,8 +53,8 @@ type Config struct {
 type tuning struct {
 	fs     vfs.FS
 	listen func(address string) (net.Listener, error)
-	// A leader that is silent for one to three times this long is replaced. A
-	// leader whose process dies is replaced at once, so this can be generous.
+	// A leader that is silent for this long is replaced. A leader whose process
+	// dies is replaced at once, so this can be generous.
 	silence time.Duration
 	// The log is cut back each time this much has been applied.
 	windowBytes, windowEntries int
@@ -89,6 +90,7 @@ type Replica struct {
 	floor    atomic.Pointer[floor]  // nil until the gate has learnt it
 	ruling   atomic.Pointer[ruling] // the gate's latest
 	caughtUp atomic.Bool
+	slowDisk atomic.Bool
 	engine   atomic.Pointer[engine] // nil before the gate, and while a snapshot is installed
 	reign    atomic.Pointer[reign]
 	contact  contact
@@ -192,6 +194,7 @@ func (r *Replica) join() {
 	r.installing.Unlock()
 	r.background.Go(r.followReigns)
 	r.background.Go(r.replaceDeadLeaders)
+	r.background.Go(r.watchDisk)
 	r.background.Go(func() { r.compact(flushed) })
 	for range forwarders {
 		r.background.Go(r.forward)
@@ -219,9 +222,7 @@ func (r *Replica) fail(err error) {
 		r.cfg.Log.Error("this node has stopped", "error", err)
 	}
 	r.stop(err)
-	for _, l := range r.links {
-		l.client.CloseIdle()
-	}
+	r.hangUp()
 }
 
 // Done is closed when the node has stopped, by Close or by a failure.
@@ -240,9 +241,7 @@ func (r *Replica) Close() error {
 func (r *Replica) shutDown() error {
 	r.background.Wait()
 	r.stopRaft()
-	for _, l := range r.links {
-		l.client.CloseIdle()
-	}
+	r.hangUp()
 	r.applying.Lock()
 	r.unreadable = ErrClosed
 	r.applying.Unlock()

@@ -36,6 +36,10 @@ func (r *Replica) answer(q *request, body io.ReadCloser) (a reply, err error) {
 		err = errRecovering
 	case q.History != r.disk.Log.Identity().History:
 		err = fmt.Errorf("%w: this node holds another cluster's data", errRefused)
+	case q.WriteTime && !r.floor.Load().admitsPreVote(r.disk.Log.Last()):
+		err = errRecovering // however fast, it could not take over
+	case q.WriteTime:
+		a.WriteTime = r.writeTime()
 	case q.Barrier:
 		a.Position, err = r.barrier(r.ctx)
 	case q.ReadIndex:
@@ -45,21 +49,37 @@ func (r *Replica) answer(q *request, body io.ReadCloser) (a reply, err error) {
 	case q.Append != nil:
 		a.Append, err = r.receiveAppend(e, q.Append)
 	case q.PreVote != nil:
-		a.PreVote = &raft.RequestPreVoteResponse{Term: e.CurrentTerm()}
-		if r.floor.Load().admitsPreVote(store.Position{Term: q.PreVote.LastLogTerm, Index: q.PreVote.LastLogIndex}) {
-			a.PreVote, err = deliverFor[raft.RequestPreVoteResponse](e, q.PreVote)
-		}
+		a.PreVote, err = r.receivePreVote(e, q.PreVote)
 	case q.Vote != nil:
-		a.Vote = &raft.RequestVoteResponse{Term: e.CurrentTerm()}
-		if r.floor.Load().admitsVote(q.Vote.Term, store.Position{Term: q.Vote.LastLogTerm, Index: q.Vote.LastLogIndex}) {
-			a.Vote, err = deliverFor[raft.RequestVoteResponse](e, q.Vote)
-		}
+		a.Vote, err = r.receiveVote(e, q.Vote)
 	case q.Snapshot != nil:
 		a.Snapshot, err = r.receiveSnapshot(q.Snapshot.Term, body)
 	default:
 		err = fmt.Errorf("%w: unknown request", errRefused)
 	}
 	return a, err
+}
+
+func (r *Replica) receivePreVote(e *engine, q *raft.RequestPreVoteRequest) (*raft.RequestPreVoteResponse, error) {
+	candidate := store.Position{Term: q.LastLogTerm, Index: q.LastLogIndex}
+	if !r.floor.Load().admitsPreVote(candidate) {
+		return &raft.RequestPreVoteResponse{Term: e.CurrentTerm()}, nil
+	}
+	// Raft refuses for as long as it believes in the old leader, and may take two
+	// more silences to look. A pre-vote binds nobody, so it can be given here.
+	if r.leaderIsSilent() && q.Term > e.CurrentTerm() && candidate.Reaches(r.disk.Log.Last()) {
+		return &raft.RequestPreVoteResponse{Term: q.Term, Granted: true}, nil
+	}
+	return deliverFor[raft.RequestPreVoteResponse](e, q)
+}
+
+func (r *Replica) receiveVote(e *engine, q *raft.RequestVoteRequest) (*raft.RequestVoteResponse, error) {
+	if !r.floor.Load().admitsVote(q.Term, store.Position{Term: q.LastLogTerm, Index: q.LastLogIndex}) {
+		return &raft.RequestVoteResponse{Term: e.CurrentTerm()}, nil
+	}
+	// All that this flag does is to lift that same refusal.
+	q.LeadershipTransfer = q.LeadershipTransfer || r.leaderIsSilent()
+	return deliverFor[raft.RequestVoteResponse](e, q)
 }
 
 func (r *Replica) receiveAppend(e *engine, q *raft.AppendEntriesRequest) (*raft.AppendEntriesResponse, error) {

@@ -117,7 +117,7 @@ func (t transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, q *ra
 	l.mu.Unlock()
 	// As in persist: one failure is all that Raft's backoff should see.
 	for pause(ctx, redialPause) && t.engine.leads(q.Term) {
-		if report, err := l.report.do(ctx); err == nil && report.Voting {
+		if answer, err := l.report.do(ctx); err == nil && answer.Report.Voting {
 			break
 		}
 	}

@@ -27,8 +27,10 @@ type Status struct {
 	Term    uint64
 	Applied uint64
 	// InTouch is set if this node leads, or has heard from a leader within about
-	// a second and is not far behind it.
+	// a second and is not far behind it. A node with a SlowDisk is never in touch.
 	InTouch bool
+	// SlowDisk is set while a majority of the nodes write much faster than this one.
+	SlowDisk bool
 	// WaitingFor lists the nodes that keep this one at the vote gate. They do not
 	// answer, or hold another cluster's data, or are a majority that lost their disks.
 	WaitingFor []int
@@ -48,7 +50,7 @@ type contact struct {
 // Status is cheap enough to call for every request.
 func (r *Replica) Status() Status {
 	reign, applied := r.reign.Load(), r.disk.State.Applied()
-	s := Status{Leader: reign.leader, Term: reign.term, Applied: applied.Index}
+	s := Status{Leader: reign.leader, Term: reign.term, Applied: applied.Index, SlowDisk: r.slowDisk.Load()}
 	if ruling := r.ruling.Load(); ruling != nil {
 		s.WaitingFor, s.Because = ruling.waitingFor, ruling.why
 	}
@@ -56,11 +58,11 @@ func (r *Replica) Status() Status {
 	case r.ctx.Err() != nil:
 		s.Leader = 0
 	case reign.leader == r.cfg.Node && applied.Term == reign.term:
-		s.State, s.InTouch = Leader, true
+		s.State, s.InTouch = Leader, !s.SlowDisk
 	case r.caughtUp.Load():
 		s.State = Follower
 		at := r.contact.at.Load()
-		s.InTouch = reign.leader != 0 && at != nil && time.Since(*at) < r.tuning.silence &&
+		s.InTouch = !s.SlowDisk && reign.leader != 0 && at != nil && time.Since(*at) < r.tuning.silence &&
 			r.contact.commit.Load() <= applied.Index+maxLagEntries
 	}
 	return s

@@ -60,22 +60,13 @@ func (r *Replica) confirmLead() (store.Position, error) {
 	}
 
 	// A later leader needs a majority to have raised their terms.
-	ctx, cancel := context.WithCancel(e.ctx)
-	defer cancel()
-	history, loyal := r.disk.Log.Identity().History, make(chan bool, len(r.links))
-	for _, l := range r.links {
-		go func() {
-			report, err := l.report.do(ctx)
-			loyal <- err == nil && report.Voting && report.History == history && report.Term <= term
-		}()
+	history := r.disk.Log.Identity().History
+	loyal := func(ctx context.Context, l *link) bool {
+		answer, err := l.report.do(ctx)
+		return err == nil && answer.Report.Voting && answer.Report.History == history && answer.Report.Term <= term
 	}
-	for confirmed, pending := 1, len(r.links); confirmed < r.majority(); pending-- {
-		if pending == 0 {
-			return store.Position{}, errNotLeader
-		}
-		if <-loyal {
-			confirmed++
-		}
+	if !r.holdsForSome(e.ctx, r.majority()-1, loyal) {
+		return store.Position{}, errNotLeader
 	}
 	return commit, nil
 }

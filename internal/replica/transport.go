@@ -14,9 +14,6 @@ const (
 	// An append gets this long, on top of callTimeout, for each MiB it carries.
 	timeoutPerMiB = 2 * time.Second
 	redialPause   = 50 * time.Millisecond
-	// Heartbeats need no disk, so a leader whose disk hangs would lead for ever.
-	// After this many times tuning.silence it falls silent, and is replaced.
-	stalledSilences = 10
 )
 
 // transport is how one run of Raft reaches the other nodes.
@@ -57,6 +54,9 @@ func (t transport) RequestPreVote(id raft.ServerID, _ raft.ServerAddress, q *raf
 	if !r.floor.Load().admitsPreVote(store.Position{Term: q.LastLogTerm, Index: q.LastLogIndex}) {
 		return errRecovering
 	}
+	if r.slowDisk.Load() {
+		return errSlowDisk
+	}
 	for deadline := time.Now().Add(r.tuning.silence * 2); ; {
 		answer, err := r.link(nodeOf(id)).callWithin(e.ctx, callTimeout, &request{PreVote: q})
 		if err == nil {
@@ -83,8 +83,8 @@ func (t transport) RequestVote(id raft.ServerID, _ raft.ServerAddress, q *raft.R
 
 func (t transport) AppendEntries(id raft.ServerID, _ raft.ServerAddress, q *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
 	l := t.replica.link(nodeOf(id))
-	if t.replica.disk.Log.Stalled() > stalledSilences*t.replica.tuning.silence {
-		return errors.New("this node's disk hangs")
+	if t.replica.slowDisk.Load() {
+		return errSlowDisk
 	}
 	if isHeartbeat(q) {
 		answer, err := l.callWithin(t.engine.ctx, callTimeout, &request{Append: q})

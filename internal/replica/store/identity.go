@@ -61,6 +61,8 @@ func (l *Log) Identity() Identity { return *l.identity.Load() }
 
 // SetIdentity durably replaces the identity.
 func (l *Log) SetIdentity(identity Identity) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
 	if identity == l.Identity() {
 		return
 	}

@@ -32,8 +32,8 @@ type Log struct {
 	db   *pebble.DB
 
 	writing  sync.Mutex
-	busy     atomic.Pointer[time.Time] // since when, during a write
-	first    atomic.Uint64             // 0 while the log is empty
+	timing   timing
+	first    atomic.Uint64 // 0 while the log is empty
 	last     atomic.Pointer[Position]
 	term     atomic.Uint64
 	identity atomic.Pointer[Identity]
@@ -199,14 +199,6 @@ func (l *Log) Align(applied Position) error {
 	return nil
 }
 
-// Stalled is how long the current write has taken so far, or 0.
-func (l *Log) Stalled() time.Duration {
-	if since := l.busy.Load(); since != nil {
-		return time.Since(*since)
-	}
-	return 0
-}
-
 // write returns only if the batch is durable.
 func (l *Log) write(fill func(*pebble.Batch) error) {
 	defer func() {
@@ -215,8 +207,8 @@ func (l *Log) write(fill func(*pebble.Batch) error) {
 			l.disk.halt(fmt.Errorf("%v", reason))
 		}
 	}()
-	l.busy.Store(new(time.Now()))
-	defer l.busy.Store(nil)
+	l.timing.begin()
+	defer l.timing.end()
 	batch := l.db.NewBatch()
 	err := errors.Join(l.disk.Err(), fill(batch))
 	if err == nil {
