@@ -81,6 +81,9 @@ func (r remote) persist(ctx context.Context, try func() (advanced bool, err erro
 		if err == nil {
 			return nil
 		}
+		if _, local := errors.AsType[localError](err); local {
+			return err // naming the node would send people to the wrong machine
+		}
 		if fruitless++; advanced {
 			fruitless = 0
 		}
@@ -99,8 +102,7 @@ type localError struct{ error }
 func (e localError) Unwrap() error { return e.error }
 
 func isFinal(err error) bool {
-	_, local := errors.AsType[localError](err)
-	return local || errors.Is(err, ErrRefused) || errors.Is(err, ErrMissing) || errors.Is(err, ErrMismatch) || errors.Is(err, ErrRemoteDisk)
+	return errors.Is(err, ErrRefused) || errors.Is(err, ErrMissing) || errors.Is(err, ErrMismatch) || errors.Is(err, ErrRemoteDisk)
 }
 
 // put sends one part. With errIncomplete, it returns the offset to go on from.

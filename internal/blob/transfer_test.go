@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 )
@@ -206,7 +207,7 @@ func TestDownloadDoesNotBelieveTheServer(t *testing.T) {
 	wantError(t, Download(t.Context(), liar.Client(), liar.URL, b.digest, b.size, io.Discard), ErrMismatch)
 }
 
-func TestTheCallersOwnFileErrorsAreNotRetried(t *testing.T) {
+func TestTheCallersOwnFileErrorsAreNeitherRetriedNorBlamedOnTheNode(t *testing.T) {
 	b := newSample(1, 1000)
 	n := newNode(t, true, b)
 	var requests atomic.Int64
@@ -214,9 +215,10 @@ func TestTheCallersOwnFileErrorsAreNotRetried(t *testing.T) {
 	closed, err := os.Open(n.store.path(b.digest))
 	must(t, err)
 	closed.Close()
-	wantError(t, Download(t.Context(), n.Client(), n.URL, b.digest, b.size, closed), os.ErrClosed)
-	if requests.Load() != 1 {
-		t.Errorf("%d requests", requests.Load())
+	err = Download(t.Context(), n.Client(), n.URL, b.digest, b.size, closed)
+	wantError(t, err, os.ErrClosed)
+	if requests.Load() != 1 || strings.Contains(err.Error(), n.URL) {
+		t.Errorf("%d requests, and the error %q", requests.Load(), err)
 	}
 	wantError(t, Upload(t.Context(), n.Client(), n.URL, Digest{}, b.size, closed), os.ErrClosed)
 }
