@@ -138,7 +138,7 @@ func newPeerClient(tlsConfig *tls.Config) *http.Client {
 	}}
 }
 
-// watch follows the replica's health. A node that cannot reach the log sends
+// watch follows the replica's health. A node that cannot keep up with the log sends
 // its workers elsewhere, rather than leave them with orders that go stale.
 func (n *node) watch(ctx context.Context) error {
 	// A blob that only a silent node may have must not keep the others from serving the rest.
@@ -154,7 +154,7 @@ func (n *node) watch(ctx context.Context) error {
 		if status.InTouch {
 			touchedAt = time.Now()
 		}
-		if n.record.adrift.Store(time.Since(touchedAt) > outOfTouchPatience); n.record.adrift.Load() {
+		if n.record.adrift.Store(time.Since(touchedAt) > outOfTouchPatience); n.record.adrift.Load() || status.SlowDisk {
 			n.fleet.DismissAll()
 		}
 		if n.record.Ready() {

@@ -36,6 +36,10 @@ func (r *record) Ready() bool                    { return r.ready.Load() }
 func (r *record) Status() replica.Status         { return r.replica.Status() }
 func (r *record) SetCommitGap(gap time.Duration) { r.replica.SetCommitGap(gap) }
 
+func (r *record) WhileLeads(ctx context.Context, node int) (context.Context, context.CancelFunc) {
+	return r.replica.WhileLeads(ctx, node)
+}
+
 // View runs f on the ledger as this node has it, which may lag behind the log.
 func (r *record) View(f func(*ledger.Ledger, ledger.Reader)) {
 	r.replica.View(func(store replica.Reader) { f(r.ledger, store) })
@@ -56,7 +60,9 @@ func (r *record) CatchUp(ctx context.Context) error {
 	if !r.Ready() {
 		return refuse.Unavailable("node %d is still catching up", r.node)
 	}
-	if r.adrift.Load() && !r.Status().InTouch {
+	if status := r.Status(); status.SlowDisk {
+		return refuse.Unavailable("node %d stands aside while its disk is much slower than the others'", r.node)
+	} else if r.adrift.Load() && !status.InTouch {
 		return refuse.Unavailable("node %d cannot reach a leader", r.node)
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)

@@ -34,6 +34,7 @@ type Ledger interface {
 	ProposeIn(ctx context.Context, term uint64, commands ...*ledgerpb.Command) error
 	SetCommitGap(time.Duration)
 	Status() replica.Status
+	WhileLeads(ctx context.Context, node int) (context.Context, context.CancelFunc)
 	Ready() bool
 }
 

@@ -50,7 +50,7 @@ func (l *Leadership) RelayPulses(ctx context.Context, workers Workers) {
 		if l.ledger.Ready() && status.InTouch {
 			request.Workers = new(uint32(workers.Size()))
 		}
-		callCtx, cancel := context.WithTimeout(ctx, relayTimeout)
+		callCtx, cancel := l.callContext(ctx, status.Leader, relayTimeout)
 		response, err := l.peerAt(status.Leader).Relay(callCtx, request)
 		cancel()
 		toldTerm, toldAt = status.Term, time.Now()
@@ -59,6 +59,17 @@ func (l *Leadership) RelayPulses(ctx context.Context, workers Workers) {
 			continue
 		}
 		workers.Shed(surplus(workers.Size(), int(response.FairShare)))
+	}
+}
+
+// callContext bounds a call to the leader. One that has fallen silent must not
+// keep its successor from hearing of the workers.
+func (l *Leadership) callContext(ctx context.Context, leader int, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, expire := context.WithTimeout(ctx, timeout)
+	ctx, cancel := l.ledger.WhileLeads(ctx, leader)
+	return ctx, func() {
+		cancel()
+		expire()
 	}
 }
 
@@ -72,9 +83,10 @@ func (l *Leadership) peerAt(id int) ledgerpbconnect.PeerServiceClient {
 
 // Present asks the leader for the slots of each worker that is online.
 func (l *Leadership) Present(ctx context.Context) (map[uint32]uint32, error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	leader := l.ledger.Status().Leader
+	ctx, cancel := l.callContext(ctx, leader, askTimeout)
 	defer cancel()
-	resp, err := l.peerAt(l.ledger.Status().Leader).ListPresent(ctx, &ledgerpb.ListPresentRequest{})
+	resp, err := l.peerAt(leader).ListPresent(ctx, &ledgerpb.ListPresentRequest{})
 	if err != nil {
 		return nil, refuse.Unavailable("cannot ask the leader who is online: %w", err)
 	}
@@ -83,9 +95,10 @@ func (l *Leadership) Present(ctx context.Context) (map[uint32]uint32, error) {
 
 // ListWaits asks the leader what batches wait for.
 func (l *Leadership) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	leader := l.ledger.Status().Leader
+	ctx, cancel := l.callContext(ctx, leader, askTimeout)
 	defer cancel()
-	resp, err := l.peerAt(l.ledger.Status().Leader).ListWaits(ctx, req)
+	resp, err := l.peerAt(leader).ListWaits(ctx, req)
 	if err != nil {
 		return nil, refuse.Unavailable("cannot ask the leader what batches wait for: %w", err)
 	}

@@ -33,6 +33,8 @@ func (m *Monitor) unready(status replica.Status) string {
 		return fmt.Sprint("waiting to hear from nodes ", status.WaitingFor)
 	case !m.Ledger.Ready():
 		return "catching up"
+	case status.SlowDisk:
+		return "its disk is much slower than the others'"
 	case !status.InTouch:
 		return "out of touch with a leader"
 	}
