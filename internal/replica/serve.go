@@ -39,7 +39,7 @@ func (r *Replica) answer(q *request, body io.ReadCloser) (a reply, err error) {
 	case q.WriteTime && !r.floor.Load().admitsPreVote(r.disk.Log.Last()):
 		err = errRecovering // however fast, it could not take over
 	case q.WriteTime:
-		a.WriteTime = r.writeTime()
+		a.WriteTime = r.tellWriteTime()
 	case q.Barrier:
 		a.Position, err = r.barrier(r.ctx)
 	case q.ReadIndex:

@@ -25,22 +25,26 @@ const (
 
 var errSlowDisk = errors.New("this node's disk is much slower than the others'")
 
+func (t tuning) look() time.Duration { return t.silence / looksPerSilence }
+
 // watchDisk keeps r.slowDisk up to date. Slow looks run up a debt that fast ones
 // pay off, so that neither one slow write nor one fast one tips the balance.
 func (r *Replica) watchDisk() {
 	const slowDebt, maxDebt = looksPerSilence, 2 * looksPerSilence
-	gap := r.tuning.silence / looksPerSilence
-	for debt := 0; pause(r.ctx, gap); {
-		if took, _ := r.disk.Log.WriteTime(); took < gap {
+	for debt := 0; pause(r.ctx, r.tuning.look()); {
+		took := r.disk.Log.WriteTime()
+		switch {
+		case took < r.tuning.look():
 			debt = max(debt-1, 0)
-		} else if !r.majorityWritesWithin(r.writeTime() / slowFactor) {
-			debt = 0
-		} else {
+		case r.majorityWritesWithin(took / slowFactor):
 			debt = min(debt+1, maxDebt)
+			r.renewWriteTime() // or one slow write would count for as long as the log is idle
+		default:
+			debt = 0
 		}
 		slow := debt >= slowDebt || debt > 0 && r.slowDisk.Load()
 		if was := r.slowDisk.Swap(slow); slow && !was {
-			r.cfg.Log.Warn("standing aside", "reason", errSlowDisk, "write_time", r.writeTime())
+			r.cfg.Log.Warn("standing aside", "reason", errSlowDisk, "write_time", took)
 		} else if was && !slow {
 			r.cfg.Log.Info("no longer standing aside")
 		}
@@ -61,12 +65,16 @@ func (r *Replica) majorityWritesWithin(limit time.Duration) bool {
 	})
 }
 
-// writeTime is how long a write takes here. An old figure is renewed for the next
-// caller: while the leader's disk hangs, nothing else would try the others'.
-func (r *Replica) writeTime() time.Duration {
-	took, idle := r.disk.Log.WriteTime()
-	if idle > r.tuning.silence/4 {
-		r.background.Go(r.disk.Log.Probe)
+// tellWriteTime answers a node that finds its own disk slow. If that is the
+// leader, nothing else may be trying this one. A disk that is slow too is spared.
+func (r *Replica) tellWriteTime() time.Duration {
+	took := r.disk.Log.WriteTime()
+	if took < r.tuning.look() {
+		r.renewWriteTime()
 	}
 	return took
+}
+
+func (r *Replica) renewWriteTime() {
+	r.background.Go(func() { r.disk.Log.ProbeIfIdle(r.tuning.look()) })
 }

@@ -27,22 +27,27 @@ func (t *timing) end() {
 	t.busy, t.since, t.latest = false, time.Now(), time.Since(t.since)
 }
 
-// WriteTime returns how long the last write took, or the current one so far if
-// that is longer, and for how long there has been none.
-func (l *Log) WriteTime() (took, idle time.Duration) {
+func (t *timing) idleFor(d time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return !t.busy && time.Since(t.since) >= d
+}
+
+// WriteTime is how long the last write took, or the current one so far if that is longer.
+func (l *Log) WriteTime() time.Duration {
 	t := &l.timing
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.busy {
-		return max(t.latest, time.Since(t.since)), 0
+		return max(t.latest, time.Since(t.since))
 	}
-	return t.latest, time.Since(t.since)
+	return t.latest
 }
 
-// Probe brings WriteTime up to date with a write that changes nothing, unless
-// a real one is doing that.
-func (l *Log) Probe() {
-	if l.writing.TryLock() {
+// ProbeIfIdle brings WriteTime up to date with a write that changes nothing, if
+// there has been no other for that long.
+func (l *Log) ProbeIfIdle(idle time.Duration) {
+	if l.timing.idleFor(idle) && l.writing.TryLock() {
 		defer l.writing.Unlock()
 		l.write(func(batch *pebble.Batch) error { return batch.LogData(nil, nil) })
 	}
