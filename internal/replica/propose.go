@@ -41,12 +41,21 @@ type outcome struct {
 }
 
 // Propose commits data, from any node, and returns the machine's result once
-// this node has applied it too. It waits for a leader until ctx ends. After an
-// error the entry may or may not be applied, but never more than once.
+// this node has applied it too. It waits for a leader until ctx ends, but gives
+// up if this node's own disk turns out to be slow. After an error the entry may or
+// may not be applied, but never more than once.
 func (r *Replica) Propose(ctx context.Context, data []byte) ([]byte, error) {
 	if len(data) > MaxProposalBytes {
 		return nil, fmt.Errorf("%w: %d bytes, of at most %d", ErrTooLarge, len(data), MaxProposalBytes)
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stoodAside := r.stoodAside.next()
+	go func() {
+		if await(ctx, r, stoodAside) == nil {
+			cancel(errSlowDisk)
+		}
+	}()
 	p := &proposal{ctx: ctx, data: bytes.Clone(data), done: make(chan struct{})}
 	select {
 	case r.proposals <- p:

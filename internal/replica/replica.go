@@ -84,6 +84,7 @@ type Replica struct {
 	window     struct{ bytes, entries int }
 
 	progress   signal // the applied position has moved
+	stoodAside signal // slowDisk has just been set
 	windowFull wakeup
 	installing sync.Mutex // held while a snapshot comes in, or Raft starts or stops
 

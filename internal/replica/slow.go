@@ -44,6 +44,7 @@ func (r *Replica) watchDisk() {
 		}
 		slow := debt >= slowDebt || debt > 0 && r.slowDisk.Load()
 		if was := r.slowDisk.Swap(slow); slow && !was {
+			r.stoodAside.raise()
 			r.cfg.Log.Warn("standing aside", "reason", errSlowDisk, "write_time", took)
 		} else if was && !slow {
 			r.cfg.Log.Info("no longer standing aside")

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -53,6 +54,16 @@ func TestAFollowerWithASlowDiskIsOutOfTouchUntilItRecovers(t *testing.T) {
 	}
 	slow.fault.Store(nil)
 	c.settle() // with no write to show that the disk is well again
+}
+
+func TestAWriteDoesNotWaitOnANodeWhoseDiskHangs(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	hung := c.others(c.settle())[0]
+	c.delaySyncs(hung, func() { <-t.Context().Done() })
+	if _, err := c.nodes[hung].Propose(c.within(patience), []byte("k=v")); !errors.Is(err, errSlowDisk) {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestASlowNodeServesAgainOnceItIsNeeded(t *testing.T) {
