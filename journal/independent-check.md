@@ -74,7 +74,7 @@ targets. No job ended as both-wrong, so that outcome was not exercised.
 | A stepped clock ended batches early | Deadlines now count the leaders' monotonic time ([dispatch](dispatch.md#deadlines)). |
 | Jobs waited minutes for workers that had vanished | The allowance for congestion ignores elections, and is not given to a worker that has hung up. |
 | Submits took 3 s at a node that was cut off | After 2 s out of touch, a node turns clients away at once. |
-| A leader with a slow disk keeps leading | Left as it is. It costs time only, and one whose disk hangs for 10 s is replaced. |
+| A leader with a slow disk keeps leading | Left as it was at first. It now [stands aside](slow-disks.md). |
 
 ## The repeat
 

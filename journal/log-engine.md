@@ -39,7 +39,7 @@ and fill the disk under the real code.
 Short timeouts give a quick failover, and also elections whenever the cores are saturated or an fsync is slow. We wanted
 neither, so there are two paths. The kernel closes a dead process's sockets at once. Followers that see this ask each other,
 and if a majority has lost its leader, the one with the best log stands without waiting. A leader that is merely silent
-(paused, cut off, without power) is replaced by Raft's own timeout, 1 to 3 s.
+(paused, cut off, without power) was replaced by Raft's own timeout, 1 to 3 s; it now takes [a little over one](slow-disks.md).
 
 | from the fault to a confirmed write | median of 10 | worst |
 | --- | --- | --- |
@@ -54,7 +54,7 @@ A minute of load on those 4 cores saw no election, though single writes took up 
 follower's fsync. We thought a one-second lease left room for that. Then a 4 MB entry under the race detector deposed the
 leader again and again, because each successor's first append was as slow. Now the transport itself answers a heartbeat that
 changes nothing (same leader, same term), and touches none of Raft's state to do so (9175d8b). The opposite case came to light
-with it: heartbeats need no disk, so a leader whose disk hangs would lead for ever. It now falls silent after 10 s.
+with it: heartbeats need no disk, so a leader whose disk hangs would lead for ever. It now [stands aside](slow-disks.md).
 
 ## What else the transport does for the library
 
