@@ -73,3 +73,26 @@ func TestARunDoesNotResumeFromPiecesOfAnotherJobsTape(t *testing.T) {
 		r.resume(t, slices.Concat(foreign[:i], r.tape.data[i:]))
 	}
 }
+
+// fickle is a tape that reads wrongly whenever it is asked for just so many bytes.
+type fickle struct {
+	Tape
+	sizeBytes int
+}
+
+func (t fickle) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := t.Tape.ReadAt(p, offset)
+	if len(p) == t.sizeBytes {
+		p[0] ^= 1
+	}
+	return n, err
+}
+
+// A run from a state that nobody checked would be a fault of the worker's.
+func TestARunDoesNotResumeFromACheckpointThatChangesOnceItIsChecked(t *testing.T) {
+	r := newRun(t, grained(140, 4, 4))
+	tape := fickle{&MemoryTape{data: bytes.Clone(r.tape.data)}, int(r.job.Task.Spec.StateBytes)}
+	if root, err := Honest(ocean.Program{}).Run(t.Context(), r.job, tape, nil); err == nil && !bytes.Equal(root, r.root) {
+		t.Error("it committed to a wrong trace")
+	}
+}
