@@ -42,7 +42,7 @@ its name.`,
 		request.Batch, request.Job, request.Share = args[0], args[1], &share
 		audit, err := c.Audit(ctx, &request)
 		if err != nil {
-			return err
+			return cli.WithHint(err, client.ErrExists, "Choose another --name, or leave it out.")
 		}
 		terminal.Note("Replaying %s as %s. That carries on if you stop waiting.", terminal.Count(audit.Jobs, "job"), audit.Name)
 		return await(ctx, a, command, c, audit)

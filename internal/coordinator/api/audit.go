@@ -1,7 +1,10 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -26,13 +29,14 @@ func (s Lab) Audit(ctx context.Context, req *pb.AuditRequest) (*pb.AuditResponse
 	case req.Share != nil && !(*req.Share > 0 && *req.Share <= 1):
 		return nil, refuse.Invalid("the share to audit is above 0, and 1 at most")
 	}
+	scope := scopeOf(req)
 	if readBatch(s.Ledger, req.Name) == nil {
 		jobs, err := s.chooseForAudit(ctx, req)
 		if err != nil {
 			return nil, err
 		}
 		header := describe(&pb.SubmitRequest{Batch: req.Name}, jobs)
-		header.Audit = true
+		header.Audit, header.Digest = true, append(scope, header.Digest...)
 		if err := s.stage(ctx, header, jobs); err != nil {
 			return nil, err
 		}
@@ -42,9 +46,18 @@ func (s Lab) Audit(ctx context.Context, req *pb.AuditRequest) (*pb.AuditResponse
 		return nil, refuse.Unavailable("another audit named %q got in the way", req.Name)
 	case !audit.Audit:
 		return nil, refuse.Exists("batch %q already exists", req.Name)
+	case !bytes.HasPrefix(audit.Digest, scope):
+		return nil, refuse.Exists("audit %q already exists, and is about other jobs", req.Name)
 	default:
 		return &pb.AuditResponse{Audit: audit}, nil
 	}
+}
+
+// scopeOf digests what a request asks. An audit's digest starts with it, since its
+// jobs cannot tell a repeat from another question: they may be drawn at random.
+func scopeOf(req *pb.AuditRequest) []byte {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %v", req.Batch, req.Job, req.Worker, req.Owner, cmp.Or(req.GetShare(), 1)))
+	return digest[:]
 }
 
 // underAudit returns the machines whose word a request is about, or nil for all.

@@ -420,7 +420,8 @@ type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Of its jobs. It tells a repeated submission from a different one.
+	// Of its jobs, after that of the request if it is an audit. It tells a
+	// repeated submission from a different one.
 	Digest  []byte        `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Options *BatchOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
 	// The digests of the programs that its jobs run.

@@ -76,7 +76,8 @@ type LabServiceClient interface {
 	GetJob(context.Context, *v1.GetJobRequest) (*v1.GetJobResponse, error)
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
 	// Audit makes a batch of trusted replays of accepted jobs. Each that differs
-	// raises an alarm. An audit that exists under that name is returned as it is.
+	// raises an alarm. The same request again returns that audit as it is;
+	// another request under its name is refused.
 	Audit(context.Context, *v1.AuditRequest) (*v1.AuditResponse, error)
 	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
 	// AddProgram gives a name to a bundle that has been uploaded to this node. Only
@@ -312,7 +313,8 @@ type LabServiceHandler interface {
 	GetJob(context.Context, *v1.GetJobRequest) (*v1.GetJobResponse, error)
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
 	// Audit makes a batch of trusted replays of accepted jobs. Each that differs
-	// raises an alarm. An audit that exists under that name is returned as it is.
+	// raises an alarm. The same request again returns that audit as it is;
+	// another request under its name is refused.
 	Audit(context.Context, *v1.AuditRequest) (*v1.AuditResponse, error)
 	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
 	// AddProgram gives a name to a bundle that has been uploaded to this node. Only
