@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -102,9 +101,12 @@ differs. It needs no cluster.`,
 		if t.steps < 2 || t.steps > host.MaxCheckedSteps {
 			return cli.BadInput(fmt.Errorf("--steps must be from 2 to %d", host.MaxCheckedSteps))
 		}
-		input, inputErr := t.readInput()
+		input, err := t.readInput()
+		if err != nil {
+			return err
+		}
 		h, err := newHost(t.programs)
-		if err = cmp.Or(inputErr, err); err != nil {
+		if err != nil {
 			return err
 		}
 		defer h.Close()
@@ -170,9 +172,12 @@ With --program it runs a job of your own, and needs no cluster.`,
 }
 
 func runOwn(ctx context.Context, a *cli.App, file string, t *trial, out string) error {
-	input, inputErr := t.readInput()
+	input, err := t.readInput()
+	if err != nil {
+		return err
+	}
 	h, err := newHost(t.programs)
-	if err = cmp.Or(inputErr, err); err != nil {
+	if err != nil {
 		return err
 	}
 	defer h.Close()

@@ -57,9 +57,9 @@ func (g *Guard) account(id string) *account {
 
 // AuthorizeBlob is for a token's request for a blob. named says whether the ledger names one.
 func (g *Guard) AuthorizeBlob(r *http.Request, d blob.Digest, upload bool, size int64, named func(blob.Digest) bool) (string, error) {
-	rule := MayRead
+	rule := mayRead
 	if upload {
-		rule = MaySubmit
+		rule = maySubmit
 	}
 	if size > maxInputBytes {
 		return "", fmt.Errorf("an input has at most %d bytes", int64(maxInputBytes))

@@ -24,43 +24,43 @@ type Rule struct {
 // The rules that several calls share.
 var (
 	MayOperate = Rule{roles: []pb.Role{pb.Role_ROLE_OPERATOR}}
-	MaySubmit  = Rule{roles: []pb.Role{pb.Role_ROLE_OPERATOR, pb.Role_ROLE_SUBMITTER}}
-	MayRead    = Rule{roles: []pb.Role{pb.Role_ROLE_OPERATOR, pb.Role_ROLE_SUBMITTER, pb.Role_ROLE_READER}}
+	maySubmit  = Rule{roles: []pb.Role{pb.Role_ROLE_OPERATOR, pb.Role_ROLE_SUBMITTER}}
+	mayRead    = Rule{roles: []pb.Role{pb.Role_ROLE_OPERATOR, pb.Role_ROLE_SUBMITTER, pb.Role_ROLE_READER}}
 	// MayMonitor works when the cluster does not.
-	MayMonitor = Rule{roles: MayRead.roles, local: true}
+	MayMonitor = Rule{roles: mayRead.roles, local: true}
 )
 
 // rules lists every procedure. One that is missing is open to nobody.
 var rules = map[string]Rule{
-	twinstepv1connect.LabServiceSubmitProcedure:       MaySubmit,
-	twinstepv1connect.LabServiceCancelProcedure:       MaySubmit,
-	twinstepv1connect.LabServiceRetryProcedure:        MaySubmit,
-	twinstepv1connect.LabServiceListBatchesProcedure:  MayRead,
-	twinstepv1connect.LabServiceListResultsProcedure:  MayRead,
-	twinstepv1connect.LabServiceListVerdictsProcedure: MayRead,
-	twinstepv1connect.LabServiceGetJobProcedure:       MayRead,
-	twinstepv1connect.LabServiceGetEvidenceProcedure:  MayRead,
-	twinstepv1connect.LabServiceAddProgramProcedure:   MaySubmit,
-	twinstepv1connect.LabServiceListProgramsProcedure: MayRead,
-	twinstepv1connect.LabServiceAuditProcedure:        MaySubmit,
-	twinstepv1connect.LabServiceListAlarmsProcedure:   MayRead,
+	twinstepv1connect.LabServiceSubmitProcedure:       maySubmit,
+	twinstepv1connect.LabServiceCancelProcedure:       maySubmit,
+	twinstepv1connect.LabServiceRetryProcedure:        maySubmit,
+	twinstepv1connect.LabServiceListBatchesProcedure:  mayRead,
+	twinstepv1connect.LabServiceListResultsProcedure:  mayRead,
+	twinstepv1connect.LabServiceListVerdictsProcedure: mayRead,
+	twinstepv1connect.LabServiceGetJobProcedure:       mayRead,
+	twinstepv1connect.LabServiceGetEvidenceProcedure:  mayRead,
+	twinstepv1connect.LabServiceAddProgramProcedure:   maySubmit,
+	twinstepv1connect.LabServiceListProgramsProcedure: mayRead,
+	twinstepv1connect.LabServiceAuditProcedure:        maySubmit,
+	twinstepv1connect.LabServiceListAlarmsProcedure:   mayRead,
 
 	twinstepv1connect.OperatorServiceGetNodeProcedure:      MayMonitor,
-	twinstepv1connect.OperatorServiceListWorkersProcedure:  MayRead,
+	twinstepv1connect.OperatorServiceListWorkersProcedure:  mayRead,
 	twinstepv1connect.OperatorServiceBackupProcedure:       MayOperate,
 	twinstepv1connect.OperatorServiceDropOutputsProcedure:  MayOperate,
 	twinstepv1connect.OperatorServiceCreateTokenProcedure:  MayOperate,
 	twinstepv1connect.OperatorServiceListTokensProcedure:   MayOperate,
 	twinstepv1connect.OperatorServiceRevokeTokensProcedure: MayOperate,
 	twinstepv1connect.OperatorServiceTakeMeasureProcedure:  MayOperate,
-	twinstepv1connect.OperatorServiceListOwnersProcedure:   MayRead,
+	twinstepv1connect.OperatorServiceListOwnersProcedure:   mayRead,
 	twinstepv1connect.OperatorServiceSetOwnerProcedure:     MayOperate,
 
-	twinstepv1connect.OverviewServiceListWaitsProcedure:    MayRead,
-	twinstepv1connect.OverviewServiceFindBatchesProcedure:  MayRead,
-	twinstepv1connect.OverviewServiceFindAlarmsProcedure:   MayRead,
-	twinstepv1connect.OverviewServiceFindJobsProcedure:     MayRead,
-	twinstepv1connect.OverviewServiceFindVerdictsProcedure: MayRead,
+	twinstepv1connect.OverviewServiceListWaitsProcedure:    mayRead,
+	twinstepv1connect.OverviewServiceFindBatchesProcedure:  mayRead,
+	twinstepv1connect.OverviewServiceFindAlarmsProcedure:   mayRead,
+	twinstepv1connect.OverviewServiceFindJobsProcedure:     mayRead,
+	twinstepv1connect.OverviewServiceFindVerdictsProcedure: mayRead,
 
 	twinstepv1connect.FleetServiceEnrolProcedure:  {roles: []pb.Role{pb.Role_ROLE_JOIN}},
 	twinstepv1connect.FleetServiceAttendProcedure: {worker: true},

@@ -65,3 +65,11 @@ func browseBatch(l Ledger, name string, f func(ledger.Reader, *pb.Batch) error) 
 		return f(r, b)
 	})
 }
+
+// browseBatchOrAll is browseBatch, except that no name gives f no batch.
+func browseBatchOrAll(l Ledger, name string, f func(ledger.Reader, *pb.Batch) error) error {
+	if name == "" {
+		return l.Browse(func(r ledger.Reader) error { return f(r, nil) })
+	}
+	return browseBatch(l, name, f)
+}

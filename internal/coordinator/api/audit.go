@@ -154,15 +154,11 @@ func batchesOf(r ledger.Reader, workers map[uint32]bool) (ids []uint32) {
 
 func (s Lab) ListAlarms(_ context.Context, req *pb.ListAlarmsRequest) (*pb.ListAlarmsResponse, error) {
 	var resp pb.ListAlarmsResponse
-	list := func(r ledger.Reader, b *pb.Batch) error {
+	return &resp, browseBatchOrAll(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
 		resp.NextPage = fillPage(ledger.ReadAlarms(r, b, req.Page), func(alarm *pb.Alarm) int {
 			resp.Alarms = append(resp.Alarms, alarm)
 			return proto.Size(alarm)
 		})
 		return nil
-	}
-	if req.Batch != "" {
-		return &resp, browseBatch(s.Ledger, req.Batch, list)
-	}
-	return &resp, s.Ledger.Browse(func(r ledger.Reader) error { return list(r, nil) })
+	})
 }

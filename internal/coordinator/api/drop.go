@@ -2,10 +2,7 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/twinstep/twinstep/internal/coordinator/refuse"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -31,7 +28,6 @@ func (s Operator) DropOutputs(ctx context.Context, req *pb.DropOutputsRequest) (
 
 // errDropped is the answer to whoever wants what a drop has given up.
 func errDropped(what string, b *pb.Batch) error {
-	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
-		"the %s of batch %q were dropped on %s; its outcomes, digests and verdicts remain",
-		what, b.Name, time.UnixMilli(b.DroppedMs).UTC().Format(time.DateOnly)))
+	return refuse.Precondition("the %s of batch %q were dropped on %s; its outcomes, digests and verdicts remain",
+		what, b.Name, time.UnixMilli(b.DroppedMs).UTC().Format(time.DateOnly))
 }

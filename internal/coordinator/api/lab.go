@@ -81,17 +81,13 @@ func (s Lab) ListResults(_ context.Context, req *pb.ListResultsRequest) (*pb.Lis
 
 func (s Lab) ListVerdicts(_ context.Context, req *pb.ListVerdictsRequest) (*pb.ListVerdictsResponse, error) {
 	var resp pb.ListVerdictsResponse
-	list := func(r ledger.Reader, b *pb.Batch) error {
+	return &resp, browseBatchOrAll(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
 		resp.NextPage = fillPage(ledger.ReadVerdicts(r, b, req.Page), func(v *pb.Verdict) int {
 			resp.Verdicts = append(resp.Verdicts, v)
 			return proto.Size(v)
 		})
 		return nil
-	}
-	if req.Batch != "" {
-		return &resp, browseBatch(s.Ledger, req.Batch, list)
-	}
-	return &resp, s.Ledger.Browse(func(r ledger.Reader) error { return list(r, nil) })
+	})
 }
 
 func (s Lab) GetJob(_ context.Context, req *pb.GetJobRequest) (*pb.GetJobResponse, error) {

@@ -79,14 +79,10 @@ func (s Overview) FindVerdicts(_ context.Context, req *pb.FindVerdictsRequest) (
 		return nil, refuse.Invalid("give a batch or a worker, not both")
 	}
 	var resp pb.FindVerdictsResponse
-	find := func(r ledger.Reader, b *pb.Batch) error {
+	return &resp, browseBatchOrAll(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
 		resp.Verdicts, resp.NextPage = fillScreen(ledger.FindVerdicts(r, b.GetId(), req.Worker, req.Page))
 		return nil
-	}
-	if req.Batch != "" {
-		return &resp, browseBatch(s.Ledger, req.Batch, find)
-	}
-	return &resp, s.Ledger.Browse(func(r ledger.Reader) error { return find(r, nil) })
+	})
 }
 
 func (s Overview) FindAlarms(_ context.Context, req *pb.FindAlarmsRequest) (*pb.FindAlarmsResponse, error) {

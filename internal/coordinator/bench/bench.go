@@ -2,8 +2,8 @@
 //
 // It judges workers' answers ([Bench.Judge]), and sets the admission tests that a
 // machine must pass before its runs of a program count (admission.go). Both first
-// wait for room (lines.go), so that no fleet can make a node take more memory or
-// more cores than it has.
+// wait for room (lines.go), which bounds the memory and the cores that a fleet can
+// make a node use.
 package bench
 
 import (

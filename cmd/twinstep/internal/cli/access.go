@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,23 +15,15 @@ import (
 // TokenVariable is the environment's name for the token.
 const TokenVariable = "TWINSTEP_TOKEN"
 
-// access is how the flags say to reach the cluster.
-type access struct {
-	token, tokenFile string
-	patience         time.Duration
-}
-
 // AddTokenFlags is for a command that calls ReadToken itself.
 func (a *App) AddTokenFlags(command *cobra.Command) {
-	command.Flags().StringVar(&a.access.token, "token", "", "the cluster's `TOKEN` (default $"+TokenVariable+", which other users cannot see)")
-	command.Flags().StringVar(&a.access.tokenFile, "token-file", "", "read the token from `FILE`")
+	command.Flags().StringVar(&a.token, "token", "", "the cluster's `TOKEN` (default $"+TokenVariable+", which other users cannot see)")
+	command.Flags().StringVar(&a.tokenFile, "token-file", "", "read the token from `FILE`")
 	command.MarkFlagsMutuallyExclusive("token", "token-file")
 }
 
 // ReadToken returns the token that the flags or the environment give.
-func (a *App) ReadToken() (string, error) { return a.access.readToken() }
-
-func (a *access) readToken() (string, error) {
+func (a *App) ReadToken() (string, error) {
 	switch {
 	case strings.ContainsAny(a.token, `./\`):
 		return "", Exit(errors.New("--token takes the token itself"), ExitBadInput, "For a file, use --token-file.")
@@ -51,8 +42,8 @@ func (a *access) readToken() (string, error) {
 		"Set "+TokenVariable+", or pass --token-file. `twinstep init` writes admin.token, and `twinstep owner add` prints a worker's.")
 }
 
-func (a *access) connect() (*client.Client, error) {
-	token, err := a.readToken()
+func (a *App) connect() (*client.Client, error) {
+	token, err := a.ReadToken()
 	if err != nil {
 		return nil, err
 	}
@@ -67,9 +58,9 @@ func (a *access) connect() (*client.Client, error) {
 // Remote makes command run against the cluster, and gives it the flags for that.
 func (a *App) Remote(command *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
 	a.AddTokenFlags(command)
-	command.Flags().DurationVar(&a.access.patience, "patience", client.DefaultPatience, "keep trying this long while no coordinator can serve")
+	command.Flags().DurationVar(&a.patience, "patience", client.DefaultPatience, "keep trying this long while no coordinator can serve")
 	command.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := a.access.connect()
+		c, err := a.connect()
 		if err != nil {
 			return err
 		}

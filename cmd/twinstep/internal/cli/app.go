@@ -12,6 +12,7 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,8 +21,11 @@ import (
 
 // An App is what the commands of one invocation share.
 type App struct {
-	Out    *terminal.Output
-	access access // set by flags
+	Out *terminal.Output
+
+	// How the flags say to reach the cluster.
+	token, tokenFile string
+	patience         time.Duration
 }
 
 // NewApp returns an App that writes to standard output.

@@ -52,15 +52,18 @@ func These[T any](records ...T) iter.Seq2[T, error] {
 	}
 }
 
-// wordColours is the colour of a state, an outcome or a verdict, wherever it appears.
-var wordColours = map[string]terminal.Colour{
-	"accepted": terminal.Green, "active": terminal.Green, "done": terminal.Green, "follower": terminal.Green, "leader": terminal.Green,
-	"benched": terminal.Yellow, "drained": terminal.Yellow, "drift": terminal.Yellow, "incomplete": terminal.Yellow, "recovering": terminal.Yellow,
-	"stopped": terminal.Yellow, "suspect": terminal.Yellow, "timed-out": terminal.Yellow, "unresolved": terminal.Yellow,
-	"bad-proof": terminal.Red, "both-wrong": terminal.Red, "convicted": terminal.Red, "failed": terminal.Red, "quarantined": terminal.Red,
-	"suspended": terminal.Red, "unreachable": terminal.Red, "wrong-step": terminal.Red,
-	"alarm": terminal.Red, "revoked": terminal.Red, "probation": terminal.Yellow, "expired": terminal.Faint,
-	"cancelled": terminal.Faint, "offline": terminal.Faint,
+// coloured gives a state, an outcome or a verdict the same colour wherever it appears.
+func coloured(word string) terminal.Cell {
+	cell := terminal.Cell{Text: word}
+	switch word {
+	case "accepted", "active", "done", "follower", "leader":
+		cell.Colour = terminal.Green
+	case "benched", "drained", "drift", "incomplete", "probation", "recovering", "stopped", "suspect", "timed-out", "unresolved":
+		cell.Colour = terminal.Yellow
+	case "alarm", "bad-proof", "both-wrong", "convicted", "failed", "quarantined", "revoked", "suspended", "unreachable", "wrong-step":
+		cell.Colour = terminal.Red
+	case "cancelled", "expired", "offline":
+		cell.Colour = terminal.Faint
+	}
+	return cell
 }
-
-func coloured(word string) terminal.Cell { return terminal.Cell{Text: word, Colour: wordColours[word]} }

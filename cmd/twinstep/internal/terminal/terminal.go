@@ -49,8 +49,7 @@ func Paint(f *os.File, c Colour, text string) string {
 	return "\x1b[" + string(c) + "m" + text + "\x1b[0m"
 }
 
-// Printable spells out whatever could steer a terminal. Workers choose some of
-// the text that the cluster reports, so all of it passes through here.
+// Printable spells out whatever could steer a terminal.
 func Printable(s string) string {
 	if !strings.ContainsFunc(s, unprintable) {
 		return s
