@@ -11,4 +11,5 @@ one won. What failed stays in. Figures from the study that came before the code 
 | **The fleet** | [dispatch](dispatch.md), [the transport](transport.md), [tapes](tapes.md), [programs](programs.md), [long runs](long-runs.md) |
 | **Speed** | [scale](scale.md), [separate machines](separate-machines.md) |
 | **People** | [the client](client.md), [the dashboard](dashboard.md), [operations](operations.md) |
+| **The code** | [packages](packages.md) |
 | **Does it hold?** | [the simulator](simulator.md), [drills](drills.md), [a review](review.md), [an independent check](independent-check.md) |
