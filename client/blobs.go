@@ -15,8 +15,9 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// fetch returns the bytes that a content names, checked against their digest.
-func (c *Client) fetch(ctx context.Context, of *pb.Content) ([]byte, error) {
+// Fetch returns the bytes of an input, an output or a program's bundle, checked
+// against their digest.
+func (c *Client) Fetch(ctx context.Context, of *pb.Content) ([]byte, error) {
 	if !content.IsBlob(of) {
 		return inline(of)
 	}
@@ -27,7 +28,7 @@ func (c *Client) fetch(ctx context.Context, of *pb.Content) ([]byte, error) {
 	})
 }
 
-// save is fetch into a file. A blob is streamed, and gets its name only once it
+// save is Fetch into a file. A blob is streamed, and gets its name only once it
 // has been checked. Nothing is synced: the cluster still has it.
 func (c *Client) save(ctx context.Context, of *pb.Content, path string) error {
 	if !content.IsBlob(of) {

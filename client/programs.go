@@ -57,7 +57,3 @@ func (c *Client) Programs(ctx context.Context) iter.Seq2[*pb.Program, error] {
 		return r.GetPrograms(), r.GetNextPage(), err
 	}))
 }
-
-// Fetch returns the bytes of an input, an output or a program's bundle, checked
-// against their digest.
-func (c *Client) Fetch(ctx context.Context, of *pb.Content) ([]byte, error) { return c.fetch(ctx, of) }

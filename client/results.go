@@ -40,7 +40,7 @@ func (c *Client) Outputs(ctx context.Context, batch string) iter.Seq2[Output, er
 			if !accepted(r) {
 				continue
 			}
-			data, err := c.fetch(ctx, r.Result.Output)
+			data, err := c.Fetch(ctx, r.Result.Output)
 			if err != nil {
 				yield(Output{}, fmt.Errorf("the output of %s: %w", r.Name, err))
 				return

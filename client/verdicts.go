@@ -24,5 +24,5 @@ func (c *Client) WriteEvidence(ctx context.Context, w io.Writer, verdict uint64)
 	if err != nil {
 		return err
 	}
-	return referee.WriteEvidence(w, r.Evidence, r.CaCertificate, func(of *pb.Content) ([]byte, error) { return c.fetch(ctx, of) })
+	return referee.WriteEvidence(w, r.Evidence, r.CaCertificate, func(of *pb.Content) ([]byte, error) { return c.Fetch(ctx, of) })
 }
