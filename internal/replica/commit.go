@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/twinstep/twinstep/internal/bell"
 	"github.com/twinstep/twinstep/internal/replica/store"
 )
 
@@ -22,7 +23,7 @@ const (
 type group struct {
 	entries   []raft.Log
 	sizeBytes int
-	full      wakeup
+	full      bell.Bell
 
 	done     chan struct{}
 	outcomes []outcome
@@ -89,7 +90,7 @@ func (e *engine) join(entries []raft.Log, gap time.Duration) (g *group, offset i
 	e.groups.mu.Lock()
 	defer e.groups.mu.Unlock()
 	if e.groups.open == nil {
-		e.groups.open = &group{full: newWakeup(), done: make(chan struct{})}
+		e.groups.open = &group{full: bell.New(), done: make(chan struct{})}
 		go e.depart(e.groups.open, gap-time.Since(e.groups.lastLeft))
 	}
 	g = e.groups.open
@@ -99,17 +100,14 @@ func (e *engine) join(entries []raft.Log, gap time.Duration) (g *group, offset i
 		g.sizeBytes += len(entry.Data)
 	}
 	if len(g.entries) >= fullGroupEntries || g.sizeBytes >= fullGroupBytes {
-		g.full.send()
+		g.full.Ring()
 	}
 	return g, offset
 }
 
 func (e *engine) depart(g *group, after time.Duration) {
 	if after > 0 {
-		select {
-		case <-time.After(after):
-		case <-g.full:
-		}
+		g.full.Wait(e.ctx, after)
 	}
 	e.groups.mu.Lock()
 	e.groups.open, e.groups.lastLeft = nil, time.Now()

@@ -3,81 +3,12 @@ package replica
 import (
 	"context"
 	"errors"
-	"math"
-	"strconv"
-	"strings"
 	"time"
 
-	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
+
+	"github.com/twinstep/twinstep/internal/bell"
 )
-
-// engine is one run of Raft. Installing a snapshot ends it and starts another.
-type engine struct {
-	*raft.Raft
-	ctx    context.Context
-	cancel context.CancelFunc
-	inbox  chan raft.RPC
-	groups groups
-}
-
-// Raft knows nodes by number alone, so their addresses are free to change.
-func raftID(node int) string { return strconv.Itoa(node) }
-
-func nodeOf(id raft.ServerID) int {
-	node, _ := strconv.Atoi(string(id)) // the empty id, for no node, gives 0
-	return node
-}
-
-// startRaft needs r.installing to be held.
-func (r *Replica) startRaft() {
-	e := &engine{inbox: make(chan raft.RPC)}
-	e.ctx, e.cancel = context.WithCancel(r.ctx)
-	config := &raft.Config{
-		ProtocolVersion:    raft.ProtocolVersionMax,
-		LocalID:            raft.ServerID(raftID(r.cfg.Node)),
-		HeartbeatTimeout:   r.tuning.silence,
-		LeaderLeaseTimeout: r.tuning.silence,
-		ElectionTimeout:    r.tuning.silence * 3 / 2, // room for two slow fsyncs in a row
-		CommitTimeout:      r.tuning.silence / 2,     // only a fallback for sendCommits
-		MaxAppendEntries:   maxBatchProposals,
-		BatchApplyCh:       true,
-		NoLegacyTelemetry:  true,
-		Logger:             hclog.New(&hclog.LoggerOptions{Level: hclog.Warn, Output: raftChatter{r}, DisableTime: true}),
-
-		SnapshotInterval:         time.Hour,
-		SnapshotThreshold:        math.MaxUint64,
-		NoSnapshotRestoreOnStart: true,
-	}
-	var err error
-	if e.Raft, err = raft.NewRaft(config, fsm{r}, r.disk.Log, r.disk.Log, snapshots{r}, transport{r, e}); err != nil {
-		e.cancel()
-		r.fail(err)
-		return
-	}
-	e.RegisterObserver(raft.NewObserver(nil, false, func(*raft.Observation) bool {
-		r.observed.send()
-		return false
-	}))
-	r.engine.Store(e)
-	r.observed.send()
-}
-
-func (r *Replica) stopRaft() {
-	if e := r.engine.Swap(nil); e != nil {
-		e.cancel()
-		_ = e.Shutdown().Error() // it only waits
-		r.observed.send()
-	}
-}
-
-// raftChatter demotes Raft's warnings, which repeat for as long as a node is down.
-type raftChatter struct{ *Replica }
-
-func (c raftChatter) Write(line []byte) (int, error) {
-	c.cfg.Log.Debug("raft: " + strings.TrimSpace(string(line)))
-	return len(line), nil
-}
 
 // reign is a stretch of time with one leader, or with none, as this node sees it.
 type reign struct {
@@ -121,8 +52,8 @@ func (r *Replica) followReigns() {
 			_, id := e.LeaderWithID()
 			if e.CurrentTerm() != term {
 				// The term is just changing, and the leader may belong to either.
-				pause(r.ctx, time.Millisecond)
-				r.observed.send()
+				bell.Sleep(r.ctx, time.Millisecond)
+				r.observed.Ring()
 				continue
 			}
 			leader = nodeOf(id)
@@ -132,7 +63,7 @@ func (r *Replica) followReigns() {
 		}
 		reign := r.beginReign(leader, term)
 		if leader == 0 {
-			r.bereaved.send()
+			r.bereaved.Ring()
 			continue
 		}
 		r.cfg.Log.Info("new leader", "leader", leader, "term", term)
@@ -149,7 +80,7 @@ func (r *Replica) followReigns() {
 func (r *Replica) hungUp(last *request) {
 	if last.From == r.reign.Load().leader {
 		r.contact.hungUp.Store(true)
-		r.bereaved.send()
+		r.bereaved.Ring()
 	}
 }
 
@@ -177,15 +108,11 @@ func (r *Replica) replaceDeadLeaders() {
 			if e := r.engine.Load(); e != nil && r.shouldStand(reports) && r.leaderless() && r.disk.Log.Term() == term {
 				_, _ = e.deliver(&raft.TimeoutNowRequest{RPCHeader: r.raftHeader()})
 			}
-			if !pause(r.ctx, min(retryPause+time.Since(since)/10, r.tuning.silence)) {
+			if !bell.Sleep(r.ctx, min(retryPause+time.Since(since)/10, r.tuning.silence)) {
 				return
 			}
 		}
-		select {
-		case <-r.bereaved:
-		case <-time.After(r.tuning.silence / 20):
-		case <-r.Done():
-		}
+		r.bereaved.Wait(r.ctx, r.tuning.silence/20)
 	}
 }
 
@@ -208,9 +135,4 @@ func (r *Replica) shouldStand(reports map[int]report) bool {
 		}
 	}
 	return !own.SlowDisk && supporters >= r.majority() && r.floor.Load().admitsPreVote(own.Last)
-}
-
-func (r *Replica) raftHeader() raft.RPCHeader {
-	id := []byte(raftID(r.cfg.Node))
-	return raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: id, Addr: id}
 }

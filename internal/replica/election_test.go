@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/hashicorp/raft"
 
+	"github.com/twinstep/twinstep/internal/bell"
 	"github.com/twinstep/twinstep/internal/replica/store"
 )
 
@@ -166,7 +167,7 @@ func TestDisksSlowerThanTheLeadersLeaseStillCommit(t *testing.T) {
 	c.start(c.all()...)
 	leader := c.settle()
 	for _, follower := range c.others(leader) {
-		c.delaySyncs(follower, func() { pause(t.Context(), c.tuning.silence*3/2) })
+		c.delaySyncs(follower, func() { bell.Sleep(t.Context(), c.tuning.silence*3/2) })
 	}
 	if _, err := c.nodes[leader].Propose(c.within(patience), []byte("k=v")); err != nil {
 		t.Fatal(err)

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinstep/twinstep/internal/bell"
 )
 
 // Writers count upward, each under its own key, while nodes lose power, lose or
@@ -80,7 +82,7 @@ func startCounters(c *testCluster) *counters {
 	l.follow()
 	for i := range l.confirmed {
 		l.writers.Go(func() {
-			for next := 1; pause(ctx, 10*time.Millisecond); next++ {
+			for next := 1; bell.Sleep(ctx, 10*time.Millisecond); next++ {
 				l.step(ctx, i, next)
 			}
 		})

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/bell"
 	"github.com/twinstep/twinstep/internal/replica/store"
 )
 
@@ -122,7 +123,7 @@ func (r *Replica) passGate() error {
 			r.cfg.Log.Warn(warning)
 			warned = warning
 		}
-		if !pause(r.ctx, min(gateRetry+time.Since(started)/50, 10*gateRetry)) {
+		if !bell.Sleep(r.ctx, min(gateRetry+time.Since(started)/50, 10*gateRetry)) {
 			return r.Err()
 		}
 	}
@@ -185,6 +186,6 @@ func (r *Replica) catchUp() {
 			r.cfg.Log.Info("caught up", "applied", r.disk.State.Applied().Index)
 			return
 		}
-		pause(r.ctx, retryPause)
+		bell.Sleep(r.ctx, retryPause)
 	}
 }

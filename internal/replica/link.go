@@ -10,6 +10,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/twinstep/twinstep/internal/bell"
 	"github.com/twinstep/twinstep/internal/replica/peer"
 	"github.com/twinstep/twinstep/internal/replica/store"
 )
@@ -93,7 +94,7 @@ type link struct {
 
 	mu       sync.Mutex
 	follower followerProgress
-	behind   wakeup // the follower may not know of the latest commit
+	behind   bell.Bell // the follower may not know of the latest commit
 }
 
 func (r *Replica) connect() {
@@ -101,7 +102,7 @@ func (r *Replica) connect() {
 		if i+1 == r.cfg.Node {
 			continue
 		}
-		l := &link{replica: r, node: i + 1, client: peer.NewClient[request, reply](address, r.cfg.ClientTLS), behind: newWakeup()}
+		l := &link{replica: r, node: i + 1, client: peer.NewClient[request, reply](address, r.cfg.ClientTLS), behind: bell.New()}
 		l.report.run = func() (*reply, error) { return l.callWithin(r.ctx, callTimeout, &request{Report: true}) }
 		l.writeTime.run = func() (*reply, error) { return l.callWithin(r.ctx, callTimeout, &request{WriteTime: true}) }
 		r.links = append(r.links, l)

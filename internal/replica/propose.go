@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/bell"
 	"github.com/twinstep/twinstep/internal/replica/store"
 )
 
@@ -108,7 +109,7 @@ func (r *Replica) forwardBatch(batch []*proposal) {
 		reign := r.reign.Load()
 		outcomes, err := r.commitUnder(reign, batch)
 		if errors.Is(err, errRefused) {
-			pause(reign.ctx, redialPause)
+			bell.Sleep(reign.ctx, redialPause)
 			continue
 		}
 		for i, p := range batch {

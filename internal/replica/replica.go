@@ -10,8 +10,9 @@
 //   - propose.go and commit.go are a write, and sync.go a linearizable read.
 //   - election.go follows the leader, and replaces a dead one at once.
 //   - slow.go takes a node out of service while its disk is far slower than the others'.
-//   - transport.go is what Raft sends and serve.go what it receives. They steer
-//     around the library's traps.
+//   - engine.go runs Raft; transport.go is what it sends and serve.go what it
+//     receives. They steer around the library's traps.
+//   - progress.go tells the followers of each commit at once.
 //   - snapshot.go treats the state itself as the snapshot, and bounds the log.
 package replica
 
@@ -29,6 +30,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/twinstep/twinstep/internal/bell"
 	"github.com/twinstep/twinstep/internal/replica/peer"
 	"github.com/twinstep/twinstep/internal/replica/store"
 )
@@ -85,7 +87,7 @@ type Replica struct {
 
 	progress   signal // the applied position has moved
 	stoodAside signal // slowDisk has just been set
-	windowFull wakeup
+	windowFull bell.Bell
 	installing sync.Mutex // held while a snapshot comes in, or Raft starts or stops
 
 	floor    atomic.Pointer[floor]  // nil until the gate has learnt it
@@ -95,8 +97,8 @@ type Replica struct {
 	engine   atomic.Pointer[engine] // nil before the gate, and while a snapshot is installed
 	reign    atomic.Pointer[reign]
 	contact  contact
-	observed wakeup // Raft's state or leader has changed
-	bereaved wakeup // the leader may be gone
+	observed bell.Bell // Raft's state or leader has changed
+	bereaved bell.Bell // the leader may be gone
 
 	commitGap  atomic.Int64 // a time.Duration
 	proposals  chan *proposal
@@ -121,7 +123,7 @@ func open(cfg Config, m Machine, tuning tuning) (*Replica, error) {
 	}
 	r := &Replica{
 		cfg: cfg, tuning: tuning, disk: disk, machine: m, reader: disk.State.Reader(),
-		windowFull: newWakeup(), observed: newWakeup(), bereaved: newWakeup(),
+		windowFull: bell.New(), observed: bell.New(), bereaved: bell.New(),
 		proposals:  make(chan *proposal, maxBatchProposals),
 		committing: make(chan struct{}, forwarders*len(cfg.Peers)),
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -110,28 +109,4 @@ func (r *Replica) receiveAppend(e *engine, q *raft.AppendEntriesRequest) (*raft.
 		response.LastLog = max(e.CommitIndex(), e.AppliedIndex())
 	}
 	return response, err
-}
-
-// deliver passes a message to Raft's main loop and waits for the response.
-func (e *engine) deliver(message any) (any, error) {
-	responses := make(chan raft.RPCResponse, 1)
-	select {
-	case e.inbox <- raft.RPC{Command: message, RespChan: responses}:
-	case <-e.ctx.Done():
-		return nil, errRecovering
-	}
-	select {
-	case response := <-responses:
-		return response.Response, response.Error
-	case <-e.ctx.Done():
-		return nil, context.Cause(e.ctx)
-	}
-}
-
-func deliverFor[Response any](e *engine, message any) (*Response, error) {
-	response, err := e.deliver(message)
-	if err != nil {
-		return nil, err
-	}
-	return response.(*Response), nil
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/bell"
 )
 
 // Raft waits for the leader's disk before every write, and a follower can serve
@@ -31,7 +33,7 @@ func (t tuning) look() time.Duration { return t.silence / looksPerSilence }
 // pay off, so that neither one slow write nor one fast one tips the balance.
 func (r *Replica) watchDisk() {
 	const slowDebt, maxDebt = looksPerSilence, 2 * looksPerSilence
-	for debt := 0; pause(r.ctx, r.tuning.look()); {
+	for debt := 0; bell.Sleep(r.ctx, r.tuning.look()); {
 		took := r.disk.Log.WriteTime()
 		switch {
 		case took < r.tuning.look():

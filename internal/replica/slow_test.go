@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/twinstep/twinstep/internal/bell"
 )
 
 // slowDown makes each of a node's fsyncs take half a silence, which is too little
 // to set off any of Raft's timeouts.
 func (c *testCluster) slowDown(numbers ...int) {
 	for _, number := range numbers {
-		c.delaySyncs(number, func() { pause(c.Context(), c.tuning.silence/2) })
+		c.delaySyncs(number, func() { bell.Sleep(c.Context(), c.tuning.silence/2) })
 	}
 }
 
@@ -84,7 +86,7 @@ func TestNobodyStandsAsideWithoutAFasterMajority(t *testing.T) {
 	slow := []int{leader, c.others(leader)[0]}
 	// So slow that no load on the machine makes one four times the other.
 	for _, number := range slow {
-		c.delaySyncs(number, func() { pause(t.Context(), 2*c.tuning.silence) })
+		c.delaySyncs(number, func() { bell.Sleep(t.Context(), 2*c.tuning.silence) })
 	}
 	for range 2 {
 		c.put(leader, "k", "v")

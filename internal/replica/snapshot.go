@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/twinstep/twinstep/internal/bell"
 	"github.com/twinstep/twinstep/internal/replica/store"
 )
 
@@ -29,7 +30,7 @@ func (r *Replica) countTowardCompaction(entries, sizeBytes int) {
 	r.window.bytes += sizeBytes
 	if r.window.entries >= r.tuning.windowEntries || r.window.bytes >= r.tuning.windowBytes {
 		r.window.entries, r.window.bytes = 0, 0
-		r.windowFull.send()
+		r.windowFull.Ring()
 	}
 }
 
@@ -116,7 +117,7 @@ func (t transport) InstallSnapshot(id raft.ServerID, _ raft.ServerAddress, q *ra
 	l.follower = followerProgress{}
 	l.mu.Unlock()
 	// As in persist: one failure is all that Raft's backoff should see.
-	for pause(ctx, redialPause) && t.engine.leads(q.Term) {
+	for bell.Sleep(ctx, redialPause) && t.engine.leads(q.Term) {
 		if answer, err := l.report.do(ctx); err == nil && answer.Report.Voting {
 			break
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/twinstep/twinstep/internal/bell"
 	"github.com/twinstep/twinstep/internal/replica/store"
 )
 
@@ -63,7 +64,7 @@ func (t transport) RequestPreVote(id raft.ServerID, _ raft.ServerAddress, q *raf
 			*response = *answer.PreVote
 		}
 		if response.Granted || response.Term > q.Term || time.Now().After(deadline) ||
-			!pause(e.ctx, r.tuning.silence/5) || e.State() != raft.Candidate || e.CurrentTerm() >= q.Term {
+			!bell.Sleep(e.ctx, r.tuning.silence/5) || e.State() != raft.Candidate || e.CurrentTerm() >= q.Term {
 			return err
 		}
 	}
@@ -125,14 +126,10 @@ func (t transport) persist(l *link, q *raft.AppendEntriesRequest, timeout time.D
 		if err == nil {
 			return answer.Append, nil
 		}
-		if !pause(t.engine.ctx, redialPause) || !t.engine.leads(q.Term) {
+		if !bell.Sleep(t.engine.ctx, redialPause) || !t.engine.leads(q.Term) {
 			return nil, err
 		}
 	}
-}
-
-func (e *engine) leads(term uint64) bool {
-	return e.CurrentTerm() == term && e.State() == raft.Leader && e.CurrentTerm() == term
 }
 
 func isHeartbeat(q *raft.AppendEntriesRequest) bool {
@@ -145,58 +142,4 @@ func endOf(q *raft.AppendEntriesRequest) store.Position {
 		return store.Position{Term: q.Entries[n-1].Term, Index: q.Entries[n-1].Index}
 	}
 	return store.Position{Term: q.PrevLogTerm, Index: q.PrevLogEntry}
-}
-
-// followerProgress is what this node, as leader, knows of another.
-type followerProgress struct {
-	term      uint64         // in which it was learnt
-	match     store.Position // the logs agree up to here
-	told      uint64         // the follower knows that this much is committed
-	at        time.Time
-	receiving bool // a snapshot, which stands at match
-}
-
-func (l *link) noteMatch(term uint64, match store.Position, told uint64) {
-	l.mu.Lock()
-	l.follower = followerProgress{term: term, match: match, told: told, at: time.Now()}
-	l.mu.Unlock()
-	if e := l.replica.engine.Load(); e != nil && min(e.CommitIndex(), match.Index) > told {
-		l.behind.send()
-	}
-}
-
-func (l *link) progress() followerProgress {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.follower
-}
-
-func (r *Replica) announceCommit() {
-	if r.reign.Load().leader == r.cfg.Node {
-		for _, l := range r.links {
-			l.behind.send()
-		}
-	}
-}
-
-// sendCommits tells a follower of each commit at once, where Raft would wait
-// for the next append. The message is an ordinary empty append, which Raft
-// might have sent itself, and costs no fsync.
-func (r *Replica) sendCommits(l *link) {
-	var told uint64
-	for await(r.ctx, r, l.behind) == nil {
-		e, follower := r.engine.Load(), l.progress()
-		if e == nil || follower.receiving {
-			continue
-		}
-		commit := min(e.CommitIndex(), follower.match.Index)
-		if commit <= max(told, follower.told) || !e.leads(follower.term) {
-			continue
-		}
-		told = commit // if this is lost, Raft's next append makes up for it
-		_, _ = l.callWithin(e.ctx, callTimeout, &request{Append: &raft.AppendEntriesRequest{
-			RPCHeader: r.raftHeader(), Term: follower.term, LeaderCommitIndex: commit,
-			PrevLogTerm: follower.match.Term, PrevLogEntry: follower.match.Index,
-		}})
-	}
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"sync"
-	"time"
 )
 
 // await receives from ready, unless ctx ends or the node stops first.
@@ -15,28 +14,6 @@ func await[T any](ctx context.Context, r *Replica, ready <-chan T) error {
 		return context.Cause(ctx)
 	case <-r.Done():
 		return r.Err()
-	}
-}
-
-// pause sleeps, and reports whether ctx has outlasted the sleep.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// wakeup tells one goroutine to look again. Wakeups that pile up count as one.
-type wakeup chan struct{}
-
-func newWakeup() wakeup { return make(wakeup, 1) }
-
-func (w wakeup) send() {
-	select {
-	case w <- struct{}{}:
-	default:
 	}
 }
 
