@@ -193,7 +193,7 @@ func (f *fake) ListResults(ctx context.Context, r *pb.ListResultsRequest) (*pb.L
 func (f *fake) accept(t testing.TB, name string, output []byte) {
 	c := content.Of(output)
 	if content.IsBlob(c) {
-		if _, _, err := f.store.Add(bytes.NewReader(output)); err != nil {
+		if err := f.store.Put(content.Digest(c), int64(c.Size), bytes.NewReader(output)); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/twinstep/twinstep/internal/batchfile"
+	"github.com/twinstep/twinstep/internal/blob"
 	"github.com/twinstep/twinstep/internal/content"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -53,7 +54,7 @@ func TestAnInputThatTheNodeLostIsUploadedAgain(t *testing.T) {
 	n := nodes[0]
 	n.refuse = func(context.Context) error {
 		if n.calls.Load() == 1 {
-			return n.store.Delete(content.Digest(content.Of(large(1))))
+			return n.store.Sweep(func(blob.Digest) bool { return false }, time.Now().Add(time.Hour))
 		}
 		return nil
 	}

@@ -28,7 +28,7 @@ func BenchmarkTransfer(b *testing.B) {
 					for b.Loop() {
 						b.StopTimer()
 						for _, n := range nodes {
-							must(b, n.store.Delete(blob.digest))
+							must(b, n.store.lose(blob.digest))
 						}
 						serial++
 						binary.BigEndian.PutUint64(blob.data, serial)

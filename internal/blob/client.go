@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/bell"
 )
 
 // UnknownSize may be given for the size of a blob to read: the digest alone
@@ -90,7 +92,7 @@ func (r remote) persist(ctx context.Context, try func() (advanced bool, err erro
 		if isFinal(err) || fruitless == maxFruitlessTries || errors.Is(err, ErrStalled) && !advanced {
 			return fmt.Errorf("%s: %w", r.url, err)
 		}
-		if !sleep(ctx, jitter(resumeDelay<<fruitless)) {
+		if !bell.Sleep(ctx, jitter(resumeDelay<<fruitless)) {
 			return fmt.Errorf("%s: %w", r.url, ctx.Err())
 		}
 	}
@@ -179,16 +181,6 @@ func responseError(response *http.Response) error {
 	}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
 	return fmt.Errorf("%w (%s: %s)", kind, response.Status, strings.TrimSpace(string(text)))
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }

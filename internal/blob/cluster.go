@@ -9,6 +9,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/bell"
 )
 
 const (
@@ -29,8 +31,8 @@ type Cluster struct {
 	mu      sync.Mutex
 	flights map[flightKey]*flight
 	wants   map[Digest]*want
-	due     []*want       // a queue; forgotten wants are skipped
-	wake    chan struct{} // due is not empty
+	due     []*want   // a queue; forgotten wants are skipped
+	wake    bell.Bell // due is not empty
 }
 
 // NewCluster joins store to the other nodes, whose [Server]s are at the base
@@ -40,7 +42,7 @@ func NewCluster(store *Store, peers []string, client *http.Client, log *slog.Log
 		store: store, peers: peers, client: client, log: log,
 		flights: map[flightKey]*flight{},
 		wants:   map[Digest]*want{},
-		wake:    make(chan struct{}, 1),
+		wake:    bell.New(),
 	}
 	replace := c.replace
 	store.onCorrupt.Store(&replace)
@@ -97,7 +99,7 @@ func (c *Cluster) Spread(ctx context.Context, d Digest, size int64) error {
 				case <-returned:
 					return
 				}
-				if err == nil || !sleep(pushing, jitter(delay)) {
+				if err == nil || !bell.Sleep(pushing, jitter(delay)) {
 					return
 				}
 			}
@@ -121,139 +123,4 @@ func (c *Cluster) Spread(ctx context.Context, d Digest, size int64) error {
 	}
 	// Last, so that this copy's age counts from now however long the pushes took.
 	return c.store.acknowledge(d)
-}
-
-// A flightKey includes the size, so that a caller who is wrong about it fails alone.
-type flightKey struct {
-	digest Digest
-	size   int64
-}
-
-// A flight is one fetch, which lasts while anyone waits for it.
-type flight struct {
-	waiters int
-	cancel  context.CancelFunc
-	done    chan struct{}
-	err     error
-}
-
-// Fetch makes sure that this node has a copy of d. Concurrent calls share one
-// download. The error matches [ErrMissing] only if every peer said it has none.
-func (c *Cluster) Fetch(ctx context.Context, d Digest, size int64) error {
-	if c.store.Has(d) {
-		return nil
-	}
-	key := flightKey{d, size}
-	c.mu.Lock()
-	f := c.flights[key]
-	if f == nil {
-		flying, cancel := context.WithCancel(context.Background())
-		f = &flight{cancel: cancel, done: make(chan struct{})}
-		c.flights[key] = f
-		go func() {
-			f.err = c.download(flying, d, size)
-			c.mu.Lock()
-			c.land(key, f)
-			c.mu.Unlock()
-			close(f.done)
-		}()
-	}
-	f.waiters++
-	c.mu.Unlock()
-
-	select {
-	case <-f.done:
-		return f.err
-	case <-ctx.Done():
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if f.waiters--; f.waiters == 0 {
-			c.land(key, f)
-		}
-		return ctx.Err()
-	}
-}
-
-func (c *Cluster) land(key flightKey, f *flight) {
-	f.cancel()
-	if c.flights[key] == f {
-		delete(c.flights, key)
-	}
-}
-
-func (c *Cluster) download(ctx context.Context, d Digest, size int64) error {
-	if c.store.Has(d) {
-		return nil // an earlier flight landed after Fetch looked
-	}
-	if c.bucket == nil {
-		return c.downloadFromPeers(ctx, d, size)
-	}
-	// A peer may still have what the bucket has lost, or has yet to be given.
-	err := c.withdraw(ctx, d, size)
-	if err != nil && !errors.Is(err, ErrDisk) && c.downloadFromPeers(ctx, d, size) == nil {
-		return nil
-	}
-	return err
-}
-
-// downloadFromPeers asks all at once and takes d from the first that has it, so a
-// paused peer costs nothing. If that one fails, the next carries on from there.
-func (c *Cluster) downloadFromPeers(ctx context.Context, d Digest, size int64) error {
-	type offer struct {
-		remote
-		err error
-	}
-	offers := make(chan offer, len(c.peers))
-	for _, peer := range c.peers {
-		r := newRemote(c.client, peer, d)
-		r.local = true
-		go func() { offers <- offer{r, r.head(ctx)} }()
-	}
-
-	var w *draft
-	defer func() {
-		if w != nil {
-			w.discard()
-		}
-	}()
-	var failure error
-	for range c.peers {
-		o := <-offers
-		err := o.err
-		if err == nil && w == nil {
-			if w, err = c.store.newDraft(); err != nil {
-				return err
-			}
-		}
-		if err == nil {
-			err = o.fill(ctx, w, d, size)
-		}
-		switch {
-		case err == nil, errors.Is(err, ErrDisk):
-			return err
-		case errors.Is(err, ErrMissing):
-			continue
-		case errors.Is(err, ErrMismatch) && w != nil:
-			w.discard()
-			w = nil
-		}
-		failure = err
-	}
-	if failure != nil {
-		return fmt.Errorf("fetching blob %x: %w", d, failure)
-	}
-	return fmt.Errorf("no node has %x: %w", d, ErrMissing)
-}
-
-// fill completes w from the remote and commits it.
-func (r remote) fill(ctx context.Context, w *draft, d Digest, size int64) error {
-	err := r.persist(ctx, func() (advanced bool, err error) {
-		n, err := r.get(ctx, size, w.size, w)
-		// Rather than wait twice for a stalled peer, move on to the next.
-		return n > 0 && !errors.Is(err, ErrStalled), err
-	})
-	if err != nil {
-		return err
-	}
-	return w.commit(d, w.size)
 }

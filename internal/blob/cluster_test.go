@@ -140,9 +140,9 @@ func TestSpreadTrustsNoEarlierAcknowledgement(t *testing.T) {
 		m[2].down.Store(true)
 		m[0].put(t, b)
 		for name, damage := range map[string]func(){
-			"a wiped peer":         func() { must(t, m[1].store.Delete(b.digest)) },
+			"a wiped peer":         func() { must(t, m[1].store.lose(b.digest)) },
 			"a rotten peer":        func() { rot(t, m[1].store, b) },
-			"a wiped local copy":   func() { must(t, m[0].store.Delete(b.digest)) },
+			"a wiped local copy":   func() { must(t, m[0].store.lose(b.digest)) },
 			"a rotten local copy":  func() { rot(t, m[0].store, b) },
 			"copies due for sweep": func() { time.Sleep(2 * time.Hour) },
 		} {

@@ -57,14 +57,7 @@ func (c *Cluster) add(d Digest, size int64, named bool) {
 
 func (c *Cluster) enqueue(w *want) {
 	c.due = append(c.due, w)
-	c.nudge()
-}
-
-func (c *Cluster) nudge() {
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	c.wake.Ring()
 }
 
 // Forget undoes [Cluster.Want]. It leaves this node's copy to [Cluster.Sweep],
@@ -167,7 +160,7 @@ func (c *Cluster) take(cancel context.CancelFunc) *want {
 		c.due[0], c.due = nil, c.due[1:]
 		if c.wants[w.digest] == w {
 			w.cancel = cancel
-			c.nudge() // there may be more, for another repairer
+			c.wake.Ring() // there may be more, for another repairer
 			return w
 		}
 	}

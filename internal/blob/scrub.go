@@ -4,6 +4,8 @@ import (
 	"context"
 	"os"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/bell"
 )
 
 const (
@@ -18,11 +20,11 @@ const (
 // scrub reads every copy now and then, until ctx ends. An output may lie unread
 // for years, and its copies would otherwise rot one by one with nobody noticing.
 func (c *Cluster) scrub(ctx context.Context) {
-	for wait := firstScrub; sleep(ctx, jitter(wait)); wait = scrubGap {
+	for wait := firstScrub; bell.Sleep(ctx, jitter(wait)); wait = scrubGap {
 		for i := range c.store.names {
 			entries, _ := os.ReadDir(c.store.shelf(Digest{byte(i)}))
 			for _, entry := range entries {
-				if d, ok := parseDigest(entry.Name()); ok && !sleep(ctx, c.check(d)) {
+				if d, ok := parseDigest(entry.Name()); ok && !bell.Sleep(ctx, c.check(d)) {
 					return
 				}
 			}

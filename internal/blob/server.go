@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/bell"
 )
 
 // PathPrefix is where a [Server] expects to be mounted.
@@ -196,7 +198,7 @@ func pulse[T any](w http.ResponseWriter, r *http.Request, work func() (T, error)
 		defer pulsing.Wait()
 		defer cancel()
 		pulsing.Go(func() {
-			for sleep(ctx, pulseInterval) {
+			for bell.Sleep(ctx, pulseInterval) {
 				w.WriteHeader(http.StatusProcessing)
 			}
 		})

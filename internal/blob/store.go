@@ -24,7 +24,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -109,20 +108,6 @@ func (s *Store) Put(d Digest, size int64, r io.Reader) error {
 		return err
 	}
 	return draft.commit(d, size)
-}
-
-// Add is [Store.Put] for a caller that does not know the digest yet.
-func (s *Store) Add(r io.Reader) (d Digest, size int64, err error) {
-	draft, err := s.newDraft()
-	if err != nil {
-		return Digest{}, 0, err
-	}
-	defer draft.discard()
-	if _, err := copyBuffered(draft, r); err != nil {
-		return Digest{}, 0, err
-	}
-	d = draft.digest()
-	return d, draft.size, draft.commit(d, draft.size)
 }
 
 // Has reports whether there is a copy of d, without reading it.
@@ -243,54 +228,4 @@ func diskError(err error) error {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return fmt.Errorf("%w: %w", ErrDisk, err)
-}
-
-// Delete removes d, if it is here. Readers that have it open are not disturbed.
-func (s *Store) Delete(d Digest) error {
-	return errors.Join(s.removeOlder(d, "", time.Time{}), s.removeOlder(d, corruptSuffix, time.Time{}))
-}
-
-func (s *Store) storedBefore(d Digest, cutoff time.Time) bool {
-	info, err := os.Stat(s.path(d))
-	return err == nil && info.ModTime().Before(cutoff)
-}
-
-// removeOlder removes a file of d unless it was acknowledged after cutoff, if
-// there is one.
-func (s *Store) removeOlder(d Digest, suffix string, cutoff time.Time) error {
-	s.names[d[0]].Lock()
-	defer s.names[d[0]].Unlock()
-	info, err := os.Stat(s.path(d) + suffix)
-	if err == nil && (cutoff.IsZero() || !info.ModTime().After(cutoff)) {
-		err = os.Remove(s.path(d) + suffix)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
-}
-
-// Sweep removes abandoned uploads, and the blobs that keep does not want and
-// that nobody has stored or spread since cutoff. keep must answer from a ledger
-// that caught up so long after cutoff that no blob can have waited that long for
-// the entry that names it.
-func (s *Store) Sweep(keep func(Digest) bool, cutoff time.Time) error {
-	s.uploads.expire(idleUploadLifetime)
-	var first error
-	for i := range s.names {
-		entries, err := os.ReadDir(s.shelf(Digest{byte(i)}))
-		for _, entry := range entries {
-			name := strings.TrimSuffix(entry.Name(), corruptSuffix)
-			suffix := entry.Name()[len(name):]
-			if d, ok := parseDigest(name); ok && (!keep(d) || suffix != "" && s.Has(d)) {
-				if failed := s.removeOlder(d, suffix, cutoff); failed != nil {
-					err = failed
-				}
-			}
-		}
-		if first == nil && !errors.Is(err, fs.ErrNotExist) {
-			first = err
-		}
-	}
-	return first
 }

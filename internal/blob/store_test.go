@@ -78,10 +78,8 @@ func rot(t testing.TB, s *Store, b sample) {
 func TestBlobsSurviveARestartAndTornDraftsDoNot(t *testing.T) {
 	b := newSample(1, 300_000)
 	s := newStore(t)
-	d, size, err := s.Add(b.reader())
-	if err != nil || d != b.digest || size != b.size {
-		t.Fatalf("Add: %x, %d, %v", d, size, err)
-	}
+	d := b.digest
+	must(t, s.Put(d, b.size, b.reader()))
 	torn, err := s.newDraft()
 	must(t, err)
 	torn.file.Close()
@@ -95,11 +93,10 @@ func TestBlobsSurviveARestartAndTornDraftsDoNot(t *testing.T) {
 	if !bytes.Equal(data, b.data) || countDrafts(t, s) != 0 {
 		t.Errorf("read %d bytes, and %d drafts are left", len(data), countDrafts(t, s))
 	}
-	must(t, s.Delete(d))
-	must(t, s.Delete(d))
-	_, err = s.Open(d)
-	wantError(t, err, ErrMissing)
 }
+
+// lose takes a blob away behind the store's back.
+func (s *Store) lose(d Digest) error { return os.RemoveAll(s.path(d)) }
 
 func TestPutTakesOnlyTheBytesItWasPromised(t *testing.T) {
 	b, broken := newSample(1, 1000), errors.New("broken")

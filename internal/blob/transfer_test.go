@@ -3,6 +3,7 @@ package blob
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -262,12 +263,12 @@ func TestPlainHTTPClientsCanPutAndGet(t *testing.T) {
 func FuzzUploadParts(f *testing.F) {
 	b := sample{data: []byte("0123456789"), size: 10}
 	s := newStore(f)
-	b.digest, _, _ = s.Add(b.reader())
+	b.digest = sha256.Sum256(b.data)
 	f.Add("10", "0", []byte("0123"), "4", []byte("456789"))
 	f.Add("", "", []byte("0123456789!"), "-1", []byte{})
 	f.Add("9223372036854775807", "0", []byte("x"), "9223372036854775807", []byte("y"))
 	f.Fuzz(func(t *testing.T, length, offset1 string, part1 []byte, offset2 string, part2 []byte) {
-		must(t, s.Delete(b.digest))
+		must(t, s.lose(b.digest))
 		put := func(length, offset string, part []byte) (stored bool) {
 			r, w := httptest.NewRequest(http.MethodPut, fmt.Sprintf("/blobs/%x", b.digest), bytes.NewReader(part)), httptest.NewRecorder()
 			r.Header.Set(headerLength, length)

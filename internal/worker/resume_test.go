@@ -3,6 +3,7 @@ package worker_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -147,7 +148,8 @@ func TestUnderADiskLimitOnlyTheInputsOfOpenAttemptsStay(t *testing.T) {
 	var digests []string
 	for attempt := uint64(1); attempt <= 4; attempt++ {
 		large := bytes.Repeat([]byte{byte(attempt)}, 100_000)
-		d, _, err := c.blobs[0].Add(bytes.NewReader(large))
+		d := sha256.Sum256(large)
+		err := c.blobs[0].Put(d, int64(len(large)), bytes.NewReader(large))
 		digests = append(digests, fmt.Sprintf("%x", must(d, err)))
 		task = proto.CloneOf(task)
 		task.Attempt, task.Spec.Input = attempt, content.Of(large)

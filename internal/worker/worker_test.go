@@ -3,6 +3,7 @@ package worker_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"net"
 	"os"
@@ -10,9 +11,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/twinstep/twinstep/internal/blob"
 	"github.com/twinstep/twinstep/internal/content"
 	"github.com/twinstep/twinstep/internal/drill/lossy"
 	"github.com/twinstep/twinstep/internal/identity"
@@ -158,14 +161,14 @@ func TestALargeInputIsDownloadedOnceAndAgainIfItRots(t *testing.T) {
 		job.Input = input
 	})})
 	publish := func() {
-		if _, _, err := c.blobs[0].Add(bytes.NewReader(large)); err != nil {
+		if err := c.blobs[0].Put(sha256.Sum256(large), int64(len(large)), bytes.NewReader(large)); err != nil {
 			t.Fatal(err)
 		}
 	}
 	publish()
 	c.commit(task)
 
-	c.blobs[0].Delete(content.Digest(task.Spec.Input))
+	c.blobs[0].Sweep(func(blob.Digest) bool { return false }, time.Now().Add(time.Hour))
 	c.commit(&pb.Task{Attempt: 2, Spec: task.Spec})
 
 	publish()

@@ -89,8 +89,8 @@ func noise(seed byte, n int) []byte {
 }
 
 func (n node) spread(data []byte) error {
-	d, size, err := n.store.Add(bytes.NewReader(data))
-	return errors.Join(err, n.Spread(context.Background(), d, size))
+	d, size := sha256.Sum256(data), int64(len(data))
+	return errors.Join(n.store.Put(d, size, bytes.NewReader(data)), n.Spread(context.Background(), d, size))
 }
 
 func (n node) read(data []byte) error {
@@ -189,7 +189,8 @@ func TestADamagedObjectIsNeverServed(t *testing.T) {
 func TestTheCacheIsEmptiedIntoTheBucket(t *testing.T) {
 	s, data := newServer(t), noise(1, 40_000)
 	n := s.node("a")
-	d, _, err := n.store.Add(bytes.NewReader(data)) // from before the cluster had a bucket
+	d := sha256.Sum256(data)
+	err := n.store.Put(d, int64(len(data)), bytes.NewReader(data)) // from before the cluster had a bucket
 	check(t, errors.Join(err, n.Sweep(t.Context(), all, time.Now().Add(time.Hour))))
 	if n.store.Has(d) {
 		t.Error("the copy is still in the cache")
