@@ -33,7 +33,8 @@ to the nodes. A node that is cut off is passed over in the same way.
 
 That leaves the slow leader, and the workers of a slow follower. One rule serves both (`internal/replica/slow.go`). A node
 whose log writes take over 100 ms asks the others how long theirs take. If enough of them to be a majority by themselves are four
-times faster, for about a second, it stands aside: it does not lead, and sends clients and workers elsewhere. It still votes and
+times faster, for about a second, it stands aside: it does not lead, and sends clients elsewhere, and its workers too if that
+lasts 2 s more, since moving thousands is dear. It still votes and
 takes the log. It comes back when its disk has been well for up to two seconds, or at once when that majority is gone. If all
 disks are slow, nobody is outpaced, and nothing flaps.
 

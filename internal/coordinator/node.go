@@ -143,7 +143,7 @@ func newPeerClient(tlsConfig *tls.Config) *http.Client {
 func (n *node) watch(ctx context.Context) error {
 	// A blob that only a silent node may have must not keep the others from serving the rest.
 	const blobPatience = time.Minute
-	// An election is no reason to move ten thousand workers.
+	// An election, or a moment on a slow disk, is no reason to move ten thousand workers.
 	const outOfTouchPatience = 2 * time.Second
 	missing, fetchedAt, touchedAt := 0, time.Now(), time.Now()
 	for bell.Sleep(ctx, 100*time.Millisecond) {
@@ -154,7 +154,7 @@ func (n *node) watch(ctx context.Context) error {
 		if status.InTouch {
 			touchedAt = time.Now()
 		}
-		if n.record.adrift.Store(time.Since(touchedAt) > outOfTouchPatience); n.record.adrift.Load() || status.SlowDisk {
+		if n.record.adrift.Store(time.Since(touchedAt) > outOfTouchPatience); n.record.adrift.Load() {
 			n.fleet.DismissAll()
 		}
 		if n.record.Ready() {
