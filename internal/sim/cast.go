@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/desk"
@@ -47,7 +48,7 @@ func (w *world) newProcess(name string) process {
 
 func (w *world) newWorker(owner, name string, p ledgertest.Player, stepTime time.Duration) *worker {
 	return &worker{
-		process: w.newProcess(name), owner: owner, player: p, prover: p.Prover(w.auditor.Confess),
+		process: w.newProcess(name), owner: owner, player: p, prover: p.Prover(w.auditor.Confess), lies: map[uint64]bool{},
 		slots: pick(w, 1, 1, 2, 4), stepTime: stepTime * pick[time.Duration](w, 1, 1, 1, 2, 5),
 	}
 }
@@ -57,7 +58,9 @@ func (w *world) newWorker(owner, name string, p ledgertest.Player, stepTime time
 func (w *world) recruit(stepTime time.Duration) {
 	add := func(owner string, p ledgertest.Player, trick trick) {
 		worker := w.newWorker(owner, fmt.Sprintf("%s-%d", p.Kind, len(w.workers)), p, stepTime)
-		worker.trick = trick
+		if worker.trick = trick; trick == ousting {
+			worker.stepTime /= 20
+		}
 		w.tell("%s of %s has %d slots, takes %v a step, and is %+v %s", worker.name, owner, worker.slots, worker.stepTime, p, trick)
 		w.workers = append(w.workers, worker)
 	}
@@ -72,7 +75,7 @@ func (w *world) recruit(stepTime time.Duration) {
 		}
 		trick := noTrick
 		if w.chance(0.2) {
-			trick, p.Kind = pick(w, dithering, filibustering, ambushing, ambushing), ledgertest.Lie
+			trick, p.Kind = pick(w, dithering, filibustering, ambushing, ambushing, ousting, ousting), ledgertest.Lie
 		}
 		if trick == dithering {
 			p.Kind = ledgertest.Stall
@@ -89,6 +92,9 @@ func (w *world) recruit(stepTime time.Duration) {
 // order has the lab submit a batch, some time in the night.
 func (w *world) order(name string) {
 	specs := make([]*pb.Spec, 1+w.rand.IntN(6))
+	if name == "a" && slices.ContainsFunc(w.workers, func(worker *worker) bool { return worker.trick == ousting }) {
+		specs = make([]*pb.Spec, 45) // enough for their claims to become what is usual
+	}
 	for i := range specs {
 		nature := pick(w, ledgertest.Lasting, ledgertest.Lasting, ledgertest.Forgetful)
 		if w.chance(0.03) {

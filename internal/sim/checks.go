@@ -51,24 +51,26 @@ func (w *world) checkPatience(changes ledger.Changes) {
 	}
 }
 
-// checkPairs extends promise 2 to an honest worker that is still running.
-func (w *world) checkPairs(changes ledger.Changes) {
+// checkPairs extends promise 2 to an honest worker that has yet to commit. It
+// counts from its grant until it gives the attempt back, lets its lease lapse,
+// loses its key, or is put aside by the operator.
+func (w *world) checkPairs(e ledger.Entry, changes ledger.Changes) {
+	putAside := slices.ContainsFunc(e.Proposal.Commands, func(c *ledgerpb.Command) bool {
+		return c.GetTakeMeasure() != nil || c.GetSetOwner() != nil || c.GetEnrol() != nil
+	})
 	for _, job := range changes.Jobs {
-		if job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED {
-			continue
-		}
 		for _, a := range job.Attempts {
-			if !w.honest(a.Worker) || a.State == ledger.Committed || a.Error != "" || !w.log.running[a.Id] {
+			if a.State == ledger.Granted {
+				w.log.paired[a.Id] = w.honest(a.Worker)
+			} else if a.State != pb.AttemptState_ATTEMPT_STATE_CANCELLED || a.Error != "" || putAside && a.EndedMs == e.NowMs {
+				delete(w.log.paired, a.Id)
+			}
+			if job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED || !w.log.paired[a.Id] {
 				continue
 			}
 			if root, _ := ledgertest.Replay(job.Spec); !bytes.Equal(root, job.Result.Root) {
-				w.fail(fmt.Errorf("promise 2: a wrong result cut an honest run short, in %s", ledgertest.Describe(job)))
+				w.fail(fmt.Errorf("promise 2: a wrong result was accepted without honest attempt %d, in %s", a.Id, ledgertest.Describe(job)))
 			}
-		}
-	}
-	for _, job := range changes.Jobs {
-		for _, a := range job.Attempts {
-			w.log.running[a.Id] = a.State == ledger.Granted
 		}
 	}
 }

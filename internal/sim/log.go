@@ -26,7 +26,7 @@ type log struct {
 	store   ledgertest.Store
 
 	leaderlessAt time.Duration
-	running      map[uint64]bool // attempts, as of the entry before
+	paired       map[uint64]bool // honest attempts that have not committed, and still count
 	tests        map[uint32]int  // sat, by worker
 	idle         bool            // no batch is live
 }
@@ -38,7 +38,7 @@ type entry struct {
 
 func newLog(w *world) *log {
 	store := ledgertest.Store{}
-	return &log{world: w, store: store, ledger: ledger.Load(store), running: map[uint64]bool{}, tests: map[uint32]int{}}
+	return &log{world: w, store: store, ledger: ledger.Load(store), paired: map[uint64]bool{}, tests: map[uint32]int{}}
 }
 
 // propose puts commands to the log through a node. It tells that node whether
@@ -87,7 +87,7 @@ func (l *log) append(p *ledgerpb.Proposal) bool {
 	}
 	l.checkTests(p)
 	l.checkPatience(changes)
-	l.checkPairs(changes)
+	l.checkPairs(e, changes)
 	l.idle = len(l.ledger.Batches()) == 0
 	for _, n := range l.nodes {
 		n.follow()

@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/ledger/ledgertest"
+	"github.com/twinstep/twinstep/internal/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -21,6 +23,10 @@ const (
 	// A liar plays the straggler until an accomplice is sent to back it up, and
 	// then both commit at once, ahead of the honest half of the pair.
 	ambushing trick = "ambushing"
+	// A liar is honest, and so quick that all others look slow, until its batch has
+	// no job left to start. Then it lies, and an idle accomplice stands ready to
+	// take the place of its honest partner.
+	ousting trick = "ousting"
 )
 
 // doctor returns what the worker would rather report.
@@ -42,6 +48,21 @@ func (w *worker) filibuster(answer *pb.Answer) {
 	if w.trick == filibustering && !answer.Unavailable {
 		answer.States = append(answer.States, &pb.Content{})
 	}
+}
+
+// proverFor returns how the worker treats an attempt, which it decides once.
+func (w *worker) proverFor(attempt uint64) trace.Prover {
+	if w.trick != ousting {
+		return w.prover
+	}
+	if _, decided := w.lies[attempt]; !decided {
+		h, held := w.log.ledger.Attempt(attempt)
+		w.lies[attempt] = held && w.log.ledger.Batch(h.Job.Batch).Started == w.log.ledger.Batch(h.Job.Batch).Jobs
+	}
+	if w.lies[attempt] {
+		return w.prover
+	}
+	return trace.Honest(ledgertest.Toy{})
 }
 
 func (w *worker) ambush(r *run) {

@@ -28,6 +28,7 @@ type worker struct {
 	player   ledgertest.Player
 	trick    trick
 	prover   trace.Prover
+	lies     map[uint64]bool // by attempt, if its trick is to choose
 
 	disk, backup workerDisk
 	cutUntil     time.Duration // from every node
@@ -151,7 +152,7 @@ func (w *worker) act() {
 		case agenda.Run:
 			w.run(a)
 		case agenda.Probe:
-			root, _ := w.prover.Run(context.Background(), ledgertest.JobOf(a.Task), &trace.MemoryTape{}, nil)
+			root, _ := w.proverFor(a.Task.Attempt).Run(context.Background(), ledgertest.JobOf(a.Task), &trace.MemoryTape{}, nil)
 			w.ending(w.upTo(20*time.Millisecond), func() { w.agenda.Probed(a.ID, root) })
 		case agenda.Reply:
 			w.reply(a)
@@ -198,7 +199,7 @@ func (w *worker) run(a agenda.Run) {
 		w.tally["runs resumed"]++
 		io.Copy(&r.tape, io.NewSectionReader(&from.tape, 0, from.tape.Size()))
 	}
-	root, err := w.prover.Run(context.Background(), ledgertest.JobOf(a.Task), &r.tape, nil)
+	root, err := w.proverFor(a.Task.Attempt).Run(context.Background(), ledgertest.JobOf(a.Task), &r.tape, nil)
 	if errors.Is(err, ledgertest.ErrNever) {
 		return
 	}
@@ -260,7 +261,7 @@ func (w *worker) reply(a agenda.Reply) {
 	answer := &pb.Answer{Unavailable: true}
 	if r := w.disk.traces[a.Trace]; r != nil {
 		var err error
-		if answer, _, err = w.prover.Reply(context.Background(), ledgertest.JobOf(a.Task), a.Ask, &r.tape); err != nil {
+		if answer, _, err = w.proverFor(a.Task.Attempt).Reply(context.Background(), ledgertest.JobOf(a.Task), a.Ask, &r.tape); err != nil {
 			w.ending(time.Minute, func() { w.agenda.Stopped(a.ID) })
 			return
 		}
