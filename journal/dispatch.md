@@ -34,7 +34,8 @@ A timeout that is short enough for the tail brings suspicion on honest machines,
 ruins the tail. So a lease is generous, and a straggler is handled apart: once its batch has nothing left to start, an
 attempt that is still queued moves to a machine that will get to it sooner, and one that is running is raced.
 
-The first version let both runners of a race commit. [The simulator](simulator.md) found what was wrong with that.
+The first version let both runners of a race commit. [The simulator](simulator.md) found what was wrong with that. Later,
+moves went, and [only a trusted replay may race](stragglers.md).
 
 ## The tempo of the log
 

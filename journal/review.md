@@ -34,8 +34,8 @@ the last option was built.
 | A third owner for such a job | Three colluders do the same, and a fleet of three owners waits for the straggler. |
 | **Replay it while the batch has under 32 results, or if it has any trusted share** | Chosen. The end of a night costs no more, and a lab that fears colluders is covered. |
 
-The price is one more run time for a raced job in a small batch. What stays open is in the
-[threat model](../docs/threat-model.md#a-backup-for-the-honest-half).
+The price is one more run time for a raced job in a small batch. That left the end of a large batch open, and
+[backups have since gone altogether](stragglers.md).
 
 ## Fault tests that had been changed
 

@@ -116,7 +116,7 @@ func (d *Dispatcher) stranded(job *pb.Job) bool {
 		if !m.present || m.capacity.GetDraining() || !d.ledger.MayWork(w) || !m.mayRun(w, job.Spec) || !m.couldFit(job) {
 			continue
 		}
-		switch kinship := d.ledger.Kinship(job, w, nil); {
+		switch kinship := d.ledger.Kinship(job, w); {
 		case kinship == ledger.Barred:
 		case w.Trusted:
 			replayable = true

@@ -41,8 +41,9 @@ const (
 type queue struct {
 	batch   *pb.Batch
 	halves  pool
-	repairs pool        // jobs that need another run, after a dispute or a timeout
-	late    []straggler // from the last sweep, latest first
+	repairs pool          // jobs that need another run, after a dispute or a timeout
+	late    []straggler   // from the last sweep, latest first
+	thinsAt time.Duration // when half of the fleet will have run out of it
 	service time.Duration
 	age     time.Duration
 	typical median // of the paces of its finished runs
@@ -202,6 +203,12 @@ func (d *Dispatcher) serveTrusted(store ledger.Reader, queues []*queue, m *machi
 		d.grant(offer{job: job, urgent: job.Audited == nil}, m)
 		return true
 	}
+	for _, q := range queues {
+		if o := d.relieve(q, m, w); o.job != nil {
+			d.grant(o, m)
+			return true
+		}
+	}
 	const enoughWaiting = 64
 	for _, q := range queues {
 		if !q.batch.Audit || len(d.replays.entries) >= enoughWaiting {
@@ -217,10 +224,8 @@ func (d *Dispatcher) serveTrusted(store ledger.Reader, queues []*queue, m *machi
 
 // An offer is a job for a machine, with the terms of its Grant.
 type offer struct {
-	job       *pb.Job // nil if there is none
-	urgent    bool
-	straggler uint64
-	replaces  bool
+	job    *pb.Job // nil if there is none
+	urgent bool
 }
 
 // offer returns the job of q that m should run next.
@@ -269,7 +274,7 @@ func (d *Dispatcher) suits(m *machine, w *ledger.Worker) func(waiting) bool {
 			return false
 		}
 		waited := d.now - e.since - time.Duration(strikes(e.job, w))*strikeWait
-		switch d.ledger.Kinship(e.job, w, nil) {
+		switch d.ledger.Kinship(e.job, w) {
 		case ledger.Stranger:
 		case ledger.SameOwner:
 			return waited >= sameOwnerAfter && m.fits(w, e.job.Spec)
@@ -305,8 +310,7 @@ func strikes(job *pb.Job, w *ledger.Worker) (n int) {
 func (d *Dispatcher) grant(o offer, m *machine) time.Duration {
 	job := o.job
 	d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{
-		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Attempts)), Worker: m.id,
-		Urgent: o.urgent, Straggler: o.straggler, Replaces: o.replaces,
+		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Attempts)), Worker: m.id, Urgent: o.urgent,
 	}}})
 	if d.ledger.Job(ledger.IDOf(job)) != nil {
 		d.staleJobs = append(d.staleJobs, job)

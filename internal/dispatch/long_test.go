@@ -91,6 +91,7 @@ func TestANewLeaderDoesNotMoveARunThatItHasYetToHearOf(t *testing.T) {
 func TestAnAttemptThatWaitsForADownloadOrATestIsNotTimedOut(t *testing.T) {
 	for _, preparing := range []bool{true, false} {
 		s := newShift(t, manyJobs("night", 1))
+		s.withoutReplays()
 		s.hire(1)
 		slow := s.hire(1)
 		s.stalling[slow] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Capacity.Preparing = preparing }

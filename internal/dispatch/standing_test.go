@@ -116,6 +116,9 @@ func TestNoClaimOfProgressHoldsUpAJobForEver(t *testing.T) {
 		"always nearly done":                 {func(beats int) uint64 { return 4000 + uint64(beats/5) }, 2},
 	} {
 		s := newShift(t, ledgertest.Stage("night", nil, ledgertest.Spec(ledgertest.Lasting, 1, 5000)))
+		if c.others == 0 {
+			s.withoutReplays()
+		}
 		s.hire(1)
 		hog := s.hire(1)
 		s.stalling[hog] = func(p *ledgerpb.Pulse, held []ledger.Held) {

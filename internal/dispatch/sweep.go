@@ -97,10 +97,11 @@ func (d *Dispatcher) overdue(m *machine, w *watch, patience time.Duration) bool 
 }
 
 // progressPatience lets a long run survive its worker's restart, and doubles the
-// first few times that a job times out, in case the job is to blame.
+// first few times that a job times out, in case the job is to blame. Claimed run
+// times only add to it, so no worker can cut another's lease short of a step.
 func (d *Dispatcher) progressPatience(h ledger.Held) time.Duration {
 	spec := h.Job.Spec
-	patience := d.patience.Progress + handling(spec)
+	patience := max(d.patience.Progress, 2*time.Duration(spec.Bundle.GetStepMs())*time.Millisecond) + handling(spec)
 	if run, known := d.typicalRun(spec); known {
 		patience += run/4 + 4*run/time.Duration(spec.Steps)
 	} else {

@@ -13,6 +13,11 @@ import (
 
 func stuck(*ledgerpb.Pulse, []ledger.Held) {}
 
+// withoutReplays takes the pool away, so that nothing can overtake a run.
+func (s *shift) withoutReplays() {
+	s.stalling[s.WorkerNamed(ledger.Referee, "pool").Id] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+}
+
 // owing returns a shift in which one machine, now stuck, has just been asked a
 // question and has a run to make. Nobody can relieve it of either.
 func owing(t *testing.T) (s *shift, question, run ledger.Held) {
@@ -26,6 +31,7 @@ func owing(t *testing.T) (s *shift, question, run ledger.Held) {
 	s.work(s.Worker(ada))
 	s.Do(s.Run(s.Worker(eve).Held[0]))
 	s.stalling[eve] = stuck
+	s.withoutReplays()
 	return s, s.Worker(eve).Held[0], s.Worker(eve).Held[1]
 }
 
@@ -80,6 +86,26 @@ func TestProgressRenewsALease(t *testing.T) {
 	}
 }
 
+func TestNoClaimOfSpeedCutsAnothersLeaseShortOfAStep(t *testing.T) {
+	stage := manyJobs("night", 2)
+	stage.Jobs[1].Spec.Bundle = &pb.Bundle{StepMs: time.Minute.Milliseconds()}
+	s := newShift(t, stage)
+	s.withoutReplays()
+	boaster, ada := s.hire(1), s.hire(1)
+	s.slowly(boaster, beat, time.Microsecond)
+	s.stalling[ada] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+		for _, h := range held {
+			p.Progress = append(p.Progress, &pb.Progress{Attempt: h.Id, Started: true, Step: uint64(s.beats / 600)})
+		}
+	}
+	s.Do(s.Grant(ledger.JobID{Batch: 1}, boaster))
+	s.Do(s.Grant(ledger.JobID{Batch: 1, Index: 1}, ada))
+	run := s.Worker(ada).Held[0]
+	if s.pass(3 * time.Minute); run.State != ledger.Granted {
+		t.Errorf("a run that takes a step a minute, as its program may, is %v", run.State)
+	}
+}
+
 func TestTimeWithoutALeaderCountsAgainstNobody(t *testing.T) {
 	s, question, run := owing(t)
 	for range 5 {
@@ -120,6 +146,7 @@ func TestStallersCannotKeepAJobFromTheOneMachineThatWouldRunIt(t *testing.T) {
 	for seed := range byte(4) {
 		s := newShift(t, manyJobs("night", 1))
 		s.newLeader(seed)
+		s.withoutReplays()
 		s.hire(1)
 		ada := s.hire(1)
 		s.stalling[ada] = stuck // until it has timed out, and is no better a choice than they
@@ -147,6 +174,7 @@ func TestStallersCannotKeepAJobFromTheOneMachineThatWouldRunIt(t *testing.T) {
 
 func TestADrifterCannotUseUpAJobsAttempts(t *testing.T) {
 	s := newShift(t, manyJobs("night", 1))
+	s.withoutReplays()
 	s.hire(1)
 	bob := s.hire(1)
 	s.stalling[bob] = stuck // once, which puts it behind a machine that has never timed out

@@ -9,15 +9,18 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
+// The end of a batch waits for its slowest attempts. Which those are is known only
+// from what workers claim, so colluders can make any run look slow, and the ledger
+// lets nothing overtake it but a trusted replay. Those are few, and go to the jobs
+// that would otherwise end well after the rest.
+
 const (
-	// A change of plan must gain at least this, for what the messages cost.
-	worthMoving = 100 * time.Millisecond
-	// A run that has begun may merely have lost a report or two.
+	// A run may merely have lost a report or two.
 	worthRacing = 400 * time.Millisecond
 	// A worker that has just come back needs a moment to say what it holds.
 	firstReports = time.Second
-	// Backups stop here, leaving a job's other attempts for real trouble.
-	maxAttemptsForBackup = ledger.MaxAttempts / 8
+	// Races stop here, leaving a job's other attempts for real trouble.
+	maxAttemptsToRace = ledger.MaxAttempts / 8
 )
 
 // A straggler is an attempt that its job is waiting for, in a batch that has
@@ -32,88 +35,76 @@ func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
 		q.late = q.late[:0]
 	}
 	for _, h := range tail {
-		if len(h.Job.Attempts) >= maxAttemptsForBackup || !d.critical(h) {
-			continue
+		if len(h.Job.Attempts) < maxAttemptsToRace && d.critical(h) {
+			q := d.queues[h.Job.Batch]
+			q.late = append(q.late, straggler{h.Id, d.watchOf(h.Attempt).due})
 		}
-		q := d.queues[h.Job.Batch]
-		q.late = append(q.late, straggler{h.Id, d.watchOf(h.Attempt).due})
 	}
 	for _, q := range queues {
 		slices.SortStableFunc(q.late, func(a, b straggler) int { return cmp.Compare(b.due, a.due) })
+		// While half of the fleet is still at the batch, to be in a queue is not to be late.
+		q.thinsAt = 0
+		if half := max(1, d.slots/2); half < len(q.late) {
+			q.late, q.thinsAt = q.late[:half], q.late[half].due
+		}
 	}
 }
 
-// critical reports whether h is the best hope in its race.
+// critical reports whether h decides when its job ends. A job waits for all of its
+// runs until it has been replayed, and then only for the first.
 func (d *Dispatcher) critical(h ledger.Held) bool {
+	due, replayed := d.watchOf(h.Attempt).due, ledger.Replayed(h.Job)
 	return !slices.ContainsFunc(h.Job.Attempts, func(a *pb.Attempt) bool {
-		return a.State == ledger.Granted && ledger.Race(a) == ledger.Race(h.Attempt) && d.watchOf(a).due < d.watchOf(h.Attempt).due
+		if a.State != ledger.Granted {
+			return false
+		}
+		return a.Owner == ledger.Referee || replayed && d.watchOf(a).due < due || !replayed && d.watchOf(a).due > due
 	})
 }
 
 func (d *Dispatcher) watchOf(a *pb.Attempt) *watch { return d.watch(d.machine(a.Worker), a.Id) }
 
-// relieve offers a job that m would finish well before a straggler does, if
-// there is one. A straggler still in a queue is moved. One that is running is
-// raced, and the ledger cancels the loser.
+// relieve offers a job that m would finish well before a straggler does, if there
+// is one. A trusted machine replays it. Any other can only second a replay.
 func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) offer {
-	if len(q.late) == 0 || w.Suspect() || m.stale { // stale: it has just been given something
+	if w.Suspect() || m.queued >= m.slots {
 		return offer{}
 	}
-	wait := d.waitAt(m, w, q)
 	const search = 16
 	for i, s := range q.late[:min(search, len(q.late))] {
 		h, ok := d.ledger.Attempt(s.attempt)
-		if !ok || h.State != ledger.Granted || !m.fits(w, h.Job.Spec) || d.ledger.Kinship(h.Job, w, h.Attempt) >= ledger.SameWorker {
+		if !ok || h.State != ledger.Granted || ledger.Replayed(h.Job) == w.Trusted || !m.fits(w, h.Job.Spec) ||
+			d.ledger.Kinship(h.Job, w) >= ledger.SameWorker || !d.critical(h) {
 			continue
 		}
-		straggling := d.watchOf(h.Attempt)
-		// A machine that claims to be faster than most could otherwise oust any
-		// honest worker that its accomplice is paired with.
-		typical, _ := d.typicalRun(h.Job.Spec)
-		theirs, ours := straggling.due-d.now, wait+max(typical, d.runTime(m, h.Job.Spec))
-		if straggling.started && theirs < 2*ours+worthRacing || theirs < ours+ours/4+worthMoving || !d.mayOvertake(q, h, wait) {
-			continue
+		if d.outpaces(q, m, h) {
+			q.late = slices.Delete(q.late, i, i+1)
+			return offer{job: h.Job, urgent: true}
 		}
-		q.late = slices.Delete(q.late, i, i+1)
-		// One owner cannot have two attempts, so its own machine must take over.
-		return offer{job: h.Job, urgent: true, straggler: h.Id, replaces: !straggling.started || h.Owner == w.Party()}
 	}
 	return offer{}
 }
 
-// mayOvertake protects a run that has begun, or may have, from a rival that only
-// looks faster because nobody has timed it on this batch.
-func (d *Dispatcher) mayOvertake(q *queue, h ledger.Held, wait time.Duration) bool {
-	w, holder := d.watchOf(h.Attempt), d.machine(h.Worker)
-	// A new leader cannot tell a queued attempt from one that is hours into its run.
-	unseen := h.Id < d.inherited && (!holder.met || d.now-holder.metAt < firstReports)
-	if !w.started && !unseen {
-		return true
-	}
-	spec := h.Job.Spec
-	ours, seen := q.runTime(spec)
+// outpaces reports whether m, starting now, would take half the time that h has left.
+func (d *Dispatcher) outpaces(q *queue, m *machine, h ledger.Held) bool {
+	w, spec := d.watchOf(h.Attempt), h.Job.Spec
+	// m may look fast only because nobody has timed it on this batch.
+	inBatch, seen := q.runTime(spec)
 	typical, known := d.typicalRun(spec)
-	if !w.started {
-		return (known || seen) && d.now >= 2*(wait+max(ours, typical))+worthRacing
-	}
+	ours := max(inBatch, typical, d.runTime(m, spec))
 	if !known && !seen {
 		ours = d.patience.Progress + handling(spec) // its first step may just be long
 	}
 	// A slow start, or a report just before a step ends, says little of the rest.
 	const watchedShare = 16
-	return d.now-w.began >= ours/watchedShare && w.due-d.now >= 2*(wait+ours)+worthRacing
-}
-
-// waitAt returns how long a job of q would wait at m if it went ahead of other
-// batches' jobs. Going ahead of its own batch's would gain that batch nothing.
-func (d *Dispatcher) waitAt(m *machine, w *ledger.Worker, q *queue) (wait time.Duration) {
-	if m.queued < m.slots {
-		return 0
+	if w.started && d.now-w.began < ours/watchedShare {
+		return false
 	}
-	for _, h := range w.Queue() {
-		if seen := d.watch(m, h.Id); seen.started || h.Urgent || h.Job.Batch == q.batch.Id {
-			wait += seen.left
-		}
+	// A new leader cannot tell a queued attempt from one that is hours into its run.
+	holder := d.machine(h.Worker)
+	unseen := !w.started && h.Id < d.inherited && (!holder.met || d.now-holder.metAt < firstReports)
+	if unseen && (!known && !seen || d.now < 2*ours+worthRacing) {
+		return false
 	}
-	return wait / time.Duration(m.slots)
+	return w.due >= max(d.now+ours, q.thinsAt)+ours+worthRacing
 }

@@ -39,14 +39,10 @@ func (s *shift) slowly(worker uint32, takes, claims time.Duration) {
 	}
 }
 
-// backups counts the attempts that raced or replaced another.
+// backups counts the attempts beyond each job's first two.
 func (s *shift) backups(batch string) (n int) {
 	for _, job := range ledger.ReadJobs(s.Store, ledger.ReadBatch(s.Store, batch), nil) {
-		for _, a := range job.Attempts {
-			if a.Backs != 0 {
-				n++
-			}
-		}
+		n += len(job.Attempts) - 2
 	}
 	return n
 }
@@ -118,6 +114,55 @@ func TestTwoColludersCannotPassAnHonestRunOffAsAStraggler(t *testing.T) {
 	ended := ledger.ReadJob(s.Store, job)
 	if root, _ := ledgertest.Replay(ended.Spec); !bytes.Equal(ended.Result.Root, root) {
 		t.Errorf("a wrong result was accepted: %s", ledgertest.Describe(ended))
+	}
+}
+
+// Most of the claims are theirs, so by the usual time the honest machine is a straggler.
+func TestColludersCannotTakeAnHonestPlaceLateInABatch(t *testing.T) {
+	const jobs = 80
+	stage := manyJobs("night", jobs)
+	for _, job := range stage.Jobs[jobs-2:] {
+		job.Spec = ledgertest.Spec(ledgertest.Lasting, 0, 5000)
+	}
+	s := newShift(t, stage)
+	quick := []uint32{s.hire(1), s.hire(1)}
+	for index := range uint32(jobs - 2) {
+		for _, id := range quick {
+			s.Do(s.Grant(ledger.JobID{Batch: 1, Index: index}, id))
+			s.Do(s.Run(s.Worker(id).Queue()[0]))
+		}
+		s.work(s.Worker(quick[0]))
+		s.work(s.Worker(quick[1]))
+	}
+	for _, id := range quick {
+		s.stalling[id] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+	}
+	colluder := ledgertest.Player{Kind: ledgertest.Lie, Step: 2500}
+	ada, eve := s.hire(1), s.Seat("eve", "w", colluder)
+	s.slowly(ada, 10*time.Second, 10*time.Second)
+	last := []ledger.JobID{{Batch: 1, Index: jobs - 2}, {Batch: 1, Index: jobs - 1}} // one runs, and one is queued
+	for _, id := range last {
+		s.Do(s.Grant(id, ada))
+		s.Do(s.Grant(id, eve))
+	}
+	s.Seat("mal", "w", colluder)
+	s.pass(5 * time.Second)
+	s.hire(1) // for a second owner, once they are convicted
+	s.until(t, "night")
+
+	for _, id := range last {
+		ended := ledger.ReadJob(s.Store, id)
+		if root, _ := ledgertest.Replay(ended.Spec); !bytes.Equal(ended.Result.Root, root) {
+			t.Errorf("a wrong result was accepted: %s", ledgertest.Describe(ended))
+		}
+	}
+}
+
+func TestAnEvenFleetEndsABatchWithNoReplay(t *testing.T) {
+	s := newShift(t, manyJobs("night", 600))
+	s.hire(20)
+	if s.until(t, "night"); s.backups("night") > 0 {
+		t.Errorf("it had %d backups", s.backups("night"))
 	}
 }
 

@@ -101,7 +101,7 @@ func (d *Dispatcher) obstacle(job *pb.Job) string {
 			continue
 		}
 		fitting = true
-		if d.ledger.Kinship(job, w, nil) != ledger.Barred {
+		if d.ledger.Kinship(job, w) != ledger.Barred {
 			if able[w.Owner] = true; len(able) >= runs {
 				return ""
 			}

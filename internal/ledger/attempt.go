@@ -34,16 +34,12 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	}
 	job, w := t.jobs[id], t.Worker(c.Worker)
 	if job == nil || job.Result != nil || len(job.Attempts) != int(c.After) || len(job.Attempts) >= MaxAttempts ||
-		w == nil || !t.MayWork(w) {
-		return
-	}
-	backs, ok := t.makeRoom(job, w, c)
-	if !ok {
+		w == nil || !t.MayWork(w) || !t.hasPlace(job, w) {
 		return
 	}
 	t.counters.Attempt++
 	a := &pb.Attempt{
-		Id: t.counters.Attempt, Worker: w.Id, Owner: w.Party(), State: Granted, Urgent: c.Urgent, Backs: backs, GrantedMs: t.nowMs,
+		Id: t.counters.Attempt, Worker: w.Id, Owner: w.Party(), State: Granted, Urgent: c.Urgent, GrantedMs: t.nowMs,
 	}
 	job.Attempts = append(job.Attempts, a)
 	t.hold(Held{a, job})
@@ -51,28 +47,13 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	t.reconsider(job)
 }
 
-// makeRoom reports whether a job has a place for w: one that it lacks, or a
-// straggler's. A trusted replay always has one. It returns the race that w joins.
-func (t *tx) makeRoom(job *pb.Job, w *Worker, c *ledgerpb.Grant) (race uint64, ok bool) {
-	if c.Straggler == 0 {
-		return 0, (w.Trusted || t.Needs(job).Runs > 0) && t.Kinship(job, w, nil) != Barred
-	}
-	straggler, ok := t.running(c.Straggler)
-	var replacing *pb.Attempt
-	if c.Replaces {
-		replacing = straggler.Attempt
-	}
-	if !ok || straggler.Job != job || trusted(straggler.Attempt) != w.Trusted || t.Kinship(job, w, replacing) == Barred {
-		return 0, false
-	}
-	if c.Replaces {
-		t.takeBack(straggler, cancelled)
-	}
-	return Race(straggler.Attempt), true
+// hasPlace reports whether a job has a place for w. No grant ever takes one from
+// another attempt: run times are claims, and colluders could make their honest
+// partner look slow. Only a trusted replay can overtake a run, and once it has,
+// anyone may supply the second owner.
+func (t *tx) hasPlace(job *pb.Job, w *Worker) bool {
+	return (w.Trusted || t.Needs(job).Runs > 0 || Replayed(job)) && t.Kinship(job, w) != Barred
 }
-
-// Race names the place in a job for which an attempt and its backups compete.
-func Race(a *pb.Attempt) uint64 { return cmp.Or(a.Backs, a.Id) }
 
 // running is the fence: it returns an attempt only if it may still commit.
 func (t *tx) running(id uint64) (Held, bool) {
@@ -94,25 +75,11 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 	h.State, h.Root, h.EndedMs = Committed, c.Root, t.nowMs
 	h.RunUs = min(c.RunUs, uint64(max(0, t.nowMs-h.GrantedMs)+1)*1000) // no claim can stretch a timeout
 	for _, other := range h.Job.Attempts {
-		// Otherwise a cheat could dawdle until its accomplice is sent to back it
-		// up, and the two would agree while the honest worker is still running.
-		if other.State == Granted && Race(other) == Race(h.Attempt) {
-			t.takeBack(Held{other, h.Job}, cancelled)
-			overtaken := other.Id < h.Id && other.Owner != h.Owner
-			h.Job.Drawn = h.Job.Drawn || overtaken && distrustsBackups(b)
-		}
 		// The next check of a root might not look where an earlier one failed.
 		h.CheckFailed = h.CheckFailed || other.CheckFailed && !differ(other, h.Attempt)
 	}
 	t.told.add(h.Worker)
 	t.reconsider(h.Job)
-}
-
-// distrustsBackups reports whether a job needs a trusted replay once a backup has
-// overtaken a run. That run may have been the pair's honest half, made to look
-// slow by what its partner claimed.
-func distrustsBackups(b *Batch) bool {
-	return b.Accepted < jobsToKnowPace || b.Options.GetTrustedShare() > 0
 }
 
 func (t *tx) fail(c *ledgerpb.Fail) {
@@ -208,6 +175,8 @@ func (w *Worker) Queue() []Held {
 	}
 	return append(urgent, rest...)
 }
+
+func underWay(a *pb.Attempt) bool { return a.State == Granted }
 
 func committed(a *pb.Attempt) bool { return a.State == Committed }
 

@@ -20,7 +20,7 @@ import (
 
 // Edition numbers the rules. Raise it with any change to what Apply makes of a
 // command, so that a node with older rules stops instead of parting from the rest.
-const Edition = 4
+const Edition = 5
 
 // A Ledger is not safe for concurrent use. The records that it hands out are
 // its own: read them, and only until the next Apply.

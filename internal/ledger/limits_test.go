@@ -46,27 +46,3 @@ func TestABatchStopsWhenItsFirstJobsAllFail(t *testing.T) {
 		t.Error(err)
 	}
 }
-
-func TestLateInABatchOnlyATrustedShareDistrustsABackup(t *testing.T) {
-	const jobs = 40
-	for _, share := range []float64{0, 1e-9} {
-		y := newYard(t)
-		ada, bob, backup := y.join("ada", "w", honest), y.join("bob", "w", honest), y.join("cy", "w", honest)
-		y.do(Stage("a", &pb.BatchOptions{TrustedShare: share}, slices.Repeat([]*pb.Spec{Spec(Lasting, 0, 5)}, jobs)...))
-		for index := range uint32(jobs - 1) {
-			id := ledger.JobID{Batch: 1, Index: index}
-			y.Do(y.Grant(id, 0))
-			y.finish(y.Job(id), ada, bob)
-		}
-		last := ledger.JobID{Batch: 1, Index: jobs - 1}
-		runOn(y.Table, last, bob.Id)
-		y.Do(y.Grant(last, ada.Id))
-		race := y.Grant(last, backup.Id)
-		race.GetGrant().Straggler = y.Horizon() - 1
-		y.Do(race)
-		y.Do(y.Run(backup.Held[0]))
-		if job := y.Job(last); y.Needs(job).Replay != (share > 0) {
-			t.Errorf("with a share of %v: %s needs %+v", share, Describe(job), y.Needs(job))
-		}
-	}
-}

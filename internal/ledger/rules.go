@@ -19,9 +19,6 @@ const (
 	// One delivery in this many also has a stretch drawn at random re-run.
 	sampleOneIn = 16
 
-	// Until a batch has this many results, its usual run time may be one cheat's word.
-	jobsToKnowPace = 32
-
 	// A batch stops once this many jobs have failed and none is accepted.
 	hopelessFailures = 10
 )
@@ -97,10 +94,8 @@ func (l *Ledger) agreement(job *pb.Job) []*pb.Attempt {
 	if len(vouchers) < 2 || len(ownersOf(vouchers)) < 2 || awaitsReplay(job) {
 		return nil
 	}
-	// A run is left over if a voucher was out of favour for a while. It may be
-	// the one honest worker.
-	running := slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool { return a.State == Granted })
-	if running && !slices.ContainsFunc(vouchers, trusted) {
+	// A run that is still under way may be the one honest worker's, however slow.
+	if slices.ContainsFunc(job.Attempts, underWay) && !slices.ContainsFunc(vouchers, trusted) {
 		return nil
 	}
 	return vouchers
@@ -110,14 +105,14 @@ func (l *Ledger) agreement(job *pb.Job) []*pb.Attempt {
 // drawn for one, a worker says that its program fails, or a root that cannot
 // be disputed stands against another.
 func awaitsReplay(job *pb.Job) bool {
-	needed := job.Drawn
-	for _, a := range job.Attempts {
-		if trusted(a) && stands(job, a) {
-			return false
-		}
-		needed = needed || a.State == failed || deadlocked(job, a)
-	}
-	return needed
+	return !Replayed(job) && (job.Drawn || slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool {
+		return a.State == failed || deadlocked(job, a)
+	}))
+}
+
+// Replayed reports whether a trusted replay of a job stands.
+func Replayed(job *pb.Job) bool {
+	return slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool { return trusted(a) && stands(job, a) })
 }
 
 // deadlocked reports whether a stands, will not defend itself, and is opposed.
@@ -149,7 +144,7 @@ func (l *Ledger) Needs(job *pb.Job) Need {
 	}
 	if awaitsReplay(job) {
 		return Need{Replay: !slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool {
-			return trusted(a) && a.State == Granted
+			return trusted(a) && underWay(a)
 		})}
 	}
 	lacking := 2
@@ -165,13 +160,7 @@ func (l *Ledger) Needs(job *pb.Job) Need {
 			lacking = 0
 		}
 	}
-	races := make([]uint64, 0, 4)
-	for _, a := range job.Attempts {
-		if a.State == Granted && !slices.Contains(races, Race(a)) {
-			races = append(races, Race(a))
-		}
-	}
-	return Need{Runs: max(0, lacking-len(races))}
+	return Need{Runs: max(0, lacking-count(job.Attempts, underWay))}
 }
 
 // Kinship is how close a worker is to a job's earlier attempts.
@@ -188,14 +177,13 @@ const (
 	Barred
 )
 
-// Kinship says whether w may run a job, and how good a choice it is, if the
-// attempt replacing (which may be nil) is first revoked.
-func (l *Ledger) Kinship(job *pb.Job, w *Worker, replacing *pb.Attempt) Kinship {
+// Kinship says whether w may run a job, and how good a choice it is.
+func (l *Ledger) Kinship(job *pb.Job, w *Worker) Kinship {
 	kinship := Stranger
 	for _, a := range job.Attempts {
 		switch {
 		case a.Owner != w.Party():
-		case a.State == Granted && a != replacing, l.vouches(job, a) && !unresponsive(a):
+		case underWay(a), l.vouches(job, a) && !unresponsive(a):
 			return Barred
 		case a.Worker == w.Id:
 			kinship = SameWorker

@@ -151,11 +151,6 @@ func (s *script) proposal(verb string, args []string) *ledgerpb.Proposal {
 			c.GetGrant().After += uint32(i)
 			add(c)
 		}
-	case "race", "move":
-		h := s.held(args[0])
-		c := s.Grant(ledger.IDOf(h.Job), s.machines[args[1]])
-		c.GetGrant().Straggler, c.GetGrant().Replaces, p.Term = h.Id, verb == "move", s.Term
-		add(c)
 	case "run":
 		for _, arg := range args {
 			add(s.Run(s.held(arg)))

@@ -1282,12 +1282,8 @@ type Grant struct {
 	// How many attempts the job had when the leader decided.
 	After uint32 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	// Zero only starts the job, so that those behind it can.
-	Worker uint32 `protobuf:"varint,4,opt,name=worker,proto3" json:"worker,omitempty"`
-	Urgent bool   `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	// The running attempt that this one is to race, if any.
-	Straggler uint64 `protobuf:"varint,6,opt,name=straggler,proto3" json:"straggler,omitempty"`
-	// The straggler is taken back at once.
-	Replaces      bool `protobuf:"varint,7,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Worker        uint32 `protobuf:"varint,4,opt,name=worker,proto3" json:"worker,omitempty"`
+	Urgent        bool   `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1353,20 +1349,6 @@ func (x *Grant) GetWorker() uint32 {
 func (x *Grant) GetUrgent() bool {
 	if x != nil {
 		return x.Urgent
-	}
-	return false
-}
-
-func (x *Grant) GetStraggler() uint64 {
-	if x != nil {
-		return x.Straggler
-	}
-	return 0
-}
-
-func (x *Grant) GetReplaces() bool {
-	if x != nil {
-		return x.Replaces
 	}
 	return false
 }
@@ -1779,15 +1761,13 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bAnswered\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12.\n" +
-	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"\xb3\x01\n" +
+	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"\x85\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\rR\x05after\x12\x16\n" +
 	"\x06worker\x18\x04 \x01(\rR\x06worker\x12\x16\n" +
-	"\x06urgent\x18\x05 \x01(\bR\x06urgent\x12\x1c\n" +
-	"\tstraggler\x18\x06 \x01(\x04R\tstraggler\x12\x1a\n" +
-	"\breplaces\x18\a \x01(\bR\breplaces\"\"\n" +
+	"\x06urgent\x18\x05 \x01(\bR\x06urgentJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\"\n" +
 	"\x06Revoke\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\";\n" +
 	"\aSilence\x12\x18\n" +

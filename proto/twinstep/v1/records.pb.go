@@ -1073,9 +1073,7 @@ type Attempt struct {
 	Verdict     uint64      `protobuf:"varint,16,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	VerdictKind VerdictKind `protobuf:"varint,17,opt,name=verdict_kind,json=verdictKind,proto3,enum=twinstep.v1.VerdictKind" json:"verdict_kind,omitempty"`
 	// How long the run took, by the worker's word.
-	RunUs uint64 `protobuf:"varint,18,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
-	// For a backup, the first attempt in its race. Only one of a race can commit.
-	Backs         uint64 `protobuf:"varint,19,opt,name=backs,proto3" json:"backs,omitempty"`
+	RunUs         uint64 `protobuf:"varint,18,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1239,13 +1237,6 @@ func (x *Attempt) GetVerdictKind() VerdictKind {
 func (x *Attempt) GetRunUs() uint64 {
 	if x != nil {
 		return x.RunUs
-	}
-	return 0
-}
-
-func (x *Attempt) GetBacks() uint64 {
-	if x != nil {
-		return x.Backs
 	}
 	return 0
 }
@@ -2073,7 +2064,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\aworkers\x18\x04 \x03(\tR\aworkers\x12\x14\n" +
 	"\x05audit\x18\x05 \x01(\tR\x05audit\x12\x1b\n" +
 	"\taudit_job\x18\x06 \x01(\tR\bauditJob\x12/\n" +
-	"\breplayed\x18\a \x01(\v2\x13.twinstep.v1.ResultR\breplayed\"\xfa\x04\n" +
+	"\breplayed\x18\a \x01(\v2\x13.twinstep.v1.ResultR\breplayed\"\xea\x04\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2095,8 +2086,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\fcheck_failed\x18\x0f \x01(\bR\vcheckFailed\x12\x18\n" +
 	"\averdict\x18\x10 \x01(\x04R\averdict\x12;\n" +
 	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\x12\x15\n" +
-	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x14\n" +
-	"\x05backs\x18\x13 \x01(\x04R\x05backs\"\x90\x01\n" +
+	"\x06run_us\x18\x12 \x01(\x04R\x05runUsJ\x04\b\x13\x10\x14\"\x90\x01\n" +
 	"\aDispute\x12\x12\n" +
 	"\x04left\x18\x01 \x01(\x04R\x04left\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x04R\x05right\x12/\n" +
