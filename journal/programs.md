@@ -94,8 +94,21 @@ Two more roads to false blame turned up while this was written:
   of their build.
 - A program with hidden state, such as last step's tendency in a `SAVE`, makes an honest step look wrong to a fresh
   machine. Before a fault, the referee now runs `program check` on the job's first four steps, and gives no verdict if
-  that fails (6c99a3a). Hidden state that shows only later still gets through, and so does one library whose `libm`
-  differs between machines only after admission. Closing those would take a whole replay for each verdict.
+  that fails (6c99a3a). That left hidden state that shows only later, and one library whose `libm` differs between
+  machines only after admission.
+
+### Narrowing those two
+
+| option | |
+| --- | --- |
+| Replay from the start in one process before every fault | It finds a count of calls, but costs up to two runs a verdict, and one liar with 1,024 slots could keep the referee at it for days. Not built. |
+| Re-run the disputed stretch in one process | The answer holds only the state before the step, so it would take another round. Not built. |
+| **Go forward from that state, with and without a restore; and replay from the start if that takes under 10 s** | State that was hidden before the step is nearly always hidden after it too. |
+
+Three programs with late hidden state (a count of calls, a saved tendency, a sum used every hundredth step) each got an honest
+worker blamed before, and none does now. For `libm` no test on the referee's machine can help, so the referee reads the library's
+imports, and rules drift if any is inexact. The price is that a cheat on such a build is benched and not convicted. What remains
+is in the [threat model](../docs/threat-model.md#programs-that-do-not-repeat-themselves).
 
 ## Telling a failed program from a failing machine
 

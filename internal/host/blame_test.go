@@ -9,6 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/referee"
 	"github.com/twinstep/twinstep/internal/trace"
 	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/native"
 	"github.com/twinstep/twinstep/program/wasm"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -88,6 +89,45 @@ func TestHiddenStateBlamesNobody(t *testing.T) {
 			t.Errorf("the finding is %v", f)
 		}
 	})
+}
+
+func TestHiddenStateThatShowsLateBlamesNobody(t *testing.T) {
+	for name, c := range map[string]struct {
+		lab   func(t *testing.T) *lab
+		input string
+		step  uint64
+	}{
+		"a count of calls":        {func(t *testing.T) *lab { return newLab(t, map[string][]byte{bundle.Wasm: module("rogue")}) }, "hidden", 700},
+		"the last tendency":       {func(t *testing.T) *lab { return late(t, "-DSAVED") }, "", 501},
+		"a sum used now and then": {func(t *testing.T) *lab { return late(t, "-DPERIODIC") }, "", 600},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, flaws := c.lab(t), 0
+			judge := l.on(Config{Native: native.Supported, Flawed: func([]byte, *Flaw) { flaws++ }})
+			honest := l.run(judge, l.job(judge, c.input, c.step+1))
+			if honest.answer(stepQuestion(c.step)).Answer.Unavailable {
+				t.Fatal("the worker has no answer to be blamed for")
+			}
+			if f := honest.finding(judge, stepQuestion(c.step)); f.Ruling != nil || flaws != 1 {
+				t.Errorf("the finding is %v, with %d flaws", f, flaws)
+			}
+		})
+	}
+}
+
+func late(t *testing.T, flaw string) *lab {
+	return newLab(t, map[string][]byte{here: library(t, "testdata/late.c", flaw, "-lm")})
+}
+
+// A wrong step cannot be told from the work of another version of libm.
+func TestABuildThatCallsTheSystemsMathematicsConvictsNobody(t *testing.T) {
+	for flaw, want := range map[string]pb.VerdictKind{"-DLIBM": drift, "-DSOUND": fault} {
+		l := late(t, flaw)
+		judge, other := l.machine(), l.machine("lie:step=600")
+		if f := l.run(other, l.job(judge, "", 1000)).finding(judge, stepQuestion(600)); f.Ruling.GetKind() != want {
+			t.Errorf("with %s the finding is %v", flaw, f)
+		}
+	}
 }
 
 // poisoner is a cheat's program. Its states make the real one do its worst.

@@ -44,7 +44,7 @@ func Check(ctx context.Context, builds map[string]Runner, input []byte, steps ui
 		if first == nil {
 			first = c
 		}
-		if err := c.compare(first.hashes, 0, "from the build for "+first.platform,
+		if err := c.compare(first.hashes, "from the build for "+first.platform,
 			"Fused multiply-add, fast math and the system's exp, sin or pow all change bits."); err != nil {
 			return err
 		}
@@ -57,12 +57,13 @@ type checker struct {
 	runner   Runner
 	platform string
 	input    []byte
+	origin   Walk // where its runs start
 	steps    uint64
 	hashes   []byte // of the first run
 }
 
-func (c *checker) check() (err error) {
-	if c.hashes, _, err = c.walk(Walk{}, c.steps); err != nil {
+func (c *checker) check() error {
+	if err := c.record(); err != nil {
 		return err
 	}
 	if err := c.repeat(Walk{}, "when it is run again",
@@ -71,17 +72,28 @@ func (c *checker) check() (err error) {
 	}
 	// Hidden state that a step sets shows at once, and what builds up shows later.
 	for _, step := range slices.Compact([]uint64{min(1, c.steps), c.steps / 2}) {
-		_, checkpoint, err := c.walk(Walk{}, step)
-		if err != nil {
-			return err
-		}
-		if err := c.repeat(Walk{From: checkpoint, FromStep: step}, fmt.Sprint("when it is restored from state ", step),
-			"Something outside the state lasts from step to step: a static, a SAVE, or a generator's seed."); err != nil {
+		if err := c.restore(step); err != nil {
 			return err
 		}
 	}
 	return c.repeat(Walk{WithSums: true}, "when each step is taken again with its own sums",
 		"twinstep_step_with must do just what twinstep_step does.")
+}
+
+// record makes the first run.
+func (c *checker) record() (err error) {
+	c.hashes, _, err = c.walk(c.origin, c.steps)
+	return err
+}
+
+// restore compares it with a run that moves to a fresh machine after this step.
+func (c *checker) restore(step uint64) error {
+	_, checkpoint, err := c.walk(c.origin, step)
+	if err != nil {
+		return err
+	}
+	return c.repeat(Walk{From: checkpoint, FromStep: step}, fmt.Sprint("when it is restored from state ", step),
+		"Something outside the state lasts from step to step: a static, a SAVE, or a generator's seed.")
 }
 
 func (c *checker) walk(w Walk, steps uint64) (hashes, last []byte, err error) {
@@ -103,16 +115,15 @@ func (c *checker) repeat(w Walk, when, cause string) error {
 	if err != nil {
 		return err
 	}
-	return c.compare(hashes, c.steps+1-uint64(len(hashes)/hashBytes), when, cause)
+	return c.compare(hashes, when, cause)
 }
 
-// compare compares the first run with hashes that start at this state.
-func (c *checker) compare(hashes []byte, step uint64, when, cause string) error {
-	for hash := range slices.Chunk(hashes, hashBytes) {
-		if !bytes.HasPrefix(c.hashes[step*hashBytes:], hash) {
-			return &Flaw{c.platform, step, when, cause}
+// compare compares the end of the first run with these hashes.
+func (c *checker) compare(hashes []byte, when, cause string) error {
+	for at := len(hashes); at > 0; at -= hashBytes {
+		if !bytes.HasPrefix(c.hashes[len(c.hashes)-at:], hashes[len(hashes)-at:][:hashBytes]) {
+			return &Flaw{c.platform, c.steps + 1 - uint64(at/hashBytes), when, cause}
 		}
-		step++
 	}
 	return nil
 }

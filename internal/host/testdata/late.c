@@ -1,0 +1,33 @@
+/* A program that counts, with a flaw that shows only from step 500 on. */
+#include <math.h>
+#include <stdint.h>
+
+#include "twinstep.h"
+
+struct state {
+	uint64_t step, count;
+};
+
+size_t twinstep_state_size(const char *input, size_t size) { return sizeof(struct state); }
+
+int twinstep_start(void *state, const char *input, size_t size) { return TWINSTEP_OK; }
+
+int twinstep_step(void *state, void *sums) {
+	struct state *s = state;
+	s->count++;
+	if (++s->step < 500)
+		return TWINSTEP_OK;
+#if defined(SAVED)
+	static uint64_t tendency;
+	s->count += tendency;
+	tendency = s->step;
+#elif defined(PERIODIC)
+	static uint64_t sum;
+	sum++;
+	if (s->step % 100 == 0)
+		s->count += sum, sum = 0;
+#elif defined(LIBM)
+	s->count += 1000 * sin(s->step);
+#endif
+	return TWINSTEP_OK;
+}
