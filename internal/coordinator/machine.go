@@ -30,8 +30,8 @@ func (m *machine) Apply(w replica.Writer, e replica.Entry) []byte {
 	if err := proto.Unmarshal(e.Data, &proposal); err != nil {
 		panic(fmt.Sprintf("entry %d of the log is damaged: %v", e.Index, err))
 	}
-	if proposal.Edition > ledger.Edition {
-		panic(fmt.Sprintf("entry %d of the log needs edition %d of the rules, and this twinstep has edition %d: upgrade it",
+	if proposal.Edition != ledger.Edition { // the replica keeps editions apart, so this is the last guard
+		panic(fmt.Sprintf("entry %d of the log needs edition %d of the rules, and this twinstep has edition %d: run one version on every node",
 			e.Index, proposal.Edition, ledger.Edition))
 	}
 	changes := m.record.ledger.Apply(w, ledger.Entry{Term: e.Term, NowMs: e.Time.UnixMilli(), Seed: e.Seed, Proposal: &proposal})

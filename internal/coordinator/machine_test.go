@@ -12,15 +12,19 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-func TestANodeStopsAtAnEntryFromNewerRules(t *testing.T) {
-	data, err := proto.Marshal(&ledgerpb.Proposal{Edition: ledger.Edition + 1})
-	if err != nil {
-		t.Fatal(err)
+func TestANodeStopsAtAnEntryFromOtherRules(t *testing.T) {
+	for _, edition := range []uint32{ledger.Edition - 1, ledger.Edition + 1} {
+		t.Run(fmt.Sprint(edition), func(t *testing.T) {
+			data, err := proto.Marshal(&ledgerpb.Proposal{Edition: edition})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer func() {
+				if reason := fmt.Sprint(recover()); !strings.Contains(reason, "one version on every node") {
+					t.Errorf("the node's reason to stop is %s", reason)
+				}
+			}()
+			new(machine).Apply(nil, replica.Entry{Data: data})
+		})
 	}
-	defer func() {
-		if reason := fmt.Sprint(recover()); !strings.Contains(reason, "upgrade it") {
-			t.Errorf("the node's reason to stop is %s", reason)
-		}
-	}()
-	new(machine).Apply(nil, replica.Entry{Data: data})
 }

@@ -38,6 +38,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/lead"
 	"github.com/twinstep/twinstep/internal/coordinator/monitor"
 	"github.com/twinstep/twinstep/internal/host"
+	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/replica"
 	"github.com/twinstep/twinstep/internal/trace"
 )
@@ -94,6 +95,9 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	}
 	defer listener.Close()
 
+	cfg.Programs.Flawed = func(program []byte, flaw *host.Flaw) {
+		log.Error("a program is not deterministic, so nobody is blamed for this step", "program", fmt.Sprintf("%x", program), "flaw", flaw, "cause", flaw.Cause)
+	}
 	programs := host.New(cfg.Programs, trace.Honest)
 	defer programs.Close()
 	peerClient := newPeerClient(peerClientTLS)
@@ -104,7 +108,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	}
 	n.record.replica, err = replica.Open(replica.Config{
 		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.ReplicaAddresses(), Dir: filepath.Join(dataDir, ledgerDir),
-		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost,
+		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost, Edition: ledger.Edition,
 	}, (*machine)(n))
 	if err != nil {
 		return err

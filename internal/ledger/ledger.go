@@ -19,7 +19,7 @@ import (
 )
 
 // Edition numbers the rules. Raise it with any change to what Apply makes of a
-// command, so that a node with older rules stops instead of parting from the rest.
+// command, so that nodes with different rules refuse each other instead of parting.
 const Edition = 5
 
 // A Ledger is not safe for concurrent use. The records that it hands out are

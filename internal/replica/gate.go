@@ -84,7 +84,7 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 	case len(strangers) > 0:
 		return ruling{waitingFor: strangers, why: "they hold the data of another cluster, or of this one before a restore"}
 	case len(unexcused(silent)) > 0:
-		return ruling{waitingFor: unexcused(silent), why: "they may hold writes that this node lacks; start them, on an empty disk if need be, or declare them lost"}
+		return ruling{waitingFor: unexcused(silent), why: "they may hold writes that this node lacks; start them with this version of twinstep, on an empty disk if need be, or declare them lost"}
 	case len(silent) > nodes/2 || len(silent) > 0 && r.history == "":
 		return ruling{waitingFor: silent, why: "even an override needs a majority to be running, and some node to have data"}
 	case majorityLost && len(unexcused(empty)) > 0:

@@ -14,6 +14,7 @@
 //     receives. They steer around the library's traps.
 //   - progress.go tells the followers of each commit at once.
 //   - snapshot.go treats the state itself as the snapshot, and bounds the log.
+//   - edition.go keeps nodes with different rules apart, and upgrades a disk.
 package replica
 
 import (
@@ -41,6 +42,7 @@ type Config struct {
 	Node    int      // counts from 1
 	Peers   []string // host:port of every node, this one included; their number never changes
 	Dir     string
+	Edition int // of the machine's rules; it rises with any change to what Apply does
 
 	ServerTLS, ClientTLS *tls.Config // mutual TLS that admits only this cluster's nodes
 	Log                  *slog.Logger
@@ -117,6 +119,7 @@ func open(cfg Config, m Machine, tuning tuning) (*Replica, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	cfg.ServerTLS, cfg.ClientTLS = withEdition(cfg.ServerTLS, cfg.Edition), withEdition(cfg.ClientTLS, cfg.Edition)
 	disk, err := store.Open(tuning.fs, cfg.Dir, cfg.Log)
 	if err != nil {
 		return nil, err
@@ -182,7 +185,7 @@ func (r *Replica) claimDisk() error {
 		return fmt.Errorf("%s belongs to node %d of %d, not node %d of %d: give this node its own directory, or an empty one",
 			cfg.Dir, id.Node, id.Nodes, cfg.Node, len(cfg.Peers))
 	}
-	return nil
+	return r.adoptEdition()
 }
 
 // join takes the node through the gate, starts Raft, and catches up.

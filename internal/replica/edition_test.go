@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+)
+
+func (c *testCluster) startEdition(edition, number int) error {
+	return c.open(number, func(cfg *Config) { cfg.Edition = edition })
+}
+
+func (c *testCluster) stopCleanly(numbers ...int) {
+	for _, number := range numbers {
+		n := c.nodes[number]
+		n.address.Store(nil)
+		if err := n.Close(); err != nil {
+			c.Fatal(err)
+		}
+		n.Replica = nil
+	}
+}
+
+func TestAfterAnUpgradeNoNodeAppliesAnEntryOfTheEditionBefore(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.put(1, "early", "v")
+	c.expect("early", "v")
+	c.stopCleanly(c.all()...)
+	c.wipe(3)
+	for _, number := range c.all() {
+		if err := c.startEdition(1, number); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.settle()
+	c.put(3, "late", "v")
+	c.expect("early", "v")
+	c.expectSnapshotOn(3)
+
+	c.stopCleanly(1)
+	if err := c.startEdition(0, 1); err == nil || !strings.Contains(err.Error(), "upgrade it") {
+		t.Errorf("going back an edition: %v", err)
+	}
+}
+
+func TestAnUpgradeIsRefusedWhileEntriesWaitToBeApplied(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.put(1, "key", "v")
+	c.crash(1)
+	if err := c.startEdition(1, 1); err == nil || !strings.Contains(err.Error(), "only the version before") {
+		t.Fatalf("after a crash: %v", err)
+	}
+	c.start(1)
+	c.settle()
+	c.stopCleanly(1)
+	if err := c.startEdition(1, 1); err != nil {
+		t.Fatal(err)
+	}
+	c.settle()
+	c.expect("key", "v")
+}
+
+func TestNodesOfTwoEditionsDoNotTalk(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.stopCleanly(3)
+	if err := c.startEdition(1, 3); err != nil {
+		t.Fatal(err)
+	}
+	for _, l := range c.nodes[3].links {
+		if _, err := l.report.do(t.Context()); err == nil {
+			t.Errorf("node %d answered", l.node)
+		}
+	}
+}
