@@ -1,0 +1,49 @@
+# Stragglers, and the second promise
+
+## The problem
+
+The end of a batch waited for nobody: a queued attempt moved to an idle machine, and a slow run was raced by a backup. But
+who is slow is known only from what workers claim, and who is idle is theirs to choose. So two colluders could take the place
+of an honest, live, advancing worker. [A first fix](review.md#backups-and-the-second-promise) covered small batches alone.
+
+The simulator now has colluders who are honest and very quick until the batch has nothing left to start, and it counts an
+honest worker from its grant. Under the old rules they and the other gangs had a wrong result accepted in 16 of 3,000 seeds.
+In four of those the honest attempt was itself only a backup.
+
+## The options
+
+| option | |
+| --- | --- |
+| Say that the pair is whoever starts, and keep moving queued attempts | It narrows the promise to fit the code, and a run can have started before the leader hears of it. |
+| Move only within one owner | The promise is about a worker, and one hacked machine of a large owner would do as the accomplice. |
+| Judge slowness against a trusted machine's time | Colluders cannot move that, but an honest Raspberry Pi would still lose its place to them. |
+| Keep backups, and replay every job that one wins | Safe, but then the backup adds nothing: the replay and the partner are two owners already. |
+| **No backups. A trusted replay is the only thing that overtakes a run** | Chosen. |
+
+The ledger already refused to accept while an attempt was under way, unless a replay vouched. So the fix was to delete: races,
+moves and their three fields. The colluders now win none of 3,000 seeds.
+
+They had one more lever. A lease grew with the usual run time, so claiming a tiny one cut it to 10 s, which is less than one
+step of a program that was added with a long `--step-limit`. The lease is now never under twice that limit.
+
+## The price
+
+Replays are few, so they must not be spent on attempts that are merely in a queue. One is started only for a job that is due a
+whole run after half of the fleet has fallen idle, latest first.
+
+We expected the tail to suffer everywhere. These are from the real ledger and dispatcher over modelled machines, with no
+network, 13 jobs or more a machine, and runs that vary by 15%. A rogue is 20 times slower, or vanishes near the end with its queue full.
+
+| fleet | replay slots | ratio with backups | with replays only | replays |
+| --- | --- | --- | --- | --- |
+| 32 alike, runs of 0.33 s | 12 | 1.009 | 1.009 | 0 |
+| the same with 2 rogues | 12 | 1.008 | 1.005 | 8 |
+| 3,000 alike, a night of 17 s | 3 | 1.045 | 1.048 | 0 |
+| the same with 6 rogues | 3 | 1.113 | 1.089 | 12 |
+| 3,000 of speeds 1 to 2 with 60 rogues, a night of 23 s | 3 | 1.141 | **1.548** | 74 |
+| 100 alike, runs of a minute | 3 | 1.023 | 1.023 | 0 |
+| the same with speeds 1 to 4, and 4 rogues | 3 | 1.053 | 1.043 | 3 |
+
+Queues are measured in time, so they drain together, and moves had been gaining next to nothing. The loss comes when stragglers far
+outnumber the replay slots. Then a vanished machine costs its lease, and a slow one its run. `machine trust` adds slots. A queue that
+was filled on a wrong guess of the run time also stays where it is, and so does every straggler of a program that no trusted machine can run.
