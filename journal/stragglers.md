@@ -47,3 +47,7 @@ network, 13 jobs or more a machine, and runs that vary by 15%. A rogue is 20 tim
 Queues are measured in time, so they drain together, and moves had been gaining next to nothing. The loss comes when stragglers far
 outnumber the replay slots. Then a vanished machine costs its lease, and a slow one its run. `machine trust` adds slots. A queue that
 was filled on a wrong guess of the run time also stays where it is, and so does every straggler of a program that no trusted machine can run.
+
+On a real cluster, the night with faults at 2% of its size was timed alternately on 8 cores of a very busy machine, with two seeds.
+From 99% to the last job took 0.7 and 1.1 s before, and 0.5 and 0.9 s after. From 90% it took 3.7 and 4.6 s before, and 4.8 and 6.0 s
+after, in nights of 73 to 80 s; at that load we cannot tell the difference from noise. The coordinators' CPU did not rise.

@@ -30,6 +30,11 @@ func TestOnSIGTERMAWorkerFinishesItsRunGivesBackTheRestAndExits(t *testing.T) {
 	must(err)
 	defer cluster.Stop()
 	c := cluster.Client
+	// A trusted replay would rightly overtake so slow a run.
+	must(cluster.Until(ctx, "the node's pool to be drained", func() (bool, error) {
+		_, err := c.TakeMeasure(ctx, config.PoolName(1), pb.Measure_MEASURE_DRAIN)
+		return err == nil, nil
+	}))
 	token, err := c.CreateToken(ctx, pb.Role_ROLE_JOIN, "leaver", 0)
 	must(err)
 	leaver := exec.CommandContext(ctx, "twinstep", "worker", "--name", "leaver", "--slots", "1", "--token", token,

@@ -53,6 +53,9 @@ func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
 // critical reports whether h decides when its job ends. A job waits for all of its
 // runs until it has been replayed, and then only for the first.
 func (d *Dispatcher) critical(h ledger.Held) bool {
+	if d.ledger.Needs(h.Job).Runs > 0 {
+		return false // it waits for a machine as well
+	}
 	due, replayed := d.watchOf(h.Attempt).due, ledger.Replayed(h.Job)
 	return !slices.ContainsFunc(h.Job.Attempts, func(a *pb.Attempt) bool {
 		if a.State != ledger.Granted {

@@ -158,6 +158,16 @@ func TestColludersCannotTakeAnHonestPlaceLateInABatch(t *testing.T) {
 	}
 }
 
+func TestTheRefereeDoesNotRaceARunThatHasNoPartnerYet(t *testing.T) {
+	s := newShift(t, manyJobs("night", 20))
+	only := s.hire(1)
+	s.pass(beat * 3)
+	s.slowly(only, time.Minute, time.Minute)
+	if s.pass(5 * time.Second); s.runs[s.WorkerNamed(ledger.Referee, "pool").Id] > 0 {
+		t.Error("it ran jobs for a fleet of one owner")
+	}
+}
+
 func TestAnEvenFleetEndsABatchWithNoReplay(t *testing.T) {
 	s := newShift(t, manyJobs("night", 600))
 	s.hire(20)
