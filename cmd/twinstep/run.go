@@ -39,6 +39,22 @@ func (t *trial) addFlags(command *cobra.Command) {
 	cli.AddNativeFlags(command, &t.programs)
 }
 
+// load returns the input and the builds, which can run until they are released.
+func (t *trial) load(ctx context.Context, files []string) (input []byte, builds map[string]host.Runner, release func(), err error) {
+	if input, err = t.readInput(); err != nil {
+		return nil, nil, nil, err
+	}
+	h, err := newHost(t.programs)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	if builds, err = t.builds(ctx, h, files); err != nil {
+		h.Close()
+		return nil, nil, nil, err
+	}
+	return input, builds, h.Close, nil
+}
+
 func (t *trial) readInput() ([]byte, error) {
 	if t.inputFile == "" {
 		return []byte(t.input), nil
@@ -101,19 +117,11 @@ differs. It needs no cluster.`,
 		if t.steps < 2 || t.steps > host.MaxCheckedSteps {
 			return cli.BadInput(fmt.Errorf("--steps must be from 2 to %d", host.MaxCheckedSteps))
 		}
-		input, err := t.readInput()
+		input, builds, release, err := t.load(cmd.Context(), files)
 		if err != nil {
 			return err
 		}
-		h, err := newHost(t.programs)
-		if err != nil {
-			return err
-		}
-		defer h.Close()
-		builds, err := t.builds(cmd.Context(), h, files)
-		if err != nil {
-			return err
-		}
+		defer release()
 		err = host.Check(cmd.Context(), builds, input, t.steps)
 		if flaw, ok := errors.AsType[*host.Flaw](err); ok {
 			return cli.Exit(err, cli.ExitFailed, flaw.Cause)
@@ -172,19 +180,11 @@ With --program it runs a job of your own, and needs no cluster.`,
 }
 
 func runOwn(ctx context.Context, a *cli.App, file string, t *trial, out string) error {
-	input, err := t.readInput()
+	input, builds, release, err := t.load(ctx, []string{file})
 	if err != nil {
 		return err
 	}
-	h, err := newHost(t.programs)
-	if err != nil {
-		return err
-	}
-	defer h.Close()
-	builds, err := t.builds(ctx, h, []string{file})
-	if err != nil {
-		return err
-	}
+	defer release()
 	runner := slices.Collect(maps.Values(builds))[0]
 	job, err := host.NewJob(ctx, runner, input, t.steps)
 	if err == nil {
