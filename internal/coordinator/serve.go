@@ -38,13 +38,16 @@ const (
 	strangerStay = 30 * time.Second
 )
 
+// maxCallerBytes is for all callers together. 30,000 idle workers take under half of it.
+const maxCallerBytes = 3 << 30
+
 var slowest = limit.Pace{Grace: 30 * time.Second, BytesPerSecond: 16 << 10}
 
 // routes returns all that a node serves on its port.
 func (n *node) routes() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/", slowest.Responses(n.guard.Procedures(n.procedures())))
-	mux.Handle(blob.PathPrefix, slowest.Responses(n.blobs()))
+	mux.Handle("/", limit.Buffered(slowest.Responses(n.guard.Procedures(n.procedures()))))
+	mux.Handle(blob.PathPrefix, limit.Streamed(slowest.Responses(n.blobs())))
 	// Profiles take a leader, since a node that lags may not have heard that a token was revoked.
 	mux.Handle(monitor.ProfilePrefix, n.guard.Page(access.MayOperate, monitor.Profiles()))
 	mux.Handle("GET /metrics", slowest.Responses(n.guard.Page(access.MayMonitor, n.monitor.Metrics(n.record.logWrites))))
@@ -118,7 +121,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, tlsConfig *tls.
 	}
 	defer requests.wait() // the replica must outlive them
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	door := &limit.Door{Listener: listener, MaxStrangers: maxStrangers, StrangerStay: strangerStay}
+	door := &limit.Door{Listener: listener, MaxStrangers: maxStrangers, StrangerStay: strangerStay, MaxBytes: maxCallerBytes}
 	if err := server.ServeTLS(door, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		server.Close()
 		return err

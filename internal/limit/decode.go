@@ -1,6 +1,6 @@
 // Package limit bounds what one caller can cost a server: the memory that its
 // messages decode to, the time for which it can hold a request open, and its
-// number of connections and requests.
+// number of connections and requests. It also bounds the memory of all together.
 //
 // Nothing here counts by IP address, since a whole fleet may be behind one.
 package limit

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,13 +15,28 @@ import (
 // A connection is a stranger's until a request on it is [Recognised], and a
 // stranger may not stay long. Over a bound, it is the holder's oldest that is
 // closed: refusing the newest would let idle connections lock everyone out.
+//
+// It also bounds the memory that they take together: see memory.go.
 type Door struct {
 	net.Listener
 	MaxStrangers int
 	StrangerStay time.Duration
+	MaxBytes     int64
+
+	arrived atomic.Int64 // bytes, since memory was last added up
 
 	mu   sync.Mutex
 	held map[string]*list.List // oldest first, by holder
+}
+
+// A Holder is who a connection belongs to.
+type Holder struct {
+	Name        string
+	Connections int // that it may hold
+	// Holders of one party, such as the machines of an owner, get one share of memory.
+	Party string
+	// Exempt holders are trusted with memory, and take no part in the sharing.
+	Exempt bool
 }
 
 const stranger = ""
@@ -29,9 +45,10 @@ type visit struct {
 	net.Conn
 	door  *Door
 	evict *time.Timer
+	tab
 
 	// Guarded by the door. place is nil once the connection is closed.
-	holder string
+	holder Holder
 	place  *list.Element
 }
 
@@ -42,23 +59,24 @@ func (d *Door) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	v := &visit{Conn: conn, door: d}
+	d.arrive(connectionBytes)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	v.evict = time.AfterFunc(d.StrangerStay, func() { v.Close() })
-	d.seat(v, stranger, d.MaxStrangers)
+	d.seat(v, Holder{Name: stranger, Party: stranger, Connections: d.MaxStrangers})
 	return v, nil
 }
 
-func (d *Door) seat(v *visit, holder string, most int) {
+func (d *Door) seat(v *visit, holder Holder) {
 	if d.held == nil {
 		d.held = map[string]*list.List{}
 	}
-	if d.held[holder] == nil {
-		d.held[holder] = list.New()
+	if d.held[holder.Name] == nil {
+		d.held[holder.Name] = list.New()
 	}
-	seats := d.held[holder]
+	seats := d.held[holder.Name]
 	v.holder, v.place = holder, seats.PushBack(v)
-	if seats.Len() > most {
+	if seats.Len() > holder.Connections {
 		oldest := seats.Front().Value.(*visit)
 		d.unseat(oldest)
 		oldest.Conn.Close()
@@ -70,9 +88,9 @@ func (d *Door) unseat(v *visit) {
 		return
 	}
 	v.evict.Stop()
-	seats := d.held[v.holder]
+	seats := d.held[v.holder.Name]
 	if seats.Remove(v.place); seats.Len() == 0 {
-		delete(d.held, v.holder)
+		delete(d.held, v.holder.Name)
 	}
 	v.place = nil
 }
@@ -94,16 +112,16 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, visitKey{}, conn)
 }
 
-// Recognised says who made a request, and how many connections they may hold.
-func Recognised(ctx context.Context, holder string, most int) {
+// Recognised says who made a request.
+func Recognised(ctx context.Context, holder Holder) {
 	v, ok := ctx.Value(visitKey{}).(*visit)
 	if !ok {
 		return // it came through no door
 	}
 	v.door.mu.Lock()
 	defer v.door.mu.Unlock()
-	if v.place != nil && v.holder == stranger {
+	if v.place != nil && v.holder.Name == stranger {
 		v.door.unseat(v)
-		v.door.seat(v, holder, most)
+		v.door.seat(v, holder)
 	}
 }

@@ -107,12 +107,12 @@ func (pipes) Accept() (net.Conn, error) {
 func isClosed(conn net.Conn) bool { return errors.Is(conn.SetDeadline(time.Time{}), io.ErrClosedPipe) }
 
 func TestACrowdPushesOutOnlyItsOwnOldestConnections(t *testing.T) {
-	door := &Door{Listener: pipes{}, MaxStrangers: 2, StrangerStay: time.Hour}
+	door := &Door{Listener: pipes{}, MaxStrangers: 2, StrangerStay: time.Hour, MaxBytes: 1 << 30}
 	var conns []net.Conn
 	for _, holder := range []string{"ada", "bob", "bob", "bob", stranger, stranger, stranger, "ada"} {
 		conn, _ := door.Accept()
 		if conns = append(conns, conn); holder != stranger {
-			Recognised(ConnContext(t.Context(), conn), holder, 2)
+			Recognised(ConnContext(t.Context(), conn), Holder{Name: holder, Connections: 2})
 		}
 	}
 	var got strings.Builder
@@ -126,7 +126,7 @@ func TestACrowdPushesOutOnlyItsOwnOldestConnections(t *testing.T) {
 }
 
 func TestAStrangerIsShownOut(t *testing.T) {
-	conn, _ := (&Door{Listener: pipes{}, MaxStrangers: 2, StrangerStay: time.Millisecond}).Accept()
+	conn, _ := (&Door{Listener: pipes{}, MaxStrangers: 2, StrangerStay: time.Millisecond, MaxBytes: 1 << 30}).Accept()
 	conn.SetDeadline(time.Now().Add(time.Minute))
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.ErrClosedPipe) {
 		t.Errorf("got %v", err)

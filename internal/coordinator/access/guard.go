@@ -124,7 +124,7 @@ func (g *Guard) admit(r *http.Request, rule Rule) (Caller, error) {
 		return Caller{}, connect.NewError(connect.CodePermissionDenied, errors.New("the token's role does not allow this"))
 	default:
 		if token.Role != pb.Role_ROLE_JOIN { // a fleet shares one, and enrolling is brief
-			limit.Recognised(r.Context(), "token "+token.Id, connectionsPerToken)
+			limit.Recognised(r.Context(), limit.Holder{Name: "token " + token.Id, Party: "token " + token.Id, Connections: connectionsPerToken})
 		}
 		return Caller{Token: token}, nil
 	}

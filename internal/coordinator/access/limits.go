@@ -96,7 +96,7 @@ func (a *account) mayUpload(d blob.Digest, size int64, now time.Time, named func
 
 // RecogniseNode counts the connection of a request against a node.
 func RecogniseNode(ctx context.Context, node int) {
-	limit.Recognised(ctx, fmt.Sprint("node ", node), connectionsPerToken)
+	limit.Recognised(ctx, limit.Holder{Name: fmt.Sprint("node ", node), Connections: connectionsPerToken, Exempt: true})
 }
 
 // takeTurn counts a request against its token. The caller returns it to g.requests.

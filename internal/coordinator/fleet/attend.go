@@ -18,6 +18,7 @@ import (
 	"github.com/twinstep/twinstep/internal/desk"
 	"github.com/twinstep/twinstep/internal/identity"
 	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/limit"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -63,7 +64,7 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, stream link) err
 	if err != nil {
 		return err
 	}
-	recogniseWorker(ctx, id)
+	recogniseWorker(ctx, id, peer.Owner)
 	account := f.account(id)
 	if !account.effort.AllowN(time.Now(), streamReports) || !f.streams.Take(id, streamsPerWorker) {
 		return refuse.Unavailable("this worker is asking too much of node %d", f.cfg.Node)
@@ -156,6 +157,7 @@ func (a *attendee) receive(ctx context.Context, stream link) <-chan *pb.Report {
 			a.account.charge(proto.Size(report) / bytesPerReport)
 			select {
 			case reports <- report:
+				limit.Digested(ctx)
 			case <-ctx.Done():
 			}
 		}
@@ -181,6 +183,7 @@ func (a *attendee) hear(report *pb.Report) []desk.Answer {
 // examine has an answer judged and the finding logged. If anything goes wrong
 // on our side, the answer counts as lost and the worker sends it again.
 func (a *attendee) examine(ctx context.Context, answer desk.Answer) {
+	defer limit.Hold(ctx, proto.Size(answer.Answer))()
 	finding, err := a.fleet.referee.Judge(ctx, answer, a.peer.Certificate)
 	if err == nil {
 		a.fleet.outbox.add(answer.Found(finding))

@@ -46,7 +46,7 @@ func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Di
 	if worker == 0 {
 		return "", errEnrolAgain
 	}
-	recogniseWorker(ctx, worker)
+	recogniseWorker(ctx, worker, peer.Owner)
 	switch account := f.account(worker); {
 	case account.effort.Wait(ctx) != nil:
 		return "", refuse.Unavailable("this worker is asking too much of node %d", f.cfg.Node)

@@ -89,6 +89,6 @@ func (a *account) mayUpload(d blob.Digest, size int64, owed []question) bool {
 	return true
 }
 
-func recogniseWorker(ctx context.Context, id uint32) {
-	limit.Recognised(ctx, fmt.Sprint("worker ", id), connectionsPerWorker)
+func recogniseWorker(ctx context.Context, id uint32, owner string) {
+	limit.Recognised(ctx, limit.Holder{Name: fmt.Sprint("worker ", id), Party: "owner " + owner, Connections: connectionsPerWorker})
 }
