@@ -10,7 +10,7 @@ an hour, on a busy machine.
 | --- | --- | --- | --- |
 | 1 | **Two colluders could oust the honest half of a pair at will, and have a wrong result accepted.** One commits at once, which sets the usual run time of a new batch. The honest run then looks slow, and the other is sent to race it. | `TestTwoColludersCannotPassAnHonestRunOffAsAStraggler` | Closed for small batches, and for all with a trusted share. See below. |
 | 2 | **An accepted output could be lost.** A finding waited in a node's outbox without limit, and a blob that no record names is swept after two hours. After an outage that long, the entry raced the sweep. The race itself was not reproduced. | `TestNewsIsNeverLoggedAfterItsBlobsMayHaveBeenSwept` | News is given up after an hour, and the workers tell it again. |
-| 3 | While one cheat drew out its dispute with an honest worker, two more could lose to each other at one step, and end the job as `both-wrong` over the true root. | `ledger/testdata/colluding.txt` | That outcome needs that no earlier attempt stands. |
+| 3 | While one cheat drew out its dispute with an honest worker, two more could lose to each other at one step, and end the job as `both-wrong` over the true root. | `ledger/testdata/colluding.txt` | That outcome needs that no attempt from before either of them stands or still runs. The first fix looked only before both, which one of the pair and a latecomer could get round. |
 | 4 | An audit could be accepted on two machines that had both lost their trust. | reading; `TestAnAuditNeverRestsOnMachinesThatHaveLostTheirTrust` | It always takes a trusted replay. |
 | 5 | A node with an empty or old disk served profiles to a revoked operator's token. | `TestANodeThatWaitsForOthersIsLiveButNotReady` | Profiles need a leader. Status and metrics still do not. |
 | 6 | A node said that it was voting just before its Raft started, so an election could be called and refused, at the cost of a timeout. | `TestFollowersLearnOfACommitWithoutAnyTimeout` hung once, and does at once with a delay put in that gap | It says so only once Raft runs. |

@@ -162,9 +162,9 @@ func (t *tx) weigh(h Held, f *pb.Finding) {
 	t.breakOff(h, pb.DisputeState_DISPUTE_STATE_RULED)
 	t.rule(left, onLeft, len(d.Rounds))
 	t.rule(right, onRight, len(d.Rounds))
-	// Latecomers must not be able to throw away the job of one who came before.
+	// A latecomer must not be able to throw away the job of one who came before.
 	preceded := slices.ContainsFunc(h.Job.Attempts, func(a *pb.Attempt) bool {
-		return a.Id < min(left.Id, right.Id) && stands(h.Job, a)
+		return a.Id < max(left.Id, right.Id) && (underWay(a) || stands(h.Job, a))
 	})
 	if isFault(onLeft) && isFault(onRight) && !preceded {
 		t.end(h.Job, &pb.Result{
