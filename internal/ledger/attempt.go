@@ -47,14 +47,6 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	t.reconsider(job)
 }
 
-// hasPlace reports whether a job has a place for w. No grant ever takes one from
-// another attempt: run times are claims, and colluders could make their honest
-// partner look slow. Only a trusted replay can overtake a run, and once it has,
-// anyone may supply the second owner.
-func (t *tx) hasPlace(job *pb.Job, w *Worker) bool {
-	return (w.Trusted || t.Needs(job).Runs > 0 || Replayed(job)) && t.Kinship(job, w) != Barred
-}
-
 // running is the fence: it returns an attempt only if it may still commit.
 func (t *tx) running(id uint64) (Held, bool) {
 	h, ok := t.attempts[id]

@@ -15,7 +15,7 @@ import (
 // auditNeeds is Needs for a job of an audit.
 func (l *Ledger) auditNeeds(job *pb.Job) Need {
 	return Need{Replay: !slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool {
-		return trusted(a) && (a.State == Granted || l.vouches(job, a) && !unresponsive(a))
+		return trusted(a) && (underWay(a) || l.vouches(job, a) && !unresponsive(a))
 	})}
 }
 

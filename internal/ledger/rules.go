@@ -125,75 +125,6 @@ func opposed(job *pb.Job, a *pb.Attempt) bool {
 	return slices.ContainsFunc(job.Attempts, func(b *pb.Attempt) bool { return differ(a, b) && stands(job, b) })
 }
 
-// A Need is the attempts that a job lacks.
-type Need struct {
-	// Runs on untrusted machines.
-	Runs int
-	// A run on a trusted one.
-	Replay bool
-}
-
-// Needs returns what a job lacks, if every attempt under way goes well. In a
-// dispute that is one more run: winning proves a step, not a result.
-func (l *Ledger) Needs(job *pb.Job) Need {
-	if job.Result != nil {
-		return Need{}
-	}
-	if job.Audited != nil {
-		return l.auditNeeds(job)
-	}
-	if awaitsReplay(job) {
-		return Need{Replay: !slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool {
-			return trusted(a) && underWay(a)
-		})}
-	}
-	lacking := 2
-	for _, a := range job.Attempts {
-		if !l.vouches(job, a) {
-			continue
-		}
-		lacking = min(lacking, 1)
-		// A pair is no use unless one of the two can hand over the output.
-		if l.canDeliver(job, a) && slices.ContainsFunc(job.Attempts, func(b *pb.Attempt) bool {
-			return b.Owner != a.Owner && !differ(a, b) && l.vouches(job, b)
-		}) {
-			lacking = 0
-		}
-	}
-	return Need{Runs: max(0, lacking-count(job.Attempts, underWay))}
-}
-
-// Kinship is how close a worker is to a job's earlier attempts.
-type Kinship int
-
-const (
-	// Stranger: the worker's owner is new to the job.
-	Stranger Kinship = iota
-	// SameOwner: its owner has had an attempt, which no longer counts.
-	SameOwner
-	// SameWorker: so has the worker itself.
-	SameWorker
-	// Barred: its owner has an attempt that counts, and a second would not.
-	Barred
-)
-
-// Kinship says whether w may run a job, and how good a choice it is.
-func (l *Ledger) Kinship(job *pb.Job, w *Worker) Kinship {
-	kinship := Stranger
-	for _, a := range job.Attempts {
-		switch {
-		case a.Owner != w.Party():
-		case underWay(a), l.vouches(job, a) && !unresponsive(a):
-			return Barred
-		case a.Worker == w.Id:
-			kinship = SameWorker
-		default:
-			kinship = max(kinship, SameOwner)
-		}
-	}
-	return kinship
-}
-
 // deadEnd returns why a job can never be accepted, if that is so.
 func (l *Ledger) deadEnd(job *pb.Job) string {
 	for _, a := range job.Attempts {
@@ -269,7 +200,7 @@ func (t *tx) end(job *pb.Job, result *pb.Result) {
 	b := t.batches[job.Batch]
 	for _, a := range job.Attempts {
 		switch {
-		case a.State == Granted:
+		case underWay(a):
 			t.takeBack(Held{a, job}, cancelled)
 		case a.Purpose == delivery:
 			t.withdraw(a)
