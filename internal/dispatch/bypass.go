@@ -16,10 +16,14 @@ import (
 // one more run, and last a trusted replay.
 
 const (
-	// An answer may merely have been lost once or twice. Only a replay can bypass
-	// a side of a dispute, so that gets a few more tries.
-	lateAnswer = 400 * time.Millisecond
-	lateRound  = time.Second
+	// An output may merely have been lost once or twice.
+	lateOutput = 400 * time.Millisecond
+	// Only a replay can bypass a side of a dispute, so that gets a few more tries.
+	// It is late after this share of the patience for an answer.
+	lateRoundShare = 30
+	// A mute cheat costs a replay for each lie until its first timeout. So a machine
+	// that is late with as many answers as would make it suspect gets no more work.
+	maxLateAnswers = ledger.SuspectMilli / 1000
 	// A machine that is away for longer than a reboot is not waited for.
 	awayForGood = 5 * time.Minute
 	// Most workers find a new leader, or another node, within this time.
@@ -34,20 +38,25 @@ const (
 // ending reports whether q, which may be nil, has no jobs left to start.
 func (q *queue) ending() bool { return q != nil && q.batch.Started == q.batch.Jobs }
 
-// checkLateness bypasses an answer that holds up the end of a batch. rebuilding
+// lateness returns how late an answer is, which may be less than zero. rebuilding
 // is the time that its worker needs to make it.
-func (d *Dispatcher) checkLateness(m *machine, h ledger.Held, w *watch, rebuilding time.Duration) {
+func (d *Dispatcher) lateness(m *machine, h ledger.Held, w *watch, rebuilding time.Duration) time.Duration {
+	late := d.now - w.began - d.patience.Answer/lateRoundShare
+	if h.Purpose == pb.Purpose_PURPOSE_DELIVERY {
+		late = d.now - w.since - lateOutput // one that is on its way is worth waiting for
+	}
+	if m.present {
+		late -= rebuilding + 2*duration(d.lag.value)
+	}
+	return late
+}
+
+// checkLateAnswer bypasses a late answer if it holds up the end of a batch.
+func (d *Dispatcher) checkLateAnswer(m *machine, h ledger.Held, late time.Duration) {
 	if h.Bypassed || h.Job.Result != nil || h.Purpose == pb.Purpose_PURPOSE_SPOT_CHECK || !d.queues[h.Job.Batch].ending() {
 		return
 	}
-	waited := d.now - w.since - lateAnswer // an output that is on its way is worth waiting for
-	if h.Purpose == pb.Purpose_PURPOSE_DISPUTE {
-		waited = d.now - w.began - lateRound
-	}
-	if m.present {
-		waited -= rebuilding + 2*duration(d.lag.value)
-	}
-	if waited >= 0 && (d.ledger.HasOtherHolder(h) || d.mayRepeat(m, h, waited, time.Duration(h.RunUs)*time.Microsecond)) {
+	if d.ledger.HasOtherHolder(h) || d.mayRepeat(m, h, late, time.Duration(h.RunUs)*time.Microsecond) {
 		d.bypass(h)
 	}
 }
@@ -58,7 +67,7 @@ func (d *Dispatcher) checkReplay(m *machine, h ledger.Held) {
 		return
 	}
 	run, _ := d.typicalRun(h.Job.Spec)
-	if d.mayRepeat(m, h, d.now-m.heardAt-lateRound, cmp.Or(run, awayForGood)) {
+	if d.mayRepeat(m, h, d.now-m.heardAt-d.patience.Answer/lateRoundShare, cmp.Or(run, awayForGood)) {
 		d.bypass(h)
 	}
 }

@@ -134,3 +134,21 @@ func TestAJobDoesNotWaitOutTheRestOfTheOnlyMachineThatMayRunIt(t *testing.T) {
 		t.Errorf("12 jobs took %v, and the machine on probation made %d runs", took, s.runs[newcomer.Id])
 	}
 }
+
+func TestAMuteCheatGetsNoMoreWorkLongBeforeItIsSuspect(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1000))
+	s.dispatcher = dispatch.New(s.Ledger, dispatch.DefaultPatience, [32]byte{})
+	s.hire(3)
+	mute := s.Worker(s.Seat("rogue", "mute", ledgertest.Player{Kind: ledgertest.Lie, Step: 5}))
+	s.stalling[mute.Id] = func(*ledgerpb.Pulse, []ledger.Held) {
+		if queue := mute.Queue(); len(queue) > 0 {
+			s.run(queue[0])
+		}
+	}
+	s.pass(10 * time.Second) // its queue, and its partners', hold seconds of work
+	before := s.runs[mute.Id]
+	s.pass(15 * time.Second)
+	if s.checkNobodyIsSuspected(t); s.runs[mute.Id] > before {
+		t.Errorf("it has made %d runs, and each will need a replay", s.runs[mute.Id])
+	}
+}

@@ -42,10 +42,11 @@ type machine struct {
 	slots    int
 	capacity *pb.Capacity
 
-	paces     map[string]*pace // by program
-	learnedTo uint64           // the last attempt that paces took in
-	watches   map[uint64]*watch
-	restUntil time.Duration
+	paces       map[string]*pace // by program
+	learnedTo   uint64           // the last attempt that paces took in
+	watches     map[uint64]*watch
+	restUntil   time.Duration
+	lateAnswers int // at the last sweep
 
 	// From the last forecast, and the grants planned since.
 	queued int
@@ -200,7 +201,7 @@ func (d *Dispatcher) forecast(m *machine) []ledger.Held {
 
 // wants reports whether a machine should be given another attempt now.
 func (d *Dispatcher) wants(m *machine) bool {
-	if !m.present || m.capacity.GetDraining() {
+	if !m.present || m.capacity.GetDraining() || m.lateAnswers >= maxLateAnswers {
 		return false
 	}
 	switch w := d.ledger.Worker(m.id); {

@@ -72,12 +72,16 @@ func (s *shift) pass(d time.Duration) {
 	}
 }
 
+func (s *shift) run(h ledger.Held) {
+	command := s.Run(h)
+	command.GetCommit().RunUs = uint64(beat.Microseconds())
+	s.Do(command)
+	s.runs[h.Worker]++
+}
+
 func (s *shift) work(w *ledger.Worker) {
 	if queue := w.Queue(); len(queue) > 0 {
-		command := s.Run(queue[0])
-		command.GetCommit().RunUs = uint64(beat.Microseconds())
-		s.Do(command)
-		s.runs[w.Id]++
+		s.run(queue[0])
 	}
 	var answers []*ledgerpb.Command
 	for _, h := range w.Held {

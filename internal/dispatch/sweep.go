@@ -134,6 +134,7 @@ func (d *Dispatcher) answerPatience(job *pb.Job) time.Duration {
 // mean rebuilding states from a checkpoint, and may wait behind others.
 func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
 	var rebuilding, uploading time.Duration
+	m.lateAnswers = 0
 	for _, h := range worker.Held {
 		if !ledger.Awaited(h.Attempt) {
 			continue
@@ -144,7 +145,10 @@ func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
 		}
 		run := time.Duration(h.RunUs) * time.Microsecond
 		rebuilding += run/16 + replaying(h.Job.Spec, run) + handling(h.Job.Spec) + 10*time.Millisecond
-		d.checkLateness(m, h, w, rebuilding)
+		if late := d.lateness(m, h, w, rebuilding); late >= 0 {
+			m.lateAnswers++
+			d.checkLateAnswer(m, h, late)
+		}
 		patience := d.answerPatience(h.Job) + run/2 + rebuilding
 		// The clock stops while an answer arrives or is examined, and a worker can
 		// arrange for that to go on. So there is an end to it.
