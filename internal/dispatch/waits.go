@@ -13,8 +13,13 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A new leader takes this long to hear who is online.
+// A new leader hears within this time from every node that is up.
 const rollCall = time.Second
+
+// KnowsWhoIsOnline reports whether a cluster of so many nodes has had time to tell this leader.
+func (d *Dispatcher) KnowsWhoIsOnline(nodes int) bool {
+	return d.now >= rollCall || len(d.nodeHeard) >= nodes
+}
 
 // Waits says what holds up each running batch that is held up, by its name. It
 // changes nothing, and looks at the whole fleet only for a batch that is stuck.

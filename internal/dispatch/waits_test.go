@@ -83,3 +83,13 @@ func TestAWaitingBatchIsToldWhatHoldsItUp(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLeaderDoesNotSayWhoIsOnlineUntilTheNodesHaveToldIt(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	if s.pass(beat); s.dispatcher.KnowsWhoIsOnline(2) || !s.dispatcher.KnowsWhoIsOnline(1) {
+		t.Error("it has heard from one node")
+	}
+	if s.pass(time.Second); !s.dispatcher.KnowsWhoIsOnline(2) {
+		t.Error("it still waits for a node that is down")
+	}
+}

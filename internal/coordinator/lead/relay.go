@@ -117,7 +117,13 @@ func (p peer) Relay(_ context.Context, req *ledgerpb.RelayRequest) (*ledgerpb.Re
 
 func (p peer) ListPresent(context.Context, *ledgerpb.ListPresentRequest) (*ledgerpb.ListPresentResponse, error) {
 	var resp ledgerpb.ListPresentResponse
-	_, err := p.leading(func(d *dispatch.Dispatcher, _ ledger.Reader) { resp.Slots = d.Present() })
+	var known bool
+	_, err := p.leading(func(d *dispatch.Dispatcher, _ ledger.Reader) {
+		resp.Slots, known = d.Present(), d.KnowsWhoIsOnline(len(p.peers))
+	})
+	if err == nil && !known { // or the whole fleet would seem offline after each election
+		return nil, refuse.Unavailable("node %d has only just become the leader", p.cfg.Node)
+	}
 	return &resp, err
 }
 
