@@ -11,6 +11,7 @@ package dispatch
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/ledger"
@@ -68,6 +69,8 @@ type Dispatcher struct {
 	detours int               // of this sweep, with the replays that were waiting
 	virtual time.Duration     // the clock of fair queueing
 
+	youngWork bool // a young batch has runs to give, in this plan
+
 	staleJobs     []*pb.Job
 	staleMachines []*machine
 	plan          []*ledgerpb.Command
@@ -107,6 +110,7 @@ func (d *Dispatcher) Plan(store ledger.Reader, elapsed time.Duration, wallMs int
 	}
 	d.staleJobs = nil
 
+	d.youngWork = slices.ContainsFunc(queues, func(q *queue) bool { return d.young(q) && !q.batch.Audit && q.unrun() })
 	if d.now-d.sweptAt >= d.sweepInterval(queues) {
 		d.sweep(queues)
 	}

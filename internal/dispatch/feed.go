@@ -82,6 +82,9 @@ func (d *Dispatcher) feed(store ledger.Reader, queues []*queue) {
 			n = d.turn(store, queues, n, idleOnly)
 		}
 	}
+	for _, q := range queues {
+		q.starting = 0 // the ledger counts them from here on
+	}
 }
 
 // turn offers a helping to each of the first n hungry machines. It moves those
@@ -118,7 +121,7 @@ func (d *Dispatcher) rank(queues []*queue) []*queue {
 	}
 	lowest := slices.MinFunc(queues, func(a, b *queue) int { return cmp.Compare(a.priority(), b.priority()) }).priority()
 	queues = slices.DeleteFunc(queues, func(q *queue) bool {
-		q.starting, q.misses = 0, map[string]int{}
+		q.misses = map[string]int{}
 		q.briefLimit = min(max(d.slots/2, minBriefUnderway), maxBriefUnderway)
 		q.urgent = q.priority() > lowest || d.young(q)
 		return !q.supplied()
@@ -151,10 +154,11 @@ func (q *queue) mayStart() bool {
 	return started < int(b.Jobs) && (!q.brief || underway < q.briefLimit)
 }
 
+// unrun reports whether any of the batch's jobs lacks a run.
+func (q *queue) unrun() bool { return q.mayStart() || len(q.halves.entries)+len(q.repairs.entries) > 0 }
+
 // supplied reports whether the batch has work for anyone.
-func (q *queue) supplied() bool {
-	return q.mayStart() || len(q.halves.entries)+len(q.repairs.entries)+len(q.late) > 0
-}
+func (q *queue) supplied() bool { return q.unrun() || len(q.late) > 0 }
 
 // serveHelping plans one grant for m, or several if they are brief. It reports
 // whether there may be more.
@@ -176,7 +180,7 @@ func (d *Dispatcher) serve(store ledger.Reader, queues []*queue, m *machine) boo
 	// If a few of an owner's machines find nothing, so will its thousand others.
 	const enoughMisses = 8
 	for i, q := range queues {
-		if q.batch.Audit || q.misses[w.Owner] >= enoughMisses || !slices.ContainsFunc(q.batch.Programs, w.Admitted) {
+		if q.batch.Audit || !d.takes(m, d.young(q)) || q.misses[w.Owner] >= enoughMisses || !slices.ContainsFunc(q.batch.Programs, w.Admitted) {
 			continue
 		}
 		o := d.offer(store, q, m, w)
@@ -321,11 +325,10 @@ func (d *Dispatcher) grant(o offer, m *machine) time.Duration {
 		d.rushedAt = d.now // a slot is idle until this is logged
 	}
 	d.queued++
-	m.queued++
+	m.add(run, o.urgent, false)
 	if room.Limited(m.capacity) {
 		m.used = m.used.Plus(room.ToRun(job.Spec))
 	}
-	m.cover += min(run, lead)
 	if w := d.ledger.Worker(m.id); w.Suspect() {
 		m.restUntil = d.now + run + rest(w, run)
 	}

@@ -144,3 +144,22 @@ func TestAJobIsGivenOnlyToMachinesThatHaveRoomForIt(t *testing.T) {
 	s.hire(2)
 	s.until(t, "night")
 }
+
+// Otherwise each machine would begin another of the night's runs before its grant came.
+func TestASmallBatchIsNextOnEveryMachineBeforeAnyRunEnds(t *testing.T) {
+	s := newShift(t, manyJobs("night", 2000))
+	s.hire(8)
+	s.pass(5 * time.Second)
+	machines := s.Workers()[1:]
+	for _, w := range machines {
+		s.stalling[w.Id] = stuck
+	}
+	s.Do(ledgertest.Command(manyJobs("small", 50)))
+	s.pass(2 * beat)
+	for _, w := range machines {
+		// The rest of the batch is kept for whichever machines turn out to be free.
+		if next := slices.IndexFunc(w.Queue(), func(h ledger.Held) bool { return h.Job.Batch == 1 }); next != 2 {
+			t.Errorf("machine %d has %d of its attempts ahead of the night's", w.Id, next)
+		}
+	}
+}

@@ -20,6 +20,10 @@ const (
 	maxDepthPerSlot = 64
 	maxAheadInFleet = 20_000
 
+	// A young batch gets this many places at the front of a full queue: one to
+	// run next, and one to follow it while the grant after that is on its way.
+	urgentPerSlot = 2
+
 	// How often a run may go back to an earlier step and keep its lease.
 	maxRewinds = 16
 
@@ -49,9 +53,10 @@ type machine struct {
 	lateAnswers int // at the last sweep
 
 	// From the last forecast, and the grants planned since.
-	queued int
-	cover  time.Duration // slot time within the lead that is spoken for
-	used   room.Room
+	queued, urgent int
+	cover          time.Duration // slot time within the lead that is spoken for
+	front          time.Duration // the part of that which a new urgent attempt would wait for
+	used           room.Room
 
 	stale, listed bool // in staleMachines; in hungry
 }
@@ -166,7 +171,7 @@ func (d *Dispatcher) forecast(m *machine) []ledger.Held {
 	m.stale = false
 	queue := d.ledger.Worker(m.id).Queue()
 	d.queued += len(queue) - m.queued
-	m.queued, m.cover = len(queue), 0
+	m.queued, m.urgent, m.cover, m.front = 0, 0, 0, 0
 	m.measure(d.ledger.Worker(m.id))
 
 	started := 0
@@ -190,7 +195,7 @@ func (d *Dispatcher) forecast(m *machine) []ledger.Held {
 		}
 		freeIn[slot] += w.left
 		w.due = d.now + freeIn[slot]
-		m.cover += min(w.left, lead)
+		m.add(w.left, h.Urgent, w.started)
 	}
 	if !m.listed && d.wants(m) {
 		m.listed = true
@@ -199,12 +204,28 @@ func (d *Dispatcher) forecast(m *machine) []ledger.Held {
 	return queue
 }
 
-// wants reports whether a machine should be given another attempt now.
-func (d *Dispatcher) wants(m *machine) bool {
+// add counts an attempt that has this long left to run.
+func (m *machine) add(left time.Duration, urgent, started bool) {
+	m.queued++
+	m.cover += min(left, lead)
+	if urgent {
+		m.urgent++
+	}
+	if urgent || started {
+		m.front += min(left, lead)
+	}
+}
+
+// wants reports whether a machine should be given another attempt now, by any batch.
+func (d *Dispatcher) wants(m *machine) bool { return d.takes(m, d.youngWork) }
+
+// takes reports whether a machine has a place for an attempt, which may be of a young batch.
+func (d *Dispatcher) takes(m *machine, young bool) bool {
 	if !m.present || m.capacity.GetDraining() || m.lateAnswers >= maxLateAnswers {
 		return false
 	}
-	switch w := d.ledger.Worker(m.id); {
+	w, leads := d.ledger.Worker(m.id), time.Duration(m.slots)*lead
+	switch {
 	case !d.ledger.MayWork(w):
 		return false
 	case w.Suspect():
@@ -213,9 +234,11 @@ func (d *Dispatcher) wants(m *machine) bool {
 		return true
 	case m.paces == nil && m.queued >= 2*m.slots && (m.cover >= helping || m.queued >= maxHelping):
 		return false // it has yet to show that it finishes anything
+	case d.queued >= d.slots+maxAheadInFleet:
+		return false
 	}
-	return m.cover < time.Duration(m.slots)*lead && m.queued < m.slots*maxDepthPerSlot &&
-		d.queued < d.slots+maxAheadInFleet
+	return m.cover < leads && m.queued < m.slots*maxDepthPerSlot ||
+		young && !w.Trusted && m.front < leads && m.urgent < m.slots*urgentPerSlot
 }
 
 // rest returns how long a suspect machine waits between attempts: from one run
