@@ -152,3 +152,21 @@ func TestAMuteCheatGetsNoMoreWorkLongBeforeItIsSuspect(t *testing.T) {
 		t.Errorf("it has made %d runs, and each will need a replay", s.runs[mute.Id])
 	}
 }
+
+// With no run to go by, it would have to allow them minutes for one step.
+func TestANewLeaderDoesNotWaitForTheVanishedRunnersOfABatchsLastJob(t *testing.T) {
+	s := newShift(t, manyJobs("night", 2))
+	ada, bob := s.hire(1), s.hire(1)
+	s.commitOn(time.Millisecond, ada, bob)
+	s.work(s.Worker(bob))
+	for _, id := range []uint32{ada, bob} {
+		s.Do(s.Grant(ledger.JobID{Batch: 1, Index: 1}, id))
+		s.stalling[id] = gone
+	}
+	s.hire(1)
+	s.newLeader(0)
+	if took := s.until(t, "night"); took > 5*time.Second {
+		t.Errorf("it took %v", took)
+	}
+	s.checkNobodyIsSuspected(t)
+}

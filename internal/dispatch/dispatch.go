@@ -101,7 +101,7 @@ func (d *Dispatcher) Notice(changes ledger.Changes) {
 func (d *Dispatcher) Plan(store ledger.Reader, elapsed time.Duration, wallMs int64) []*ledgerpb.Command {
 	d.now += min(elapsed, MaxTick)
 	d.plan = nil
-	queues := d.openQueues(elapsed, wallMs)
+	queues := d.openQueues(store, elapsed, wallMs)
 
 	for _, job := range d.staleJobs {
 		d.learnFrom(job)
@@ -125,7 +125,7 @@ func (d *Dispatcher) Plan(store ledger.Reader, elapsed time.Duration, wallMs int
 }
 
 // openQueues returns a queue for each running batch, and ends overdue batches.
-func (d *Dispatcher) openQueues(elapsed time.Duration, wallMs int64) []*queue {
+func (d *Dispatcher) openQueues(store ledger.Reader, elapsed time.Duration, wallMs int64) []*queue {
 	var queues []*queue
 	pruning := false
 	for _, b := range d.ledger.Batches() {
@@ -138,6 +138,7 @@ func (d *Dispatcher) openQueues(elapsed time.Duration, wallMs int64) []*queue {
 		case !ledger.Running(b.Batch):
 		case d.queues[b.Id] == nil:
 			d.queues[b.Id] = &queue{batch: b.Batch, age: time.Duration(b.AgeMs)*time.Millisecond + min(elapsed, MaxTick)}
+			d.recall(store, b.Batch)
 			queues = append(queues, d.queues[b.Id])
 		case d.inTime(d.queues[b.Id], elapsed):
 			queues = append(queues, d.queues[b.Id])

@@ -74,6 +74,15 @@ func (d *Dispatcher) learnFrom(job *pb.Job) {
 	}
 }
 
+// recall takes in a few of the runs that a batch had under earlier leaders. At its
+// end there may be no others to go by.
+func (d *Dispatcher) recall(store ledger.Reader, b *pb.Batch) {
+	const few = 4
+	for index := range min(b.Started, few) {
+		d.learnFrom(ledger.ReadJob(store, ledger.JobID{Batch: b.Id, Index: index}))
+	}
+}
+
 // observe takes in the pace of one of the batch's runs that is under way.
 func (q *queue) observe(spec *pb.Spec, w *watch) {
 	if w.step == 0 || w.ran < telling {
