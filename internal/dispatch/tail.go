@@ -28,6 +28,7 @@ const (
 type straggler struct {
 	attempt uint64
 	due     time.Duration
+	present bool // its worker
 }
 
 func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
@@ -37,15 +38,22 @@ func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
 	for _, h := range tail {
 		if len(h.Job.Attempts) < maxAttemptsToRace && d.critical(h) {
 			q := d.queues[h.Job.Batch]
-			q.late = append(q.late, straggler{h.Id, d.watchOf(h.Attempt).due})
+			q.late = append(q.late, straggler{h.Id, d.watchOf(h.Attempt).due, d.machine(h.Worker).present})
 		}
 	}
 	for _, q := range queues {
 		slices.SortStableFunc(q.late, func(a, b straggler) int { return cmp.Compare(b.due, a.due) })
 		// While half of the fleet is still at the batch, to be in a queue is not to be late.
 		q.thinsAt = 0
-		if half := max(1, d.slots/2); half < len(q.late) {
-			q.late, q.thinsAt = q.late[:half], q.late[half].due
+		busy := 0
+		for i, s := range q.late {
+			if s.present {
+				busy++
+			}
+			if busy > max(1, d.slots/2) {
+				q.late, q.thinsAt = q.late[:i], s.due
+				break
+			}
 		}
 	}
 }
