@@ -28,7 +28,7 @@ const (
 type straggler struct {
 	attempt uint64
 	due     time.Duration
-	present bool // its worker
+	holder  *machine
 }
 
 func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
@@ -38,24 +38,29 @@ func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
 	for _, h := range tail {
 		if len(h.Job.Attempts) < maxAttemptsToRace && d.critical(h) {
 			q := d.queues[h.Job.Batch]
-			q.late = append(q.late, straggler{h.Id, d.watchOf(h.Attempt).due, d.machine(h.Worker).present})
+			q.late = append(q.late, straggler{h.Id, d.watchOf(h.Attempt).due, d.machine(h.Worker)})
 		}
 	}
 	for _, q := range queues {
 		slices.SortStableFunc(q.late, func(a, b straggler) int { return cmp.Compare(b.due, a.due) })
-		// While half of the fleet is still at the batch, to be in a queue is not to be late.
 		q.thinsAt = 0
-		busy := 0
-		for i, s := range q.late {
-			if s.present {
-				busy++
-			}
-			if busy > max(1, d.slots/2) {
-				q.late, q.thinsAt = q.late[:i], s.due
-				break
-			}
+		if i := d.halfOfFleet(q.late); i >= 0 {
+			q.late, q.thinsAt = q.late[:i], q.late[i].due
 		}
 	}
+}
+
+// halfOfFleet returns how many of the first stragglers it takes to fill half of the
+// slots that are online, or -1 if all of them do not. While so many are still at a
+// batch, to be in a queue is not to be late.
+func (d *Dispatcher) halfOfFleet(late []straggler) int {
+	free, filled := max(1, d.slots/2), map[*machine]int{}
+	return slices.IndexFunc(late, func(s straggler) bool {
+		if filled[s.holder]++; s.holder.present && filled[s.holder] <= s.holder.slots {
+			free--
+		}
+		return free < 0
+	})
 }
 
 // critical reports whether h decides when its job ends. A job waits for all of its

@@ -205,3 +205,14 @@ func TestTheEndOfABatchDoesNotWaitForAnOutputThatIsWithheld(t *testing.T) {
 		t.Fatalf("after %v: %s", took, ledgertest.Describe(job))
 	}
 }
+
+func TestOneStuckMachinesLongQueueDoesNotPassForABusyFleet(t *testing.T) {
+	s := newShift(t, manyJobs("night", 60))
+	straggler := s.Worker(s.hire(4))
+	s.pass(time.Second)
+	s.stalling[straggler.Id] = stuck
+	queued := len(straggler.Queue())
+	if took := s.until(t, "night"); took > 8*time.Second || straggler.SuspicionMilli > 0 {
+		t.Errorf("it had %d attempts, and the batch took %v", queued, took)
+	}
+}
