@@ -102,7 +102,8 @@ func (r *Replica) replaceDeadLeaders() {
 	for r.ctx.Err() == nil {
 		for since := time.Now(); r.leaderless(); {
 			term := r.disk.Log.Term()
-			ctx, cancel := context.WithTimeout(r.ctx, r.tuning.silence/5) // a silent leader's last chance
+			// This is a silent leader's last chance. It grows in case all are slow to answer.
+			ctx, cancel := context.WithTimeout(r.ctx, r.tuning.silence/5+time.Since(since)/4)
 			reports := r.poll(ctx)
 			cancel()
 			if e := r.engine.Load(); e != nil && r.shouldStand(reports) && r.leaderless() && r.disk.Log.Term() == term {

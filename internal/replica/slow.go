@@ -34,7 +34,7 @@ func (t tuning) look() time.Duration { return t.silence / looksPerSilence }
 func (r *Replica) watchDisk() {
 	const slowDebt, maxDebt = looksPerSilence, 2 * looksPerSilence
 	for debt := 0; bell.Sleep(r.ctx, r.tuning.look()); {
-		took := r.disk.Log.WriteTime()
+		took, needed := r.disk.Log.WriteTime(), false
 		switch {
 		case took < r.tuning.look():
 			debt = max(debt-1, 0)
@@ -42,17 +42,15 @@ func (r *Replica) watchDisk() {
 			debt = min(debt+1, maxDebt)
 			r.renewWriteTime() // or one slow write would count for as long as the log is idle
 		default:
-			debt = 0
+			debt, needed = max(debt-1, 0), true
 		}
-		slow := debt >= slowDebt || debt > 0 && r.slowDisk.Load()
+		slow := !needed && (debt >= slowDebt || debt > 0 && r.slowDisk.Load())
 		if was := r.slowDisk.Swap(slow); slow && !was {
 			r.stoodAside.raise()
 			r.cfg.Log.Warn("standing aside", "reason", errSlowDisk, "write_time", took)
+			r.hangUp()
 		} else if was && !slow {
 			r.cfg.Log.Info("no longer standing aside")
-		}
-		if slow && r.reign.Load().leader == r.cfg.Node {
-			r.hangUp() // each time, since an append that was on its way undoes it
 		}
 	}
 }
@@ -60,7 +58,7 @@ func (r *Replica) watchDisk() {
 // majorityWritesWithin reports whether other nodes, enough to elect a leader
 // among themselves, take no longer than limit over a write.
 func (r *Replica) majorityWritesWithin(limit time.Duration) bool {
-	ctx, cancel := context.WithTimeout(r.ctx, r.tuning.silence)
+	ctx, cancel := context.WithTimeout(r.ctx, callTimeout)
 	defer cancel()
 	return r.holdsForSome(ctx, r.majority(), func(ctx context.Context, l *link) bool {
 		answer, err := l.writeTime.do(ctx)
