@@ -21,7 +21,7 @@ In four of those the honest attempt was itself only a backup.
 | **No backups. A trusted replay is the only thing that overtakes a run** | Chosen. |
 
 The ledger already refused to accept while an attempt was under way, unless a replay vouched. So the fix was to delete: races,
-moves and their three fields. The colluders now win none of 3,000 seeds.
+moves and their three fields. The colluders now win none of 5,000 seeds (59e2b2e; its parent has the backups).
 
 They had one more lever. A lease grew with the usual run time, so claiming a tiny one cut it to 10 s, which is less than one
 step of a program that was added with a long `--step-limit`. The lease is now never under twice that limit.
@@ -40,9 +40,9 @@ network, 13 jobs or more a machine, and runs that vary by 15%. A rogue is 20 tim
 | the same with 2 rogues | 12 | 1.008 | 1.005 | 8 |
 | 3,000 alike, a night of 17 s | 3 | 1.045 | 1.048 | 0 |
 | the same with 6 rogues | 3 | 1.113 | 1.089 | 12 |
-| 3,000 of speeds 1 to 2 with 60 rogues, a night of 23 s | 3 | 1.141 | **1.548** | 74 |
+| 3,000 of speeds 1 to 2 with 60 rogues, a night of 23 s | 3 | 1.141 | **1.610** | 77 |
 | 100 alike, runs of a minute | 3 | 1.023 | 1.023 | 0 |
-| the same with speeds 1 to 4, and 4 rogues | 3 | 1.053 | 1.043 | 3 |
+| the same with speeds 1 to 4, and 4 rogues | 3 | 1.053 | 1.051 | 4 |
 
 Queues are measured in time, so they drain together, and moves had been gaining next to nothing. The loss comes when stragglers far
 outnumber the replay slots. Then a vanished machine costs its lease, and a slow one its run. `machine trust` adds slots. A queue that
@@ -51,3 +51,18 @@ was filled on a wrong guess of the run time also stays where it is, and so does 
 On a real cluster, the night with faults at 2% of its size was timed alternately on 8 cores of a very busy machine, with two seeds.
 From 99% to the last job took 0.7 and 1.1 s before, and 0.5 and 0.9 s after. From 90% it took 3.7 and 4.6 s before, and 4.8 and 6.0 s
 after, in nights of 73 to 80 s; at that load we cannot tell the difference from noise. The coordinators' CPU did not rise.
+
+`drill load` with 300 workers gave 3,360 and 4,011 jobs/s before, and 3,719 and 4,117 after, by turns on that busy machine.
+
+## What the rehearsal found
+
+The first version failed a short rehearsal of long runs: 277 of 353 runs were thrown away. The drill paces its workers and not the
+coordinators' pool, so one replay of 3 ms became a new leader's usual run time, and then every run was a straggler. Three things changed.
+
+- Replays do not count toward a batch's usual time.
+- A queued attempt is not raced until it has been watched for one run. We think, but did not see, that a new leader's first guess
+  about a queue set off the first replay.
+- Nothing is queued behind a run that has never been timed. That had always been meant, but the guess ran down with the clock, and
+  moves had hidden it.
+
+The same drill, unchanged, then threw nothing away with 200 workers and with 600 (runs of 60 to 84 s, one run each).

@@ -88,6 +88,30 @@ func TestANewLeaderDoesNotMoveARunThatItHasYetToHearOf(t *testing.T) {
 	wantUndisturbed(t, s.Job(long))
 }
 
+// A queued attempt cannot be moved to a machine that comes later.
+func TestNothingIsQueuedBehindARunThatHasNeverBeenTimed(t *testing.T) {
+	s := newShift(t, manyJobs("night", 2))
+	first := s.hire(1)
+	s.stalling[first] = stuck
+	if s.pass(time.Second); len(s.Worker(first).Held) != 1 {
+		t.Errorf("it holds %v", s.Worker(first).Held)
+	}
+}
+
+func TestOneQuickReplayDoesNotMakeStragglersOfTheWholeFleet(t *testing.T) {
+	spec := ledgertest.Spec(ledgertest.Lasting, 1, 300)
+	s := newShift(t, ledgertest.Stage("night", nil, spec, spec, spec))
+	for range 6 {
+		s.plod(s.hire(1))
+	}
+	s.pass(time.Second)
+	s.hire(8) // so most of the fleet is idle
+	s.Do(s.Grant(ledger.JobID{Batch: 1}, s.WorkerNamed(ledger.Referee, "pool").Id))
+	s.pass(time.Minute)
+	wantUndisturbed(t, s.Job(ledger.JobID{Batch: 1, Index: 1}))
+	wantUndisturbed(t, s.Job(ledger.JobID{Batch: 1, Index: 2}))
+}
+
 func TestAnAttemptThatWaitsForADownloadOrATestIsNotTimedOut(t *testing.T) {
 	for _, preparing := range []bool{true, false} {
 		s := newShift(t, manyJobs("night", 1))

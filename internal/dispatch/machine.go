@@ -68,7 +68,7 @@ type watch struct {
 	serial  uint32
 	slack   time.Duration // the most that it has been allowed for a slow fleet
 	excused time.Duration // for preparing
-	// began is when it started running or was asked, whatever it has said since.
+	// began is when it was first seen, started running or was asked, whatever it has said since.
 	began time.Duration
 
 	started bool
@@ -92,7 +92,7 @@ func (d *Dispatcher) watch(m *machine, attempt uint64) *watch {
 		if m.watches == nil {
 			m.watches = map[uint64]*watch{}
 		}
-		m.watches[attempt] = &watch{since: d.now}
+		m.watches[attempt] = &watch{since: d.now, began: d.now}
 	}
 	return m.watches[attempt]
 }

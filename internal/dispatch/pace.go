@@ -64,7 +64,8 @@ func (d *Dispatcher) learnFrom(job *pb.Job) {
 			m.paces[program] = p
 		}
 		p.add(time.Duration(max(a.RunUs, 1))*time.Microsecond, Work(job.Spec))
-		if q := d.queues[job.Batch]; q != nil {
+		// Fast replays must not make the whole fleet look like stragglers.
+		if q := d.queues[job.Batch]; q != nil && a.Owner != ledger.Referee {
 			q.typical.add(float64(max(a.RunUs, 1)) * 1000 / Work(job.Spec))
 		}
 		if d.typical[program] == nil {
@@ -127,14 +128,19 @@ func (d *Dispatcher) runTime(m *machine, spec *pb.Spec) time.Duration {
 func (d *Dispatcher) timeLeft(m *machine, spec *pb.Spec, w *watch) time.Duration {
 	share := float64(w.step) / float64(spec.Steps)
 	whole := d.runTime(m, spec)
-	if w.step > 0 && w.ran >= telling {
+	typical, known := d.typicalRun(spec)
+	measured := w.step > 0 && w.ran >= telling
+	if measured {
 		whole = duration(float64(w.ran) / share)
 	}
 	left := duration(float64(whole)*(1-share)) - (d.now - w.since)
 	left = max(left, -left)
+	if !measured && !known {
+		left = max(left, lead) // it may take hours, and what is queued behind it stays there
+	}
 	// A worker can claim for ever to be nearly done. Well past the usual time its
 	// word is no guide, and the run is worth racing.
-	if typical, known := d.typicalRun(spec); known && w.started {
+	if known && w.started {
 		left = max(left, d.now-w.began-8*typical-d.patience.Progress)
 	}
 	return left

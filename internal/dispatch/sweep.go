@@ -61,7 +61,7 @@ func (d *Dispatcher) sweep(queues []*queue) {
 		}
 		for _, h := range d.forecast(m) {
 			q := d.queues[h.Job.Batch]
-			if q != nil {
+			if q != nil && !w.Trusted {
 				q.observe(h.Job.Spec, m.watches[h.Id])
 			}
 			if d.overdue(m, m.watches[h.Id], d.progressPatience(h)) {

@@ -116,6 +116,10 @@ func (d *Dispatcher) outpaces(q *queue, m *machine, h ledger.Held) bool {
 	if w.started && d.now-w.began < ours/watchedShare {
 		return false
 	}
+	// Nor does a place in a queue, until the run ahead has had time to show its pace.
+	if !w.started && d.now-w.began < ours {
+		return false
+	}
 	// A new leader cannot tell a queued attempt from one that is hours into its run.
 	holder := d.machine(h.Worker)
 	unseen := !w.started && h.Id < d.inherited && (!holder.met || d.now-holder.metAt < firstReports)
