@@ -52,6 +52,7 @@ type Dispatcher struct {
 	rand     *rand.Rand
 	now      time.Duration // since this leader took over, less its own pauses
 	sweptAt  time.Duration
+	swept    int           // attempts that the last sweep visited
 	rushedAt time.Duration // when someone was last found waiting for the log
 
 	inherited uint64 // attempts below this were granted by an earlier leader

@@ -38,18 +38,21 @@ func (d *Dispatcher) sweepInterval(queues []*queue) time.Duration {
 	for _, q := range queues {
 		unhurried = min(unhurried, q.run/sweepsPerRun)
 	}
-	return max(50*time.Millisecond, unhurried, time.Duration(len(d.ledger.Workers()))*20*time.Microsecond)
+	const perWorker, perAttempt = 20 * time.Microsecond, 5 * time.Microsecond
+	return max(50*time.Millisecond, unhurried, time.Duration(len(d.ledger.Workers()))*perWorker, time.Duration(d.swept)*perAttempt)
 }
 
 // sweep visits every machine, for all that depends only on time passing.
 func (d *Dispatcher) sweep(queues []*queue) {
 	d.sweptAt, d.slots, d.detours = d.now, 0, len(d.replays.entries)
+	d.swept = 0
 	var tail []ledger.Held
 	for _, q := range queues {
 		q.fastest, q.run = 0, 0
 	}
 	for _, w := range d.ledger.Workers() {
 		m := d.machine(w.Id)
+		d.swept += len(w.Held)
 		d.checkPresence(m)
 		if m.present && !w.Trusted && d.ledger.MayWork(w) {
 			d.slots += m.slots

@@ -189,3 +189,19 @@ func TestADrifterCannotUseUpAJobsAttempts(t *testing.T) {
 		t.Error(ledgertest.Describe(run.Job))
 	}
 }
+
+func TestSweepsGrowRarerAsWorkersHoldMore(t *testing.T) {
+	const jobs, workers = 12_000, 100
+	s := newShift(t, manyJobs("night", jobs))
+	last := s.hire(workers)
+	idle := s.dispatcher.SweepInterval()
+	var grants []*ledgerpb.Command
+	for index := range uint32(jobs) {
+		grants = append(grants, s.Grant(ledger.JobID{Batch: 1, Index: index}, last-index%workers))
+	}
+	s.Do(grants...)
+	s.dispatcher.Plan(s.Store, beat, s.NowMs)
+	if busy := s.dispatcher.SweepInterval(); busy <= idle {
+		t.Errorf("every %v with %d attempts to visit, and every %v with none", busy, jobs, idle)
+	}
+}
