@@ -3,6 +3,7 @@
 //
 //	ledger/000001 ...  the ledger's image, in parts, since its size is not known ahead
 //	blobs/DIGEST ...   every blob that this very image names
+//	manifest.sha256    the manifest's digest, as sha256sum prints it
 //	manifest.json      last, so that a file that is cut short has none
 //
 // It holds no key and no secret, but it does hold every input and output.
@@ -22,6 +23,7 @@ import (
 const (
 	ledgerPrefix = "ledger/"
 	blobPrefix   = "blobs/"
+	sealName     = "manifest.sha256"
 	manifestName = "manifest.json"
 
 	partBytes        = 4 << 20
@@ -104,10 +106,18 @@ func (w *Writer) Finish(m Manifest) error {
 	if err != nil {
 		return err
 	}
+	if err := w.file(sealName, sealOf(text)); err != nil {
+		return err
+	}
 	if err := w.file(manifestName, text); err != nil {
 		return err
 	}
 	return w.archive.Close()
+}
+
+// sealOf protects what only the manifest says, such as the date and the lost blobs.
+func sealOf(manifest []byte) []byte {
+	return fmt.Appendf(nil, "%x  %s\n", sha256.Sum256(manifest), manifestName)
 }
 
 func (w *Writer) begin(name string, size int64) error {

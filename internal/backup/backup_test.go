@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -52,6 +53,11 @@ func TestDamageAnywhereIsNoticed(t *testing.T) {
 	for _, text := range []string{"the image", "the second blob", "ledger/", "blobs/"} {
 		damaged["a bit flips in "+text] = slices.Clone(file)
 		damaged["a bit flips in "+text][bytes.Index(file, []byte(text))] ^= 1
+	}
+	for i := bytes.Index(file, []byte("{\n")); i <= bytes.LastIndexByte(file, '}'); i++ {
+		name := fmt.Sprint("a bit flips in the manifest, at ", i)
+		damaged[name] = slices.Clone(file)
+		damaged[name][i] ^= 1
 	}
 	for name, file := range damaged {
 		if _, err := Check(bytes.NewReader(file)); !errors.Is(err, ErrDamaged) {

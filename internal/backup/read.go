@@ -2,6 +2,7 @@ package backup
 
 import (
 	"archive/tar"
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -49,8 +50,11 @@ func Read(r io.Reader, ledger func(io.Reader) error, blob func(digest [sha256.Si
 		found.BlobBytes += size
 	}
 
+	seal := f.small(sealName)
+	f.next()
+	text := f.small(manifestName)
 	var m Manifest
-	if !f.under(manifestName) || json.NewDecoder(io.LimitReader(f, maxManifestBytes)).Decode(&m) != nil || m.Contents != found {
+	if !bytes.Equal(seal, sealOf(text)) || json.Unmarshal(text, &m) != nil || m.Contents != found {
 		return Manifest{}, f.explain(fmt.Errorf("%w: it does not end with a manifest of what it holds", ErrDamaged))
 	}
 	return m, nil
@@ -84,7 +88,20 @@ type files struct {
 	err     error
 }
 
-func (f *files) next() { f.header, f.err = f.archive.Next() }
+func (f *files) next() {
+	if f.err == nil {
+		f.header, f.err = f.archive.Next()
+	}
+}
+
+// small returns what can be read of the current file, if it has that name.
+func (f *files) small(name string) []byte {
+	if !f.under(name) {
+		return nil
+	}
+	data, _ := io.ReadAll(io.LimitReader(f, maxManifestBytes)) // f remembers the error
+	return data
+}
 
 func (f *files) under(prefix string) bool {
 	return f.err == nil && strings.HasPrefix(f.header.Name, prefix)
