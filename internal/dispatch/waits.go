@@ -88,7 +88,7 @@ func (d *Dispatcher) commonObstacle(jobs []*pb.Job) (reason string) {
 // obstacle puts the fleet through each test that a grant must pass, and names
 // the one that leaves a job too few owners.
 func (d *Dispatcher) obstacle(job *pb.Job) string {
-	var working, hasBuild, admitted, fitting bool
+	var working, hasBuild, fitting, admitted bool
 	online, able := map[string]bool{}, map[string]bool{}
 	runs := d.ledger.Needs(job).Runs
 	for _, m := range d.machines {
@@ -100,12 +100,17 @@ func (d *Dispatcher) obstacle(job *pb.Job) string {
 		if m.capacity.GetDraining() || !d.ledger.MayWork(w) {
 			continue
 		}
-		working, hasBuild = true, hasBuild || bundle.Runs(m.capacity.GetPlatforms(), job.Spec)
-		admitted = admitted || m.mayRun(w, job.Spec)
-		if !m.mayRun(w, job.Spec) || !m.couldFit(job) {
+		if working = true; !bundle.Runs(m.capacity.GetPlatforms(), job.Spec) {
 			continue
 		}
-		fitting = true
+		// Room comes before admission, since a machine without it is never tested.
+		if hasBuild = true; !m.couldFit(job) {
+			continue
+		}
+		if fitting = true; !w.Admitted(job.Spec.Program) {
+			continue
+		}
+		admitted = true
 		if d.ledger.Kinship(job, w) != ledger.Barred {
 			if able[w.Owner] = true; len(able) >= runs {
 				return ""
@@ -119,10 +124,10 @@ func (d *Dispatcher) obstacle(job *pb.Job) string {
 		return "every machine that is online is draining or kept from work"
 	case !hasBuild:
 		return "no machine may run a build of its program, which is for " + strings.Join(job.Spec.Bundle.GetPlatforms(), ", ")
-	case !admitted:
-		return "no machine has passed the admission test for its program"
 	case !fitting:
 		return lackOfRoom(job)
+	case !admitted:
+		return "no machine with room for it has passed the admission test for its program"
 	case len(online) == 1:
 		return "only one owner is online"
 	}
