@@ -82,7 +82,7 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 	majorityLost := used && len(empty) > nodes/2
 	switch {
 	case len(strangers) > 0:
-		return ruling{waitingFor: strangers, why: "they hold the data of another cluster, or of this one before a restore"}
+		return ruling{waitingFor: strangers, why: whyStrangers(nodes, reports)}
 	case len(unexcused(silent)) > 0:
 		return ruling{waitingFor: unexcused(silent), why: "they may hold writes that this node lacks; start them with this version of twinstep, on an empty disk if need be, or declare them lost"}
 	case len(silent) > nodes/2 || len(silent) > 0 && r.history == "":
@@ -96,6 +96,17 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 		r.floor.Term += overrideTerms
 	}
 	return r
+}
+
+// whyStrangers names both ways out of a restore that is half done. Only the
+// operator knows whether the backup or the other disks are to be kept.
+func whyStrangers(nodes int, reports map[int]report) string {
+	for node := 1; node <= nodes; node++ {
+		if reports[node].Restored {
+			return fmt.Sprintf("node %d holds a restored backup, which other data cannot join; to complete the restore, start every other node on an empty directory; to give it up, empty that of node %[1]d", node)
+		}
+	}
+	return "they hold the data of another cluster, or of this one before or after a restore"
 }
 
 // passGate learns the floor, for as long as that takes, and raises the term to it.
@@ -130,12 +141,16 @@ func (r *Replica) passGate() error {
 }
 
 // refuseIfStranger fails if a majority share a history that is not this disk's.
+// A disk that has just been restored waits instead: the majority may be the stale ones.
 func (r *Replica) refuseIfStranger(reports map[int]report) error {
+	if reports[r.cfg.Node].Restored {
+		return nil
+	}
 	own, holders := reports[r.cfg.Node].History, map[string]int{}
 	for _, report := range reports {
 		holders[report.History]++
 		if own != "" && report.History != "" && report.History != own && holders[report.History] >= r.majority() {
-			return fmt.Errorf("%s belongs to another cluster, or to this one before or after a restore: give this node an empty directory", r.cfg.Dir)
+			return fmt.Errorf("%s belongs to another cluster, or to this one before or after a restore: if the other nodes hold the data to keep, give this one an empty directory", r.cfg.Dir)
 		}
 	}
 	return nil

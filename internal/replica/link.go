@@ -57,10 +57,11 @@ var errNotLeader = fmt.Errorf("%w: this node does not lead", errRefused)
 
 // report is what a node says of itself. It answers even from behind the gate.
 type report struct {
-	History string // empty for an empty disk
-	Used    bool   // its log has grown since the cluster was founded or restored
-	Term    uint64
-	Last    store.Position
+	History  string // empty for an empty disk
+	Used     bool   // its log has grown since the cluster was founded or restored
+	Restored bool   // from a backup, and not used since
+	Term     uint64
+	Last     store.Position
 
 	Voting     bool // it is past the gate, and Raft is running
 	Leading    bool
@@ -76,6 +77,7 @@ func (r *Replica) report() report {
 	id := r.disk.Log.Identity()
 	own.History, own.Last, own.Term = id.History, r.disk.Log.Last(), r.disk.Log.Term()
 	own.Used = own.Last.Index > id.Origin
+	own.Restored = id.Origin > 0 && !own.Used
 	if e != nil {
 		state := e.State()
 		own.Leading, own.Standing = state == raft.Leader, state == raft.Candidate

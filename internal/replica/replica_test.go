@@ -200,6 +200,39 @@ func TestABackupFoundsANewClusterThatOldDisksCannotJoin(t *testing.T) {
 	c.expect("k", "new")
 }
 
+func TestARestoredDiskAmongOldOnesWaitsForThemToBeEmptied(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.put(1, "k", "backed up")
+	var backup bytes.Buffer
+	if err := c.nodes[2].Backup(c.within(patience), &backup, func(Reader) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	c.put(1, "k", "too late")
+	for _, node := range c.all() {
+		if err := c.nodes[node].Sync(c.within(patience)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.crash(c.all()...)
+	c.wipe(1)
+	if err := restore(c.nodes[1].disk, "data", &backup); err != nil {
+		t.Fatal(err)
+	}
+	c.start(2, 3)
+	c.start(1)
+	for _, node := range c.all() {
+		c.eventually("every node names the restored one", func() bool {
+			return strings.HasPrefix(c.nodes[node].Status().Because, "node 1 holds a restored backup")
+		})
+	}
+
+	c.crash(2, 3)
+	c.wipe(2, 3)
+	c.start(2, 3)
+	c.expect("k", "backed up")
+}
+
 func TestRestoreRefusesDamageAndNeverOverwrites(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1)
