@@ -37,7 +37,8 @@ type Job struct {
 // Submit durably stores all of the jobs as a batch, or none. options may be nil.
 //
 // The same jobs under the same name again change nothing and succeed; other jobs
-// under that name are [ErrExists]. A job that is refused is a [*JobError].
+// under that name are [ErrExists]. A repeat does not change the options either: those
+// in force are the returned batch's. A job that is refused is a [*JobError].
 func (c *Client) Submit(ctx context.Context, batch string, jobs []Job, options *pb.BatchOptions) (*pb.Batch, error) {
 	if err := identity.CheckName("batch", batch); err != nil {
 		return nil, &failure{ErrInvalid, err.Error()}

@@ -23,13 +23,17 @@ func auditCommand(a *cli.App) *cobra.Command {
 		Short: "Replay accepted jobs on trusted machines",
 		Long: `Replays the accepted jobs that meet all that you specify, and exits 1 if any replay
 differs. That raises an alarm, and rewrites nothing. It means that two owners colluded.
+It also exits 1 if it ends before every replay has run, as when it is cancelled.
+
+A job whose large input has been dropped cannot be replayed. An audit of its batch is
+refused; one of a machine or an owner goes on, and says how many it left out.
 
 An audit is a batch of its own, which uses trusted machines when nothing else needs
 them. It carries on if you stop waiting; status, wait, results and cancel all take
 its name.`,
 		Example: `  twinstep audit mon --share 0.01
   twinstep audit mon m00017
-  twinstep audit --machine north-cloud/n17   # all that it ever vouched for`,
+  twinstep audit --machine north-cloud/n17   # what it vouched for, in every batch`,
 		Args: cli.Arguments("[BATCH]", "[JOB]"),
 	}
 	flags := command.Flags()
@@ -52,6 +56,15 @@ its name.`,
 func alarmed(n uint32) error {
 	return cli.Exit(fmt.Errorf("%s: a trusted replay differs from what was accepted", terminal.Count(n, "alarm")), cli.ExitFailed,
 		"`twinstep alarms` names the jobs and who vouched for them. `twinstep results AUDIT --out DIR` has the replays' outputs.")
+}
+
+func unfinishedAudit(command *cobra.Command, audit *pb.Batch) error {
+	status := cli.ExitFailed
+	if command.Name() == "wait" { // which has one status for every batch that falls short
+		status = cli.ExitNotAccepted
+	}
+	return cli.Exit(fmt.Errorf("%d of %s not replayed", audit.Jobs-audit.Accepted, terminal.Count(audit.Jobs, "job")), status,
+		fmt.Sprintf("`twinstep results %s` gives the reason for each. To check them, start another audit, under a new name.", audit.Name))
 }
 
 func alarmsCommand(a *cli.App) *cobra.Command {

@@ -31,7 +31,8 @@ func submitCommand(a *cli.App) *cobra.Command {
 		Use:   "submit FILE --batch NAME",
 		Short: "Submit a file of jobs as a batch",
 		Long: `Durably submits all of the file's jobs, or none. The same file under the same name
-again changes nothing; another file under that name is refused.
+again changes nothing, not even the batch's options: if you give others, it warns you.
+Another file under that name is refused.
 
 The file ("-" for standard input) has one job per line. "input" is text that only
 the program reads. "input_file" names a file instead, relative to the batch file.
@@ -61,19 +62,55 @@ the program reads. "input_file" names a file instead, relative to the batch file
 		if err != nil {
 			return cli.WithHint(err, client.ErrExists, "Choose another name for --batch, or see `twinstep status %s`.", name)
 		}
-		return submitted(ctx, a, command, c, b, wait)
+		news := newlySubmitted(b)
+		if warnOfKeptOptions(b, &options) {
+			news = fmt.Sprintf("%s is unchanged, with %s.", b.Name, terminal.Count(b.Jobs, "job"))
+		}
+		return submitted(ctx, a, command, c, b, news, wait)
 	})
 }
 
-func submitted(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch, wait bool) error {
+// warnOfKeptOptions tells whoever repeats a submission with other options that
+// they are not in force. It cannot fail the command: scripts count on a repeat.
+func warnOfKeptOptions(b *pb.Batch, asked *pb.BatchOptions) (warned bool) {
+	differ := func(flag string, kept, asked any) {
+		if kept != asked {
+			terminal.Note("Warning: %s already existed, and keeps %s %v, not %v.", b.Name, flag, kept, asked)
+			warned = true
+		}
+	}
+	deadline := func(o *pb.BatchOptions) any {
+		if o.GetDeadlineAfterMs() == 0 {
+			return "unset"
+		}
+		return time.Duration(o.DeadlineAfterMs) * time.Millisecond
+	}
+	differ("--priority", b.Options.GetPriority(), asked.Priority)
+	differ("--deadline", deadline(b.Options), deadline(asked))
+	differ("--trusted-share", b.Options.GetTrustedShare(), asked.TrustedShare)
+	switch {
+	case asked.TrustedShare > b.Options.GetTrustedShare():
+		terminal.Note("Its results do NOT have the protection from colluders that you asked for. Submit under another name, "+
+			"or check them once it has ended, with `twinstep audit %s --share %v`.", b.Name, asked.TrustedShare)
+	case warned:
+		terminal.Note("For other options, submit under another name.")
+	}
+	return warned
+}
+
+func newlySubmitted(b *pb.Batch) string {
+	return fmt.Sprintf("Submitted %s as %s.", terminal.Count(b.Jobs, "job"), b.Name)
+}
+
+func submitted(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch, news string, wait bool) error {
 	switch {
 	case wait:
-		terminal.Note("Submitted %s as %s. The batch carries on if you stop waiting.", terminal.Count(b.Jobs, "job"), b.Name)
+		terminal.Note("%s The batch carries on if you stop waiting.", news)
 		return await(ctx, a, command, c, b)
 	case a.Out.JSON:
 		return show.Batches.Print(a.Out, show.These(b))
 	}
-	a.Out.Line("Submitted %s as %s. Follow it with `twinstep wait %[2]s`.", terminal.Count(b.Jobs, "job"), b.Name)
+	a.Out.Line("%s Follow it with `twinstep wait %s`.", news, b.Name)
 	return nil
 }
 
@@ -165,6 +202,9 @@ func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Cl
 	if err == nil && b.Alarms > 0 {
 		return alarmed(b.Alarms)
 	}
+	if err == nil && b.Accepted < b.Jobs && b.Audit {
+		return unfinishedAudit(command, b)
+	}
 	if err == nil && b.Accepted < b.Jobs {
 		return cli.Exit(fmt.Errorf("%d of %s not accepted", b.Jobs-b.Accepted, terminal.Count(b.Jobs, "job")), cli.ExitNotAccepted,
 			fmt.Sprintf("`twinstep results %s` gives the reason for each, and `twinstep retry %[1]s` runs them again.", b.Name))
@@ -222,6 +262,6 @@ trusted share, and has no deadline. Repeating the command changes nothing.`,
 			terminal.Note("Every job of %s was accepted, so there is nothing to retry.", args[0])
 			return nil
 		}
-		return submitted(ctx, a, command, c, b, wait)
+		return submitted(ctx, a, command, c, b, newlySubmitted(b), wait)
 	})
 }

@@ -96,6 +96,26 @@ func TestADropFreesWhatNothingElseNeedsAndChangesNoResult(t *testing.T) {
 	must(referee.VerifyEvidence(r.ctx, &evidence, referee.By(ocean.Program{})))
 }
 
+func TestAnAuditOfAnOwnerCountsTheJobsWhoseInputsWereDropped(t *testing.T) {
+	r := newRig(t, 1)
+	r.hire("north", "")
+	r.hire("south", "")
+	runAndDrop := func(batch string, inputs ...string) {
+		r.submit(batch, nil, 10, inputs...)
+		must(r.Wait(r.ctx, batch))
+		must(r.DropOutputs(r.ctx, batch))
+	}
+	request := &pb.AuditRequest{Owner: "north"}
+	runAndDrop("large", largeInput(1))
+	if _, err := r.Audit(r.ctx, request); err == nil || !strings.Contains(err.Error(), "dropped") {
+		t.Errorf("with nothing left to replay: %v", err)
+	}
+	runAndDrop("mixed", largeInput(2), "nx=8 ny=8 seed=1 wind=100")
+	if audit := must(r.Wait(r.ctx, must(r.Audit(r.ctx, request)).Name)); audit.Accepted != 1 || audit.LeftOut != 2 {
+		t.Errorf("the audit is %v", audit)
+	}
+}
+
 func TestWithABucketOutputsOutliveEveryNodesCopies(t *testing.T) {
 	backend := s3mem.New()
 	must(0, backend.CreateBucket("lab"))

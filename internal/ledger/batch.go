@@ -76,7 +76,7 @@ func (t *tx) staging(c *ledgerpb.Stage) *Batch {
 	t.counters.Batch++
 	b := &Batch{Batch: &pb.Batch{
 		Id: t.counters.Batch, Name: c.Batch.Name, Digest: c.Batch.Digest,
-		Options: c.Batch.Options, Programs: c.Batch.Programs, Jobs: c.Batch.Jobs, Audit: c.Batch.Audit,
+		Options: c.Batch.Options, Programs: c.Batch.Programs, Jobs: c.Batch.Jobs, Audit: c.Batch.Audit, LeftOut: c.Batch.LeftOut,
 	}}
 	t.batches[b.Id] = b
 	t.store.Set(name, encodeID(b.Id))

@@ -7,6 +7,7 @@ import io
 import os
 import secrets
 import time
+import warnings
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path, PureWindowsPath
@@ -99,6 +100,7 @@ class Client:
         """Durably stores all of the jobs, or none.
 
         The same jobs under the same name again change nothing; others raise Exists.
+        A repeat with other options warns that the batch keeps its own.
         A large input is uploaded once, however many jobs share it.
         """
         if deadline_s is not None and deadline_s < 0.001:
@@ -123,7 +125,11 @@ class Client:
                     raise Unavailable(error) from None
                 raise
 
-        return _batch(self._cluster.on_any(send, self.patience_s)["batch"])
+        stored = self._cluster.on_any(send, self.patience_s)["batch"]
+        kept = {key: float(stored.get("options", {}).get(key, 0)) for key in options}
+        if ignored := [f"{key} {kept[key]:.15g}, not {asked}" for key, asked in options.items() if kept[key] != asked]:
+            warnings.warn(f"{batch} already existed, and keeps {'; '.join(ignored)}: submit under another name", stacklevel=2)
+        return _batch(stored)
 
     def status(self, batch: str) -> Batch:
         return self._status(batch, self.patience_s)

@@ -31,12 +31,12 @@ func (s Lab) Audit(ctx context.Context, req *pb.AuditRequest) (*pb.AuditResponse
 	}
 	scope := scopeOf(req)
 	if readBatch(s.Ledger, req.Name) == nil {
-		jobs, err := s.chooseForAudit(ctx, req)
+		jobs, leftOut, err := s.chooseForAudit(ctx, req)
 		if err != nil {
 			return nil, err
 		}
 		header := describe(&pb.SubmitRequest{Batch: req.Name}, jobs)
-		header.Audit, header.Digest = true, append(scope, header.Digest...)
+		header.Audit, header.LeftOut, header.Digest = true, leftOut, append(scope, header.Digest...)
 		if err := s.stage(ctx, header, jobs); err != nil {
 			return nil, err
 		}
@@ -83,10 +83,10 @@ func (s Lab) underAudit(req *pb.AuditRequest) (workers map[uint32]bool, err erro
 
 // chooseForAudit reads only the batch that is named, or those in which the
 // machines vouched, and does so on a snapshot: nothing waits for it.
-func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*ledgerpb.StagedJob, err error) {
+func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*ledgerpb.StagedJob, leftOut uint32, err error) {
 	workers, err := s.underAudit(req)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	sizeBytes := 0
 	consider := func(b *pb.Batch, job *pb.Job) error {
@@ -96,6 +96,7 @@ func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*
 		}
 		if b.DroppedMs != 0 && content.IsBlob(job.Spec.Input) {
 			if req.Batch == "" {
+				leftOut++
 				return nil // the rest of the machine's work can still be audited
 			}
 			return errDropped("large inputs", b)
@@ -133,10 +134,13 @@ func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*
 			return nil
 		})
 	}
-	if err == nil && len(jobs) == 0 {
-		err = refuse.NotFound("no accepted job fits that, so there is nothing to audit")
+	switch {
+	case err != nil || len(jobs) > 0:
+		return jobs, leftOut, err
+	case leftOut > 0:
+		return nil, 0, refuse.Precondition("no job that fits can be replayed, because the large input of each has been dropped")
 	}
-	return jobs, err
+	return nil, 0, refuse.NotFound("no accepted job fits that, so there is nothing to audit")
 }
 
 func batchesOf(r ledger.Reader, workers map[uint32]bool) (ids []uint32) {

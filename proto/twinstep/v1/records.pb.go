@@ -450,7 +450,10 @@ type Batch struct {
 	// Its jobs whose replay in an audit differed; for an audit, those it found.
 	Alarms uint32 `protobuf:"varint,21,opt,name=alarms,proto3" json:"alarms,omitempty"`
 	// If it has a deadline: how long it has run, as last logged.
-	AgeMs         int64 `protobuf:"varint,22,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs int64 `protobuf:"varint,22,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// For an audit of a machine or an owner: the jobs that it had to leave out,
+	// because their large inputs had been dropped.
+	LeftOut       uint32 `protobuf:"varint,23,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +631,13 @@ func (x *Batch) GetAlarms() uint32 {
 func (x *Batch) GetAgeMs() int64 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Batch) GetLeftOut() uint32 {
+	if x != nil {
+		return x.LeftOut
 	}
 	return 0
 }
@@ -2005,7 +2015,7 @@ var File_twinstep_v1_records_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\xc6\x04\n" +
+	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\xe1\x04\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2032,7 +2042,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x06pruned\x18\x13 \x01(\rR\x06pruned\x12\x14\n" +
 	"\x05audit\x18\x14 \x01(\bR\x05audit\x12\x16\n" +
 	"\x06alarms\x18\x15 \x01(\rR\x06alarms\x12\x15\n" +
-	"\x06age_ms\x18\x16 \x01(\x03R\x05ageMs\"{\n" +
+	"\x06age_ms\x18\x16 \x01(\x03R\x05ageMs\x12\x19\n" +
+	"\bleft_out\x18\x17 \x01(\rR\aleftOut\"{\n" +
 	"\fBatchOptions\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x05R\bpriority\x12*\n" +
 	"\x11deadline_after_ms\x18\x02 \x01(\x03R\x0fdeadlineAfterMs\x12#\n" +

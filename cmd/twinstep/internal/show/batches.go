@@ -27,7 +27,17 @@ func Tally(b *pb.Batch) string {
 	if b.Stopped != "" {
 		text += " (" + b.Stopped + ")"
 	}
+	if b.LeftOut > 0 {
+		text += "; " + leftOut(b)
+	}
 	return text
+}
+
+func leftOut(audit *pb.Batch) string {
+	if audit.LeftOut == 0 {
+		return ""
+	}
+	return terminal.Count(audit.LeftOut, "more job") + " could not be replayed, since large inputs were dropped"
 }
 
 func batchState(b *pb.Batch) string {
@@ -62,28 +72,30 @@ func ExplainedBatches(waits map[string]string) View[*pb.Batch] {
 				until = time.Now().UnixMilli()
 			}
 			return []any{b.Name, coloured(batchState(b)), terminal.Cell{Text: fmt.Sprintf("%d%%", percent(b)), Right: true},
-				b.Jobs, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, terminal.Between(b.SubmittedMs, until), cmp.Or(b.Stopped, waits[b.Name])}
+				b.Jobs, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, terminal.Between(b.SubmittedMs, until), cmp.Or(b.Stopped, waits[b.Name], leftOut(b))}
 		},
 		json: func(b *pb.Batch) any {
 			return struct {
-				Batch        string `json:"batch"`
-				State        string `json:"state"`
-				Jobs         uint32 `json:"jobs"`
-				Started      uint32 `json:"started"`
-				Accepted     uint32 `json:"accepted"`
-				BothWrong    uint32 `json:"both_wrong"`
-				Unresolved   uint32 `json:"unresolved"`
-				OpenDisputes uint32 `json:"open_disputes"`
-				Alarms       uint32 `json:"alarms"`
-				Audit        bool   `json:"audit,omitempty"`
-				Priority     int32  `json:"priority"`
-				SubmittedMs  int64  `json:"submitted_ms"`
-				EndedMs      int64  `json:"ended_ms,omitempty"`
-				DroppedMs    int64  `json:"dropped_ms,omitempty"`
-				Reason       string `json:"reason,omitempty"`
-				Waiting      string `json:"waiting,omitempty"`
-			}{b.Name, batchState(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.Alarms, b.Audit,
-				b.GetOptions().GetPriority(), b.SubmittedMs, b.EndedMs, b.DroppedMs, b.Stopped, waits[b.Name]}
+				Batch        string  `json:"batch"`
+				State        string  `json:"state"`
+				Jobs         uint32  `json:"jobs"`
+				Started      uint32  `json:"started"`
+				Accepted     uint32  `json:"accepted"`
+				BothWrong    uint32  `json:"both_wrong"`
+				Unresolved   uint32  `json:"unresolved"`
+				OpenDisputes uint32  `json:"open_disputes"`
+				Alarms       uint32  `json:"alarms"`
+				Audit        bool    `json:"audit,omitempty"`
+				LeftOut      uint32  `json:"left_out,omitempty"`
+				Priority     int32   `json:"priority"`
+				TrustedShare float64 `json:"trusted_share"`
+				SubmittedMs  int64   `json:"submitted_ms"`
+				EndedMs      int64   `json:"ended_ms,omitempty"`
+				DroppedMs    int64   `json:"dropped_ms,omitempty"`
+				Reason       string  `json:"reason,omitempty"`
+				Waiting      string  `json:"waiting,omitempty"`
+			}{b.Name, batchState(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.Alarms, b.Audit, b.LeftOut,
+				b.GetOptions().GetPriority(), b.GetOptions().GetTrustedShare(), b.SubmittedMs, b.EndedMs, b.DroppedMs, b.Stopped, waits[b.Name]}
 		},
 	}
 }

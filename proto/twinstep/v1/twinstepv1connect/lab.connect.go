@@ -62,8 +62,9 @@ const (
 // LabServiceClient is a client for the twinstep.v1.LabService service.
 type LabServiceClient interface {
 	// Submit durably stores all of the jobs or none. The same jobs under the same
-	// name again change nothing; others under that name are "already_exists". A
-	// refused job is "invalid_argument", with a RefusedJob detail.
+	// name again change nothing, and the batch that is returned keeps its first
+	// options; others under that name are "already_exists". A refused job is
+	// "invalid_argument", with a RefusedJob detail.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Cancel ends the batch's remaining jobs as unresolved.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
@@ -299,8 +300,9 @@ func (c *labServiceClient) ListPrograms(ctx context.Context, req *v1.ListProgram
 // LabServiceHandler is an implementation of the twinstep.v1.LabService service.
 type LabServiceHandler interface {
 	// Submit durably stores all of the jobs or none. The same jobs under the same
-	// name again change nothing; others under that name are "already_exists". A
-	// refused job is "invalid_argument", with a RefusedJob detail.
+	// name again change nothing, and the batch that is returned keeps its first
+	// options; others under that name are "already_exists". A refused job is
+	// "invalid_argument", with a RefusedJob detail.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Cancel ends the batch's remaining jobs as unresolved.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
