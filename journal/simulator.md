@@ -67,7 +67,7 @@ stallers lift it too, so we left it.
 ## Planted bugs
 
 `TWINSTEP_THOROUGH=1 go test ./internal/sim -run Planted -v` lays each over the source with the go command's `-overlay`, so
-the real code has no switch for it. All are caught within the 300 seeds of an ordinary run.
+the real code has no switch for it. When this table was made, all were caught within the 300 seeds of an ordinary run. The test allows 1,500.
 
 | bug | first seed | of 1,500 | caught as |
 | --- | --- | --- | --- |
@@ -85,3 +85,7 @@ the real code has no switch for it. All are caught within the 300 seeds of an or
 Two things went wrong here. Our first way of planting the second bug worked for only some orders of attempts, and 300 seeds
 missed it. And with the verdict applied twice, a bad proof was disputed for ever without breaking any check, so the run hung
 until the auditor learned that every dispute must put someone out of play.
+
+A third went wrong later. The skipped fence on attempts had only ever been caught by a panic in the code for backups, and when
+that code went, 1,500 seeds missed it. The auditor now holds that a commitment never changes once it is logged, which fails 211
+of them. A planted bug that is caught by a panic shows a check that is missing.

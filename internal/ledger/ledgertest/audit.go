@@ -27,13 +27,20 @@ type Auditor struct {
 	results  map[ledger.JobID]*pb.Result
 	verdicts map[uint64]uint64 // by attempt
 	dropped  map[uint64]bool   // attempts that were taken back
+	commits  map[uint64]commit // by attempt
+}
+
+// A commit is an attempt's root, and when it was logged.
+type commit struct {
+	root string
+	atMs int64
 }
 
 // NewAuditor returns an auditor for an empty ledger.
 func NewAuditor() *Auditor {
 	return &Auditor{
 		deeds: map[uint64]Deed{}, results: map[ledger.JobID]*pb.Result{},
-		verdicts: map[uint64]uint64{}, dropped: map[uint64]bool{},
+		verdicts: map[uint64]uint64{}, dropped: map[uint64]bool{}, commits: map[uint64]commit{},
 	}
 }
 
@@ -122,6 +129,13 @@ func (au *Auditor) checkAttempts(l *ledger.Ledger, store ledger.Reader, job *pb.
 			return fmt.Errorf("fencing: attempt %d came back after it was revoked", a.Id)
 		}
 		au.dropped[a.Id] = !live
+		now := commit{string(a.Root), a.EndedMs}
+		if earlier, ok := au.commits[a.Id]; ok && (a.State != ledger.Committed || earlier != now) {
+			return fmt.Errorf("fencing: attempt %d ended again after it had committed", a.Id)
+		}
+		if a.State == ledger.Committed {
+			au.commits[a.Id] = now
+		}
 		if _, held := l.Attempt(a.Id); held != (live && l.Job(ledger.IDOf(job)) != nil) {
 			return fmt.Errorf("attempt %d is held for longer or shorter than its job is open", a.Id)
 		}
