@@ -41,3 +41,9 @@ it. The message gives both ways out, since someone may also have restored onto o
 - **A job that fitted no machine was said to wait for an admission test.** A machine with no room is never tested, so room is
   now asked about first. The old test had admitted its machines beforehand.
 - **A cancelled audit advised `retry`**, which refuses audits. It now exits 1, and advises another audit.
+
+## A test that failed by chance
+
+The audit script needs two colluders to get a wrong result accepted, and failed once in ten runs. With six copies on three cores,
+its opening failed 72 times in 150. The system was right: their runs were slow, a trusted replay raced them, and both were
+convicted. The script now drains the node's replays until the result is in. Under the same load it passed 48 times of 48.

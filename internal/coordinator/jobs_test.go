@@ -67,12 +67,19 @@ func TestAuditsFindColludersAndATrustedShareStopsThem(t *testing.T) {
 	for seed := range jobs {
 		inputs = append(inputs, fmt.Sprintf("nx=4 ny=4 seed=%d wind=100", seed))
 	}
+	// On a busy machine a trusted replay would race their slow runs, and catch them.
+	const pool = "referee/node-1"
+	r.until("the node's replays are drained", func() bool {
+		_, err := r.TakeMeasure(r.ctx, pool, pb.Measure_MEASURE_DRAIN)
+		return err == nil
+	})
 	r.hire("bonnie", "lie:seed=7,step=2000")
 	r.hire("clyde", "lie:seed=7,step=2000")
 	r.submit("open", nil, steps, inputs...)
 	// A sampled stretch refutes one such job in a thousand.
 	r.until("most are accepted", func() bool { return must(r.Batch(r.ctx, "open")).Accepted >= jobs/2 })
 	accepted := must(r.Cancel(r.ctx, "open")).Accepted
+	must(r.TakeMeasure(r.ctx, pool, pb.Measure_MEASURE_REINSTATE))
 	results := collect(r.Results(r.ctx, "open"))
 
 	audit := func(request *pb.AuditRequest) *pb.Batch {
