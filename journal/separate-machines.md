@@ -70,8 +70,17 @@ is no controlled comparison. In the dispatcher's test of that case, the batch to
 
 ## 1,000 machines: not run
 
-The request for 1,000 VMs failed after twenty minutes with none started, and there was no time for another. So there is no
-ratio at that size, and no measured bottleneck.
+The machines were asked for three times in one afternoon, and never came.
+
+| asked for | cores | failed after |
+| --- | --- | --- |
+| 1,000 VMs | about 1,000 | 20 minutes |
+| the same, over an hour later | 1,028 | 20 minutes |
+| 170 VMs, ten minutes after that: 166 of six cores, for three workers on each core | 1,028 | 7 minutes |
+
+The third would have put the same load on the coordinators, from fewer machines. It was a bet that the number of machines was
+the obstacle and not the number of cores, and it used up the time in which half as many cores could have been tried. So there is
+no ratio at that size, and no measured bottleneck. The largest fleet measured is still the 100 VMs above.
 
 These are the figures to check it against. At 245 jobs/s the three coordinators used 1.1 cores in all. In their profiles the
 largest item was the referee's examination of answers, nearly all of it re-running stretches: 26% on the leader and 35% on a
