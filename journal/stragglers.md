@@ -66,3 +66,4 @@ coordinators' pool, so one replay of 3 ms became a new leader's usual run time, 
   moves had hidden it.
 
 The same drill, unchanged, then threw nothing away with 200 workers and with 600 (runs of 60 to 84 s, one run each).
+So did 3,000 workers with runs of 150 to 210 s, at 0.72 of a core for the coordinators.
