@@ -82,10 +82,7 @@ func (e *examiner) examine(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *
 	first := int(rand.NewPCG(uint64(w.Id), uint64(e.sat)).Uint64() >> 40)
 	for i := range tests {
 		test := &tests[(first+i)%len(tests)]
-		if !room.ToRun(test.Probe.Spec).Within(c) {
-			continue
-		}
-		if !bundle.Runs(c.GetPlatforms(), test.Probe.Spec) {
+		if !room.ToRun(test.Probe.Spec).Within(c) || !bundle.Runs(c.GetPlatforms(), test.Probe.Spec) {
 			continue
 		}
 		admission := w.Admission(test.Probe.Spec.Program)

@@ -35,9 +35,6 @@ const (
 	maxAttemptsToBypass = ledger.MaxAttempts / 2
 )
 
-// ending reports whether q, which may be nil, has no jobs left to start.
-func (q *queue) ending() bool { return q != nil && q.batch.Started == q.batch.Jobs }
-
 // lateness returns how late an answer is, which may be less than zero. rebuilding
 // is the time that its worker needs to make it.
 func (d *Dispatcher) lateness(m *machine, h ledger.Held, w *watch, rebuilding time.Duration) time.Duration {
@@ -122,7 +119,7 @@ func (d *Dispatcher) stranded(job *pb.Job) bool {
 	stranded, replayable := slices.ContainsFunc(job.Attempts, (*pb.Attempt).GetBypassed), false
 	for _, m := range d.machines {
 		w := d.ledger.Worker(m.id)
-		if !m.present || m.capacity.GetDraining() || !d.ledger.MayWork(w) || !m.mayRun(w, job.Spec) || !m.couldFit(job) {
+		if !d.working(m) || !m.mayRun(w, job.Spec) || !m.couldFit(job) {
 			continue
 		}
 		switch kinship := d.ledger.Kinship(job, w); {

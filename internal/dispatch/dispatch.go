@@ -6,6 +6,11 @@
 // mere proposals, which the ledger checks again, so a mistake here can waste
 // time but cannot accept a result or blame anyone.
 //
+// A batch's work waits in a queue (queue.go), and goes to the machines that have
+// a place for it (feed.go, machine.go). A sweep times out what has stalled
+// (sweep.go). The end of a batch waits for no timeout: it races slow runs (tail.go),
+// and goes round late answers (bypass.go).
+//
 // The caller alternates: Plan, have the commands applied, Plan again.
 package dispatch
 
@@ -29,8 +34,7 @@ type Patience struct {
 }
 
 // DefaultPatience outlasts a starved machine on a link that loses a fifth of its
-// messages. It can be generous because the end of a batch does not wait for it:
-// see tail.go and bypass.go.
+// messages. It can be generous because the end of a batch does not wait for it.
 var DefaultPatience = Patience{Progress: 10 * time.Second, Answer: 30 * time.Second}
 
 const (
@@ -40,9 +44,6 @@ const (
 
 	// maxCommands bounds a plan, and so an entry of the log.
 	maxCommands = 4096
-
-	// A batch that is half submitted for this long has lost its submitter.
-	abandonedAfterMs = 60 * 60 * 1000
 )
 
 // A Dispatcher is not safe for concurrent use.
@@ -123,51 +124,6 @@ func (d *Dispatcher) Plan(store ledger.Reader, elapsed time.Duration, wallMs int
 	d.noteRush(queues)
 	d.feed(store, queues)
 	return d.plan
-}
-
-// openQueues returns a queue for each running batch, and ends overdue batches.
-func (d *Dispatcher) openQueues(store ledger.Reader, elapsed time.Duration, wallMs int64) []*queue {
-	var queues []*queue
-	pruning := false
-	for _, b := range d.ledger.Batches() {
-		switch {
-		case !ledger.Whole(b.Batch) && wallMs-b.SubmittedMs > abandonedAfterMs:
-			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Discard{Discard: &ledgerpb.Discard{Batch: b.Id}}})
-		case ledger.Pruning(b.Batch) && !pruning:
-			pruning = true // one at a time, so that no entry is long
-			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Drop{Drop: &ledgerpb.Drop{Batch: b.Id}}})
-		case !ledger.Running(b.Batch):
-		case d.queues[b.Id] == nil:
-			d.queues[b.Id] = &queue{batch: b.Batch, age: time.Duration(b.AgeMs)*time.Millisecond + min(elapsed, MaxTick)}
-			d.recall(store, b.Batch)
-			queues = append(queues, d.queues[b.Id])
-		case d.inTime(d.queues[b.Id], elapsed):
-			queues = append(queues, d.queues[b.Id])
-		}
-	}
-	for id, q := range d.queues {
-		if !ledger.Running(q.batch) {
-			delete(d.queues, id)
-		}
-	}
-	return queues
-}
-
-// inTime ages a batch, and stops it at its deadline. Unresolved is final, so no
-// wall clock has a say: one that steps ahead would end the night. Each leader
-// counts on from the age that the last one logged.
-func (d *Dispatcher) inTime(q *queue, elapsed time.Duration) bool {
-	q.age += elapsed
-	switch b, ageMs := q.batch, q.age.Milliseconds(); {
-	case b.Options.GetDeadlineAfterMs() == 0:
-	case ageMs >= b.Options.DeadlineAfterMs:
-		stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch's deadline passed"}
-		d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Stop{Stop: stop}})
-		return false
-	case ageMs-b.AgeMs >= min(max(b.Options.DeadlineAfterMs/100, 1000), 30_000):
-		d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Age{Age: &ledgerpb.Age{Batch: b.Id, AgeMs: ageMs}}})
-	}
-	return true
 }
 
 func (d *Dispatcher) propose(c *ledgerpb.Command) { d.plan = append(d.plan, c) }

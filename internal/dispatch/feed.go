@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -30,48 +29,6 @@ const (
 	minBriefUnderway = 8192
 	maxBriefUnderway = 16384
 )
-
-// A queue is a running batch's supply of work.
-//
-// A job's two attempts are granted apart: the first puts it in the pool of
-// halves, and any other owner's machine may draw it from there. An owner with
-// most of the fleet finds few halves of others, so it starts jobs until the
-// pool is full of its own, and then all other machines do nothing but finish
-// them. That is the best pairing there is, with no owner ever counted.
-type queue struct {
-	batch   *pb.Batch
-	halves  pool
-	repairs pool          // jobs that need another run, after a dispute or a timeout
-	late    []straggler   // from the last sweep, latest first
-	thinsAt time.Duration // when half of the fleet will have run out of it
-	service time.Duration
-	age     time.Duration
-	typical median // of the paces of its finished runs
-	// The best pace and the shortest run among those under way, or zero.
-	fastest float64
-	run     time.Duration
-	brief   bool // its latest grant was of less than a helping
-
-	// Within one plan.
-	starting   uint32         // jobs that it starts
-	misses     map[string]int // by owner
-	urgent     bool
-	briefLimit int // on jobs under way
-}
-
-// file puts a job in the pool that its needs call for.
-func (d *Dispatcher) file(job *pb.Job) {
-	var need ledger.Need
-	if len(job.Attempts) < ledger.MaxAttempts {
-		need = d.ledger.Needs(job)
-	}
-	d.replays.set(job, need.Replay, d.now)
-	if q := d.queues[job.Batch]; q != nil {
-		half := len(job.Attempts) == 0 || len(job.Attempts) == 1 && need.Runs == 1
-		q.halves.set(job, need.Runs > 0 && half, d.now)
-		q.repairs.set(job, need.Runs > 0 && !half, d.now)
-	}
-}
 
 // feed grants attempts to the machines that want them: in random order, idle
 // slots first, a helping each in turn.
@@ -113,52 +70,6 @@ func (d *Dispatcher) turn(store ledger.Reader, queues []*queue, n int, idleOnly 
 	}
 	return served
 }
-
-// rank readies the queues that have work to give, and puts them in order.
-func (d *Dispatcher) rank(queues []*queue) []*queue {
-	if len(queues) == 0 {
-		return nil
-	}
-	lowest := slices.MinFunc(queues, func(a, b *queue) int { return cmp.Compare(a.priority(), b.priority()) }).priority()
-	queues = slices.DeleteFunc(queues, func(q *queue) bool {
-		q.misses = map[string]int{}
-		q.briefLimit = min(max(d.slots/2, minBriefUnderway), maxBriefUnderway)
-		q.urgent = q.priority() > lowest || d.young(q)
-		return !q.supplied()
-	})
-	slices.SortStableFunc(queues, d.compare)
-	return queues
-}
-
-// young batches go ahead of their equals, so that a small one need not wait
-// behind the night. A batch is young until it has started a job for each slot.
-func (d *Dispatcher) young(q *queue) bool { return int(q.batch.Started+q.starting) <= max(64, d.slots) }
-
-func (d *Dispatcher) compare(a, b *queue) int {
-	age := func(q *queue) int {
-		if d.young(q) {
-			return 0
-		}
-		return 1
-	}
-	return cmp.Or(cmp.Compare(b.priority(), a.priority()), cmp.Compare(age(a), age(b)), cmp.Compare(a.service, b.service))
-}
-
-func (q *queue) priority() int32 { return q.batch.Options.GetPriority() }
-
-// mayStart reports whether the batch has a job to start now.
-func (q *queue) mayStart() bool {
-	b := q.batch
-	started := int(b.Started + q.starting)
-	underway := started - int(b.Accepted+b.BothWrong+b.Unresolved+b.OpenDisputes)
-	return started < int(b.Jobs) && (!q.brief || underway < q.briefLimit)
-}
-
-// unrun reports whether any of the batch's jobs lacks a run.
-func (q *queue) unrun() bool { return q.mayStart() || len(q.halves.entries)+len(q.repairs.entries) > 0 }
-
-// supplied reports whether the batch has work for anyone.
-func (q *queue) supplied() bool { return q.unrun() || len(q.late) > 0 }
 
 // serveHelping plans one grant for m, or several if they are brief. It reports
 // whether there may be more.
@@ -272,6 +183,7 @@ func (d *Dispatcher) start(store ledger.Reader, q *queue, m *machine, w *ledger.
 	return job
 }
 
+// suits returns a test of whether m may take a waiting job yet.
 func (d *Dispatcher) suits(m *machine, w *ledger.Worker) func(waiting) bool {
 	return func(e waiting) bool {
 		if len(e.job.Attempts) == 0 && !m.fitsFirst(w, e.job.Spec) {
@@ -321,7 +233,8 @@ func (d *Dispatcher) grant(o offer, m *machine) time.Duration {
 	}
 	d.markStale(m)
 	run := d.runTime(m, job.Spec)
-	if w := d.ledger.Worker(m.id); m.queued < m.slots && !w.Suspect() && !w.Trusted {
+	w := d.ledger.Worker(m.id)
+	if m.queued < m.slots && !w.Suspect() && !w.Trusted {
 		d.rushedAt = d.now // a slot is idle until this is logged
 	}
 	d.queued++
@@ -329,7 +242,7 @@ func (d *Dispatcher) grant(o offer, m *machine) time.Duration {
 	if room.Limited(m.capacity) {
 		m.used = m.used.Plus(room.ToRun(job.Spec))
 	}
-	if w := d.ledger.Worker(m.id); w.Suspect() {
+	if w.Suspect() {
 		m.restUntil = d.now + run + rest(w, run)
 	}
 	return run

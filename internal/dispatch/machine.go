@@ -38,8 +38,7 @@ type machine struct {
 	present bool
 	hungUp  bool
 	heardAt time.Duration
-	met     bool // by this leader
-	metAt   time.Duration
+	metAt   time.Duration // by this leader
 	// It is out of touch through our doing, and has until then to come back.
 	excusedUntil time.Duration
 
@@ -119,8 +118,8 @@ func (d *Dispatcher) Hear(node uint32, pulses []*ledgerpb.Pulse) {
 			}
 			continue
 		}
-		if !m.met {
-			m.met, m.metAt = true, d.now
+		if m.node == 0 {
+			m.metAt = d.now
 		}
 		if d.now < m.excusedUntil {
 			m.excusedUntil = d.now
@@ -216,17 +215,19 @@ func (m *machine) add(left time.Duration, urgent, started bool) {
 	}
 }
 
+// working reports whether a machine is online, and neither draining nor kept from work.
+func (d *Dispatcher) working(m *machine) bool {
+	return m.present && !m.capacity.GetDraining() && d.ledger.MayWork(d.ledger.Worker(m.id))
+}
+
 // wants reports whether a machine should be given another attempt now, by any batch.
 func (d *Dispatcher) wants(m *machine) bool { return d.takes(m, d.youngWork) }
 
 // takes reports whether a machine has a place for an attempt, which may be of a young batch.
 func (d *Dispatcher) takes(m *machine, young bool) bool {
-	if !m.present || m.capacity.GetDraining() || m.lateAnswers >= maxLateAnswers {
-		return false
-	}
 	w, leads := d.ledger.Worker(m.id), time.Duration(m.slots)*lead
 	switch {
-	case !d.ledger.MayWork(w):
+	case !d.working(m) || m.lateAnswers >= maxLateAnswers:
 		return false
 	case w.Suspect():
 		return m.queued == 0 && d.now >= m.restUntil

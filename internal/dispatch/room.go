@@ -54,6 +54,7 @@ func (m *machine) fitsFirst(w *ledger.Worker, spec *pb.Spec) bool {
 
 func toStart(spec *pb.Spec) room.Room { return room.ToRun(spec).Plus(room.ToKeep(spec)) }
 
+// toJoin returns the room that a job's next attempt needs.
 func toJoin(job *pb.Job) room.Room {
 	if len(job.Attempts) == 0 {
 		return toStart(job.Spec)

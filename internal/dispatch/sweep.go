@@ -21,8 +21,8 @@ const (
 	untimedStep = 5 * time.Minute
 	// Without a limit, a dozen stallers in a row could hold a job all night.
 	maxDoublings = 4
-	// The same for an answer's states, and how much longer an
-	// answer may take if it seems to be on its way.
+	// An answer that seems to be on its way gets the time to upload its states at
+	// this rate, and a little more.
 	slowestUploadBytesPerSecond = 32 << 10
 	excused                     = 2 * time.Minute
 )

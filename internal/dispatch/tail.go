@@ -122,7 +122,7 @@ func (d *Dispatcher) outpaces(q *queue, m *machine, h ledger.Held) bool {
 	}
 	// A new leader cannot tell a queued attempt from one that is hours into its run.
 	holder := d.machine(h.Worker)
-	unseen := !w.started && h.Id < d.inherited && (!holder.met || d.now-holder.metAt < firstReports)
+	unseen := !w.started && h.Id < d.inherited && (holder.node == 0 || d.now-holder.metAt < firstReports)
 	if unseen && (!known && !seen || d.now < 2*ours+worthRacing) {
 		return false
 	}

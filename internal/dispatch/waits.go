@@ -97,7 +97,7 @@ func (d *Dispatcher) obstacle(job *pb.Job) string {
 			continue
 		}
 		online[w.Owner] = true
-		if m.capacity.GetDraining() || !d.ledger.MayWork(w) {
+		if !d.working(m) {
 			continue
 		}
 		if working = true; !bundle.Runs(m.capacity.GetPlatforms(), job.Spec) {

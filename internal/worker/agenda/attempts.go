@@ -42,6 +42,7 @@ type attempt struct {
 
 func (t *attempt) ended() bool  { return t.commitment != nil || t.failure != nil }
 func (t *attempt) queued() bool { return t.task != nil && t.run == None && !t.ended() }
+func (t *attempt) onDisk() bool { return t.trace != None || t.unfinished != None }
 
 // Found takes in a finished trace from an earlier life, before any orders, and
 // returns the ID to keep it under. The orders will say what becomes of it.
@@ -51,6 +52,41 @@ func (a *Agenda) Found(task *pb.Task, c *pb.Commitment) ID {
 	a.clear(t)
 	t.task, t.commitment, t.trace = task, c, a.lastID
 	return t.trace
+}
+
+// Interrupted takes in an unfinished trace from an earlier life, before any
+// orders, and returns the ID to keep it under. If the orders still want the
+// attempt, its [Run] resumes from there.
+func (a *Agenda) Interrupted(task *pb.Task, before *pb.Progress) ID {
+	a.lastID++
+	t := a.attemptOrNew(task.Attempt)
+	if t.trace != None || t.unfinished != None {
+		a.freeing = append(a.freeing, a.lastID)
+	} else {
+		t.task, t.unfinished, t.before = task, a.lastID, before
+	}
+	return a.lastID
+}
+
+// runUs returns the time that a running attempt's steps so far have taken. A run
+// that resumes passes its old checkpoints first, and would look very slow if it
+// claimed all of its earlier life for the first of them.
+func (t *attempt) runUs(now time.Time) uint64 {
+	us := uint64(now.Sub(t.startedAt).Microseconds())
+	if t.step < t.before.GetStep() {
+		return max(us, uint64(float64(t.before.RunUs)*float64(t.step)/float64(t.before.Step)))
+	}
+	return us + t.before.GetRunUs()
+}
+
+// Specs returns the jobs of all the attempts that the worker holds.
+func (a *Agenda) Specs() (specs []*pb.Spec) {
+	for _, t := range a.attempts {
+		if t.task != nil {
+			specs = append(specs, t.task.Spec)
+		}
+	}
+	return specs
 }
 
 func (a *Agenda) matchAttempts(now time.Time, o *pb.Orders, tasks map[uint64]*pb.Task) {

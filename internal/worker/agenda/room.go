@@ -2,38 +2,10 @@ package agenda
 
 import (
 	"slices"
-	"time"
 
 	"github.com/twinstep/twinstep/internal/room"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
-
-// Interrupted takes in an unfinished trace from an earlier life, before any
-// orders, and returns the ID to keep it under. If the orders still want the
-// attempt, its [Run] resumes from there.
-func (a *Agenda) Interrupted(task *pb.Task, before *pb.Progress) ID {
-	a.lastID++
-	t := a.attemptOrNew(task.Attempt)
-	if t.trace != None || t.unfinished != None {
-		a.freeing = append(a.freeing, a.lastID)
-	} else {
-		t.task, t.unfinished, t.before = task, a.lastID, before
-	}
-	return a.lastID
-}
-
-// runUs returns the time that a running attempt's steps so far have taken. A run
-// that resumes passes its old checkpoints first, and would look very slow if it
-// claimed all of its earlier life for the first of them.
-func (t *attempt) runUs(now time.Time) uint64 {
-	us := uint64(now.Sub(t.startedAt).Microseconds())
-	if t.step < t.before.GetStep() {
-		return max(us, uint64(float64(t.before.RunUs)*float64(t.step)/float64(t.before.Step)))
-	}
-	return us + t.before.GetRunUs()
-}
-
-func (t *attempt) onDisk() bool { return t.trace != None || t.unfinished != None }
 
 // hasRoom reports whether an attempt can start within the worker's limits. The
 // leader grants only what can, unless it has yet to hear of a lower limit. One
@@ -90,14 +62,4 @@ func (a *Agenda) capacity() *pb.Capacity {
 	c := a.limits()
 	c.Draining, c.Preparing = a.drain.begun || a.rest.on, a.preparing()
 	return c
-}
-
-// Specs returns the jobs of all the attempts that the worker holds.
-func (a *Agenda) Specs() (specs []*pb.Spec) {
-	for _, t := range a.attempts {
-		if t.task != nil {
-			specs = append(specs, t.task.Spec)
-		}
-	}
-	return specs
 }
