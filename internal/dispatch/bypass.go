@@ -22,8 +22,8 @@ const (
 	// It is late after this share of the patience for an answer.
 	lateRoundShare = 30
 	// A mute cheat costs a replay for each lie until its first timeout. So a machine
-	// that is late with as many answers as would make it suspect gets no more work.
-	maxLateAnswers = ledger.SuspectMilli / 1000
+	// that is late in as many disputes as would make it suspect gets no more work.
+	maxLateRounds = ledger.SuspectMilli / 1000
 	// A machine that is away for longer than a reboot is not waited for.
 	awayForGood = 5 * time.Minute
 	// Most workers find a new leader, or another node, within this time.
@@ -48,8 +48,11 @@ func (d *Dispatcher) lateness(m *machine, h ledger.Held, w *watch, rebuilding ti
 	return late
 }
 
-// checkLateAnswer bypasses a late answer if it holds up the end of a batch.
+// checkLateAnswer counts a late answer, and bypasses it if it holds up the end of a batch.
 func (d *Dispatcher) checkLateAnswer(m *machine, h ledger.Held, late time.Duration) {
+	if h.Purpose == pb.Purpose_PURPOSE_DISPUTE {
+		m.lateRounds++
+	}
 	if h.Bypassed || h.Job.Result != nil || h.Purpose == pb.Purpose_PURPOSE_SPOT_CHECK || !d.queues[h.Job.Batch].ending() {
 		return
 	}

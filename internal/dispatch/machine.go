@@ -45,11 +45,11 @@ type machine struct {
 	slots    int
 	capacity *pb.Capacity
 
-	paces       map[string]*pace // by program
-	learnedTo   uint64           // the last attempt that paces took in
-	watches     map[uint64]*watch
-	restUntil   time.Duration
-	lateAnswers int // at the last sweep
+	paces      map[string]*pace // by program
+	learnedTo  uint64           // the last attempt that paces took in
+	watches    map[uint64]*watch
+	restUntil  time.Duration
+	lateRounds int // at the last sweep
 
 	// From the last forecast, and the grants planned since.
 	queued, urgent int
@@ -227,7 +227,7 @@ func (d *Dispatcher) wants(m *machine) bool { return d.takes(m, d.youngWork) }
 func (d *Dispatcher) takes(m *machine, young bool) bool {
 	w, leads := d.ledger.Worker(m.id), time.Duration(m.slots)*lead
 	switch {
-	case !d.working(m) || m.lateAnswers >= maxLateAnswers:
+	case !d.working(m) || m.lateRounds >= maxLateRounds:
 		return false
 	case w.Suspect():
 		return m.queued == 0 && d.now >= m.restUntil

@@ -137,7 +137,7 @@ func (d *Dispatcher) answerPatience(job *pb.Job) time.Duration {
 // mean rebuilding states from a checkpoint, and may wait behind others.
 func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
 	var rebuilding, uploading time.Duration
-	m.lateAnswers = 0
+	m.lateRounds = 0
 	for _, h := range worker.Held {
 		if !ledger.Awaited(h.Attempt) {
 			continue
@@ -149,7 +149,6 @@ func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
 		run := time.Duration(h.RunUs) * time.Microsecond
 		rebuilding += run/16 + replaying(h.Job.Spec, run) + handling(h.Job.Spec) + 10*time.Millisecond
 		if late := d.lateness(m, h, w, rebuilding); late >= 0 {
-			m.lateAnswers++
 			d.checkLateAnswer(m, h, late)
 		}
 		patience := d.answerPatience(h.Job) + run/2 + rebuilding
