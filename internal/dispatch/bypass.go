@@ -16,8 +16,6 @@ import (
 // one more run, and last a trusted replay.
 
 const (
-	// An output may merely have been lost once or twice.
-	lateOutput = 400 * time.Millisecond
 	// Only a replay can bypass a side of a dispute, so that gets a few more tries.
 	// It is late after this share of the patience for an answer.
 	lateRoundShare = 30
@@ -40,7 +38,7 @@ const (
 func (d *Dispatcher) lateness(m *machine, h ledger.Held, w *watch, rebuilding time.Duration) time.Duration {
 	late := d.now - w.began - d.patience.Answer/lateRoundShare
 	if h.Purpose == pb.Purpose_PURPOSE_DELIVERY {
-		late = d.now - w.since - lateOutput // one that is on its way is worth waiting for
+		late = d.now - w.since - d.patience.hiccup() // one that is on its way is worth waiting for
 	}
 	if m.present {
 		late -= rebuilding + 2*duration(d.lag.value)

@@ -37,6 +37,13 @@ type Patience struct {
 // messages. It can be generous because the end of a batch does not wait for it.
 var DefaultPatience = Patience{Progress: 10 * time.Second, Answer: 30 * time.Second}
 
+// hiccup is what a lost message or two may cost, which is no reason for another
+// run. It is longer on links for which the operator has raised the patience.
+func (p Patience) hiccup() time.Duration {
+	const usual = 400 * time.Millisecond
+	return max(usual, p.Answer/(DefaultPatience.Answer/usual))
+}
+
 const (
 	// MaxTick is the most that one Plan advances the dispatcher's clock. If the
 	// leader is paused or overloaded, its timeouts slow down with it.

@@ -62,6 +62,7 @@ type machine struct {
 
 // A watch is what the leader has seen of one attempt.
 type watch struct {
+	seenAt time.Duration // first, by this leader
 	// since is when it last advanced, reached a slot, or was asked a question.
 	since   time.Duration
 	serial  uint32
@@ -91,7 +92,7 @@ func (d *Dispatcher) watch(m *machine, attempt uint64) *watch {
 		if m.watches == nil {
 			m.watches = map[uint64]*watch{}
 		}
-		m.watches[attempt] = &watch{since: d.now, began: d.now}
+		m.watches[attempt] = &watch{seenAt: d.now, since: d.now, began: d.now}
 	}
 	return m.watches[attempt]
 }

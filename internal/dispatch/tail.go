@@ -15,8 +15,6 @@ import (
 // that would otherwise end well after the rest.
 
 const (
-	// A run may merely have lost a report or two.
-	worthRacing = 400 * time.Millisecond
 	// A worker that has just come back needs a moment to say what it holds.
 	firstReports = time.Second
 	// Races stop here, leaving a job's other attempts for real trouble.
@@ -104,6 +102,10 @@ func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) offer {
 // outpaces reports whether m, starting now, would take half the time that h has left.
 func (d *Dispatcher) outpaces(q *queue, m *machine, h ledger.Held) bool {
 	w, spec := d.watchOf(h.Attempt), h.Job.Spec
+	// One hiccup in a short run makes its machine's whole queue look hopeless.
+	if d.now-w.seenAt < d.patience.hiccup() {
+		return false
+	}
 	// m may look fast only because nobody has timed it on this batch.
 	inBatch, seen := q.runTime(spec)
 	typical, known := d.typicalRun(spec)
@@ -123,8 +125,8 @@ func (d *Dispatcher) outpaces(q *queue, m *machine, h ledger.Held) bool {
 	// A new leader cannot tell a queued attempt from one that is hours into its run.
 	holder := d.machine(h.Worker)
 	unseen := !w.started && h.Id < d.inherited && (holder.node == 0 || d.now-holder.metAt < firstReports)
-	if unseen && (!known && !seen || d.now < 2*ours+worthRacing) {
+	if unseen && (!known && !seen || d.now < 2*ours+d.patience.hiccup()) {
 		return false
 	}
-	return w.due >= max(d.now+ours, q.thinsAt)+ours+worthRacing
+	return w.due >= max(d.now+ours, q.thinsAt)+ours+d.patience.hiccup()
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/dispatch"
 	"github.com/twinstep/twinstep/internal/ledger"
 	"github.com/twinstep/twinstep/internal/ledger/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -214,5 +215,17 @@ func TestOneStuckMachinesLongQueueDoesNotPassForABusyFleet(t *testing.T) {
 	queued := len(straggler.Queue())
 	if took := s.until(t, "night"); took > 8*time.Second || straggler.SuspicionMilli > 0 {
 		t.Errorf("it had %d attempts, and the batch took %v", queued, took)
+	}
+}
+
+func TestAnOperatorWhoAllowsForSlowLinksGetsNoReplayForAHiccup(t *testing.T) {
+	s := newShift(t, longJob("night"))
+	s.dispatcher = dispatch.New(s.Ledger, dispatch.Patience{Progress: patience.Progress, Answer: time.Hour}, [32]byte{})
+	straggler := s.hire(2)
+	s.slowly(straggler, 10*time.Minute, 10*time.Minute)
+	s.pass(5 * time.Second)
+	delete(s.stalling, straggler)
+	if s.until(t, "night"); s.backups("night") > 0 {
+		t.Errorf("it had %d more runs", s.backups("night"))
 	}
 }
