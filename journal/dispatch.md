@@ -28,6 +28,11 @@ behind a slow machine. So the queue is measured in time, 2 s for each slot, from
 A small batch must not wait behind that queue. Its attempts are marked urgent, and go to the front. A batch counts as small
 until it has started a job for each slot of the fleet, which needs no state that a new leader would lack.
 
+That left no slack: a machine with a full queue got its first urgent attempt only after a run had ended, and by then it had begun
+another of the night's. Now a small batch gets two places at the front of every queue at once (61db4a0). More would bind its last
+attempts before anyone knows which machines will be free. With 32 workers that sleep through runs of about 0.42 s, on a busy machine,
+50 jobs behind 40,000 took 1.9 to 2.7 s before (median 2.33) and 1.8 to 2.2 s after (median 2.07), five batches each.
+
 ## Timeouts and the tail are two things
 
 A timeout that is short enough for the tail brings suspicion on honest machines, and one that is long enough for them
@@ -90,7 +95,7 @@ machines so starved that they sent heartbeats for 6 s without finishing a reply,
 median answer took 0.2 s. No test of one worker tells that from a mute cheat.
 
 The others avoid the question. The timeout was short only for the sake of the tail, and the tail does not need a timeout:
-a replay can settle the job while the dispute stays open. The price is that a mute cheat earns its suspicion 25 s later. A
-worker with a question open also reports at least once a second now. The drill itself was not changed, and the dispatcher's
+a replay can settle the job while the dispute stays open. The price is that a mute cheat earns its suspicion 25 s later, and
+[the replays were many](vanished-workers.md). A worker with a question open also reports at least once a second now. The drill itself was not changed, and the dispatcher's
 own tests keep their 5 s by passing it in. Some degree of starvation beats any timeout; what it costs then is suspicion and a
 replay, never blame.

@@ -108,4 +108,5 @@ Earlier figures are in brackets; those of the first campaign cover both halves. 
   suspect or offline were not examined again.
 
 Since then, a job that has ended no longer waits out each vanished side in full (`a2f31e6`), which should shorten the disputes
-that outlast their jobs. It has a unit test, and has not been through this check. The other findings cost time only, and are open.
+that outlast their jobs. It has a unit test, and has not been through this check. The other findings cost time only. [Vanished workers](vanished-workers.md)
+and [slow disks](slow-disks.md) say what became of them.

@@ -59,10 +59,10 @@ to the rules sends a seed down another path, which is why the fixes have tests o
 The first 100,000 seeds had 8 failures, where 20,000 had had none. After the fixes, **100,000 of 100,000 passed** at 3e9ad05, in
 133 s on 12 cores of a busy machine: 467,000 jobs, 169,000 disputes, 145,000 verdicts and 256,000 elections.
 
-**One of those 8 is not fixed**; its seed merely takes another path now. The only honest machine of the second owner enrolled
+**One of those 8 was not fixed then**; its seed merely took another path. The only honest machine of the second owner enrolled
 just after a conviction there, and probation made it rest a hundred run times between jobs while stallers took them in
 turn. No promise broke, but the night outlasted the 30 minutes allowed. Letting a stuck job lift probation would let
-stallers lift it too, so we left it.
+stallers lift it too. Now [a trusted machine stands in](vanished-workers.md).
 
 ## Planted bugs
 
