@@ -8,7 +8,8 @@ import (
 	"syscall"
 )
 
-func syncDir(path string) error {
+// SyncDir makes the names in a directory durable, which syncing its files does not.
+func SyncDir(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
 		return err

@@ -79,7 +79,7 @@ func Open(dir string) (*Store, error) {
 	if err := os.MkdirAll(drafts, 0o700); err != nil {
 		return nil, diskError(err)
 	}
-	if err := errors.Join(syncDir(dir), syncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
+	if err := errors.Join(SyncDir(dir), SyncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
 		return nil, diskError(err)
 	}
 	return s, nil
@@ -203,12 +203,12 @@ func (s *Store) acknowledge(d Digest) error {
 		return diskError(err)
 	}
 	if !s.shelved[d[0]].Load() {
-		if err := s.synced(syncDir(s.dir)); err != nil {
+		if err := s.synced(SyncDir(s.dir)); err != nil {
 			return err
 		}
 		s.shelved[d[0]].Store(true)
 	}
-	return s.synced(syncDir(s.shelf(d)))
+	return s.synced(SyncDir(s.shelf(d)))
 }
 
 // synced takes the result of a sync, and returns nil if it may be believed.

@@ -25,6 +25,7 @@ func Restore(dataDir string, from io.Reader) (backup.Manifest, error) {
 	if err := os.MkdirAll(dataDir, 0o700); err != nil {
 		return backup.Manifest{}, err
 	}
+	_ = blob.SyncDir(filepath.Join(dataDir, "..")) // in case dataDir is new; it need not be ours to read
 	marker := filepath.Join(dataDir, restoringFile)
 	if err := createMarker(marker); err != nil {
 		return backup.Manifest{}, err
@@ -35,7 +36,7 @@ func Restore(dataDir string, from io.Reader) (backup.Manifest, error) {
 			return manifest, errors.Join(err, left)
 		}
 	}
-	return manifest, errors.Join(err, os.Remove(marker))
+	return manifest, errors.Join(err, os.Remove(marker), blob.SyncDir(dataDir))
 }
 
 func createMarker(path string) error {
@@ -43,7 +44,7 @@ func createMarker(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(f.Sync(), f.Close(), blob.SyncDir(filepath.Dir(path)))
 }
 
 func unpack(dataDir string, from io.Reader) (backup.Manifest, error) {

@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/blob"
 	"github.com/twinstep/twinstep/internal/blob/s3"
 	"github.com/twinstep/twinstep/internal/dispatch"
 	"github.com/twinstep/twinstep/internal/host"
@@ -100,7 +101,8 @@ func Init(dir string, nodes []string, edits ...func(*Config)) error {
 			return err
 		}
 	}
-	return nil
+	_ = blob.SyncDir(filepath.Join(dir, "..")) // in case dir is new; it need not be ours to read
+	return blob.SyncDir(dir)
 }
 
 func writeSynced(path string, data []byte) error {

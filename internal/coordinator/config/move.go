@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/twinstep/twinstep/internal/blob"
 	"github.com/twinstep/twinstep/internal/identity"
 )
 
@@ -49,7 +50,7 @@ func Move(dir string, node int, address string) error {
 			return err
 		}
 	}
-	return nil
+	return blob.SyncDir(dir)
 }
 
 // replaceFile never leaves a file half written: it may hold the only copy of a key.
