@@ -67,3 +67,10 @@ coordinators' pool, so one replay of 3 ms became a new leader's usual run time, 
 
 The same drill, unchanged, then threw nothing away with 200 workers and with 600 (runs of 60 to 84 s, one run each).
 So did 3,000 workers with runs of 150 to 210 s, at 0.72 of a core for the coordinators.
+
+## What a review found
+
+With backups gone, only a race ends a run that keeps creeping forward, and two old limits on races had become ways to hold a job for
+good. A job with eight attempts was never raced, so six stallers could clear the way for a creeper. And no machine raced a job that it
+had tried before, so a lone trusted machine that lost one replay never made another. The bound is now eight runs at once, in a job's
+first 32 attempts, and a trusted machine may try again. Past 32 attempts a creeper still needs `machine quarantine`, or a deadline.

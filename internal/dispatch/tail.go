@@ -17,8 +17,8 @@ import (
 const (
 	// A worker that has just come back needs a moment to say what it holds.
 	firstReports = time.Second
-	// Races stop here, leaving a job's other attempts for real trouble.
-	maxAttemptsToRace = ledger.MaxAttempts / 8
+	// A job has no more runs than this at once.
+	maxRacers = ledger.MaxAttempts / 8
 )
 
 // A straggler is an attempt that its job is waiting for, in a batch that has
@@ -34,7 +34,7 @@ func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
 		q.late = q.late[:0]
 	}
 	for _, h := range tail {
-		if len(h.Job.Attempts) < maxAttemptsToRace && d.critical(h) {
+		if mayRace(h.Job) && d.critical(h) {
 			q := d.queues[h.Job.Batch]
 			q.late = append(q.late, straggler{h.Id, d.watchOf(h.Attempt).due, d.machine(h.Worker)})
 		}
@@ -46,6 +46,18 @@ func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
 			q.late, q.thinsAt = q.late[:i], q.late[i].due
 		}
 	}
+}
+
+// mayRace bounds a job's races. Setbacks hardly count, since nothing but a race ends
+// a run that creeps, and stallers could use up the bound for an accomplice.
+func mayRace(job *pb.Job) bool {
+	racers := 0
+	for _, a := range job.Attempts {
+		if a.State == ledger.Granted {
+			racers++
+		}
+	}
+	return racers < maxRacers && len(job.Attempts) < maxAttemptsToBypass
 }
 
 // halfOfFleet returns how many of the first stragglers it takes to fill half of the
@@ -84,11 +96,15 @@ func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) offer {
 	if w.Suspect() || m.queued >= m.slots {
 		return offer{}
 	}
+	tooClose := ledger.SameWorker
+	if w.Trusted {
+		tooClose = ledger.Barred // it may have lost a replay of the job, and be the only one
+	}
 	const search = 16
 	for i, s := range q.late[:min(search, len(q.late))] {
 		h, ok := d.ledger.Attempt(s.attempt)
 		if !ok || h.State != ledger.Granted || ledger.Replayed(h.Job) == w.Trusted || !m.fits(w, h.Job.Spec) ||
-			d.ledger.Kinship(h.Job, w) >= ledger.SameWorker || !d.critical(h) {
+			d.ledger.Kinship(h.Job, w) >= tooClose || !d.critical(h) {
 			continue
 		}
 		if d.outpaces(q, m, h) {

@@ -229,3 +229,30 @@ func TestAnOperatorWhoAllowsForSlowLinksGetsNoReplayForAHiccup(t *testing.T) {
 		t.Errorf("it had %d more runs", s.backups("night"))
 	}
 }
+
+// Nothing else ends a run that keeps advancing, so a job's past must not rule out the race.
+func TestACreepingRunIsRacedWhateverBecameOfEarlierAttempts(t *testing.T) {
+	job := ledger.JobID{Batch: 1}
+	timeOut := func(s *shift, worker uint32) {
+		s.Do(s.Grant(job, worker))
+		s.Do(&ledgerpb.Command{Kind: &ledgerpb.Command_Revoke{Revoke: &ledgerpb.Revoke{Attempt: s.Worker(worker).Held[0].Id}}})
+	}
+	for name, before := range map[string]func(*shift){
+		"six stallers": func(s *shift) {
+			for range 6 {
+				timeOut(s, s.hire(1))
+			}
+		},
+		"the only trusted machine lost a replay": func(s *shift) { timeOut(s, s.WorkerNamed(ledger.Referee, "pool").Id) },
+	} {
+		s := newShift(t, longJob("night"))
+		before(s)
+		ada, creeper := s.hire(1), s.hire(1)
+		s.Do(s.Grant(job, ada))
+		s.Do(s.Grant(job, creeper))
+		s.slowly(creeper, time.Hour, time.Hour)
+		if s.pass(2 * time.Minute); ledger.ReadBatch(s.Store, "night").Accepted != 1 {
+			t.Errorf("after %s: %s", name, ledgertest.Describe(ledger.ReadJob(s.Store, job)))
+		}
+	}
+}
