@@ -118,12 +118,13 @@ func (r *rehearsal) heldDisputes(ctx context.Context, b *promise.Batch) ([]*pb.D
 	err := r.until(ctx, "each job's third run", func() (left int, err error) {
 		stories, err = r.stories(ctx, b)
 		for _, story := range stories {
-			left += 3
+			lacking := 3
 			for _, a := range story.GetJob().GetAttempts() {
 				if a.State == pb.AttemptState_ATTEMPT_STATE_COMMITTED {
-					left--
+					lacking--
 				}
 			}
+			left += max(lacking, 0) // one job's trusted replay must not make up for another's run
 		}
 		return left, err
 	})
