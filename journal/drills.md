@@ -79,6 +79,16 @@ the crash, and the check is as strict as it was.
 
 **A test's node found its port taken.** Most likely two tests drew the same free block. A process now never draws one twice.
 
+**`disputes` at 60,000, on a very busy machine, with about 7 cores.** Holding them all took 7 and 6 minutes. They drained in 80 s after
+the leader's death and in 48 s after every node's. Nothing in the nodes' profiles was quadratic: the drill's own process, with its
+6,000 to 9,000 workers, was the bottleneck. But the leader's sweep was paced by the number of workers alone, and took 35% of its
+time with the ledger locked. Paced by the attempts too (fac01f5), it takes 10%. Twice a leader was deposed at the height of the drain.
+
+The last check of that run failed: a job had two verdicts, both just, as above. Most likely the drill had killed the nodes too soon.
+It added up the runs that the jobs lacked, so that one job's trusted replay made up for another's missing third run. It now waits
+for each job. The next run never got all its disputes held, and nor did one of 6,000: trusted replays overtook runs that were
+merely short of CPU, and ended those jobs. Since 71a5f06 the drill of 6,000 passes again, on three cores too.
+
 ## Can the drills fail?
 
 Four bugs were planted, one at a time.

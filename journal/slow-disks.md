@@ -62,5 +62,9 @@ A follower now counts its leader as lost after one second of silence, by its own
 which is what would cause needless elections: a leader that a majority has not answered for a second steps down anyway, and it
 is asked once more, for 200 ms, before anyone stands. In the runs above there was no election but the one for each fault.
 
+With six copies of the tests under the race detector on four cores, the first version could leave a hung leader in place. One late
+answer from a peer wiped out all evidence against its disk, and hanging up again and again added handshakes to the load. Now a late
+answer counts as one good look, the leader hangs up once, and the 200 ms grow for as long as there is no leader.
+
 The workers' 2 s stay. Shorter, and [20% loss](transport.md) would have them leave healthy nodes. They are the likely cause of
 the worst case above, with so few workers.
