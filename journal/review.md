@@ -90,3 +90,16 @@ More tests had been changed by the author of the code that they test. A newcomer
 | `accepting.txt` | The referee delivers, where a worker did. | Right for the new rule, but it was the only story in which **a worker delivers beside a trusted replay**. A new one has the replay lose its trace, and fails if the ledger insists on it. |
 | the simulator's workers | They resume from tapes. | The check on freeing traces is no weaker. But every honest run then survived a crash that spared its disk, where **a real run under 10 s is lost**. Now about half are lost: 172 against 103 resumed, in 5,000 seeds. |
 | signatures | The task has a grain and a bundle. | Stricter for their fields, but **blind to whether they are there at all**, which it had noticed before. It now tries both. It had never noticed an unsigned serial, which has a test of its own. The signatures were right. |
+
+The same reading then took in every change that others made to an existing test, from 4de6cc6 to f881860.
+
+| test | the change | finding |
+| --- | --- | --- |
+| the simulator's planted bugs | None, but backups were removed. | **One bug was no longer caught.** The auditor has a new check for it ([the simulator](simulator.md#planted-bugs)), and all ten are caught again. |
+| the simulator's pairs | An honest attempt counts from its grant, and a fourth trick is drawn. | The check is stricter. Each older trick is drawn a third less often. |
+| stories and a test of backups | Removed with them. | The attacks are kept, against the replay that took their place. |
+| six in the dispatcher, draining, and two of audits | The nodes' own pool is taken away for a while. | Sound: a replay would otherwise end the wait that they are about. No limit or assertion changed. |
+| counting backups | Any third attempt counts. | Stricter where none is allowed. Where one is required, the time limit rules out a timeout. |
+| `drill disputes` | It waits for each job's third run, not for their sum. | Stricter. |
+
+The rest moved with their code, or only gained cases. Apart from the planted bugs, these were read and not mutated.
