@@ -68,3 +68,10 @@ answer counts as one good look, the leader hangs up once, and the 200 ms grow fo
 
 The workers' 2 s stay. Shorter, and [20% loss](transport.md) would have them leave healthy nodes. They are the likely cause of
 the worst case above, with so few workers.
+
+## What a review found
+
+"A faster majority" meant nodes that the slow one can reach, which need not reach each other. With the link between the two fast nodes
+cut, a slow leader stood aside with one entry that it had not sent. It then neither stood nor voted for their shorter logs, and a test
+waited a full minute for a leader. Now a node that has stood aside and seen no leader for 5 s serves for 30 s, and then tries again.
+While both faults last, writes therefore still pause for 6 s or so in every 36; that is reckoned, not measured.

@@ -23,6 +23,9 @@ const (
 	looksPerSilence = 10
 	// The majority must be this many times faster.
 	slowFactor = 4
+	// The faster nodes may be cut off from each other. If they elect nobody within
+	// this many silences, the slow one serves for a stint before it tries them again.
+	vacantSilences, stintSilences = 5, 30
 )
 
 var errSlowDisk = errors.New("this node's disk is much slower than the others'")
@@ -33,8 +36,14 @@ func (t tuning) look() time.Duration { return t.silence / looksPerSilence }
 // pay off, so that neither one slow write nor one fast one tips the balance.
 func (r *Replica) watchDisk() {
 	const slowDebt, maxDebt = looksPerSilence, 2 * looksPerSilence
+	var ledAt, neededUntil time.Time
 	for debt := 0; bell.Sleep(r.ctx, r.tuning.look()); {
-		took, needed := r.disk.Log.WriteTime(), false
+		if !r.slowDisk.Load() || !r.leaderless() {
+			ledAt = time.Now()
+		} else if time.Since(ledAt) > vacantSilences*r.tuning.silence {
+			neededUntil = time.Now().Add(stintSilences * r.tuning.silence)
+		}
+		took, needed := r.disk.Log.WriteTime(), time.Now().Before(neededUntil)
 		switch {
 		case took < r.tuning.look():
 			debt = max(debt-1, 0)

@@ -95,3 +95,20 @@ func TestNobodyStandsAsideWithoutAFasterMajority(t *testing.T) {
 		}
 	}
 }
+
+// The faster nodes cannot reach each other, and the slow one's log is too recent for it to vote for either.
+func TestASlowNodeLeadsAgainIfTheFasterOnesElectNobody(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	slow := c.nodes[c.settle()]
+	a, b := c.nodes[c.others(slow.number)[0]], c.nodes[c.others(slow.number)[1]]
+	a.cutFrom[b.number].Store(true)
+	b.cutFrom[a.number].Store(true)
+	c.slowDown(slow.number)
+	c.eventually("it stands aside", func() bool {
+		_, _ = slow.Propose(c.within(patience), []byte("k=early"))
+		return slow.Status().SlowDisk
+	})
+	_, _ = slow.Propose(c.within(c.tuning.silence), []byte("k=unsent"))
+	c.put(a.number, "k", "late")
+}
