@@ -87,7 +87,9 @@ time with the ledger locked. Paced by the attempts too (fac01f5), it takes 10%. 
 The last check of that run failed: a job had two verdicts, both just, as above. Most likely the drill had killed the nodes too soon.
 It added up the runs that the jobs lacked, so that one job's trusted replay made up for another's missing third run. It now waits
 for each job. The next run never got all its disputes held, and nor did one of 6,000: trusted replays overtook runs that were
-merely short of CPU, and ended those jobs. Since 71a5f06 the drill of 6,000 passes again, on three cores too.
+merely short of CPU, and ended those jobs. Since 71a5f06 the drill of 6,000 passes again, on three cores too. A third run of
+60,000, with the pools for trusted replays drained, held them all, but 8 jobs never got their third run. Whether they were waiting for
+a replay was not found out. **So the drill has yet to pass at that size.**
 
 ## Can the drills fail?
 
