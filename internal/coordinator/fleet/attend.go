@@ -168,7 +168,7 @@ func (a *attendee) receive(ctx context.Context, stream link) <-chan *pb.Report {
 // hear passes a report's news on, and returns the answers in it.
 func (a *attendee) hear(report *pb.Report) []desk.Answer {
 	var news desk.News
-	a.fleet.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+	a.glance(func(l *ledger.Ledger) {
 		if enrolled(l, l.Worker(a.worker), a.peer.Key) {
 			news = a.desk.Hear(l, report, time.Now())
 		}
@@ -198,7 +198,7 @@ func (a *attendee) examine(ctx context.Context, answer desk.Answer) {
 }
 
 func (a *attendee) orders() (orders *pb.Orders, next time.Time, err error) {
-	a.fleet.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+	a.glance(func(l *ledger.Ledger) {
 		if !enrolled(l, l.Worker(a.worker), a.peer.Key) {
 			err = errEnrolAgain
 			return

@@ -46,6 +46,7 @@ type Fleet struct {
 	log     *slog.Logger
 
 	attendees roster
+	lanes     [lanes]lane
 	outbox    *outbox
 	pulses    *pulses
 
