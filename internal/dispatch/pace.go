@@ -33,17 +33,20 @@ func (p *pace) add(ran time.Duration, work float64) {
 // A median is that of the latest samples, which no few machines can move by
 // lying, even if they are the first to speak.
 type median struct {
-	samples [63]float64
-	seen    int
-	value   float64
+	samples, sorted [63]float64
+	seen            int
+	value           float64
 }
 
 func (m *median) add(sample float64) {
-	m.samples[m.seen%len(m.samples)] = sample
-	m.seen++
-	sorted, n := m.samples, min(m.seen, len(m.samples))
-	slices.Sort(sorted[:n])
-	m.value = sorted[n/2]
+	oldest, sorted := &m.samples[m.seen%len(m.samples)], m.sorted[:min(m.seen, len(m.samples))]
+	if m.seen >= len(m.samples) {
+		i, _ := slices.BinarySearch(sorted, *oldest)
+		sorted = slices.Delete(sorted, i, i+1)
+	}
+	i, _ := slices.BinarySearch(sorted, sample)
+	sorted = slices.Insert(sorted, i, sample)
+	*oldest, m.seen, m.value = sample, m.seen+1, sorted[len(sorted)/2]
 }
 
 // learnFrom takes in the run times of a job's newly committed attempts.
