@@ -22,12 +22,11 @@ const (
 // A job of a millisecond costs less than the messages about it, and a large fleet
 // can finish such jobs faster than any log can take them. So they are handed out
 // in helpings that share their messages, and only so many are under way: more
-// would just queue at the nodes. A larger fleet needs more, since each is slower.
+// would just queue at the nodes.
 const (
 	helping          = 100 * time.Millisecond
 	maxHelping       = 16
-	minBriefUnderway = 8192
-	maxBriefUnderway = 16384
+	maxBriefUnderway = 8192
 )
 
 // feed grants attempts to the machines that want them: in random order, idle

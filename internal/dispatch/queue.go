@@ -35,10 +35,9 @@ type queue struct {
 	brief   bool // its latest grant was of less than a helping
 
 	// Within one plan.
-	starting   uint32         // jobs that it starts
-	misses     map[string]int // by owner
-	urgent     bool
-	briefLimit int // on jobs under way
+	starting uint32         // jobs that it starts
+	misses   map[string]int // by owner
+	urgent   bool
 }
 
 // openQueues returns a queue for each running batch, and ends overdue batches.
@@ -108,7 +107,6 @@ func (d *Dispatcher) rank(queues []*queue) []*queue {
 	lowest := slices.MinFunc(queues, func(a, b *queue) int { return cmp.Compare(a.priority(), b.priority()) }).priority()
 	queues = slices.DeleteFunc(queues, func(q *queue) bool {
 		q.misses = map[string]int{}
-		q.briefLimit = min(max(d.slots/2, minBriefUnderway), maxBriefUnderway)
 		q.urgent = q.priority() > lowest || d.young(q)
 		return !q.supplied()
 	})
@@ -137,7 +135,7 @@ func (q *queue) mayStart() bool {
 	b := q.batch
 	started := int(b.Started + q.starting)
 	underway := started - int(b.Accepted+b.BothWrong+b.Unresolved+b.OpenDisputes)
-	return started < int(b.Jobs) && (!q.brief || underway < q.briefLimit)
+	return started < int(b.Jobs) && (!q.brief || underway < maxBriefUnderway)
 }
 
 // unrun reports whether any of the batch's jobs lacks a run.
