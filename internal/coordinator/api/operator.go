@@ -38,13 +38,23 @@ func (s Operator) ListWorkers(ctx context.Context, req *pb.ListWorkersRequest) (
 		return nil, err
 	}
 	var resp pb.ListWorkersResponse
-	s.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) {
+	err = s.Ledger.Browse(func(r ledger.Reader) error {
 		resp.NextPage = fillPage(ledger.ReadWorkers(r, req.Page), func(record *pb.Worker) int {
 			if record.Owner == ledger.Referee && record.Hold == pb.Hold_HOLD_UNSPECIFIED {
 				return 0 // the coordinators' own pool is no part of the fleet, until it needs seeing to
 			}
-			w := l.Worker(record.Id)
-			status := &pb.WorkerStatus{Worker: record, State: l.Standing(w), Slots: present[w.Id], Running: uint32(len(w.Queue()))}
+			resp.Workers = append(resp.Workers, &pb.WorkerStatus{Worker: record, Slots: present[record.Id]})
+			return proto.Size(record)
+		})
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		for _, status := range resp.Workers {
+			w := l.Worker(status.Worker.Id)
+			status.State, status.Running = l.Standing(w), uint32(len(w.Queue()))
 			switch {
 			case status.State != "":
 			case status.Slots > 0:
@@ -52,9 +62,7 @@ func (s Operator) ListWorkers(ctx context.Context, req *pb.ListWorkersRequest) (
 			default:
 				status.State = "offline"
 			}
-			resp.Workers = append(resp.Workers, status)
-			return proto.Size(status)
-		})
+		}
 	})
 	return &resp, nil
 }
