@@ -9,7 +9,7 @@
 //
 //	lock          keeps a second worker out
 //	identity.pem  its key and certificate, which the join token can replace
-//	traces/       one file for each attempt whose job is still open, finished or not
+//	traces/       one file for each attempt whose job is still open, finished or not; small ones share
 //	inputs/       a cache of large inputs, and of programs
 //
 // Any of it may be lost at any time. That costs work, and never brings blame.

@@ -28,7 +28,7 @@ const (
 // trace that [Open] will find. A saved tape's [Tape.Seal] is as durable.
 func (t *Tape) Save(task *pb.Task, p *pb.Progress) error {
 	// The buffer stays as it is, so that writes stay aligned.
-	if t.writeFail == nil {
+	if t.needFile(); t.writeFail == nil {
 		_, t.writeFail = t.f.WriteAt(t.buffer, t.flushed)
 	}
 	if t.writeFail == nil {

@@ -56,8 +56,12 @@ func (t *Tape) writeLabel(task *pb.Task, c *pb.Commitment) error {
 	head = binary.LittleEndian.AppendUint32(head, uint32(len(label)-taskBytes))
 	head = binary.LittleEndian.AppendUint32(head, checksum(head, label))
 
+	if t.Write(label); t.f == nil && t.writeFail == nil {
+		copy(t.buffer, head)
+		t.file, t.writeFail = t.shelf.pack(t.buffer)
+		return t.writeFail
+	}
 	// The head goes last: a crash before it leaves a file that is unfinished.
-	t.Write(label)
 	t.flush()
 	if t.syncIfSaved(); t.writeFail == nil {
 		_, t.writeFail = t.f.WriteAt(head, 0)
@@ -76,33 +80,35 @@ func checksum(head, label []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE(head[:headBytes-crc32.Size]), crc32.IEEETable, label)
 }
 
-func (s *Shelf) read(name uint64) (*Trace, error) {
-	f, err := os.Open(s.path(name))
+// read returns the trace that starts at offset, and where its label ends.
+func read(path string, offset int64) (_ *Trace, end int64, _ error) {
+	f, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer f.Close()
 	info, err := f.Stat()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	head := make([]byte, headBytes)
-	if _, err := f.ReadAt(head, 0); err != nil {
-		return nil, err
+	if _, err := f.ReadAt(head, offset); err != nil {
+		return nil, 0, err
 	}
 	tapeBytes := binary.LittleEndian.Uint64(head[4:])
 	taskBytes := uint64(binary.LittleEndian.Uint32(head[12:]))
 	labelBytes := taskBytes + uint64(binary.LittleEndian.Uint32(head[16:]))
 	if !bytes.HasPrefix(head, []byte(magic)) || tapeBytes > uint64(info.Size()) || labelBytes > maxLabelBytes {
-		return nil, errTorn
+		return nil, 0, errTorn
 	}
 	label := make([]byte, labelBytes)
-	if _, err := f.ReadAt(label, headBytes+int64(tapeBytes)); err != nil {
-		return nil, err
+	labelAt := offset + headBytes + int64(tapeBytes)
+	if _, err := f.ReadAt(label, labelAt); err != nil {
+		return nil, 0, err
 	}
 	if binary.LittleEndian.Uint32(head[20:]) != checksum(head, label) {
-		return nil, errTorn
+		return nil, 0, errTorn
 	}
-	t := &Trace{Task: new(pb.Task), Commitment: new(pb.Commitment), file: file{name: name, sizeBytes: info.Size()}, tapeBytes: int64(tapeBytes)}
-	return t, errors.Join(proto.Unmarshal(label[:taskBytes], t.Task), proto.Unmarshal(label[taskBytes:], t.Commitment))
+	t := &Trace{Task: new(pb.Task), Commitment: new(pb.Commitment), file: file{sizeBytes: info.Size()}, tapeBytes: int64(tapeBytes)}
+	return t, labelAt + int64(labelBytes), errors.Join(proto.Unmarshal(label[:taskBytes], t.Task), proto.Unmarshal(label[taskBytes:], t.Commitment))
 }

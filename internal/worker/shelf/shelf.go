@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -34,16 +35,23 @@ type Shelf struct {
 	// A file that is written over stays as large as the largest trace it has held.
 	Frugal bool
 
+	packing sync.Mutex // held while a pack is written to
+
 	mu         sync.Mutex
 	lastName   uint64
+	files      int     // but not packs
+	open       *pack   // the latest, or nil
 	spares     []spare // oldest first
 	spareBytes int64
 	sweeper    *time.Timer // nil unless there are spares
 	removals   sync.WaitGroup
 }
 
+// A file is where a trace lies.
 type file struct {
-	name      uint64
+	name      uint64 // 0 in a pack, and for a tape that has no place yet
+	pack      *pack
+	offset    int64 // in the pack
 	sizeBytes int64
 	saved     bool // it has a bookmark
 }
@@ -74,16 +82,24 @@ func Open(dir string) (*Shelf, []*Trace) {
 	var traces []*Trace
 	wanted := map[string]bool{}
 	for _, entry := range entries {
-		name, err := strconv.ParseUint(entry.Name(), 10, 32)
-		if err != nil || entry.Name() != filepath.Base(s.path(name)) {
+		number, packed := strings.CutSuffix(entry.Name(), packSuffix)
+		name, err := strconv.ParseUint(number, 10, 32)
+		if err != nil || number != filepath.Base(s.path(name)) {
 			continue
 		}
 		s.lastName = max(s.lastName, name)
-		t, err := s.read(name)
+		if packed {
+			found := readPack(s.path(name) + packSuffix)
+			traces, wanted[entry.Name()] = append(traces, found...), len(found) > 0
+			continue
+		}
+		t, _, err := read(s.path(name), 0)
 		if err != nil {
 			t, err = s.readUnfinished(name)
 		}
 		if err == nil {
+			t.name = name
+			s.files++
 			traces = append(traces, t)
 			wanted[entry.Name()], wanted[entry.Name()+bookmarkSuffix] = true, t.saved
 		}
@@ -110,11 +126,16 @@ func (s *Shelf) path(name uint64) string {
 }
 
 // take returns the file freed last, which is likeliest to be cached, or a new name.
-func (s *Shelf) take() file {
+// It returns neither if the tape may yet end in a pack, and should.
+func (s *Shelf) take(mayPack bool) file {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := len(s.spares) - 1
 	if last < 0 {
+		if mayPack && !s.Frugal && s.files >= filesBeforePack {
+			return file{}
+		}
+		s.files++
 		s.lastName++
 		return file{name: s.lastName}
 	}
@@ -127,6 +148,12 @@ func (s *Shelf) take() file {
 func (s *Shelf) release(f file) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if f.pack != nil {
+		s.unpack(f.pack)
+	}
+	if f.name == 0 {
+		return
+	}
 	if f.saved || s.Frugal || len(s.spares) >= maxSpares || s.spareBytes+f.sizeBytes > maxSpareBytes {
 		s.remove(f)
 		return
@@ -160,6 +187,7 @@ func (s *Shelf) planSweep() {
 
 // remove deletes in the background. A file that stays is found by the next Open.
 func (s *Shelf) remove(f file) {
+	s.files--
 	s.removals.Go(func() {
 		os.Remove(s.path(f.name))
 		if f.saved {

@@ -20,25 +20,20 @@ var errSealed = errors.New("the tape is sealed")
 type Tape struct {
 	shelf *Shelf
 	file
-	f         *os.File
-	flushed   int64  // bytes in the file, counting its head
-	buffer    []byte // the bytes after those; nil if sealed
+	f         *os.File // nil while the tape may yet end in a pack
+	flushed   int64    // bytes in the file, counting its head
+	buffer    []byte   // the bytes after those; nil if sealed
 	writeFail error
 }
 
 // Blank returns an empty tape. The caller must Seal or Discard it, or Save
 // and Close it.
 func (s *Shelf) Blank() (*Tape, error) {
-	t := &Tape{shelf: s, file: s.take()}
-	const flags = os.O_RDWR | os.O_CREATE
-	var err error
-	if t.f, err = os.OpenFile(s.path(t.name), flags, 0o600); errors.Is(err, fs.ErrNotExist) {
-		if err = os.MkdirAll(s.dir, 0o700); err == nil {
-			t.f, err = os.OpenFile(s.path(t.name), flags, 0o600)
+	t := &Tape{shelf: s, file: s.take(true)}
+	if t.name != 0 {
+		if t.needFile(); t.writeFail != nil {
+			return nil, t.writeFail
 		}
-	}
-	if err != nil {
-		return nil, err
 	}
 	// The first write blanks the head, and with it the trace that was here.
 	t.buffer = buffers.Get().(*[bufferBytes]byte)[:headBytes]
@@ -46,13 +41,39 @@ func (s *Shelf) Blank() (*Tape, error) {
 	return t, nil
 }
 
+// needFile gives the tape a file of its own, if it has none.
+func (t *Tape) needFile() {
+	if t.f != nil || t.writeFail != nil {
+		return
+	}
+	if t.name == 0 {
+		t.file = t.shelf.take(false)
+	}
+	t.f, t.writeFail = t.shelf.create(t.shelf.path(t.name))
+}
+
+func (s *Shelf) create(path string) (*os.File, error) {
+	const flags = os.O_RDWR | os.O_CREATE
+	f, err := os.OpenFile(path, flags, 0o600)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = os.MkdirAll(s.dir, 0o700); err == nil {
+			f, err = os.OpenFile(path, flags, 0o600)
+		}
+	}
+	return f, err
+}
+
 // Read returns a trace's tape. The caller must Close it before freeing the trace.
 func (s *Shelf) Read(trace *Trace) (*Tape, error) {
-	f, err := os.Open(s.path(trace.name))
+	path := s.path(trace.name)
+	if trace.pack != nil {
+		path = trace.pack.path
+	}
+	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	return &Tape{f: f, flushed: headBytes + trace.tapeBytes, writeFail: errSealed}, nil
+	return &Tape{file: trace.file, f: f, flushed: headBytes + trace.tapeBytes, writeFail: errSealed}, nil
 }
 
 // Size returns how many bytes have been written.
@@ -73,7 +94,7 @@ func (t *Tape) Write(p []byte) (n int, err error) {
 }
 
 func (t *Tape) flush() {
-	if t.writeFail == nil {
+	if t.needFile(); t.writeFail == nil {
 		_, t.writeFail = t.f.WriteAt(t.buffer, t.flushed)
 		t.flushed += int64(len(t.buffer))
 		t.sizeBytes = max(t.sizeBytes, t.flushed)
@@ -103,7 +124,7 @@ func (t *Tape) ReadAt(p []byte, offset int64) (n int, err error) {
 	}
 	at := headBytes + offset
 	if at < t.flushed {
-		if n, err = t.f.ReadAt(p[:min(int64(len(p)), t.flushed-at)], at); err != nil {
+		if n, err = t.f.ReadAt(p[:min(int64(len(p)), t.flushed-at)], t.offset+at); err != nil {
 			return n, err
 		}
 	}
@@ -130,6 +151,9 @@ func (t *Tape) Close() error {
 	if t.buffer != nil {
 		buffers.Put((*[bufferBytes]byte)(t.buffer[:bufferBytes]))
 		t.buffer = nil
+	}
+	if t.f == nil {
+		return nil
 	}
 	return t.f.Close()
 }
