@@ -91,7 +91,7 @@ one VM, so their rates (5,800 to 8,200 jobs/s) say nothing about history.
 | plain `go build` | 648 | 840 | 880 | 880 | 901 | 920 | 938 | 970 | 928 | 931 | 945 | 0.49 s |
 | `CGO_ENABLED=0` | 745 | 979 | 1,091 | 1,111 | 1,028 | 1,012 | 1,084 | 1,061 | 1,104 | 1,106 | 1,099 | 0.79 s |
 
-Both level off: from 600,000 jobs on they stay within 10%, with no rise in the last million. The early rise fits Pebble's two
+Both level off: from 600,000 jobs on they wander within about 10%, and end 7% and 1% higher. The early rise fits Pebble's two
 caches filling. They are bounded at 192 MB together, and count twice without cgo, where they lie in Go's heap. We left them at
 that size, since memtables can claim 128 MB of it. The cgo file stays too: Pebble has no switch for its allocator, and a module
 cannot turn cgo off for its users.
