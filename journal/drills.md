@@ -88,8 +88,36 @@ The last check of that run failed: a job had two verdicts, both just, as above. 
 It added up the runs that the jobs lacked, so that one job's trusted replay made up for another's missing third run. It now waits
 for each job. The next run never got all its disputes held, and nor did one of 6,000: trusted replays overtook runs that were
 merely short of CPU, and ended those jobs. Since 71a5f06 the drill of 6,000 passes again, on three cores too. A third run of
-60,000, with the pools for trusted replays drained, held them all, but 8 jobs never got their third run. Whether they were waiting for
-a replay was not found out. **So the drill has yet to pass at that size.**
+60,000, with the pools for trusted replays drained, held them all, but 8 jobs never got their third run.
+
+**Those 8 were the drill's fault, and no lack of liveness.** The number gave it away: the leader goes round at most 8 obstacles at a
+time. The drill had raised the patience for an answer to an hour, so that it could hold answers back. But an answer is *late* after a
+thirtieth of the patience, which was 2 minutes, and holding 60,000 on 7 cores took longer. So the leader bypassed 8 disputes, as
+[it should](../docs/protocol.md). Their jobs then wanted a trusted replay instead of a third run, and the pools were drained. Size had
+nothing to do with it, only time. Each of these ran once, with 200 disputes and a pause of 135 s once they were held:
+
+| patience | pools | result |
+| --- | --- | --- |
+| an hour | drained | the same failure: 8 to go, and each of the 8 had a bypassed side |
+| an hour | working | passed, but a replay can count as a third run |
+| 30 days | working | passed |
+
+Such jobs are not stuck: when the answers come, the bypass lapses and they end with no replay
+(`TestBypassedDisputesEndWithoutAReplayOnceTheirAnswersCome`). The hour also let replays race runs after 48 s, a seventy-fifth of it.
+That would explain the two earlier failures as well, but they were not reproduced.
+
+The drill's patience is now 30 days, so that nothing is late or raced within hours. Its checks are unchanged, and the pools are not
+drained. If anything it is stricter: no replay can now rescue a dispute that fails to resume after the crash.
+
+**It then passed at 60,000**, at the first try, in 5 min 52 s on 24 cores of a very busy machine (load average 70 to 130). All 120,000
+outputs equalled a local replay, and all 120,000 verdicts fitted a confession.
+
+| killed | held at rounds 1, 2, 3 and 4 | a leader was up after | drained after a further |
+| --- | --- | --- | --- |
+| the leader | 7,395, 16,339, 12,705, 23,561 | 0.9 s | 26.2 s |
+| every node | 7,264, 16,264, 12,468, 24,004 | 6.8 s | 18.4 s |
+
+With so many cores the disputes were held sooner, so the old drill might have passed too. The pause above is what tests the cause.
 
 ## Can the drills fail?
 

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -115,6 +116,35 @@ func TestAnAnswerThatIsLostAFewTimesCostsNoReplay(t *testing.T) {
 	delete(s.stalling, ada)
 	if s.until(t, "night"); replays(job) > 0 {
 		t.Error(ledgertest.Describe(job))
+	}
+}
+
+func TestBypassedDisputesEndWithoutAReplayOnceTheirAnswersCome(t *testing.T) {
+	const jobs, detours = 20, 8
+	s := newShift(t, manyJobs("night", jobs))
+	s.dispatcher = dispatch.New(s.Ledger, dispatch.DefaultPatience, [32]byte{})
+	s.withoutReplays()
+	for i := range uint32(jobs) {
+		for _, id := range []uint32{s.hire(1), s.Seat(fmt.Sprint("rogue", i), "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 5})} {
+			s.Do(s.Grant(ledger.JobID{Batch: 1, Index: i}, id))
+			s.Do(s.Run(s.Worker(id).Held[0]))
+			s.stalling[id] = stuck
+		}
+	}
+	s.pass(5 * time.Second)
+	waiting := 0
+	for _, id := range s.OpenJobs() {
+		if s.Needs(s.Job(id)).Replay {
+			waiting++
+		}
+	}
+	if waiting != detours {
+		t.Errorf("%d jobs wait for a replay, not %d", waiting, detours)
+	}
+	clear(s.stalling)
+	s.until(t, "night")
+	if b := ledger.ReadBatch(s.Store, "night"); b.Accepted != jobs {
+		t.Errorf("the batch is %v", b)
 	}
 }
 

@@ -22,8 +22,10 @@ import (
 const (
 	// Well under the number of answers that a worker keeps in hand.
 	disputesPerWorker = 20
-	// Held answers must not run out the clock. [Storm] tries the usual timeouts.
-	holdPatience = time.Hour
+	// Held answers must not run out the clock, nor even be late: the leader races
+	// a run after 1/75 of this, and goes round a dispute after 1/30, and either
+	// would settle a job before the crash. [Storm] tries the usual timeouts.
+	holdPatience = 30 * 24 * time.Hour
 	// The smallest states keep the drill about disputes, not about the model.
 	disputedSide = 4
 )
