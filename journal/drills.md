@@ -119,6 +119,9 @@ outputs equalled a local replay, and all 120,000 verdicts fitted a confession.
 
 With so many cores the disputes were held sooner, so the old drill might have passed too. The pause above is what tests the cause.
 
+The first half was run once more, to read the nodes' logs. It drained in 22.9 s, with no election but the one after the kill. So the two
+leaders that were deposed on 7 cores are unexplained. A leader that gets no answer for a second steps down, and starvation would do that.
+
 ## Can the drills fail?
 
 Four bugs were planted, one at a time.
