@@ -68,6 +68,35 @@ an answer that is later than a run is long starts the replay at once, and the qu
 was only late loses nothing, and a liar that does answer is still named. The rogues had new seeds in each run, so the table
 is no controlled comparison. In the dispatcher's test of that case, the batch took 5.4 s before and at most 1.5 s after.
 
+## Both again, at `c551e04`
+
+Another 100 VMs, a little slower (0.165 to 0.228 s a run, median 0.177 s), and new seeds. These are all the runs made.
+The night lost 5% of packets each way, and the leader lost its power at 96.2 s, for 10 s.
+
+| | the night, 40,000 jobs | a tenth, 4,000 jobs, three runs |
+| --- | --- | --- |
+| time | 184.5 s | 19.2, 18.8, 18.9 s |
+| ideal | 142.8 s | 14.3, 14.2, 14.4 s |
+| **ratio** | **1.29** | **1.34, 1.32, 1.32** |
+| ratio by summed speed | 1.30 | 1.35, 1.33, 1.33 |
+| outputs equal to the reference's | all | all |
+| results read at 40% that changed | 0 of 16,031 | 0 |
+| lies and flips confessed, and named at their step | 2 and 2 | 5 and 5 in all |
+| runs summed in the wrong order, and ruled to be drift | 206 and 206 | 58 and 58 in all |
+| honest workers blamed or under suspicion at the end | 0 | 0 |
+| results that rest on a trusted replay | 15 (0.04%) | 13, 14, 12 (0.3%) |
+| longest time with no job seen to end, up to 90% | 0.5 s, at the cut | 0.2 s |
+| from 99% to the last job | 2.3 s | 0.9, 0.5, 0.7 s |
+| each coordinator | up to 0.5 of a core and 340 MB | 0.3 to 0.4 of a core, and up to 1.1 at the end |
+
+The bottleneck is still the workers' CPU. In the night their VMs were 94% busy from start to end, the cut included, and the
+idle share is about that of the five rogues. A run cost about 0.21 s against 0.178 s bare, and the download took 3.3 s. With
+three workers on a VM they were 98% busy. The gap at the cut fell from 2.8 s to 0.5 s, but the ratio did not move.
+
+Two things remain. The restarted node ended with 1 worker, and the others with 54 and 48. And a dispute can outlive its batch:
+20 s after the last job, one was still open in the night (it had closed within a minute), and two in each of the last two small
+runs, which were then stopped. Every job had its right result by then. These were the three runs in which a rogue went mute.
+
 ## 1,000 machines: not run
 
 The machines were asked for three times in one afternoon, and never came.
