@@ -12,4 +12,4 @@ one won. What failed stays in. Figures from the study that came before the code 
 | **Speed** | [scale](scale.md), [separate machines](separate-machines.md) |
 | **People** | [the client](client.md), [the dashboard](dashboard.md), [operations](operations.md), [silent answers](silent-answers.md) |
 | **The code** | [packages](packages.md) |
-| **Does it hold?** | [the simulator](simulator.md), [drills](drills.md), [a review](review.md), [an independent check](independent-check.md) |
+| **Does it hold?** | [the simulator](simulator.md), [drills](drills.md), [a review](review.md), [an independent check](independent-check.md), [the promises](promises.md) |

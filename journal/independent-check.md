@@ -1,5 +1,8 @@
 # An independent check under faults
 
+The check ran several times, and this is its story in order. The last two sections are about the final code, and
+[the promises](promises.md) lists what was checked, and how.
+
 An independent check, made from the documents and the binary alone, recorded what clients sent and got back while machines
 failed, and held the record against 22 promises. It ran on 10 VMs (24 cores), with a 3-node and a 5-node cluster side by side, so
 that each fault hit both. Each cluster had 4 submitters, 14 readers and 8 honest workers, which were kept saturated (about 130 jobs
@@ -110,3 +113,89 @@ Earlier figures are in brackets; those of the first campaign cover both halves. 
 Since then, a job that has ended no longer waits out each vanished side in full (`a2f31e6`), which should shorten the disputes
 that outlast their jobs. It has a unit test, and has not been through this check. The other findings cost time only. [Vanished workers](vanished-workers.md)
 and [slow disks](slow-disks.md) say what became of them.
+
+## On one machine
+
+A second check, also made from the documents and the binary alone, runs 1, 3 and 5 nodes on one machine, and adds what the campaigns had
+left out: colluders, audits, both-wrong, tokens, backups, a lost majority, large files and a lab's own programs. Its first runs broke
+none of the five promises, and found these.
+
+| finding | what was done |
+| --- | --- |
+| Colluders took the place of an honest worker whose attempt was still queued, and two wrong results were accepted. | Only a trusted replay may now overtake an attempt ([stragglers](stragglers.md)). |
+| A backup with a damaged manifest was restored. | It is refused ([silent answers](silent-answers.md), as are the next three rows). |
+| `status` gave the wrong reason for a batch that fits no machine. | It names the memory. |
+| A repeated `submit` ignored new options, and an audit skipped jobs, both in silence. | Each now says so. |
+| A cancelled audit, and a restored node among old disks, gave bad advice. | Both corrected. |
+| An audit under a used name passed off the old answer as its own. | It is refused. |
+| A dead worker held a batch's last job for 47 s. | The batch [goes round it](vanished-workers.md). |
+
+## The final check on separate machines
+
+An independent check, made from the documents and the binary alone, ran both campaigns in full on commit c551e04, on 10 VMs, with the same
+faults, seeds, workload and limits. Each ran once, on clusters of 3 and 5 nodes. **No promise was broken.** The first campaign had run just
+before on be39b8c, and broke none there either.
+
+| | first campaign | second campaign |
+| --- | --- | --- |
+| client calls | 63,951 | 28,028 |
+| accepted results, all equal to the reference | 166,994 (248,858) | 73,442 (88,629) |
+| outputs downloaded and hashed | 287,439 | 136,592 |
+| fault verdicts, all deserved, with evidence that verifies | 5,431 | 2,847 |
+| drift verdicts, all on drifters | 2,813 | 1,185 |
+| **promises broken** | **0** (1) | **0** (0) |
+| all jobs ended after the last submit, 3 / 5 nodes | 11 / 13 s (36 / 18) | 11 / 23 s (9 / 4) |
+| all disputes closed too (the limit is 120 s) | 51 / 39 s (37 / 20) | 40 / 43 s (62 / 93) |
+| longest batch | 243 s (94) | 183 s (100) |
+| longest batch of three jobs or fewer | 58 s (20) | 21 s (21) |
+| accepted results that rest on a trusted replay | 26% (0.8%) | 23% (4.2%) |
+
+In brackets is each campaign's last full run: 70d2ddc for the first, and 4327072 for the second. The VMs differ between runs, and their
+processors by up to a factor of two, so the fall in accepted results cannot be laid to the code. The checker caught 16 of 16 doctored records.
+
+The longest time with no result accepted, over both campaigns and both clusters:
+
+| fault | longest stop |
+| --- | --- |
+| one coordinator loses power or is killed | 1.7 s |
+| one coordinator is paused | 2.0 s |
+| one coordinator is cut off from all, or from its peers; or the cluster splits in two | 1.8 s |
+| one coordinator is deaf or unheard | 2.0 s |
+| one coordinator's disk is slow / full / old or wiped | 1.6 / 1.5 / 1.2 s |
+| every coordinator's disk is slow | 4.4 s |
+| clocks step by up to three days | 0.9 s |
+| 5% / 20% packet loss | 0.9 / 2.9 s |
+| every coordinator loses power for 3 s | 5.4 s |
+| the same for 2 s, just after a wipe, with 5% packet loss | 5.9 s |
+| no majority for 15 s | 16.4 s |
+| an old disk, so that the cluster must wait 14 s for a missing node | 15.9 s |
+| the workers' disks fill, or they lose their traces | 0.7 s |
+| every worker loses power for 3 s / is paused for 15 s / is cut off for 18 s | 3.9 / 7.1 / 18.1 s |
+
+- **Trusted replays now settle about a quarter of the jobs: new.** That is 12 to 16% of the work. In a sample, 93% of them raced a worker's
+  attempt. This workload is many small batches on saturated workers, so some batch is always at its end, where stragglers are raced.
+- **Jobs waiting minutes for vanished workers: gone for short jobs, but not for long ones.** While leaders were deposed every 10 to 18 s, one
+  job of 200,000 steps held its batch for 190 s, and several others for over 100 s. Probably each election restarts the timeout on a dead worker.
+- **Disputes outlasting their jobs: better, but not gone.** The last one closed 20 to 40 s after the last job.
+- **A stepped clock ending batches early: still gone.** Five batches were open when the leader's clock jumped past their deadline. None ended early.
+- **A slow or cut-off follower delaying submits: gone.** The slowest of 532 submits and cancels took 1.3 s (before: 11 s).
+- **A leader with a slow disk keeps leading: gone.** Another node took over all four times.
+- The full-disk message now names the right node. Honest workers are still shown as suspect for about 10 s when their disks fill, and
+  often as offline for 2 to 5 s after an election. Nobody was blamed for either.
+
+## The final check on one machine
+
+On `c551e04`, with a new seed, **the check failed in two places, and both were its own mistakes.**
+
+- It called an audit's alarm false, since that job's output was right. But all four who signed the root had confessed the same lie, which had
+  faded by the last step. The alarm said that only the trace differed, as designed; no document had explained that, and the threat model
+  now does. The check now derives the alarms that are due from the reference and the confessions, and allows none more or fewer.
+- One doctored record went uncaught, because the doctoring had removed nothing from that record.
+
+Someone who had not written the two changes reviewed them, found them at least as strict, and corrected one slip: a machine that commits
+a root twice is named once. The same seed was then run once more, and **no promise was broken** in any of the 14 parts. Its three storms
+made 12,633 calls, and had 19,130 results accepted and 1,101 verdicts. All 34 doctored records were caught.
+
+Every acceptance workload kept the promises on that commit too, on new seeds: each kind of cheat with 3 nodes and with 1, drift, both full
+nights, the crashes at their full 80,050 jobs, and the three BOINC loads. In the load where four owners share one fault, which is beyond
+the promises, 2 of 90 results were wrong.

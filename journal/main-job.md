@@ -39,6 +39,25 @@ assumed that a run's processor time is steady, and on a VM it is not: the same r
 night. So one night's ratio reads 1.24 and the other's 1.09, for times of 841 s and 820 s. Time the reference straight before the
 night, and sample it during the night as well ([figures](../docs/performance.md#the-full-night)).
 
+## The full nights
+
+At `c551e04` the reference was timed straight before each night. The night with faults took 819 s (1.18) and the calm one 863 s (1.23).
+That the calm one was the slower shows how much of a ratio is the host's doing. At 5 to 8% of the size, on an idle VM, the calm night has 1.07 to 1.13.
+
+The calm night missed its limit on the coordinators' CPU, with 1.8% against 1.5%; at `8c64e92` it had had 1.3%. A slow spell of the host inflates
+that figure as it does the ratio, but does not explain all of it. A profile shows no one cause. The referee's stretches take a fifth and signatures 4%.
+Most of the rest is waking: system calls 17%, and the scheduler 13%. We tried three knobs, for 10 s each, early in a night:
+
+| | coordinators' CPU, of the workers' |
+| --- | --- |
+| as it is | 1.28% (1.42% while profiled) |
+| 200 ms between commits in mid-batch, not 100 | 1.22% |
+| and signs of life relayed every 300 ms, not 100 | 1.12% |
+| as it is, with two threads for each node (`GOMAXPROCS=2`) | 1.24% |
+
+None was kept, and none has a commit. The first would add up to 100 ms to a small batch, which has less than that to spare, and the second would
+make the leader's view of stragglers staler. Relaying slowly only in mid-batch looks like the thing to build next.
+
 ## The baseline
 
 Commit `1a6bec6`, tagged `baseline`: the plain tree over the SHA-256 of every state, one level a round. Later versions are

@@ -103,3 +103,14 @@ The same reading then took in every change that others made to an existing test,
 | `drill disputes` | It waits for each job's third run, not for their sum. | Stricter. |
 
 The rest moved with their code, or only gained cases. Apart from the planted bugs, these were read and not mutated.
+
+## A fourth independent check
+
+This one was by reading, and took in the changes from f881860 to c551e04, and the third check's own.
+
+| test | the change | finding |
+| --- | --- | --- |
+| `drill disputes` | Its patience is 30 days, not an hour. | A change of timing after a failure, so a replacement. It is justified, since going round a late answer is documented, and its checks are as they were. **No drill crashes thousands of disputes at the default patience**; only the simulator crosses crashes with it. |
+| the margin before a race (71a5f06) | It grows with the patience. | Defensible, but made for that drill. At the default, a starved machine's queue can still be raced after 0.4 s. |
+| the simulator | It loses runs at a crash, and its auditor checks commitments. | Both stronger. Nothing asserts that runs are both lost and resumed. |
+| pausing a local node | It calls `freeze` directly. | It drops only a case of an option that was removed. |
