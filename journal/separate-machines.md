@@ -1,7 +1,8 @@
 # The night on separate machines
 
 One machine hides the network: loopback loses nothing, and a killed process keeps its unsynced writes. The aims were a ratio
-of at most 1.5 on 100 workers under faults, and of 2.5 on 1,000 machines. **The first was met. The second was not run.**
+of at most 1.5 on 100 workers under faults, and of 2.5 on 1,000 machines. **The first was met. The second was never run.**
+The largest fleet measured is 3,005 workers on 300 VMs.
 
 ## Method
 
@@ -97,6 +98,36 @@ Two things remain. The restarted node ended with 1 worker, and the others with 5
 20 s after the last job, one was still open in the night (it had closed within a minute), and two in each of the last two small
 runs, which were then stopped. Every job had its right result by then. These were the three runs in which a rogue went mute.
 
+## 3,005 workers on 300 VMs
+
+The full 40,000 jobs at `c551e04`, with ten workers on each one-core VM, the five rogues besides, and coordinators of eight cores.
+No loss and no cut. That is as many workers as 1,000 machines would have had, on 30% of the cores. A bare run took from 0.149 to
+0.275 s, depending on the VM. These are all the runs made, each with new seeds.
+
+| | first | second | third |
+| --- | --- | --- | --- |
+| first job | 3.1 s | 2.9 s | 3.1 s |
+| 99.9% | 60.8 s | 61.0 s | 61.4 s |
+| last job | 61.2 s | 64.7 s | 67.3 s |
+| with the download | 64.3 s | 67.6 s | 70.5 s |
+| ideal | 46.4 s | 45.7 s | 46.1 s |
+| **ratio** | **1.39** | **1.48** | **1.53** |
+| outputs equal to the reference's | 40,000 | 40,000 | 40,000 |
+| lies and flips confessed, and named at their step | 3 and 3 | 2 and 2 | 2 and 2 |
+| runs summed in the wrong order, and ruled to be drift | 185 and 185 | 200 and 200 | 175 and 175 |
+| results that rest on a trusted replay | 45 (0.11%) | 49 (0.12%) | 48 (0.12%) |
+
+No honest worker was blamed or under suspicion at the end, and no result changed once read.
+
+The bottleneck is again the workers' CPU: their VMs were 99% busy from the third second to the sixtieth, and ended about 680 jobs
+a second. Each coordinator used about one of its eight cores, a quarter more for its tunnel, about two in the last seconds, and at
+most 513 MB. Of the first run's 18 s over the ideal, about 12 are the workers' cost per run (0.22 s against 0.174 s bare), 3 the
+download, and the rest the start and the tail.
+
+**The runs differ by a single job.** In the second and third, the fleet stood idle for about 4 and 6 s with 39,999 jobs ended.
+That job's history was not among those saved, so the cause is not known. Disputes were open then, and the mute rogue ended
+both runs as a suspect. If it was one of its disputes, early replays do not close the whole of that gap.
+
 ## 1,000 machines: not run
 
 The machines were asked for three times in one afternoon, and never came.
@@ -109,12 +140,14 @@ The machines were asked for three times in one afternoon, and never came.
 
 The third would have put the same load on the coordinators, from fewer machines. It was a bet that the number of machines was
 the obstacle and not the number of cores, and it used up the time in which half as many cores could have been tried. So there is
-no ratio at that size, and no measured bottleneck. The largest fleet measured is still the 100 VMs above.
+no ratio at that size, and no measured bottleneck. A later request for 304 VMs, of 328 cores, was met in 11 minutes.
 
 These are the figures to check it against. At 245 jobs/s the three coordinators used 1.1 cores in all. In their profiles the
 largest item was the referee's examination of answers, nearly all of it re-running stretches: 26% on the leader and 35% on a
 follower. The dispatcher took 11% of the leader's. Ten times that rate would need about 11 cores. Submitting and downloading
 40,000 jobs took 2.8 s, which more workers do not shorten, and which is 0.2 of the ratio when the ideal is 13.5 s.
+The 300 VMs agree with that estimate as far as they go: 3 cores in all at 680 jobs/s. But a wait of 6 s for the last job, as seen
+there, would add 0.4 more.
 
 ## Mistakes in measuring
 
