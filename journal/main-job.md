@@ -58,6 +58,17 @@ Most of the rest is waking: system calls 17%, and the scheduler 13%. We tried th
 None was kept, and none has a commit. The first would add up to 100 ms to a small batch, which has less than that to spare, and the second would
 make the leader's view of stragglers staler. Relaying slowly only in mid-batch looks like the thing to build next.
 
+We had hoped that the miss was noise, and ran the calm night again. It took 925 s, with a ratio of 1.26 and 1.8% again, so it missed both limits.
+The old commit and the new were then timed alternately on that VM, for 25 s each, early in a night:
+
+| | jobs/s | coordinators' CPU, of the workers' |
+| --- | --- | --- |
+| `8c64e92` | 45.1, 41.5, 41.6 | 1.39, 1.46, 1.45% |
+| `c551e04` | 43.6, 39.9, 39.2 | 1.45, 1.57, 1.50% |
+
+The host was slow: the old commit had made 49 jobs/s in its own full night. But the new one is 3 to 6% slower in every pair, and costs 3 to 8% more
+CPU. It always ran second, while the host was slowing, so that is a suspicion and no proof. **This is open**: bisect between the two on an idle machine.
+
 ## The baseline
 
 Commit `1a6bec6`, tagged `baseline`: the plain tree over the SHA-256 of every state, one level a round. Later versions are
