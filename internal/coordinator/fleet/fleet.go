@@ -60,7 +60,7 @@ func New(cfg *config.Config, l Ledger, referee Referee, log *slog.Logger) *Fleet
 	return &Fleet{cfg: cfg, ledger: l, referee: referee, log: log, outbox: newOutbox(), pulses: newPulses()}
 }
 
-// Size counts the workers that are connected to this node.
+// Size counts the workers that are connected to this node, without its own pool.
 func (f *Fleet) Size() int { return f.attendees.size() }
 
 // Wake has some workers' orders read again.

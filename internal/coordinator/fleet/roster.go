@@ -1,11 +1,16 @@
 package fleet
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/twinstep/twinstep/internal/ledger"
+)
 
 // A roster is the workers connected to this node, each by its latest stream.
 type roster struct {
 	mu   sync.RWMutex
 	byID map[uint32]*attendee
+	pool uint32 // the id of the node's own pool for trusted replays; ids start at 1
 }
 
 func (r *roster) join(a *attendee) {
@@ -18,6 +23,9 @@ func (r *roster) join(a *attendee) {
 		earlier.dismiss()
 	}
 	r.byID[a.worker] = a
+	if a.peer.Owner == ledger.Referee {
+		r.pool = a.worker
+	}
 }
 
 // leave reports whether a was still the worker's stream.
@@ -40,6 +48,9 @@ func (r *roster) find(worker uint32) *attendee {
 func (r *roster) size() int {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
+	if r.byID[r.pool] != nil {
+		return len(r.byID) - 1
+	}
 	return len(r.byID)
 }
 
