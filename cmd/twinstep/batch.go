@@ -62,16 +62,12 @@ the program reads. "input_file" names a file instead, relative to the batch file
 		if err != nil {
 			return cli.WithHint(err, client.ErrExists, "Choose another name for --batch, or see `twinstep status %s`.", name)
 		}
-		news := newlySubmitted(b)
-		if warnOfKeptOptions(b, &options) {
-			news = fmt.Sprintf("%s is unchanged, with %s.", b.Name, terminal.Count(b.Jobs, "job"))
-		}
-		return submitted(ctx, a, command, c, b, news, wait)
+		return submitted(ctx, a, command, c, b, &options, wait)
 	})
 }
 
-// warnOfKeptOptions tells whoever repeats a submission with other options that
-// they are not in force. It cannot fail the command: scripts count on a repeat.
+// warnOfKeptOptions tells whoever submits or retries onto a batch with other options
+// that theirs are not in force. It cannot fail the command: scripts count on a repeat.
 func warnOfKeptOptions(b *pb.Batch, asked *pb.BatchOptions) (warned bool) {
 	differ := func(flag string, kept, asked any) {
 		if kept != asked {
@@ -90,19 +86,19 @@ func warnOfKeptOptions(b *pb.Batch, asked *pb.BatchOptions) (warned bool) {
 	differ("--trusted-share", b.Options.GetTrustedShare(), asked.TrustedShare)
 	switch {
 	case asked.TrustedShare > b.Options.GetTrustedShare():
-		terminal.Note("Its results do NOT have the protection from colluders that you asked for. Submit under another name, "+
+		terminal.Note("Its results do NOT have the protection from colluders that you asked for. Choose another name with --batch, "+
 			"or check them once it has ended, with `twinstep audit %s --share %v`.", b.Name, asked.TrustedShare)
 	case warned:
-		terminal.Note("For other options, submit under another name.")
+		terminal.Note("For the options that you asked for, choose another name with --batch.")
 	}
 	return warned
 }
 
-func newlySubmitted(b *pb.Batch) string {
-	return fmt.Sprintf("Submitted %s as %s.", terminal.Count(b.Jobs, "job"), b.Name)
-}
-
-func submitted(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch, news string, wait bool) error {
+func submitted(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch, asked *pb.BatchOptions, wait bool) error {
+	news := fmt.Sprintf("Submitted %s as %s.", terminal.Count(b.Jobs, "job"), b.Name)
+	if warnOfKeptOptions(b, asked) {
+		news = fmt.Sprintf("%s is unchanged, with %s.", b.Name, terminal.Count(b.Jobs, "job"))
+	}
 	switch {
 	case wait:
 		terminal.Note("%s The batch carries on if you stop waiting.", news)
@@ -245,7 +241,8 @@ func retryCommand(a *cli.App) *cobra.Command {
 		Short: "Resubmit the jobs that were not accepted, as a new batch",
 		Long: `Makes a new batch of the jobs of an ended one that are both-wrong or unresolved. They
 keep their names, inputs and version of the program. The batch keeps its priority and
-trusted share, and has no deadline. Repeating the command changes nothing.`,
+trusted share, and has no deadline. Repeating the command changes nothing. A batch of that
+name that has these jobs already keeps its own options, and you are warned if they differ.`,
 		Example: `  twinstep retry mon --wait
   twinstep results mon-retry --out outputs    # beside those of mon`,
 		Args: cli.Arguments("BATCH"),
@@ -254,6 +251,10 @@ trusted share, and has no deadline. Repeating the command changes nothing.`,
 	command.Flags().BoolVar(&wait, "wait", false, "then wait for every job's outcome; exit 3 unless all are accepted")
 
 	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
+		ended, err := c.Batch(ctx, args[0])
+		if err != nil {
+			return err
+		}
 		b, err := c.Retry(ctx, args[0], cmp.Or(name, args[0]+"-retry"))
 		switch {
 		case err != nil:
@@ -262,6 +263,7 @@ trusted share, and has no deadline. Repeating the command changes nothing.`,
 			terminal.Note("Every job of %s was accepted, so there is nothing to retry.", args[0])
 			return nil
 		}
-		return submitted(ctx, a, command, c, b, newlySubmitted(b), wait)
+		inherited := &pb.BatchOptions{Priority: ended.Options.GetPriority(), TrustedShare: ended.Options.GetTrustedShare()}
+		return submitted(ctx, a, command, c, b, inherited, wait)
 	})
 }
