@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -25,14 +26,10 @@ func machineCommand(a *cli.App) *cobra.Command {
 			Args:    cli.Arguments("MACHINE"),
 		}, func(ctx context.Context, c *client.Client, args []string) error {
 			w, err := c.TakeMeasure(ctx, args[0], measure)
-			switch {
-			case err != nil:
+			if err != nil {
 				return cli.WithHint(err, client.ErrNotFound, "`twinstep workers` lists the machines.")
-			case w.Hold != pb.Hold_HOLD_UNSPECIFIED && done == "":
-				a.Out.Line("%s/%s is %s.", w.Owner, w.Name, terminal.Word(w.Hold, "HOLD_"))
-			default:
-				a.Out.Line("%s/%s is %s.", w.Owner, w.Name, done)
 			}
+			a.Out.Line("%s/%s is %s.", w.Owner, w.Name, cmp.Or(done, holdInForce(w)))
 			return nil
 		})
 	}
@@ -48,6 +45,15 @@ func machineCommand(a *cli.App) *cobra.Command {
 		measure(pb.Measure_MEASURE_UNTRUST, "Make a trusted machine an ordinary one",
 			"In jobs that have no outcome yet, its runs then count only as its owner's.", "not trusted"),
 	)
+}
+
+// holdInForce words how a machine stands after a drain or a quarantine. A graver
+// hold may have been there before, and another operator may have lifted it since.
+func holdInForce(w *pb.Worker) string {
+	if w.Hold == pb.Hold_HOLD_UNSPECIFIED {
+		return "not held: someone reinstated it just now"
+	}
+	return terminal.Word(w.Hold, "HOLD_")
 }
 
 // ownerMeasures are the commands under `owner`, beside add.
