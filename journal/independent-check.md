@@ -183,6 +183,12 @@ The longest time with no result accepted, over both campaigns and both clusters:
 - The full-disk message now names the right node. Honest workers are still shown as suspect for about 10 s when their disks fill, and
   often as offline for 2 to 5 s after an election. Nobody was blamed for either.
 
+Both states were looked into afterwards, and left as they are; the runbook now explains them. A worker whose disk is full gives its attempts
+back, and that earns suspicion whatever the reason given, or a worker could pick its jobs. The workers shown as offline seem to be those of
+a node that fell silent: a new leader answers after a second, and they wait at least two before they move. With 3 nodes and 12 workers on a
+busy machine, killing the leader showed none as offline, twice. Pausing a leader that had 7 showed 6 as offline, the last until 6 s after
+the pause. Pausing one that had none showed none.
+
 ## The final check on one machine
 
 On `c551e04`, with a new seed, **the check failed in two places, and both were its own mistakes.**
