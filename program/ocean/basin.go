@@ -11,10 +11,14 @@ import (
 
 const (
 	keep    = 0.9921875 // what friction leaves of a current
-	depth   = 0.5
 	gravity = 0.25
 	dt      = 0.00390625
 )
+
+// The compiler loads a constant anew for every cell. That made raiseLevel's loop
+// a byte longer than a cache line, and the model's speed vary by 7% with where
+// the linker happened to put it. A variable stays in a register.
+var seaDepth float32 = 0.5
 
 // header is the start of a state, as it lies in memory.
 type header struct {
@@ -68,6 +72,7 @@ func (b *basin) moveWater() {
 }
 
 func (b *basin) raiseLevel() {
+	depth := seaDepth
 	for j := range b.ny {
 		r, north := &b.rows[j], &b.rows[j+1]
 		n := len(r.h)
