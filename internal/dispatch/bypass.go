@@ -16,9 +16,6 @@ import (
 // one more run, and last a trusted replay.
 
 const (
-	// Only a replay can bypass a side of a dispute, so that gets a few more tries.
-	// It is late after this share of the patience for an answer.
-	lateRoundShare = 30
 	// A mute cheat costs a replay for each lie until its first timeout. So a machine
 	// that is late in as many disputes as would make it suspect gets no more work.
 	maxLateRounds = ledger.SuspectMilli / 1000
@@ -36,7 +33,7 @@ const (
 // lateness returns how late an answer is, which may be less than zero. rebuilding
 // is the time that its worker needs to make it.
 func (d *Dispatcher) lateness(m *machine, h ledger.Held, w *watch, rebuilding time.Duration) time.Duration {
-	late := d.now - w.began - d.patience.Answer/lateRoundShare
+	late := d.now - w.began - d.patience.lateRound()
 	if h.Purpose == pb.Purpose_PURPOSE_DELIVERY {
 		late = d.now - w.since - d.patience.hiccup() // one that is on its way is worth waiting for
 	}
@@ -65,7 +62,7 @@ func (d *Dispatcher) checkReplay(m *machine, h ledger.Held) {
 		return
 	}
 	run, _ := d.typicalRun(h.Job.Spec)
-	if d.mayRepeat(m, h, d.now-m.heardAt-d.patience.Answer/lateRoundShare, cmp.Or(run, awayForGood)) {
+	if d.mayRepeat(m, h, d.now-m.heardAt-d.patience.lateRound(), cmp.Or(run, awayForGood)) {
 		d.bypass(h)
 	}
 }

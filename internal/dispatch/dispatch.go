@@ -44,6 +44,13 @@ func (p Patience) hiccup() time.Duration {
 	return max(usual, p.Answer/(DefaultPatience.Answer/usual))
 }
 
+// lateRound is when a side of a dispute is late. Only a replay can bypass one, so
+// it gets a few more tries than a hiccup allows.
+func (p Patience) lateRound() time.Duration {
+	const usual = time.Second
+	return p.Answer / (DefaultPatience.Answer / usual)
+}
+
 const (
 	// MaxTick is the most that one Plan advances the dispatcher's clock. If the
 	// leader is paused or overloaded, its timeouts slow down with it.
