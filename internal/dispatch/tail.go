@@ -12,7 +12,8 @@ import (
 // The end of a batch waits for its slowest attempts. Which those are is known only
 // from what workers claim, so colluders can make any run look slow, and the ledger
 // lets nothing overtake it but a trusted replay. Those are few, and go to the jobs
-// that would otherwise end well after the rest.
+// that would otherwise end well after the rest. Waiting in line with other batches
+// does not count: on a busy fleet every batch ends that way.
 
 const (
 	// A worker that has just come back needs a moment to say what it holds.
@@ -24,9 +25,9 @@ const (
 // A straggler is an attempt that its job is waiting for, in a batch that has
 // no jobs left to start.
 type straggler struct {
-	attempt uint64
-	due     time.Duration
-	holder  *machine
+	attempt   uint64
+	due, turn time.Duration // as in its watch
+	holder    *machine
 }
 
 func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
@@ -35,8 +36,8 @@ func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
 	}
 	for _, h := range tail {
 		if mayRace(h.Job) && d.critical(h) {
-			q := d.queues[h.Job.Batch]
-			q.late = append(q.late, straggler{h.Id, d.watchOf(h.Attempt).due, d.machine(h.Worker)})
+			q, w := d.queues[h.Job.Batch], d.watchOf(h.Attempt)
+			q.late = append(q.late, straggler{h.Id, w.due, w.turn, d.machine(h.Worker)})
 		}
 	}
 	for _, q := range queues {
@@ -45,7 +46,16 @@ func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
 		if i := d.halfOfFleet(q.late); i >= 0 {
 			q.late, q.thinsAt = q.late[:i], q.late[i].due
 		}
+		// Only the first few are looked at, so those that await their turn go behind.
+		slices.SortStableFunc(q.late, func(a, b straggler) int { return cmp.Compare(b.due-b.turn, a.due-a.turn) })
 	}
+}
+
+// awaitsTurn reports whether an attempt that shares a queue with other batches
+// is having no more than an ordinary wait. Urgent work could pass it for ever, so
+// it has to start within the time that a run has to advance.
+func (d *Dispatcher) awaitsTurn(m *machine, w *watch, startsIn time.Duration) bool {
+	return m.present && !w.started && d.now+startsIn-w.seenAt < d.patience.Progress
 }
 
 // mayRace bounds a job's races. Setbacks hardly count, since nothing but a race ends
@@ -144,5 +154,5 @@ func (d *Dispatcher) outpaces(q *queue, m *machine, h ledger.Held) bool {
 	if unseen && (!known && !seen || d.now < 2*ours+d.patience.hiccup()) {
 		return false
 	}
-	return w.due >= max(d.now+ours, q.thinsAt)+ours+d.patience.hiccup()
+	return w.due-w.turn >= max(d.now+ours, q.thinsAt)+ours+d.patience.hiccup()
 }

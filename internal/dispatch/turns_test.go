@@ -1,0 +1,73 @@
+package dispatch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/ledger/ledgertest"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// busyShift returns a shift in which eight machines have seconds of a night queued,
+// and will have for a minute.
+func busyShift(t *testing.T) *shift {
+	s := newShift(t, manyJobs("night", 2500))
+	s.hire(8)
+	s.pass(5 * time.Second)
+	return s
+}
+
+// queueBehind submits a batch of one job, and puts it at the back of two machines' queues.
+func (s *shift) queueBehind(workers ...uint32) *pb.Job {
+	s.Do(ledgertest.Command(manyJobs("small", 1)))
+	id := ledger.JobID{Batch: ledger.ReadBatch(s.Store, "small").Id}
+	for _, worker := range workers {
+		s.Do(s.Grant(id, worker))
+	}
+	return s.Job(id)
+}
+
+func TestAJobThatOnlyAwaitsItsTurnIsNotReplayed(t *testing.T) {
+	s := busyShift(t)
+	job := s.queueBehind(2, 3)
+	if took := s.until(t, "small"); replays(job) > 0 {
+		t.Errorf("after %v: %s", took, ledgertest.Describe(job))
+	}
+}
+
+func TestOtherBatchesInItsQueueDoNotExcuseAMachineThatIsInTrouble(t *testing.T) {
+	for name, trouble := range map[string]func(*shift, uint32){
+		"slow":  func(s *shift, w uint32) { s.slowly(w, 5*time.Second, 5*time.Second) },
+		"stuck": func(s *shift, w uint32) { s.stalling[w] = stuck },
+		"gone":  func(s *shift, w uint32) { s.stalling[w] = gone },
+	} {
+		s := busyShift(t)
+		const ada, bob = 2, 3
+		trouble(s, bob)
+		job := s.queueBehind(ada, bob)
+		// The job needs Ada's run in any case, which is 2 s away.
+		if took := s.until(t, "small"); took > 3*time.Second {
+			t.Errorf("beside a %s machine it took %v: %s", name, took, ledgertest.Describe(job))
+		}
+	}
+}
+
+func TestAnAttemptWhoseTurnNeverComesIsRaced(t *testing.T) {
+	s := busyShift(t)
+	job := s.queueBehind(2, 3)
+	pressing := manyJobs("pressing", 2000)
+	pressing.Batch.Options = &pb.BatchOptions{Priority: 1}
+	s.Do(ledgertest.Command(pressing))
+	for _, id := range []uint32{2, 3} { // enough to keep them from it for 30 s
+		for range 300 {
+			b := ledger.ReadBatch(s.Store, "pressing")
+			grant := s.Grant(ledger.JobID{Batch: b.Id, Index: b.Started}, id)
+			grant.GetGrant().Urgent = true
+			s.Do(grant)
+		}
+	}
+	if s.pass(patience.Progress); replays(job) == 0 {
+		t.Error(ledgertest.Describe(job))
+	}
+}
