@@ -78,7 +78,7 @@ type watch struct {
 
 	left time.Duration // of its own work, at the last forecast
 	due  time.Duration // when it should commit
-	turn time.Duration // how much of that is only a wait for its turn among batches
+	turn time.Duration // how much of that is a wait for its turn among batches, at the last sweep
 }
 
 func (d *Dispatcher) machine(id uint32) *machine {
@@ -184,8 +184,6 @@ func (d *Dispatcher) forecast(m *machine) []ledger.Held {
 		}
 	}
 	freeIn := make([]time.Duration, min(m.slots, len(queue))) // by slot
-	var firstFreeIn time.Duration
-	shared := false // by several batches, among the attempts that wait, up to this one
 	for i, h := range queue {
 		w := m.watches[h.Id]
 		if i >= m.slots && !w.started && m.present {
@@ -195,14 +193,6 @@ func (d *Dispatcher) forecast(m *machine) []ledger.Held {
 		slot := i
 		if i >= len(freeIn) {
 			slot = slices.Index(freeIn, slices.Min(freeIn))
-		}
-		if i == len(freeIn) {
-			firstFreeIn = freeIn[slot]
-		}
-		shared = shared || i > len(freeIn) && h.Job.Batch != queue[i-1].Job.Batch
-		w.turn = 0
-		if shared && d.awaitsTurn(m, w, freeIn[slot]) {
-			w.turn = freeIn[slot] - firstFreeIn
 		}
 		freeIn[slot] += w.left
 		w.due = d.now + freeIn[slot]

@@ -62,7 +62,8 @@ func (d *Dispatcher) sweep(queues []*queue) {
 				delete(m.watches, id)
 			}
 		}
-		for _, h := range d.forecast(m) {
+		queue, listed := d.forecast(m), len(tail)
+		for _, h := range queue {
 			q := d.queues[h.Job.Batch]
 			if q != nil && !w.Trusted {
 				q.observe(h.Job.Spec, m.watches[h.Id])
@@ -74,6 +75,9 @@ func (d *Dispatcher) sweep(queues []*queue) {
 			} else if q.ending() {
 				tail = append(tail, h)
 			}
+		}
+		if len(tail) > listed {
+			d.noteTurns(m, queue)
 		}
 		d.checkAnswers(m, w)
 	}

@@ -20,6 +20,8 @@ const (
 	firstReports = time.Second
 	// A job has no more runs than this at once.
 	maxRacers = ledger.MaxAttempts / 8
+	// Urgent work could pass a queued attempt for ever.
+	longestTurn = time.Minute
 )
 
 // A straggler is an attempt that its job is waiting for, in a batch that has
@@ -51,11 +53,24 @@ func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
 	}
 }
 
-// awaitsTurn reports whether an attempt that shares a queue with other batches
-// is having no more than an ordinary wait. Urgent work could pass it for ever, so
-// it has to start within the time that a run has to advance.
-func (d *Dispatcher) awaitsTurn(m *machine, w *watch, startsIn time.Duration) bool {
-	return m.present && !w.started && d.now+startsIn-w.seenAt < d.patience.Progress
+// noteTurns works out how much of each wait in m's queue comes of sharing m with
+// other batches. The runs under way are no part of that, so it excuses no machine
+// that is stuck or slow.
+func (d *Dispatcher) noteTurns(m *machine, queue []ledger.Held) {
+	waiting := queue[min(m.slots, len(queue)):]
+	other := slices.IndexFunc(waiting, func(h ledger.Held) bool { return h.Job.Batch != waiting[0].Job.Batch })
+	for i, h := range queue {
+		w := m.watches[h.Id]
+		w.turn = 0
+		if i < m.slots || other < 0 || !m.present || w.started || d.now-w.seenAt >= longestTurn {
+			continue
+		}
+		// An urgent attempt takes turns only with what is ahead of it.
+		if !h.Urgent || i-m.slots >= other {
+			next := m.watches[waiting[0].Id]
+			w.turn = (w.due - w.left) - (next.due - next.left)
+		}
+	}
 }
 
 // mayRace bounds a job's races. Setbacks hardly count, since nothing but a race ends

@@ -56,18 +56,13 @@ func TestOtherBatchesInItsQueueDoNotExcuseAMachineThatIsInTrouble(t *testing.T) 
 func TestAnAttemptWhoseTurnNeverComesIsRaced(t *testing.T) {
 	s := busyShift(t)
 	job := s.queueBehind(2, 3)
-	pressing := manyJobs("pressing", 2000)
+	pressing := manyJobs("pressing", 3000)
 	pressing.Batch.Options = &pb.BatchOptions{Priority: 1}
 	s.Do(ledgertest.Command(pressing))
-	for _, id := range []uint32{2, 3} { // enough to keep them from it for 30 s
-		for range 300 {
-			b := ledger.ReadBatch(s.Store, "pressing")
-			grant := s.Grant(ledger.JobID{Batch: b.Id, Index: b.Started}, id)
-			grant.GetGrant().Urgent = true
-			s.Do(grant)
-		}
+	if s.pass(50 * time.Second); replays(job) > 0 {
+		t.Fatal(ledgertest.Describe(job))
 	}
-	if s.pass(patience.Progress); replays(job) == 0 {
+	if s.pass(15 * time.Second); replays(job) == 0 {
 		t.Error(ledgertest.Describe(job))
 	}
 }
