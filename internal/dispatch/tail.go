@@ -104,6 +104,9 @@ func (d *Dispatcher) critical(h ledger.Held) bool {
 	if d.ledger.Needs(h.Job).Runs > 0 {
 		return false // it waits for a machine as well
 	}
+	if slices.ContainsFunc(h.Job.Attempts, delivering) {
+		return false // it has all the runs that it needs
+	}
 	due, replayed := d.watchOf(h.Attempt).due, ledger.Replayed(h.Job)
 	return !slices.ContainsFunc(h.Job.Attempts, func(a *pb.Attempt) bool {
 		if a.State != ledger.Granted {
@@ -113,12 +116,17 @@ func (d *Dispatcher) critical(h ledger.Held) bool {
 	})
 }
 
+func delivering(a *pb.Attempt) bool {
+	return a.Purpose == pb.Purpose_PURPOSE_DELIVERY && ledger.Awaited(a) && !a.Bypassed
+}
+
 func (d *Dispatcher) watchOf(a *pb.Attempt) *watch { return d.watch(d.machine(a.Worker), a.Id) }
 
 // relieve offers a job that m would finish well before a straggler does, if there
 // is one. A trusted machine replays it. Any other can only second a replay.
 func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) offer {
-	if w.Suspect() || m.queued >= m.slots {
+	busy := m.queued >= m.slots
+	if w.Suspect() || busy && w.Trusted {
 		return offer{}
 	}
 	tooClose := ledger.SameWorker
@@ -127,6 +135,11 @@ func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) offer {
 	}
 	const search = 16
 	for i, s := range q.late[:min(search, len(q.late))] {
+		// Other batches may never leave a machine idle. One that is busy is offered
+		// work only when it can start within the lead, which has to be worth the wait.
+		if busy && s.due-s.turn < d.now+2*lead {
+			break
+		}
 		h, ok := d.ledger.Attempt(s.attempt)
 		if !ok || h.State != ledger.Granted || ledger.Replayed(h.Job) == w.Trusted || !m.fits(w, h.Job.Spec) ||
 			d.ledger.Kinship(h.Job, w) >= tooClose || !d.critical(h) {

@@ -66,3 +66,19 @@ func TestAnAttemptWhoseTurnNeverComesIsRaced(t *testing.T) {
 		t.Error(ledgertest.Describe(job))
 	}
 }
+
+// A replay is one owner. No leader here lasts long enough to time out the other two.
+func TestABusyFleetSecondsTheReplayOfAJobWhoseRunnersHaveGone(t *testing.T) {
+	s := busyShift(t)
+	ada, bob := s.hire(1), s.hire(1)
+	job := s.queueBehind(ada, bob)
+	s.stalling[ada], s.stalling[bob] = gone, gone
+	for seed := range byte(3) {
+		s.newLeader(seed)
+		s.pass(8 * time.Second)
+	}
+	if job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED || len(job.Attempts) > 4 {
+		t.Error(ledgertest.Describe(job))
+	}
+	s.checkNobodyIsSuspected(t)
+}
