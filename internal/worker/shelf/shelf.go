@@ -125,16 +125,19 @@ func (s *Shelf) path(name uint64) string {
 	return filepath.Join(s.dir, strconv.FormatUint(name, 10))
 }
 
+// wantsPack reports whether a new tape should end in a pack, if it stays small.
+func (s *Shelf) wantsPack() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.spares) == 0 && !s.Frugal && s.files >= filesBeforePack
+}
+
 // take returns the file freed last, which is likeliest to be cached, or a new name.
-// It returns neither if the tape may yet end in a pack, and should.
-func (s *Shelf) take(mayPack bool) file {
+func (s *Shelf) take() file {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := len(s.spares) - 1
 	if last < 0 {
-		if mayPack && !s.Frugal && s.files >= filesBeforePack {
-			return file{}
-		}
 		s.files++
 		s.lastName++
 		return file{name: s.lastName}

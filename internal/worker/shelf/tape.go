@@ -29,8 +29,8 @@ type Tape struct {
 // Blank returns an empty tape. The caller must Seal or Discard it, or Save
 // and Close it.
 func (s *Shelf) Blank() (*Tape, error) {
-	t := &Tape{shelf: s, file: s.take(true)}
-	if t.name != 0 {
+	t := &Tape{shelf: s}
+	if !s.wantsPack() {
 		if t.needFile(); t.writeFail != nil {
 			return nil, t.writeFail
 		}
@@ -46,9 +46,7 @@ func (t *Tape) needFile() {
 	if t.f != nil || t.writeFail != nil {
 		return
 	}
-	if t.name == 0 {
-		t.file = t.shelf.take(false)
-	}
+	t.file = t.shelf.take()
 	t.f, t.writeFail = t.shelf.create(t.shelf.path(t.name))
 }
 
