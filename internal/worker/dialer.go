@@ -89,14 +89,14 @@ func (d *dialer) dial(ctx context.Context, node string) (Link, error) {
 		}
 	}
 	transport := d.transport(d.credentials.forTLS())
-	conn, fleet, err := d.connect(ctx, transport, node)
+	conn, err := d.connect(ctx, transport, node)
 	if err != nil {
 		return nil, err
 	}
 	d.close()
 	d.blobs.Store(&blobRoute{"https://" + node, &http.Client{Transport: transport}})
 
-	stream, err := fleet.Attend(ctx)
+	stream, err := fleetAt(node, wholeMessages{conn}).Attend(ctx)
 	if err != nil {
 		conn.Close()
 		return nil, err
@@ -105,7 +105,7 @@ func (d *dialer) dial(ctx context.Context, node string) (Link, error) {
 }
 
 func (d *dialer) enrol(ctx context.Context, node string) error {
-	conn, fleet, err := d.connect(ctx, d.transport(nil), node)
+	conn, err := d.connect(ctx, d.transport(nil), node)
 	if err != nil {
 		return err
 	}
@@ -115,7 +115,7 @@ func (d *dialer) enrol(ctx context.Context, node string) error {
 	ctx, call := connect.NewClientContext(ctx)
 	call.RequestHeader().Set("Authorization", "Bearer "+d.cfg.Token.Secret.String())
 	key, signature := identity.SignEnrolment(d.credentials.key, d.cfg.Token.Secret, d.cfg.Name)
-	response, err := fleet.Enrol(ctx, &pb.EnrolRequest{Name: d.cfg.Name, Key: key, Signature: signature})
+	response, err := fleetAt(node, conn).Enrol(ctx, &pb.EnrolRequest{Name: d.cfg.Name, Key: key, Signature: signature})
 	if err != nil {
 		switch connect.CodeOf(err) {
 		case connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeInvalidArgument, connect.CodeAlreadyExists:
@@ -146,17 +146,17 @@ func (d *dialer) transport(certificate *tls.Certificate) *http.Transport {
 	}
 }
 
-func (d *dialer) connect(ctx context.Context, transport *http.Transport, node string) (*http.ClientConn, twinstepv1connect.FleetServiceClient, error) {
+func (d *dialer) connect(ctx context.Context, transport *http.Transport, node string) (*http.ClientConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, d.timeout())
 	defer cancel()
-	conn, err := transport.NewClientConn(ctx, "https", node)
-	if err != nil {
-		return nil, nil, err
-	}
-	return conn, twinstepv1connect.NewFleetServiceClient(&http.Client{Transport: conn}, "https://"+node,
+	return transport.NewClientConn(ctx, "https", node)
+}
+
+func fleetAt(node string, conn http.RoundTripper) twinstepv1connect.FleetServiceClient {
+	return twinstepv1connect.NewFleetServiceClient(&http.Client{Transport: conn}, "https://"+node,
 		connect.WithReadMaxBytes(maxOrdersBytes),
 		connect.WithAcceptCompression("gzip", nil, nil), // orders are small, and mostly hashes
-	), nil
+	)
 }
 
 func (d *dialer) timeout() time.Duration {
