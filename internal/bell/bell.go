@@ -34,3 +34,12 @@ func (b Bell) Wait(ctx context.Context, d time.Duration) bool {
 
 // Sleep reports whether ctx is still live.
 func Sleep(ctx context.Context, d time.Duration) bool { return Bell(nil).Wait(ctx, d) }
+
+// Waking an idle process costs far more than most of what it wakes for. Timers
+// that fall on the same beats wake it once between them.
+var firstBeat = time.Now()
+
+// UntilBeat returns the wait until this process is a whole number of periods old.
+func UntilBeat(period time.Duration) time.Duration {
+	return period - time.Since(firstBeat)%period
+}

@@ -150,7 +150,7 @@ func (n *node) watch(ctx context.Context) error {
 	// An election, or a moment on a slow disk, is no reason to move ten thousand workers.
 	const outOfTouchPatience = 2 * time.Second
 	missing, fetchedAt, touchedAt := 0, time.Now(), time.Now()
-	for bell.Sleep(ctx, 100*time.Millisecond) {
+	for bell.Sleep(ctx, bell.UntilBeat(100*time.Millisecond)) {
 		if err := n.record.replica.Err(); err != nil {
 			return err
 		}

@@ -113,7 +113,7 @@ func (r *Replica) replaceDeadLeaders() {
 				return
 			}
 		}
-		r.bereaved.Wait(r.ctx, r.tuning.silence/20)
+		r.bereaved.Wait(r.ctx, bell.UntilBeat(r.tuning.silence/20))
 	}
 }
 

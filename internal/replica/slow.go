@@ -37,7 +37,7 @@ func (t tuning) look() time.Duration { return t.silence / looksPerSilence }
 func (r *Replica) watchDisk() {
 	const slowDebt, maxDebt = looksPerSilence, 2 * looksPerSilence
 	var ledAt, neededUntil time.Time
-	for debt := 0; bell.Sleep(r.ctx, r.tuning.look()); {
+	for debt := 0; bell.Sleep(r.ctx, bell.UntilBeat(r.tuning.look())); {
 		if !r.slowDisk.Load() || !r.leaderless() {
 			ledAt = time.Now()
 		} else if time.Since(ledAt) > vacantSilences*r.tuning.silence {
