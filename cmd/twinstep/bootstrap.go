@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -61,6 +62,10 @@ port and the nine after it.`,
 	return command
 }
 
+// A small fleet leaves a node a heap of a few megabytes, which Go would collect
+// every second. Ballast is never touched, so it costs only the garbage it allows.
+const ballastBytes = 48 << 20
+
 func coordinatorCommand() *cobra.Command {
 	var (
 		configFile, dataDir string
@@ -98,6 +103,7 @@ a service file.`,
 			ctx, stop := cli.Interruptible(cmd.Context())
 			defer stop()
 			context.AfterFunc(ctx, stop) // so that a second signal kills at once
+			defer runtime.KeepAlive(make([]byte, ballastBytes))
 			if err := coordinator.Run(ctx, cfg, dataDir, logs.Logger()); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
 				return err
 			}
