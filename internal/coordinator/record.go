@@ -34,6 +34,7 @@ type record struct {
 
 func (r *record) Ready() bool                    { return r.ready.Load() }
 func (r *record) Status() replica.Status         { return r.replica.Status() }
+func (r *record) CommitGap() time.Duration       { return r.replica.CommitGap() }
 func (r *record) SetCommitGap(gap time.Duration) { r.replica.SetCommitGap(gap) }
 
 func (r *record) WhileLeads(ctx context.Context, node int) (context.Context, context.CancelFunc) {
@@ -78,16 +79,26 @@ func (r *record) Propose(ctx context.Context, commands ...*ledgerpb.Command) err
 	return r.ProposeIn(ctx, 0, commands...)
 }
 
+// ProposeNow does not wait for other news to share the commit.
+func (r *record) ProposeNow(ctx context.Context, commands ...*ledgerpb.Command) error {
+	return r.write(ctx, r.replica.ProposeNow, &ledgerpb.Proposal{Commands: commands})
+}
+
 // ProposeIn also makes the commands void unless they are logged in the term, if that is not 0.
 func (r *record) ProposeIn(ctx context.Context, term uint64, commands ...*ledgerpb.Command) error {
-	data, err := proto.Marshal(&ledgerpb.Proposal{Edition: ledger.Edition, Term: term, Commands: commands})
+	return r.write(ctx, r.replica.Propose, &ledgerpb.Proposal{Term: term, Commands: commands})
+}
+
+func (r *record) write(ctx context.Context, propose func(context.Context, []byte) ([]byte, error), p *ledgerpb.Proposal) error {
+	p.Edition = ledger.Edition
+	data, err := proto.Marshal(p)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, proposeTimeout)
 	defer cancel()
 	defer prometheus.NewTimer(r.logWrites).ObserveDuration()
-	if _, err := r.replica.Propose(ctx, data); err != nil {
+	if _, err := propose(ctx, data); err != nil {
 		return refuse.Unavailable("node %d could not write to the log: %w", r.node, err)
 	}
 	return nil

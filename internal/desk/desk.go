@@ -32,6 +32,9 @@ const (
 
 // A Desk lasts as long as one stream. It is not safe for concurrent use.
 type Desk struct {
+	// CommitGap is how long news may wait before it is logged. The caller keeps it up to date.
+	CommitGap time.Duration
+
 	worker uint32
 	key    ed25519.PublicKey
 
@@ -140,7 +143,7 @@ func (d *Desk) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News {
 
 	switch {
 	case r.Receipt:
-	case len(news.commitments)+len(news.answers) > 0:
+	case len(news.commitments)+len(news.answers) > 0 && d.CommitGap < ackWithin:
 		d.sendBy(now.Add(ackWithin)) // what the news brings about may ride along
 	default:
 		d.sendBy(now)

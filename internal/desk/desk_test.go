@@ -243,3 +243,18 @@ func TestOnlyATaskForTheBackOfALongQueueWaitsForCompany(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAcknowledgementWaitsForCompanyOnlyIfTheLogCouldBringAny(t *testing.T) {
+	for gap, wantAtOnce := range map[time.Duration]bool{10 * time.Millisecond: false, time.Second: true} {
+		v := newVisit(t)
+		v.report(&pb.Report{})
+		v.ordersWithin(0)
+		v.desk.CommitGap = gap
+		commitment := v.commitment(1)
+		commitment.Heard = 1
+		v.report(commitment)
+		if atOnce := len(v.ordersWithin(0)) > 0; atOnce != wantAtOnce {
+			t.Errorf("with commits %v apart, acknowledged at once is %t", gap, atOnce)
+		}
+	}
+}

@@ -10,7 +10,7 @@ import (
 // most of the coordinators' CPU, which goes on rounds and not on what they carry.
 const (
 	briskTempo = 10 * time.Millisecond
-	easyTempo  = 100 * time.Millisecond
+	easyTempo  = 200 * time.Millisecond
 
 	// How long the log stays brisk after the last reason for it.
 	briskFor = time.Second

@@ -23,7 +23,7 @@ const (
 type group struct {
 	entries   []raft.Log
 	sizeBytes int
-	full      bell.Bell
+	leave     bell.Bell // without waiting out the gap
 
 	done     chan struct{}
 	outcomes []outcome
@@ -40,30 +40,50 @@ type groups struct {
 // SetCommitGap sets the least time between two small group commits while this
 // node leads. A commit costs the cluster about as much for one proposal as for
 // fifty, so this trades latency under load for CPU. A proposal after a quiet
-// spell never waits.
-func (r *Replica) SetCommitGap(gap time.Duration) { r.commitGap.Store(int64(gap)) }
+// spell never waits, and a shorter gap frees those that wait out a longer one.
+func (r *Replica) SetCommitGap(gap time.Duration) {
+	if was := r.commitGap.Swap(int64(gap)); int64(gap) < was {
+		r.hurry()
+	}
+}
+
+// CommitGap returns the gap that was last set.
+func (r *Replica) CommitGap() time.Duration { return time.Duration(r.commitGap.Load()) }
+
+// hurry sends the open group on its way, if there is one.
+func (r *Replica) hurry() {
+	e := r.engine.Load()
+	if e == nil {
+		return
+	}
+	e.groups.mu.Lock()
+	defer e.groups.mu.Unlock()
+	if e.groups.open != nil {
+		e.groups.open.leave.Ring()
+	}
+}
 
 // commit logs proposals, if this node leads, and waits until it has applied them.
-func (r *Replica) commit(ctx context.Context, data [][]byte) ([]outcome, error) {
+func (r *Replica) commit(ctx context.Context, data [][]byte, urgent bool) ([]outcome, error) {
 	entries := make([]raft.Log, len(data))
 	for i := range entries {
 		seed := make([]byte, len(Entry{}.Seed))
 		rand.Read(seed)
 		entries[i] = raft.Log{Data: data[i], Extensions: seed}
 	}
-	return r.log(ctx, entries)
+	return r.log(ctx, entries, urgent)
 }
 
 // barrier commits an entry that the machine does not see.
 func (r *Replica) barrier(ctx context.Context) (store.Position, error) {
-	outcomes, err := r.log(ctx, make([]raft.Log, 1))
+	outcomes, err := r.log(ctx, make([]raft.Log, 1), false)
 	if err != nil {
 		return store.Position{}, err
 	}
 	return outcomes[0].Position, nil
 }
 
-func (r *Replica) log(ctx context.Context, entries []raft.Log) ([]outcome, error) {
+func (r *Replica) log(ctx context.Context, entries []raft.Log, urgent bool) ([]outcome, error) {
 	e := r.engine.Load()
 	if e == nil || e.State() != raft.Leader {
 		return nil, errNotLeader
@@ -74,7 +94,10 @@ func (r *Replica) log(ctx context.Context, entries []raft.Log) ([]outcome, error
 	case <-ctx.Done():
 		return nil, errNotLeader
 	}
-	g, offset := e.join(entries, time.Duration(r.commitGap.Load()))
+	g, offset := e.join(entries, r.CommitGap())
+	if urgent {
+		g.leave.Ring()
+	}
 	select {
 	case <-g.done:
 		return g.outcomes[offset : offset+len(entries)], g.err
@@ -90,7 +113,7 @@ func (e *engine) join(entries []raft.Log, gap time.Duration) (g *group, offset i
 	e.groups.mu.Lock()
 	defer e.groups.mu.Unlock()
 	if e.groups.open == nil {
-		e.groups.open = &group{full: bell.New(), done: make(chan struct{})}
+		e.groups.open = &group{leave: bell.New(), done: make(chan struct{})}
 		go e.depart(e.groups.open, gap-time.Since(e.groups.lastLeft))
 	}
 	g = e.groups.open
@@ -100,14 +123,14 @@ func (e *engine) join(entries []raft.Log, gap time.Duration) (g *group, offset i
 		g.sizeBytes += len(entry.Data)
 	}
 	if len(g.entries) >= fullGroupEntries || g.sizeBytes >= fullGroupBytes {
-		g.full.Ring()
+		g.leave.Ring()
 	}
 	return g, offset
 }
 
 func (e *engine) depart(g *group, after time.Duration) {
 	if after > 0 {
-		g.full.Wait(e.ctx, after)
+		g.leave.Wait(e.ctx, after)
 	}
 	e.groups.mu.Lock()
 	e.groups.open, e.groups.lastLeft = nil, time.Now()

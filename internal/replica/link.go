@@ -24,6 +24,7 @@ const (
 type request struct {
 	From, To int
 	History  string
+	Urgent   bool // a proposal that does not wait for the commit gap
 
 	Report    bool
 	WriteTime bool

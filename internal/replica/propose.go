@@ -27,8 +27,9 @@ const (
 var ErrTooLarge = errors.New("the proposal is too large")
 
 type proposal struct {
-	ctx  context.Context
-	data []byte
+	ctx    context.Context
+	data   []byte
+	urgent bool
 
 	done    chan struct{}
 	outcome outcome
@@ -46,6 +47,16 @@ type outcome struct {
 // up if this node's own disk turns out to be slow. After an error the entry may or
 // may not be applied, but never more than once.
 func (r *Replica) Propose(ctx context.Context, data []byte) ([]byte, error) {
+	return r.propose(ctx, data, false)
+}
+
+// ProposeNow is Propose for a write that someone is waiting for. It does not
+// wait for the commit gap.
+func (r *Replica) ProposeNow(ctx context.Context, data []byte) ([]byte, error) {
+	return r.propose(ctx, data, true)
+}
+
+func (r *Replica) propose(ctx context.Context, data []byte, urgent bool) ([]byte, error) {
 	if len(data) > MaxProposalBytes {
 		return nil, fmt.Errorf("%w: %d bytes, of at most %d", ErrTooLarge, len(data), MaxProposalBytes)
 	}
@@ -57,7 +68,7 @@ func (r *Replica) Propose(ctx context.Context, data []byte) ([]byte, error) {
 			cancel(errSlowDisk)
 		}
 	}()
-	p := &proposal{ctx: ctx, data: bytes.Clone(data), done: make(chan struct{})}
+	p := &proposal{ctx: ctx, data: bytes.Clone(data), urgent: urgent, done: make(chan struct{})}
 	select {
 	case r.proposals <- p:
 	case <-ctx.Done():
@@ -126,14 +137,14 @@ func (r *Replica) commitUnder(reign *reign, batch []*proposal) ([]outcome, error
 	if reign.leader == 0 || r.leaderless() {
 		return nil, errNotLeader // better to wait than to send it where it may vanish
 	}
-	data := make([][]byte, len(batch))
+	data, urgent := make([][]byte, len(batch)), false
 	for i, p := range batch {
-		data[i] = p.data
+		data[i], urgent = p.data, urgent || p.urgent
 	}
 	if reign.leader == r.cfg.Node {
-		return r.commit(reign.ctx, data)
+		return r.commit(reign.ctx, data, urgent)
 	}
-	answer, err := r.link(reign.leader).callWithin(reign.ctx, forwardTimeout, &request{Propose: data})
+	answer, err := r.link(reign.leader).callWithin(reign.ctx, forwardTimeout, &request{Propose: data, Urgent: urgent})
 	if err != nil {
 		return nil, err
 	}

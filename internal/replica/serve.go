@@ -44,7 +44,7 @@ func (r *Replica) answer(q *request, body io.ReadCloser) (a reply, err error) {
 	case q.ReadIndex:
 		a.Position, err = r.confirmLead()
 	case q.Propose != nil:
-		a.Outcomes, err = r.commit(r.ctx, q.Propose)
+		a.Outcomes, err = r.commit(r.ctx, q.Propose, q.Urgent)
 	case q.Append != nil:
 		a.Append, err = r.receiveAppend(e, q.Append)
 	case q.PreVote != nil:

@@ -24,7 +24,7 @@ import (
 type Ledger interface {
 	View(func(*ledger.Ledger, ledger.Reader))
 	Browse(func(ledger.Reader) error) error
-	Propose(context.Context, ...*ledgerpb.Command) error
+	ProposeNow(context.Context, ...*ledgerpb.Command) error
 }
 
 // A Leader answers what is in no ledger, from whichever node leads.

@@ -15,7 +15,7 @@ func (s Operator) DropOutputs(ctx context.Context, req *pb.DropOutputsRequest) (
 		return nil, refuse.NotFound("there is no batch %q", req.Batch)
 	}
 	if b.DroppedMs == 0 {
-		if err := s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Drop{Drop: &ledgerpb.Drop{Batch: b.Id}}}); err != nil {
+		if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Drop{Drop: &ledgerpb.Drop{Batch: b.Id}}}); err != nil {
 			return nil, err
 		}
 		b = readBatch(s.Ledger, req.Batch)

@@ -34,7 +34,7 @@ func (s Lab) Cancel(ctx context.Context, req *pb.CancelRequest) (*pb.CancelRespo
 		return nil, refuse.NotFound("there is no batch %q", req.Batch)
 	}
 	stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch was cancelled"}
-	if err := s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Stop{Stop: stop}}); err != nil {
+	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Stop{Stop: stop}}); err != nil {
 		return nil, err
 	}
 	return &pb.CancelResponse{Batch: readBatch(s.Ledger, req.Batch)}, nil

@@ -37,7 +37,7 @@ func (s Lab) AddProgram(ctx context.Context, req *pb.AddProgramRequest) (*pb.Add
 		return nil, refuse.Unavailable("cannot store the program: %w", err)
 	}
 	add := &pb.Program{Name: req.Name, Digest: req.Bundle.Sha256, Bundle: b.Describe(req.Bundle.Size)}
-	if err := s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddProgram{AddProgram: add}}); err != nil {
+	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddProgram{AddProgram: add}}); err != nil {
 		return nil, err
 	}
 	for _, p := range s.versions(req.Name) {

@@ -53,7 +53,7 @@ func (s Operator) TakeMeasure(ctx context.Context, req *pb.TakeMeasureRequest) (
 		}
 	})
 	if err == nil {
-		err = s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_TakeMeasure{TakeMeasure: c}})
+		err = s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_TakeMeasure{TakeMeasure: c}})
 	}
 	if err != nil {
 		return nil, err
@@ -78,7 +78,7 @@ func (s Operator) SetOwner(ctx context.Context, req *pb.SetOwnerRequest) (resp *
 		return nil, err
 	}
 	set := &ledgerpb.SetOwner{Name: req.Name, Suspended: req.Suspended, MaxMachines: req.MaxMachines}
-	return &pb.SetOwnerResponse{}, s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_SetOwner{SetOwner: set}})
+	return &pb.SetOwnerResponse{}, s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_SetOwner{SetOwner: set}})
 }
 
 func (s Operator) ListOwners(_ context.Context, req *pb.ListOwnersRequest) (*pb.ListOwnersResponse, error) {

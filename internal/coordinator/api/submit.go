@@ -180,7 +180,7 @@ func (s Lab) stage(ctx context.Context, batch *pb.Batch, jobs []*ledgerpb.Staged
 	for first := 0; first < len(jobs); {
 		count := ledger.Fitting(jobs[first:])
 		stage := &ledgerpb.Stage{Batch: batch, First: uint32(first), Jobs: jobs[first : first+count]}
-		if err := s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Stage{Stage: stage}}); err != nil {
+		if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Stage{Stage: stage}}); err != nil {
 			return err
 		}
 		first += count

@@ -34,7 +34,7 @@ func (s Operator) CreateToken(ctx context.Context, req *pb.CreateTokenRequest) (
 	if req.ExpiresAfterMs > 0 {
 		token.ExpiresMs = time.Now().UnixMilli() + req.ExpiresAfterMs
 	}
-	if err := s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddToken{AddToken: token}}); err != nil {
+	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddToken{AddToken: token}}); err != nil {
 		return nil, err
 	}
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { token = proto.CloneOf(l.Token(req.SecretDigest)) })
@@ -51,7 +51,7 @@ func (s Operator) recordAdmin(ctx context.Context) error {
 		return nil
 	}
 	admin := &pb.Token{SecretDigest: digest, Role: pb.Role_ROLE_OPERATOR, Holder: "admin"}
-	return s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddToken{AddToken: admin}})
+	return s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddToken{AddToken: admin}})
 }
 
 func (s Operator) ListTokens(ctx context.Context, req *pb.ListTokensRequest) (*pb.ListTokensResponse, error) {
@@ -73,7 +73,7 @@ func (s Operator) RevokeTokens(ctx context.Context, req *pb.RevokeTokensRequest)
 		return nil, err
 	}
 	revoke := &ledgerpb.RevokeTokens{Id: req.GetId(), Owner: req.GetOwner()}
-	if err := s.Ledger.Propose(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_RevokeTokens{RevokeTokens: revoke}}); err != nil {
+	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_RevokeTokens{RevokeTokens: revoke}}); err != nil {
 		return nil, err
 	}
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {

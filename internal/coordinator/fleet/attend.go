@@ -168,6 +168,7 @@ func (a *attendee) receive(ctx context.Context, stream link) <-chan *pb.Report {
 // hear passes a report's news on, and returns the answers in it.
 func (a *attendee) hear(report *pb.Report) []desk.Answer {
 	var news desk.News
+	a.desk.CommitGap = a.fleet.ledger.CommitGap()
 	a.glance(func(l *ledger.Ledger) {
 		if enrolled(l, l.Worker(a.worker), a.peer.Key) {
 			news = a.desk.Hear(l, report, time.Now())

@@ -13,6 +13,7 @@ package fleet
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/desk"
@@ -27,6 +28,7 @@ import (
 type Ledger interface {
 	View(func(*ledger.Ledger, ledger.Reader))
 	Propose(context.Context, ...*ledgerpb.Command) error
+	CommitGap() time.Duration
 	CatchUp(context.Context) error
 	Status() replica.Status
 	Ready() bool

@@ -14,6 +14,10 @@ import (
 const (
 	proposeRetry = 20 * time.Millisecond
 
+	// News leaves this long before the leader's next commit, or once there is plenty.
+	forwardWithin = 50 * time.Millisecond
+	plentyOfNews  = 256
+
 	// A finding may name an output that no record names yet. If it waited much
 	// longer than this, it could be logged after that blob has been swept.
 	staleNews = depot.OrphanAge / 2
@@ -27,9 +31,10 @@ type outbox struct {
 	commands []*ledgerpb.Command
 	since    time.Time // of the oldest, by the wall clock, which blobs age by
 	bell     bell.Bell
+	plenty   bell.Bell
 }
 
-func newOutbox() *outbox { return &outbox{bell: bell.New()} }
+func newOutbox() *outbox { return &outbox{bell: bell.New(), plenty: bell.New()} }
 
 func (o *outbox) add(commands ...*ledgerpb.Command) {
 	if len(commands) == 0 {
@@ -42,6 +47,9 @@ func (o *outbox) add(commands ...*ledgerpb.Command) {
 	}
 	o.commands = append(o.commands, commands...)
 	o.bell.Ring()
+	if len(o.commands) >= plentyOfNews {
+		o.plenty.Ring()
+	}
 }
 
 func (o *outbox) take() ([]*ledgerpb.Command, time.Time) {
@@ -54,13 +62,14 @@ func (o *outbox) take() ([]*ledgerpb.Command, time.Time) {
 
 // DrainOutbox logs the workers' news until ctx ends.
 func (f *Fleet) DrainOutbox(ctx context.Context) {
-	f.outbox.drain(ctx, func(commands []*ledgerpb.Command) error { return f.ledger.Propose(ctx, commands...) }, f.DismissAll)
+	propose := func(commands []*ledgerpb.Command) error { return f.ledger.Propose(ctx, commands...) }
+	f.outbox.drain(ctx, propose, f.ledger.CommitGap, f.DismissAll)
 }
 
 // drain has one proposal on its way at a time, so news gathers at whatever tempo
 // the leader commits. If it gives any up it calls hangUp, so that the workers
 // tell it afresh.
-func (o *outbox) drain(ctx context.Context, propose func([]*ledgerpb.Command) error, hangUp func()) {
+func (o *outbox) drain(ctx context.Context, propose func([]*ledgerpb.Command) error, commitGap func() time.Duration, hangUp func()) {
 	for o.bell.Wait(ctx, time.Hour) {
 		for commands, since := o.take(); len(commands) > 0 && ctx.Err() == nil; {
 			if time.Since(since) > staleNews {
@@ -73,6 +82,11 @@ func (o *outbox) drain(ctx context.Context, propose func([]*ledgerpb.Command) er
 				continue
 			}
 			commands = commands[count:]
+		}
+		// A proposal made now would wait out the gap at the leader, and the news
+		// behind it a second one.
+		if rest := commitGap() - forwardWithin; rest > 0 {
+			o.plenty.Wait(ctx, rest)
 		}
 	}
 }

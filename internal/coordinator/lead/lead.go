@@ -32,6 +32,7 @@ type Ledger interface {
 	View(func(*ledger.Ledger, ledger.Reader))
 	// ProposeIn makes the commands void unless they are logged in the term.
 	ProposeIn(ctx context.Context, term uint64, commands ...*ledgerpb.Command) error
+	CommitGap() time.Duration
 	SetCommitGap(time.Duration)
 	Status() replica.Status
 	WhileLeads(ctx context.Context, node int) (context.Context, context.CancelFunc)

@@ -14,8 +14,9 @@ import (
 )
 
 const (
+	// Or the gap between commits, if that is longer: no plan could act sooner.
 	relayGap     = 100 * time.Millisecond
-	relayAtLeast = 400 * time.Millisecond
+	relayAtLeast = 350 * time.Millisecond
 	relayTimeout = 2 * time.Second
 	askTimeout   = 3 * time.Second
 )
@@ -31,11 +32,12 @@ type Workers interface {
 	Shed(count int)
 }
 
-// RelayPulses keeps the leader told of this node's workers, until ctx ends.
+// RelayPulses keeps the leader told of this node's workers, and this node of the
+// leader's commit gap, until ctx ends.
 func (l *Leadership) RelayPulses(ctx context.Context, workers Workers) {
 	var toldTerm uint64 // whose leader knows of all this node's workers
 	var toldAt time.Time
-	for bell.Sleep(ctx, relayGap) {
+	for bell.Sleep(ctx, bell.UntilBeat(max(relayGap, l.ledger.CommitGap()))) {
 		status := l.ledger.Status()
 		if status.Leader == 0 {
 			continue
@@ -57,6 +59,9 @@ func (l *Leadership) RelayPulses(ctx context.Context, workers Workers) {
 		if err != nil {
 			toldTerm = 0
 			continue
+		}
+		if status.Leader != l.cfg.Node {
+			l.ledger.SetCommitGap(time.Duration(response.CommitGapMs) * time.Millisecond)
 		}
 		workers.Shed(surplus(workers.Size(), int(response.FairShare)))
 	}
@@ -112,7 +117,10 @@ type peer struct{ *Leadership }
 
 func (p peer) Relay(_ context.Context, req *ledgerpb.RelayRequest) (*ledgerpb.RelayResponse, error) {
 	_, err := p.leading(func(d *dispatch.Dispatcher, _ ledger.Reader) { d.Hear(req.Node, req.Pulses) })
-	return &ledgerpb.RelayResponse{FairShare: p.shares.note(req.Node, req.Workers, time.Now())}, err
+	return &ledgerpb.RelayResponse{
+		FairShare:   p.shares.note(req.Node, req.Workers, time.Now()),
+		CommitGapMs: uint32(p.ledger.CommitGap().Milliseconds()),
+	}, err
 }
 
 func (p peer) ListPresent(context.Context, *ledgerpb.ListPresentRequest) (*ledgerpb.ListPresentResponse, error) {

@@ -87,7 +87,9 @@ func (x *RelayRequest) GetWorkers() uint32 {
 type RelayResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The mean over the nodes that are taking workers.
-	FairShare     uint32 `protobuf:"varint,1,opt,name=fair_share,json=fairShare,proto3" json:"fair_share,omitempty"`
+	FairShare uint32 `protobuf:"varint,1,opt,name=fair_share,json=fairShare,proto3" json:"fair_share,omitempty"`
+	// The least time between two of the leader's commits, for now.
+	CommitGapMs   uint32 `protobuf:"varint,2,opt,name=commit_gap_ms,json=commitGapMs,proto3" json:"commit_gap_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (*RelayResponse) Descriptor() ([]byte, []int) {
 func (x *RelayResponse) GetFairShare() uint32 {
 	if x != nil {
 		return x.FairShare
+	}
+	return 0
+}
+
+func (x *RelayResponse) GetCommitGapMs() uint32 {
+	if x != nil {
+		return x.CommitGapMs
 	}
 	return 0
 }
@@ -300,10 +309,11 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\x06pulses\x18\x02 \x03(\v2\x16.twinstep.ledger.PulseR\x06pulses\x12\x1d\n" +
 	"\aworkers\x18\x03 \x01(\rH\x00R\aworkers\x88\x01\x01B\n" +
 	"\n" +
-	"\b_workers\".\n" +
+	"\b_workers\"R\n" +
 	"\rRelayResponse\x12\x1d\n" +
 	"\n" +
-	"fair_share\x18\x01 \x01(\rR\tfairShare\"\xb7\x01\n" +
+	"fair_share\x18\x01 \x01(\rR\tfairShare\x12\"\n" +
+	"\rcommit_gap_ms\x18\x02 \x01(\rR\vcommitGapMs\"\xb7\x01\n" +
 	"\x05Pulse\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\x121\n" +

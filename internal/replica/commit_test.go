@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAnUrgentProposalDoesNotWaitForTheCommitGap(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.put(c.settle(), "k", "first")
+	for _, number := range c.all() {
+		c.nodes[number].SetCommitGap(time.Hour)
+	}
+	for _, number := range c.all() {
+		if _, err := c.nodes[number].ProposeNow(c.within(patience), []byte("k=urgent")); err != nil {
+			t.Errorf("node %d: %v", number, err)
+		}
+	}
+}
+
+func TestAShorterCommitGapFreesThoseThatWaitOutALongerOne(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.put(1, "k", "first")
+	c.nodes[1].SetCommitGap(time.Hour)
+	done := make(chan error, 1)
+	go func() {
+		_, err := c.nodes[1].Propose(c.within(patience), []byte("k=second"))
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		t.Fatalf("the proposal did not wait for the gap: %v", err)
+	case <-time.After(aWhile):
+	}
+	c.nodes[1].SetCommitGap(0)
+	if err := <-done; err != nil {
+		t.Error(err)
+	}
+}
