@@ -33,6 +33,7 @@ type queue struct {
 	fastest float64
 	run     time.Duration
 	brief   bool // its latest grant was of less than a helping
+	held    bool // by any untrusted machine, at the last sweep
 
 	// Within one plan.
 	starting uint32         // jobs that it starts

@@ -47,8 +47,12 @@ func (d *Dispatcher) sweep(queues []*queue) {
 	d.sweptAt, d.slots, d.detours = d.now, 0, len(d.replays.entries)
 	d.swept = 0
 	var tail []ledger.Held
+	sharing := 0 // batches
 	for _, q := range queues {
-		q.fastest, q.run = 0, 0
+		if q.held {
+			sharing++
+		}
+		q.fastest, q.run, q.held = 0, 0, false
 	}
 	for _, w := range d.ledger.Workers() {
 		m := d.machine(w.Id)
@@ -66,6 +70,7 @@ func (d *Dispatcher) sweep(queues []*queue) {
 		for _, h := range queue {
 			q := d.queues[h.Job.Batch]
 			if q != nil && !w.Trusted {
+				q.held = true
 				q.observe(h.Job.Spec, m.watches[h.Id])
 			}
 			if d.overdue(m, m.watches[h.Id], d.progressPatience(h)) {
@@ -77,7 +82,7 @@ func (d *Dispatcher) sweep(queues []*queue) {
 			}
 		}
 		if len(tail) > listed {
-			d.noteTurns(m, queue)
+			d.noteTurns(m, queue, sharing > 1)
 		}
 		d.checkAnswers(m, w)
 	}

@@ -53,20 +53,20 @@ func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
 	}
 }
 
-// noteTurns works out how much of each wait in m's queue comes of sharing m with
-// other batches. The runs under way are no part of that, so it excuses no machine
+// noteTurns works out how much of each wait in m's queue comes of sharing the fleet
+// among batches. The runs under way are no part of that, so it excuses no machine
 // that is stuck or slow.
-func (d *Dispatcher) noteTurns(m *machine, queue []ledger.Held) {
+func (d *Dispatcher) noteTurns(m *machine, queue []ledger.Held, shared bool) {
 	waiting := queue[min(m.slots, len(queue)):]
 	other := slices.IndexFunc(waiting, func(h ledger.Held) bool { return h.Job.Batch != waiting[0].Job.Batch })
 	for i, h := range queue {
 		w := m.watches[h.Id]
 		w.turn = 0
-		if i < m.slots || other < 0 || !m.present || w.started || d.now-w.seenAt >= longestTurn {
+		if i < m.slots || !shared || !m.present || w.started || d.now-w.seenAt >= longestTurn {
 			continue
 		}
-		// An urgent attempt takes turns only with what is ahead of it.
-		if !h.Urgent || i-m.slots >= other {
+		// An urgent attempt takes turns only with another batch that is ahead of it.
+		if !h.Urgent || other >= 0 && i-m.slots >= other {
 			next := m.watches[waiting[0].Id]
 			w.turn = (w.due - w.left) - (next.due - next.left)
 		}

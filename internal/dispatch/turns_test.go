@@ -36,6 +36,25 @@ func TestAJobThatOnlyAwaitsItsTurnIsNotReplayed(t *testing.T) {
 	}
 }
 
+func TestALongQueueOfOneBatchIsRacedOnlyIfThatHasTheFleetToItself(t *testing.T) {
+	const jobs = 30
+	for _, alone := range []bool{true, false} {
+		s := newShift(t, manyJobs("first", map[bool]int{true: 8, false: 1000}[alone]))
+		s.hire(8)
+		s.pass(2 * time.Second)
+		pair := []uint32{s.hire(1), s.hire(1)}
+		s.Do(ledgertest.Command(manyJobs("second", jobs)))
+		for index := range uint32(jobs) {
+			for _, id := range pair {
+				s.Do(s.Grant(ledger.JobID{Batch: 2, Index: index}, id))
+			}
+		}
+		if s.until(t, "second"); (s.backups("second") > 0) != alone {
+			t.Errorf("alone %v: it had %d more runs", alone, s.backups("second"))
+		}
+	}
+}
+
 func TestOtherBatchesInItsQueueDoNotExcuseAMachineThatIsInTrouble(t *testing.T) {
 	for name, trouble := range map[string]func(*shift, uint32){
 		"slow":  func(s *shift, w uint32) { s.slowly(w, 5*time.Second, 5*time.Second) },
