@@ -57,6 +57,7 @@ after, in nights of 73 to 80 s; at that load we cannot tell the difference from 
 **We had underrated one price.** Under [the final check](independent-check.md#the-final-check-on-separate-machines), with many small batches
 on saturated workers and a cheat vanishing every second or so, some batch is always at its end. Trusted replays then settled a quarter of the jobs, where
 they had settled 4%. The pool is bounded, so that costs the coordinators' spare cores and no more. In the night on 100 VMs they settled 15 of 40,000.
+Most of those races were of attempts that only [awaited their turn](taking-turns.md).
 
 ## What the rehearsal found
 
