@@ -61,7 +61,7 @@ backlog of disputes. The leader's commit gap is the only knob, since every propo
 At full size a night with faults still took 0.47 of a core, and each node was waking 2,500 times a second. An attempt cost five
 or six messages, two of them a grant and its receipt. A grant for the back of a long queue now rides with the next
 acknowledgement (`8c64e92`). The calm night that followed took 0.38 of a core, 1.3% of the ideal. It has no loss and no disputes,
-so that does not isolate the gain.
+so that does not isolate the gain. The gap later became [200 ms](calm-night.md#the-coordinators-cpu-waking-up).
 
 ## Deadlines
 

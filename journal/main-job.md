@@ -67,7 +67,8 @@ The old commit and the new were then timed alternately on that VM, for 25 s each
 | `c551e04` | 43.6, 39.9, 39.2 | 1.45, 1.57, 1.50% |
 
 The host was slow: the old commit had made 49 jobs/s in its own full night. But the new one is 3 to 6% slower in every pair, and costs 3 to 8% more
-CPU. It always ran second, while the host was slowing, so that is a suspicion and no proof. **This is open**: bisect between the two on an idle machine.
+CPU. It always ran second, while the host was slowing, so that is a suspicion and no proof.
+Both misses were [run to ground afterwards](calm-night.md).
 
 ## The baseline
 

@@ -1,0 +1,69 @@
+# The calm night's two misses
+
+At `c551e04` the calm night had ratios of 1.23 and 1.26, against a limit of 1.25, and its coordinators took 1.8% of the ideal,
+against 1.5%. At `8c64e92` it had had 1.09 and 1.3% ([the runs](main-job.md#the-full-nights)). The causes were unrelated.
+
+## The ratio: where the linker put a loop
+
+**Wrong guess.** Neither the model nor the trace had changed, so we suspected the worker's new packs of traces. They were innocent.
+
+**Measuring.** Two clusters on separate cores put the new commit 10% behind twice, and then 13% ahead. A VM's thread is fast or slow
+by a third, depending on whether its sibling is busy, and a worker stays on its thread. What worked was to pin all contenders to the
+*same* thread, so that they take turns every few milliseconds, and to do that on 24 threads at once.
+
+A profile had the model's four loops in different proportions in the two builds. Go aligns functions to 32 bytes, and all four had moved
+by half a cache line. The inner loop of `raiseLevel` was 65 bytes long, since the compiler loads a constant anew for each cell.
+
+CPU time of the bare model, over that of its C reference. The range is over 24 threads: the low end is with a busy sibling, and the high end with
+an idle one.
+
+| the model | as the baseline and `8c64e92` were laid out | as `c551e04` was |
+| --- | --- | --- |
+| unchanged | 0.98 to 1.12 | 0.99 to 1.21 |
+| **one constant in a register** (293c72e) | 0.92 to 1.09 | 0.96 to 1.09 |
+| all three in registers | 0.87 to 0.98 | 0.89 to 0.99 |
+
+(The first row's left cell is for a layout that differs from those commits' in one function, `Step`, which is worth about 1.5%.) So on a quiet host,
+up to 1.21 of the night's 1.23 to 1.26 was the model and not its verification, and 7% of that came and went with unrelated commits.
+
+| other ways | why not |
+| --- | --- |
+| the linker's `-funcalign=64` | it fixes the layout at a bad one (1.21), and a plain `go build` does not pass it |
+| a profile-guided build, which aligns hot loops | not tried: every build, tests included, would compile all dependencies again |
+
+**The choice.** The smallest change that ends the lottery. All three constants would give a better ratio, by making the model up to 13% faster than the
+reference that it is divided by. That would flatter every figure and verify nothing faster, so it was not committed. Even the one constant makes the model
+up to 5% faster than at the baseline. **That much of any ratio since is no gain of ours.**
+
+## The coordinators' CPU: waking up
+
+That figure was close to its limit all along, and a fast host, which shrinks the ideal, pushed it over. Go's own profiler missed a third of the time.
+The kernel's showed 150 context switches a job. A fifth of all time went to the runtime's monitor thread, which polls every 20 µs after
+each wake-up. Three nodes with no work at all took 0.12 of a core, against 0.42 in the night. So the thing to count is wake-ups.
+
+Variants ran four at a time on one machine, each with 32 workers and runs a quarter as long, so that all met the same noise. Each row adds to those above it.
+Single tries of 20 s, good to about 5%:
+
+| change | CPU a job, against the row above | commit |
+| --- | --- | --- |
+| regular checks fall on shared beats, and wake a node once | -5% | 2f05108 |
+| acknowledgements on those beats too | -3%; dropped for the last row, which does better | |
+| 200 ms between commits and between relays in mid-batch, not 100 | -5 to -10% | be4a94e |
+| a report is one packet: Connect writes its length and its bytes apart | 0 to -12% | 5ff6bb1 |
+| 48 MB of ballast: a heap of 5 MB was collected every 1.5 s, on 32 threads | -8% (tried as `GOGC=400`) | 695ef95 |
+| in mid-batch, acknowledge at once, and not from a timer 40 ms later | -10% | be4a94e |
+
+Holding the acknowledgement until the commit saved as much as the last row, but would have slowed a worker's recovery from a lost message. Having workers
+hold their news for a second was not built: every forecast of the dispatcher would have had to allow for it.
+
+All together, on the real night's runs and timed alternately: **6.9 and 7.3 ms a job, against 10.1 and 10.7**.
+
+**What it costs.** A longer gap was turned down before, because a small batch had no time to spare. So the waits that it would have doubled were removed.
+A person's write now commits at once, and so does a group that is waiting when the tempo quickens. A node used to propose straight after a commit, so most
+news waited out two gaps. It now learns the gap from the leader, and proposes just before the next commit.
+
+| | before | after |
+| --- | --- | --- |
+| a small batch behind the night, five tries on 24 cores | 1.75 to 2.15 s | 1.54 to 1.76 s |
+| 3,000 workers on 24 cores, jobs/s | 8,589 and 8,513 | 9,022 and 8,941 |
+| the leader's memory in that drill | 564 and 550 MB | 659 and 717 MB |
