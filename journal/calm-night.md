@@ -67,3 +67,16 @@ news waited out two gaps. It now learns the gap from the leader, and proposes ju
 | a small batch behind the night, five tries on 24 cores | 1.75 to 2.15 s | 1.54 to 1.76 s |
 | 3,000 workers on 24 cores, jobs/s | 8,589 and 8,513 | 9,022 and 8,941 |
 | the leader's memory in that drill | 564 and 550 MB | 659 and 717 MB |
+
+## What a hostile review found in that
+
+No wrong answer, but three faults. Each now has a test that fails without its fix.
+
+- **Brief runs starved.** A queue holds 64 runs, and refilling it takes two gaps. Two workers with runs of under a millisecond made 160 jobs/s,
+  where the old gap had given 320. The log now stays brisk for runs of under 100 ms, and one try gave 1,330.
+- **Proposing late backfired on a slow link.** If a commit takes over 50 ms, each proposal just missed its commit: in a model, news waited 450 ms
+  where it had waited 300 with no rest at all. A node that misses now leaves twice as early, and that gave 198 to 297 ms.
+- **A loop of cancels could have kept every disk syncing.** Urgent commits are now at least 10 ms apart.
+
+The simulator has a fixed gap of 20 ms, so its seeds say nothing about any of this. In mid-batch an output takes a little longer to come than the
+dispatcher thinks healthy, which lengthens its timeouts by up to 5 s. That errs on the lenient side, and was left.

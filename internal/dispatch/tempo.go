@@ -26,10 +26,11 @@ func (d *Dispatcher) Tempo() time.Duration {
 	return easyTempo
 }
 
-// noteRush keeps the log brisk unless every running batch is in mid-course.
+// noteRush keeps the log brisk unless every running batch is in mid-course. A
+// queue of brief runs would not last from one easy commit to the next.
 func (d *Dispatcher) noteRush(queues []*queue) {
 	if len(queues) == 0 || slices.ContainsFunc(queues, func(q *queue) bool {
-		return d.young(q) || q.ending() || q.batch.OpenDisputes >= manyDisputes
+		return d.young(q) || q.ending() || q.brief || q.batch.OpenDisputes >= manyDisputes
 	}) {
 		d.rushedAt = d.now
 	}

@@ -19,6 +19,10 @@ const (
 	fullGroupBytes   = 256 << 10
 )
 
+// Even urgent proposals leave this long between commits, so that no caller can
+// keep every disk syncing.
+const urgentGap = 10 * time.Millisecond
+
 // group is entries that enter the log together.
 type group struct {
 	entries   []raft.Log
@@ -94,10 +98,7 @@ func (r *Replica) log(ctx context.Context, entries []raft.Log, urgent bool) ([]o
 	case <-ctx.Done():
 		return nil, errNotLeader
 	}
-	g, offset := e.join(entries, r.CommitGap())
-	if urgent {
-		g.leave.Ring()
-	}
+	g, offset := e.join(entries, r.CommitGap(), urgent)
 	select {
 	case <-g.done:
 		return g.outcomes[offset : offset+len(entries)], g.err
@@ -109,7 +110,7 @@ func (r *Replica) log(ctx context.Context, entries []raft.Log, urgent bool) ([]o
 }
 
 // join adds entries to the open group, and returns where they start in it.
-func (e *engine) join(entries []raft.Log, gap time.Duration) (g *group, offset int) {
+func (e *engine) join(entries []raft.Log, gap time.Duration, urgent bool) (g *group, offset int) {
 	e.groups.mu.Lock()
 	defer e.groups.mu.Unlock()
 	if e.groups.open == nil {
@@ -124,6 +125,8 @@ func (e *engine) join(entries []raft.Log, gap time.Duration) (g *group, offset i
 	}
 	if len(g.entries) >= fullGroupEntries || g.sizeBytes >= fullGroupBytes {
 		g.leave.Ring()
+	} else if urgent {
+		time.AfterFunc(urgentGap-time.Since(e.groups.lastLeft), g.leave.Ring)
 	}
 	return g, offset
 }

@@ -39,3 +39,20 @@ func TestAShorterCommitGapFreesThoseThatWaitOutALongerOne(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestUrgentProposalsCannotKeepTheDiskSyncing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.put(1, "k", "first")
+	c.nodes[1].SetCommitGap(time.Hour)
+	const count = 20
+	began := time.Now()
+	for range count + 1 {
+		if _, err := c.nodes[1].ProposeNow(c.within(patience), []byte("k=urgent")); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if took := time.Since(began); took < count*urgentGap {
+		t.Errorf("%d gaps between commits took only %v", count, took)
+	}
+}

@@ -14,7 +14,7 @@ import (
 const (
 	proposeRetry = 20 * time.Millisecond
 
-	// News leaves this long before the leader's next commit, or once there is plenty.
+	// News leaves at least this long before the leader's next commit, or once there is plenty.
 	forwardWithin = 50 * time.Millisecond
 	plentyOfNews  = 256
 
@@ -70,7 +70,8 @@ func (f *Fleet) DrainOutbox(ctx context.Context) {
 // the leader commits. If it gives any up it calls hangUp, so that the workers
 // tell it afresh.
 func (o *outbox) drain(ctx context.Context, propose func([]*ledgerpb.Command) error, commitGap func() time.Duration, hangUp func()) {
-	for o.bell.Wait(ctx, time.Hour) {
+	for early := forwardWithin; o.bell.Wait(ctx, time.Hour); {
+		began := time.Now()
 		for commands, since := o.take(); len(commands) > 0 && ctx.Err() == nil; {
 			if time.Since(since) > staleNews {
 				hangUp()
@@ -85,8 +86,19 @@ func (o *outbox) drain(ctx context.Context, propose func([]*ledgerpb.Command) er
 		}
 		// A proposal made now would wait out the gap at the leader, and the news
 		// behind it a second one.
-		if rest := commitGap() - forwardWithin; rest > 0 {
-			o.plenty.Wait(ctx, rest)
+		gap := commitGap()
+		if early = earlier(early, time.Since(began), gap); early < gap {
+			o.plenty.Wait(ctx, gap-early)
 		}
 	}
+}
+
+// earlier returns how long before a commit to propose, given how early the last
+// proposal was and how long it took. Behind a slow disk or a long link, one that
+// leaves too late misses its commit.
+func earlier(early, took, gap time.Duration) time.Duration {
+	if missed := took > gap+early/2; missed {
+		return max(forwardWithin, min(2*early, gap))
+	}
+	return max(forwardWithin, early-time.Millisecond)
 }

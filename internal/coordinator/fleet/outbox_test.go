@@ -3,6 +3,7 @@ package fleet
 import (
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,29 +33,41 @@ func TestNewsIsNeverLoggedAfterItsBlobsMayHaveBeenSwept(t *testing.T) {
 	}
 }
 
-func TestNewsCatchesTheNextCommit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const gap = 200 * time.Millisecond
-		o, began, loggedAt := newOutbox(), time.Now(), make(chan time.Duration)
-		go o.drain(t.Context(), func([]*ledgerpb.Command) error {
-			time.Sleep(gap - time.Since(began)%gap) // the leader commits on the beat
-			loggedAt <- time.Since(began)
-			return nil
-		}, func() time.Duration { return gap }, nil)
-		o.add(&ledgerpb.Command{})
-		<-loggedAt
-
-		for range 2 {
-			time.Sleep(gap / 4)
-			o.add(&ledgerpb.Command{})
-		}
-		if at := <-loggedAt; at != 2*gap {
-			t.Errorf("logged at %v, not at the next commit", at)
-		}
-		if left, _ := o.take(); len(left) > 0 {
-			t.Errorf("%d commands were left for the commit after", len(left))
-		}
-	})
+func TestNewsSeldomWaitsOutTwoCommitGaps(t *testing.T) {
+	const gap = 200 * time.Millisecond
+	// Proposing straight after each commit would make the mean a gap and a half.
+	for overhead, limit := range map[time.Duration]time.Duration{
+		10 * time.Millisecond: gap, 60 * time.Millisecond: gap * 5 / 4, 140 * time.Millisecond: gap * 7 / 4,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const count = 2000
+			o, began, waits := newOutbox(), time.Now(), make(chan time.Duration, count)
+			var addedAt sync.Map
+			go o.drain(t.Context(), func(commands []*ledgerpb.Command) error {
+				time.Sleep(overhead / 2)
+				time.Sleep(gap - time.Since(began)%gap) // the leader commits on the beat
+				time.Sleep(overhead / 2)
+				for _, c := range commands {
+					at, _ := addedAt.Load(c)
+					waits <- time.Since(at.(time.Time))
+				}
+				return nil
+			}, func() time.Duration { return gap }, nil)
+			for range count {
+				time.Sleep(17 * time.Millisecond)
+				c := &ledgerpb.Command{}
+				addedAt.Store(c, time.Now())
+				o.add(c)
+			}
+			var mean time.Duration
+			for range count {
+				mean += <-waits / count
+			}
+			if mean > limit {
+				t.Errorf("with %v of overhead, news waited %v on average, over %v", overhead, mean, limit)
+			}
+		})
+	}
 }
 
 func TestPlentyOfNewsDoesNotWaitForCompany(t *testing.T) {
