@@ -62,6 +62,8 @@ All together, on the real night's runs and timed alternately: **6.9 and 7.3 ms a
 A person's write now commits at once, and so does a group that is waiting when the tempo quickens. A node used to propose straight after a commit, so most
 news waited out two gaps. It now learns the gap from the leader, and proposes just before the next commit.
 
+(The dispatcher's [rule on taking turns](taking-turns.md) was changing at the same time.)
+
 | | before | after |
 | --- | --- | --- |
 | a small batch behind the night, five tries on 24 cores | 1.75 to 2.15 s | 1.54 to 1.76 s |
@@ -73,7 +75,8 @@ news waited out two gaps. It now learns the gap from the leader, and proposes ju
 No wrong answer, but three faults. Each now has a test that fails without its fix.
 
 - **Brief runs starved.** A queue holds 64 runs, and refilling it takes two gaps. Two workers with runs of under a millisecond made 160 jobs/s,
-  where the old gap had given 320. The log now stays brisk for runs of under 100 ms, and one try gave 1,330.
+  where the old gap had given 320. The log now stays brisk for runs of under 100 ms, and one try gave 1,330. That has a price: on the acceptance
+  workloads with brief jobs, the coordinators took about a third more CPU than at `c551e04` (one run each). Only runs of under 10 ms or so needed it.
 - **Proposing late backfired on a slow link.** If a commit takes over 50 ms, each proposal just missed its commit: in a model, news waited 450 ms
   where it had waited 300 with no rest at all. A node that misses now leaves twice as early, and that gave 198 to 297 ms.
 - **A loop of cancels could have kept every disk syncing.** Urgent commits are now at least 10 ms apart.

@@ -130,7 +130,7 @@ none of the five promises, and found these.
 | An audit under a used name passed off the old answer as its own. | It is refused. |
 | A dead worker held a batch's last job for 47 s. | The batch [goes round it](vanished-workers.md). |
 
-## The final check on separate machines
+## The third check on separate machines
 
 An independent check, made from the documents and the binary alone, ran both campaigns in full on commit c551e04, on 10 VMs, with the same
 faults, seeds, workload and limits. Each ran once, on clusters of 3 and 5 nodes. **No promise was broken.** The first campaign had run just
@@ -189,7 +189,7 @@ a node that fell silent: a new leader answers after a second, and they wait at l
 busy machine, killing the leader showed none as offline, twice. Pausing a leader that had 7 showed 6 as offline, the last until 6 s after
 the pause. Pausing one that had none showed none.
 
-## The final check on one machine
+## The third check on one machine
 
 On `c551e04`, with a new seed, **the check failed in two places, and both were its own mistakes.**
 
@@ -205,3 +205,39 @@ made 12,633 calls, and had 19,130 results accepted and 1,101 verdicts. All 34 do
 Every acceptance workload kept the promises on that commit too, on new seeds: each kind of cheat with 3 nodes and with 1, drift, both full
 nights, the crashes at their full 80,050 jobs, and the three BOINC loads. In the load where four owners share one fault, which is beyond
 the promises, 2 of 90 results were wrong.
+
+## The final check on separate machines
+
+An independent check, made from the documents and the binary alone, ran both campaigns in full on commit 790f358, on 10 VMs. The faults,
+seeds, workload and limits were unchanged. Each campaign ran once, on clusters of 3 and 5 nodes. **No promise was broken.** The checker
+caught 16 of 16 doctored records in each. The figures in brackets are from c551e04. VMs differ in speed by up to a factor of two, so
+small changes may be noise.
+
+| | first campaign | second campaign |
+| --- | --- | --- |
+| faults | 49 | 24 |
+| client calls | 66,555 | 33,540 |
+| accepted results, all equal to the reference | 170,755 | 84,130 |
+| fault verdicts, all deserved, with evidence that verifies | 6,154 | 3,857 |
+| drift verdicts, all on drifters | 3,076 | 1,561 |
+| results that rest on a trusted replay | 23% (26%) | 22% (23%) |
+| longest batch | 137 s (243) | 193 s (183) |
+| longest wait for a batch's last job | 96 s (190) | 142 s (161) |
+| all jobs ended after the last submit, 3 / 5 nodes | 11 / 20 s (11 / 13) | 16 / 27 s (11 / 23) |
+| all disputes closed too (the limit is 120 s) | 25 / 60 s (51 / 39) | 44 / 53 s (40 / 43) |
+
+- **Trusted replays still settle over a fifth of the jobs** in this workload of many small batches. That is 12 to 14% of the work. In a
+  sample, 94% of them raced a worker's attempt. The new rule that a queued attempt is no straggler made little difference here.
+- **Long jobs still wait for dead workers while leaders change, but less often for minutes.** One batch waited over 100 s for its last
+  job, against seven before. An attempt on a worker that lived 25 s took up to 87 s to time out, and one job drew three such workers in turn.
+- **Disputes still outlast the last job**, by 14 to 40 s (20 to 40).
+- **Pauses in service are about the same.** A fault on one coordinator stopped acceptances for at most 2.2 s (2.0), a power loss on all of
+  them for 4.8 s (5.9), and 15 s without a majority for 16.2 s (16.4). Two were longer: 8.2 s (4.4) with a slow disk on every coordinator,
+  and 1.7 s (0.7) with a full disk on every worker.
+
+These campaigns do not cover colluders, forged messages, tokens or backups, and no job in them ended as both-wrong.
+
+## The final check on one machine
+
+On `790f358`, with a new seed, the unchanged check ran once, and **no promise was broken** in any of its 14 parts. Its three storms made
+11,923 calls, and had 16,894 results accepted and 1,052 verdicts. All 34 doctored records were caught.

@@ -4,7 +4,7 @@ The check was written from the documents and the binary alone. It records what c
 workers are killed, paused, cut off, wiped and rolled back. It then holds that record against each promise. It runs on 1, 3 and 5
 nodes on one machine, and on 3 and 5 nodes on separate machines. Doctored records show that it can fail.
 
-**On commit `c551e04`, every promise in the first two tables held.** Only documents have changed since. [The story of the
+**On commit `790f358`, every promise in the first two tables held.** Only documents have changed since. [The story of the
 check](independent-check.md) has what it found on the way, the final figures, and the weaknesses that remain.
 
 ## Checked under load and faults
@@ -81,6 +81,7 @@ check](independent-check.md) has what it found on the way, the final figures, an
 | The built-in model gives the published digests. | ocean model | The smaller published vectors are run. |
 | `sweep` makes a job for each combination. | help | One sweep is compared with the expected names. |
 | `wait` sits out an outage. | help | Every node is killed while it waits. |
+| An honest worker may show as suspect on a full disk, or briefly as offline, and is not blamed. | runbook | The recorded lists of workers are read by hand. |
 | A higher priority goes first. | help | A later batch of higher priority must end first. |
 
 ## Not checked
@@ -92,6 +93,7 @@ check](independent-check.md) has what it found on the way, the final figures, an
 | A worker cannot read other jobs' blobs. Requests, rates and connections are bounded. | threat model | It needs a hostile worker or a flood. |
 | The odds for colluders, stretch checks and spot checks. | threat model | They need far larger samples. |
 | Suspicion, probation and benching follow their formulas. Timeouts follow measured progress. | protocol, threat model | They are matters of timing. Only the absence of blame is checked. |
+| A queued attempt that awaits its turn is not raced. A busy machine seconds a replay. | protocol | A job's story shows neither queues nor progress. |
 | A job is unresolved after 64 attempts. | protocol | No run loses that many. |
 | Every dispute resumes at its round, with 6,000 open through a crash. | design, README | The project's own drill measures it. The check has up to a few hundred open. |
 | A restarted worker resumes from its checkpoint. Runs may last days, and states may reach 1 GiB. | large jobs | The runs and states here are small. |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [the final check](independent-check.md#the-final-check-on-separate-machines), trusted replays settled a quarter of all jobs. We ran
+In [the third check](independent-check.md#the-third-check-on-separate-machines), trusted replays settled a quarter of all jobs. We ran
 its fleet and its mix of jobs on loopback, with one coordinator and 4,289 jobs in 60 batches, and printed every race. It was a quarter
 there too, and 98% or more of the races were of an attempt that had not even started. They were of two kinds.
 
@@ -58,5 +58,11 @@ A replay is one owner, and both runners were dead. Only an idle machine could su
 dispatcher test left a job in just that state for as long as the elections went on.
 
 A busy machine now seconds a replay too, if the straggler is still 4 s from its end (1e6d910). The test also showed a job being seconded
-again while its output was on the way, which no longer happens. This has not been through the check. A leader still has to last for
+again while its output was on the way, which no longer happens. A leader still has to last for
 about three runs of the job before it takes a silent runner for a straggler.
+
+## What the check then saw
+
+[Far less than we had](independent-check.md#the-final-check-on-separate-machines). On its ten VMs, replays settled 23% and 22% of the jobs, where
+they had settled 26% and 23%. We had expected 15%. Its workers are killed, paused and cut off far more than ours were, which may be why. **So this is
+not solved.** Batches that waited over 100 s for their last job fell from seven to one.
