@@ -83,3 +83,10 @@ No wrong answer, but three faults. Each now has a test that fails without its fi
 
 The simulator has a fixed gap of 20 ms, so its seeds say nothing about any of this. In mid-batch an output takes a little longer to come than the
 dispatcher thinks healthy, which lengthens its timeouts by up to 5 s. That errs on the lenient side, and was left.
+
+## The full night again
+
+At `790f358` the calm night took 848 s: **a ratio of 1.06, with 1.1% for the coordinators**. It was run once. The ratio fell by much more than the time did (from 863
+and 925 s), because the host was slower: a reference run took 0.32 s, where it had taken 0.28 and 0.29. A busy host is also where the Go model is at its best
+beside the reference. So expect up to 1.2 on a quiet one. The small nights, [timed alternately with the baseline](../docs/performance.md#against-the-baseline), gave 1.08 to 1.18, which
+is no better than before. The gain in CPU shows there too: 1.2% in all three, from 1.4 to 1.6%.

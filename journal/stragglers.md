@@ -54,7 +54,7 @@ after, in nights of 73 to 80 s; at that load we cannot tell the difference from 
 
 `drill load` with 300 workers gave 3,360 and 4,011 jobs/s before, and 3,719 and 4,117 after, by turns on that busy machine.
 
-**We had underrated one price.** Under [the final check](independent-check.md#the-final-check-on-separate-machines), with many small batches
+**We had underrated one price.** Under [the third check](independent-check.md#the-third-check-on-separate-machines), with many small batches
 on saturated workers and a cheat vanishing every second or so, some batch is always at its end. Trusted replays then settled a quarter of the jobs, where
 they had settled 4%. The pool is bounded, so that costs the coordinators' spare cores and no more. In the night on 100 VMs they settled 15 of 40,000.
 Most of those races were of attempts that only [awaited their turn](taking-turns.md).
