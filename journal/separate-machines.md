@@ -2,7 +2,7 @@
 
 One machine hides the network: loopback loses nothing, and a killed process keeps its unsynced writes. The aims were a ratio
 of at most 1.5 on 100 workers under faults, and of 2.5 on 1,000 machines. **The first was met. The second was never run.**
-The largest fleet measured is 3,005 workers on 300 VMs.
+The largest fleet measured is 3,005 workers on 300 VMs. At `790f358` the ratios were 1.22 under faults, and 1.26 to 1.29 for that fleet.
 
 ## Method
 
@@ -128,26 +128,81 @@ download, and the rest the start and the tail.
 That job's history was not among those saved, so the cause is not known. Disputes were open then, and the mute rogue ended
 both runs as a suspect. If it was one of its disputes, early replays do not close the whole of that gap.
 
+## All three again, at `790f358`
+
+These are all the runs made at that commit. In each, every output equalled the reference's, no result changed once read, the
+evidence of every fault verified offline, and no honest worker was blamed or under suspicion at the end.
+
+**On 100 VMs.** The night lost 5% of packets each way, and the leader lost its power at 98.0 s, for 10 s. The small run came
+afterwards, with no loss and no cut, as a rehearsal for 900 VMs: 338 workers, and the coordinators being profiled.
+
+| | the night, 40,000 jobs | 4,000 jobs |
+| --- | --- | --- |
+| time | 236.2 s | 26.0 s |
+| ideal | 193.0 s | 21.5 s |
+| **ratio** | **1.22** | **1.21** |
+| ratio by summed speed | 1.25 | 1.27 |
+| results read at 40% that changed | 0 of 16,036 | not read |
+| lies and flips confessed, and named at their step | 2 and 2 | 3 and 3 |
+| runs summed in the wrong order, and ruled to be drift | 192 and 192 | 19 and 19 |
+| results that rest on a trusted replay | 19 (0.05%) | 20 (0.5%) |
+| longest time with no job seen to end, up to 90% | 1.4 s, at the cut | 0.3 s |
+| from 99% to the last job | 2.7 s | 1.2 s |
+| each coordinator | up to 0.6 of a core and 400 MB | 0.4 of a core, and up to 1.5 at the end |
+
+These VMs were slow and unsteady. A bare run took from 0.185 to 0.359 s, and the mean was 0.241 s before the night and 0.268 s
+after it. Slow machines make fixed costs look small, so **the fall from 1.29 to 1.22 is not shown to be the code's doing**.
+The workers' VMs were 93 to 94% busy throughout, and the download took 4.0 s. The gap at the cut was longer than the 0.5 s at
+`c551e04`, with one cut at each commit to go by. The restarted node ended with no workers, and the others with 47 and 53. Two
+disputes of the small run were still open 20 s after its last job.
+
+**3,005 workers on 300 VMs**, laid out as before, with no loss and no cut. A bare run took from 0.148 to 0.230 s. Each night had
+seeds of its own, and in the third the coordinators were being profiled.
+
+| | first | second | third |
+| --- | --- | --- | --- |
+| first job | 2.7 s | 2.4 s | 2.4 s |
+| 99.9% | 55.3 s | 55.6 s | 54.9 s |
+| last job | 55.5 s | 55.9 s | 55.3 s |
+| with the download | 57.5 s | 57.8 s | 57.2 s |
+| ideal | 45.7 s | 44.9 s | 44.5 s |
+| **ratio** | **1.26** | **1.29** | **1.29** |
+| results read at 40% that changed | 0 of 16,141 | 0 of 16,246 | not read |
+| lies and flips confessed, and named at their step | 2 and 2 | 2 and 2 | 2 and 2 |
+| runs summed in the wrong order, and ruled to be drift | 198 and 198 | 195 and 195 | 197 and 197 |
+| results that rest on a trusted replay | 49 (0.12%) | 49 (0.12%) | 51 (0.13%) |
+
+The bottleneck is still the workers' CPU. Their VMs were 99% busy from the second second to the fifty-third, and ended about 745
+jobs a second. Of the 12.5 s over the ideal, nearly 9 are the workers' cost per run (0.20 s against 0.169 s bare, where it had been
+0.22 s against 0.174 s), 1.6 the download, and the rest the start and the tail. Each coordinator used 0.7 to 0.9 of a core, a fifth of
+a core more for its tunnel, up to 2.6 in the last seconds, and at most 595 MB. The referee's examination of answers was a quarter of
+the profile, on the leader and on a follower alike.
+
+**No night waited for its last job.** This time the histories of the last twelve jobs to end were kept, but the last came at most
+0.4 s after 99.9%, although the mute rogue went mute in all three nights. So the waits of 4 and 6 s at `c551e04` are still
+unexplained, and three nights without one do not prove that they are gone.
+
 ## 1,000 machines: not run
 
-The machines were asked for three times in one afternoon, and never came.
+The machines were asked for three times in one afternoon, and 900 of them once more that night. They never came.
 
 | asked for | cores | failed after |
 | --- | --- | --- |
 | 1,000 VMs | about 1,000 | 20 minutes |
 | the same, over an hour later | 1,028 | 20 minutes |
 | 170 VMs, ten minutes after that: 166 of six cores, for three workers on each core | 1,028 | 7 minutes |
+| 904 VMs, hours later, for `790f358` | 932 | 18 minutes |
 
 The third would have put the same load on the coordinators, from fewer machines. It was a bet that the number of machines was
 the obstacle and not the number of cores, and it used up the time in which half as many cores could have been tried. So there is
-no ratio at that size, and no measured bottleneck. A later request for 304 VMs, of 328 cores, was met in 11 minutes.
+no ratio at that size, and no measured bottleneck. Two requests for 304 VMs, of about 330 cores, were each met in 11 minutes.
 
 These are the figures to check it against. At 245 jobs/s the three coordinators used 1.1 cores in all. In their profiles the
 largest item was the referee's examination of answers, nearly all of it re-running stretches: 26% on the leader and 35% on a
 follower. The dispatcher took 11% of the leader's. Ten times that rate would need about 11 cores. Submitting and downloading
 40,000 jobs took 2.8 s, which more workers do not shorten, and which is 0.2 of the ratio when the ideal is 13.5 s.
 The 300 VMs agree with that estimate as far as they go: 3 cores in all at 680 jobs/s. But a wait of 6 s for the last job, as seen
-there, would add 0.4 more.
+there, would add 0.4 more. At `790f358` they used 2.4 cores in all at 745 jobs/s, and submitting and downloading took 2.1 s.
 
 ## Mistakes in measuring
 
