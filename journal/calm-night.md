@@ -90,3 +90,6 @@ At `790f358` the calm night took 848 s: **a ratio of 1.06, with 1.1% for the coo
 and 925 s), because the host was slower: a reference run took 0.32 s, where it had taken 0.28 and 0.29. A busy host is also where the Go model is at its best
 beside the reference. So expect up to 1.2 on a quiet one. The small nights, [timed alternately with the baseline](../docs/performance.md#against-the-baseline), gave 1.08 to 1.18, which
 is no better than before. The gain in CPU shows there too: 1.2% in all three, from 1.4 to 1.6%.
+
+The night with faults took 825 s (1.08), against 819 s (1.18) at `c551e04`: the same time, over a slower reference. Later the host fell quiet, and twelve workers had
+1.18 to 1.20 on long runs. So the honest reading is that the limit of 1.25 should now hold on either kind of host, and the goal of 1.10 only on a busy one.

@@ -241,3 +241,7 @@ These campaigns do not cover colluders, forged messages, tokens or backups, and 
 
 On `790f358`, with a new seed, the unchanged check ran once, and **no promise was broken** in any of its 14 parts. Its three storms made
 11,923 calls, and had 16,894 results accepted and 1,052 verdicts. All 34 doctored records were caught.
+
+Every acceptance workload kept the promises on that commit too, on new seeds: each kind of cheat with 3 nodes and with 1, drift, both full
+nights, the crashes at their full 80,050 jobs, and the three BOINC loads. In the load where four owners share one fault, which is beyond
+the promises, 4 of 90 results were wrong.

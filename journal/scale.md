@@ -109,3 +109,9 @@ took 124 s.
 
 The leader's lock is still the limit at every size: applying takes 62% of it and planning 26%. At 3,000 workers the sweep alone
 takes 10%, which is the next thing to cut.
+
+## Measured again at `790f358`
+
+The curve and the history were run again after [the changes to the tempo](calm-night.md) ([figures](../docs/performance.md#from-30-to-30000-workers)).
+The host's speed changed by half in the middle, which made the first history useless as a comparison. So it was run a second time, with a new
+cluster straight after it as a control. Both runs are given. 30,000 workers kept 78% and 79% of the rate in two of four pairs, so that target has no slack.
