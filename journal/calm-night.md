@@ -86,10 +86,19 @@ dispatcher thinks healthy, which lengthens its timeouts by up to 5 s. That errs 
 
 ## The full night again
 
-At `790f358` the calm night took 848 s: **a ratio of 1.06, with 1.1% for the coordinators**. It was run once. The ratio fell by much more than the time did (from 863
+At `790f358` the calm night took 848 s: **a ratio of 1.06, with 1.1% for the coordinators**. The ratio fell by much more than the time did (from 863
 and 925 s), because the host was slower: a reference run took 0.32 s, where it had taken 0.28 and 0.29. A busy host is also where the Go model is at its best
-beside the reference. So expect up to 1.2 on a quiet one. The small nights, [timed alternately with the baseline](../docs/performance.md#against-the-baseline), gave 1.08 to 1.18, which
+beside the reference. So we expected up to 1.2 on a quiet one. The small nights, [timed alternately with the baseline](../docs/performance.md#against-the-baseline), gave 1.08 to 1.18, which
 is no better than before. The gain in CPU shows there too: 1.2% in all three, from 1.4 to 1.6%.
 
 The night with faults took 825 s (1.08), against 819 s (1.18) at `c551e04`: the same time, over a slower reference. Later the host fell quiet, and twelve workers had
-1.18 to 1.20 on long runs. So the honest reading is that the limit of 1.25 should now hold on either kind of host, and the goal of 1.10 only on a busy one.
+1.18 to 1.20 on long runs. We concluded that the limit of 1.25 should now hold on either kind of host, and the goal of 1.10 only on a busy one.
+
+## A second calm night missed
+
+To test that conclusion we ran the calm night again while the host was quiet. It took 669 s, the fastest yet, and **its ratio was 1.28, over the limit**.
+The coordinators took 1.2%. So the conclusion was too hopeful, at least for a host that changes speed during a night.
+
+Its reference runs had taken 0.208 s. A minute after the night, the same program took 0.257 and 0.266 s on all 32 threads. Between those two timings a cluster
+made 55.4 jobs/s, as the night had in its last tenth, which is a ratio of 1.10. Raced against the bare Go model on the same threads, the commitment cost 1.036.
+That points at the host, but the reference was not sampled during the night, so it is no proof. The one remedy that we know of is a faster model, and that was turned down above.
