@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/twinstep/twinstep/internal/backup"
+	"github.com/twinstep/twinstep/internal/storage/backup"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

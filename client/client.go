@@ -20,7 +20,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
 

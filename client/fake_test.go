@@ -15,9 +15,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/twinstep/twinstep/internal/blob"
-	"github.com/twinstep/twinstep/internal/content"
-	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/network/identity"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/twinstep/twinstep/internal/bundle"
-	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

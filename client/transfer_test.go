@@ -14,9 +14,9 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/twinstep/twinstep/internal/batchfile"
-	"github.com/twinstep/twinstep/internal/blob"
-	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

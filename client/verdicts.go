@@ -5,7 +5,7 @@ import (
 	"io"
 	"iter"
 
-	"github.com/twinstep/twinstep/internal/referee"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

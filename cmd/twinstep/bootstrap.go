@@ -12,10 +12,10 @@ import (
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/blob/s3"
 	"github.com/twinstep/twinstep/internal/coordinator"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/host"
+	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/storage/blob/s3"
 )
 
 func initCommand(a *cli.App) *cobra.Command {
@@ -70,7 +70,7 @@ func coordinatorCommand() *cobra.Command {
 	var (
 		configFile, dataDir string
 		lost                []int
-		programs            host.Config
+		programs            sandbox.Config
 		logs                cli.Logging
 	)
 	command := &cobra.Command{

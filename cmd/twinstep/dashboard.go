@@ -14,7 +14,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/web"
+	"github.com/twinstep/twinstep/internal/coordinator/dashboard"
 )
 
 func dashboardCommand(a *cli.App) *cobra.Command {
@@ -43,7 +43,7 @@ machine, and dies with the command.`,
 			return nodes[0].Err
 		}
 		c.Delayed = nil
-		dashboard, err := web.Listen(c, port)
+		dashboard, err := dashboard.Listen(c, port)
 		if err != nil {
 			return err
 		}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/drill/local"
+	"github.com/twinstep/twinstep/internal/testbed/local"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

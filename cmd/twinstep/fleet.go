@@ -10,7 +10,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/network/identity"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

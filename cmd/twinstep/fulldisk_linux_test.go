@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/twinstep/twinstep/internal/drill/promise"
+	"github.com/twinstep/twinstep/internal/testbed/promise"
 )
 
 // onSmallDisk runs node 1 with the directory $1 on a disk of $2, until it stops,

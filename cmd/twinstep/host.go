@@ -7,9 +7,9 @@ import (
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/drill/cheat"
-	"github.com/twinstep/twinstep/internal/host"
-	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/testbed/cheat"
 	"github.com/twinstep/twinstep/program"
 )
 
@@ -18,28 +18,28 @@ const nativeHint = "Native code has no sandbox. If you trust it, pass --allow-na
 // childCommand is the child process in which a lab's program runs.
 func childCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:    host.ChildCommand + " [MISBEHAVIOUR]",
+		Use:    sandbox.ChildCommand + " [MISBEHAVIOUR]",
 		Short:  "Run programs for the twinstep that started this one",
 		Hidden: true,
 		Args:   cli.Arguments("[MISBEHAVIOUR]"),
 		RunE: func(_ *cobra.Command, args []string) error {
 			if len(args) == 0 {
-				return host.Serve(func(p program.Program, _ io.Writer) trace.Prover { return trace.Honest(p) })
+				return sandbox.Serve(func(p program.Program, _ io.Writer) trace.Prover { return trace.Honest(p) })
 			}
 			plan, err := cheat.Parse(args[0])
 			if err != nil {
 				return cli.BadInput(err)
 			}
-			return host.Serve(func(p program.Program, say io.Writer) trace.Prover {
+			return sandbox.Serve(func(p program.Program, say io.Writer) trace.Prover {
 				return plan.Prover(p, func(m cheat.Misdeed) { terminal.WriteJSON(say, m) }, cheat.Sleep)
 			})
 		},
 	}
 }
 
-func newHost(config host.Config) (*host.Host, error) {
+func newHost(config sandbox.Config) (*sandbox.Host, error) {
 	if err := config.Check(); err != nil {
 		return nil, cli.BadInput(err)
 	}
-	return host.New(config, trace.Honest), nil
+	return sandbox.New(config, trace.Honest), nil
 }

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/client"
-	"github.com/twinstep/twinstep/internal/drill/local"
+	"github.com/twinstep/twinstep/internal/testbed/local"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

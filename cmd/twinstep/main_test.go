@@ -15,8 +15,8 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 	"golang.org/x/sys/cpu"
 
-	"github.com/twinstep/twinstep/internal/drill/local"
-	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/testbed/local"
 	"github.com/twinstep/twinstep/program/native"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
-	"github.com/twinstep/twinstep/internal/bundle"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 )
 
 func programCommand(a *cli.App) *cobra.Command {

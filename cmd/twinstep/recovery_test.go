@@ -11,8 +11,8 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
-	"github.com/twinstep/twinstep/internal/drill/local"
-	"github.com/twinstep/twinstep/internal/drill/promise"
+	"github.com/twinstep/twinstep/internal/testbed/local"
+	"github.com/twinstep/twinstep/internal/testbed/promise"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

@@ -16,9 +16,9 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/catalog"
-	"github.com/twinstep/twinstep/internal/host"
-	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -26,7 +26,7 @@ import (
 // A trial is a job that is given by flags, and run on this machine.
 type trial struct {
 	limits           programLimits
-	programs         host.Config
+	programs         sandbox.Config
 	input, inputFile string
 	steps            uint64
 }
@@ -40,7 +40,7 @@ func (t *trial) addFlags(command *cobra.Command) {
 }
 
 // load returns the input and the builds, which can run until they are released.
-func (t *trial) load(ctx context.Context, files []string) (input []byte, builds map[string]host.Runner, release func(), err error) {
+func (t *trial) load(ctx context.Context, files []string) (input []byte, builds map[string]sandbox.Runner, release func(), err error) {
 	if input, err = t.readInput(); err != nil {
 		return nil, nil, nil, err
 	}
@@ -68,10 +68,10 @@ func (t *trial) readInput() ([]byte, error) {
 
 // builds returns, by platform, those among the files that may run here. The name
 // of a built-in program will do for a file.
-func (t *trial) builds(ctx context.Context, h *host.Host, files []string) (map[string]host.Runner, error) {
-	if digest, ok := catalog.ByName(files[0]); ok && len(files) == 1 {
+func (t *trial) builds(ctx context.Context, h *sandbox.Host, files []string) (map[string]sandbox.Runner, error) {
+	if digest, ok := builtin.ByName(files[0]); ok && len(files) == 1 {
 		runner, err := h.Open(&pb.Spec{Program: digest}, nil)
-		return map[string]host.Runner{"this binary": runner}, err
+		return map[string]sandbox.Runner{"this binary": runner}, err
 	}
 	b, err := t.limits.bundle(files)
 	if err != nil {
@@ -82,7 +82,7 @@ func (t *trial) builds(ctx context.Context, h *host.Host, files []string) (map[s
 		return nil, err
 	}
 	if len(builds) == 0 {
-		return nil, cli.Exit(fmt.Errorf("%w: it needs %s", host.ErrNoBuild, strings.Join(b.Platforms(), " or ")), cli.ExitBadInput, nativeHint)
+		return nil, cli.Exit(fmt.Errorf("%w: it needs %s", sandbox.ErrNoBuild, strings.Join(b.Platforms(), " or ")), cli.ExitBadInput, nativeHint)
 	}
 	for _, platform := range b.Platforms() {
 		if builds[platform] == nil {
@@ -114,16 +114,16 @@ differs. It needs no cluster.`,
 	t.addFlags(command)
 	command.Flags().Uint64Var(&t.steps, "steps", 1000, "take this many steps")
 	command.RunE = func(cmd *cobra.Command, files []string) error {
-		if t.steps < 2 || t.steps > host.MaxCheckedSteps {
-			return cli.BadInput(fmt.Errorf("--steps must be from 2 to %d", host.MaxCheckedSteps))
+		if t.steps < 2 || t.steps > sandbox.MaxCheckedSteps {
+			return cli.BadInput(fmt.Errorf("--steps must be from 2 to %d", sandbox.MaxCheckedSteps))
 		}
 		input, builds, release, err := t.load(cmd.Context(), files)
 		if err != nil {
 			return err
 		}
 		defer release()
-		err = host.Check(cmd.Context(), builds, input, t.steps)
-		if flaw, ok := errors.AsType[*host.Flaw](err); ok {
+		err = sandbox.Check(cmd.Context(), builds, input, t.steps)
+		if flaw, ok := errors.AsType[*sandbox.Flaw](err); ok {
 			return cli.Exit(err, cli.ExitFailed, flaw.Cause)
 		} else if err != nil {
 			return refusedIsBadInput(err)
@@ -186,7 +186,7 @@ func runOwn(ctx context.Context, a *cli.App, file string, t *trial, out string) 
 	}
 	defer release()
 	runner := slices.Collect(maps.Values(builds))[0]
-	job, err := host.NewJob(ctx, runner, input, t.steps)
+	job, err := sandbox.NewJob(ctx, runner, input, t.steps)
 	if err == nil {
 		_, err = walk(ctx, a, runner, job, out)
 	}
@@ -211,7 +211,7 @@ func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name strin
 	}
 	runner, err := h.Open(spec, func(of *pb.Content) ([]byte, error) { return c.Fetch(ctx, of) })
 	if err != nil {
-		return cli.WithHint(err, host.ErrNoBuild, nativeHint)
+		return cli.WithHint(err, sandbox.ErrNoBuild, nativeHint)
 	}
 	input, err := c.Fetch(ctx, spec.Input)
 	if err != nil {
@@ -230,8 +230,8 @@ func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name strin
 }
 
 // walk runs a job, and prints and returns the digest of its last state.
-func walk(ctx context.Context, a *cli.App, runner host.Runner, job trace.Job, out string) (digest string, err error) {
-	state, err := runner.Walk(ctx, host.Walk{Job: job})
+func walk(ctx context.Context, a *cli.App, runner sandbox.Runner, job trace.Job, out string) (digest string, err error) {
+	state, err := runner.Walk(ctx, sandbox.Walk{Job: job})
 	if err == nil && out != "" {
 		err = os.WriteFile(out, state, 0o666)
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/batchfile"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
 )
 
 func sweepCommand(a *cli.App) *cobra.Command {

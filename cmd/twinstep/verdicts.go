@@ -14,9 +14,9 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/host"
-	"github.com/twinstep/twinstep/internal/identity"
-	"github.com/twinstep/twinstep/internal/referee"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/sandbox"
 )
 
 func verdictsCommand(a *cli.App) *cobra.Command {
@@ -64,7 +64,7 @@ func evidenceCommand(a *cli.App) *cobra.Command {
 
 func verifyCommand(a *cli.App) *cobra.Command {
 	var ca string
-	var programs host.Config
+	var programs sandbox.Config
 	command := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Check evidence, with no cluster and no token",
@@ -100,7 +100,7 @@ only with --allow-native, and can then do all that you can.`,
 		}
 		defer h.Close()
 		proof, err := referee.VerifyEvidence(cmd.Context(), file, h.Retry)
-		if errors.Is(err, host.ErrNoBuild) {
+		if errors.Is(err, sandbox.ErrNoBuild) {
 			return cli.Exit(fmt.Errorf("cannot check %s: %w", args[0], err), cli.ExitFailed, nativeHint)
 		}
 		if err != nil {

@@ -13,10 +13,10 @@ import (
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/drill/cheat"
-	"github.com/twinstep/twinstep/internal/drill/lossy"
-	"github.com/twinstep/twinstep/internal/identity"
-	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/testbed/cheat"
+	"github.com/twinstep/twinstep/internal/testbed/lossy"
 	"github.com/twinstep/twinstep/internal/worker"
 	"github.com/twinstep/twinstep/program"
 )

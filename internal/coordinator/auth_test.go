@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
-	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/network/identity"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	api "github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )

@@ -5,8 +5,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinstep/twinstep/internal/ledger"
-	"github.com/twinstep/twinstep/internal/replica"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 

@@ -15,8 +15,8 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/drill/local"
-	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/testbed/local"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

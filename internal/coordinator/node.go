@@ -29,18 +29,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/twinstep/twinstep/internal/bell"
-	"github.com/twinstep/twinstep/internal/coordinator/access"
-	"github.com/twinstep/twinstep/internal/coordinator/bench"
+	"github.com/twinstep/twinstep/internal/coordinator/auth"
+	"github.com/twinstep/twinstep/internal/coordinator/blobsync"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/coordinator/depot"
 	"github.com/twinstep/twinstep/internal/coordinator/fleet"
-	"github.com/twinstep/twinstep/internal/coordinator/lead"
+	"github.com/twinstep/twinstep/internal/coordinator/leader"
 	"github.com/twinstep/twinstep/internal/coordinator/monitor"
-	"github.com/twinstep/twinstep/internal/host"
-	"github.com/twinstep/twinstep/internal/ledger"
-	"github.com/twinstep/twinstep/internal/replica"
-	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/internal/coordinator/verifier"
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/storage/replica"
 )
 
 // What a node's directory holds.
@@ -57,24 +57,24 @@ type node struct {
 	log    *slog.Logger
 	record *record
 
-	guard   *access.Guard
+	guard   *auth.Guard
 	fleet   *fleet.Fleet
-	bench   *bench.Bench
-	depot   *depot.Depot
-	lead    *lead.Leadership
+	bench   *verifier.Bench
+	depot   *blobsync.Depot
+	lead    *leader.Leadership
 	monitor *monitor.Monitor
 }
 
 // assemble leaves the record without its replica, which calls on the other parts as it opens.
-func assemble(cfg *config.Config, dataDir string, programs *host.Host, peers *http.Client, log *slog.Logger) (_ *node, err error) {
+func assemble(cfg *config.Config, dataDir string, programs *sandbox.Host, peers *http.Client, log *slog.Logger) (_ *node, err error) {
 	n := &node{cfg: cfg, log: log, record: &record{node: cfg.Node, logWrites: monitor.NewLogWrites()}}
-	if n.depot, err = depot.Open(filepath.Join(dataDir, blobsDir), cfg, n.record, peers, log); err != nil {
+	if n.depot, err = blobsync.Open(filepath.Join(dataDir, blobsDir), cfg, n.record, peers, log); err != nil {
 		return nil, err
 	}
-	n.guard = access.NewGuard(n.record, cfg.AdminDigest)
-	n.bench = bench.New(programs, n.depot, n.record, log)
+	n.guard = auth.NewGuard(n.record, cfg.AdminDigest)
+	n.bench = verifier.New(programs, n.depot, n.record, log)
 	n.fleet = fleet.New(cfg, n.record, n.bench, log)
-	n.lead = lead.New(cfg, n.record, peers, log)
+	n.lead = leader.New(cfg, n.record, peers, log)
 	n.monitor = &monitor.Monitor{Config: cfg, DataDir: dataDir, Log: log, Ledger: n.record, Blobs: n.depot, Fleet: n.fleet, Leader: n.lead}
 	return n, nil
 }
@@ -95,10 +95,10 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	}
 	defer listener.Close()
 
-	cfg.Programs.Flawed = func(program []byte, flaw *host.Flaw) {
+	cfg.Programs.Flawed = func(program []byte, flaw *sandbox.Flaw) {
 		log.Error("a program is not deterministic, so nobody is blamed for this step", "program", fmt.Sprintf("%x", program), "flaw", flaw, "cause", flaw.Cause)
 	}
-	programs := host.New(cfg.Programs, trace.Honest)
+	programs := sandbox.New(cfg.Programs, trace.Honest)
 	defer programs.Close()
 	peerClient := newPeerClient(peerClientTLS)
 	defer peerClient.CloseIdleConnections()
@@ -150,7 +150,7 @@ func (n *node) watch(ctx context.Context) error {
 	// An election, or a moment on a slow disk, is no reason to move ten thousand workers.
 	const outOfTouchPatience = 2 * time.Second
 	missing, fetchedAt, touchedAt := 0, time.Now(), time.Now()
-	for bell.Sleep(ctx, bell.UntilBeat(100*time.Millisecond)) {
+	for notify.Sleep(ctx, notify.UntilBeat(100*time.Millisecond)) {
 		if err := n.record.replica.Err(); err != nil {
 			return err
 		}

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/client"
-	"github.com/twinstep/twinstep/internal/blob"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/host"
-	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/native"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -23,10 +23,10 @@ import (
 
 // TestMain lets this binary be the child in which a node runs a program.
 func TestMain(m *testing.M) {
-	if len(os.Args) < 2 || os.Args[1] != host.ChildCommand {
+	if len(os.Args) < 2 || os.Args[1] != sandbox.ChildCommand {
 		os.Exit(m.Run())
 	}
-	must(0, host.Serve(func(p program.Program, _ io.Writer) trace.Prover { return trace.Honest(p) }))
+	must(0, sandbox.Serve(func(p program.Program, _ io.Writer) trace.Prover { return trace.Honest(p) }))
 }
 
 // addModule gives each step an hour, so that no endless loop ends during a test.

@@ -9,9 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
-	"github.com/twinstep/twinstep/internal/ledger"
-	"github.com/twinstep/twinstep/internal/replica"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -59,17 +59,17 @@ func (r *record) Backup(ctx context.Context, w io.Writer, also func(ledger.Reade
 // CatchUp returns once this node has applied all that was committed before.
 func (r *record) CatchUp(ctx context.Context) error {
 	if !r.Ready() {
-		return refuse.Unavailable("node %d is still catching up", r.node)
+		return apierror.Unavailable("node %d is still catching up", r.node)
 	}
 	if status := r.Status(); status.SlowDisk {
-		return refuse.Unavailable("node %d stands aside while its disk is much slower than the others'", r.node)
+		return apierror.Unavailable("node %d stands aside while its disk is much slower than the others'", r.node)
 	} else if r.adrift.Load() && !status.InTouch {
-		return refuse.Unavailable("node %d cannot reach a leader", r.node)
+		return apierror.Unavailable("node %d cannot reach a leader", r.node)
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	if err := r.replica.Sync(ctx); err != nil {
-		return refuse.Unavailable("node %d cannot reach a leader: %w", r.node, err)
+		return apierror.Unavailable("node %d cannot reach a leader: %w", r.node, err)
 	}
 	return nil
 }
@@ -99,7 +99,7 @@ func (r *record) write(ctx context.Context, propose func(context.Context, []byte
 	defer cancel()
 	defer prometheus.NewTimer(r.logWrites).ObserveDuration()
 	if _, err := propose(ctx, data); err != nil {
-		return refuse.Unavailable("node %d could not write to the log: %w", r.node, err)
+		return apierror.Unavailable("node %d could not write to the log: %w", r.node, err)
 	}
 	return nil
 }

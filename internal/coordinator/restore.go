@@ -8,10 +8,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/twinstep/twinstep/internal/backup"
-	"github.com/twinstep/twinstep/internal/blob"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/replica"
+	"github.com/twinstep/twinstep/internal/storage/backup"
+	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/storage/replica"
 )
 
 // Restore turns a backup into the directory of one node, any one, of a cluster

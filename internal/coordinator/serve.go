@@ -12,13 +12,13 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/twinstep/twinstep/internal/batchfile"
-	"github.com/twinstep/twinstep/internal/blob"
-	"github.com/twinstep/twinstep/internal/coordinator/access"
 	"github.com/twinstep/twinstep/internal/coordinator/api"
+	"github.com/twinstep/twinstep/internal/coordinator/auth"
 	"github.com/twinstep/twinstep/internal/coordinator/monitor"
-	"github.com/twinstep/twinstep/internal/identity"
-	"github.com/twinstep/twinstep/internal/limit"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/network/limit"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/proto/twinstep/ledger/ledgerpbconnect"
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
@@ -49,8 +49,8 @@ func (n *node) routes() http.Handler {
 	mux.Handle("/", limit.Buffered(slowest.Responses(n.guard.Procedures(n.procedures()))))
 	mux.Handle(blob.PathPrefix, limit.Streamed(slowest.Responses(n.blobs())))
 	// Profiles take a leader, since a node that lags may not have heard that a token was revoked.
-	mux.Handle(monitor.ProfilePrefix, n.guard.Page(access.MayOperate, monitor.Profiles()))
-	mux.Handle("GET /metrics", slowest.Responses(n.guard.Page(access.MayMonitor, n.monitor.Metrics(n.record.logWrites))))
+	mux.Handle(monitor.ProfilePrefix, n.guard.Page(auth.MayOperate, monitor.Profiles()))
+	mux.Handle("GET /metrics", slowest.Responses(n.guard.Page(auth.MayMonitor, n.monitor.Metrics(n.record.logWrites))))
 	n.monitor.HandleHealth(mux)
 	return mux
 }
@@ -88,7 +88,7 @@ func (n *node) blobs() http.Handler {
 	forOthers.Progress = n.fleet.Uploading
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if peer, ok := identity.PeerOf(r.TLS); ok && !peer.IsWorker() {
-			access.RecogniseNode(r.Context(), peer.Node)
+			auth.RecogniseNode(r.Context(), peer.Node)
 			forNodes.ServeHTTP(w, r)
 		} else {
 			forOthers.ServeHTTP(w, r)

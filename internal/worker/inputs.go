@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

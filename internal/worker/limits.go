@@ -4,7 +4,7 @@ import (
 	"encoding/hex"
 	"runtime/debug"
 
-	"github.com/twinstep/twinstep/internal/room"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -51,7 +51,7 @@ func (w *worker) neededInputs() map[string]bool {
 // makeRoom returns the last large job's memory before the next takes its own.
 // Left alone, the collector lets garbage grow to the size of what is in use.
 func makeRoom(spec *pb.Spec) {
-	if room.DataBytes(spec) >= largeJobBytes {
+	if resources.DataBytes(spec) >= largeJobBytes {
 		debug.FreeOSMemory()
 	}
 }

@@ -16,12 +16,12 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/twinstep/twinstep/internal/blob"
-	"github.com/twinstep/twinstep/internal/catalog"
-	"github.com/twinstep/twinstep/internal/content"
-	"github.com/twinstep/twinstep/internal/identity"
-	"github.com/twinstep/twinstep/internal/referee"
-	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/worker"
 	"github.com/twinstep/twinstep/program/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -252,7 +252,7 @@ func (c *cluster) start(cfg worker.Config) (stop func() error, ended <-chan stru
 
 func oceanTask(attempt uint64, side int, steps uint64) (*pb.Task, []byte) {
 	input := fmt.Appendf(nil, "nx=%d ny=%d seed=%d wind=100", side, side, attempt)
-	program, _ := catalog.ByName("ocean")
+	program, _ := builtin.ByName("ocean")
 	stateBytes := must(ocean.Program{}.StateSize(input))
 	return &pb.Task{Attempt: attempt, Spec: &pb.Spec{Program: program, Input: content.Of(input), Steps: steps, StateBytes: uint64(stateBytes)}}, input
 }

@@ -3,7 +3,7 @@ package worker
 import (
 	"time"
 
-	"github.com/twinstep/twinstep/internal/worker/shelf"
+	"github.com/twinstep/twinstep/internal/worker/tracestore"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -16,7 +16,7 @@ const (
 
 // A recording is a tape in use, and the time spent on it over all the worker's lives.
 type recording struct {
-	*shelf.Tape
+	*tracestore.Tape
 	task  *pb.Task
 	began time.Time
 	step  uint64
@@ -26,7 +26,7 @@ type recording struct {
 }
 
 // record returns a blank tape for a task, or the unfinished one if from is not nil.
-func (w *worker) record(task *pb.Task, from *shelf.Trace) (*recording, error) {
+func (w *worker) record(task *pb.Task, from *tracestore.Trace) (*recording, error) {
 	if from != nil {
 		tape, err := w.shelf.Resume(from)
 		if err == nil {

@@ -5,21 +5,21 @@ import (
 	"errors"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/content"
-	"github.com/twinstep/twinstep/internal/trace"
-	"github.com/twinstep/twinstep/internal/worker/agenda"
-	"github.com/twinstep/twinstep/internal/worker/shelf"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/worker/tracestore"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func (w *worker) fetch(ctx context.Context, a agenda.Fetch) ending {
+func (w *worker) fetch(ctx context.Context, a workerside.Fetch) ending {
 	if err := w.inputs.prefetch(ctx, a.Task.GetSpec().GetInput()); err != nil {
 		return w.failed(ctx, a.ID, a.Task, err)
 	}
 	return func(time.Time) { w.agenda.Fetched(a.ID) }
 }
 
-func (w *worker) run(ctx context.Context, a agenda.Run, from *shelf.Trace) ending {
+func (w *worker) run(ctx context.Context, a workerside.Run, from *tracestore.Trace) ending {
 	t, err := w.compute(ctx, a, from)
 	if err != nil {
 		return w.failed(ctx, a.ID, a.Task, err)
@@ -30,7 +30,7 @@ func (w *worker) run(ctx context.Context, a agenda.Run, from *shelf.Trace) endin
 	}
 }
 
-func (w *worker) compute(ctx context.Context, a agenda.Run, from *shelf.Trace) (*shelf.Trace, error) {
+func (w *worker) compute(ctx context.Context, a workerside.Run, from *tracestore.Trace) (*tracestore.Trace, error) {
 	tape, err := w.record(a.Task, from)
 	if err != nil {
 		return nil, err
@@ -58,7 +58,7 @@ func (w *worker) compute(ctx context.Context, a agenda.Run, from *shelf.Trace) (
 	return tape.Seal(a.Task, c)
 }
 
-func (w *worker) failed(ctx context.Context, id agenda.ID, task *pb.Task, err error) ending {
+func (w *worker) failed(ctx context.Context, id workerside.ID, task *pb.Task, err error) ending {
 	if ctx.Err() != nil {
 		return w.stopped(id)
 	}
@@ -66,11 +66,11 @@ func (w *worker) failed(ctx context.Context, id agenda.ID, task *pb.Task, err er
 	return func(now time.Time) { w.agenda.Failed(now, id, err.Error(), errors.Is(err, trace.ErrProgram)) }
 }
 
-func (w *worker) stopped(id agenda.ID) ending {
+func (w *worker) stopped(id workerside.ID) ending {
 	return func(time.Time) { w.agenda.Stopped(id) }
 }
 
-func (w *worker) probe(ctx context.Context, a agenda.Probe) ending {
+func (w *worker) probe(ctx context.Context, a workerside.Probe) ending {
 	var root []byte
 	prover, job, err := w.prepare(ctx, a.Task)
 	if err == nil {
@@ -88,7 +88,7 @@ func (w *worker) probe(ctx context.Context, a agenda.Probe) ending {
 
 // reply answers from a trace, which may be nil. Whatever goes wrong, the worst
 // that it says is "unavailable".
-func (w *worker) reply(ctx context.Context, a agenda.Reply, from *shelf.Trace) ending {
+func (w *worker) reply(ctx context.Context, a workerside.Reply, from *tracestore.Trace) ending {
 	answer, states, err := w.prove(ctx, a, from)
 	if ctx.Err() != nil {
 		return w.stopped(a.ID)
@@ -102,7 +102,7 @@ func (w *worker) reply(ctx context.Context, a agenda.Reply, from *shelf.Trace) e
 	return func(time.Time) { w.agenda.Replied(a.ID, answer, states) }
 }
 
-func (w *worker) prove(ctx context.Context, a agenda.Reply, from *shelf.Trace) (*pb.Answer, [][]byte, error) {
+func (w *worker) prove(ctx context.Context, a workerside.Reply, from *tracestore.Trace) (*pb.Answer, [][]byte, error) {
 	if from == nil {
 		return nil, nil, errors.New("its trace is gone")
 	}
@@ -118,7 +118,7 @@ func (w *worker) prove(ctx context.Context, a agenda.Reply, from *shelf.Trace) (
 	return prover.Reply(ctx, job, a.Ask, tape)
 }
 
-func (w *worker) upload(ctx context.Context, a agenda.Upload) ending {
+func (w *worker) upload(ctx context.Context, a workerside.Upload) ending {
 	var err error
 	for i, c := range a.States {
 		if err == nil && content.IsBlob(c) {

@@ -1,6 +1,6 @@
 // Package worker is a machine that runs attempts for a cluster.
 //
-// Every decision is made by package agenda. This package gives it hands: a
+// Every decision is made by package workerside. This package gives it hands: a
 // goroutine for each piece of work, a shelf for traces, and one stream to one
 // node. Events reach the agenda under a single lock, and nothing that holds the
 // lock waits for the network or the disk.
@@ -31,11 +31,11 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/twinstep/twinstep/internal/host"
-	"github.com/twinstep/twinstep/internal/identity"
-	"github.com/twinstep/twinstep/internal/trace"
-	"github.com/twinstep/twinstep/internal/worker/agenda"
-	"github.com/twinstep/twinstep/internal/worker/shelf"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/worker/tracestore"
 	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -53,7 +53,7 @@ type Config struct {
 	// It takes only the jobs that keep it within these limits. Zero means none.
 	MemoryBytes, DiskBytes uint64
 	// Programs says which builds it runs of the programs that are not built in.
-	Programs host.Config
+	Programs sandbox.Config
 	// Closing Drain makes it give back what it has not started, finish the
 	// rest, stay a little for questions, and return.
 	Drain <-chan struct{}
@@ -148,39 +148,39 @@ type worker struct {
 	cfg    Config
 	key    ed25519.PrivateKey
 	up     Uplink
-	shelf  *shelf.Shelf
+	shelf  *tracestore.Shelf
 	inputs *inputs
-	host   *host.Host
+	host   *sandbox.Host
 
 	ctx        context.Context
 	quit       context.CancelFunc
 	goroutines sync.WaitGroup
 
 	mu     sync.Mutex
-	agenda *agenda.Agenda
+	agenda *workerside.Agenda
 	alarm  *time.Timer
-	stops  map[agenda.ID]context.CancelFunc
-	traces map[agenda.ID]*shelf.Trace
+	stops  map[workerside.ID]context.CancelFunc
+	traces map[workerside.ID]*tracestore.Trace
 	stream *stream // nil between nodes
 }
 
 func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) error {
 	w := &worker{
 		cfg: cfg, key: key, up: up,
-		agenda: agenda.New(agenda.Config{
+		agenda: workerside.New(workerside.Config{
 			Slots: cfg.Slots, MemoryBytes: cfg.memoryForJobs(), DiskBytes: cfg.diskForJobs(),
 			Platforms: cfg.Programs.Platforms(), Seed: rand.Uint64(),
 		}),
-		host:   host.New(cfg.Programs, cfg.Prover),
-		stops:  make(map[agenda.ID]context.CancelFunc),
-		traces: make(map[agenda.ID]*shelf.Trace),
+		host:   sandbox.New(cfg.Programs, cfg.Prover),
+		stops:  make(map[workerside.ID]context.CancelFunc),
+		traces: make(map[workerside.ID]*tracestore.Trace),
 	}
 	w.inputs = newInputs(filepath.Join(cfg.Dir, "inputs"), cfg.diskForCache(), w.neededInputs, up, cfg.Log)
 	w.ctx, w.quit = context.WithCancel(ctx)
 	w.alarm = time.AfterFunc(time.Hour, func() { w.tell(func(time.Time) {}) })
 
-	var found []*shelf.Trace
-	w.shelf, found = shelf.Open(filepath.Join(cfg.Dir, "traces"))
+	var found []*tracestore.Trace
+	w.shelf, found = tracestore.Open(filepath.Join(cfg.Dir, "traces"))
 	w.shelf.Frugal = cfg.DiskBytes != 0
 	for _, t := range found {
 		if t.Commitment == nil {
@@ -235,31 +235,31 @@ func (w *worker) tell(event func(now time.Time)) {
 	}
 }
 
-func (w *worker) do(action agenda.Action) {
+func (w *worker) do(action workerside.Action) {
 	switch a := action.(type) {
-	case agenda.Fetch:
+	case workerside.Fetch:
 		w.begin(a.ID, func(ctx context.Context) ending { return w.fetch(ctx, a) })
-	case agenda.Run:
+	case workerside.Run:
 		from := w.traces[a.Resume]
 		delete(w.traces, a.Resume)
 		w.begin(a.ID, func(ctx context.Context) ending { return w.run(ctx, a, from) })
-	case agenda.Probe:
+	case workerside.Probe:
 		w.begin(a.ID, func(ctx context.Context) ending { return w.probe(ctx, a) })
-	case agenda.Reply:
+	case workerside.Reply:
 		from := w.traces[a.Trace]
 		w.begin(a.ID, func(ctx context.Context) ending { return w.reply(ctx, a, from) })
-	case agenda.Upload:
+	case workerside.Upload:
 		w.begin(a.ID, func(ctx context.Context) ending { return w.upload(ctx, a) })
-	case agenda.Stop:
+	case workerside.Stop:
 		w.stops[a.ID]()
-	case agenda.Free:
+	case workerside.Free:
 		w.shelf.Free(w.traces[a.Trace])
 		delete(w.traces, a.Trace)
-	case agenda.Send:
+	case workerside.Send:
 		w.send(a.Report)
-	case agenda.Move:
+	case workerside.Move:
 		w.stream.end(errSilent)
-	case agenda.Leave:
+	case workerside.Leave:
 		w.quit()
 	}
 }
@@ -267,7 +267,7 @@ func (w *worker) do(action agenda.Action) {
 // An ending tells the agenda how a piece of work went.
 type ending func(now time.Time)
 
-func (w *worker) begin(id agenda.ID, work func(context.Context) ending) {
+func (w *worker) begin(id workerside.ID, work func(context.Context) ending) {
 	ctx, stop := context.WithCancel(w.ctx)
 	w.stops[id] = stop
 	w.goroutines.Go(func() {

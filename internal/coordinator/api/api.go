@@ -2,7 +2,7 @@
 // [Overview]. Each method implements the procedure of its name, which the schema
 // in proto/ documents.
 //
-// By the time one runs, package access has checked the caller and brought this node
+// By the time one runs, package auth has checked the caller and brought this node
 // up to date, so a read is only a read. A write checks what it can, proposes a
 // command, and then reads what the ledger made of it, since another node's command
 // may have come first. Clients repeat calls through a failover, so every one is
@@ -13,8 +13,8 @@ import (
 	"context"
 	"iter"
 
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -60,7 +60,7 @@ func browseBatch(l Ledger, name string, f func(ledger.Reader, *pb.Batch) error) 
 	return l.Browse(func(r ledger.Reader) error {
 		b := ledger.ReadBatch(r, name)
 		if b == nil {
-			return refuse.NotFound("there is no batch %q", name)
+			return apierror.NotFound("there is no batch %q", name)
 		}
 		return f(r, b)
 	})

@@ -11,11 +11,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinstep/twinstep/internal/batchfile"
-	"github.com/twinstep/twinstep/internal/content"
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
-	"github.com/twinstep/twinstep/internal/identity"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -23,11 +23,11 @@ import (
 func (s Lab) Audit(ctx context.Context, req *pb.AuditRequest) (*pb.AuditResponse, error) {
 	switch err := identity.CheckName("audit", req.Name); {
 	case err != nil:
-		return nil, refuse.Invalid("%w", err)
+		return nil, apierror.Invalid("%w", err)
 	case req.Batch == "" && (req.Job != "" || req.Worker == "" && req.Owner == ""):
-		return nil, refuse.Invalid("an audit needs a batch, a job and its batch, a machine or an owner")
+		return nil, apierror.Invalid("an audit needs a batch, a job and its batch, a machine or an owner")
 	case req.Share != nil && !(*req.Share > 0 && *req.Share <= 1):
-		return nil, refuse.Invalid("the share to audit is above 0, and 1 at most")
+		return nil, apierror.Invalid("the share to audit is above 0, and 1 at most")
 	}
 	scope := scopeOf(req)
 	if readBatch(s.Ledger, req.Name) == nil {
@@ -43,11 +43,11 @@ func (s Lab) Audit(ctx context.Context, req *pb.AuditRequest) (*pb.AuditResponse
 	}
 	switch audit := readBatch(s.Ledger, req.Name); {
 	case audit == nil:
-		return nil, refuse.Unavailable("another audit named %q got in the way", req.Name)
+		return nil, apierror.Unavailable("another audit named %q got in the way", req.Name)
 	case !audit.Audit:
-		return nil, refuse.Exists("batch %q already exists", req.Name)
+		return nil, apierror.Exists("batch %q already exists", req.Name)
 	case !bytes.HasPrefix(audit.Digest, scope):
-		return nil, refuse.Exists("audit %q already exists, and is about other jobs", req.Name)
+		return nil, apierror.Exists("audit %q already exists, and is about other jobs", req.Name)
 	default:
 		return &pb.AuditResponse{Audit: audit}, nil
 	}
@@ -107,7 +107,7 @@ func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*
 		}
 		jobs, sizeBytes = append(jobs, staged), sizeBytes+proto.Size(staged)
 		if len(jobs) > batchfile.MaxJobs || sizeBytes > MaxSubmitBytes {
-			return refuse.Invalid("that is too much for one audit; take a batch at a time, or a share")
+			return apierror.Invalid("that is too much for one audit; take a batch at a time, or a share")
 		}
 		return nil
 	}
@@ -138,9 +138,9 @@ func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*
 	case err != nil || len(jobs) > 0:
 		return jobs, leftOut, err
 	case leftOut > 0:
-		return nil, 0, refuse.Precondition("no job that fits can be replayed, because the large input of each has been dropped")
+		return nil, 0, apierror.Precondition("no job that fits can be replayed, because the large input of each has been dropped")
 	}
-	return nil, 0, refuse.NotFound("no accepted job fits that, so there is nothing to audit")
+	return nil, 0, apierror.NotFound("no accepted job fits that, so there is nothing to audit")
 }
 
 func batchesOf(r ledger.Reader, workers map[uint32]bool) (ids []uint32) {

@@ -9,11 +9,11 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/twinstep/twinstep/internal/backup"
-	"github.com/twinstep/twinstep/internal/blob"
-	"github.com/twinstep/twinstep/internal/content"
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/backup"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -36,7 +36,7 @@ func (s Operator) Backup(ctx context.Context, _ *pb.BackupRequest, stream *conne
 		return file.Finish(manifest)
 	})
 	if err != nil {
-		return refuse.Unavailable("node %d cannot make a backup: %w", s.Config.Node, err)
+		return apierror.Unavailable("node %d cannot make a backup: %w", s.Config.Node, err)
 	}
 	return pieces.Flush()
 }

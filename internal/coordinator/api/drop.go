@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -12,7 +12,7 @@ import (
 func (s Operator) DropOutputs(ctx context.Context, req *pb.DropOutputsRequest) (*pb.DropOutputsResponse, error) {
 	b := readBatch(s.Ledger, req.Batch)
 	if b == nil {
-		return nil, refuse.NotFound("there is no batch %q", req.Batch)
+		return nil, apierror.NotFound("there is no batch %q", req.Batch)
 	}
 	if b.DroppedMs == 0 {
 		if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Drop{Drop: &ledgerpb.Drop{Batch: b.Id}}}); err != nil {
@@ -21,13 +21,13 @@ func (s Operator) DropOutputs(ctx context.Context, req *pb.DropOutputsRequest) (
 		b = readBatch(s.Ledger, req.Batch)
 	}
 	if b.DroppedMs == 0 {
-		return nil, refuse.Precondition("batch %q has jobs or disputes that have not ended; wait for it, or cancel it", b.Name)
+		return nil, apierror.Precondition("batch %q has jobs or disputes that have not ended; wait for it, or cancel it", b.Name)
 	}
 	return &pb.DropOutputsResponse{Batch: b}, nil
 }
 
 // errDropped is the answer to whoever wants what a drop has given up.
 func errDropped(what string, b *pb.Batch) error {
-	return refuse.Precondition("the %s of batch %q were dropped on %s; its outcomes, digests and verdicts remain",
+	return apierror.Precondition("the %s of batch %q were dropped on %s; its outcomes, digests and verdicts remain",
 		what, b.Name, time.UnixMilli(b.DroppedMs).UTC().Format(time.DateOnly))
 }

@@ -5,11 +5,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinstep/twinstep/internal/bundle"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
-	"github.com/twinstep/twinstep/internal/host"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -23,7 +23,7 @@ type Lab struct {
 		Spread(context.Context, *pb.Content) error
 	}
 	Referee interface {
-		Program(context.Context, *pb.Spec) (host.Runner, error)
+		Program(context.Context, *pb.Spec) (sandbox.Runner, error)
 		CheckBuilds(context.Context, *bundle.Bundle) error
 	}
 }
@@ -31,7 +31,7 @@ type Lab struct {
 func (s Lab) Cancel(ctx context.Context, req *pb.CancelRequest) (*pb.CancelResponse, error) {
 	b := readBatch(s.Ledger, req.Batch)
 	if b == nil {
-		return nil, refuse.NotFound("there is no batch %q", req.Batch)
+		return nil, apierror.NotFound("there is no batch %q", req.Batch)
 	}
 	stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch was cancelled"}
 	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Stop{Stop: stop}}); err != nil {
@@ -94,7 +94,7 @@ func (s Lab) GetJob(_ context.Context, req *pb.GetJobRequest) (*pb.GetJobRespons
 	resp := pb.GetJobResponse{Workers: map[uint32]string{}}
 	return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
 		if resp.Job = ledger.ReadJobNamed(r, b, req.Job); resp.Job == nil {
-			return refuse.NotFound("batch %q has no job %q", req.Batch, req.Job)
+			return apierror.NotFound("batch %q has no job %q", req.Batch, req.Job)
 		}
 		for _, a := range resp.Job.Attempts {
 			a.Finding = nil // half a round is no verdict
@@ -111,7 +111,7 @@ func (s Lab) GetEvidence(_ context.Context, req *pb.GetEvidenceRequest) (*pb.Get
 	resp := pb.GetEvidenceResponse{CaCertificate: s.Config.CA.Certificate()}
 	s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { resp.Evidence = ledger.ReadEvidence(r, req.Verdict) })
 	if resp.Evidence == nil {
-		return nil, refuse.NotFound("there is no fault verdict %d; a drift verdict blames nobody and has no evidence", req.Verdict)
+		return nil, apierror.NotFound("there is no fault verdict %d; a drift verdict blames nobody and has no evidence", req.Verdict)
 	}
 	return &resp, nil
 }

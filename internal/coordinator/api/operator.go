@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

@@ -5,9 +5,9 @@ import (
 	"iter"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
-	"github.com/twinstep/twinstep/internal/ledger"
-	"github.com/twinstep/twinstep/internal/pace"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/throughput"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -38,7 +38,7 @@ func (s Overview) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.
 func (s Overview) FindBatches(_ context.Context, req *pb.FindBatchesRequest) (*pb.FindBatchesResponse, error) {
 	var resp pb.FindBatchesResponse
 	add := func(r ledger.Reader, b *pb.Batch) {
-		resp.Batches = append(resp.Batches, &pb.PacedBatch{Batch: b, Pace: pace.Of(b, ledger.ReadMilestones(r, b), time.Now().UnixMilli())})
+		resp.Batches = append(resp.Batches, &pb.PacedBatch{Batch: b, Pace: throughput.Of(b, ledger.ReadMilestones(r, b), time.Now().UnixMilli())})
 	}
 	if req.Batch != "" {
 		return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error { add(r, b); return nil })
@@ -55,7 +55,7 @@ func (s Overview) FindBatches(_ context.Context, req *pb.FindBatchesRequest) (*p
 
 func (s Overview) FindJobs(_ context.Context, req *pb.FindJobsRequest) (*pb.FindJobsResponse, error) {
 	if req.Prefix != "" && req.Filter != pb.JobFilter_JOB_FILTER_UNSPECIFIED {
-		return nil, refuse.Invalid("give a filter or the start of a name, not both")
+		return nil, apierror.Invalid("give a filter or the start of a name, not both")
 	}
 	var resp pb.FindJobsResponse
 	return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
@@ -76,7 +76,7 @@ func (s Overview) FindJobs(_ context.Context, req *pb.FindJobsRequest) (*pb.Find
 
 func (s Overview) FindVerdicts(_ context.Context, req *pb.FindVerdictsRequest) (*pb.FindVerdictsResponse, error) {
 	if req.Batch != "" && req.Worker != 0 {
-		return nil, refuse.Invalid("give a batch or a worker, not both")
+		return nil, apierror.Invalid("give a batch or a worker, not both")
 	}
 	var resp pb.FindVerdictsResponse
 	return &resp, browseBatchOrAll(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {

@@ -12,16 +12,16 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinstep/twinstep/internal/blob"
-	"github.com/twinstep/twinstep/internal/bundle"
-	"github.com/twinstep/twinstep/internal/catalog"
-	"github.com/twinstep/twinstep/internal/content"
-	"github.com/twinstep/twinstep/internal/coordinator/access"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/coordinator/auth"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
-	"github.com/twinstep/twinstep/internal/host"
-	"github.com/twinstep/twinstep/internal/identity"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -34,7 +34,7 @@ func (s Lab) AddProgram(ctx context.Context, req *pb.AddProgramRequest) (*pb.Add
 		return nil, err
 	}
 	if err := s.Blobs.Spread(ctx, req.Bundle); err != nil {
-		return nil, refuse.Unavailable("cannot store the program: %w", err)
+		return nil, apierror.Unavailable("cannot store the program: %w", err)
 	}
 	add := &pb.Program{Name: req.Name, Digest: req.Bundle.Sha256, Bundle: b.Describe(req.Bundle.Size)}
 	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddProgram{AddProgram: add}}); err != nil {
@@ -45,36 +45,36 @@ func (s Lab) AddProgram(ctx context.Context, req *pb.AddProgramRequest) (*pb.Add
 			return &pb.AddProgramResponse{Program: p}, nil
 		}
 	}
-	return nil, refuse.Invalid("%q has %d versions already; choose another name", req.Name, ledger.MaxVersions)
+	return nil, apierror.Invalid("%q has %d versions already; choose another name", req.Name, ledger.MaxVersions)
 }
 
 // checkProgram loads each build that this node may run, so that one which could
 // never work is refused now, and not in the night.
 func (s Lab) checkProgram(ctx context.Context, req *pb.AddProgramRequest) (*bundle.Bundle, error) {
 	if err := identity.CheckName("program", req.Name); err != nil {
-		return nil, refuse.Invalid("%w", err)
+		return nil, apierror.Invalid("%w", err)
 	}
-	if _, taken := catalog.ByName(req.Name); taken {
-		return nil, refuse.Invalid("%q is built in; choose another name", req.Name)
+	if _, taken := builtin.ByName(req.Name); taken {
+		return nil, apierror.Invalid("%q is built in; choose another name", req.Name)
 	}
 	if !content.Valid(req.Bundle) || !content.IsBlob(req.Bundle) || req.Bundle.Size > bundle.MaxBytes {
-		return nil, refuse.Invalid("a bundle is a blob of at most %d MiB", bundle.MaxBytes>>20)
+		return nil, apierror.Invalid("a bundle is a blob of at most %d MiB", bundle.MaxBytes>>20)
 	}
 	file, err := s.Blobs.ReadUpload(req.Bundle)
 	if errors.Is(err, blob.ErrMissing) || errors.Is(err, blob.ErrMismatch) {
-		return nil, refuse.Precondition("the bundle was not uploaded to this node")
+		return nil, apierror.Precondition("the bundle was not uploaded to this node")
 	} else if err != nil {
-		return nil, refuse.Unavailable("cannot read the bundle: %w", err)
+		return nil, apierror.Unavailable("cannot read the bundle: %w", err)
 	}
 	b, err := bundle.Unpack(file)
 	if err != nil {
-		return nil, refuse.Invalid("%w", err)
+		return nil, apierror.Invalid("%w", err)
 	}
-	if !slices.Equal(b.Platforms(), []string{bundle.Wasm}) && access.CallerOf(ctx).Token.Role != pb.Role_ROLE_OPERATOR {
+	if !slices.Equal(b.Platforms(), []string{bundle.Wasm}) && auth.CallerOf(ctx).Token.Role != pb.Role_ROLE_OPERATOR {
 		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("only an operator may add native code, since coordinators run it"))
 	}
 	if err := s.Referee.CheckBuilds(ctx, b); err != nil {
-		return nil, refuse.Invalid("%w", err)
+		return nil, apierror.Invalid("%w", err)
 	}
 	return b, nil
 }
@@ -82,7 +82,7 @@ func (s Lab) checkProgram(ctx context.Context, req *pb.AddProgramRequest) (*bund
 func (s Lab) ListPrograms(_ context.Context, req *pb.ListProgramsRequest) (*pb.ListProgramsResponse, error) {
 	var resp pb.ListProgramsResponse
 	if len(req.Page) == 0 {
-		for _, name := range catalog.Names() {
+		for _, name := range builtin.Names() {
 			resp.Programs = append(resp.Programs, s.versions(name)...)
 		}
 	}
@@ -96,7 +96,7 @@ func (s Lab) ListPrograms(_ context.Context, req *pb.ListProgramsRequest) (*pb.L
 }
 
 func (s Lab) versions(name string) (versions []*pb.Program) {
-	if digest, ok := catalog.ByName(name); ok {
+	if digest, ok := builtin.ByName(name); ok {
 		return []*pb.Program{{Name: name, Digest: digest}}
 	}
 	s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { versions = ledger.ReadVersions(r, name) })
@@ -109,7 +109,7 @@ type programsNamed map[string]*pinned
 
 type pinned struct {
 	*pb.Program
-	host.Runner
+	sandbox.Runner
 }
 
 // resolve finds the program that a job names, and makes sure that it can be refereed.

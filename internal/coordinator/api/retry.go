@@ -3,10 +3,10 @@ package api
 import (
 	"context"
 
-	"github.com/twinstep/twinstep/internal/content"
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
-	"github.com/twinstep/twinstep/internal/identity"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -15,18 +15,18 @@ import (
 // same each time, which is what makes the call safe to repeat.
 func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse, error) {
 	if err := identity.CheckName("batch", req.Name); err != nil {
-		return nil, refuse.Invalid("%w", err)
+		return nil, apierror.Invalid("%w", err)
 	}
 	var jobs []*ledgerpb.StagedJob
 	var options pb.BatchOptions
 	err := browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
 		switch {
 		case req.Name == b.Name:
-			return refuse.Invalid("a retry is a new batch, and needs a name of its own")
+			return apierror.Invalid("a retry is a new batch, and needs a name of its own")
 		case b.Audit:
-			return refuse.Invalid("%s is an audit; start another audit instead", b.Name)
+			return apierror.Invalid("%s is an audit; start another audit instead", b.Name)
 		case ledger.Running(b):
-			return refuse.Precondition("%s is still running; wait for it or cancel it first", b.Name)
+			return apierror.Precondition("%s is still running; wait for it or cancel it first", b.Name)
 		}
 		options.Priority, options.TrustedShare = b.Options.GetPriority(), b.Options.GetTrustedShare()
 		for _, job := range ledger.FindJobs(r, b, pb.JobFilter_JOB_FILTER_NOT_ACCEPTED, nil) {

@@ -7,8 +7,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -23,27 +23,27 @@ func findWorker(l *ledger.Ledger, name string) (found *ledger.Worker, err error)
 				continue
 			}
 			if found != nil {
-				return nil, refuse.Invalid("%s and %s both have a machine %q; say which, as in %[1]s/%[3]s", found.Owner, w.Owner, name)
+				return nil, apierror.Invalid("%s and %s both have a machine %q; say which, as in %[1]s/%[3]s", found.Owner, w.Owner, name)
 			}
 			found = w
 		}
 	}
 	if found == nil {
-		return nil, refuse.NotFound("there is no machine %q", name)
+		return nil, apierror.NotFound("there is no machine %q", name)
 	}
 	return found, nil
 }
 
 func checkOwner(l *ledger.Ledger, name string) error {
 	if l.Owner(name) == nil || name == ledger.Referee {
-		return refuse.NotFound("there is no owner %q", name)
+		return apierror.NotFound("there is no owner %q", name)
 	}
 	return nil
 }
 
 func (s Operator) TakeMeasure(ctx context.Context, req *pb.TakeMeasureRequest) (resp *pb.TakeMeasureResponse, err error) {
 	if _, known := pb.Measure_name[int32(req.Measure)]; !known || req.Measure == pb.Measure_MEASURE_UNSPECIFIED {
-		return nil, refuse.Invalid("say which measure to take")
+		return nil, apierror.Invalid("say which measure to take")
 	}
 	c := &ledgerpb.TakeMeasure{Measure: req.Measure}
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
@@ -70,7 +70,7 @@ func (s Operator) TakeMeasure(ctx context.Context, req *pb.TakeMeasureRequest) (
 	default:
 		return &pb.TakeMeasureResponse{Worker: w}, nil
 	}
-	return nil, refuse.Precondition("%w", err)
+	return nil, apierror.Precondition("%w", err)
 }
 
 func (s Operator) SetOwner(ctx context.Context, req *pb.SetOwnerRequest) (resp *pb.SetOwnerResponse, err error) {

@@ -13,13 +13,13 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/twinstep/twinstep/internal/batchfile"
-	"github.com/twinstep/twinstep/internal/blob"
-	"github.com/twinstep/twinstep/internal/content"
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
-	"github.com/twinstep/twinstep/internal/dispatch"
-	"github.com/twinstep/twinstep/internal/identity"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -31,7 +31,7 @@ const maxSteps = 1 << 40
 
 func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.SubmitResponse, error) {
 	if err := checkBatch(req); err != nil {
-		return nil, refuse.Invalid("%w", err)
+		return nil, apierror.Invalid("%w", err)
 	}
 	jobs, err := s.checkJobs(ctx, req.Jobs)
 	if err != nil {
@@ -52,9 +52,9 @@ func (s Lab) enter(ctx context.Context, header *pb.Batch, jobs []*ledgerpb.Stage
 	}
 	switch {
 	case batch == nil:
-		return nil, refuse.Unavailable("another submission named %q got in the way", header.Name)
+		return nil, apierror.Unavailable("another submission named %q got in the way", header.Name)
 	case batch.Audit || !bytes.Equal(batch.Digest, header.Digest):
-		return nil, refuse.Exists("batch %q already exists with other jobs", header.Name)
+		return nil, apierror.Exists("batch %q already exists with other jobs", header.Name)
 	}
 	return batch, nil
 }
@@ -82,10 +82,10 @@ func (s Lab) checkJobs(ctx context.Context, jobs []*pb.NewJob) ([]*ledgerpb.Stag
 			err = fmt.Errorf("the name %q is used twice", job.Name)
 		}
 		if errors.Is(err, errProgramLost) || ctx.Err() != nil {
-			return nil, refuse.Unavailable("%w", cmp.Or(ctx.Err(), err))
+			return nil, apierror.Unavailable("%w", cmp.Or(ctx.Err(), err))
 		}
 		if errors.Is(err, blob.ErrMissing) {
-			return nil, refuse.Precondition("the input of %q was not uploaded to this node", job.Name)
+			return nil, apierror.Precondition("the input of %q was not uploaded to this node", job.Name)
 		}
 		if err != nil {
 			refusal := connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("job %d: %w", i+1, err))
@@ -169,13 +169,13 @@ func (s Lab) stage(ctx context.Context, batch *pb.Batch, jobs []*ledgerpb.Staged
 	for _, job := range jobs {
 		if input := job.Spec.Input; content.IsBlob(input) && !durable[content.Digest(input)] {
 			if err := s.Blobs.Spread(ctx, input); err != nil {
-				return refuse.Unavailable("cannot store the input of %q: %w", job.Name, err)
+				return apierror.Unavailable("cannot store the input of %q: %w", job.Name, err)
 			}
 			durable[content.Digest(input)] = true
 		}
 	}
 	slices.SortStableFunc(jobs, func(a, b *ledgerpb.StagedJob) int {
-		return cmp.Compare(dispatch.Work(b.Spec), dispatch.Work(a.Spec))
+		return cmp.Compare(schedule.Work(b.Spec), schedule.Work(a.Spec))
 	})
 	for first := 0; first < len(jobs); {
 		count := ledger.Fitting(jobs[first:])

@@ -8,9 +8,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
-	"github.com/twinstep/twinstep/internal/identity"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -19,16 +19,16 @@ const maxLifetimeMs = 100 * 365 * 24 * 60 * 60 * 1000
 
 func (s Operator) CreateToken(ctx context.Context, req *pb.CreateTokenRequest) (*pb.CreateTokenResponse, error) {
 	if _, known := pb.Role_name[int32(req.Role)]; !known || req.Role == pb.Role_ROLE_UNSPECIFIED {
-		return nil, refuse.Invalid("a token needs a role")
+		return nil, apierror.Invalid("a token needs a role")
 	}
 	if len(req.SecretDigest) != sha256.Size || req.ExpiresAfterMs < 0 || req.ExpiresAfterMs > maxLifetimeMs {
-		return nil, refuse.Invalid("a token needs the SHA-256 of its secret, and a lifetime of up to a century")
+		return nil, apierror.Invalid("a token needs the SHA-256 of its secret, and a lifetime of up to a century")
 	}
 	if err := identity.CheckName("owner", req.Holder); err != nil {
-		return nil, refuse.Invalid("%w", err)
+		return nil, apierror.Invalid("%w", err)
 	}
 	if req.Holder == ledger.Referee {
-		return nil, refuse.Invalid("the name %q is kept for trusted replays", ledger.Referee)
+		return nil, apierror.Invalid("the name %q is kept for trusted replays", ledger.Referee)
 	}
 	token := &pb.Token{SecretDigest: req.SecretDigest, Role: req.Role, Holder: req.Holder}
 	if req.ExpiresAfterMs > 0 {
@@ -81,9 +81,9 @@ func (s Operator) RevokeTokens(ctx context.Context, req *pb.RevokeTokensRequest)
 		case revoke.Owner != "":
 			err = checkOwner(l, revoke.Owner)
 		case token == nil:
-			err = refuse.NotFound("there is no token %q", revoke.Id)
+			err = apierror.NotFound("there is no token %q", revoke.Id)
 		case !token.Revoked:
-			err = refuse.Precondition("that would leave no operator token that never expires; create another first")
+			err = apierror.Precondition("that would leave no operator token that never expires; create another first")
 		}
 	})
 	return &pb.RevokeTokensResponse{}, err

@@ -16,11 +16,11 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/blob"
-	"github.com/twinstep/twinstep/internal/blob/s3"
-	"github.com/twinstep/twinstep/internal/dispatch"
-	"github.com/twinstep/twinstep/internal/host"
-	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/storage/blob/s3"
 )
 
 // ErrBad marks a mistake in what the operator asked for.
@@ -57,7 +57,7 @@ type Config struct {
 	Lost []int `json:"-"`
 
 	// Programs says whether this node referees native code. It comes from flags.
-	Programs host.Config `json:"-"`
+	Programs sandbox.Config `json:"-"`
 }
 
 // Init makes a new cluster's CA, and writes into dir a configuration for each
@@ -202,8 +202,8 @@ func (c *Config) PoolSlots() int {
 }
 
 // Patience is the dispatcher's, with what the file overrides.
-func (c *Config) Patience() dispatch.Patience {
-	p := dispatch.DefaultPatience
+func (c *Config) Patience() schedule.Patience {
+	p := schedule.DefaultPatience
 	if c.ProgressPatienceMs > 0 {
 		p.Progress = time.Duration(c.ProgressPatienceMs) * time.Millisecond
 	}

@@ -12,13 +12,13 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinstep/twinstep/internal/bell"
-	"github.com/twinstep/twinstep/internal/coordinator/access"
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
-	"github.com/twinstep/twinstep/internal/desk"
-	"github.com/twinstep/twinstep/internal/identity"
-	"github.com/twinstep/twinstep/internal/ledger"
-	"github.com/twinstep/twinstep/internal/limit"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/coordinator/auth"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/network/limit"
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -30,7 +30,7 @@ var errEnrolAgain = connect.NewError(connect.CodeUnauthenticated, errors.New("th
 
 // Attend implements the procedure of that name.
 func (f *Fleet) Attend(ctx context.Context, stream *connect.BidiStream[pb.Report, pb.Orders]) error {
-	return f.attend(ctx, access.CallerOf(ctx).Peer, stream)
+	return f.attend(ctx, auth.CallerOf(ctx).Peer, stream)
 }
 
 // A link is the node's end of a worker's stream.
@@ -44,11 +44,11 @@ type attendee struct {
 	fleet   *Fleet
 	peer    identity.Peer
 	worker  uint32
-	bell    bell.Bell // its orders may have changed
+	bell    notify.Bell // its orders may have changed
 	dismiss func()
 
-	desk      *desk.Desk // belongs to the attending goroutine
-	dropped   chan desk.Answer
+	desk      *nodeside.Desk // belongs to the attending goroutine
+	dropped   chan nodeside.Answer
 	pulse     atomic.Pointer[ledgerpb.Pulse] // the latest
 	probe     atomic.Pointer[pb.Probe]       // the test that it is sitting, if any
 	uploading atomic.Bool
@@ -58,7 +58,7 @@ type attendee struct {
 // attend carries one worker's stream until either side ends it.
 func (f *Fleet) attend(ctx context.Context, peer identity.Peer, stream link) error {
 	if !f.ledger.Ready() || !f.ledger.Status().InTouch {
-		return refuse.Unavailable("node %d is not in touch with the log", f.cfg.Node)
+		return apierror.Unavailable("node %d is not in touch with the log", f.cfg.Node)
 	}
 	id, err := f.recognise(ctx, peer)
 	if err != nil {
@@ -67,7 +67,7 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, stream link) err
 	recogniseWorker(ctx, id, peer.Owner)
 	account := f.account(id)
 	if !account.effort.AllowN(time.Now(), streamReports) || !f.streams.Take(id, streamsPerWorker) {
-		return refuse.Unavailable("this worker is asking too much of node %d", f.cfg.Node)
+		return apierror.Unavailable("this worker is asking too much of node %d", f.cfg.Node)
 	}
 	defer f.streams.Return(id)
 	var examinations sync.WaitGroup
@@ -75,8 +75,8 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, stream link) err
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	a := &attendee{
-		fleet: f, peer: peer, worker: id, bell: bell.New(), dismiss: cancel,
-		desk: desk.New(id, peer.Key), dropped: make(chan desk.Answer), account: account,
+		fleet: f, peer: peer, worker: id, bell: notify.New(), dismiss: cancel,
+		desk: nodeside.New(id, peer.Key), dropped: make(chan nodeside.Answer), account: account,
 	}
 	f.attendees.join(a)
 	defer func() {
@@ -103,7 +103,7 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, stream link) err
 			}
 		case <-alarm.C:
 		case <-ctx.Done():
-			return refuse.Unavailable("node %d has ended the stream", f.cfg.Node)
+			return apierror.Unavailable("node %d has ended the stream", f.cfg.Node)
 		}
 		orders, next, err := a.orders()
 		if err == nil && orders != nil {
@@ -117,7 +117,7 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, stream link) err
 		}
 		alarm.Reset(time.Until(next))
 	}
-	return refuse.Unavailable("no report for %v", quietFor)
+	return apierror.Unavailable("no report for %v", quietFor)
 }
 
 // recognise returns the id of the worker that a certificate names, provided
@@ -166,8 +166,8 @@ func (a *attendee) receive(ctx context.Context, stream link) <-chan *pb.Report {
 }
 
 // hear passes a report's news on, and returns the answers in it.
-func (a *attendee) hear(report *pb.Report) []desk.Answer {
-	var news desk.News
+func (a *attendee) hear(report *pb.Report) []nodeside.Answer {
+	var news nodeside.News
 	a.desk.CommitGap = a.fleet.ledger.CommitGap()
 	a.glance(func(l *ledger.Ledger) {
 		if enrolled(l, l.Worker(a.worker), a.peer.Key) {
@@ -183,7 +183,7 @@ func (a *attendee) hear(report *pb.Report) []desk.Answer {
 
 // examine has an answer judged and the finding logged. If anything goes wrong
 // on our side, the answer counts as lost and the worker sends it again.
-func (a *attendee) examine(ctx context.Context, answer desk.Answer) {
+func (a *attendee) examine(ctx context.Context, answer nodeside.Answer) {
 	defer limit.Hold(ctx, proto.Size(answer.Answer))()
 	finding, err := a.fleet.referee.Judge(ctx, answer, a.peer.Certificate)
 	if err == nil {

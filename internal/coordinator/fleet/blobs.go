@@ -7,12 +7,12 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/twinstep/twinstep/internal/blob"
-	"github.com/twinstep/twinstep/internal/content"
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
-	"github.com/twinstep/twinstep/internal/desk"
-	"github.com/twinstep/twinstep/internal/identity"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 )
 
 // AuthorizeBlob lets a worker read only the inputs and programs of its own
@@ -30,7 +30,7 @@ func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Di
 			return
 		}
 		worker = w.Id
-		isInput = l.MayWork(w) && slices.ContainsFunc(f.referee.Tests(), func(t desk.Test) bool {
+		isInput = l.MayWork(w) && slices.ContainsFunc(f.referee.Tests(), func(t nodeside.Test) bool {
 			return bytes.Equal(t.Probe.Spec.Input.Sha256, d[:])
 		})
 		if a := f.attendees.find(worker); a != nil && bytes.Equal(a.probe.Load().GetSpec().GetProgram(), d[:]) {
@@ -49,11 +49,11 @@ func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Di
 	recogniseWorker(ctx, worker, peer.Owner)
 	switch account := f.account(worker); {
 	case account.effort.Wait(ctx) != nil:
-		return "", refuse.Unavailable("this worker is asking too much of node %d", f.cfg.Node)
+		return "", apierror.Unavailable("this worker is asking too much of node %d", f.cfg.Node)
 	case !upload && !isInput:
 		return "", errors.New("that is no input of yours")
 	case upload && f.attendees.find(worker) == nil:
-		return "", refuse.Unavailable("upload to the node that you attend")
+		return "", apierror.Unavailable("upload to the node that you attend")
 	case upload && !account.mayUpload(d, size, owed):
 		return "", errors.New("no such state was asked for")
 	}

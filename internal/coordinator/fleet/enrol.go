@@ -7,19 +7,19 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/twinstep/twinstep/internal/coordinator/access"
-	"github.com/twinstep/twinstep/internal/coordinator/refuse"
-	"github.com/twinstep/twinstep/internal/identity"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/coordinator/auth"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // Enrol implements the procedure of that name.
 func (f *Fleet) Enrol(ctx context.Context, req *pb.EnrolRequest) (*pb.EnrolResponse, error) {
-	token := access.CallerOf(ctx).Token
+	token := auth.CallerOf(ctx).Token
 	if !identity.EnrolmentSigned(req.Key, token.SecretDigest, req.Name, req.Signature) {
-		return nil, refuse.Invalid("an enrolment needs an Ed25519 key, and that key's signature")
+		return nil, apierror.Invalid("an enrolment needs an Ed25519 key, and that key's signature")
 	}
 	certificate, err := f.enrol(ctx, &ledgerpb.Enrol{Owner: token.Holder, Name: req.Name, Key: req.Key, Token: token.Id})
 	return &pb.EnrolResponse{Certificate: certificate, Owner: token.Holder}, err
@@ -29,7 +29,7 @@ func (f *Fleet) Enrol(ctx context.Context, req *pb.EnrolRequest) (*pb.EnrolRespo
 // names whomever the certificate does.
 func (f *Fleet) enrol(ctx context.Context, e *ledgerpb.Enrol) (certificate []byte, err error) {
 	if certificate, err = f.cfg.CA.CertifyWorker(e.Owner, e.Name, e.Key); err != nil {
-		return nil, refuse.Invalid("%w", err)
+		return nil, apierror.Invalid("%w", err)
 	}
 	if err := f.mayEnrol(e); err != nil {
 		return nil, err
@@ -39,7 +39,7 @@ func (f *Fleet) enrol(ctx context.Context, e *ledgerpb.Enrol) (certificate []byt
 	}
 	f.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		if !enrolled(l, l.WorkerNamed(e.Owner, e.Name), e.Key) {
-			certificate, err = nil, refuse.Unavailable("another change to the fleet got in the way")
+			certificate, err = nil, apierror.Unavailable("another change to the fleet got in the way")
 		}
 	})
 	return certificate, err

@@ -1,7 +1,7 @@
 // Package fleet is the face that a node shows to workers, none of which it trusts.
 //
 // A worker enrols (enrol.go), and then attends one node on one stream (attend.go).
-// Package desk does the thinking; this one carries messages. What a worker has to
+// Package nodeside does the thinking; this one carries messages. What a worker has to
 // tell goes to the log through the outbox, its answers by way of the referee, and
 // its signs of life go to the leader as pulses. Its orders are read from the ledger
 // whenever an entry may have changed them. limits.go and blobs.go bound what it can
@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/desk"
-	"github.com/twinstep/twinstep/internal/ledger"
-	"github.com/twinstep/twinstep/internal/limit"
-	"github.com/twinstep/twinstep/internal/replica"
+	"github.com/twinstep/twinstep/internal/network/limit"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
+	"github.com/twinstep/twinstep/internal/storage/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -36,8 +36,8 @@ type Ledger interface {
 
 // A Referee judges answers, and has the admission tests.
 type Referee interface {
-	Judge(ctx context.Context, answer desk.Answer, certificate []byte) (*pb.Finding, error)
-	Tests() []desk.Test
+	Judge(ctx context.Context, answer nodeside.Answer, certificate []byte) (*pb.Finding, error)
+	Tests() []nodeside.Test
 }
 
 // A Fleet is the workers as one node serves them.

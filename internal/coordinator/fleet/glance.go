@@ -3,7 +3,7 @@ package fleet
 import (
 	"sync"
 
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 )
 
 // While an entry is applied, every attendee that stirs must wait to see the

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 )
 
 // crowd has 100 attendees glance while an entry is being applied, and returns how

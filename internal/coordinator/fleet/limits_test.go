@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/twinstep/twinstep/internal/blob"
-	"github.com/twinstep/twinstep/internal/trace"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 )
 
 func digestNumber(n int) blob.Digest { return blob.Digest{byte(n), byte(n >> 8), byte(n >> 16)} }

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/bell"
-	"github.com/twinstep/twinstep/internal/coordinator/depot"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/coordinator/blobsync"
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -20,7 +20,7 @@ const (
 
 	// A finding may name an output that no record names yet. If it waited much
 	// longer than this, it could be logged after that blob has been swept.
-	staleNews = depot.OrphanAge / 2
+	staleNews = blobsync.OrphanAge / 2
 )
 
 // The outbox holds workers' news until it is in the log. It needs no bound of
@@ -30,11 +30,11 @@ type outbox struct {
 	mu       sync.Mutex
 	commands []*ledgerpb.Command
 	since    time.Time // of the oldest, by the wall clock, which blobs age by
-	bell     bell.Bell
-	plenty   bell.Bell
+	bell     notify.Bell
+	plenty   notify.Bell
 }
 
-func newOutbox() *outbox { return &outbox{bell: bell.New(), plenty: bell.New()} }
+func newOutbox() *outbox { return &outbox{bell: notify.New(), plenty: notify.New()} }
 
 func (o *outbox) add(commands ...*ledgerpb.Command) {
 	if len(commands) == 0 {
@@ -79,7 +79,7 @@ func (o *outbox) drain(ctx context.Context, propose func([]*ledgerpb.Command) er
 			}
 			count := ledger.Fitting(commands)
 			if err := propose(commands[:count]); err != nil {
-				bell.Sleep(ctx, proposeRetry) // it may have been logged; twice does no harm
+				notify.Sleep(ctx, proposeRetry) // it may have been logged; twice does no harm
 				continue
 			}
 			commands = commands[count:]

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/bell"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/identity"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/worker"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -32,7 +32,7 @@ func (f *Fleet) RunReplays(ctx context.Context, dir string, blobs Blobs) error {
 	up := &inProcess{fleet: f, blobs: blobs, peer: identity.Peer{Owner: ledger.Referee, Name: config.PoolName(f.cfg.Node), Key: public}}
 	defer up.streams.Wait()
 	for up.peer.Certificate == nil {
-		if !bell.Sleep(ctx, 100*time.Millisecond) {
+		if !notify.Sleep(ctx, 100*time.Millisecond) {
 			return nil
 		}
 		if f.ledger.Ready() {

@@ -3,7 +3,7 @@ package fleet
 import (
 	"sync"
 
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 )
 
 // A roster is the workers connected to this node, each by its latest stream.

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/twinstep/twinstep/internal/bell"
-	"github.com/twinstep/twinstep/internal/ledger"
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -39,14 +39,14 @@ type chronicle struct {
 // KeepChronicle logs batches and verdicts as they come, until ctx ends.
 func (m *Monitor) KeepChronicle(ctx context.Context) {
 	for !m.Ledger.Ready() {
-		if !bell.Sleep(ctx, 10*time.Millisecond) {
+		if !notify.Sleep(ctx, 10*time.Millisecond) {
 			return
 		}
 	}
 	var c *chronicle
 	m.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) { c = newChronicle(m.Log, l, r) })
 	for running := true; running; {
-		running = bell.Sleep(ctx, time.Second)
+		running = notify.Sleep(ctx, time.Second)
 		m.Ledger.Browse(func(r ledger.Reader) error { // fails only if the disk has, which is told elsewhere
 			ended := c.tellSubmissions(r)
 			c.tellVerdicts(r, time.Now())

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/bell"
-	"github.com/twinstep/twinstep/internal/replica"
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/storage/replica"
 )
 
 // HandleHealth adds all that a caller with no token may ask.
@@ -43,7 +43,7 @@ func (m *Monitor) unready(status replica.Status) string {
 
 // TellReadiness looks seldom enough that an ordinary election mostly passes unseen.
 func (m *Monitor) TellReadiness(ctx context.Context) {
-	for was := ""; bell.Sleep(ctx, 5*time.Second); {
+	for was := ""; notify.Sleep(ctx, 5*time.Second); {
 		if !m.Ledger.Ready() {
 			continue // the replica says what it waits for
 		}

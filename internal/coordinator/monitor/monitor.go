@@ -9,8 +9,8 @@ import (
 	"log/slog"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/ledger"
-	"github.com/twinstep/twinstep/internal/replica"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/replica"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

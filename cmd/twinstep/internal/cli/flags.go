@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/twinstep/twinstep/internal/host"
+	"github.com/twinstep/twinstep/internal/sandbox"
 )
 
 // Days is a flag's duration that also takes a whole number of days, as in 90d.
@@ -83,7 +83,7 @@ func (l *Logging) Logger() *slog.Logger {
 }
 
 // AddNativeFlags says whether a command may run native code, and which.
-func AddNativeFlags(command *cobra.Command, config *host.Config) {
+func AddNativeFlags(command *cobra.Command, config *sandbox.Config) {
 	command.Flags().BoolVar(&config.Native, "allow-native", false, "run programs that are shared libraries, which have no sandbox")
 	command.Flags().StringVar(&config.Variant, "native-variant", "", "prefer the builds that were added as FILE@`VARIANT`")
 }

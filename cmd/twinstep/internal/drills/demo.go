@@ -11,7 +11,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/drill/demo"
+	"github.com/twinstep/twinstep/internal/testbed/demo"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

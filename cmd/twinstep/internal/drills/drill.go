@@ -16,7 +16,7 @@ import (
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/drill"
+	"github.com/twinstep/twinstep/internal/testbed/drill"
 )
 
 // Drill returns `twinstep drill`.

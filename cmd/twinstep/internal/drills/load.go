@@ -13,11 +13,11 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/batchfile"
-	"github.com/twinstep/twinstep/internal/drill"
-	"github.com/twinstep/twinstep/internal/drill/cheat"
-	"github.com/twinstep/twinstep/internal/drill/crowd"
-	"github.com/twinstep/twinstep/internal/identity"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	"github.com/twinstep/twinstep/internal/testbed/cheat"
+	"github.com/twinstep/twinstep/internal/testbed/crowd"
+	"github.com/twinstep/twinstep/internal/testbed/drill"
 )
 
 func loadCommand(a *cli.App) *cobra.Command {

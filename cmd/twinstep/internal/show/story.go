@@ -5,8 +5,8 @@ import (
 	"strings"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/catalog"
-	"github.com/twinstep/twinstep/internal/content"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -20,7 +20,7 @@ func Story(out *terminal.Output, batch string, r *pb.GetJobResponse) error {
 }
 
 func programName(digest []byte) string {
-	if name, ok := catalog.Name(digest); ok {
+	if name, ok := builtin.Name(digest); ok {
 		return name
 	}
 	return hex.EncodeToString(digest)

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/referee"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

@@ -1,0 +1,155 @@
+package auth
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/network/limit"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Ledger is where a guard looks tokens up.
+type Ledger interface {
+	View(func(*ledger.Ledger, ledger.Reader))
+	CatchUp(context.Context) error
+}
+
+// A Guard stands at one node's door.
+type Guard struct {
+	ledger      Ledger
+	adminDigest string
+
+	// What tokens have in hand: see limits.go.
+	submits              chan struct{} // a place for each submission being read
+	submitters, requests limit.Quota[string]
+	accounts             limit.Accounts[string, account]
+}
+
+// NewGuard takes the digest of the first operator token, in hex, which is good
+// until the ledger says otherwise.
+func NewGuard(l Ledger, adminDigest string) *Guard {
+	return &Guard{ledger: l, adminDigest: adminDigest, submits: make(chan struct{}, submitsAtOnce)}
+}
+
+// A Caller has a token or a certificate.
+type Caller struct {
+	Token *pb.Token
+	Peer  identity.Peer
+}
+
+type callerKey struct{}
+
+// CallerOf returns who made a call that [Guard.Procedures] has let through.
+func CallerOf(ctx context.Context) Caller { return ctx.Value(callerKey{}).(Caller) }
+
+// Procedures turns callers away before a byte of their request is read.
+func (g *Guard) Procedures(next http.Handler) http.Handler {
+	refusals := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		rule, known := rules[r.URL.Path]
+		if !known {
+			http.NotFound(w, r)
+			return
+		}
+		c, err := g.admit(r, rule)
+		if c.Token != nil {
+			if g.takeTurn(c.Token) {
+				defer g.requests.Return(c.Token.Id)
+			} else {
+				err = apierror.Unavailable("this token is making too many requests")
+			}
+		}
+		if err != nil {
+			refusals.Write(w, r, err)
+			return
+		}
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))
+	})
+}
+
+// Page guards what is not a procedure, and refuses in plain HTTP.
+func (g *Guard) Page(rule Rule, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch _, err := g.admit(r, rule); {
+		case err == nil:
+			next.ServeHTTP(w, r)
+		case connect.CodeOf(err) == connect.CodeUnavailable:
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		default:
+			http.Error(w, err.Error(), http.StatusUnauthorized)
+		}
+	})
+}
+
+// admit checks a request against a rule. For a token it first catches up with
+// the log, so the check and every read that follows it are linearizable.
+func (g *Guard) admit(r *http.Request, rule Rule) (Caller, error) {
+	if rule.worker || rule.node {
+		if peer, ok := identity.PeerOf(r.TLS); ok && peer.IsWorker() == rule.worker {
+			if rule.node { // a worker's certificate proves nothing until the ledger knows its key
+				RecogniseNode(r.Context(), peer.Node)
+			}
+			return Caller{Peer: peer}, nil
+		}
+		return Caller{}, connect.NewError(connect.CodeUnauthenticated, errors.New("this call needs another certificate"))
+	}
+	secret, err := bearerSecret(r)
+	if err != nil {
+		return Caller{}, connect.NewError(connect.CodeUnauthenticated, errors.New("this call needs a token"))
+	}
+	if !rule.local {
+		if err := g.ledger.CatchUp(r.Context()); err != nil {
+			return Caller{}, err
+		}
+	}
+	token := g.token(secret)
+	switch {
+	case token == nil:
+		err = errors.New("this cluster does not know the token")
+	case token.Revoked:
+		err = errors.New("the token has been revoked")
+	case ledger.Expired(token, time.Now().UnixMilli()):
+		err = errors.New("the token has expired")
+	case !slices.Contains(rule.roles, token.Role):
+		return Caller{}, connect.NewError(connect.CodePermissionDenied, errors.New("the token's role does not allow this"))
+	default:
+		if token.Role != pb.Role_ROLE_JOIN { // a fleet shares one, and enrolling is brief
+			limit.Recognised(r.Context(), limit.Holder{Name: "token " + token.Id, Party: "token " + token.Id, Connections: connectionsPerToken})
+		}
+		return Caller{Token: token}, nil
+	}
+	return Caller{}, connect.NewError(connect.CodeUnauthenticated, err)
+}
+
+// bearerSecret also takes a whole token, since curl and Prometheus cannot open one.
+func bearerSecret(r *http.Request) (identity.Secret, error) {
+	word := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+	if secret, err := identity.ParseSecret(word); err == nil {
+		return secret, nil
+	}
+	token, err := identity.ParseToken(word)
+	return token.Secret, err
+}
+
+func (g *Guard) token(secret identity.Secret) (token *pb.Token) {
+	digest := secret.Digest()
+	g.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		if t := l.Token(digest[:]); t != nil {
+			token = &pb.Token{Id: t.Id, SecretDigest: t.SecretDigest, Role: t.Role, Holder: t.Holder, ExpiresMs: t.ExpiresMs, Revoked: t.Revoked}
+		}
+	})
+	if token == nil && hex.EncodeToString(digest[:]) == g.adminDigest {
+		return &pb.Token{Id: "admin", Role: pb.Role_ROLE_OPERATOR}
+	}
+	return token
+}

@@ -1,0 +1,128 @@
+package auth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/twinstep/twinstep/internal/coordinator/blobsync"
+	"github.com/twinstep/twinstep/internal/network/limit"
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/storage/blob"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Bounds on what one token holds at once.
+const (
+	connectionsPerToken = 1024
+	requestsPerToken    = 256
+	enrolmentsPerToken  = 8192
+	submitsAtOnce       = 4
+	submitsPerToken     = submitsAtOnce / 2
+)
+
+const (
+	enrolmentsPerSecond = 2000 // by one token
+
+	maxInputBytes = 4 << 30
+	// A token may have this much uploaded that no job names yet.
+	maxUnnamedBytes = 64 << 30
+)
+
+// An account is what a token has used.
+type account struct {
+	enrolments *rate.Limiter
+
+	mu           sync.Mutex
+	unnamed      map[blob.Digest]upload
+	unnamedBytes int64
+	settledAt    time.Time
+}
+
+type upload struct {
+	bytes int64
+	at    time.Time
+}
+
+func (g *Guard) account(id string) *account {
+	return g.accounts.Of(id, func() *account {
+		return &account{enrolments: rate.NewLimiter(enrolmentsPerSecond, enrolmentsPerToken), unnamed: map[blob.Digest]upload{}}
+	})
+}
+
+// AuthorizeBlob is for a token's request for a blob. named says whether the ledger names one.
+func (g *Guard) AuthorizeBlob(r *http.Request, d blob.Digest, upload bool, size int64, named func(blob.Digest) bool) (string, error) {
+	rule := mayRead
+	if upload {
+		rule = maySubmit
+	}
+	if size > maxInputBytes {
+		return "", fmt.Errorf("an input has at most %d bytes", int64(maxInputBytes))
+	}
+	c, err := g.admit(r, rule)
+	if err == nil && upload && !g.account(c.Token.Id).mayUpload(d, size, time.Now(), named) {
+		return "", errors.New("this token has uploaded too much that no job uses")
+	}
+	return "token " + c.Token.GetId(), err
+}
+
+// mayUpload counts an input against its token, until a job names it or it is swept.
+func (a *account) mayUpload(d blob.Digest, size int64, now time.Time, named func(blob.Digest) bool) bool {
+	const leastBytes = 64 << 10 // which bounds the entries
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.unnamedBytes > maxUnnamedBytes/16 && now.Sub(a.settledAt) > 10*time.Second {
+		a.settledAt = now
+		for d, u := range a.unnamed {
+			if now.Sub(u.at) > blobsync.OrphanAge || named(d) {
+				a.unnamedBytes -= u.bytes
+				delete(a.unnamed, d)
+			}
+		}
+	}
+	size = max(size, leastBytes, a.unnamed[d].bytes)
+	total := a.unnamedBytes - a.unnamed[d].bytes + size
+	if total > maxUnnamedBytes {
+		return false
+	}
+	a.unnamed[d], a.unnamedBytes = upload{size, now}, total
+	return true
+}
+
+// RecogniseNode counts the connection of a request against a node.
+func RecogniseNode(ctx context.Context, node int) {
+	limit.Recognised(ctx, limit.Holder{Name: fmt.Sprint("node ", node), Connections: connectionsPerToken, Exempt: true})
+}
+
+// takeTurn counts a request against its token. The caller returns it to g.requests.
+func (g *Guard) takeTurn(token *pb.Token) bool {
+	if token.Role == pb.Role_ROLE_JOIN {
+		return g.account(token.Id).enrolments.Allow() && g.requests.Take(token.Id, enrolmentsPerToken)
+	}
+	return g.requests.Take(token.Id, requestsPerToken)
+}
+
+// InTurn bounds the submissions and audits that are in memory at once. No one
+// token can take every turn.
+func (g *Guard) InTurn(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		token := CallerOf(r.Context()).Token.Id
+		for !g.submitters.Take(token, submitsPerToken) {
+			if !notify.Sleep(r.Context(), 10*time.Millisecond) {
+				return
+			}
+		}
+		defer g.submitters.Return(token)
+		select {
+		case g.submits <- struct{}{}:
+			defer func() { <-g.submits }()
+			next.ServeHTTP(w, r)
+		case <-r.Context().Done():
+		}
+	})
+}

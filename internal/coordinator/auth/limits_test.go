@@ -1,0 +1,45 @@
+package auth
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/coordinator/blobsync"
+	"github.com/twinstep/twinstep/internal/storage/blob"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func TestATokenMayUploadOnlySoMuchThatNoJobNames(t *testing.T) {
+	const inputs = maxUnnamedBytes / maxInputBytes
+	account, now, used := new(Guard).account("lab"), time.Unix(1e9, 0), 0
+	upload := func(n int) bool {
+		return account.mayUpload(blob.Digest{byte(n)}, maxInputBytes, now, func(d blob.Digest) bool { return int(d[0]) < used })
+	}
+	for try := range 2 * inputs {
+		if !upload(try / 2) {
+			t.Fatalf("input %d was refused", try/2)
+		}
+	}
+	if now = now.Add(time.Minute); upload(inputs) {
+		t.Error("one too many was let in")
+	}
+	if now, used = now.Add(time.Minute), 1; !upload(inputs) || upload(inputs+1) {
+		t.Error("a job that names one input should make room for one")
+	}
+	if now = now.Add(2 * blobsync.OrphanAge); !upload(inputs + 1) {
+		t.Error("swept inputs still count")
+	}
+}
+
+func TestOneTokensRequestsDoNotCrowdOutAnothers(t *testing.T) {
+	var g Guard
+	for token, most := range map[*pb.Token]int{{Id: "lab"}: requestsPerToken, {Id: "fleet", Role: pb.Role_ROLE_JOIN}: enrolmentsPerToken} {
+		taken := 0
+		for taken <= most && g.takeTurn(token) {
+			taken++
+		}
+		if taken != most {
+			t.Errorf("%s got %d turns, want %d", token.Id, taken, most)
+		}
+	}
+}

@@ -1,0 +1,71 @@
+// Package auth decides who may call what, and how much.
+//
+// Every procedure has a [Rule] (rules.go). The [Guard] applies it before a byte
+// of the request is read (guard.go), and keeps each token within its bounds
+// (limits.go). Of a worker it checks only the certificate: whether that key is
+// still enrolled, and what the worker may cost, is for package fleet to say.
+package auth
+
+import (
+	"github.com/twinstep/twinstep/proto/twinstep/ledger/ledgerpbconnect"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
+)
+
+// A Rule says who may make a call: the holder of a token with one of the roles,
+// or of a certificate.
+type Rule struct {
+	roles        []pb.Role
+	worker, node bool
+	// local calls are answered without a leader, from whatever this node knows.
+	local bool
+}
+
+// The rules that several calls share.
+var (
+	MayOperate = Rule{roles: []pb.Role{pb.Role_ROLE_OPERATOR}}
+	maySubmit  = Rule{roles: []pb.Role{pb.Role_ROLE_OPERATOR, pb.Role_ROLE_SUBMITTER}}
+	mayRead    = Rule{roles: []pb.Role{pb.Role_ROLE_OPERATOR, pb.Role_ROLE_SUBMITTER, pb.Role_ROLE_READER}}
+	// MayMonitor works when the cluster does not.
+	MayMonitor = Rule{roles: mayRead.roles, local: true}
+)
+
+// rules lists every procedure. One that is missing is open to nobody.
+var rules = map[string]Rule{
+	twinstepv1connect.LabServiceSubmitProcedure:       maySubmit,
+	twinstepv1connect.LabServiceCancelProcedure:       maySubmit,
+	twinstepv1connect.LabServiceRetryProcedure:        maySubmit,
+	twinstepv1connect.LabServiceListBatchesProcedure:  mayRead,
+	twinstepv1connect.LabServiceListResultsProcedure:  mayRead,
+	twinstepv1connect.LabServiceListVerdictsProcedure: mayRead,
+	twinstepv1connect.LabServiceGetJobProcedure:       mayRead,
+	twinstepv1connect.LabServiceGetEvidenceProcedure:  mayRead,
+	twinstepv1connect.LabServiceAddProgramProcedure:   maySubmit,
+	twinstepv1connect.LabServiceListProgramsProcedure: mayRead,
+	twinstepv1connect.LabServiceAuditProcedure:        maySubmit,
+	twinstepv1connect.LabServiceListAlarmsProcedure:   mayRead,
+
+	twinstepv1connect.OperatorServiceGetNodeProcedure:      MayMonitor,
+	twinstepv1connect.OperatorServiceListWorkersProcedure:  mayRead,
+	twinstepv1connect.OperatorServiceBackupProcedure:       MayOperate,
+	twinstepv1connect.OperatorServiceDropOutputsProcedure:  MayOperate,
+	twinstepv1connect.OperatorServiceCreateTokenProcedure:  MayOperate,
+	twinstepv1connect.OperatorServiceListTokensProcedure:   MayOperate,
+	twinstepv1connect.OperatorServiceRevokeTokensProcedure: MayOperate,
+	twinstepv1connect.OperatorServiceTakeMeasureProcedure:  MayOperate,
+	twinstepv1connect.OperatorServiceListOwnersProcedure:   mayRead,
+	twinstepv1connect.OperatorServiceSetOwnerProcedure:     MayOperate,
+
+	twinstepv1connect.OverviewServiceListWaitsProcedure:    mayRead,
+	twinstepv1connect.OverviewServiceFindBatchesProcedure:  mayRead,
+	twinstepv1connect.OverviewServiceFindAlarmsProcedure:   mayRead,
+	twinstepv1connect.OverviewServiceFindJobsProcedure:     mayRead,
+	twinstepv1connect.OverviewServiceFindVerdictsProcedure: mayRead,
+
+	twinstepv1connect.FleetServiceEnrolProcedure:  {roles: []pb.Role{pb.Role_ROLE_JOIN}},
+	twinstepv1connect.FleetServiceAttendProcedure: {worker: true},
+
+	ledgerpbconnect.PeerServiceRelayProcedure:       {node: true},
+	ledgerpbconnect.PeerServiceListPresentProcedure: {node: true},
+	ledgerpbconnect.PeerServiceListWaitsProcedure:   {node: true},
+}

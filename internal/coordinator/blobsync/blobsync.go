@@ -1,0 +1,161 @@
+// Package blobsync keeps a node's blobs in step with its ledger.
+//
+// The rule is that the log may name a blob only once it is durable on a majority,
+// or in the bucket. So whoever proposes an entry that names one calls
+// [Depot.Spread] first. In return, every node fetches what its ledger names, and
+// deletes what it has not named for [OrphanAge].
+package blobsync
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+
+	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/storage/replica"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Ledger says which blobs are worth keeping.
+type Ledger interface {
+	View(func(*ledger.Ledger, ledger.Reader))
+	Browse(func(ledger.Reader) error) error
+	CatchUp(context.Context) error
+	Status() replica.Status
+}
+
+// A Depot is one node's blobs.
+type Depot struct {
+	ledger   Ledger
+	log      *slog.Logger
+	store    *blob.Store
+	cluster  *blob.Cluster
+	inBucket bool
+	freed    notify.Bell // the ledger has ceased to name some
+}
+
+// Open opens the blobs in dir. The client is for reaching the other nodes.
+func Open(dir string, cfg *config.Config, l Ledger, client *http.Client, log *slog.Logger) (*Depot, error) {
+	store, err := blob.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	var others []string
+	for i := range cfg.Nodes {
+		if i+1 != cfg.Node {
+			others = append(others, cfg.URL(i+1))
+		}
+	}
+	d := &Depot{ledger: l, log: log, store: store, cluster: blob.NewCluster(store, others, client, log), inBucket: cfg.Bucket != nil, freed: notify.New()}
+	if d.inBucket {
+		bucket, err := cfg.OpenBucket()
+		if err != nil {
+			return nil, err
+		}
+		d.cluster.UseBucket(bucket)
+	}
+	return d, nil
+}
+
+// Run fetches the blobs that are wanted, until ctx ends.
+func (d *Depot) Run(ctx context.Context) error { return d.cluster.Run(ctx) }
+
+// Want is for a blob that the ledger has begun to name.
+func (d *Depot) Want(c *pb.Content) { d.cluster.Want(content.Digest(c), int64(c.Size)) }
+
+// Forget is for a blob that the ledger has ceased to name.
+func (d *Depot) Forget(c *pb.Content) {
+	d.cluster.Forget(content.Digest(c))
+	d.freed.Ring()
+}
+
+// Missing counts the blobs that are wanted and not here yet.
+func (d *Depot) Missing() int { return d.cluster.Missing() }
+
+// Fetching is [blob.Cluster.Fetching].
+func (d *Depot) Fetching() bool { return d.cluster.Fetching() }
+
+// ForNodes serves other nodes. They are told only what this one holds, or two
+// that lacked a blob would ask each other for ever.
+func (d *Depot) ForNodes() http.Handler {
+	return blob.Handler(d.store, func(r *http.Request, _ blob.Digest, _ bool, _ int64) (string, error) {
+		peer, _ := identity.PeerOf(r.TLS)
+		return fmt.Sprint("node ", peer.Node), nil
+	}, nil)
+}
+
+// ForOthers serves whomever authorize lets in, and fetches what they ask for if
+// the ledger names it.
+func (d *Depot) ForOthers(authorize func(r *http.Request, digest blob.Digest, upload bool, size int64) (uploader string, err error)) *blob.Server {
+	return blob.Handler(d.store, authorize, func(ctx context.Context, digest blob.Digest) error {
+		named := d.named(digest)
+		if named == nil {
+			return blob.ErrMissing
+		}
+		return d.cluster.Fetch(ctx, digest, int64(named.Size))
+	})
+}
+
+// OpenBlob opens a blob that the ledger names, wherever it has to come from.
+func (d *Depot) OpenBlob(ctx context.Context, c *pb.Content) (*os.File, error) {
+	return d.cluster.Open(ctx, content.Digest(c), int64(c.Size))
+}
+
+// Read returns content that the ledger names.
+func (d *Depot) Read(ctx context.Context, c *pb.Content) ([]byte, error) {
+	if !content.IsBlob(c) {
+		return c.GetInline(), nil
+	}
+	f, err := d.OpenBlob(ctx, c)
+	return readAll(f, c, err)
+}
+
+// ReadUpload returns a blob that a worker or a client has sent to this node.
+func (d *Depot) ReadUpload(c *pb.Content) ([]byte, error) {
+	f, err := d.store.Open(content.Digest(c))
+	return readAll(f, c, err)
+}
+
+func readAll(f *os.File, c *pb.Content, err error) ([]byte, error) {
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if info, err := f.Stat(); err != nil || uint64(info.Size()) != c.Size {
+		return nil, errors.Join(blob.ErrMismatch, err)
+	}
+	data := make([]byte, c.Size)
+	_, err = io.ReadFull(f, data)
+	return data, err
+}
+
+// Write stores a blob on this node only.
+func (d *Depot) Write(c *pb.Content, data []byte) error {
+	return d.store.Put(content.Digest(c), int64(c.Size), bytes.NewReader(data))
+}
+
+// Spread returns once c, if it is a blob, is durable on a majority or in the bucket.
+func (d *Depot) Spread(ctx context.Context, c *pb.Content) error {
+	if !content.IsBlob(c) {
+		return nil
+	}
+	return d.cluster.Spread(ctx, content.Digest(c), int64(c.Size))
+}
+
+// Names reports whether any record names a blob.
+func (d *Depot) Names(digest blob.Digest) bool { return d.named(digest) != nil }
+
+func (d *Depot) named(digest blob.Digest) (c *pb.Content) {
+	d.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { c = ledger.ReadBlob(r, digest[:]) })
+	return c
+}

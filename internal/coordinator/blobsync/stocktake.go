@@ -1,0 +1,64 @@
+package blobsync
+
+import (
+	"context"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/replica"
+)
+
+const (
+	// OrphanAge is how long a blob that no record names is kept, for the entry that will.
+	OrphanAge = 2 * time.Hour
+
+	// Blobs are counted this often, and sooner after a drop, but never so that
+	// it takes more than a tenth of the time.
+	stocktakeGap    = 15 * time.Minute
+	minStocktakeGap = time.Second
+)
+
+// TakeStock deletes the blobs that the ledger does not name, and has those that
+// it names fetched if they have gone missing.
+func (d *Depot) TakeStock(ctx context.Context) {
+	for d.freed.Wait(ctx, stocktakeGap) {
+		began := time.Now()
+		if d.ledger.CatchUp(ctx) != nil {
+			d.freed.Ring()
+		} else if err := d.countBlobs(ctx, began); err != nil && ctx.Err() == nil {
+			d.log.Warn("cannot sweep unused blobs", "error", err)
+		}
+		notify.Sleep(ctx, max(minStocktakeGap, 10*time.Since(began)))
+	}
+}
+
+// countBlobs needs a ledger that has every entry from before caughtUp.
+func (d *Depot) countBlobs(ctx context.Context, caughtUp time.Time) error {
+	if err := d.cluster.Sweep(ctx, d.Names, caughtUp.Add(-OrphanAge)); err != nil {
+		return err
+	}
+	if d.inBucket {
+		if d.ledger.Status().State != replica.Leader {
+			return nil // any node could, and one is enough
+		}
+		return d.cluster.SweepBucket(ctx, d.Names, caughtUp.Add(-OrphanAge))
+	}
+	return d.ledger.Browse(func(snapshot ledger.Reader) error {
+		for c := range ledger.ReadBlobs(snapshot) {
+			if ctx.Err() != nil {
+				break
+			}
+			if !d.store.Has(content.Digest(c)) {
+				// Inside a view, so that no drop comes between the question and the want.
+				d.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
+					if ledger.ReadBlob(r, c.Sha256) != nil {
+						d.Want(c)
+					}
+				})
+			}
+		}
+		return nil
+	})
+}

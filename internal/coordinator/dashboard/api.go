@@ -1,0 +1,147 @@
+package dashboard
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/client"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A page would rather say that it is stale than hang.
+const callTimeout = 4 * time.Second
+
+// api is all that a link can reach. Each call answers one page's query, and none
+// changes anything, whatever the token behind it could do.
+type api struct {
+	cluster *client.Client
+	fleet   census
+}
+
+type object = map[string]any
+
+func (a *api) handler() http.Handler {
+	mux := http.NewServeMux()
+	for name, call := range map[string]func(context.Context, url.Values) (any, error){
+		"batches": a.batches, "waits": a.waits, "jobs": a.jobs, "job": a.job, "verdicts": a.verdicts,
+		"owners": a.owners, "workers": a.workers, "nodes": a.nodes, "alarms": a.alarms, "program": a.program,
+	} {
+		mux.HandleFunc("/api/"+name, func(w http.ResponseWriter, r *http.Request) {
+			ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
+			defer cancel()
+			reply, err := call(ctx, r.URL.Query())
+			if err != nil {
+				refuse(w, err)
+				return
+			}
+			w.Header().Set("Content-Type", "application/json")
+			json.NewEncoder(w).Encode(reply)
+		})
+	}
+	mux.HandleFunc("/api/evidence", a.evidence)
+	return mux
+}
+
+func refuse(w http.ResponseWriter, err error) {
+	text, status := err.Error(), http.StatusBadGateway
+	switch {
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrInvalid):
+		status = http.StatusNotFound
+	case errors.Is(err, client.ErrDenied):
+		status = http.StatusForbidden
+	case errors.Is(err, context.DeadlineExceeded):
+		text = "no coordinator is answering"
+	}
+	http.Error(w, text, status)
+}
+
+// A record is a message of the cluster's API, in that API's own JSON.
+type record struct{ proto.Message }
+
+func (r record) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(r.Message)
+}
+
+// page and number take nonsense for the beginning, since they come from an address bar.
+func page(q url.Values) []byte {
+	at, _ := base64.StdEncoding.DecodeString(q.Get("page"))
+	return at
+}
+
+func number(q url.Values, name string) int {
+	n, _ := strconv.ParseInt(q.Get(name), 10, 32)
+	return max(int(n), 0)
+}
+
+func (a *api) batches(ctx context.Context, q url.Values) (any, error) {
+	found, err := a.cluster.FindBatches(ctx, &pb.FindBatchesRequest{Batch: q.Get("batch"), Page: page(q)})
+	return record{found}, err
+}
+
+func (a *api) waits(ctx context.Context, _ url.Values) (any, error) { return a.cluster.Waits(ctx) }
+
+func (a *api) jobs(ctx context.Context, q url.Values) (any, error) {
+	found, err := a.cluster.FindJobs(ctx, &pb.FindJobsRequest{
+		Batch: q.Get("batch"), Filter: pb.JobFilter(pb.JobFilter_value[q.Get("filter")]), Prefix: q.Get("find"), Page: page(q),
+	})
+	return record{found}, err
+}
+
+func (a *api) job(ctx context.Context, q url.Values) (any, error) {
+	story, err := a.cluster.Job(ctx, q.Get("batch"), q.Get("job"))
+	return record{story}, err
+}
+
+// program returns the name of the program with a digest, or "" if it has none.
+func (a *api) program(ctx context.Context, q url.Values) (any, error) {
+	for p, err := range a.cluster.Programs(ctx) {
+		if err != nil || base64.StdEncoding.EncodeToString(p.Digest) == q.Get("digest") {
+			return p.GetName(), err
+		}
+	}
+	return "", nil
+}
+
+func (a *api) verdicts(ctx context.Context, q url.Values) (any, error) {
+	found, err := a.cluster.FindVerdicts(ctx, &pb.FindVerdictsRequest{Batch: q.Get("batch"), Worker: uint32(number(q, "worker")), Page: page(q)})
+	return record{found}, err
+}
+
+func (a *api) alarms(ctx context.Context, q url.Values) (any, error) {
+	found, err := a.cluster.FindAlarms(ctx, &pb.FindAlarmsRequest{Page: page(q)})
+	return record{found}, err
+}
+
+func (a *api) nodes(ctx context.Context, _ url.Values) (any, error) {
+	var nodes []object
+	for _, n := range a.cluster.Nodes(ctx) {
+		node := object{"number": n.Number, "address": n.Address}
+		if n.Err != nil {
+			node["error"] = n.Err.Error()
+		} else {
+			node["status"] = record{n.Status}
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, nil
+}
+
+// evidence streams the file, which holds a whole state and so may be very large.
+func (a *api) evidence(w http.ResponseWriter, r *http.Request) {
+	verdict, _ := strconv.ParseUint(r.URL.Query().Get("verdict"), 10, 64)
+	w.Header().Set("Content-Type", "application/octet-stream")
+	if err := a.cluster.WriteEvidence(r.Context(), w, verdict); errors.Is(err, client.ErrNotFound) {
+		refuse(w, err)
+	} else if err != nil {
+		panic(http.ErrAbortHandler) // half a file must not pass for a whole one
+	}
+}

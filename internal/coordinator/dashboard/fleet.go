@@ -1,0 +1,135 @@
+package dashboard
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/twinstep/twinstep/client"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	screenRows = 25
+
+	// A census lasts in proportion to its cost, so a fleet of any size takes the
+	// same small share of a coordinator's time.
+	censusLifePerWorker = time.Millisecond
+	minCensusLife       = time.Second
+)
+
+// A census is the whole fleet, worst first. It is fetched now and then however
+// many tabs are open, and a browser is sent one screen of it.
+type census struct {
+	mu      sync.Mutex
+	takenAt time.Time
+	workers []*pb.WorkerStatus
+}
+
+func (c *census) take(ctx context.Context, cluster *client.Client) ([]*pb.WorkerStatus, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.takenAt) < max(minCensusLife, time.Duration(len(c.workers))*censusLifePerWorker) {
+		return c.workers, nil
+	}
+	var workers []*pb.WorkerStatus
+	for w, err := range cluster.Workers(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		workers = append(workers, w)
+	}
+	slices.SortFunc(workers, func(a, b *pb.WorkerStatus) int { return worstFirst(tallyOf(a), tallyOf(b)) })
+	c.workers, c.takenAt = workers, time.Now()
+	return workers, nil
+}
+
+// A tally sums up some machines. Faults, suspicion and drift are never added
+// together, since only the first is blame.
+type tally struct {
+	Name           string `json:"name"`
+	Machines       uint32 `json:"machines"`
+	Online         uint32 `json:"online"`
+	Slots          uint32 `json:"slots"`
+	Vouched        uint64 `json:"vouched"`
+	Faults         uint32 `json:"faults"`
+	SuspicionMilli uint64 `json:"suspicionMilli"`
+	Drifts         uint32 `json:"drifts"`
+	Convicted      uint32 `json:"convicted"`
+	Suspect        uint32 `json:"suspect"`
+	Benched        uint32 `json:"benched"`
+}
+
+func (t *tally) add(w *pb.WorkerStatus) {
+	t.Machines++
+	t.Online += min(w.Slots, 1)
+	t.Slots += w.Slots
+	t.Vouched += w.Worker.GetVouched()
+	t.Faults += w.Worker.GetFaults()
+	t.SuspicionMilli += uint64(w.Worker.GetSuspicionMilli())
+	t.Drifts += w.Worker.GetDrifts()
+	switch w.State {
+	case "convicted":
+		t.Convicted++
+	case "suspect":
+		t.Suspect++
+	case "benched":
+		t.Benched++
+	}
+}
+
+func tallyOf(w *pb.WorkerStatus) tally {
+	t := tally{Name: w.Worker.GetName()}
+	t.add(w)
+	return t
+}
+
+// worstFirst goes by what seldom changes, so that rows stay put between refreshes.
+func worstFirst(a, b tally) int {
+	return cmp.Or(cmp.Compare(b.Faults, a.Faults), cmp.Compare(b.Suspect, a.Suspect), cmp.Compare(b.Benched, a.Benched),
+		cmp.Compare(b.Machines, a.Machines), cmp.Compare(a.Name, b.Name))
+}
+
+// screen returns the rows of the page that q asks for, and the next page or "".
+func screen[R any](rows []R, q url.Values) ([]R, any) {
+	from := min(number(q, "page"), len(rows))
+	if to := from + screenRows; to < len(rows) {
+		return rows[from:to], to
+	}
+	return append([]R{}, rows[from:]...), ""
+}
+
+func (a *api) owners(ctx context.Context, q url.Values) (any, error) {
+	workers, err := a.fleet.take(ctx, a.cluster)
+	var total tally
+	byOwner := map[string]tally{}
+	for _, w := range workers {
+		t := byOwner[w.Worker.GetOwner()]
+		t.Name = w.Worker.GetOwner()
+		t.add(w)
+		total.add(w)
+		byOwner[t.Name] = t
+	}
+	owners, next := screen(slices.SortedFunc(maps.Values(byOwner), worstFirst), q)
+	return object{"total": total, "count": len(byOwner), "owners": owners, "nextPage": next}, err
+}
+
+func (a *api) workers(ctx context.Context, q url.Values) (any, error) {
+	workers, err := a.fleet.take(ctx, a.cluster)
+	owner, find, id := q.Get("owner"), q.Get("find"), uint32(number(q, "worker"))
+	var total tally
+	var found []record
+	for _, w := range workers {
+		if (owner == "" || w.Worker.GetOwner() == owner) && (id == 0 || w.Worker.GetId() == id) && strings.Contains(w.Worker.GetName(), find) {
+			total.add(w)
+			found = append(found, record{w})
+		}
+	}
+	found, next := screen(found, q)
+	return object{"total": total, "workers": found, "nextPage": next}, err
+}

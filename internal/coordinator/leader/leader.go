@@ -1,0 +1,132 @@
+// Package leader is the only work that is not spread over all nodes: the leader
+// runs the dispatcher, and logs its plans (lead.go).
+//
+// What the dispatcher knows of who is online and how far they have got is never
+// logged. Every node relays that to whichever leads, and asks it in turn when a
+// person wants to know (relay.go). The reply tells a node whether it has more than
+// its share of the workers (balance.go).
+package leader
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/storage/replica"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	"github.com/twinstep/twinstep/proto/twinstep/ledger/ledgerpbconnect"
+)
+
+// A Ledger is what the dispatcher reads, and where its plans go.
+type Ledger interface {
+	View(func(*ledger.Ledger, ledger.Reader))
+	// ProposeIn makes the commands void unless they are logged in the term.
+	ProposeIn(ctx context.Context, term uint64, commands ...*ledgerpb.Command) error
+	CommitGap() time.Duration
+	SetCommitGap(time.Duration)
+	Status() replica.Status
+	WhileLeads(ctx context.Context, node int) (context.Context, context.CancelFunc)
+	Ready() bool
+}
+
+// Leadership is a node's part in leading, whether it or another leads just now.
+type Leadership struct {
+	cfg    *config.Config
+	ledger Ledger
+	log    *slog.Logger
+	peers  []ledgerpbconnect.PeerServiceClient // by node, from 1
+	shares shares
+	bell   notify.Bell // the ledger has changed
+
+	// The dispatcher reads the ledger, so mu is taken inside a view, or by Apply.
+	mu         sync.Mutex
+	dispatcher *schedule.Dispatcher // nil unless this node leads
+	term       uint64
+}
+
+// New takes the client with which to reach the other nodes.
+func New(cfg *config.Config, l Ledger, client *http.Client, log *slog.Logger) *Leadership {
+	// Compression costs more than it saves on hashes and floats.
+	noCompression := connect.WithAcceptCompression("gzip", nil, nil)
+	var peers []ledgerpbconnect.PeerServiceClient
+	for i := range cfg.Nodes {
+		peers = append(peers, ledgerpbconnect.NewPeerServiceClient(client, cfg.URL(i+1), noCompression))
+	}
+	return &Leadership{cfg: cfg, ledger: l, log: log, peers: peers, bell: notify.New()}
+}
+
+// Notice passes on what an entry has changed.
+func (l *Leadership) Notice(changes ledger.Changes) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.dispatcher != nil {
+		l.dispatcher.Notice(changes)
+		l.bell.Ring()
+	}
+}
+
+// Resign drops the dispatcher. If this node leads, it starts afresh from the ledger.
+func (l *Leadership) Resign() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dispatcher = nil
+}
+
+// leading runs f on the dispatcher of the current term, if this node leads.
+func (l *Leadership) leading(f func(*schedule.Dispatcher, ledger.Reader)) (term uint64, err error) {
+	status := l.ledger.Status()
+	if status.State != replica.Leader {
+		l.Resign()
+		return 0, apierror.Unavailable("node %d is not the leader", l.cfg.Node)
+	}
+	l.ledger.View(func(state *ledger.Ledger, r ledger.Reader) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.dispatcher == nil || l.term < status.Term {
+			var seed [32]byte
+			rand.Read(seed[:])
+			l.dispatcher, l.term = schedule.New(state, l.cfg.Patience(), seed), status.Term
+		}
+		term = l.term
+		f(l.dispatcher, r)
+	})
+	return term, nil
+}
+
+// Dispatch plans, waits until the plan is applied, and plans again. So a plan
+// never has to allow for another in flight, and a slow log slows the grants.
+func (l *Leadership) Dispatch(ctx context.Context) {
+	for last := time.Now(); l.bell.Wait(ctx, schedule.MaxTick/2); {
+		began := time.Now()
+		var plan []*ledgerpb.Command
+		term, _ := l.leading(func(d *schedule.Dispatcher, r ledger.Reader) {
+			plan = d.Plan(r, began.Sub(last), began.UnixMilli())
+			l.ledger.SetCommitGap(d.Tempo())
+		})
+		last = began
+		if len(plan) == 0 {
+			notify.Sleep(ctx, 5*time.Millisecond)
+			continue
+		}
+		if err := l.ledger.ProposeIn(ctx, term, plan...); err != nil {
+			l.log.Warn("a plan may not have been logged", "error", err)
+		}
+	}
+}
+
+// Census returns the slots of each worker that is online, and how many batches are
+// held up. It fails unless this node leads.
+func (l *Leadership) Census() (present map[uint32]uint32, heldUp int, err error) {
+	_, err = l.leading(func(d *schedule.Dispatcher, r ledger.Reader) { present, heldUp = d.Present(), len(d.Waits(r)) })
+	return present, heldUp, err
+}

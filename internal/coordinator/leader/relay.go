@@ -1,0 +1,142 @@
+package leader
+
+import (
+	"context"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	"github.com/twinstep/twinstep/proto/twinstep/ledger/ledgerpbconnect"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// Or the gap between commits, if that is longer: no plan could act sooner.
+	relayGap     = 100 * time.Millisecond
+	relayAtLeast = 350 * time.Millisecond
+	relayTimeout = 2 * time.Second
+	askTimeout   = 3 * time.Second
+)
+
+// Workers are those that are connected to this node.
+type Workers interface {
+	Size() int
+	// TakePulses returns their signs of life since the last call, and RepeatPulses
+	// makes the next call return everyone's latest.
+	TakePulses() []*ledgerpb.Pulse
+	RepeatPulses()
+	// Shed sends so many of them to other nodes.
+	Shed(count int)
+}
+
+// RelayPulses keeps the leader told of this node's workers, and this node of the
+// leader's commit gap, until ctx ends.
+func (l *Leadership) RelayPulses(ctx context.Context, workers Workers) {
+	var toldTerm uint64 // whose leader knows of all this node's workers
+	var toldAt time.Time
+	for notify.Sleep(ctx, notify.UntilBeat(max(relayGap, l.ledger.CommitGap()))) {
+		status := l.ledger.Status()
+		if status.Leader == 0 {
+			continue
+		}
+		if status.Term != toldTerm || time.Since(toldAt) > relayTimeout {
+			workers.RepeatPulses()
+		}
+		request := &ledgerpb.RelayRequest{Node: uint32(l.cfg.Node), Pulses: workers.TakePulses()}
+		if len(request.Pulses) == 0 && time.Since(toldAt) < relayAtLeast {
+			continue
+		}
+		if l.ledger.Ready() && status.InTouch {
+			request.Workers = new(uint32(workers.Size()))
+		}
+		callCtx, cancel := l.callContext(ctx, status.Leader, relayTimeout)
+		response, err := l.peerAt(status.Leader).Relay(callCtx, request)
+		cancel()
+		toldTerm, toldAt = status.Term, time.Now()
+		if err != nil {
+			toldTerm = 0
+			continue
+		}
+		if status.Leader != l.cfg.Node {
+			l.ledger.SetCommitGap(time.Duration(response.CommitGapMs) * time.Millisecond)
+		}
+		workers.Shed(surplus(workers.Size(), int(response.FairShare)))
+	}
+}
+
+// callContext bounds a call to the leader. One that has fallen silent must not
+// keep its successor from hearing of the workers.
+func (l *Leadership) callContext(ctx context.Context, leader int, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, expire := context.WithTimeout(ctx, timeout)
+	ctx, cancel := l.ledger.WhileLeads(ctx, leader)
+	return ctx, func() {
+		cancel()
+		expire()
+	}
+}
+
+// peerAt returns a node, which may be this one. So is 0, for want of a leader.
+func (l *Leadership) peerAt(id int) ledgerpbconnect.PeerServiceClient {
+	if id == l.cfg.Node || id == 0 {
+		return peer{l}
+	}
+	return l.peers[id-1]
+}
+
+// Present asks the leader for the slots of each worker that is online.
+func (l *Leadership) Present(ctx context.Context) (map[uint32]uint32, error) {
+	leader := l.ledger.Status().Leader
+	ctx, cancel := l.callContext(ctx, leader, askTimeout)
+	defer cancel()
+	resp, err := l.peerAt(leader).ListPresent(ctx, &ledgerpb.ListPresentRequest{})
+	if err != nil {
+		return nil, apierror.Unavailable("cannot ask the leader who is online: %w", err)
+	}
+	return resp.Slots, nil
+}
+
+// ListWaits asks the leader what batches wait for.
+func (l *Leadership) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
+	leader := l.ledger.Status().Leader
+	ctx, cancel := l.callContext(ctx, leader, askTimeout)
+	defer cancel()
+	resp, err := l.peerAt(leader).ListWaits(ctx, req)
+	if err != nil {
+		return nil, apierror.Unavailable("cannot ask the leader what batches wait for: %w", err)
+	}
+	return resp, nil
+}
+
+// Service answers other nodes, if this one leads.
+func (l *Leadership) Service() ledgerpbconnect.PeerServiceHandler { return peer{l} }
+
+type peer struct{ *Leadership }
+
+func (p peer) Relay(_ context.Context, req *ledgerpb.RelayRequest) (*ledgerpb.RelayResponse, error) {
+	_, err := p.leading(func(d *schedule.Dispatcher, _ ledger.Reader) { d.Hear(req.Node, req.Pulses) })
+	return &ledgerpb.RelayResponse{
+		FairShare:   p.shares.note(req.Node, req.Workers, time.Now()),
+		CommitGapMs: uint32(p.ledger.CommitGap().Milliseconds()),
+	}, err
+}
+
+func (p peer) ListPresent(context.Context, *ledgerpb.ListPresentRequest) (*ledgerpb.ListPresentResponse, error) {
+	var resp ledgerpb.ListPresentResponse
+	var known bool
+	_, err := p.leading(func(d *schedule.Dispatcher, _ ledger.Reader) {
+		resp.Slots, known = d.Present(), d.KnowsWhoIsOnline(len(p.peers))
+	})
+	if err == nil && !known { // or the whole fleet would seem offline after each election
+		return nil, apierror.Unavailable("node %d has only just become the leader", p.cfg.Node)
+	}
+	return &resp, err
+}
+
+func (p peer) ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
+	var resp pb.ListWaitsResponse
+	_, err := p.leading(func(d *schedule.Dispatcher, r ledger.Reader) { resp.Reasons = d.Waits(r) })
+	return &resp, err
+}

@@ -1,6 +1,0 @@
-package dispatch
-
-import "time"
-
-// SweepInterval is the time between two sweeps while no batch runs.
-func (d *Dispatcher) SweepInterval() time.Duration { return d.sweepInterval(nil) }

@@ -1,0 +1,240 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	disputing = pb.Purpose_PURPOSE_DISPUTE
+	delivery  = pb.Purpose_PURPOSE_DELIVERY
+	spotCheck = pb.Purpose_PURPOSE_SPOT_CHECK
+)
+
+// An attempt faces one question at a time.
+func questioned(a *pb.Attempt) bool { return a.Question != nil }
+
+// Awaited reports whether an attempt owes an answer.
+func Awaited(a *pb.Attempt) bool { return questioned(a) && a.Finding == nil }
+
+// available reports whether an attempt can be drawn into a dispute or asked
+// to deliver. Nobody is judged twice.
+func available(a *pb.Attempt) bool {
+	return committed(a) && a.Verdict == 0 && !a.Silent && !questioned(a)
+}
+
+func (t *tx) ask(a *pb.Attempt, purpose pb.Purpose, q *pb.Question) {
+	t.withdraw(a)
+	a.Serial++
+	a.Question, a.Purpose = q, purpose
+}
+
+func (t *tx) withdraw(a *pb.Attempt) {
+	for _, state := range evidenceStates(a.Finding.GetRuling()) {
+		t.releaseBlob(state)
+	}
+	a.Question, a.Purpose, a.Finding, a.Bypassed = nil, pb.Purpose_PURPOSE_UNSPECIFIED, nil, false
+	t.told.add(a.Worker)
+}
+
+// awaited is the fence for answers: it returns an attempt only if this is the
+// question that it still owes an answer to.
+func (t *tx) awaited(id uint64, serial uint32) (Held, bool) {
+	h, ok := t.attempts[id]
+	return h, ok && Awaited(h.Attempt) && h.Serial == serial
+}
+
+// openDisputes sets every root that stands against one that differs. Each
+// dispute ends with a verdict or a silence, so no two meet twice.
+func (t *tx) openDisputes(job *pb.Job) {
+	for _, a := range job.Attempts {
+		if !available(a) || !stands(job, a) {
+			continue
+		}
+		// Those that are refuted already can wait. They decide nothing, and a
+		// supply of them could keep two standing roots from ever meeting.
+		contested := opposed(job, a)
+		for _, b := range job.Attempts {
+			if available(b) && differ(a, b) && (stands(job, b) || !contested || job.Result != nil) {
+				d := &pb.Dispute{Left: a.Id, Right: b.Id, State: pb.DisputeState_DISPUTE_STATE_OPEN}
+				job.Disputes = append(job.Disputes, d)
+				t.countDisputes(job, +1)
+				t.indexDispute(job)
+				t.playRound(d, referee.Opening(job.Spec))
+				break
+			}
+		}
+	}
+}
+
+func (t *tx) playRound(d *pb.Dispute, q *pb.Question) {
+	d.Rounds = append(d.Rounds, &pb.Round{FirstState: q.FirstState, LastState: q.LastState, AskedMs: t.nowMs})
+	t.ask(t.attempts[d.Left].Attempt, disputing, q)
+	t.ask(t.attempts[d.Right].Attempt, disputing, q)
+}
+
+func (t *tx) answered(c *ledgerpb.Answered) {
+	h, ok := t.awaited(c.Attempt, c.Serial)
+	if !ok {
+		return
+	}
+	t.reconsider(h.Job)
+	switch f := c.Finding; {
+	case f.GetRuling().GetKind() == pb.VerdictKind_VERDICT_KIND_BAD_PROOF:
+		t.badProof(h, f.Ruling)
+	case f == nil || f.Unavailable:
+		t.fallSilent(h)
+	case h.Purpose == disputing:
+		t.weigh(h, f)
+	case h.Purpose == spotCheck:
+		t.withdraw(h.Attempt)
+		if f.CheckFailed {
+			t.suspect(h.Worker, forGarbage)
+		}
+	case f.CheckFailed:
+		// The check shows that the root itself is wrong, whoever holds it.
+		t.withdraw(h.Attempt)
+		for _, a := range h.Job.Attempts {
+			a.CheckFailed = a.CheckFailed || committed(a) && !differ(a, h.Attempt)
+		}
+	case f.Output != nil:
+		t.withdraw(h.Attempt)
+		t.delivered(h.Job, h.Attempt, f.Output)
+	default:
+		t.fallSilent(h)
+	}
+}
+
+func (t *tx) silence(c *ledgerpb.Silence) {
+	if h, ok := t.awaited(c.Attempt, c.Serial); ok {
+		t.reconsider(h.Job)
+		t.fallSilent(h)
+	}
+}
+
+// fallSilent stops asking an attempt. Its root stands as before: silence loses
+// no dispute, and wins none for the other side.
+func (t *tx) fallSilent(h Held) {
+	h.Silent = true
+	t.suspect(h.Worker, forTimeout)
+	t.breakOff(h, pb.DisputeState_DISPUTE_STATE_ABANDONED)
+}
+
+func (t *tx) badProof(h Held, ruling *pb.Ruling) {
+	rounds := 1
+	if d := disputeOf(h); d != nil {
+		rounds = len(d.Rounds)
+	}
+	t.breakOff(h, pb.DisputeState_DISPUTE_STATE_RULED)
+	if h.Verdict != 0 {
+		t.suspect(h.Worker, forGarbage) // in the spot check that follows a verdict
+		return
+	}
+	t.rule(h, ruling, rounds)
+}
+
+// weigh keeps one side's finding and, once both are in, ends the round.
+func (t *tx) weigh(h Held, f *pb.Finding) {
+	h.Finding, h.Bypassed = f, false
+	t.told.add(h.Worker)
+	for _, state := range evidenceStates(f.Ruling) {
+		t.useBlob(state)
+	}
+	d := disputeOf(h)
+	left, right := t.attempts[d.Left], t.attempts[d.Right]
+	if left.Finding == nil || right.Finding == nil {
+		return
+	}
+	next, onLeft, onRight := referee.Compare(h.Job.Spec, h.Question, left.Finding, right.Finding)
+	if next != nil {
+		t.playRound(d, next)
+		return
+	}
+	if onLeft == nil && onRight == nil {
+		left.Silent, right.Silent = true, true
+		t.breakOff(h, pb.DisputeState_DISPUTE_STATE_ABANDONED)
+		return
+	}
+	t.breakOff(h, pb.DisputeState_DISPUTE_STATE_RULED)
+	t.rule(left, onLeft, len(d.Rounds))
+	t.rule(right, onRight, len(d.Rounds))
+	// A latecomer must not be able to throw away the job of one who came before.
+	preceded := slices.ContainsFunc(h.Job.Attempts, func(a *pb.Attempt) bool {
+		return a.Id < max(left.Id, right.Id) && (underWay(a) || stands(h.Job, a))
+	})
+	if isFault(onLeft) && isFault(onRight) && !preceded {
+		t.end(h.Job, &pb.Result{
+			Outcome: pb.Outcome_OUTCOME_BOTH_WRONG,
+			Reason:  fmt.Sprintf("both workers were wrong at step %d", onLeft.Step),
+		})
+	}
+}
+
+// breakOff withdraws an attempt's question, and ends its dispute if it has one.
+func (t *tx) breakOff(h Held, state pb.DisputeState) {
+	d := disputeOf(h)
+	if d == nil {
+		t.withdraw(h.Attempt)
+		return
+	}
+	d.State = state
+	t.countDisputes(h.Job, -1)
+	t.withdraw(t.attempts[d.Left].Attempt)
+	t.withdraw(t.attempts[d.Right].Attempt)
+}
+
+// rule issues the verdict on an attempt, if there is a ruling. It refutes that
+// attempt alone: a cheat that holds the true root can lose on purpose.
+func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
+	if ruling == nil {
+		return
+	}
+	t.counters.Verdict++
+	h.Verdict, h.VerdictKind = t.counters.Verdict, ruling.Kind
+	t.indexVerdict(h)
+	w := t.Worker(h.Worker)
+	if isFault(ruling) {
+		put(t.store, evidence.key().u64(h.Verdict), ruling.Evidence)
+		for _, state := range evidenceStates(ruling) {
+			t.useBlob(state)
+		}
+		t.convict(w)
+	} else {
+		t.noteDrift(w, h.Job.Spec.Program)
+		if q := referee.SpotCheck(h.Job.Spec, ruling.Step, t.rand.Uint64()); q != nil {
+			t.ask(h.Attempt, spotCheck, q)
+		}
+	}
+	put(t.store, verdicts.key().u32(h.Job.Batch).u64(h.Verdict), &pb.Verdict{
+		Id: h.Verdict, Batch: t.batches[h.Job.Batch].Name, Job: h.Job.Name, Attempt: h.Id,
+		Worker: w.Name, Owner: w.Owner, Rounds: uint32(rounds), IssuedMs: t.nowMs,
+		Ruling: &pb.Ruling{
+			Kind: ruling.Kind, Step: ruling.Step, Before: ruling.Before, Claimed: ruling.Claimed, Correct: ruling.Correct,
+		},
+	})
+}
+
+func (t *tx) countDisputes(job *pb.Job, change int) {
+	b := t.batches[job.Batch]
+	b.OpenDisputes = uint32(int(b.OpenDisputes) + change)
+	t.dirtyBatches.add(b)
+}
+
+// disputeOf returns the open dispute that an attempt is in, or nil.
+func disputeOf(h Held) *pb.Dispute {
+	i := slices.IndexFunc(h.Job.Disputes, func(d *pb.Dispute) bool {
+		return d.State == pb.DisputeState_DISPUTE_STATE_OPEN && (d.Left == h.Id || d.Right == h.Id)
+	})
+	if i < 0 {
+		return nil
+	}
+	return h.Job.Disputes[i]
+}
+
+func isFault(r *pb.Ruling) bool { return r != nil && r.Kind != pb.VerdictKind_VERDICT_KIND_DRIFT }
+
+func evidenceStates(r *pb.Ruling) []*pb.Content { return r.GetEvidence().GetAnswer().GetStates() }

@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"iter"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// The functions here read the store alone, so they can run on a snapshot of it
+// beside Apply. Those that list take a page, nil for the first, and yield each
+// record with the page that would start at it.
+
+// ReadBatch returns the whole batch of that name, or nil.
+func ReadBatch(r Reader, name string) *pb.Batch {
+	if id, ok := r.Get(batchNames.key().name(name)); ok {
+		if b := get[pb.Batch](r, batches.key().bytes(id)); Whole(b) {
+			return b
+		}
+	}
+	return nil
+}
+
+// ReadBatches lists the whole batches, oldest first.
+func ReadBatches(r Reader, page []byte) iter.Seq2[[]byte, *pb.Batch] {
+	return func(yield func([]byte, *pb.Batch) bool) {
+		for at, b := range scan[pb.Batch](r, batches.key(), page) {
+			if Whole(b) && !yield(at, b) {
+				return
+			}
+		}
+	}
+}
+
+// ReadJob returns a job's record, started or not, or nil.
+func ReadJob(r Reader, id JobID) *pb.Job { return get[pb.Job](r, jobs.key().job(id)) }
+
+// ReadJobNamed returns a job of b, or nil.
+func ReadJobNamed(r Reader, b *pb.Batch, name string) *pb.Job {
+	index, ok := r.Get(jobNames.key().u32(b.Id).name(name))
+	if !ok {
+		return nil
+	}
+	return withResult(b, ReadJob(r, JobID{b.Id, decodeID(index)}))
+}
+
+// ReadJobs lists the jobs of b, in the order in which they start.
+func ReadJobs(r Reader, b *pb.Batch, page []byte) iter.Seq2[[]byte, *pb.Job] {
+	return func(yield func([]byte, *pb.Job) bool) {
+		for at, job := range scan[pb.Job](r, jobs.key().u32(b.Id), page) {
+			if !yield(at, withResult(b, job)) {
+				return
+			}
+		}
+	}
+}
+
+// withResult fills in the result of a job that a stopped batch never started.
+func withResult(b *pb.Batch, job *pb.Job) *pb.Job {
+	if job.Result == nil && b.Stopped != "" {
+		job.Result = &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: b.Stopped, EndedMs: b.EndedMs}
+	}
+	return job
+}
+
+// ReadOutput returns an accepted job's output, or nil if it is a blob.
+func ReadOutput(r Reader, job *pb.Job) []byte {
+	if content.IsBlob(job.GetResult().GetOutput()) {
+		return nil
+	}
+	data, _ := r.Get(outputs.key().job(IDOf(job)))
+	return data
+}
+
+// ReadVerdicts lists the verdicts on b, or on every batch if b is nil.
+func ReadVerdicts(r Reader, b *pb.Batch, page []byte) iter.Seq2[[]byte, *pb.Verdict] {
+	prefix := verdicts.key()
+	if b != nil {
+		prefix = prefix.u32(b.Id)
+	}
+	return scan[pb.Verdict](r, prefix, page)
+}
+
+// ReadVerdict returns the verdict on an attempt of job, or nil.
+func ReadVerdict(r Reader, job *pb.Job, a *pb.Attempt) *pb.Verdict {
+	return get[pb.Verdict](r, verdicts.key().u32(job.Batch).u64(a.Verdict))
+}
+
+// ReadEvidence returns the evidence for a fault verdict, or nil.
+func ReadEvidence(r Reader, verdict uint64) *pb.Evidence {
+	return get[pb.Evidence](r, evidence.key().u64(verdict))
+}
+
+// ReadWorker returns a worker's record, or nil.
+func ReadWorker(r Reader, id uint32) *pb.Worker { return get[pb.Worker](r, workers.key().u32(id)) }
+
+// ReadWorkers lists the workers, in the order enrolled.
+func ReadWorkers(r Reader, page []byte) iter.Seq2[[]byte, *pb.Worker] {
+	return scan[pb.Worker](r, workers.key(), page)
+}
+
+// ReadBlob returns the blob with that digest if a record names it, or nil.
+func ReadBlob(r Reader, digest []byte) *pb.Content {
+	if use := get[ledgerpb.BlobUse](r, blobs.key().bytes(digest)); use != nil {
+		return &pb.Content{Sha256: digest, Size: use.Size}
+	}
+	return nil
+}
+
+// ReadBlobs lists every blob that a record names.
+func ReadBlobs(r Reader) iter.Seq[*pb.Content] {
+	return func(yield func(*pb.Content) bool) {
+		for digest, use := range scan[ledgerpb.BlobUse](r, blobs.key(), nil) {
+			if !yield(&pb.Content{Sha256: digest, Size: use.Size}) {
+				return
+			}
+		}
+	}
+}
+
+// ReadOwners lists the owners, by name.
+func ReadOwners(r Reader, page []byte) iter.Seq2[[]byte, *pb.Owner] {
+	return scan[pb.Owner](r, owners.key(), page)
+}
+
+// ReadTokens lists the tokens, by id.
+func ReadTokens(r Reader, page []byte) iter.Seq2[[]byte, *pb.Token] {
+	return scan[pb.Token](r, tokens.key(), page)
+}

@@ -1,0 +1,214 @@
+package ledger_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const mostSteps = 33
+
+var (
+	thorough = os.Getenv("TWINSTEP_THOROUGH") == "1"
+	honest   = Player{Kind: Honest}
+	theJob   = ledger.JobID{Batch: 1}
+)
+
+// A match is one job. Its players get their runs in order, each for an owner of
+// its own, and honest strangers get any more that it takes.
+type match struct {
+	nature  Nature
+	grain   *pb.Grain
+	steps   int
+	players []Player
+	order   uint64                   // decides which of the possible moves comes next
+	watch   func(*testing.T, *Table) // may be nil
+}
+
+// grains are the usual one, which makes these jobs one stretch, and tiny ones
+// with fingerprints as they are and as if any could be forged.
+var grains = []*pb.Grain{nil, {StretchStates: 2, FingerprintBytes: 8}, {StretchStates: 4}}
+
+func (m match) spec() *pb.Spec {
+	spec := Spec(m.nature, uint16(m.order), uint64(m.steps))
+	spec.Grain = m.grain
+	return spec
+}
+
+// play plays a match to its end under the auditor's eye, and returns the job.
+func (m match) play(t *testing.T) *pb.Job {
+	broken := func(err error) { t.Fatalf("%+v: %v", m, err) }
+	table, r := NewTable(broken), rand.New(rand.NewPCG(m.order, 0))
+	if m.watch != nil {
+		m.watch(t, table)
+	}
+	table.Do(Command(Stage("job", nil, m.spec())))
+	table.Do(table.Grant(theJob, 0))
+	waiting := m.players
+	recruit := func(owner string) *ledgerpb.Command {
+		name, p := fmt.Sprint("w", len(table.Workers())), honest
+		if owner == "" {
+			if owner = name; len(waiting) > 0 {
+				p, waiting = waiting[0], waiting[1:]
+			}
+		}
+		return table.Grant(theJob, table.Seat(owner, name, p))
+	}
+	for job := table.Job(theJob); job != nil; job = table.Job(theJob) {
+		var moves []func() *ledgerpb.Command
+		if need := table.Needs(job); need.Replay {
+			moves = append(moves, func() *ledgerpb.Command { return recruit(ledger.Referee) })
+		} else if need.Runs > 0 {
+			moves = append(moves, func() *ledgerpb.Command { return recruit("") })
+		}
+		for _, a := range job.Attempts {
+			if h := (ledger.Held{Attempt: a, Job: job}); a.State == ledger.Granted {
+				moves = append(moves, func() *ledgerpb.Command { return table.Run(h) })
+			} else if ledger.Awaited(a) {
+				moves = append(moves, func() *ledgerpb.Command { return table.Answer(h) })
+			}
+		}
+		if len(moves) == 0 {
+			broken(fmt.Errorf("the job waits for nothing: %v", job))
+		}
+		table.Do(moves[r.IntN(len(moves))]())
+	}
+	job := ledger.ReadJob(table.Store, theJob)
+	if err := table.Auditor.Close(table.Ledger, table.Store); err != nil {
+		broken(err)
+	}
+	if err := everyoneNamed(table.Auditor, job); err != nil {
+		broken(fmt.Errorf("%w in %v", err, job))
+	}
+	return job
+}
+
+// everyoneNamed checks what the promises leave open: that the job is not given
+// up, and that no wrong root gets away without a verdict if it answers at all.
+func everyoneNamed(au *Auditor, job *pb.Job) error {
+	if job.Result.Outcome == pb.Outcome_OUTCOME_UNRESOLVED {
+		return fmt.Errorf("it was given up")
+	}
+	for _, a := range job.Attempts {
+		switch kind := au.Deed(a.Id).Kind; {
+		case a.Silent && kind != Mute && kind != Flip:
+			return fmt.Errorf("attempt %d was taken for silent", a.Id)
+		case job.Result.Outcome == pb.Outcome_OUTCOME_BOTH_WRONG, a.State != ledger.Committed, a.Silent:
+		case a.Verdict == 0 && !bytes.Equal(a.Root, job.Result.Root):
+			return fmt.Errorf("attempt %d got away", a.Id)
+		}
+	}
+	return nil
+}
+
+// playersOf returns a player of each kind at each step at which it can go wrong.
+func playersOf(steps int, seed uint64) (players []Player) {
+	for _, kind := range Kinds {
+		first, last := 0, steps
+		switch kind {
+		case Honest, Slow, Stall, BadOutput, Throw:
+			last = 0
+		case Lazy, Drift:
+			first = 1
+		}
+		for step := first; step <= last; step++ {
+			players = append(players, Player{Kind: kind, Step: step, Seed: seed})
+		}
+	}
+	return players
+}
+
+// eachLength runs f in parallel for every step count, grain and nature. sample
+// says whether to play a match: always in a thorough run, else once in 2n.
+func eachLength(t *testing.T, f func(t *testing.T, m match, sample func(n int) (order uint64, ok bool))) {
+	for steps := 1; steps <= mostSteps; steps++ {
+		t.Run(fmt.Sprint(steps, " steps"), func(t *testing.T) {
+			t.Parallel()
+			r := rand.New(rand.NewPCG(uint64(steps), 0))
+			sample := func(n int) (uint64, bool) { return r.Uint64(), r.IntN(2*n) == 0 || thorough }
+			for _, grain := range grains {
+				f(t, match{nature: Lasting, grain: grain, steps: steps}, sample)
+				f(t, match{nature: Forgetful, grain: grain, steps: steps}, sample)
+			}
+		})
+	}
+}
+
+func TestAnHonestWorkerBeatsEveryCheatAtEveryStep(t *testing.T) {
+	eachLength(t, func(t *testing.T, m match, sample func(int) (uint64, bool)) {
+		for _, p := range playersOf(m.steps, 1) {
+			for _, m.players = range [][]Player{{honest, p}, {p, honest}} {
+				var ok bool
+				if m.order, ok = sample(m.steps); !ok {
+					continue
+				}
+				job := m.play(t)
+				if job.Result.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
+					t.Fatalf("%+v: %v", m, job.Result)
+				}
+				// Only its fingerprint pins down what a machine cannot do again.
+				pinned := m.grain == nil || m.grain.FingerprintBytes > 0
+				if p.Kind == Flip && pinned && job.Attempts[0].Verdict+job.Attempts[1].Verdict == 0 {
+					t.Fatalf("%+v: the flip was not named", m)
+				}
+			}
+		}
+	})
+}
+
+func TestThePromisesHoldBetweenAnyTwoCheats(t *testing.T) {
+	eachLength(t, func(t *testing.T, m match, sample func(int) (uint64, bool)) {
+		lefts, rights := playersOf(m.steps, 1), playersOf(m.steps, 2)
+		for i, left := range lefts {
+			// The order of moves is drawn, so each pair need meet only one way round.
+			for _, right := range append(rights[i:len(rights):len(rights)], left) {
+				var ok bool
+				if m.order, ok = sample(len(lefts) * len(lefts) / 60); ok {
+					m.players = []Player{left, right}
+					m.play(t)
+				}
+			}
+		}
+	})
+}
+
+func TestAccomplicesCannotOutvoteAnHonestWorker(t *testing.T) {
+	eachLength(t, func(t *testing.T, m match, sample func(int) (uint64, bool)) {
+		for step := 0; step <= m.steps; step++ {
+			mute, liar := Player{Kind: Mute, Step: step}, Player{Kind: Lie, Step: step}
+			thrower := Player{Kind: Throw}
+			for _, m.players = range [][]Player{
+				{honest, mute, liar, liar}, {mute, honest, mute, mute}, {honest, liar, liar, liar},
+				{honest, thrower, liar, liar}, {thrower, liar, honest, liar, liar}, {honest, liar, thrower, liar, liar},
+			} {
+				var ok bool
+				if m.order, ok = sample(m.steps); !ok {
+					continue
+				}
+				root, _ := Replay(m.spec())
+				if job := m.play(t); !bytes.Equal(job.Result.Root, root) {
+					t.Fatalf("%+v: %v", m, job.Result)
+				}
+			}
+		}
+	})
+}
+
+func TestAccomplicesCannotOutvoteAnHonestWorkerInALongJob(t *testing.T) {
+	const steps = 3000
+	for order := range uint64(40) {
+		mute, liar := Player{Kind: Mute, Step: steps / 2}, Player{Kind: Lie, Step: steps / 2}
+		lineups := [][]Player{{honest, mute, liar, liar}, {honest, liar, liar, liar}, {honest, liar, {Kind: Throw}, liar, liar}}
+		m := match{steps: steps, players: lineups[order%3], order: order}
+		if job := m.play(t); job.Result.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
+			t.Fatalf("%+v: %v", m, job.Result)
+		}
+	}
+}

@@ -1,0 +1,237 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// Referee is the owner of every trusted replay.
+	Referee = "referee"
+
+	// MaxAttempts is where a job that keeps losing its workers is given up.
+	MaxAttempts = 64
+
+	// One delivery in this many also has a stretch drawn at random re-run.
+	sampleOneIn = 16
+
+	// A batch stops once this many jobs have failed and none is accepted.
+	hopelessFailures = 10
+)
+
+// settle takes every step that a job's attempts allow. It looks only at how
+// things stand, so the order in which they came about cannot matter.
+func (t *tx) settle(job *pb.Job) {
+	if t.jobs[IDOf(job)] == nil {
+		return
+	}
+	if job.Result == nil {
+		if reason := t.deadEnd(job); reason != "" {
+			t.end(job, &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: reason})
+			return
+		}
+		if vouchers := t.agreement(job); vouchers != nil {
+			t.askForOutput(job, vouchers)
+		}
+	}
+	// Disputes go on after acceptance, to name those who were only refuted.
+	if job.Result == nil || job.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED {
+		t.openDisputes(job)
+	}
+	if job.Result != nil && !slices.ContainsFunc(job.Attempts, questioned) {
+		t.credit(job)
+		t.close(job)
+	}
+}
+
+// stands reports whether an attempt has committed a root and is not refuted.
+// Only a ruling on it, a failed check or a trusted replay refutes it: never
+// silence, and never a majority.
+func stands(job *pb.Job, a *pb.Attempt) bool {
+	if !committed(a) || a.Verdict != 0 || a.CheckFailed {
+		return false
+	}
+	return trusted(a) || !slices.ContainsFunc(job.Attempts, func(replay *pb.Attempt) bool {
+		return trusted(replay) && stands(job, replay) && differ(a, replay)
+	})
+}
+
+// vouches reports whether an attempt counts in favour of its root. A convicted
+// machine's attempt does not, though it still blocks every other root.
+func (l *Ledger) vouches(job *pb.Job, a *pb.Attempt) bool {
+	return stands(job, a) && l.believed(l.Worker(a.Worker))
+}
+
+// agreement returns the attempts on whose word a job may be accepted, or nil.
+// It takes two owners, and that no other root stands: otherwise two colluders
+// would outvote an honest worker.
+func (l *Ledger) agreement(job *pb.Job) []*pb.Attempt {
+	var first *pb.Attempt
+	var vouchers []*pb.Attempt
+	for _, a := range job.Attempts {
+		if !stands(job, a) {
+			continue
+		}
+		if first == nil {
+			first = a
+		} else if differ(first, a) {
+			return nil
+		}
+		if l.vouches(job, a) {
+			vouchers = append(vouchers, a)
+		}
+	}
+	if job.Audited != nil { // an audit wants the referee's word alone
+		if !slices.ContainsFunc(vouchers, trusted) {
+			return nil
+		}
+		return vouchers
+	}
+	if len(vouchers) < 2 || len(ownersOf(vouchers)) < 2 || awaitsReplay(job) {
+		return nil
+	}
+	// A run that is still under way may be the one honest worker's, however slow.
+	if slices.ContainsFunc(job.Attempts, underWay) && !slices.ContainsFunc(vouchers, trusted) {
+		return nil
+	}
+	return vouchers
+}
+
+// awaitsReplay reports whether only a trusted replay can move a job on: it was
+// drawn for one, a worker says that its program fails, or a root that cannot
+// be disputed stands against another.
+func awaitsReplay(job *pb.Job) bool {
+	return !Replayed(job) && (job.Drawn || slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool {
+		return a.State == failed || deadlocked(job, a)
+	}))
+}
+
+// Replayed reports whether a trusted replay of a job stands.
+func Replayed(job *pb.Job) bool {
+	return slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool { return trusted(a) && stands(job, a) })
+}
+
+// deadlocked reports whether a stands, will not defend itself, and is opposed.
+func deadlocked(job *pb.Job, a *pb.Attempt) bool {
+	return unresponsive(a) && stands(job, a) && opposed(job, a)
+}
+
+// opposed reports whether a root other than a's stands.
+func opposed(job *pb.Job, a *pb.Attempt) bool {
+	return slices.ContainsFunc(job.Attempts, func(b *pb.Attempt) bool { return differ(a, b) && stands(job, b) })
+}
+
+// deadEnd returns why a job can never be accepted, if that is so.
+func (l *Ledger) deadEnd(job *pb.Job) string {
+	for _, a := range job.Attempts {
+		if trusted(a) && a.State == failed {
+			return "on a trusted replay, " + a.Error
+		}
+		if trusted(a) && a.Silent && deadlocked(job, a) {
+			return "two trusted replays disagree, and one has lost its trace"
+		}
+	}
+	if len(job.Attempts) < MaxAttempts || slices.ContainsFunc(job.Attempts, questioned) {
+		return ""
+	}
+	if need := l.Needs(job); need.Runs > 0 || need.Replay {
+		return fmt.Sprintf("no result after %d attempts", MaxAttempts)
+	}
+	return ""
+}
+
+// askForOutput has one of the vouchers deliver, unless one is at it. A trusted
+// replay does not wait for a worker.
+func (t *tx) askForOutput(job *pb.Job, vouchers []*pb.Attempt) {
+	vouchers = slices.DeleteFunc(vouchers, unresponsive)
+	if i := slices.IndexFunc(vouchers, func(a *pb.Attempt) bool {
+		return trusted(a) && (available(a) || a.Purpose == delivery)
+	}); i >= 0 {
+		vouchers = vouchers[i : i+1]
+	}
+	var latest *pb.Attempt // the likeliest to be online
+	for _, a := range vouchers {
+		if a.Purpose == delivery {
+			return
+		}
+		if available(a) && (latest == nil || a.EndedMs >= latest.EndedMs) {
+			latest = a
+		}
+	}
+	if latest != nil {
+		t.ask(latest, delivery, referee.Delivery(job.Spec, t.rand.IntN(sampleOneIn) == 0, t.rand.Uint64()))
+	}
+}
+
+// delivered accepts a's output if a is still among those who agree.
+func (t *tx) delivered(job *pb.Job, a *pb.Attempt, output *pb.Content) {
+	vouchers := t.agreement(job)
+	if job.Result != nil || !slices.Contains(vouchers, a) {
+		return
+	}
+	if len(output.Inline) > 0 {
+		t.store.Set(outputs.key().job(IDOf(job)), output.Inline)
+	}
+	t.useBlob(output)
+	t.end(job, &pb.Result{
+		Outcome: pb.Outcome_OUTCOME_ACCEPTED,
+		Output:  &pb.Content{Sha256: output.Sha256, Size: output.Size},
+		Root:    a.Root,
+		Owners:  ownersOf(vouchers),
+	})
+	if job.Audited != nil {
+		t.compareWithAudited(job)
+	} else {
+		t.indexVouchers(job)
+	}
+}
+
+// end gives a job its one outcome, and stops the work that nobody needs now.
+func (t *tx) end(job *pb.Job, result *pb.Result) {
+	if job.Result != nil {
+		return
+	}
+	job.Result, result.EndedMs = result, t.nowMs
+	t.reconsider(job)
+	b := t.batches[job.Batch]
+	for _, a := range job.Attempts {
+		switch {
+		case underWay(a):
+			t.takeBack(Held{a, job}, cancelled)
+		case a.Purpose == delivery:
+			t.withdraw(a)
+		case trusted(a) && a.State == failed:
+			b.Failed++
+		}
+	}
+	switch result.Outcome {
+	case pb.Outcome_OUTCOME_ACCEPTED:
+		b.Accepted++
+	case pb.Outcome_OUTCOME_BOTH_WRONG:
+		b.BothWrong++
+	default:
+		b.Unresolved++
+	}
+	t.tally(b)
+	t.indexOutcome(b.Batch, job)
+	if b.Failed >= hopelessFailures && b.Accepted == 0 {
+		t.stop(b, fmt.Sprintf("the batch was stopped because its first %d jobs all failed", b.Failed))
+	}
+}
+
+func trusted(a *pb.Attempt) bool { return a.Owner == Referee }
+
+func differ(a, b *pb.Attempt) bool { return !bytes.Equal(a.Root, b.Root) }
+
+func ownersOf(attempts []*pb.Attempt) []string {
+	names := make([]string, len(attempts))
+	for i, a := range attempts {
+		names[i] = a.Owner
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

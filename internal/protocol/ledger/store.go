@@ -1,0 +1,159 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Reader is an ordered key-value store. It has no errors to return: a store
+// that cannot be read must stop its node, never pass for an empty one.
+type Reader interface {
+	Get(key []byte) (value []byte, ok bool)
+	// Scan yields the keys in [from, to) in order. What it yields is valid
+	// only until the next step.
+	Scan(from, to []byte) iter.Seq2[[]byte, []byte]
+}
+
+// A Writer reads its own writes.
+type Writer interface {
+	Reader
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeleteRange(from, to []byte)
+}
+
+// table is the first byte of a key. Numbers in keys are big-endian, so that a
+// batch's records lie together and in order.
+type table byte
+
+const (
+	counters    table = '#' // → Counters
+	batches     table = 'b' // batch → Batch
+	batchNames  table = 'B' // name → batch
+	liveBatches table = 'l' // batch, while it is in memory
+	jobs        table = 'j' // batch, index → Job
+	jobNames    table = 'J' // batch, name → index
+	openJobs    table = 'a' // batch, index, while it is in memory
+	outputs     table = 'o' // batch, index → an inline output
+	verdicts    table = 'v' // batch, verdict → Verdict
+	evidence    table = 'e' // verdict → Evidence
+	workers     table = 'w' // worker → Worker
+	owners      table = 'p' // name → Owner
+	programs    table = 'P' // name → Versions
+	tokens      table = 't' // id → Token
+	blobs       table = 'x' // digest → BlobUse
+	heldKeys    table = 'k' // key → the worker that was convicted or quarantined with it
+	vouchedIn   table = 'V' // worker, batch, if it vouched for a job there
+	alarms      table = '!' // batch, index → Alarm
+
+	// The indexes of index.go.
+	milestones  table = 'm' // batch, jobs ended → Milestone
+	disputed    table = 'D' // batch, index
+	notAccepted table = 'N' // batch, index
+	newVerdicts table = 'R' // batch or 0, worker or 0, inverted verdict → batch
+)
+
+type key []byte
+
+func (t table) key() key { return key{byte(t)} }
+
+func (k key) u32(n uint32) key    { return binary.BigEndian.AppendUint32(slices.Clip(k), n) }
+func (k key) u64(n uint64) key    { return binary.BigEndian.AppendUint64(slices.Clip(k), n) }
+func (k key) bytes(b []byte) key  { return append(slices.Clip(k), b...) }
+func (k key) name(s string) key   { return append(slices.Clip(k), s...) }
+func (k key) job(id JobID) key    { return k.u32(id.Batch).u32(id.Index) }
+func encodeID(id uint32) []byte   { return key(nil).u32(id) }
+func decodeID(data []byte) uint32 { return binary.BigEndian.Uint32(data) }
+
+// end returns the first key past all that start with k.
+func (k key) end() key {
+	end := slices.Clone(k)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return end
+}
+
+// record is a pointer to a generated message.
+type record[T any] interface {
+	*T
+	proto.Message
+}
+
+func get[T any, R record[T]](r Reader, k key) R {
+	data, ok := r.Get(k)
+	if !ok {
+		return nil
+	}
+	return decode[T, R](k, data)
+}
+
+// scan yields the records under prefix, from the given page on, each with the
+// page that starts at it.
+func scan[T any, R record[T]](r Reader, prefix key, page []byte) iter.Seq2[[]byte, R] {
+	return func(yield func([]byte, R) bool) {
+		for k, data := range r.Scan(prefix.bytes(page), prefix.end()) {
+			if !yield(bytes.Clone(k[len(prefix):]), decode[T, R](k, data)) {
+				return
+			}
+		}
+	}
+}
+
+// decode panics on damage, since carrying on would let this node's ledger part
+// from the others'.
+func decode[T any, R record[T]](k key, data []byte) R {
+	message := R(new(T))
+	if err := proto.Unmarshal(data, message); err != nil {
+		panic(fmt.Sprintf("ledger: record %x is damaged: %v", []byte(k), err))
+	}
+	return message
+}
+
+func put(w Writer, k key, message proto.Message) {
+	data, err := proto.Marshal(message)
+	if err != nil {
+		panic(fmt.Sprintf("ledger: record %x cannot be encoded: %v", []byte(k), err))
+	}
+	w.Set(k, data)
+}
+
+// useBlob counts one more record that names c, if c is a blob.
+func (t *tx) useBlob(c *pb.Content) {
+	if !content.IsBlob(c) {
+		return
+	}
+	k := blobs.key().bytes(c.Sha256)
+	use := get[ledgerpb.BlobUse](t.store, k)
+	if use == nil {
+		use = &ledgerpb.BlobUse{Size: c.Size}
+		t.blobs = append(t.blobs, BlobChange{c, true})
+	}
+	use.Uses++
+	put(t.store, k, use)
+}
+
+// releaseBlob undoes one useBlob.
+func (t *tx) releaseBlob(c *pb.Content) {
+	if !content.IsBlob(c) {
+		return
+	}
+	k := blobs.key().bytes(c.Sha256)
+	if use := get[ledgerpb.BlobUse](t.store, k); use.GetUses() > 1 {
+		use.Uses--
+		put(t.store, k, use)
+	} else {
+		t.store.Delete(k)
+		t.blobs = append(t.blobs, BlobChange{c, false})
+	}
+}

@@ -1,0 +1,138 @@
+package nodeside
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// An admitted machine is tested again this often, while it works on.
+	retestAfter = 6 * time.Hour
+	// The wait after a failed test doubles from the first of these to the second.
+	firstRetry, lastRetry = 20 * time.Millisecond, 10 * time.Minute
+)
+
+// A Test is an admission test. It is there to catch honest machines whose
+// arithmetic differs, not cheats, so many workers can sit the same one.
+type Test struct {
+	Probe *pb.Probe
+	// Root is empty if the program cannot even start, and nor should it on the worker.
+	Root []byte
+}
+
+// NewTest sets a test on the first steps of a real job, which is the one source
+// of valid inputs that every program has.
+func NewTest(ctx context.Context, prover trace.Prover, job *pb.Spec, input []byte, r *rand.Rand) (Test, error) {
+	const fewestSteps, mostSteps, budgetBytes = 8, 512, 256 << 20
+	steps := min(job.Steps, mostSteps, max(fewestSteps, budgetBytes/max(job.StateBytes, 1)))
+	spec := proto.CloneOf(job)
+	spec.Steps = steps - r.Uint64N(steps/2+1)
+	run := func() ([]byte, error) {
+		return prover.Run(ctx, trace.Job{Task: &pb.Task{Spec: spec}, Input: input}, &trace.MemoryTape{}, func(uint64) {})
+	}
+	root, err := run()
+	if errors.Is(err, trace.ErrProgram) {
+		// Workers must be admitted for such a job to end. Having each of them
+		// wait out an endless loop first would show nothing.
+		spec.Steps = 0
+		root, err = run()
+	}
+	if err != nil && !errors.Is(err, trace.ErrProgram) {
+		return Test{}, err
+	}
+	return Test{Probe: &pb.Probe{Id: r.Uint64(), Spec: spec}, Root: root}, nil
+}
+
+// An examiner puts one test at a time to a worker.
+type examiner struct {
+	test    *Test
+	afterMs int64 // the worker's last test on that program, when this one was set
+	marked  bool  // and its result is on its way to the log
+	sat     int   // tests so far, so that the next is another
+
+	// When each program's test was last marked here. The ledger has that by the
+	// leader's clock, which may be any distance from this node's.
+	markedAt map[string]time.Time
+}
+
+// examine sets a test if one is due. Otherwise it returns when one will be.
+func (e *examiner) examine(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *pb.Capacity, now time.Time) (next time.Time) {
+	if e.test != nil && w.Admission(e.test.Probe.Spec.Program).GetTestedMs() == e.afterMs {
+		return next
+	}
+	e.test = nil
+	if w.Owner == ledger.Referee || !l.MayWork(w) {
+		return next
+	}
+	// In a fixed order, a machine that fails two or three tests of the stock might
+	// never pass enough in a row.
+	first := int(rand.NewPCG(uint64(w.Id), uint64(e.sat)).Uint64() >> 40)
+	for i := range tests {
+		test := &tests[(first+i)%len(tests)]
+		if !resources.ToRun(test.Probe.Spec).Within(c) || !bundle.Runs(c.GetPlatforms(), test.Probe.Spec) {
+			continue
+		}
+		admission := w.Admission(test.Probe.Spec.Program)
+		if due := e.testDue(admission, now); due.After(now) {
+			next = earliest(next, due)
+			continue
+		}
+		e.sat++
+		// Its own id, so that sitting the same test twice takes two runs.
+		e.test = &Test{Probe: &pb.Probe{Id: test.Probe.Id + uint64(e.sat), Spec: test.Probe.Spec}, Root: test.Root}
+		e.afterMs, e.marked = admission.GetTestedMs(), false
+		return time.Time{}
+	}
+	return next
+}
+
+func (e *examiner) testDue(a *pb.Admission, now time.Time) time.Time {
+	last, marked := e.markedAt[string(a.GetProgram())]
+	if !marked {
+		last = time.UnixMilli(a.GetTestedMs())
+	}
+	switch {
+	case a == nil || last.After(now.Add(time.Second)): // by some leader's wrong clock
+		return now
+	case a.PassesNeeded == 0:
+		return last.Add(retestAfter)
+	}
+	return last.Add(min(firstRetry<<min(a.Failures, 20), lastRetry))
+}
+
+// Probe returns the test that the worker is sitting, or nil.
+func (e *examiner) Probe() *pb.Probe {
+	if e.test == nil {
+		return nil
+	}
+	return e.test.Probe
+}
+
+// mark returns the result of the test, if it is among these.
+func (e *examiner) mark(worker uint32, results []*pb.ProbeResult, now time.Time) *ledgerpb.Tested {
+	if e.test == nil || e.marked {
+		return nil
+	}
+	i := slices.IndexFunc(results, func(r *pb.ProbeResult) bool { return r.Id == e.test.Probe.Id })
+	if i < 0 {
+		return nil
+	}
+	e.marked, e.markedAt[string(e.test.Probe.Spec.Program)] = true, now
+	return &ledgerpb.Tested{
+		Worker: worker, Program: e.test.Probe.Spec.Program, AfterMs: e.afterMs,
+		Passed: bytes.Equal(results[i].Root, e.test.Root),
+	}
+}

@@ -1,0 +1,223 @@
+// Package nodeside is a node's side of its conversation with one worker.
+//
+// A Desk turns the worker's reports into news for the log, and the ledger into
+// orders. Both directions say how things stand rather than what has changed, so
+// a desk remembers nothing that matters: any node can take the worker over, and
+// a lost message is made good by the next. Like the ledger, it reads no clock
+// and no socket.
+package nodeside
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	maxErrorBytes = 500
+	// More than any honest answer takes. A larger one would wait in memory for
+	// the referee, only to be thrown out.
+	maxAnswerBytes = trace.MaxStatementBytes + (trace.MaxReruns+1)*content.MaxInlineBytes
+)
+
+// A Desk lasts as long as one stream. It is not safe for concurrent use.
+type Desk struct {
+	// CommitGap is how long news may wait before it is logged. The caller keeps it up to date.
+	CommitGap time.Duration
+
+	worker uint32
+	key    ed25519.PublicKey
+
+	// From the latest report.
+	heard    uint64
+	capacity *pb.Capacity
+	held     map[uint64]bool
+	progress []*pb.Progress
+
+	// News that this node is seeing to, so that repeats cost nothing.
+	inHand map[item]bool
+
+	sent    *pb.Orders // the latest
+	sendAt  time.Time  // when orders go out, changed or not; zero for never
+	unheard uint64     // the seq of orders that the worker must not miss, until it has them
+	resends int
+
+	examiner
+}
+
+// An item is one thing that the ledger wants of an attempt: the answer to a
+// question or, with serial 0, the end of its run.
+type item struct {
+	attempt uint64
+	serial  uint32
+}
+
+// New returns the desk for a worker that has proved that it holds key.
+func New(worker uint32, key ed25519.PublicKey) *Desk {
+	return &Desk{
+		worker: worker, key: key, held: map[uint64]bool{}, inHand: map[item]bool{}, sent: &pb.Orders{},
+		examiner: examiner{markedAt: map[string]time.Time{}},
+	}
+}
+
+// News is what a report has that the ledger is waiting for.
+type News struct {
+	commands    []*ledgerpb.Command
+	commitments []commitment
+	answers     []Answer
+}
+
+// Len returns the number of items in the news.
+func (n News) Len() int { return len(n.commands) + len(n.commitments) + len(n.answers) }
+
+type commitment struct {
+	*pb.Commitment
+	task *pb.Task
+}
+
+// An Answer is to be examined, and the finding logged or the answer Dropped.
+type Answer struct {
+	*pb.Answer
+	Task *pb.Task
+	Ask  *pb.Ask
+}
+
+// Hear takes in a report. Whatever is not about the worker's own attempts, or is
+// late or repeated, is passed over as if it had been lost.
+func (d *Desk) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News {
+	var news News
+	if r.Seq <= d.heard {
+		return news
+	}
+	d.heard, d.capacity = r.Seq, r.Capacity
+	if c := d.capacity; c != nil && !bundle.Plausible(c.Platforms) {
+		c.Platforms = nil // they go to the leader with every pulse
+	}
+	if r.Heard >= d.unheard {
+		d.unheard, d.resends = 0, 0
+	}
+
+	clear(d.held)
+	d.progress = nil
+	for _, p := range r.Held {
+		if _, ok := d.wanted(l, item{attempt: p.Attempt}); ok && !d.held[p.Attempt] {
+			d.held[p.Attempt] = true
+			if p.Started {
+				d.progress = append(d.progress, p)
+			}
+		}
+	}
+	for _, c := range r.Commitments {
+		if h, ok := d.take(l, item{attempt: c.Attempt}); ok {
+			news.commitments = append(news.commitments, commitment{c, h.Task()})
+		}
+	}
+	for _, a := range r.Answers {
+		if a.Serial == 0 || proto.Size(a) > maxAnswerBytes {
+			continue
+		}
+		if h, ok := d.take(l, item{a.Attempt, a.Serial}); ok {
+			news.answers = append(news.answers, Answer{a, h.Task(), h.Ask()})
+		}
+	}
+	for _, f := range r.Failures {
+		if _, ok := d.take(l, item{attempt: f.Attempt}); ok {
+			text := strings.ToValidUTF8(f.Error[:min(len(f.Error), maxErrorBytes)], "")
+			fail := &ledgerpb.Fail{Attempt: f.Attempt, Error: text, InProgram: f.InProgram}
+			news.commands = append(news.commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Fail{Fail: fail}})
+		}
+	}
+	if tested := d.mark(d.worker, r.ProbeResults, now); tested != nil {
+		news.commands = append(news.commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Tested{Tested: tested}})
+	}
+
+	switch {
+	case r.Receipt:
+	case len(news.commitments)+len(news.answers) > 0 && d.CommitGap < ackWithin:
+		d.sendBy(now.Add(ackWithin)) // what the news brings about may ride along
+	default:
+		d.sendBy(now)
+	}
+	return news
+}
+
+// wanted returns the attempt if the ledger is waiting for this item of it.
+func (d *Desk) wanted(l *ledger.Ledger, it item) (ledger.Held, bool) {
+	h, ok := l.Attempt(it.attempt)
+	if !ok || h.Worker != d.worker {
+		return h, false
+	}
+	if it.serial == 0 {
+		return h, h.State == ledger.Granted
+	}
+	return h, ledger.Awaited(h.Attempt) && h.Serial == it.serial
+}
+
+func (d *Desk) take(l *ledger.Ledger, it item) (ledger.Held, bool) {
+	h, ok := d.wanted(l, it)
+	if !ok || d.inHand[it] {
+		return h, false
+	}
+	d.inHand[it] = true
+	return h, true
+}
+
+// Check verifies the news's signatures. It is apart from Hear because it is slow
+// and needs no ledger. The caller must see that the commands are logged.
+func (d *Desk) Check(news News) (commands []*ledgerpb.Command, answers []Answer) {
+	commands = news.commands
+	for _, c := range news.commitments {
+		if !trace.CommitmentSigned(d.key, c.task, c.Commitment) {
+			delete(d.inHand, item{attempt: c.Attempt})
+			continue
+		}
+		commit := &ledgerpb.Commit{Attempt: c.Attempt, Root: c.Root, RunUs: c.RunUs}
+		commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Commit{Commit: commit}})
+	}
+	for _, a := range news.answers {
+		if !trace.AnswerSigned(d.key, a.Task, a.Ask, a.Answer) {
+			d.Dropped(a)
+			continue
+		}
+		answers = append(answers, a)
+	}
+	return commands, answers
+}
+
+// Dropped says that an answer came to nothing, so that it may be sent again.
+func (d *Desk) Dropped(a Answer) { delete(d.inHand, item{a.Attempt, a.Serial}) }
+
+// Found returns the command that logs what the referee made of an answer.
+func (a Answer) Found(f *pb.Finding) *ledgerpb.Command {
+	answered := &ledgerpb.Answered{Attempt: a.Attempt, Serial: a.Serial, Finding: f}
+	return &ledgerpb.Command{Kind: &ledgerpb.Command_Answered{Answered: answered}}
+}
+
+// Pulse returns what the leader should know of the worker, or nil before its
+// first report. uploading says that one of its states is arriving.
+func (d *Desk) Pulse(uploading bool) *ledgerpb.Pulse {
+	if d.heard == 0 {
+		return nil
+	}
+	p := &ledgerpb.Pulse{Worker: d.worker, Capacity: d.capacity, Progress: d.progress}
+	for it := range d.inHand {
+		p.Answering = append(p.Answering, it.attempt)
+	}
+	if uploading {
+		for _, ask := range d.sent.Asks {
+			p.Answering = append(p.Answering, ask.Attempt)
+		}
+	}
+	slices.Sort(p.Answering)
+	return p
+}

@@ -1,0 +1,145 @@
+package nodeside
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// How long an acknowledgement waits for company.
+	ackWithin = 40 * time.Millisecond
+	// How long orders wait that only let the worker forget something.
+	tidyWithin = 500 * time.Millisecond
+	// Orders that the worker must act on are repeated this often at first,
+	// and then less and less.
+	resendAfter = 120 * time.Millisecond
+	maxResends  = 20
+
+	// Bounds on one message. What does not fit follows when the rest is dealt with.
+	maxAsks      = 256
+	maxTaskBytes = 512 << 10
+)
+
+// Orders returns the orders to send now, or nil, and when to call again even if
+// neither the ledger nor the worker has stirred (zero for never).
+func (d *Desk) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*pb.Orders, time.Time) {
+	if d.heard == 0 {
+		return nil, time.Time{}
+	}
+	w := l.Worker(d.worker)
+	orders := d.compose(l, w)
+	testAt := d.examine(l, w, tests, d.capacity, now)
+	if d.test != nil {
+		orders.Probes = []*pb.Probe{d.test.Probe}
+	}
+
+	pressing := d.pressing(l, orders)
+	maps.DeleteFunc(d.inHand, func(it item, _ bool) bool {
+		_, ok := d.wanted(l, it)
+		return !ok
+	})
+	if !slices.Equal(orders.Run, d.sent.Run) || !slices.Equal(orders.Keep, d.sent.Keep) ||
+		len(orders.Asks) != len(d.sent.Asks) || orders.Notice != d.sent.Notice {
+		d.sendBy(now.Add(tidyWithin))
+	}
+	if !pressing && (d.sendAt.IsZero() || now.Before(d.sendAt)) {
+		return nil, earliest(d.sendAt, testAt)
+	}
+
+	orders.Seq, orders.Heard = d.sent.Seq+1, d.heard
+	d.sent, d.sendAt = orders, time.Time{}
+	if pressing {
+		d.unheard = orders.Seq
+	} else if d.unheard != 0 {
+		d.resends = min(d.resends+1, maxResends)
+	}
+	if d.unheard != 0 {
+		orders.WantsReceipt = true
+		d.sendAt = now.Add(resendAfter + resendAfter*time.Duration(d.resends*d.resends)/32)
+	}
+	return orders, earliest(d.sendAt, testAt)
+}
+
+func (d *Desk) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
+	orders := &pb.Orders{Horizon: l.Horizon(), Notice: notices[l.Standing(w)]}
+	room := maxTaskBytes
+	addTask := func(h ledger.Held) {
+		orders.Tasks = append(orders.Tasks, h.Task())
+		room -= len(h.Job.Spec.Input.GetInline()) + 128
+	}
+	for _, h := range w.Held {
+		if h.State != ledger.Committed {
+			continue
+		}
+		orders.Keep = append(orders.Keep, h.Id)
+		if ledger.Awaited(h.Attempt) && len(orders.Asks) < maxAsks && room > 0 {
+			orders.Asks = append(orders.Asks, h.Ask())
+			addTask(h) // a worker that has lost the trace needs it to sign that it has
+		}
+	}
+	for _, h := range w.Queue() {
+		orders.Run = append(orders.Run, h.Id)
+		if !d.held[h.Id] && room > 0 {
+			addTask(h)
+		}
+	}
+	return orders
+}
+
+// pressing reports whether orders ask for something that the last did not, or
+// call off a run.
+func (d *Desk) pressing(l *ledger.Ledger, orders *pb.Orders) bool {
+	return !d.canWait(l, orders.Tasks) && hasNew(orders.Tasks, d.sent.Tasks, func(t *pb.Task) item { return item{attempt: t.Attempt} }) ||
+		hasNew(orders.Asks, d.sent.Asks, func(a *pb.Ask) item { return item{a.Attempt, a.Serial} }) ||
+		hasNew(orders.Probes, d.sent.Probes, func(p *pb.Probe) item { return item{attempt: p.Id} }) ||
+		slices.ContainsFunc(d.sent.Run, func(id uint64) bool {
+			_, live := l.Attempt(id)
+			return !live && !d.inHand[item{attempt: id}]
+		})
+}
+
+// canWait reports whether tasks may ride with the next acknowledgement, which
+// spares a message and its receipt. They may if they go to the back of a queue
+// so long that the worker will report twice before it gets to them.
+func (d *Desk) canWait(l *ledger.Ledger, tasks []*pb.Task) bool {
+	queued := len(d.held) - len(d.progress)
+	return queued >= 2*int(max(d.capacity.GetSlots(), 1)) && !slices.ContainsFunc(tasks, func(t *pb.Task) bool {
+		h, _ := l.Attempt(t.Attempt)
+		return h.Urgent
+	})
+}
+
+func hasNew[T any](now, before []T, key func(T) item) bool {
+	if len(now) == 0 {
+		return false
+	}
+	known := make(map[item]bool, len(before))
+	for _, x := range before {
+		known[key(x)] = true
+	}
+	return slices.ContainsFunc(now, func(x T) bool { return !known[key(x)] })
+}
+
+func (d *Desk) sendBy(t time.Time) { d.sendAt = earliest(d.sendAt, t) }
+
+// earliest returns the earlier of two times, of which zero means never.
+func earliest(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}
+
+var notices = map[string]string{
+	"convicted":   "this machine gave a wrong result and gets no more work; the operator has the evidence",
+	"quarantined": "the operator has quarantined this machine",
+	"suspended":   "the operator has suspended this machine's owner",
+	"drained":     "the operator has drained this machine",
+	"benched":     "this machine's arithmetic differs from the referee's; that is no fault, and it will be tested again",
+	"probation":   "another of this owner's machines was convicted lately, so this new one gets less work at first",
+	"suspect":     "this machine has missed deadlines or given work back, and gets less until it has finished some",
+}

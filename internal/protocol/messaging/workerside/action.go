@@ -1,0 +1,84 @@
+package workerside
+
+import pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+
+// An ID names one piece of work, and the trace that a [Run] leaves. An
+// attempt's own id would not do: a stopped run can outlive its successor's
+// start, and a cluster restored from a backup gives out attempt ids again.
+type ID uint64
+
+// None is the ID of nothing. Others count from 1.
+const None ID = 0
+
+// An Action is something for the driver to do. Each one that has an ID field
+// and is not a [Stop] begins work, which the driver must end with exactly one
+// event.
+type Action interface{ action() }
+
+// Fetch brings a task's input, which is a blob, within reach. It ends with
+// [Agenda.Fetched] or [Agenda.Failed].
+type Fetch struct {
+	ID   ID
+	Task *pb.Task
+}
+
+// Run computes a trace. It ends with [Agenda.Finished], after which the driver
+// keeps the trace under ID, or with [Agenda.Failed].
+type Run struct {
+	ID   ID
+	Task *pb.Task
+	// Resume is an unfinished trace to carry on, or None. It becomes the run's,
+	// and is never freed by its old ID.
+	Resume ID
+}
+
+// Probe computes a root and keeps nothing. It ends with [Agenda.Probed].
+type Probe struct {
+	ID   ID
+	Task *pb.Task
+}
+
+// Reply answers a question from a trace, or as unavailable if Trace is [None].
+// It ends with [Agenda.Replied].
+type Reply struct {
+	ID    ID
+	Trace ID
+	Task  *pb.Task
+	Ask   *pb.Ask
+}
+
+// Upload gives the current node those of States that are blobs. Bytes[i] is
+// what States[i] names. It ends with [Agenda.Uploaded].
+type Upload struct {
+	ID     ID
+	States []*pb.Content
+	Bytes  [][]byte
+}
+
+// Stop cuts work short. The work still has to end: with [Agenda.Stopped], or
+// with its usual event if it was too late to stop it.
+type Stop struct{ ID ID }
+
+// Free discards a trace. No reply is reading it.
+type Free struct{ Trace ID }
+
+// Send sends a report, or loses it.
+type Send struct{ Report *pb.Report }
+
+// Move gives up on the current node. The driver closes the stream and calls
+// [Agenda.Disconnected], as if the stream had broken.
+type Move struct{}
+
+// Leave says that a draining worker may exit.
+type Leave struct{}
+
+func (Fetch) action()  {}
+func (Run) action()    {}
+func (Probe) action()  {}
+func (Reply) action()  {}
+func (Upload) action() {}
+func (Stop) action()   {}
+func (Free) action()   {}
+func (Send) action()   {}
+func (Move) action()   {}
+func (Leave) action()  {}

@@ -1,0 +1,153 @@
+package workerside
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// Replies run beside the slots, since the referee will not wait for a run.
+	maxReplies = 8
+	maxUploads = 2
+
+	// An answer stays in memory until the log has it. These bound how many
+	// there are, and the size of the large states that they are about. Beside
+	// those, one answer at a time may be about states that are larger still.
+	maxAnswers         = 128
+	maxLargeStateBytes = 16 << 20
+
+	uploadRetry = 500 * time.Millisecond
+)
+
+// A question is an ask in the latest orders, and what has been done about it.
+type question struct {
+	ask  *pb.Ask
+	task *pb.Task
+
+	reply  ID
+	answer *pb.Answer
+	states [][]byte // nil unless some are blobs
+
+	upload   ID
+	uploaded bool // to the current node
+	retryAt  time.Time
+
+	news news
+}
+
+func (q *question) begun() bool    { return q.reply != None || q.answer != nil }
+func (q *question) sendable() bool { return q.answer != nil && (q.states == nil || q.uploaded) }
+
+func (q *question) largeStateBytes() uint64 {
+	if n := q.task.GetSpec().GetStateBytes(); n > content.MaxInlineBytes {
+		return n
+	}
+	return 0
+}
+
+// Replied ends a [Reply] with its signed answer. states[i] is what
+// answer.States[i] names.
+func (a *Agenda) Replied(id ID, answer *pb.Answer, states [][]byte) {
+	a.end(id)
+	if q := find(a.questions, func(q *question) bool { return q.reply == id }); q != nil {
+		q.reply, q.answer = None, answer
+		if slices.ContainsFunc(answer.States, content.IsBlob) {
+			q.states = states
+		}
+	}
+}
+
+// Uploaded ends an [Upload], and says whether the node took all of it.
+func (a *Agenda) Uploaded(now time.Time, id ID, ok bool) {
+	a.end(id)
+	if q := find(a.questions, func(q *question) bool { return q.upload == id }); q != nil {
+		q.upload, q.uploaded, q.retryAt = None, ok, now.Add(a.jitter(uploadRetry))
+	}
+}
+
+func (a *Agenda) matchQuestions(asks []*pb.Ask, tasks map[uint64]*pb.Task) {
+	before := a.questions
+	a.questions = nil
+	index := make(map[uint64]int, len(before))
+	for i, q := range before {
+		index[q.ask.Attempt] = i
+	}
+	for _, ask := range asks {
+		task := tasks[ask.Attempt]
+		if t := a.attempt(ask.Attempt); task == nil && t != nil {
+			task = t.task
+		}
+		if i, ok := index[ask.Attempt]; ok && before[i].is(ask, task) {
+			a.questions = append(a.questions, before[i])
+			before[i] = nil
+			delete(index, ask.Attempt)
+		} else if task != nil {
+			a.questions = append(a.questions, &question{ask: ask, task: task})
+		}
+	}
+	for _, q := range before {
+		if q != nil {
+			a.stop(&q.reply)
+			a.stop(&q.upload)
+		}
+	}
+}
+
+func (q *question) is(ask *pb.Ask, task *pb.Task) bool {
+	return proto.Equal(q.ask, ask) && (task == nil || proto.Equal(q.task, task))
+}
+
+func (a *Agenda) planReplies(now time.Time) {
+	var answers int
+	var largeBytes uint64
+	var huge bool
+	count := func(q *question) {
+		answers++
+		if n := q.largeStateBytes(); n > maxLargeStateBytes {
+			huge = true
+		} else {
+			largeBytes += n
+		}
+	}
+	for _, q := range a.questions {
+		if q.begun() {
+			count(q)
+		}
+	}
+	for _, q := range a.questions {
+		switch n := q.largeStateBytes(); {
+		case q.begun():
+			a.planUpload(now, q)
+		case answers >= maxAnswers || a.count(replying) >= maxReplies:
+		case n > maxLargeStateBytes && huge:
+		case n <= maxLargeStateBytes && largeBytes+n > maxLargeStateBytes:
+		default:
+			count(q)
+			trace := a.traceFor(q.ask)
+			q.reply = a.begin(replying, trace)
+			a.do(Reply{q.reply, trace, q.task, q.ask})
+		}
+	}
+}
+
+// traceFor returns the trace that an ask is about. After a crash the worker may
+// have run the attempt again, and a trace with another root must not answer.
+func (a *Agenda) traceFor(ask *pb.Ask) ID {
+	if t := a.attempt(ask.Attempt); t != nil && bytes.Equal(t.commitment.GetRoot(), ask.Root) {
+		return t.trace
+	}
+	return None
+}
+
+func (a *Agenda) planUpload(now time.Time, q *question) {
+	if q.states != nil && !q.uploaded && q.upload == None && a.link.up && a.count(uploading) < maxUploads && a.due(now, q.retryAt) {
+		q.upload = a.begin(uploading, None)
+		a.do(Upload{q.upload, q.answer.States, q.states})
+	}
+}

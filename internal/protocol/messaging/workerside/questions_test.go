@@ -1,0 +1,112 @@
+package workerside_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func TestAQuestionIsAnsweredOnceBesideABusySlot(t *testing.T) {
+	s, _ := withTraces(t, 1)
+	o := ask(9, 1, 1)
+	o.Run, o.Tasks = []uint64{2}, append(o.Tasks, task(2))
+	s.orders(o)
+	s.reply(1, 1)
+	s.says("held 2, answer 1.1")
+	s.orders(o)
+	s.expect("reply 1.1, run 2")
+}
+
+func TestAReplyIsAbandonedWithItsQuestion(t *testing.T) {
+	s, _ := withTraces(t, 1)
+	s.orders(ask(9, 1, 1))
+	s.orders(ask(9, 2, 1))
+	s.expect("reply 1.1, stop reply 1.1, reply 1.2")
+	s.reply(1, 1)
+	s.says("")
+}
+
+func TestATraceIsNotFreedUnderAReply(t *testing.T) {
+	s, _ := withTraces(t, 1)
+	s.orders(ask(9, 1, 1))
+	s.orders(keep(9))
+	s.expect("reply 1.1, stop reply 1.1")
+	s.Stopped(s.ids["reply 1.1"])
+	s.expect("free found 1")
+}
+
+func TestOnlyTheTraceThatWasCommittedAnswers(t *testing.T) {
+	s, _ := withTraces(t, 2)
+	o := ask(9, 1, 1, 2, 3)
+	o.Asks[0].Root = []byte("another root")
+	o.Tasks[1].Spec.Steps++
+	s.orders(o)
+	s.expect("excuse 1.1, excuse 2.1, excuse 3.1, free found 2")
+}
+
+func TestLargeStatesReachEachNodeBeforeTheAnswerDoes(t *testing.T) {
+	s, _ := withTraces(t, 1)
+	s.orders(ask(9, 1, 1))
+	s.reply(1, 1, &pb.Content{Size: 1 << 20})
+	s.Uploaded(s.now, s.ids["upload"], false)
+	s.expect("reply 1.1, upload")
+	s.wait(time.Second)
+	s.expect("upload")
+
+	toOldNode := s.ids["upload"]
+	s.says("")
+	s.expect("stop upload, upload")
+	s.Uploaded(s.now, toOldNode, true)
+	if s.untilReport(); len(s.last().Answers) > 0 {
+		t.Fatal("the answer went to a node that lacks its state")
+	}
+	s.Uploaded(s.now, s.ids["upload"], true)
+	if s.untilReport(); len(s.last().Answers) != 1 {
+		t.Fatal("the answer did not follow its state")
+	}
+	s.says("")
+	s.expect("upload")
+}
+
+func TestHugeStatesAreAnsweredOneAtATimeAndHoldUpNoOthers(t *testing.T) {
+	s := connected(t, 1)
+	o := ask(9, 1, 1, 2, 3)
+	o.Tasks[0].Spec.StateBytes, o.Tasks[1].Spec.StateBytes = 256<<20, 256<<20
+	s.orders(o)
+	s.expect("excuse 1.1, excuse 3.1")
+	o.Asks = o.Asks[1:]
+	s.orders(o)
+	s.expect("stop excuse 1.1, excuse 2.1")
+}
+
+func TestAFloodOfQuestionsIsAnsweredWithinBounds(t *testing.T) {
+	s, open := withTraces(t, 300)
+	statement := make([]byte, 60<<10)
+	for len(open) > 0 {
+		s.orders(ask(1000, 1, open...))
+		made := 0
+		for len(s.did) > 0 {
+			begun := s.did
+			s.did = nil
+			replies := 0
+			for _, name := range begun {
+				if strings.HasPrefix(name, "reply") {
+					replies++
+					s.Replied(s.ids[name], &pb.Answer{Statement: statement}, nil)
+				}
+			}
+			if made += replies; replies > 8 || made > 128 {
+				t.Fatalf("%d replies at once, and %d answers in memory", replies, made)
+			}
+			s.next()
+		}
+		s.untilReport()
+		answers := len(s.last().Answers)
+		if answers == 0 || answers*len(statement) > 1<<20 {
+			t.Fatalf("a report has %d answers", answers)
+		}
+		open = open[answers:]
+	}
+}

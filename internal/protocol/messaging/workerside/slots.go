@@ -1,0 +1,170 @@
+package workerside
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	maxFetches    = 2
+	maxProbes     = 64
+	maxErrorBytes = 1 << 10
+)
+
+// A probe is an admission test. It takes a slot, ahead of any attempt.
+type probe struct {
+	order  *pb.Probe
+	run    ID
+	result *pb.ProbeResult
+	news   news
+}
+
+// Fetched ends a [Fetch] that succeeded.
+func (a *Agenda) Fetched(id ID) {
+	a.end(id)
+	if t := a.doing(id); t != nil {
+		t.fetch, t.hasInput = None, true
+	}
+}
+
+// Progressed notes how many steps a [Run] has taken. It calls for no action,
+// so the driver need not call Next after it.
+func (a *Agenda) Progressed(id ID, step uint64) {
+	if t := a.doing(id); t != nil {
+		t.step = step
+	}
+}
+
+// Finished ends a [Run] with its signed commitment.
+func (a *Agenda) Finished(id ID, c *pb.Commitment) {
+	a.end(id)
+	t := a.doing(id)
+	if t == nil {
+		a.freeing = append(a.freeing, id)
+		return
+	}
+	t.run, t.trace, t.commitment = None, id, c
+	a.rest.last = 0
+}
+
+// Failed ends a [Fetch] or a [Run] with an error, which is either the
+// program's or the machine's.
+func (a *Agenda) Failed(now time.Time, id ID, reason string, inProgram bool) {
+	a.end(id)
+	t := a.doing(id)
+	if t == nil {
+		return
+	}
+	t.fetch, t.run = None, None
+	// A message with a broken string in it cannot be sent at all.
+	reason = strings.ToValidUTF8(reason[:min(len(reason), maxErrorBytes)], "?")
+	t.failure = &pb.Failure{Attempt: t.id, Error: reason, InProgram: inProgram}
+	if !inProgram {
+		a.beginRest(now, reason)
+	}
+}
+
+// Probed ends a [Probe] with its root, or with none if it failed.
+func (a *Agenda) Probed(id ID, root []byte) {
+	a.end(id)
+	if p := find(a.probes, func(p *probe) bool { return p.run == id }); p != nil {
+		p.run, p.result = None, &pb.ProbeResult{Id: p.order.Id, Root: root}
+	}
+}
+
+// doing returns the attempt that some work is for, or nil if it was stopped.
+func (a *Agenda) doing(id ID) *attempt {
+	return find(a.wanted, func(t *attempt) bool { return t.run == id || t.fetch == id })
+}
+
+func (a *Agenda) matchProbes(orders []*pb.Probe) {
+	before := a.probes
+	a.probes = nil
+	for _, order := range orders[:min(len(orders), maxProbes)] {
+		p := &probe{order: order}
+		if i := slices.IndexFunc(before, func(p *probe) bool { return proto.Equal(p.order, order) }); i >= 0 {
+			p = before[i]
+			before = slices.Delete(before, i, i+1)
+		}
+		a.probes = append(a.probes, p)
+	}
+	for _, p := range before {
+		a.stop(&p.run)
+	}
+}
+
+func (a *Agenda) planRuns(now time.Time) {
+	a.crowded = false
+	if a.drain.begun {
+		a.giveBack("the worker is leaving")
+		return
+	}
+	if a.rest.on {
+		a.giveBack(a.rest.reason)
+	}
+	free := a.cfg.Slots - a.count(running)
+	for _, p := range a.probes {
+		if free > 0 && p.run == None && p.result == nil && a.hasMemory(resources.ToRun(p.order.Spec)) {
+			free--
+			p.run = a.beginRun(p.order.Spec)
+			a.do(Probe{p.run, &pb.Task{Spec: p.order.Spec}})
+		}
+	}
+	// An interrupted run gets its slot back before any other starts.
+	for _, resuming := range []bool{true, false} {
+		for _, t := range a.wanted {
+			if free <= 0 {
+				return
+			}
+			// A slot does not wait for an input while other work is ready.
+			if resuming == (t.unfinished != None) && t.queued() && a.believed(now, t) && !t.lacksInput() && a.hasRoom(t) {
+				free--
+				t.run, t.startedAt = a.beginRun(t.task.Spec), now
+				a.do(Run{t.run, t.task, t.unfinished})
+				t.unfinished = None
+			}
+		}
+	}
+}
+
+// believed reports whether an attempt is worth running. Once one that was over
+// has outlasted the doubt, the old horizon is evidently void.
+func (a *Agenda) believed(now time.Time, t *attempt) bool {
+	if t.doubtUntil.IsZero() {
+		return true
+	}
+	if !a.due(now, t.doubtUntil) {
+		return false
+	}
+	t.doubtUntil, a.horizon = time.Time{}, 0
+	return true
+}
+
+func (t *attempt) lacksInput() bool {
+	return !t.hasInput && t.unfinished == None && content.IsBlob(t.task.GetSpec().GetInput())
+}
+
+// planFetches gets the inputs of the attempts that the slots will take next.
+func (a *Agenda) planFetches() {
+	ahead := a.cfg.Slots + 1
+	for _, t := range a.wanted {
+		if ahead == 0 {
+			return
+		}
+		if !t.queued() {
+			continue
+		}
+		ahead--
+		if t.lacksInput() && t.fetch == None && a.count(fetching) < maxFetches {
+			t.fetch = a.begin(fetching, None)
+			a.do(Fetch{t.fetch, t.task})
+		}
+	}
+}

@@ -1,0 +1,180 @@
+// Package workerside decides everything that a worker does: what to run, what to
+// answer, what to keep, what to tell its node and when to try another.
+//
+// It reads no clock, socket, disk or random source. Its driver reports events
+// by calling methods, then calls [Agenda.Next] and carries out the actions that
+// come back. The same events always give the same actions.
+//
+// Orders say how things stand, so the agenda never follows a command. It
+// compares the latest orders with what it has, and closes the gap. Nothing in
+// it waits for the network except the network's own business.
+package workerside
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Config describes the worker.
+type Config struct {
+	Slots int
+	// What its jobs may take in all, by the sums of package resources. Zero means no limit.
+	MemoryBytes, DiskBytes uint64
+	// Platforms are the kinds of build that it runs.
+	Platforms []string
+	// Seed spreads its timers from those of other workers.
+	Seed uint64
+}
+
+// An Agenda is one worker's mind. It is not safe for concurrent use, and never
+// changes a message that it was given or has handed out.
+type Agenda struct {
+	cfg    Config
+	random rand.PCG
+
+	attempts  []*attempt // by rising id
+	wanted    []*attempt // those with no commitment in the log, most urgent first
+	horizon   uint64     // the highest seen
+	probes    []*probe
+	questions []*question
+
+	lastID  ID
+	busy    []work
+	freeing []ID // traces to free once no reply reads them
+	crowded bool // a run waits for memory
+
+	rest  rest
+	drain drain
+	link  link
+
+	actions []Action
+	wake    time.Time
+}
+
+// New returns the agenda of a worker that has just started, and has no node.
+func New(cfg Config) *Agenda {
+	a := &Agenda{cfg: cfg}
+	a.random.Seed(cfg.Seed, 0)
+	return a
+}
+
+// Next returns what to do now, in order, and when to call it again if no event
+// comes first. A zero time means that only an event can change anything.
+func (a *Agenda) Next(now time.Time) (actions []Action, wake time.Time) {
+	a.allowForPause(now)
+	a.wake = time.Time{}
+	a.planRest(now)
+	a.planReplies(now)
+	a.planRuns(now)
+	a.planFetches()
+	a.planFrees()
+	a.planReport(now)
+	a.planLeaving(now)
+	actions, a.actions = a.actions, nil
+	return actions, a.wake
+}
+
+// Ordered takes in orders from the current stream, and reports whether they
+// were newer than any before.
+func (a *Agenda) Ordered(now time.Time, o *pb.Orders) bool {
+	if !a.link.up || o.Seq <= a.link.heard {
+		return false
+	}
+	a.hear(now, o)
+	tasks := make(map[uint64]*pb.Task, len(o.Tasks))
+	for _, task := range o.Tasks {
+		tasks[task.Attempt] = task
+	}
+	a.matchAttempts(now, o, tasks)
+	a.matchQuestions(o.Asks, tasks)
+	a.matchProbes(o.Probes)
+	return true
+}
+
+// Stopped ends work that was cut short by [Stop].
+func (a *Agenda) Stopped(id ID) { a.end(id) }
+
+// due reports whether a time has come, and asks to be woken for it if not.
+func (a *Agenda) due(now, at time.Time) bool {
+	if !now.Before(at) {
+		return true
+	}
+	if a.wake.IsZero() || at.Before(a.wake) {
+		a.wake = at
+	}
+	return false
+}
+
+// jitter returns d, give or take a quarter.
+func (a *Agenda) jitter(d time.Duration) time.Duration {
+	return d - d/4 + time.Duration(a.random.Uint64()%uint64(d/2+1))
+}
+
+func (a *Agenda) do(action Action) { a.actions = append(a.actions, action) }
+
+// work is something that the driver has been told to do and has not ended. It
+// counts against its bound until then, even when stopped.
+type work struct {
+	id    ID
+	kind  workKind
+	reads ID // the trace that a reply reads
+
+	memoryBytes uint64 // that a run takes
+}
+
+type workKind int
+
+const (
+	fetching workKind = iota
+	running           // an attempt or a probe, in a slot
+	replying
+	uploading
+)
+
+func (a *Agenda) begin(kind workKind, reads ID) ID {
+	a.lastID++
+	a.busy = append(a.busy, work{id: a.lastID, kind: kind, reads: reads})
+	return a.lastID
+}
+
+func (a *Agenda) end(id ID) {
+	a.busy = slices.DeleteFunc(a.busy, func(w work) bool { return w.id == id })
+}
+
+// stop stops the work in *id, if any, and disowns it.
+func (a *Agenda) stop(id *ID) {
+	if *id != None {
+		a.do(Stop{*id})
+		*id = None
+	}
+}
+
+func (a *Agenda) count(kind workKind) (n int) {
+	for _, w := range a.busy {
+		if w.kind == kind {
+			n++
+		}
+	}
+	return n
+}
+
+func (a *Agenda) planFrees() {
+	a.freeing = slices.DeleteFunc(a.freeing, func(trace ID) bool {
+		if slices.ContainsFunc(a.busy, func(w work) bool { return w.reads == trace }) {
+			return false
+		}
+		a.do(Free{trace})
+		return true
+	})
+}
+
+// find returns the first of items that matches, or nil.
+func find[T any](items []*T, matches func(*T) bool) *T {
+	if i := slices.IndexFunc(items, matches); i >= 0 {
+		return items[i]
+	}
+	return nil
+}

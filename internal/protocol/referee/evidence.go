@@ -1,0 +1,180 @@
+package referee
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// An evidence file is a few lines for people, and then blocks of base64: the
+// CA's certificate, the [pb.Evidence], and each blob that it names: the
+// program unless it is built in, the input, and the states.
+const (
+	evidenceTitle = "twinstep evidence, format 2\n"
+
+	caBlock     = "CERTIFICATE"
+	answerBlock = "SIGNED ANSWER"
+	blobBlock   = "BLOB"
+
+	maxRecordBytes = 1 << 20 // of the first two blocks
+)
+
+// A Proof is what an evidence file has been found to prove.
+type Proof struct {
+	// The cluster that vouches for the names. Anyone can make a CA, so they are
+	// worth only as much as the reader's trust in this one.
+	CA            identity.Pin
+	Owner, Worker string
+	Task          *pb.Task
+	Ruling        *pb.Ruling
+}
+
+// WriteEvidence writes e as a file that needs nothing else.
+// load returns the bytes of blobs, which it holds one at a time.
+func WriteEvidence(w io.Writer, e *pb.Evidence, caDER []byte, load func(*pb.Content) ([]byte, error)) error {
+	worker, pin, err := identity.CheckWorker(caDER, e.GetWorkerCertificate())
+	if err != nil {
+		return err
+	}
+	record, err := encodeEvidence(e)
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriter(w)
+	spec, q := e.GetTask().GetSpec(), e.GetAsk().GetQuestion()
+	fmt.Fprintf(out, "%sCheck it with: twinstep verify FILE\n\n", evidenceTitle)
+	fmt.Fprintf(out, "cluster  %s\nowner    %s\nworker   %s\nattempt  %d\n", pin, worker.Owner, worker.Name, e.GetTask().GetAttempt())
+	fmt.Fprintf(out, "program  %x\ninput    %x\nsteps    %d\n", spec.GetProgram(), spec.GetInput().GetSha256(), spec.GetSteps())
+	fmt.Fprintf(out, "root     %x\nabout    states %d to %d\n\n", e.GetAsk().GetRoot(), q.GetFirstState(), q.GetLastState())
+	writeBlock(out, caBlock, caDER)
+	writeBlock(out, answerBlock, record)
+	for _, c := range blobsOf(e) {
+		data, err := bytesOf(c, load)
+		if err != nil {
+			return fmt.Errorf("blob %x: %w", c.GetSha256(), err)
+		}
+		writeBlock(out, blobBlock, data)
+	}
+	return out.Flush()
+}
+
+// encodeEvidence leaves out unknown fields. A worker can send any, and no
+// signature covers them.
+func encodeEvidence(e *pb.Evidence) ([]byte, error) {
+	record, err := proto.Marshal(e)
+	if err != nil {
+		return nil, err
+	}
+	known, err := decodeEvidence(record)
+	if err != nil {
+		return nil, err
+	}
+	return proto.MarshalOptions{Deterministic: true}.Marshal(known)
+}
+
+func decodeEvidence(record []byte) (*pb.Evidence, error) {
+	e := new(pb.Evidence)
+	return e, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(record, e)
+}
+
+func blobsOf(e *pb.Evidence) []*pb.Content {
+	spec := e.GetTask().GetSpec()
+	all := append([]*pb.Content{bundle.Of(spec), spec.GetInput()}, e.GetAnswer().GetStates()...)
+	return slices.DeleteFunc(all, func(c *pb.Content) bool { return !content.IsBlob(c) })
+}
+
+// VerifyEvidence returns what an evidence file proves, or an error unless that
+// is a fault. It believes nothing in the file: it checks the signatures, and
+// examines the answer afresh. The case that examine gets can load the program.
+func VerifyEvidence(ctx context.Context, r io.Reader, examine Examiner) (*Proof, error) {
+	file, err := readEvidence(r)
+	if err != nil {
+		return nil, err
+	}
+	e := file.evidence
+	input, err := bytesOf(e.Task.GetSpec().GetInput(), file.load)
+	if err != nil {
+		return nil, fmt.Errorf("the job's input: %w", err)
+	}
+	f, _, err := examine(ctx, Case{
+		Job: trace.Job{Task: e.Task, Input: input}, Ask: e.Ask, Answer: e.Answer, Certificate: e.WorkerCertificate, Load: file.load,
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case f.Unavailable:
+		return nil, errors.New("the answer cannot be judged: it is empty, its question is invalid, or the program failed here")
+	case f.Ruling.GetEvidence() == nil:
+		return nil, errors.New("the answer shows no fault")
+	}
+	return &Proof{CA: file.ca, Owner: file.worker.Owner, Worker: file.worker.Name, Task: e.Task, Ruling: f.Ruling}, nil
+}
+
+// An evidenceFile is intact and signed. Whether it shows a fault is another matter.
+type evidenceFile struct {
+	ca       identity.Pin
+	worker   identity.Peer
+	evidence *pb.Evidence
+	blobs    map[string][]byte // by digest
+}
+
+func (f *evidenceFile) load(c *pb.Content) ([]byte, error) { return f.blobs[string(c.Sha256)], nil }
+
+func readEvidence(r io.Reader) (*evidenceFile, error) {
+	read := sha256.New()
+	in := bufio.NewReader(io.TeeReader(r, read))
+	if title, _ := in.Peek(len(evidenceTitle)); string(title) != evidenceTitle {
+		return nil, errors.New("this is not an evidence file")
+	}
+	caDER, err := readBlock(in, caBlock, maxRecordBytes)
+	if err != nil {
+		return nil, err
+	}
+	record, err := readBlock(in, answerBlock, maxRecordBytes)
+	if err != nil {
+		return nil, err
+	}
+	e, err := decodeEvidence(record)
+	if err != nil {
+		return nil, fmt.Errorf("the signed answer is damaged: %w", err)
+	}
+	f := &evidenceFile{evidence: e, blobs: map[string][]byte{}}
+	if f.worker, f.ca, err = identity.CheckWorker(caDER, e.WorkerCertificate); err != nil {
+		return nil, err
+	}
+	if !trace.AnswerSigned(f.worker.Key, e.Task, e.Ask, e.Answer) {
+		return nil, errors.New("the worker did not sign this answer")
+	}
+	for _, c := range blobsOf(e) {
+		if f.blobs[string(c.Sha256)], err = readBlock(in, blobBlock, c.Size); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := in.ReadByte(); err != io.EOF {
+		return nil, errors.Join(errors.New("the file goes on after its last block"), err)
+	}
+
+	// The signatures cover what the file means, and this covers how it is
+	// spelled: the lines for people cannot be made to say something else.
+	written := sha256.New()
+	if err := WriteEvidence(written, e, caDER, f.load); err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(read.Sum(nil), written.Sum(nil)) {
+		return nil, errors.New("the file has been altered")
+	}
+	return f, nil
+}

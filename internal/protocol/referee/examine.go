@@ -1,0 +1,146 @@
+package referee
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Case is one answer, with all that it takes to judge it.
+type Case struct {
+	Job trace.Job
+	Ask *pb.Ask
+	// The caller has checked it with [trace.AnswerSigned].
+	Answer *pb.Answer
+	// The worker's, for the evidence.
+	Certificate []byte
+	// Load returns the bytes of a state that is a blob.
+	Load func(*pb.Content) ([]byte, error)
+}
+
+// Examine judges one answer by itself. For a delivery that passes its checks,
+// it also returns the bytes of the finding's output.
+//
+// An error means that the answer counts as lost: what arrived is not what was
+// signed, or ctx ended. If the referee itself fails, the finding is unavailable.
+func Examine(ctx context.Context, p program.Program, c Case) (f *pb.Finding, output []byte, err error) {
+	if c.Answer.GetUnavailable() {
+		return &pb.Finding{Unavailable: true}, nil, nil
+	}
+	// Even a bad proof's states are loaded first, so that evidence never names
+	// bytes that nobody has.
+	states, err := c.loadStates()
+	if err != nil {
+		return nil, nil, err
+	}
+	h := hearing{Case: c, program: p}
+	h.disclosed, err = trace.Check(c.Job.Task.GetSpec(), c.Ask, c.Answer, states)
+	switch {
+	case errors.Is(err, trace.ErrBadProof):
+		ruling := &pb.Ruling{Kind: pb.VerdictKind_VERDICT_KIND_BAD_PROOF, Step: c.Ask.Question.FirstState, Evidence: c.evidence()}
+		return &pb.Finding{Ruling: ruling}, nil, nil
+	case err == nil:
+		f, output, err = h.hear(ctx)
+	}
+	switch {
+	case ctx.Err() != nil:
+		return nil, nil, ctx.Err()
+	case err != nil:
+		return &pb.Finding{Unavailable: true}, nil, nil
+	}
+	return f, output, nil
+}
+
+// An Examiner is [Examine] with its program, wherever that runs.
+type Examiner func(context.Context, Case) (f *pb.Finding, output []byte, err error)
+
+// By returns the examiner that runs p in this process.
+func By(p program.Program) Examiner {
+	return func(ctx context.Context, c Case) (*pb.Finding, []byte, error) { return Examine(ctx, p, c) }
+}
+
+// RunsProgram reports whether examining an answer to q takes the program.
+func RunsProgram(q *pb.Question) bool {
+	return q.GetKind() != split && q.GetKind() != marks && q.GetKind() != digests
+}
+
+// loadStates returns the bytes of the answer's states. It refuses an answer too
+// large to be honest, since that would have to go into the log as evidence.
+func (c Case) loadStates() ([][]byte, error) {
+	const maxAnswerBytes = trace.MaxStatementBytes + trace.MaxReruns*content.MaxInlineBytes
+	if proto.Size(c.Answer) > maxAnswerBytes || len(c.Answer.GetStates()) > trace.MaxReruns {
+		return nil, errors.New("the answer is too large")
+	}
+	var states [][]byte
+	for _, state := range c.Answer.GetStates() {
+		if state.GetSize() > c.Job.Task.GetSpec().GetStateBytes() {
+			return nil, errors.New("the answer has a state that is too large")
+		}
+		data, err := bytesOf(state, c.Load)
+		if err != nil {
+			return nil, fmt.Errorf("a state of the answer: %w", err)
+		}
+		states = append(states, data)
+	}
+	return states, nil
+}
+
+// bytesOf returns the bytes that c names, having checked them.
+func bytesOf(c *pb.Content, load func(*pb.Content) ([]byte, error)) ([]byte, error) {
+	if !content.Valid(c) {
+		return nil, errors.New("it is malformed, or its bytes do not match its digest")
+	}
+	if !content.IsBlob(c) {
+		return c.Inline, nil
+	}
+	data, err := load(c)
+	if err == nil && !content.Names(c, data) {
+		err = errors.New("its bytes do not match its digest")
+	}
+	return data, err
+}
+
+func (c Case) evidence() *pb.Evidence {
+	return &pb.Evidence{Task: c.Job.Task, Ask: c.Ask, Answer: c.Answer, WorkerCertificate: c.Certificate}
+}
+
+// A hearing is the examination of an answer that fits its root.
+type hearing struct {
+	Case
+	program   program.Program
+	disclosed *trace.Disclosure
+}
+
+func (h *hearing) hear(ctx context.Context) (f *pb.Finding, output []byte, err error) {
+	switch q := h.Ask.Question; q.Kind {
+	case split:
+		return &pb.Finding{Summary: concat(h.disclosed.Parts)}, nil, nil
+	case marks:
+		return &pb.Finding{Summary: h.disclosed.Marks.Bytes()}, nil, nil
+	case digests:
+		var all []trace.Hash
+		for s := q.FirstState; s <= q.LastState; s++ {
+			all = append(all, h.disclosed.Digests[s])
+		}
+		return &pb.Finding{Summary: concat(all)}, nil, nil
+	case step:
+		f, err = h.judgeStep(q.FirstState)
+		return f, nil, err
+	default:
+		return h.checkReruns(ctx, q)
+	}
+}
+
+func concat(hashes []trace.Hash) (all []byte) {
+	for _, h := range hashes {
+		all = append(all, h[:]...)
+	}
+	return all
+}

@@ -1,0 +1,84 @@
+package referee
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// checkReruns re-runs the stretches of a delivery or a spot check. A mismatch
+// blames nobody: it need not be the trace's first, so it names no step.
+func (h *hearing) checkReruns(ctx context.Context, q *pb.Question) (f *pb.Finding, output []byte, err error) {
+	output, ok, err := h.rerun(ctx, q)
+	if err == nil && !ok {
+		// It refutes the attempt all the same, so make sure that the slip was not ours.
+		output, ok, err = h.rerun(ctx, q)
+	}
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case !ok || q.Kind != delivery:
+		return &pb.Finding{CheckFailed: !ok}, nil, nil
+	}
+	return &pb.Finding{Output: content.Of(output)}, output, nil
+}
+
+// rerun reports whether every stretch of q's reruns is as the trace has it, and
+// if so returns the last state. A spot check allows for drift. A delivery must
+// not: a cheat could hide in any tolerance at every step.
+func (h *hearing) rerun(ctx context.Context, q *pb.Question) (last []byte, ok bool, err error) {
+	m, err := trace.Start(h.program, h.Job)
+	if err != nil {
+		return nil, false, err
+	}
+	defer m.Close()
+	drifting := &declared{Machine: m, marks: h.disclosed.Marks, next: max(q.FirstState, 1)}
+	if q.Kind == spotCheck {
+		if _, sums := drifting.marks.Of(q.FirstState); len(sums) != len(m.Sums()) {
+			return nil, false, nil
+		}
+		m = drifting
+	}
+	for _, r := range q.Reruns {
+		if r.FirstState > 0 {
+			copy(m.State(), h.disclosed.States[r.FirstState-1])
+		}
+		for s := r.FirstState; s <= r.LastState; {
+			stretch := h.disclosed.Grain.Stretch(s)
+			leaf, err := h.disclosed.Grain.Rerun(ctx, m, stretch)
+			if err != nil || leaf != h.disclosed.Leaves[stretch] || drifting.implausible {
+				return nil, false, err
+			}
+			s = stretch.Last + 1
+		}
+	}
+	return bytes.Clone(m.State()), true, nil
+}
+
+// declared is a machine that adds as the worker's did, by using its sums.
+type declared struct {
+	program.Machine
+	marks       trace.Marks
+	next        uint64 // the step that it takes next
+	sums        []byte // of the last step
+	implausible bool   // some step's sums were out of bounds
+}
+
+func (m *declared) Step() error {
+	_, m.sums = m.marks.Of(m.next)
+	m.next++
+	plausible, err := m.StepWith(m.sums)
+	m.implausible = m.implausible || !plausible
+	return err
+}
+
+func (m *declared) Sums() []byte {
+	if m.sums == nil {
+		return m.Machine.Sums()
+	}
+	return m.sums
+}

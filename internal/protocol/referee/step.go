@@ -1,0 +1,106 @@
+package referee
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// judgeStep rules on step s. The summary says which state the worker stood on.
+func (h *hearing) judgeStep(s uint64) (*pb.Finding, error) {
+	f := &pb.Finding{Summary: []byte("the input")}
+	if s > 0 {
+		before := h.disclosed.Digests[s-1]
+		f.Summary = before[:]
+	}
+	ruling, err := h.retakeStep(s)
+	if err != nil || ruling == nil {
+		return f, err
+	}
+	// The referee's hardware can flip a bit too.
+	again, err := h.retakeStep(s)
+	if err != nil {
+		return nil, err
+	}
+	if !proto.Equal(ruling, again) {
+		return nil, errors.New("the referee cannot repeat its own step")
+	}
+	if s > 0 {
+		ruling.Before = f.Summary
+	}
+	if ruling.Kind != pb.VerdictKind_VERDICT_KIND_DRIFT {
+		ruling.Evidence = h.evidence()
+	}
+	f.Ruling = ruling
+	return f, nil
+}
+
+// retakeStep takes step s on a fresh machine, and returns nil if the worker
+// claims the same result.
+func (h *hearing) retakeStep(s uint64) (*pb.Ruling, error) {
+	m, err := trace.Start(h.program, h.Job)
+	if err != nil {
+		return nil, err
+	}
+	defer m.Close()
+	sums := make([]byte, len(m.Sums()))
+	if s > 0 {
+		copy(m.State(), h.disclosed.States[s-1])
+		if err := m.Step(); err != nil {
+			return nil, err
+		}
+		sums = m.Sums()
+	}
+	claim := h.claimAbout(s)
+	sameSums := bytes.Equal(claim.sums, sums)
+	if sameSums && claim.fits(m.State()) {
+		return nil, nil
+	}
+	correct := sha256.Sum256(m.State())
+	ruling := &pb.Ruling{Kind: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Step: s, Claimed: claim.digest, Correct: correct[:]}
+	if claim.digest == nil {
+		ruling.Claimed = claim.fingerprint
+	}
+	if s == 0 || sameSums || len(claim.sums) != len(sums) {
+		return ruling, nil
+	}
+
+	// It is drift only if the sums are possible and explain every bit of the state.
+	copy(m.State(), h.disclosed.States[s-1])
+	plausible, err := m.StepWith(claim.sums)
+	if err != nil {
+		return nil, err
+	}
+	if plausible && claim.fits(m.State()) {
+		ruling.Kind = pb.VerdictKind_VERDICT_KIND_DRIFT
+	}
+	return ruling, nil
+}
+
+// A claim is what an answer says of one state.
+type claim struct {
+	grain             trace.Grain
+	fingerprint, sums []byte
+	digest            []byte // nil if the worker cannot reproduce the state
+}
+
+func (h *hearing) claimAbout(s uint64) claim {
+	c := claim{grain: h.disclosed.Grain}
+	c.fingerprint, c.sums = h.disclosed.Marks.Of(s)
+	if digest, ok := h.disclosed.Digests[s]; ok {
+		c.digest = digest[:]
+	}
+	return c
+}
+
+// fits reports whether the claim could be about this state. A fingerprint that
+// fits proves little, but one that does not is conclusive.
+func (c claim) fits(state []byte) bool {
+	return bytes.Equal(c.fingerprint, c.grain.AppendFingerprint(nil, state)) &&
+		(c.digest == nil || trace.Hash(c.digest) == sha256.Sum256(state))
+}

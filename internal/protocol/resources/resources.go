@@ -1,0 +1,80 @@
+// Package resources says how much of a worker's memory and disk a job takes.
+//
+// The leader and the worker do the same sums, so the leader grants only what the
+// worker would accept. Both follow from the job alone: nothing is measured.
+package resources
+
+import (
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// An answer needs a machine of its own, and opens up to two states.
+	statesPerAnswer = 3
+
+	// mostBytes is more than any machine has, and many thousands of it can be added up.
+	mostBytes = 1 << 44
+)
+
+// Room is what some attempts take.
+type Room struct {
+	// RunBytes is the memory of those that are running.
+	RunBytes uint64
+	// AnswerBytes is the memory for an answer about the largest. A worker gives
+	// one large answer at a time, so it is not added up.
+	AnswerBytes uint64
+	DiskBytes   uint64
+}
+
+// ToKeep returns what a finished attempt takes until its job closes.
+func ToKeep(spec *pb.Spec) Room {
+	r := Room{
+		AnswerBytes: statesPerAnswer*stateBytes(spec) + inputBytes(spec) + programBytes(spec),
+		DiskBytes:   min(uint64(trace.MaxTapeBytes(spec)), mostBytes) + min(spec.GetBundle().GetSize(), mostBytes),
+	}
+	if content.IsBlob(spec.GetInput()) {
+		r.DiskBytes += min(spec.Input.Size, mostBytes)
+	}
+	return r
+}
+
+// ToRun returns what an attempt takes while it runs.
+func ToRun(spec *pb.Spec) Room {
+	r := ToKeep(spec)
+	r.RunBytes = stateBytes(spec) + inputBytes(spec) + programBytes(spec)
+	return r
+}
+
+// DataBytes returns the memory that a run and an answer are sure to use, which
+// tells a large job from a small one whose program is allowed a lot.
+func DataBytes(spec *pb.Spec) uint64 { return (1+statesPerAnswer)*stateBytes(spec) + inputBytes(spec) }
+
+func stateBytes(spec *pb.Spec) uint64   { return min(spec.GetStateBytes(), mostBytes) }
+func programBytes(spec *pb.Spec) uint64 { return min(spec.GetBundle().GetMemoryBytes(), mostBytes) }
+
+func inputBytes(spec *pb.Spec) uint64 {
+	size := min(spec.GetInput().GetSize(), mostBytes)
+	if spec.GetBundle() != nil {
+		return 3 * size // in the worker, in its child, and in the program's own memory
+	}
+	return size
+}
+
+// Plus returns the two together.
+func (r Room) Plus(other Room) Room {
+	return Room{r.RunBytes + other.RunBytes, max(r.AnswerBytes, other.AnswerBytes), r.DiskBytes + other.DiskBytes}
+}
+
+// MemoryBytes returns all the memory that r takes.
+func (r Room) MemoryBytes() uint64 { return r.RunBytes + r.AnswerBytes }
+
+// Within reports whether a worker's limits allow r.
+func (r Room) Within(c *pb.Capacity) bool {
+	within := func(bytes, limit uint64) bool { return limit == 0 || bytes <= limit }
+	return within(r.MemoryBytes(), c.GetMemoryBytes()) && within(r.DiskBytes, c.GetDiskBytes())
+}
+
+// Limited reports whether a worker has any limit, and so any need of these sums.
+func Limited(c *pb.Capacity) bool { return c.GetMemoryBytes() != 0 || c.GetDiskBytes() != 0 }

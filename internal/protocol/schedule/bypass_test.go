@@ -1,0 +1,202 @@
+package schedule_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func gone(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+
+func replays(job *pb.Job) (n int) {
+	for _, a := range job.Attempts {
+		if a.Owner == ledger.Referee {
+			n++
+		}
+	}
+	return n
+}
+
+// commitOn has each worker commit to the first job, having taken this long.
+func (s *shift) commitOn(run time.Duration, workers ...uint32) *pb.Job {
+	s.dispatcher = schedule.New(s.Ledger, schedule.DefaultPatience, [32]byte{})
+	for _, id := range workers {
+		s.dispatcher.Hear(1, []*ledgerpb.Pulse{{Worker: id}})
+		s.Do(s.Grant(ledger.JobID{Batch: 1}, id))
+		s.NowMs += run.Milliseconds()
+		command := s.Run(s.Worker(id).Held[0])
+		command.GetCommit().RunUs = uint64(run.Microseconds())
+		s.Do(command)
+	}
+	return s.Job(ledger.JobID{Batch: 1})
+}
+
+func (s *shift) checkNobodyIsSuspected(t *testing.T) {
+	t.Helper()
+	if i := slices.IndexFunc(s.Workers(), func(w *ledger.Worker) bool { return w.SuspicionMilli > 0 }); i >= 0 {
+		t.Errorf("it is suspected: %v", s.Workers()[i].Worker)
+	}
+}
+
+func TestAnOutputIsTakenFromItsOtherHolderAtOnce(t *testing.T) {
+	for _, run := range []time.Duration{time.Millisecond, 18 * time.Minute} {
+		s := newShift(t, manyJobs("night", 1))
+		ada, bob := s.hire(1), s.hire(1)
+		job := s.commitOn(run, ada, bob)
+		s.stalling[bob] = gone
+		if took := s.until(t, "night"); took > time.Second || len(job.Attempts) > 2 {
+			t.Errorf("with runs of %v, after %v: %s", run, took, ledgertest.Describe(job))
+		}
+		s.checkNobodyIsSuspected(t)
+	}
+}
+
+func TestAnOutputWhoseHoldersHaveGoneIsRecomputedWithoutAReplay(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	ada, bob := s.hire(1), s.hire(1)
+	job := s.commitOn(time.Millisecond, ada, bob)
+	s.stalling[ada], s.stalling[bob] = gone, gone
+	s.hire(1)
+	if took := s.until(t, "night"); took > 2*time.Second || replays(job) > 0 {
+		t.Errorf("after %v: %s", took, ledgertest.Describe(job))
+	}
+	s.checkNobodyIsSuspected(t)
+}
+
+func TestALongRunIsNotRepeatedForHoldersThatAreSoonBack(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	ada, bob := s.hire(1), s.hire(1)
+	job := s.commitOn(18*time.Minute, ada, bob)
+	s.stalling[ada], s.stalling[bob] = gone, gone
+	s.hire(1)
+	s.pass(3 * time.Minute)
+	delete(s.stalling, bob) // it was asked first, and still owes the answer
+	if s.until(t, "night"); len(job.Attempts) > 2 {
+		t.Error(ledgertest.Describe(job))
+	}
+}
+
+func TestAJobEndsThoughItsHoldersAndItsReplayVanishBetweenElections(t *testing.T) {
+	for name, replayCommits := range map[string]bool{"while it runs": false, "before it delivers": true} {
+		s := newShift(t, manyJobs("night", 1))
+		const pool = 1
+		ada, eve := s.hire(1), s.Seat("eve", "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 5})
+		job := s.commitOn(time.Millisecond, ada, eve)
+		if s.Do(s.Grant(ledger.JobID{Batch: 1}, pool)); replayCommits {
+			s.Do(s.Run(s.Worker(pool).Held[0]))
+		}
+		s.stalling[ada], s.stalling[eve], s.stalling[pool] = gone, gone, gone
+		s.Seat(ledger.Referee, "other", honestPlayer)
+		s.hire(1)
+		for range 3 { // no leader lasts for a timeout
+			s.dispatcher = schedule.New(s.Ledger, schedule.DefaultPatience, [32]byte{})
+			s.pass(8 * time.Second)
+		}
+		if job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED {
+			t.Errorf("when the replay vanishes %s: %s", name, ledgertest.Describe(job))
+		}
+		s.checkNobodyIsSuspected(t)
+	}
+}
+
+func TestAnAnswerThatIsLostAFewTimesCostsNoReplay(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	ada, eve := s.hire(1), s.Seat("eve", "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 5})
+	job := s.commitOn(time.Millisecond, ada, eve)
+	s.hire(1)
+	s.stalling[ada] = stuck
+	s.pass(900 * time.Millisecond)
+	delete(s.stalling, ada)
+	if s.until(t, "night"); replays(job) > 0 {
+		t.Error(ledgertest.Describe(job))
+	}
+}
+
+func TestBypassedDisputesEndWithoutAReplayOnceTheirAnswersCome(t *testing.T) {
+	const jobs, detours = 20, 8
+	s := newShift(t, manyJobs("night", jobs))
+	s.dispatcher = schedule.New(s.Ledger, schedule.DefaultPatience, [32]byte{})
+	s.withoutReplays()
+	for i := range uint32(jobs) {
+		for _, id := range []uint32{s.hire(1), s.Seat(fmt.Sprint("rogue", i), "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 5})} {
+			s.Do(s.Grant(ledger.JobID{Batch: 1, Index: i}, id))
+			s.Do(s.Run(s.Worker(id).Held[0]))
+			s.stalling[id] = stuck
+		}
+	}
+	s.pass(5 * time.Second)
+	waiting := 0
+	for _, id := range s.OpenJobs() {
+		if s.Needs(s.Job(id)).Replay {
+			waiting++
+		}
+	}
+	if waiting != detours {
+		t.Errorf("%d jobs wait for a replay, not %d", waiting, detours)
+	}
+	clear(s.stalling)
+	s.until(t, "night")
+	if b := ledger.ReadBatch(s.Store, "night"); b.Accepted != jobs {
+		t.Errorf("the batch is %v", b)
+	}
+}
+
+func TestAJobDoesNotWaitOutTheRestOfTheOnlyMachineThatMayRunIt(t *testing.T) {
+	s := newShift(t, manyJobs("first", 1))
+	ada := s.hire(1)
+	s.commitOn(time.Millisecond, ada, s.Seat("bob", "liar", ledgertest.Player{Kind: ledgertest.Lie, Step: 5}))
+	s.pass(time.Second)
+	newcomer := s.Worker(s.Seat("bob", "honest", honestPlayer))
+	s.stalling[s.Seat("bob", "staller", honestPlayer)] = stuck
+	s.until(t, "first")
+	if s.Standing(newcomer) != "probation" {
+		t.Fatalf("it is %q", s.Standing(newcomer))
+	}
+	s.Do(ledgertest.Command(manyJobs("night", 12)))
+	if took := s.until(t, "night"); took > 20*time.Second || s.runs[newcomer.Id] > 4 {
+		t.Errorf("12 jobs took %v, and the machine on probation made %d runs", took, s.runs[newcomer.Id])
+	}
+}
+
+func TestAMuteCheatGetsNoMoreWorkLongBeforeItIsSuspect(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1000))
+	s.dispatcher = schedule.New(s.Ledger, schedule.DefaultPatience, [32]byte{})
+	s.hire(3)
+	mute := s.Worker(s.Seat("rogue", "mute", ledgertest.Player{Kind: ledgertest.Lie, Step: 5}))
+	s.stalling[mute.Id] = func(*ledgerpb.Pulse, []ledger.Held) {
+		if queue := mute.Queue(); len(queue) > 0 {
+			s.run(queue[0])
+		}
+	}
+	s.pass(10 * time.Second) // its queue, and its partners', hold seconds of work
+	before := s.runs[mute.Id]
+	s.pass(15 * time.Second)
+	if s.checkNobodyIsSuspected(t); s.runs[mute.Id] > before {
+		t.Errorf("it has made %d runs, and each will need a replay", s.runs[mute.Id])
+	}
+}
+
+// With no run to go by, it would have to allow them minutes for one step.
+func TestANewLeaderDoesNotWaitForTheVanishedRunnersOfABatchsLastJob(t *testing.T) {
+	s := newShift(t, manyJobs("night", 2))
+	ada, bob := s.hire(1), s.hire(1)
+	s.commitOn(time.Millisecond, ada, bob)
+	s.work(s.Worker(bob))
+	for _, id := range []uint32{ada, bob} {
+		s.Do(s.Grant(ledger.JobID{Batch: 1, Index: 1}, id))
+		s.stalling[id] = gone
+	}
+	s.hire(1)
+	s.newLeader(0)
+	if took := s.until(t, "night"); took > 5*time.Second {
+		t.Errorf("it took %v", took)
+	}
+	s.checkNobodyIsSuspected(t)
+}

@@ -1,0 +1,6 @@
+package schedule
+
+import "time"
+
+// SweepInterval is the time between two sweeps while no batch runs.
+func (d *Dispatcher) SweepInterval() time.Duration { return d.sweepInterval(nil) }

@@ -1,0 +1,165 @@
+package schedule_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+var honestPlayer = ledgertest.Player{Kind: ledgertest.Honest}
+
+// until passes time until a batch has ended, and returns how long that took.
+func (s *shift) until(t *testing.T, batch string) time.Duration {
+	t.Helper()
+	began := s.beats
+	for ledger.ReadBatch(s.Store, batch).EndedMs == 0 {
+		if s.pass(beat); s.beats-began > 6000 {
+			t.Fatalf("the batch does not end: %v", ledger.ReadBatch(s.Store, batch))
+		}
+	}
+	return time.Duration(s.beats-began) * beat
+}
+
+// newLeader replaces the dispatcher, as an election does.
+func (s *shift) newLeader(seed byte) {
+	s.dispatcher = schedule.New(s.Ledger, patience, [32]byte{seed})
+}
+
+// pairs returns the two machines that each job of a batch was first given to.
+func (s *shift) pairs(batch string) (pairs [][2]uint32) {
+	for _, job := range ledger.ReadJobs(s.Store, ledger.ReadBatch(s.Store, batch), nil) {
+		pairs = append(pairs, [2]uint32{job.Attempts[0].Worker, job.Attempts[1].Worker})
+	}
+	return pairs
+}
+
+func TestPairingIsAsFastAsTheOwnersSharesAllow(t *testing.T) {
+	const jobs = 400
+	for _, shares := range [][]int{{4, 4}, {1, 1, 1, 1, 1, 1, 1, 1}, {3, 3, 2}, {4, 2, 1, 1}, {6, 1, 1}, {20, 2, 2}} {
+		s, fleet := newShift(t, manyJobs("night", jobs)), 0
+		for owner, machines := range shares {
+			for range machines {
+				fleet++
+				s.Seat(fmt.Sprint("owner", owner), fmt.Sprint("w", fleet), honestPlayer)
+			}
+		}
+		// Every job needs two machines, and one of them outside the largest owner.
+		ideal := jobs * beat / time.Duration(min(fleet/2, fleet-slices.Max(shares)))
+		if took := s.until(t, "night"); took > ideal+ideal/12 {
+			t.Errorf("owners of %v took %v, and %v is possible", shares, took, ideal)
+		}
+	}
+}
+
+func TestNeighboursMeetNoMoreOftenThanStrangers(t *testing.T) {
+	const fleet, jobs = 10, 1500
+	s := newShift(t, manyJobs("night", jobs))
+	s.hire(fleet) // they report, and finish, in the same order at every beat
+	s.until(t, "night")
+	met := map[[2]uint32]int{}
+	for _, pair := range s.pairs("night") {
+		met[[2]uint32{min(pair[0], pair[1]), max(pair[0], pair[1])}]++
+	}
+	const couples = fleet * (fleet - 1) / 2
+	for pair, times := range met {
+		if times > 2*jobs/couples || len(met) < couples {
+			t.Errorf("machines %v met %d times in %d jobs, of %d pairs that met at all", pair, times, jobs, len(met))
+		}
+	}
+}
+
+func TestOnlyTheLeadersSecretSaysWhoMeetsWhom(t *testing.T) {
+	const jobs = 200
+	var nights [2][][2]uint32
+	for seed := range nights {
+		s := newShift(t, manyJobs("night", jobs))
+		s.hire(10)
+		s.newLeader(byte(seed))
+		s.until(t, "night")
+		nights[seed] = s.pairs("night")
+	}
+	same := 0
+	for i := range jobs {
+		if nights[0][i] == nights[1][i] {
+			same++
+		}
+	}
+	if same > jobs/20 {
+		t.Errorf("with the same fleet doing the same, %d of %d jobs had the same pair", same, jobs)
+	}
+}
+
+func TestASmallBatchDoesNotWaitBehindALargeOne(t *testing.T) {
+	s := newShift(t, manyJobs("night", 2000))
+	s.hire(8)
+	s.pass(5 * time.Second) // every machine now has seconds of work queued
+	s.Do(ledgertest.Command(manyJobs("small", 8)))
+	if took := s.until(t, "small"); took > time.Second {
+		t.Errorf("two runs for each machine took %v", took)
+	}
+}
+
+func TestBatchesShareTheFleetUnlessOneHasPriority(t *testing.T) {
+	for priority, want := range map[int32][2]uint32{0: {180, 220}, 1: {340, 400}} {
+		s := newShift(t, manyJobs("first", 2000))
+		s.hire(8)
+		s.pass(5 * time.Second)
+		second := manyJobs("second", 2000)
+		second.Batch.Options = &pb.BatchOptions{Priority: priority}
+		s.Do(ledgertest.Command(second))
+		s.pass(5 * time.Second)
+		before := ledger.ReadBatch(s.Store, "second").Accepted
+		s.pass(10 * time.Second)
+		if got := ledger.ReadBatch(s.Store, "second").Accepted - before; got < want[0] || got > want[1]+20 {
+			t.Errorf("with priority %d it got %d of the fleet's 400 jobs", priority, got)
+		}
+	}
+}
+
+func TestADeadlineEndsWhatIsLeftOfABatch(t *testing.T) {
+	night := manyJobs("night", 1000)
+	night.Batch.Options = &pb.BatchOptions{DeadlineAfterMs: 2000}
+	s := newShift(t, night)
+	s.hire(2)
+	if took, b := s.until(t, "night"), ledger.ReadBatch(s.Store, "night"); took != 2*time.Second || b.Accepted == 0 || b.Unresolved == 0 {
+		t.Errorf("after %v: %v", took, b)
+	}
+}
+
+func TestAJobIsGivenOnlyToMachinesThatHaveRoomForIt(t *testing.T) {
+	s := newShift(t, manyJobs("night", 50))
+	small := s.hire(1)
+	s.stalling[small] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+		if p.Capacity.MemoryBytes = 1; len(held) > 0 {
+			t.Fatal("it was given a job that is too large for it")
+		}
+	}
+	s.hire(2)
+	s.until(t, "night")
+}
+
+// Otherwise each machine would begin another of the night's runs before its grant came.
+func TestASmallBatchIsNextOnEveryMachineBeforeAnyRunEnds(t *testing.T) {
+	s := newShift(t, manyJobs("night", 2000))
+	s.hire(8)
+	s.pass(5 * time.Second)
+	machines := s.Workers()[1:]
+	for _, w := range machines {
+		s.stalling[w.Id] = stuck
+	}
+	s.Do(ledgertest.Command(manyJobs("small", 50)))
+	s.pass(2 * beat)
+	for _, w := range machines {
+		// The rest of the batch is kept for whichever machines turn out to be free.
+		if next := slices.IndexFunc(w.Queue(), func(h ledger.Held) bool { return h.Job.Batch == 1 }); next != 2 {
+			t.Errorf("machine %d has %d of its attempts ahead of the night's", w.Id, next)
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package schedule_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// plod has a machine take a step a second on the first attempt that it holds.
+func (s *shift) plod(worker uint32) {
+	began := s.beats
+	s.stalling[worker] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+		ran := time.Duration(s.beats-began) * beat
+		for _, h := range held[:min(1, len(held))] {
+			p.Progress = append(p.Progress, &pb.Progress{Attempt: h.Id, Started: true, Step: uint64(ran / time.Second), RunUs: uint64(ran.Microseconds())})
+		}
+	}
+}
+
+func (s *shift) submitLong() ledger.JobID {
+	s.Do(ledgertest.Command(ledgertest.Stage("long", nil, ledgertest.Spec(ledgertest.Lasting, 1, 300))))
+	return ledger.JobID{Batch: ledger.ReadBatch(s.Store, "long").Id}
+}
+
+func wantUndisturbed(t *testing.T, job *pb.Job) {
+	t.Helper()
+	if len(job.GetAttempts()) != 2 || job.Attempts[0].State != ledger.Granted || job.Attempts[1].State != ledger.Granted {
+		t.Errorf("want the first two attempts still running, and no other: %v", job)
+	}
+}
+
+func TestALongRunIsNotRacedOnTheStrengthOfAnotherBatchsPace(t *testing.T) {
+	s := newShift(t, manyJobs("night", 20))
+	a, b := s.hire(1), s.hire(1)
+	s.pass(5 * time.Second)
+	long := s.submitLong()
+	s.plod(a)
+	s.plod(b)
+	s.pass(2 * time.Second)
+	s.hire(3)
+	s.pass(time.Minute)
+	wantUndisturbed(t, s.Job(long))
+}
+
+func TestALongRunIsNotRacedForASlowStart(t *testing.T) {
+	s := newShift(t, manyJobs("night", 20))
+	a, b := s.hire(1), s.hire(1)
+	s.pass(5 * time.Second)
+	long := s.submitLong()
+	s.plod(a)
+	s.plod(b)
+	steady, began := s.stalling[b], s.beats
+	s.stalling[b] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+		if steady(p, held); len(p.Progress) > 0 && s.beats > began+10 {
+			p.Progress[0].RunUs += 5e6 // to load the program, say
+		}
+	}
+	s.pass(2 * time.Second)
+	s.hire(3)
+	s.pass(time.Minute)
+	wantUndisturbed(t, s.Job(long))
+}
+
+func TestANewLeaderDoesNotMoveARunThatItHasYetToHearOf(t *testing.T) {
+	s := newShift(t, manyJobs("night", 0))
+	long := s.submitLong()
+	a, b := s.hire(1), s.hire(1)
+	s.plod(a)
+	s.plod(b)
+	s.pass(time.Minute)
+	s.hire(3)
+
+	s.dispatcher = schedule.New(s.Ledger, patience, [32]byte{})
+	back := s.stalling[a]
+	s.stalling[a] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+	s.pass(time.Minute)
+	s.stalling[a] = func(*ledgerpb.Pulse, []ledger.Held) {} // restarted, and yet to get its orders
+	s.pass(3 * beat)
+	s.stalling[a] = back
+	s.pass(time.Minute)
+	wantUndisturbed(t, s.Job(long))
+}
+
+// A queued attempt cannot be moved to a machine that comes later.
+func TestNothingIsQueuedBehindARunThatHasNeverBeenTimed(t *testing.T) {
+	s := newShift(t, manyJobs("night", 2))
+	first := s.hire(1)
+	s.stalling[first] = stuck
+	if s.pass(time.Second); len(s.Worker(first).Held) != 1 {
+		t.Errorf("it holds %v", s.Worker(first).Held)
+	}
+}
+
+func TestOneQuickReplayDoesNotMakeStragglersOfTheWholeFleet(t *testing.T) {
+	spec := ledgertest.Spec(ledgertest.Lasting, 1, 300)
+	s := newShift(t, ledgertest.Stage("night", nil, spec, spec, spec))
+	for range 6 {
+		s.plod(s.hire(1))
+	}
+	s.pass(time.Second)
+	s.hire(8) // so most of the fleet is idle
+	s.Do(s.Grant(ledger.JobID{Batch: 1}, s.WorkerNamed(ledger.Referee, "pool").Id))
+	s.pass(time.Minute)
+	wantUndisturbed(t, s.Job(ledger.JobID{Batch: 1, Index: 1}))
+	wantUndisturbed(t, s.Job(ledger.JobID{Batch: 1, Index: 2}))
+}
+
+func TestAnAttemptThatWaitsForADownloadOrATestIsNotTimedOut(t *testing.T) {
+	for _, preparing := range []bool{true, false} {
+		s := newShift(t, manyJobs("night", 1))
+		s.withoutReplays()
+		s.hire(1)
+		slow := s.hire(1)
+		s.stalling[slow] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Capacity.Preparing = preparing }
+		s.pass(10 * time.Minute)
+		if suspected := s.Worker(slow).SuspicionMilli > 0; suspected == preparing {
+			t.Errorf("preparing %v, suspected %v", preparing, suspected)
+		}
+	}
+}
+
+func TestSmallDisksAreNeverOverfilledAndNeverAllWaitForEachOther(t *testing.T) {
+	stage := manyJobs("night", 200)
+	each := resources.ToRun(stage.Jobs[0].Spec)
+	for _, limits := range []*pb.Capacity{
+		{Slots: 4, DiskBytes: 2 * each.DiskBytes},
+		{Slots: 4, DiskBytes: 5 * each.DiskBytes, MemoryBytes: each.Plus(each).MemoryBytes()},
+	} {
+		t.Run(fmt.Sprint(limits), func(t *testing.T) {
+			s := newShift(t, stage)
+			for range 3 {
+				w := s.Worker(s.hire(1))
+				s.stalling[w.Id] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+					p.Capacity = limits
+					used := resources.Room{RunBytes: uint64(len(w.Queue())) * each.RunBytes, AnswerBytes: each.AnswerBytes, DiskBytes: uint64(len(held)) * each.DiskBytes}
+					if !used.Within(limits) {
+						t.Fatalf("a machine was given %+v", used)
+					}
+					s.work(w)
+				}
+			}
+			if s.pass(2 * time.Minute); ledger.ReadBatch(s.Store, "night").Accepted != 200 {
+				t.Errorf("the batch is stuck at %v", ledger.ReadBatch(s.Store, "night"))
+			}
+		})
+	}
+}
+
+func TestALargeAnswerIsNotTimedOutWhileTheRefereeIsBusyWithTheOneBeforeIt(t *testing.T) {
+	stage := manyJobs("night", 2)
+	for _, job := range stage.Jobs {
+		job.Spec.StateBytes = 1 << 20
+	}
+	s := newShift(t, stage)
+	a, b := s.hire(1), s.hire(1)
+	for index := range uint32(2) {
+		for _, worker := range []uint32{a, b} {
+			s.Do(s.Grant(ledger.JobID{Batch: 1, Index: index}, worker))
+			s.Do(ledgertest.Command(&ledgerpb.Commit{Attempt: s.Horizon() - 1, Root: []byte("root")}))
+		}
+	}
+	s.stalling[a] = func(*ledgerpb.Pulse, []ledger.Held) {}
+	s.stalling[b] = func(p *ledgerpb.Pulse, held []ledger.Held) { p.Answering = []uint64{held[0].Id} }
+	s.pass(90 * time.Second)
+	for _, h := range s.Worker(b).Held {
+		if !ledger.Awaited(h.Attempt) {
+			t.Errorf("it is no longer asked in %v", h.Job)
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package schedule_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const beat = 100 * time.Millisecond
+
+var patience = schedule.Patience{Progress: 10 * time.Second, Answer: 5 * time.Second}
+
+// A shift is a dispatcher over one-slot machines that take a beat for each run.
+type shift struct {
+	*ledgertest.Table
+	dispatcher *schedule.Dispatcher
+	beats      int
+	// A machine in here sends this pulse, and neither commits nor answers.
+	stalling map[uint32]func(*ledgerpb.Pulse, []ledger.Held)
+	runs     map[uint32]int
+}
+
+func newShift(t *testing.T, stage *ledgerpb.Stage) *shift {
+	s := &shift{
+		Table:    ledgertest.NewTable(func(err error) { t.Fatal(err) }),
+		stalling: map[uint32]func(*ledgerpb.Pulse, []ledger.Held){}, runs: map[uint32]int{},
+	}
+	s.dispatcher = schedule.New(s.Ledger, patience, [32]byte{})
+	s.Applied = func(_ ledger.Entry, changes ledger.Changes) { s.dispatcher.Notice(changes) }
+	s.Do(ledgertest.Command(stage))
+	s.Seat(ledger.Referee, "pool", ledgertest.Player{Kind: ledgertest.Honest})
+	return s
+}
+
+func manyJobs(name string, n int) *ledgerpb.Stage {
+	var specs []*pb.Spec
+	for i := range n {
+		specs = append(specs, ledgertest.Spec(ledgertest.Lasting, uint16(i), 10))
+	}
+	return ledgertest.Stage(name, nil, specs...)
+}
+
+func (s *shift) hire(n int) (last uint32) {
+	for range n {
+		last = s.Seat(fmt.Sprint("owner", len(s.Workers())), "w", ledgertest.Player{Kind: ledgertest.Honest})
+	}
+	return last
+}
+
+func (s *shift) pass(d time.Duration) {
+	for range d / beat {
+		s.beats++
+		s.NowMs += beat.Milliseconds()
+		var pulses []*ledgerpb.Pulse
+		for _, w := range s.Workers() {
+			pulse := &ledgerpb.Pulse{Worker: w.Id, Capacity: &pb.Capacity{Slots: 1}}
+			pulses = append(pulses, pulse)
+			if stall := s.stalling[w.Id]; stall != nil {
+				stall(pulse, w.Held)
+			} else {
+				s.work(w)
+			}
+		}
+		s.dispatcher.Hear(1, pulses)
+		s.Do(s.dispatcher.Plan(s.Store, beat, s.NowMs)...)
+	}
+}
+
+func (s *shift) run(h ledger.Held) {
+	command := s.Run(h)
+	command.GetCommit().RunUs = uint64(beat.Microseconds())
+	s.Do(command)
+	s.runs[h.Worker]++
+}
+
+func (s *shift) work(w *ledger.Worker) {
+	if queue := w.Queue(); len(queue) > 0 {
+		s.run(queue[0])
+	}
+	var answers []*ledgerpb.Command
+	for _, h := range w.Held {
+		if ledger.Awaited(h.Attempt) {
+			answers = append(answers, s.Answer(h))
+		}
+	}
+	s.Do(answers...)
+}
+
+func TestAMachineWhoseRootsKeepLosingGetsLessAndLessWork(t *testing.T) {
+	s := newShift(t, manyJobs("night", 3000))
+	honest := s.hire(3)
+	mute := s.Worker(s.Seat("rogue", "mute", ledgertest.Player{Kind: ledgertest.Mute, Step: 5}))
+	var runs []int
+	for range 3 {
+		before := s.runs[mute.Id]
+		s.pass(40 * time.Second)
+		runs = append(runs, s.runs[mute.Id]-before)
+	}
+	t.Logf("it ran %v, and an honest machine %d in all", runs, s.runs[honest])
+	if runs[0] > 40 || runs[1] > 2 || runs[2] > 1 || s.runs[honest] < 1100 {
+		t.Errorf("it ran %v, and an honest machine %d in all", runs, s.runs[honest])
+	}
+	if s.Standing(mute) != "suspect" || mute.Faults > 0 {
+		t.Errorf("it is %q: %v", s.Standing(mute), mute.Worker)
+	}
+}
+
+func TestNoClaimOfProgressHoldsUpAJobForEver(t *testing.T) {
+	for name, c := range map[string]struct {
+		step   func(beats int) uint64
+		others int
+	}{
+		"to and fro, with nobody to race it": {func(beats int) uint64 { return 4000 + uint64(beats%2) }, 0},
+		"always nearly done":                 {func(beats int) uint64 { return 4000 + uint64(beats/5) }, 2},
+	} {
+		s := newShift(t, ledgertest.Stage("night", nil, ledgertest.Spec(ledgertest.Lasting, 1, 5000)))
+		if c.others == 0 {
+			s.withoutReplays()
+		}
+		s.hire(1)
+		hog := s.hire(1)
+		s.stalling[hog] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+			for _, h := range held {
+				p.Progress = append(p.Progress, &pb.Progress{Attempt: h.Id, Started: true, Step: c.step(s.beats), RunUs: 1000})
+			}
+		}
+		s.pass(time.Second)
+		held := s.Worker(hog).Held[0]
+		s.hire(c.others)
+		if s.pass(time.Minute); held.State == ledger.Granted {
+			t.Errorf("%s, it still has %v", name, held.Job)
+		}
+	}
+}
+
+func TestAnAnswerThatIsAlwaysOnItsWayIsGivenUpOn(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	s.hire(1)
+	liar := s.Seat("rogue", "liar", ledgertest.Player{Kind: ledgertest.Lie, Step: 5})
+	for s.runs[liar] == 0 {
+		s.pass(beat)
+	}
+	s.stalling[liar] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+		for _, h := range held {
+			p.Answering = append(p.Answering, h.Id)
+		}
+	}
+	if s.pass(time.Minute); ledger.ReadBatch(s.Store, "night").OpenDisputes != 1 {
+		t.Fatal("a slow answer was not waited for")
+	}
+	if s.pass(2 * time.Minute); ledger.ReadBatch(s.Store, "night").Accepted != 1 {
+		t.Fatalf("the batch is %v", ledger.ReadBatch(s.Store, "night"))
+	}
+}
+
+func TestAnAuditOpensOnlyAsManyJobsAsTrustedMachinesCanRun(t *testing.T) {
+	audit := manyJobs("audit", 500)
+	audit.Batch.Audit = true
+	for _, job := range audit.Jobs {
+		job.Audited = &pb.Audited{}
+	}
+	s := newShift(t, audit)
+	untrusted := s.hire(2)
+	for ledger.ReadBatch(s.Store, "audit").Accepted < 500 {
+		if s.pass(beat); len(s.OpenJobs()) > 64 || s.runs[untrusted] > 0 || s.beats > 1000 {
+			t.Fatalf("after %d beats %d jobs are open, and the runs are %v", s.beats, len(s.OpenJobs()), s.runs)
+		}
+	}
+}

@@ -1,0 +1,207 @@
+package schedule_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func stuck(*ledgerpb.Pulse, []ledger.Held) {}
+
+// withoutReplays takes the pool away, so that nothing can overtake a run.
+func (s *shift) withoutReplays() {
+	s.stalling[s.WorkerNamed(ledger.Referee, "pool").Id] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+}
+
+// owing returns a shift in which one machine, now stuck, has just been asked a
+// question and has a run to make. Nobody can relieve it of either.
+func owing(t *testing.T) (s *shift, question, run ledger.Held) {
+	s = newShift(t, ledgertest.Stage("night", nil, ledgertest.Spec(ledgertest.Lasting, 0, 1000), ledgertest.Spec(ledgertest.Lasting, 1, 1000)))
+	ada, eve := s.hire(1), s.Seat("eve", "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 5})
+	for index := range uint32(2) {
+		s.Do(s.Grant(ledger.JobID{Batch: 1, Index: index}, ada))
+		s.Do(s.Grant(ledger.JobID{Batch: 1, Index: index}, eve))
+	}
+	s.work(s.Worker(ada))
+	s.work(s.Worker(ada))
+	s.Do(s.Run(s.Worker(eve).Held[0]))
+	s.stalling[eve] = stuck
+	s.withoutReplays()
+	return s, s.Worker(eve).Held[0], s.Worker(eve).Held[1]
+}
+
+func waitedFor(question, run ledger.Held) bool {
+	return !question.Silent && run.State == ledger.Granted
+}
+
+// idle has the leader plan for a while, hearing only from node 1's machines.
+func (s *shift) idle(d, pause time.Duration) {
+	for range d / beat {
+		s.dispatcher.Hear(1, nil)
+		s.Do(s.dispatcher.Plan(s.Store, pause, s.NowMs)...)
+	}
+}
+
+func TestATimeoutBringsSuspicionAndNoBlame(t *testing.T) {
+	s, question, run := owing(t)
+	if s.pass(4 * time.Second); !waitedFor(question, run) {
+		t.Fatal("it was given up on early")
+	}
+	if s.pass(2 * time.Second); !question.Silent || run.State != ledger.Granted {
+		t.Fatalf("after 6 s: %v and %v", question.Attempt, run.Attempt)
+	}
+	s.pass(5 * time.Second)
+	if w := s.Worker(run.Worker); run.State != pb.AttemptState_ATTEMPT_STATE_TIMED_OUT || w.SuspicionMilli == 0 || w.Faults > 0 {
+		t.Fatalf("after 11 s: %v of %v", run.Attempt, w.Worker)
+	}
+}
+
+func TestAJobThatHasEndedDoesNotWaitOutEachSilentSideInFull(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	for i := range 3 {
+		liar := s.Seat(fmt.Sprint("liar", i), "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 3 + i})
+		s.Do(s.Grant(ledger.JobID{Batch: 1}, liar))
+		s.Do(s.Run(s.Worker(liar).Held[0]))
+		s.stalling[liar] = stuck
+	}
+	s.hire(1)
+	s.until(t, "night")
+	if s.pass(patience.Answer + patience.Answer/2); len(s.OpenJobs()) > 0 {
+		t.Errorf("it is still open: %s", ledgertest.Describe(s.Job(ledger.JobID{Batch: 1})))
+	}
+}
+
+func TestProgressRenewsALease(t *testing.T) {
+	s, _, run := owing(t)
+	s.stalling[run.Worker] = func(p *ledgerpb.Pulse, _ []ledger.Held) {
+		p.Progress = []*pb.Progress{{Attempt: run.Id, Started: true, Step: uint64(s.beats / 80)}}
+	}
+	if s.pass(2 * time.Minute); run.State != ledger.Granted {
+		t.Fatalf("a run that takes a step every 8 s is %v", run.State)
+	}
+}
+
+func TestNoClaimOfSpeedCutsAnothersLeaseShortOfAStep(t *testing.T) {
+	stage := manyJobs("night", 2)
+	stage.Jobs[1].Spec.Bundle = &pb.Bundle{StepMs: time.Minute.Milliseconds()}
+	s := newShift(t, stage)
+	s.withoutReplays()
+	boaster, ada := s.hire(1), s.hire(1)
+	s.slowly(boaster, beat, time.Microsecond)
+	s.stalling[ada] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+		for _, h := range held {
+			p.Progress = append(p.Progress, &pb.Progress{Attempt: h.Id, Started: true, Step: uint64(s.beats / 600)})
+		}
+	}
+	s.Do(s.Grant(ledger.JobID{Batch: 1}, boaster))
+	s.Do(s.Grant(ledger.JobID{Batch: 1, Index: 1}, ada))
+	run := s.Worker(ada).Held[0]
+	if s.pass(3 * time.Minute); run.State != ledger.Granted {
+		t.Errorf("a run that takes a step a minute, as its program may, is %v", run.State)
+	}
+}
+
+func TestTimeWithoutALeaderCountsAgainstNobody(t *testing.T) {
+	s, question, run := owing(t)
+	for range 5 {
+		s.pass(4 * time.Second)
+		s.NowMs += time.Hour.Milliseconds()
+		s.newLeader(0)
+		s.idle(15*time.Second, beat) // and its workers take their time to find it
+	}
+	if !waitedFor(question, run) {
+		t.Fatalf("%v and %v", question.Attempt, run.Attempt)
+	}
+	if s.idle(time.Minute, beat); !question.Silent || run.State == ledger.Granted {
+		t.Fatal("a worker that never comes back is waited for for ever")
+	}
+}
+
+func TestALeadersOwnPausesCountAgainstNobody(t *testing.T) {
+	s, question, run := owing(t)
+	s.pass(time.Second)
+	if s.idle(time.Second, time.Hour); !waitedFor(question, run) {
+		t.Fatalf("%v and %v", question.Attempt, run.Attempt)
+	}
+}
+
+// An idle worker learns that its node has frozen only at its next heartbeat.
+func TestAFrozenNodesWorkersAreWaitedFor(t *testing.T) {
+	s, question, run := owing(t)
+	s.pass(time.Second)
+	s.dispatcher.Hear(2, []*ledgerpb.Pulse{{Worker: run.Worker}})
+	s.idle(15*time.Second, beat)
+	if s.pass(patience.Answer - time.Second); !waitedFor(question, run) {
+		t.Fatalf("%v and %v", question.Attempt, run.Attempt)
+	}
+}
+
+func TestStallersCannotKeepAJobFromTheOneMachineThatWouldRunIt(t *testing.T) {
+	const stallers = 4
+	for seed := range byte(4) {
+		s := newShift(t, manyJobs("night", 1))
+		s.newLeader(seed)
+		s.withoutReplays()
+		s.hire(1)
+		ada := s.hire(1)
+		s.stalling[ada] = stuck // until it has timed out, and is no better a choice than they
+		s.pass(3 * beat)
+		run := s.Worker(ada).Held[0]
+		for run.State == ledger.Granted {
+			s.pass(beat)
+		}
+		delete(s.stalling, ada)
+		for range stallers {
+			s.stalling[s.hire(1)] = stuck
+		}
+		s.until(t, "night")
+		turns := map[uint32]int{}
+		for _, a := range run.Job.Attempts {
+			if a.State != pb.AttemptState_ATTEMPT_STATE_TIMED_OUT {
+				continue
+			}
+			if turns[a.Worker]++; turns[a.Worker] > 1 {
+				t.Fatalf("a staller had a second turn first: %s", ledgertest.Describe(run.Job))
+			}
+		}
+	}
+}
+
+func TestADrifterCannotUseUpAJobsAttempts(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	s.withoutReplays()
+	s.hire(1)
+	bob := s.hire(1)
+	s.stalling[bob] = stuck // once, which puts it behind a machine that has never timed out
+	s.pass(3 * beat)
+	run := s.Worker(bob).Held[0]
+	for run.State == ledger.Granted {
+		s.pass(beat)
+	}
+	delete(s.stalling, bob)
+	s.Seat("dee", "w", ledgertest.Player{Kind: ledgertest.Drift, Step: 5})
+	if s.until(t, "night"); len(run.Job.Attempts) > 4 {
+		t.Error(ledgertest.Describe(run.Job))
+	}
+}
+
+func TestSweepsGrowRarerAsWorkersHoldMore(t *testing.T) {
+	const jobs, workers = 12_000, 100
+	s := newShift(t, manyJobs("night", jobs))
+	last := s.hire(workers)
+	idle := s.dispatcher.SweepInterval()
+	var grants []*ledgerpb.Command
+	for index := range uint32(jobs) {
+		grants = append(grants, s.Grant(ledger.JobID{Batch: 1, Index: index}, last-index%workers))
+	}
+	s.Do(grants...)
+	s.dispatcher.Plan(s.Store, beat, s.NowMs)
+	if busy := s.dispatcher.SweepInterval(); busy <= idle {
+		t.Errorf("every %v with %d attempts to visit, and every %v with none", busy, jobs, idle)
+	}
+}

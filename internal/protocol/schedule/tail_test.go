@@ -1,0 +1,258 @@
+package schedule_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// slowly has a machine take this long over each run, and claim another time.
+func (s *shift) slowly(worker uint32, takes, claims time.Duration) {
+	var attempt uint64
+	var ran time.Duration
+	s.stalling[worker] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+		var commands []*ledgerpb.Command
+		for _, h := range held {
+			if ledger.Awaited(h.Attempt) {
+				commands = append(commands, s.Answer(h))
+			}
+		}
+		if queue := s.Worker(worker).Queue(); len(queue) > 0 {
+			h := queue[0]
+			if h.Id != attempt {
+				attempt, ran = h.Id, 0
+			}
+			ran += beat
+			step := h.Job.Spec.Steps * uint64(ran) / uint64(takes)
+			p.Progress = []*pb.Progress{{Attempt: h.Id, Started: true, Step: step, RunUs: uint64(ran.Microseconds())}}
+			if ran >= takes {
+				commands = append(commands, s.Run(h))
+				commands[len(commands)-1].GetCommit().RunUs = uint64(claims.Microseconds())
+			}
+		}
+		s.Do(commands...)
+	}
+}
+
+// backups counts the attempts beyond each job's first two.
+func (s *shift) backups(batch string) (n int) {
+	for _, job := range ledger.ReadJobs(s.Store, ledger.ReadBatch(s.Store, batch), nil) {
+		n += len(job.Attempts) - 2
+	}
+	return n
+}
+
+func longJob(name string) *ledgerpb.Stage {
+	return ledgertest.Stage(name, nil, ledgertest.Spec(ledgertest.Lasting, 0, 1000))
+}
+
+func TestTheEndOfABatchDoesNotWaitForAStraggler(t *testing.T) {
+	for name, slow := range map[string]func(*shift, uint32){
+		"slow":  func(s *shift, w uint32) { s.slowly(w, 5*time.Second, 5*time.Second) },
+		"stuck": func(s *shift, w uint32) { s.stalling[w] = stuck },
+	} {
+		s := newShift(t, manyJobs("night", 40))
+		straggler := s.hire(5)
+		slow(s, straggler)
+		if took := s.until(t, "night"); took > 3500*time.Millisecond || s.backups("night") == 0 {
+			t.Errorf("2 s of work took %v beside a %s machine", took, name)
+		}
+		if w := s.Worker(straggler); w.SuspicionMilli > 0 {
+			t.Errorf("losing a race earned suspicion: %v", w.Worker)
+		}
+	}
+}
+
+func TestIdleMachinesDoNotRaceALongRunThatNothingShowsToBeSlow(t *testing.T) {
+	s := newShift(t, longJob("night"))
+	for range 8 {
+		s.slowly(s.hire(1), time.Minute, time.Minute)
+	}
+	if s.until(t, "night"); s.backups("night") > 0 {
+		t.Errorf("it had %d backups", s.backups("night"))
+	}
+}
+
+func TestClaimingSpeedDoesNotLetAMachineOustAnHonestRun(t *testing.T) {
+	s := newShift(t, longJob("first"))
+	ada, bob, boaster := s.hire(1), s.hire(1), s.hire(1)
+	s.slowly(ada, 10*time.Second, 10*time.Second)
+	s.slowly(bob, 10*time.Second, 10*time.Second)
+	s.slowly(boaster, time.Second, time.Microsecond)
+	// It is the first to be timed.
+	s.Do(s.Grant(ledger.JobID{Batch: 1}, boaster))
+	s.Do(s.Grant(ledger.JobID{Batch: 1}, ada))
+	s.pass(2 * time.Second)
+	s.stalling[bob] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+	s.until(t, "first")
+
+	s.slowly(bob, 10*time.Second, 10*time.Second)
+	s.Do(ledgertest.Command(longJob("second")))
+	s.Do(s.Grant(ledger.JobID{Batch: 2}, ada))
+	s.Do(s.Grant(ledger.JobID{Batch: 2}, bob))
+	if s.until(t, "second"); s.backups("second") > 0 {
+		t.Errorf("it had %d backups", s.backups("second"))
+	}
+}
+
+// In a new batch the only time to go by is the one that a cheat has just claimed.
+func TestTwoColludersCannotPassAnHonestRunOffAsAStraggler(t *testing.T) {
+	s := newShift(t, ledgertest.Stage("night", nil, ledgertest.Spec(ledgertest.Lasting, 0, 5000)))
+	job, colluder := ledger.JobID{Batch: 1}, ledgertest.Player{Kind: ledgertest.Lie, Step: 2500}
+	ada, eve := s.hire(1), s.Seat("eve", "w", colluder)
+	s.slowly(ada, 10*time.Second, 10*time.Second)
+	s.Do(s.Grant(job, ada))
+	s.Do(s.Grant(job, eve))
+	s.Seat("mal", "w", colluder)
+	s.until(t, "night")
+
+	ended := ledger.ReadJob(s.Store, job)
+	if root, _ := ledgertest.Replay(ended.Spec); !bytes.Equal(ended.Result.Root, root) {
+		t.Errorf("a wrong result was accepted: %s", ledgertest.Describe(ended))
+	}
+}
+
+// Most of the claims are theirs, so by the usual time the honest machine is a straggler.
+func TestColludersCannotTakeAnHonestPlaceLateInABatch(t *testing.T) {
+	const jobs = 80
+	stage := manyJobs("night", jobs)
+	for _, job := range stage.Jobs[jobs-2:] {
+		job.Spec = ledgertest.Spec(ledgertest.Lasting, 0, 5000)
+	}
+	s := newShift(t, stage)
+	quick := []uint32{s.hire(1), s.hire(1)}
+	for index := range uint32(jobs - 2) {
+		for _, id := range quick {
+			s.Do(s.Grant(ledger.JobID{Batch: 1, Index: index}, id))
+			s.Do(s.Run(s.Worker(id).Queue()[0]))
+		}
+		s.work(s.Worker(quick[0]))
+		s.work(s.Worker(quick[1]))
+	}
+	for _, id := range quick {
+		s.stalling[id] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+	}
+	colluder := ledgertest.Player{Kind: ledgertest.Lie, Step: 2500}
+	ada, eve := s.hire(1), s.Seat("eve", "w", colluder)
+	s.slowly(ada, 10*time.Second, 10*time.Second)
+	last := []ledger.JobID{{Batch: 1, Index: jobs - 2}, {Batch: 1, Index: jobs - 1}} // one runs, and one is queued
+	for _, id := range last {
+		s.Do(s.Grant(id, ada))
+		s.Do(s.Grant(id, eve))
+	}
+	s.Seat("mal", "w", colluder)
+	s.pass(5 * time.Second)
+	s.hire(1) // for a second owner, once they are convicted
+	s.until(t, "night")
+
+	for _, id := range last {
+		ended := ledger.ReadJob(s.Store, id)
+		if root, _ := ledgertest.Replay(ended.Spec); !bytes.Equal(ended.Result.Root, root) {
+			t.Errorf("a wrong result was accepted: %s", ledgertest.Describe(ended))
+		}
+	}
+}
+
+func TestTheRefereeDoesNotRaceARunThatHasNoPartnerYet(t *testing.T) {
+	s := newShift(t, manyJobs("night", 20))
+	only := s.hire(1)
+	s.pass(beat * 3)
+	s.slowly(only, time.Minute, time.Minute)
+	if s.pass(5 * time.Second); s.runs[s.WorkerNamed(ledger.Referee, "pool").Id] > 0 {
+		t.Error("it ran jobs for a fleet of one owner")
+	}
+}
+
+func TestAnEvenFleetEndsABatchWithNoReplay(t *testing.T) {
+	s := newShift(t, manyJobs("night", 600))
+	s.hire(20)
+	if s.until(t, "night"); s.backups("night") > 0 {
+		t.Errorf("it had %d backups", s.backups("night"))
+	}
+}
+
+func TestTheEndOfABatchDoesNotWaitForALiarToAnswer(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	ada, eve := s.hire(1), s.Seat("eve", "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 5})
+	s.Do(s.Grant(ledger.JobID{Batch: 1}, ada))
+	s.Do(s.Grant(ledger.JobID{Batch: 1}, eve))
+	s.work(s.Worker(eve))
+	s.stalling[eve] = stuck
+	lie := s.Worker(eve).Held[0]
+	if took := s.until(t, "night"); took > 1500*time.Millisecond || lie.Silent {
+		t.Fatalf("after %v: %s", took, ledgertest.Describe(lie.Job))
+	}
+	delete(s.stalling, eve)
+	if s.pass(time.Second); s.Worker(eve).Faults != 1 {
+		t.Errorf("its late answers brought no verdict: %s", ledgertest.Describe(lie.Job))
+	}
+}
+
+func TestTheEndOfABatchDoesNotWaitForAnOutputThatIsWithheld(t *testing.T) {
+	s := newShift(t, manyJobs("night", 1))
+	for _, id := range []uint32{s.hire(1), s.hire(1)} {
+		s.Do(s.Grant(ledger.JobID{Batch: 1}, id))
+		s.Do(s.Run(s.Worker(id).Held[0]))
+		s.stalling[id] = stuck
+	}
+	took := s.until(t, "night")
+	if job := ledger.ReadJob(s.Store, ledger.JobID{Batch: 1}); took > 1500*time.Millisecond || job.Result.Output == nil {
+		t.Fatalf("after %v: %s", took, ledgertest.Describe(job))
+	}
+}
+
+func TestOneStuckMachinesLongQueueDoesNotPassForABusyFleet(t *testing.T) {
+	s := newShift(t, manyJobs("night", 60))
+	straggler := s.Worker(s.hire(4))
+	s.pass(time.Second)
+	s.stalling[straggler.Id] = stuck
+	queued := len(straggler.Queue())
+	if took := s.until(t, "night"); took > 8*time.Second || straggler.SuspicionMilli > 0 {
+		t.Errorf("it had %d attempts, and the batch took %v", queued, took)
+	}
+}
+
+func TestAnOperatorWhoAllowsForSlowLinksGetsNoReplayForAHiccup(t *testing.T) {
+	s := newShift(t, longJob("night"))
+	s.dispatcher = schedule.New(s.Ledger, schedule.Patience{Progress: patience.Progress, Answer: time.Hour}, [32]byte{})
+	straggler := s.hire(2)
+	s.slowly(straggler, 10*time.Minute, 10*time.Minute)
+	s.pass(5 * time.Second)
+	delete(s.stalling, straggler)
+	if s.until(t, "night"); s.backups("night") > 0 {
+		t.Errorf("it had %d more runs", s.backups("night"))
+	}
+}
+
+// Nothing else ends a run that keeps advancing, so a job's past must not rule out the race.
+func TestACreepingRunIsRacedWhateverBecameOfEarlierAttempts(t *testing.T) {
+	job := ledger.JobID{Batch: 1}
+	timeOut := func(s *shift, worker uint32) {
+		s.Do(s.Grant(job, worker))
+		s.Do(&ledgerpb.Command{Kind: &ledgerpb.Command_Revoke{Revoke: &ledgerpb.Revoke{Attempt: s.Worker(worker).Held[0].Id}}})
+	}
+	for name, before := range map[string]func(*shift){
+		"six stallers": func(s *shift) {
+			for range 6 {
+				timeOut(s, s.hire(1))
+			}
+		},
+		"the only trusted machine lost a replay": func(s *shift) { timeOut(s, s.WorkerNamed(ledger.Referee, "pool").Id) },
+	} {
+		s := newShift(t, longJob("night"))
+		before(s)
+		ada, creeper := s.hire(1), s.hire(1)
+		s.Do(s.Grant(job, ada))
+		s.Do(s.Grant(job, creeper))
+		s.slowly(creeper, time.Hour, time.Hour)
+		if s.pass(2 * time.Minute); ledger.ReadBatch(s.Store, "night").Accepted != 1 {
+			t.Errorf("after %s: %s", name, ledgertest.Describe(ledger.ReadJob(s.Store, job)))
+		}
+	}
+}

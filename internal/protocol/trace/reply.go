@@ -1,0 +1,70 @@
+package trace
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func (h honest) Reply(ctx context.Context, job Job, ask *pb.Ask, tape Tape) (*pb.Answer, [][]byte, error) {
+	answer := &pb.Answer{Attempt: ask.GetAttempt(), Serial: ask.GetSerial()}
+	states, err := h.compose(ctx, job, ask.GetQuestion(), tape, answer)
+	if err == nil {
+		_, err = Check(job.Task.Spec, ask, answer, states)
+	}
+	switch {
+	case ctx.Err() != nil:
+		return nil, nil, ctx.Err()
+	case err != nil:
+		// Having no answer costs a little suspicion. A wrong one would be a fault.
+		return &pb.Answer{Attempt: answer.Attempt, Serial: answer.Serial, Unavailable: true}, nil, nil
+	}
+	return answer, states, nil
+}
+
+// compose fills in the answer from the tape, and returns the states it opens.
+func (h honest) compose(ctx context.Context, job Job, q *pb.Question, tape Tape, answer *pb.Answer) (states [][]byte, err error) {
+	sh, err := shapeOf(job.Task.GetSpec(), q)
+	if err != nil {
+		return nil, err
+	}
+	r, err := newReader(sh.Grain, tape)
+	if err != nil {
+		return nil, err
+	}
+	var statement pb.Statement
+	p := &replay{reader: r, pace: pacer{ctx: ctx}, leaves: map[uint64]Leaf{}}
+	fold(sh.tree(), sh.opens, func(node Span) Hash {
+		if !sh.opens(node) {
+			hash := r.hash(node)
+			statement.Hashes = append(statement.Hashes, hash[:])
+			return hash
+		}
+		marks, leaf := r.stretch(node.First)
+		p.leaves[node.First] = leaf
+		statement.Leaves = append(statement.Leaves, &pb.Leaf{MarksDigest: leaf.Marks[:], LastDigest: leaf.Last[:]})
+		if sh.marks && node.First == sh.stretch() {
+			p.marks, statement.Marks = marks, marks.data
+		}
+		return leaf.hash()
+	})
+
+	if len(sh.opened) > 0 || sh.wantsDigests() {
+		if p.machine, err = Start(h.program, job); err != nil {
+			return nil, err
+		}
+		defer p.machine.Close()
+		if states, statement.Digests, err = p.rebuild(sh); err != nil {
+			return nil, err
+		}
+	}
+	for _, state := range states {
+		answer.States = append(answer.States, content.Of(state))
+	}
+	answer.Statement, err = proto.Marshal(&statement)
+	return states, errors.Join(err, r.err)
+}

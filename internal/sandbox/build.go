@@ -1,0 +1,153 @@
+package sandbox
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A build is a [Runner] whose every operation is done by a child. The child is
+// told its exported fields, and its code.
+type build struct {
+	Platform string
+	bundle.Limits
+
+	host *Host
+	code []byte
+}
+
+// A child that has held more than this is not kept, so that its memory is freed.
+const maxKeptBytes = 16 << 20
+
+// call has a child do one operation on a job. Every operation gives at least one result.
+//
+// A module starts afresh for each machine, so its child can serve job after job.
+// Native code can spoil its whole process, so its child is kept only for asking
+// sizes, which decide nothing that a run does not check.
+func (b *build) call(ctx context.Context, op kind, job trace.Job, s services, more ...[]byte) (results [][]byte, err error) {
+	use := use{b, b.Platform != bundle.Wasm && op == sizeOp}
+	c := b.host.idle.take(use)
+	if c == nil {
+		if c, err = b.spawn(ctx); err != nil {
+			return nil, err
+		}
+	}
+	var tapeBytes int64
+	if s.tape != nil {
+		tapeBytes = s.tape.Size()
+	}
+	results, err = c.call(ctx, op, append([][]byte{encode(job.Task), job.Input, number(uint64(tapeBytes))}, more...), s)
+	small := job.Task.GetSpec().GetStateBytes()+uint64(len(job.Input)) <= maxKeptBytes
+	if err == nil && small && (b.Platform == bundle.Wasm || use.sizing) {
+		b.host.idle.put(use, c)
+	} else {
+		c.end()
+	}
+	if err == nil && len(results) == 0 {
+		return nil, errGarbled
+	}
+	return results, err
+}
+
+// spawn returns a new child that has loaded the build.
+func (b *build) spawn(ctx context.Context) (*child, error) {
+	header, err := json.Marshal(b)
+	if err != nil {
+		return nil, err
+	}
+	c, err := startChild(b.host.cfg, b.Platform != bundle.Wasm)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := c.call(ctx, loadOp, [][]byte{header, b.code}, services{}); err != nil {
+		c.end()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (b *build) StateSize(ctx context.Context, input []byte) (int, error) {
+	results, err := b.call(ctx, sizeOp, trace.Job{Input: input}, services{})
+	if err != nil {
+		return 0, err
+	}
+	return int(numberIn(results[0])), nil
+}
+
+func (b *build) Run(ctx context.Context, job trace.Job, tape trace.Tape, progress func(step uint64)) ([]byte, error) {
+	own, ok := b.ownPart(tape)
+	if !ok {
+		if err := own.begin(); err != nil {
+			return nil, fmt.Errorf("writing the tape: %w", err)
+		}
+	}
+	results, err := b.call(ctx, runOp, job, services{tape: own, progress: progress})
+	if err != nil {
+		return nil, err
+	}
+	return results[0], nil
+}
+
+// Reply adds to the statement which build it comes from, to be signed with the rest.
+func (b *build) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, tape trace.Tape) (*pb.Answer, [][]byte, error) {
+	own, ok := b.ownPart(tape)
+	if !ok {
+		return nil, nil, errors.New("its trace was not made by the build that this machine now runs")
+	}
+	results, err := b.call(ctx, replyOp, job, services{tape: own}, encode(ask))
+	if err != nil {
+		return nil, nil, err
+	}
+	answer := new(pb.Answer)
+	if err := proto.Unmarshal(results[0], answer); err != nil || len(answer.States) != len(results)-1 {
+		return nil, nil, errGarbled
+	}
+	if !answer.Unavailable {
+		answer.Statement = append(answer.Statement, encode(&pb.Statement{Platform: b.Platform})...)
+	}
+	return answer, results[1:], nil
+}
+
+// Examine finds nothing if the program fails. The state that it failed on came
+// from a stranger, so the failure says nothing of the job either.
+func (b *build) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byte, error) {
+	if c.Answer.GetUnavailable() || !referee.RunsProgram(c.Ask.GetQuestion()) {
+		return referee.Examine(ctx, nil, c)
+	}
+	results, err := b.call(ctx, examineOp, c.Job, services{load: c.Load}, encode(c.Ask), encode(c.Answer), c.Certificate)
+	f := new(pb.Finding)
+	switch {
+	case errors.Is(err, trace.ErrProgram):
+		return &pb.Finding{Unavailable: true}, nil, nil
+	case err != nil:
+		return nil, nil, err
+	case len(results) != 2 || proto.Unmarshal(results[0], f) != nil:
+		return nil, nil, errGarbled
+	}
+	return f, results[1], nil
+}
+
+func (b *build) Walk(ctx context.Context, w Walk) ([]byte, error) {
+	options, err := json.Marshal(walkOptions{w.FromStep, w.Hashes != nil, w.WithSums})
+	if err != nil {
+		return nil, err
+	}
+	results, err := b.call(ctx, walkOp, w.Job, services{tape: w.Hashes}, options, w.From)
+	if err != nil {
+		return nil, err
+	}
+	return results[0], nil
+}
+
+type walkOptions struct {
+	FromStep         uint64
+	Hashes, WithSums bool
+}

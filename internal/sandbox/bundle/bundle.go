@@ -1,0 +1,140 @@
+// Package bundle packs the builds of one program, and its limits, into one file.
+//
+// The SHA-256 of that file is the program's digest. So a job that is pinned to a
+// digest is pinned to every build and to the limits, and evidence that carries the
+// file carries all that it takes to judge a step. The file is a tar archive:
+//
+//	limits.json
+//	builds/wasm
+//	builds/linux/amd64
+//	builds/linux/amd64/v3
+package bundle
+
+import (
+	"archive/tar"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// MaxBytes bounds a packed bundle.
+	MaxBytes  = 256 << 20
+	maxBuilds = 16
+
+	limitsName, buildsPrefix = "limits.json", "builds/"
+)
+
+// Limits tell a program that has failed from one that is merely demanding.
+type Limits struct {
+	// What the program may use beyond its input and its state.
+	MemoryBytes uint64 `json:"memory_bytes"`
+	// The processor time that one step may take.
+	StepMs int64 `json:"step_ms"`
+}
+
+// DefaultLimits end an endless loop before the leader's patience does, so that it
+// earns no worker any suspicion.
+var DefaultLimits = Limits{MemoryBytes: 256 << 20, StepMs: 5000}
+
+// A Bundle is a program that is not built in.
+type Bundle struct {
+	Limits
+	// Builds holds the code for each platform. All must give the same bits.
+	Builds map[string][]byte
+}
+
+// Check returns an error unless the bundle can be packed.
+func (b *Bundle) Check() error {
+	const maxMemoryBytes, maxStepMs = 1 << 40, 24 * 60 * 60 * 1000
+	switch {
+	case len(b.Builds) == 0 || len(b.Builds) > maxBuilds:
+		return fmt.Errorf("a program has 1 to %d builds, not %d", maxBuilds, len(b.Builds))
+	case b.MemoryBytes < 1<<20 || b.MemoryBytes > maxMemoryBytes:
+		return errors.New("a program's memory is from 1 MiB to 1 TiB")
+	case b.StepMs < 1 || b.StepMs > maxStepMs:
+		return errors.New("the limit on a step is from a millisecond to a day")
+	}
+	for platform, code := range b.Builds {
+		if err := checkPlatform(platform, code); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Platforms returns those that it has builds for, in order.
+func (b *Bundle) Platforms() []string { return slices.Sorted(maps.Keys(b.Builds)) }
+
+// Pack returns the bundle's file. The same builds and limits give the same bytes.
+func (b *Bundle) Pack() ([]byte, error) {
+	if err := b.Check(); err != nil {
+		return nil, err
+	}
+	var file bytes.Buffer
+	archive := tar.NewWriter(&file)
+	add := func(name string, data []byte) error {
+		if err := archive.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: int64(len(data)), Format: tar.FormatUSTAR}); err != nil {
+			return err
+		}
+		_, err := archive.Write(data)
+		return err
+	}
+	limits, err := json.Marshal(b.Limits)
+	err = errors.Join(err, add(limitsName, limits))
+	for _, platform := range b.Platforms() {
+		err = errors.Join(err, add(buildsPrefix+platform, b.Builds[platform]))
+	}
+	if err := errors.Join(err, archive.Close()); err != nil {
+		return nil, err
+	}
+	if file.Len() > MaxBytes {
+		return nil, fmt.Errorf("a program's builds may take %d MiB in all", MaxBytes>>20)
+	}
+	// An archive may end in any amount of zeros. With these it is always a blob,
+	// which a worker fetches once, where a small one would ride in every task.
+	file.Write(make([]byte, max(0, 2*content.MaxInlineBytes-file.Len())))
+	return file.Bytes(), nil
+}
+
+// Unpack reads a bundle's file. The builds share its bytes.
+func Unpack(file []byte) (*Bundle, error) {
+	b := &Bundle{Builds: map[string][]byte{}}
+	in := bytes.NewReader(file)
+	for archive := tar.NewReader(in); ; {
+		header, err := archive.Next()
+		if err == io.EOF {
+			return b, b.Check()
+		}
+		if err != nil || header.Size > int64(in.Len()) {
+			return nil, errors.New("this is not a program's bundle")
+		}
+		data := file[len(file)-in.Len():][:header.Size]
+		if platform, ok := strings.CutPrefix(header.Name, buildsPrefix); ok && b.Builds[platform] == nil {
+			b.Builds[platform] = data
+		} else if header.Name != limitsName || json.Unmarshal(data, &b.Limits) != nil {
+			return nil, fmt.Errorf("the bundle's %.60q makes no sense", header.Name)
+		}
+	}
+}
+
+// Describe returns what the ledger keeps of a bundle that packs to this size.
+func (b *Bundle) Describe(size uint64) *pb.Bundle {
+	return &pb.Bundle{Size: size, Platforms: b.Platforms(), MemoryBytes: b.MemoryBytes, StepMs: b.StepMs}
+}
+
+// Of names the bundle of a job's program, or returns nil if that is built in.
+func Of(spec *pb.Spec) *pb.Content {
+	if spec.GetBundle() == nil {
+		return nil
+	}
+	return &pb.Content{Sha256: spec.Program, Size: spec.Bundle.Size}
+}

@@ -1,0 +1,129 @@
+package sandbox
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// MaxCheckedSteps bounds a [Check], which keeps a hash for each.
+const MaxCheckedSteps = 10_000_000
+
+// A Flaw is the first step at which a program gave two different states.
+type Flaw struct {
+	Platform string
+	Step     uint64
+	// When says what was done differently, and Cause what the likely reason is.
+	When, Cause string
+}
+
+func (f *Flaw) Error() string {
+	return fmt.Sprintf("the build for %s differs at step %d %s", f.Platform, f.Step, f.When)
+}
+
+// NewJob returns the job of running r on an input.
+func NewJob(ctx context.Context, r Runner, input []byte, steps uint64) (trace.Job, error) {
+	size, err := r.StateSize(ctx, input)
+	return trace.Job{Task: &pb.Task{Spec: &pb.Spec{Steps: steps, StateBytes: uint64(size)}}, Input: input}, err
+}
+
+// Check does to each build what workers and referees will, and returns a [*Flaw]
+// unless every state is always the same.
+func Check(ctx context.Context, builds map[string]Runner, input []byte, steps uint64) error {
+	var first *checker
+	for _, platform := range slices.Sorted(maps.Keys(builds)) {
+		c := &checker{ctx: ctx, runner: builds[platform], platform: platform, input: input, steps: steps}
+		if err := c.check(); err != nil {
+			return err
+		}
+		if first == nil {
+			first = c
+		}
+		if err := c.compare(first.hashes, "from the build for "+first.platform,
+			"Fused multiply-add, fast math and the system's exp, sin or pow all change bits."); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type checker struct {
+	ctx      context.Context
+	runner   Runner
+	platform string
+	input    []byte
+	origin   Walk // where its runs start
+	steps    uint64
+	hashes   []byte // of the first run
+}
+
+func (c *checker) check() error {
+	if err := c.record(); err != nil {
+		return err
+	}
+	if err := c.repeat(Walk{}, "when it is run again",
+		"It may read a clock, an address, a random source or memory that it never set."); err != nil {
+		return err
+	}
+	// Hidden state that a step sets shows at once, and what builds up shows later.
+	for _, step := range slices.Compact([]uint64{min(1, c.steps), c.steps / 2}) {
+		if err := c.restore(step); err != nil {
+			return err
+		}
+	}
+	return c.repeat(Walk{WithSums: true}, "when each step is taken again with its own sums",
+		"twinstep_step_with must do just what twinstep_step does.")
+}
+
+// record makes the first run.
+func (c *checker) record() (err error) {
+	c.hashes, _, err = c.walk(c.origin, c.steps)
+	return err
+}
+
+// restore compares it with a run that moves to a fresh machine after this step.
+func (c *checker) restore(step uint64) error {
+	_, checkpoint, err := c.walk(c.origin, step)
+	if err != nil {
+		return err
+	}
+	return c.repeat(Walk{From: checkpoint, FromStep: step}, fmt.Sprint("when it is restored from state ", step),
+		"Something outside the state lasts from step to step: a static, a SAVE, or a generator's seed.")
+}
+
+func (c *checker) walk(w Walk, steps uint64) (hashes, last []byte, err error) {
+	var tape trace.MemoryTape
+	w.Hashes = &tape
+	if w.Job, err = NewJob(c.ctx, c.runner, c.input, steps); err == nil {
+		last, err = c.runner.Walk(c.ctx, w)
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("the build for %s: %w", c.platform, err)
+	}
+	hashes = make([]byte, tape.Size())
+	tape.ReadAt(hashes, 0)
+	return hashes, last, nil
+}
+
+func (c *checker) repeat(w Walk, when, cause string) error {
+	hashes, _, err := c.walk(w, c.steps)
+	if err != nil {
+		return err
+	}
+	return c.compare(hashes, when, cause)
+}
+
+// compare compares the end of the first run with these hashes.
+func (c *checker) compare(hashes []byte, when, cause string) error {
+	for at := len(hashes); at > 0; at -= hashBytes {
+		if !bytes.HasPrefix(c.hashes[len(c.hashes)-at:], hashes[len(hashes)-at:][:hashBytes]) {
+			return &Flaw{c.platform, c.steps + 1 - uint64(at/hashBytes), when, cause}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package sandbox
+
+import (
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/testbed/cheat"
+	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/native"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	modules     = "../../program/wasm/testdata/"
+	rogueSource = modules + "rogue.c"
+	oceanSource = "../../examples/c/ocean.c"
+	here        = runtime.GOOS + "/" + runtime.GOARCH
+)
+
+// TestMain lets this binary be its own child, which misbehaves if it is told how.
+func TestMain(m *testing.M) {
+	if len(os.Args) < 2 || os.Args[1] != ChildCommand {
+		os.Exit(m.Run())
+	}
+	must(0, Serve(func(p program.Program, _ io.Writer) trace.Prover {
+		if len(os.Args) == 2 {
+			return trace.Honest(p)
+		}
+		return must(cheat.Parse(os.Args[2])).Prover(p, func(cheat.Misdeed) {}, cheat.Sleep)
+	}))
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func module(name string) []byte { return must(os.ReadFile(modules + name + ".wasm")) }
+
+// compile returns the path of what cc makes, or skips the test if there is no cc.
+func compile(t testing.TB, args ...string) string {
+	if _, err := exec.LookPath("cc"); err != nil || !native.Supported {
+		t.Skip("native code needs a C compiler, and a binary that can load it")
+	}
+	out := filepath.Join(t.TempDir(), "out")
+	if said, err := exec.Command("cc", append([]string{"-O2", "-ffp-contract=off", "-I../../program", "-o", out}, args...)...).CombinedOutput(); err != nil {
+		t.Fatalf("cc: %v\n%s", err, said)
+	}
+	return out
+}
+
+func library(t testing.TB, args ...string) []byte {
+	return must(os.ReadFile(compile(t, append(args, "-shared", "-fPIC")...)))
+}
+
+// bothWays runs a test on a program as WebAssembly, and as native code.
+func bothWays(t *testing.T, name, source string, test func(*testing.T, *lab)) {
+	t.Run("wasm", func(t *testing.T) { test(t, newLab(t, map[string][]byte{bundle.Wasm: module(name)})) })
+	t.Run("native", func(t *testing.T) { test(t, newLab(t, map[string][]byte{here: library(t, source)})) })
+}
+
+// A lab has one program, and machines to run it on.
+type lab struct {
+	t    testing.TB
+	file []byte
+	spec *pb.Spec
+}
+
+var testLimits = bundle.Limits{MemoryBytes: 16 << 20, StepMs: 500}
+
+func newLab(t testing.TB, builds map[string][]byte) *lab {
+	return labOf(t, &bundle.Bundle{Limits: testLimits, Builds: builds})
+}
+
+// patient returns the same program with an hour for each step.
+func (l *lab) patient() *lab {
+	b := must(bundle.Unpack(l.file))
+	b.StepMs = time.Hour.Milliseconds()
+	return labOf(l.t, b)
+}
+
+func labOf(t testing.TB, b *bundle.Bundle) *lab {
+	file := must(b.Pack())
+	return &lab{t, file, &pb.Spec{Program: content.Of(file).Sha256, Bundle: b.Describe(uint64(len(file)))}}
+}
+
+func (l *lab) load(*pb.Content) ([]byte, error) { return l.file, nil }
+
+func (l *lab) host(cfg Config) *Host {
+	h := New(cfg, trace.Honest)
+	l.t.Cleanup(h.Close)
+	return h
+}
+
+func (l *lab) on(cfg Config) Runner { return must(l.host(cfg).Open(l.spec, l.load)) }
+
+// machine allows any build, and misbehaves if it is told how.
+func (l *lab) machine(misbehave ...string) Runner {
+	return l.on(Config{Native: native.Supported, ChildArgs: misbehave})
+}
+
+func (l *lab) job(r Runner, input string, steps uint64) trace.Job {
+	job := must(NewJob(l.t.Context(), r, []byte(input), steps))
+	spec := job.Task.Spec
+	job.Task.Attempt, spec.Program, spec.Bundle, spec.Input = 1, l.spec.Program, l.spec.Bundle, content.Of(job.Input)
+	return job
+}
+
+// An attempt is a finished run.
+type attempt struct {
+	*lab
+	by   Runner
+	job  trace.Job
+	tape *trace.MemoryTape
+	root []byte
+}
+
+func (l *lab) run(by Runner, job trace.Job) *attempt {
+	tape := new(trace.MemoryTape)
+	return &attempt{l, by, job, tape, must(by.Run(l.t.Context(), job, tape, nil))}
+}
+
+func (a *attempt) answer(q *pb.Question) referee.Case {
+	ask := &pb.Ask{Attempt: 1, Serial: 1, Root: a.root, Question: q}
+	answer, states, err := a.by.Reply(a.t.Context(), a.job, ask, a.tape)
+	must(0, err)
+	return referee.Case{Job: a.job, Ask: ask, Answer: answer, Load: func(c *pb.Content) ([]byte, error) {
+		for _, state := range states {
+			if content.Names(c, state) {
+				return state, nil
+			}
+		}
+		return a.file, nil
+	}}
+}
+
+func (a *attempt) finding(judge Runner, q *pb.Question) *pb.Finding {
+	f, _, err := judge.Examine(a.t.Context(), a.answer(q))
+	return must(f, err)
+}
+
+// dispute plays a dispute to its end.
+func dispute(judge Runner, left, right *attempt) (onLeft, onRight *pb.Ruling) {
+	spec := left.job.Task.Spec
+	for q := referee.Opening(spec); q != nil; {
+		q, onLeft, onRight = referee.Compare(spec, q, left.finding(judge, q), right.finding(judge, q))
+	}
+	return onLeft, onRight
+}
+
+func stepQuestion(s uint64) *pb.Question {
+	return &pb.Question{Kind: pb.QuestionKind_QUESTION_KIND_STEP, FirstState: s, LastState: s}
+}

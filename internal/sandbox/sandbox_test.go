@@ -1,0 +1,208 @@
+package sandbox
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/ocean"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const smallSea = "nx=8 ny=8 seed=7 wind=100"
+
+func TestTheOceanInCGivesThePublishedVectors(t *testing.T) {
+	lines := strings.Split(strings.TrimSpace(string(must(os.ReadFile("../../program/ocean/testdata/vectors.tsv")))), "\n")[1:]
+	bothWays(t, "ocean", oceanSource, func(t *testing.T, l *lab) {
+		machine := l.machine()
+		for _, line := range lines {
+			v := strings.Split(line, "\t")
+			last := must(machine.Walk(t.Context(), Walk{Job: l.job(machine, v[0], must(strconv.ParseUint(v[1], 10, 64)))}))
+			if got := fmt.Sprintf("%x", sha256.Sum256(last)); got != v[2] {
+				t.Errorf("%s gives %s", line, got)
+			}
+		}
+	})
+}
+
+// The states are blobs here, which the child has to ask for.
+func TestAChildCommitsToAndDeliversWhatTheBuiltInModelDoes(t *testing.T) {
+	bothWays(t, "ocean", oceanSource, func(t *testing.T, l *lab) {
+		machine := l.machine()
+		job := l.job(machine, "nx=90 ny=90 seed=7 wind=100", 300)
+		theirs, ours := l.run(machine, job), l.run(local{trace.Honest(ocean.Program{}), ocean.Program{}}, job)
+		if !bytes.Equal(theirs.root, ours.root) {
+			t.Error("the roots differ")
+		}
+		f, output, err := machine.Examine(t.Context(), theirs.answer(referee.Delivery(job.Task.Spec, true, 1)))
+		if want := must(ours.by.Walk(t.Context(), Walk{Job: job})); err != nil || !bytes.Equal(output, want) || !content.Names(f.Output, want) {
+			t.Errorf("the delivery gives %v, %v", f, err)
+		}
+	})
+}
+
+func TestEachCheatIsNamedAtItsStep(t *testing.T) {
+	bothWays(t, "ocean", oceanSource, func(t *testing.T, l *lab) {
+		judge := l.machine()
+		job := l.job(judge, smallSea, 1000)
+		honest := l.run(judge, job)
+		for _, kind := range []string{"lie", "flip", "lazy"} {
+			onHonest, onCheat := dispute(judge, honest, l.run(l.machine(kind+":step=617"), job))
+			if onHonest != nil || onCheat.GetKind() != pb.VerdictKind_VERDICT_KIND_WRONG_STEP || onCheat.Step != 617 || onCheat.Evidence == nil {
+				t.Errorf("%s: the rulings are %v and %v", kind, onHonest, onCheat)
+			}
+		}
+		onHonest, onDrifter := dispute(judge, honest, l.run(l.machine("reorder"), job))
+		if onHonest != nil || onDrifter.GetKind() != pb.VerdictKind_VERDICT_KIND_DRIFT {
+			t.Errorf("reorder: the rulings are %v and %v", onHonest, onDrifter)
+		}
+	})
+}
+
+func TestARunResumesFromItsTapeAcrossThePipe(t *testing.T) {
+	l := newLab(t, map[string][]byte{bundle.Wasm: module("ocean")})
+	machine := l.machine()
+	a := l.run(machine, l.job(machine, smallSea, 20_000))
+	size := a.tape.Size()
+	must(0, a.tape.Truncate(size*3/4))
+	counted := &countingTape{Tape: a.tape}
+	if root := must(machine.Run(t.Context(), a.job, counted, nil)); !bytes.Equal(root, a.root) || a.tape.Size() != size || counted.written > size/2 {
+		t.Errorf("it wrote %d bytes again, for a tape of %d that had %d", counted.written, a.tape.Size(), size)
+	}
+}
+
+type countingTape struct {
+	trace.Tape
+	written int64
+	err     error
+}
+
+func (t *countingTape) Write(p []byte) (int, error) {
+	if t.written += int64(len(p)); t.err != nil && t.written > stampBytes {
+		return 0, t.err
+	}
+	return t.Tape.Write(p)
+}
+
+func TestAFullDiskIsNotTheProgramsFailure(t *testing.T) {
+	l := newLab(t, map[string][]byte{bundle.Wasm: module("ocean")})
+	machine, full := l.machine(), errors.New("full")
+	_, err := machine.Run(t.Context(), l.job(machine, smallSea, 1000), &countingTape{Tape: new(trace.MemoryTape), err: full}, nil)
+	if !errors.Is(err, full) || errors.Is(err, trace.ErrProgram) {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+func TestAHostileProgramFailsClearlyAndSpoilsNoOtherJob(t *testing.T) {
+	bothWays(t, "rogue", rogueSource, func(t *testing.T, l *lab) {
+		machine := l.machine()
+		fine := l.run(machine, l.job(machine, "chatter", 9))
+		for deed, want := range map[string][2]string{ // as a module, and natively
+			"loop":    {"one step took more than its 500ms", "one step took more than its 500ms"},
+			"bomb":    {"at step 3: it needs more than its 16 MiB", "it needs more than its 16 MiB"},
+			"trap":    {"at step 3: it trapped: unreachable", "it crashed (exit status 2): SIG"},
+			"overrun": {"out of bounds memory access", "it crashed (exit status 2): SIG"},
+			"recurse": {"at step 3: it trapped", "it crashed"},
+			"exit":    {`exit(7), after printing "no more ice"`, "(exit status 7): no more ice"},
+			"fail":    {"at step 3: the ice has melted", "at step 3: the ice has melted"},
+		} {
+			if !strings.HasSuffix(t.Name(), "wasm") {
+				want[0] = want[1]
+			}
+			machine := machine
+			if deed != "loop" { // which alone should come near the limit on a step
+				machine = l.patient().machine()
+			}
+			_, err := machine.Run(t.Context(), l.job(machine, deed, 9), new(trace.MemoryTape), nil)
+			if !errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), want[0]) {
+				t.Errorf("%s: the error is %v", deed, err)
+			}
+			if again := l.run(machine, fine.job); !bytes.Equal(again.root, fine.root) {
+				t.Errorf("after %s, another job has another root", deed)
+			}
+		}
+		for _, input := range []string{"refuse", "huge"} {
+			if _, err := machine.StateSize(t.Context(), []byte(input)); !errors.Is(err, program.ErrRefused) {
+				t.Errorf("%s: the error is %v", input, err)
+			}
+		}
+	})
+}
+
+func TestHiddenStateDoesNotPassFromJobToJob(t *testing.T) {
+	bothWays(t, "rogue", rogueSource, func(t *testing.T, l *lab) {
+		machine := l.machine()
+		job := l.job(machine, "saved", 9)
+		if !bytes.Equal(l.run(machine, job).root, l.run(machine, job).root) {
+			t.Error("the second run has another root")
+		}
+	})
+}
+
+func TestCancellingEndsAnEndlessStep(t *testing.T) {
+	l := newLab(t, map[string][]byte{bundle.Wasm: module("rogue")}).patient()
+	machine := l.machine()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := machine.Run(ctx, l.job(machine, "loop", 9), &cancellingTape{cancel: cancel}, nil)
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+// A cancellingTape cancels once the child has written to it.
+type cancellingTape struct {
+	trace.MemoryTape
+	cancel func()
+}
+
+func (t *cancellingTape) Write(p []byte) (int, error) {
+	if t.Size() >= stampBytes {
+		t.cancel()
+	}
+	return t.MemoryTape.Write(p)
+}
+
+func TestAMachineRunsOnlyWhatItsOwnerAllows(t *testing.T) {
+	l := newLab(t, map[string][]byte{here: library(t, rogueSource)})
+	if _, err := l.host(Config{}).Open(l.spec, l.load); !errors.Is(err, ErrNoBuild) {
+		t.Errorf("without leave for native code: %v", err)
+	}
+	other := newLab(t, map[string][]byte{bundle.Wasm: module("rogue")})
+	if _, err := l.host(Config{Native: true}).Open(l.spec, other.load); err == nil {
+		t.Error("it opened a bundle with another digest")
+	}
+}
+
+func TestCheckNamesTheFirstStepThatDiffers(t *testing.T) {
+	expect := func(t *testing.T, builds map[string]Runner, input string, step uint64, when string) {
+		err := Check(t.Context(), builds, []byte(input), 1000)
+		if flaw, ok := errors.AsType[*Flaw](err); !ok || flaw.Step != step || !strings.Contains(flaw.When, when) {
+			t.Errorf("%s: %v", input, err)
+		}
+	}
+	bothWays(t, "rogue", rogueSource, func(t *testing.T, l *lab) {
+		builds := map[string]Runner{"it": l.machine()}
+		if err := Check(t.Context(), builds, []byte("nothing"), 1000); err != nil {
+			t.Error(err)
+		}
+		expect(t, builds, "saved", 2, "restored")
+		expect(t, builds, "hidden", 700, "restored")
+	})
+	t.Run("between runs and builds", func(t *testing.T) {
+		l := newLab(t, map[string][]byte{bundle.Wasm: module("rogue"), here: library(t, rogueSource, "-DSTRIDE=2")})
+		expect(t, map[string]Runner{here: l.machine()}, "pid", 3, "run again")
+		expect(t, map[string]Runner{here: l.machine(), bundle.Wasm: l.on(Config{})}, "nothing", 1, "from the build")
+	})
+}

@@ -1,0 +1,85 @@
+package sandbox
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/program"
+)
+
+// hashBytes is what a [Walk] writes for each state.
+const hashBytes = 8
+
+// A Walk is plain steps, up to the last of a job.
+type Walk struct {
+	Job trace.Job
+	// From, unless it is empty, is state FromStep, and the walk starts there.
+	From     []byte
+	FromStep uint64
+	// Hashes, unless it is nil, gets a hash of each state that the walk makes, and
+	// of the sums that came with it.
+	Hashes trace.Tape
+	// WithSums takes each step a second time, with the sums that the first gave.
+	WithSums bool
+}
+
+func (l local) Walk(ctx context.Context, w Walk) ([]byte, error) {
+	m, err := trace.Start(l.program, w.Job)
+	if err != nil {
+		return nil, err
+	}
+	defer m.Close()
+	var scratch []byte
+	hash := func(sums []byte) (err error) {
+		if w.Hashes != nil {
+			scratch = binary.LittleEndian.AppendUint64(scratch[:0], xxh3.HashSeed(m.State(), xxh3.Hash(sums)))
+			_, err = w.Hashes.Write(scratch)
+		}
+		return err
+	}
+	if len(w.From) > 0 {
+		copy(m.State(), w.From)
+	} else if err := hash(nil); err != nil {
+		return nil, err
+	}
+	if w.WithSums {
+		m = &twice{Machine: m}
+	}
+	for s := w.FromStep + 1; s <= w.Job.Task.Spec.Steps; s++ {
+		if err := m.Step(); err != nil {
+			return nil, fmt.Errorf("%w at step %d: %w", trace.ErrProgram, s, err)
+		}
+		if err := errors.Join(hash(m.Sums()), ctx.Err()); err != nil {
+			return nil, err
+		}
+	}
+	return bytes.Clone(m.State()), nil
+}
+
+// twice is a machine that steps as a worker's does when it rebuilds a state.
+type twice struct {
+	program.Machine
+	before, sums []byte
+}
+
+func (m *twice) Step() error {
+	m.before = append(m.before[:0], m.State()...)
+	if err := m.Machine.Step(); err != nil {
+		return err
+	}
+	m.sums = append(m.sums[:0], m.Machine.Sums()...)
+	copy(m.State(), m.before)
+	plausible, err := m.StepWith(m.sums)
+	if err == nil && !plausible {
+		return errors.New("twinstep_step_with finds the program's own sums implausible")
+	}
+	return err
+}
+
+func (m *twice) Sums() []byte { return m.sums }

@@ -1,0 +1,48 @@
+package batchfile_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
+)
+
+func TestASweepYieldsEveryCombination(t *testing.T) {
+	for template, want := range map[string]string{
+		"n=4 s={1..2} w={a,b}!":     "s=1,w=a→n=4 s=1 w=a! s=1,w=b→n=4 s=1 w=b! s=2,w=a→n=4 s=2 w=a! s=2,w=b→n=4 s=2 w=b! ",
+		"{0.1..0.3..0.1}":           "0.1→0.1 0.2→0.2 0.3→0.3 ",
+		"{-1..4..2}":                "-1→-1 1→1 3→3 ",
+		"{008..010}":                "008→008 009→009 010→010 ",
+		`{"a":1,"b": {1,2},"c":{}}`: `b=1→{"a":1,"b": 1,"c":{}} b=2→{"a":1,"b": 2,"c":{}} `,
+	} {
+		jobs, err := batchfile.Sweep(template)
+		if err != nil {
+			t.Fatalf("%s: %v", template, err)
+		}
+		got := ""
+		for name, input := range jobs {
+			got += name + "→" + input + " "
+		}
+		if got != want {
+			t.Errorf("%s:\n got %s\nwant %s", template, got, want)
+		}
+	}
+}
+
+func TestAMistypedSweepIsRefused(t *testing.T) {
+	for template, want := range map[string]string{
+		"seed=7":                     "nothing to vary",
+		"seed={1, 2}":                "nothing to vary",
+		"{1,2,1}":                    "repeated",
+		"{1,}":                       "empty",
+		"{a..z}":                     "decimal numbers",
+		"{1..3,7}":                   "decimal numbers",
+		"{2..1}":                     "upwards",
+		"{1..2..0}":                  "upwards",
+		"{1..1000} {1..1000} {1..2}": "at most",
+	} {
+		if _, err := batchfile.Sweep(template); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", template, err, want)
+		}
+	}
+}

@@ -1,0 +1,131 @@
+// Package s3 is a [blob.Bucket] on any store that speaks Amazon's S3 protocol.
+// It is apart from package blob so that the Go client does not link it.
+package s3
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/twinstep/twinstep/internal/storage/blob"
+)
+
+const (
+	// A part is in memory while it is sent. There can be 10,000 of them.
+	minPartBytes = 16 << 20
+	maxParts     = 10_000
+
+	// A transfer is given up if it is slower than this.
+	transferPatience      = time.Minute
+	slowestBytesPerSecond = 256 << 10
+	// A download resumes where it stopped, so it can be cut short at no cost.
+	downloadPatience = 2 * time.Minute
+)
+
+// Config says where a bucket is. Credentials come from where AWS's own tools look:
+// AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, ~/.aws/credentials, or the machine's role.
+type Config struct {
+	// URL is http(s)://HOST/BUCKET, with an optional /PREFIX.
+	URL string `json:"url"`
+	// Region is asked of the store if it is empty.
+	Region string `json:"region,omitempty"`
+}
+
+// A Bucket is safe for concurrent use.
+type Bucket struct {
+	client       *minio.Client
+	name, prefix string
+}
+
+// Open returns the part of a bucket that belongs to one cluster. A cluster deletes
+// whatever its ledger does not name, so two must never share one. It makes no request.
+func Open(cfg Config, cluster string) (*Bucket, error) {
+	u, err := url.Parse(cfg.URL)
+	if err != nil {
+		return nil, err
+	}
+	name, prefix, _ := strings.Cut(strings.Trim(u.Path, "/"), "/")
+	if u.Scheme != "https" && u.Scheme != "http" || name == "" || u.User != nil {
+		return nil, fmt.Errorf("%q is not https://HOST/BUCKET or https://HOST/BUCKET/PREFIX", u.Redacted())
+	}
+	client, err := minio.New(u.Host, &minio.Options{
+		Secure: u.Scheme == "https", Region: cfg.Region,
+		Creds: credentials.NewChainCredentials([]credentials.Provider{
+			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{},
+		}),
+	})
+	return &Bucket{client, name, strings.TrimPrefix(prefix+"/"+cluster+"/", "/")}, err
+}
+
+// Put has the store check each part against its MD5 before it says yes.
+func (b *Bucket) Put(ctx context.Context, key string, size int64, data io.ReaderAt) error {
+	ctx, cancel := context.WithTimeout(ctx, transferPatience+time.Duration(size/slowestBytesPerSecond)*time.Second)
+	defer cancel()
+	_, err := b.client.PutObject(ctx, b.name, b.prefix+key, io.NewSectionReader(data, 0, size), size, minio.PutObjectOptions{
+		ContentType: "application/octet-stream", PartSize: uint64(max(minPartBytes, size/maxParts+1)),
+		SendContentMd5: true, DisableContentSha256: true,
+	})
+	return b.explain(err)
+}
+
+// Get returns a reader that may end early, with an error.
+func (b *Bucket) Get(ctx context.Context, key string, offset int64) (io.ReadCloser, error) {
+	var options minio.GetObjectOptions
+	if offset > 0 {
+		if err := options.SetRange(offset, 0); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, downloadPatience)
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+key, options)
+	if err != nil {
+		cancel()
+		return nil, b.explain(err)
+	}
+	return download{body, cancel}, nil
+}
+
+type download struct {
+	io.ReadCloser
+	cancel context.CancelFunc
+}
+
+func (d download) Close() error {
+	defer d.cancel()
+	return d.ReadCloser.Close()
+}
+
+// List never ends early without an error.
+func (b *Bucket) List(ctx context.Context, prefix string) iter.Seq2[blob.Object, error] {
+	return func(yield func(blob.Object, error) bool) {
+		for o := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}) {
+			object := blob.Object{Key: strings.TrimPrefix(o.Key, b.prefix), Size: o.Size, Stored: o.LastModified}
+			if !yield(object, b.explain(o.Err)) || o.Err != nil {
+				return
+			}
+		}
+		if ctx.Err() != nil {
+			yield(blob.Object{}, ctx.Err())
+		}
+	}
+}
+
+// Delete succeeds if the object is gone already.
+func (b *Bucket) Delete(ctx context.Context, key string) error {
+	return b.explain(b.client.RemoveObject(ctx, b.name, b.prefix+key, minio.RemoveObjectOptions{}))
+}
+
+func (b *Bucket) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.Join(blob.ErrUnavailable, fmt.Errorf("bucket %s: %w", b.name, err))
+}

@@ -1,0 +1,243 @@
+package s3_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/storage/blob/s3"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A server is S3 on loopback, with a clock that can be set back.
+type server struct {
+	t      *testing.T
+	url    string
+	ageMin atomic.Int64 // of what is stored from now on
+	// before, if set, sees each request first, and may answer it.
+	before atomic.Pointer[func(http.ResponseWriter, *http.Request) http.ResponseWriter]
+}
+
+func (s *server) Now() time.Time {
+	return time.Now().Add(-time.Duration(s.ageMin.Load()) * time.Minute)
+}
+func (s *server) Since(t time.Time) time.Duration { return s.Now().Sub(t) }
+
+func newServer(t *testing.T) *server {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	s := &server{t: t}
+	backend := s3mem.New(s3mem.WithTimeSource(s))
+	if err := backend.CreateBucket("lab"); err != nil {
+		t.Fatal(err)
+	}
+	fake := gofakes3.New(backend).Server()
+	web := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if before := s.before.Load(); before != nil {
+			w = (*before)(w, r)
+		}
+		if w != nil {
+			fake.ServeHTTP(w, r)
+		}
+	}))
+	t.Cleanup(web.Close)
+	s.url = web.URL + "/lab/some/prefix"
+	return s
+}
+
+func (s *server) intercept(f func(http.ResponseWriter, *http.Request) http.ResponseWriter) {
+	s.before.Store(&f)
+}
+
+type node struct {
+	*blob.Cluster
+	store  *blob.Store
+	bucket *s3.Bucket
+}
+
+func (s *server) node(cluster string) node {
+	n := node{store: must(blob.Open(s.t.TempDir())), bucket: must(s3.Open(s3.Config{URL: s.url, Region: "here"}, cluster))}
+	n.Cluster = blob.NewCluster(n.store, nil, nil, slog.New(slog.DiscardHandler))
+	n.UseBucket(n.bucket)
+	return n
+}
+
+func noise(seed byte, n int) []byte {
+	data := make([]byte, n)
+	rand.NewChaCha8([32]byte{seed}).Read(data)
+	return data
+}
+
+func (n node) spread(data []byte) error {
+	d, size := sha256.Sum256(data), int64(len(data))
+	return errors.Join(n.store.Put(d, size, bytes.NewReader(data)), n.Spread(context.Background(), d, size))
+}
+
+func (n node) read(data []byte) error {
+	f, err := n.Open(context.Background(), sha256.Sum256(data), int64(len(data)))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if !bytes.Equal(must(io.ReadAll(f)), data) {
+		panic("a node served the wrong bytes")
+	}
+	return nil
+}
+
+func (n node) keys() (keys []string) {
+	for o, err := range n.bucket.List(context.Background(), "") {
+		keys = append(keys, must(o, err).Key)
+	}
+	return keys
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func none(blob.Digest) bool { return false }
+func all(blob.Digest) bool  { return true }
+func anHourAgo() time.Time  { return time.Now().Add(-time.Hour) }
+
+func TestABlobIsStoredOnceAndOutlivesEveryNodesDisk(t *testing.T) {
+	s := newServer(t)
+	small, inParts := noise(1, 40_000), noise(2, 17<<20)
+	for _, data := range [][]byte{small, inParts, small} {
+		check(t, s.node("a").spread(data))
+		check(t, s.node("a").read(data))
+	}
+	if keys := s.node("a").keys(); len(keys) != 2 {
+		t.Errorf("the bucket holds %v", keys)
+	}
+	if err := s.node("a").read(noise(3, 40_000)); !errors.Is(err, blob.ErrMissing) {
+		t.Errorf("reading what was never stored: %v", err)
+	}
+}
+
+func TestABlobThatTheBucketRefusesIsNotCalledDurable(t *testing.T) {
+	s := newServer(t)
+	s.intercept(func(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
+		if r.Method != http.MethodPut {
+			return w
+		}
+		w.WriteHeader(http.StatusForbidden)
+		return nil
+	})
+	n, data := s.node("a"), noise(1, 40_000)
+	if err := n.spread(data); !errors.Is(err, blob.ErrUnavailable) {
+		t.Errorf("spreading: %v", err)
+	}
+	if err := n.Sweep(t.Context(), all, time.Now().Add(time.Hour)); err == nil || !n.store.Has(sha256.Sum256(data)) {
+		t.Errorf("the only copy was swept from the cache, or nobody was told: %v", err)
+	}
+}
+
+type cutShort struct {
+	http.ResponseWriter
+	left int
+}
+
+func (c *cutShort) Write(p []byte) (int, error) {
+	n, err := c.ResponseWriter.Write(p[:min(len(p), c.left)])
+	if c.left -= n; n < len(p) {
+		return n, io.ErrShortWrite
+	}
+	return n, err
+}
+
+func TestADownloadGoesOnFromWhereItBroke(t *testing.T) {
+	s, data := newServer(t), noise(1, 250_000)
+	check(t, s.node("a").spread(data))
+	s.intercept(func(w http.ResponseWriter, _ *http.Request) http.ResponseWriter { return &cutShort{w, 100_000} })
+	check(t, s.node("a").read(data))
+}
+
+func TestADamagedObjectIsNeverServed(t *testing.T) {
+	s, data := newServer(t), noise(1, 40_000)
+	n := s.node("a")
+	check(t, n.spread(data))
+	check(t, n.bucket.Put(t.Context(), n.keys()[0], int64(len(data)), bytes.NewReader(noise(2, len(data)))))
+	if err := s.node("a").read(data); !errors.Is(err, blob.ErrMismatch) {
+		t.Errorf("reading it: %v", err)
+	}
+}
+
+func TestTheCacheIsEmptiedIntoTheBucket(t *testing.T) {
+	s, data := newServer(t), noise(1, 40_000)
+	n := s.node("a")
+	d := sha256.Sum256(data)
+	err := n.store.Put(d, int64(len(data)), bytes.NewReader(data)) // from before the cluster had a bucket
+	check(t, errors.Join(err, n.Sweep(t.Context(), all, time.Now().Add(time.Hour))))
+	if n.store.Has(d) {
+		t.Error("the copy is still in the cache")
+	}
+	check(t, s.node("a").read(data))
+}
+
+func TestASweepTakesOnlyWhatIsOldUnnamedAndItsOwnClusters(t *testing.T) {
+	s := newServer(t)
+	named, orphan, young := noise(1, 40_000), noise(2, 40_000), noise(3, 40_000)
+	n := s.node("a")
+	s.ageMin.Store(120)
+	check(t, errors.Join(n.spread(named), n.spread(named), n.spread(orphan), s.node("b").spread(orphan)))
+	s.ageMin.Store(0)
+	check(t, n.spread(young))
+	check(t, n.SweepBucket(t.Context(), func(d blob.Digest) bool { return d == sha256.Sum256(named) }, anHourAgo()))
+
+	check(t, errors.Join(s.node("a").read(named), s.node("a").read(young), s.node("b").read(orphan)))
+	if keys := n.keys(); len(keys) != 2 {
+		t.Errorf("the bucket holds %v", keys)
+	}
+}
+
+func TestALateDeleteCannotTakeABlobThatWasStoredAgain(t *testing.T) {
+	s, data := newServer(t), noise(1, 40_000)
+	sweeper, submitter := s.node("a"), s.node("a")
+	s.ageMin.Store(120)
+	check(t, sweeper.spread(data))
+	s.ageMin.Store(0)
+	var stored atomic.Bool
+	s.intercept(func(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
+		if r.Method == http.MethodDelete {
+			stored.Store(submitter.spread(data) == nil)
+		}
+		return w
+	})
+	check(t, sweeper.SweepBucket(t.Context(), none, anHourAgo()))
+	if !stored.Load() {
+		t.Fatal("the sweep deleted nothing, or the blob was not stored again")
+	}
+	check(t, s.node("a").read(data))
+}
+
+func TestABadURLIsRefusedWithoutShowingItsPassword(t *testing.T) {
+	for _, url := range []string{"", "lab", "s3://lab", "https://host", "https://me:secret@host/lab"} {
+		if _, err := s3.Open(s3.Config{URL: url}, "a"); err == nil || strings.Contains(err.Error(), "secret") {
+			t.Errorf("%q: %v", url, err)
+		}
+	}
+}

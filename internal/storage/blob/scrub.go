@@ -1,0 +1,48 @@
+package blob
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/notify"
+)
+
+const (
+	// Slow enough to go unnoticed beside the log, and still 1.4 TB a day.
+	scrubBytesPerSecond = 16 << 20
+	// A small blob costs a seek, whatever its size.
+	minScrubPause = 10 * time.Millisecond
+	scrubGap      = 24 * time.Hour
+	firstScrub    = time.Hour
+)
+
+// scrub reads every copy now and then, until ctx ends. An output may lie unread
+// for years, and its copies would otherwise rot one by one with nobody noticing.
+func (c *Cluster) scrub(ctx context.Context) {
+	for wait := firstScrub; notify.Sleep(ctx, jitter(wait)); wait = scrubGap {
+		for i := range c.store.names {
+			entries, _ := os.ReadDir(c.store.shelf(Digest{byte(i)}))
+			for _, entry := range entries {
+				if d, ok := parseDigest(entry.Name()); ok && !notify.Sleep(ctx, c.check(d)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// check reads one copy, which has it replaced if it is corrupt, and returns how
+// long to rest.
+func (c *Cluster) check(d Digest) time.Duration {
+	f, err := c.store.Open(d)
+	if err != nil {
+		return minScrubPause
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return minScrubPause
+	}
+	return max(minScrubPause, time.Duration(float64(info.Size())/scrubBytesPerSecond*float64(time.Second)))
+}

@@ -1,0 +1,251 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/notify"
+)
+
+// PathPrefix is where a [Server] expects to be mounted.
+const PathPrefix = "/blobs/"
+
+const (
+	headerLength = "Upload-Length"
+	headerOffset = "Upload-Offset"
+	// headerPulse asks for "102 Processing" while the server works. It is not
+	// the default, because many HTTP clients take a 102 for the final answer.
+	headerPulse = "Twinstep-Pulse"
+	// headerLocal forbids the server to fetch, lest two nodes wait for each other.
+	headerLocal = "Twinstep-Local"
+
+	stallTimeout     = 20 * time.Second // of silence, after which either end gives up
+	pulseInterval    = 2 * time.Second
+	maxPulsing       = 10 * time.Minute // so that a hung disk does not pass for a slow one
+	progressInterval = time.Second
+)
+
+var (
+	// ErrRefused means that the node does not let this caller have or store this blob.
+	ErrRefused = errors.New("the node refused the blob request")
+	// ErrUnavailable means that a later try, or another node, may do better.
+	ErrUnavailable = errors.New("the blob is unavailable for now")
+	// ErrRemoteDisk is another machine's [ErrDisk], and does not match it.
+	ErrRemoteDisk = errors.New("the node's disk is full or failing")
+)
+
+// A Server serves a store at /blobs/{digest in hex}.
+//
+// GET returns a blob, or a Range of it. HEAD says whether this node has a copy.
+//
+// PUT stores its body, and answers 204 once the blob is durable on this node.
+// To send a blob in parts, give its size as Upload-Length and the part's place
+// as Upload-Offset. Until the blob is whole the answer is 409, with the
+// Upload-Offset to go on from; a PUT with no body just asks for that.
+type Server struct {
+	// Progress, if set before serving, is told about once a second how much of
+	// an upload has arrived. The count falls if the uploader starts again.
+	Progress func(uploader string, d Digest, receivedBytes int64)
+
+	store     *Store
+	authorize func(r *http.Request, d Digest, upload bool, size int64) (uploader string, err error)
+	fetch     func(context.Context, Digest) error
+}
+
+// Handler returns a server for store.
+//
+// authorize sees every request first; size is that of the whole upload, which
+// the server then enforces, or [UnknownSize] for a read. The name it returns
+// keeps one uploader's unfinished uploads from another's. Its errors reach the
+// client as [ErrRefused], unless they match [ErrUnavailable] or [ErrMissing].
+//
+// fetch, if not nil, is called when a GET finds no copy.
+func Handler(
+	store *Store,
+	authorize func(r *http.Request, d Digest, upload bool, size int64) (uploader string, err error),
+	fetch func(context.Context, Digest) error,
+) *Server {
+	return &Server{store: store, authorize: authorize, fetch: fetch}
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength != 0 {
+		// Even a refused body gets drained, and must not hold the connection for ever.
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(stallTimeout))
+	}
+	d, ok := parseDigest(strings.TrimPrefix(r.URL.Path, PathPrefix))
+	switch {
+	case !ok:
+		http.Error(w, "want "+PathPrefix+" and a SHA-256 in hex", http.StatusBadRequest)
+	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+		s.get(w, r, d)
+	case r.Method == http.MethodPut:
+		s.put(w, r, d)
+	default:
+		w.Header().Set("Allow", "GET, HEAD, PUT")
+		http.Error(w, "want GET, HEAD or PUT", http.StatusMethodNotAllowed)
+	}
+}
+
+func (s *Server) get(w http.ResponseWriter, r *http.Request, d Digest) {
+	if _, err := s.authorize(r, d, false, UnknownSize); err != nil {
+		writeError(w, err, http.StatusForbidden)
+		return
+	}
+	if strings.Contains(r.Header.Get("Range"), ",") {
+		// ServeContent would read these from a goroutine that outlives the
+		// request, and a deadline set from there panics an HTTP/2 server.
+		http.Error(w, "want one range at a time", http.StatusRequestedRangeNotSatisfiable)
+		return
+	}
+	open := s.store.Open
+	if r.Method == http.MethodHead || r.Header.Get("Range") != "" {
+		open = s.store.openUnchecked // a few bytes asked for must not cost a reading of them all
+	}
+	mayFetch := s.fetch != nil && r.Method == http.MethodGet && r.Header.Get(headerLocal) == ""
+	f, err := pulse(w, r, func() (*os.File, error) {
+		f, err := open(d)
+		if !mayFetch || !errors.Is(err, ErrMissing) {
+			return f, err
+		}
+		if err := s.fetch(r.Context(), d); err != nil {
+			return nil, err
+		}
+		return open(d)
+	})
+	if err != nil {
+		writeError(w, err, http.StatusServiceUnavailable)
+		return
+	}
+	defer f.Close()
+	// A worker chose these bytes, so a browser must never take them for a page.
+	w.Header().Set("Content-Type", "application/octet-stream")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("ETag", fmt.Sprintf(`"%x"`, d))
+	http.ServeContent(w, r, "", time.Time{}, &outgoing{file: f, conn: http.NewResponseController(w)})
+}
+
+func (s *Server) put(w http.ResponseWriter, r *http.Request, d Digest) {
+	size, offset := headerInt(r.Header, headerLength, r.ContentLength), headerInt(r.Header, headerOffset, 0)
+	if offset < 0 || size < offset {
+		http.Error(w, "want Content-Length, or an Upload-Offset within Upload-Length", http.StatusBadRequest)
+		return
+	}
+	uploader, err := s.authorize(r, d, true, size)
+	if err != nil {
+		writeError(w, err, http.StatusForbidden)
+		return
+	}
+	key := uploadKey{uploader, d, size}
+	have, err := pulse(w, r, func() (int64, error) {
+		if r.ContentLength == 0 && size > 0 {
+			return s.store.resume(r.Context(), key)
+		}
+		part := &incoming{server: s, key: key, received: offset, body: r.Body, conn: http.NewResponseController(w)}
+		return s.store.receive(key, offset, part)
+	})
+	switch {
+	case err == nil:
+		w.WriteHeader(http.StatusNoContent)
+	case errors.Is(err, errIncomplete):
+		w.Header().Set(headerOffset, strconv.FormatInt(have, 10))
+		http.Error(w, err.Error(), http.StatusConflict)
+	default:
+		writeError(w, err, http.StatusServiceUnavailable)
+	}
+}
+
+// headerInt returns a header's value, absent if there is none, or -1 if it is no number.
+func headerInt(h http.Header, name string, absent int64) int64 {
+	if h.Get(name) == "" {
+		return absent
+	}
+	n, err := strconv.ParseInt(h.Get(name), 10, 64)
+	if err != nil {
+		return -1
+	}
+	return n
+}
+
+func writeError(w http.ResponseWriter, err error, status int) {
+	switch {
+	case errors.Is(err, ErrDisk):
+		status = http.StatusInsufficientStorage
+	case errors.Is(err, ErrUnavailable):
+		status = http.StatusServiceUnavailable
+	case errors.Is(err, ErrMissing):
+		status = http.StatusNotFound
+	case errors.Is(err, ErrMismatch):
+		status = http.StatusUnprocessableEntity
+	}
+	http.Error(w, err.Error(), status)
+}
+
+// pulse shows the client that this node is alive during work, for hashing,
+// syncing or fetching a blob may take minutes. work must not write to w.
+func pulse[T any](w http.ResponseWriter, r *http.Request, work func() (T, error)) (T, error) {
+	if r.Header.Get(headerPulse) != "" {
+		ctx, cancel := context.WithTimeout(r.Context(), maxPulsing)
+		var pulsing sync.WaitGroup
+		defer pulsing.Wait()
+		defer cancel()
+		pulsing.Go(func() {
+			for notify.Sleep(ctx, pulseInterval) {
+				w.WriteHeader(http.StatusProcessing)
+			}
+		})
+	}
+	return work()
+}
+
+// incoming is an upload's body. It gives up on a stalled client and reports progress.
+type incoming struct {
+	server   *Server
+	key      uploadKey
+	body     io.Reader
+	conn     *http.ResponseController
+	received int64
+	reported time.Time
+	err      error
+}
+
+func (in *incoming) Read(p []byte) (n int, _ error) {
+	if in.err != nil {
+		return 0, in.err // a deadline set after the end would cut an HTTP/1 connection later
+	}
+	_ = in.conn.SetReadDeadline(time.Now().Add(stallTimeout))
+	n, in.err = in.body.Read(p)
+	in.received += int64(n)
+	if report := in.server.Progress; report != nil && n > 0 && (in.received == in.key.size || time.Since(in.reported) >= progressInterval) {
+		in.reported = time.Now()
+		report(in.key.uploader, in.key.digest, in.received)
+	}
+	return n, in.err
+}
+
+// outgoing is a download's content. It gives up on a client that stops reading.
+type outgoing struct {
+	file     *os.File
+	conn     *http.ResponseController
+	extended time.Time
+}
+
+func (out *outgoing) Read(p []byte) (int, error) {
+	if time.Since(out.extended) >= progressInterval {
+		out.extended = time.Now()
+		_ = out.conn.SetWriteDeadline(out.extended.Add(stallTimeout))
+	}
+	return out.file.Read(p)
+}
+
+func (out *outgoing) Seek(offset int64, whence int) (int64, error) {
+	return out.file.Seek(offset, whence)
+}

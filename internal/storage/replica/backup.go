@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinstep/twinstep/internal/storage/replica/store"
+)
+
+// Backup writes the state, with every write confirmed before the call, while
+// the node carries on. Any node can make one. It then runs also on the very keys
+// that it wrote, for whatever they name that is kept elsewhere.
+func (r *Replica) Backup(ctx context.Context, w io.Writer, also func(Reader) error) error {
+	if err := r.Sync(ctx); err != nil {
+		return err
+	}
+	image, err := r.image()
+	if err != nil {
+		return err
+	}
+	defer image.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	if err := image.Stream(ctx, w); err != nil {
+		return err
+	}
+	return store.Catch(func() error { return also(image) })
+}
+
+// Restore turns a backup into the directory of one node, any one, of a new
+// cluster of any size. The other nodes start empty: the gate lets only the
+// restored node be elected, and it sends them the state. The cluster gets a new
+// history, so no disk from before the restore can rejoin it.
+//
+// If from is a *bufio.Reader, Restore reads no further than the backup's end.
+func Restore(dir string, from io.Reader) error { return restore(vfs.Default, dir, from) }
+
+func restore(fs vfs.FS, dir string, from io.Reader) error {
+	if names, _ := fs.List(dir); len(names) > 0 {
+		return fmt.Errorf("%s is not empty: restore into a new directory", dir)
+	}
+	disk, err := store.Open(fs, dir, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	buffered, ok := from.(*bufio.Reader)
+	if !ok {
+		buffered = bufio.NewReader(from)
+	}
+	err = disk.Guard(func() error {
+		staged, err := disk.State.Stage(buffered)
+		if err != nil {
+			return err
+		}
+		defer staged.Discard()
+		if err := staged.Install(); err != nil {
+			return err
+		}
+		// Until this is written, Open refuses the directory.
+		disk.Log.SetIdentity(store.Identity{History: rand.Text(), Origin: staged.Applied.Index})
+		return nil
+	})
+	if err = errors.Join(err, disk.Close()); err != nil {
+		// Left in place, it would pass for an empty disk and found an empty cluster.
+		return errors.Join(err, fs.RemoveAll(dir))
+	}
+	return nil
+}

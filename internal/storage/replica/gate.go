@@ -1,0 +1,206 @@
+package replica
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/storage/replica/store"
+)
+
+// Raft assumes that a node remembers what it acknowledged and whom it voted for.
+// A node cannot tell whether its disk is intact or a copy from last week, so at
+// every start, before Raft runs, it learns a floor from the others: a bound on
+// everything it might have promised. It then votes as if it remembered that much.
+// This holds as long as only a minority of the disks are bad at once.
+
+// floor is the highest term, and the most recent log, that this node may have known.
+type floor struct {
+	Term uint64
+	Last store.Position
+}
+
+// admitsPreVote ignores the term: a pre-vote binds nobody, and refusing it for
+// its term would keep a cluster that has restarted from ever raising it.
+func (f *floor) admitsPreVote(candidate store.Position) bool { return candidate.Reaches(f.Last) }
+
+// admitsVote refuses every term in which this node may have voted before.
+func (f *floor) admitsVote(term uint64, candidate store.Position) bool {
+	return term > f.Term && candidate.Reaches(f.Last)
+}
+
+// overrideTerms is how far an override lifts the term. The lost nodes may have
+// used terms that the others never saw, and no term may ever have two leaders.
+const overrideTerms = 1 << 20
+
+const (
+	gateRetry      = 50 * time.Millisecond
+	gateWarnAfter  = 3 * time.Second
+	barrierTimeout = 5 * time.Second
+)
+
+// ruling is what the reports allow: to pass with a floor, or to wait.
+type ruling struct {
+	floor      floor
+	history    string // empty if this node is to found the cluster
+	overridden bool
+
+	waitingFor []int
+	why        string
+}
+
+// judge decides from this start's reports, by node, the node's own included.
+func judge(self, nodes int, reports map[int]report, override []int) ruling {
+	var r ruling
+	var silent, strangers, empty []int
+	used := false
+	r.history = reports[self].History
+	for node := 1; node <= nodes; node++ {
+		report, ok := reports[node]
+		switch {
+		case !ok:
+			silent = append(silent, node)
+		case report.History == "":
+			empty = append(empty, node)
+		case r.history != "" && report.History != r.history:
+			strangers = append(strangers, node)
+		default:
+			r.history, used = report.History, used || report.Used
+			r.floor.Term = max(r.floor.Term, report.Term)
+			if report.Last.Reaches(r.floor.Last) {
+				r.floor.Last = report.Last
+			}
+		}
+	}
+	unexcused := func(nodes []int) []int {
+		return slices.DeleteFunc(slices.Clone(nodes), func(node int) bool { return slices.Contains(override, node) })
+	}
+	majorityLost := used && len(empty) > nodes/2
+	switch {
+	case len(strangers) > 0:
+		return ruling{waitingFor: strangers, why: whyStrangers(nodes, reports)}
+	case len(unexcused(silent)) > 0:
+		return ruling{waitingFor: unexcused(silent), why: "they may hold writes that this node lacks; start them with this version of twinstep, on an empty disk if need be, or declare them lost"}
+	case len(silent) > nodes/2 || len(silent) > 0 && r.history == "":
+		return ruling{waitingFor: silent, why: "even an override needs a majority to be running, and some node to have data"}
+	case majorityLost && len(unexcused(empty)) > 0:
+		return ruling{waitingFor: empty, why: "a majority have lost their disks, and confirmed writes may be gone; bring one of those disks back, or declare them lost"}
+	case r.history == "" && self != 1:
+		return ruling{waitingFor: []int{1}, why: "it founds a new cluster"}
+	}
+	if r.overridden = majorityLost || len(silent) > 0; r.overridden {
+		r.floor.Term += overrideTerms
+	}
+	return r
+}
+
+// whyStrangers names both ways out of a restore that is half done. Only the
+// operator knows whether the backup or the other disks are to be kept.
+func whyStrangers(nodes int, reports map[int]report) string {
+	for node := 1; node <= nodes; node++ {
+		if reports[node].Restored {
+			return fmt.Sprintf("node %d holds a restored backup, which other data cannot join; to complete the restore, start every other node on an empty directory; to give it up, empty that of node %[1]d", node)
+		}
+	}
+	return "they hold the data of another cluster, or of this one before or after a restore"
+}
+
+// passGate learns the floor, for as long as that takes, and raises the term to it.
+func (r *Replica) passGate() error {
+	reports := map[int]report{}
+	started, warned := time.Now(), ""
+	for {
+		fresh := r.poll(r.ctx)
+		maps.Copy(reports, fresh) // any report made since this start will do
+		if err := r.refuseIfStranger(fresh); err != nil {
+			return err
+		}
+		verdict := judge(r.cfg.Node, len(r.cfg.Peers), reports, r.cfg.Override)
+		if verdict.waitingFor != nil || verdict.overridden {
+			if vouched, ok := r.askLeaderForFloor(fresh); ok {
+				verdict = vouched
+			}
+		}
+		r.ruling.Store(&verdict)
+		if verdict.waitingFor == nil {
+			r.enter(verdict)
+			return nil
+		}
+		if warning := fmt.Sprintf("waiting for nodes %v: %s", verdict.waitingFor, verdict.why); warning != warned && time.Since(started) > gateWarnAfter {
+			r.cfg.Log.Warn(warning)
+			warned = warning
+		}
+		if !notify.Sleep(r.ctx, min(gateRetry+time.Since(started)/50, 10*gateRetry)) {
+			return r.Err()
+		}
+	}
+}
+
+// refuseIfStranger fails if a majority share a history that is not this disk's.
+// A disk that has just been restored waits instead: the majority may be the stale ones.
+func (r *Replica) refuseIfStranger(reports map[int]report) error {
+	if reports[r.cfg.Node].Restored {
+		return nil
+	}
+	own, holders := reports[r.cfg.Node].History, map[string]int{}
+	for _, report := range reports {
+		holders[report.History]++
+		if own != "" && report.History != "" && report.History != own && holders[report.History] >= r.majority() {
+			return fmt.Errorf("%s belongs to another cluster, or to this one before or after a restore: if the other nodes hold the data to keep, give this one an empty directory", r.cfg.Dir)
+		}
+	}
+	return nil
+}
+
+// askLeaderForFloor has a leader commit a barrier. This node takes no part in
+// Raft yet, so a majority of the others vouch that the barrier follows all that
+// was ever committed.
+func (r *Replica) askLeaderForFloor(reports map[int]report) (ruling, bool) {
+	own := reports[r.cfg.Node]
+	for _, l := range r.links {
+		leader := reports[l.node]
+		if !leader.Leading || own.History != "" && own.History != leader.History {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(r.ctx, barrierTimeout)
+		answer, err := l.call(ctx, &request{Barrier: true, History: leader.History}, nil)
+		cancel()
+		if err == nil {
+			barrier := answer.Position
+			return ruling{floor: floor{max(barrier.Term, own.Term), barrier}, history: leader.History}, true
+		}
+	}
+	return ruling{}, false
+}
+
+func (r *Replica) enter(verdict ruling) {
+	id := r.disk.Log.Identity()
+	if id.History = verdict.history; id.History == "" {
+		id.History = rand.Text()
+		r.cfg.Log.Info("every disk is empty: founding a new cluster")
+	}
+	if verdict.overridden {
+		r.cfg.Log.Warn("override: going on without the data of some nodes; empty their disks before they return", "nodes", r.cfg.Override)
+	}
+	// The term goes first: once the history is set, others count on this disk.
+	r.disk.Log.RaiseTerm(verdict.floor.Term)
+	r.disk.Log.SetIdentity(id)
+	r.floor.Store(&verdict.floor)
+}
+
+// catchUp ends recovery once the node has applied all that was committed at
+// some moment after it started, and is fit to lead by its own floor.
+func (r *Replica) catchUp() {
+	for r.Sync(r.ctx) == nil {
+		if r.disk.Log.Last().Reaches(r.floor.Load().Last) {
+			r.caughtUp.Store(true)
+			r.cfg.Log.Info("caught up", "applied", r.disk.State.Applied().Index)
+			return
+		}
+		notify.Sleep(r.ctx, retryPause)
+	}
+}

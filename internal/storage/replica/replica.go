@@ -1,0 +1,255 @@
+// Package replica keeps a deterministic machine alike on 1, 3 or 5 nodes. It
+// knows nothing of jobs.
+//
+// Any node takes a proposal and passes it to the leader, who orders it in a Raft
+// log (hashicorp/raft). Every node applies the log to the machine, whose keys
+// live in Pebble. Around that:
+//
+//   - gate.go keeps a node that returns with an old or empty disk from helping to
+//     elect a leader that lacks a confirmed write, which plain Raft would.
+//   - propose.go and commit.go are a write, and sync.go a linearizable read.
+//   - election.go follows the leader, and replaces a dead one at once.
+//   - slow.go takes a node out of service while its disk is far slower than the others'.
+//   - engine.go runs Raft; transport.go is what it sends and serve.go what it
+//     receives. They steer around the library's traps.
+//   - progress.go tells the followers of each commit at once.
+//   - snapshot.go treats the state itself as the snapshot, and bounds the log.
+//   - edition.go keeps nodes with different rules apart, and upgrades a disk.
+package replica
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/storage/replica/peer"
+	"github.com/twinstep/twinstep/internal/storage/replica/store"
+)
+
+// Config describes one node.
+type Config struct {
+	Cluster string   // names the cluster, such as by its CA's pin; a disk with another name is refused
+	Node    int      // counts from 1
+	Peers   []string // host:port of every node, this one included; their number never changes
+	Dir     string
+	Edition int // of the machine's rules; it rises with any change to what Apply does
+
+	ServerTLS, ClientTLS *tls.Config // mutual TLS that admits only this cluster's nodes
+	Log                  *slog.Logger
+
+	// Override lists the nodes whose disks the operator declares gone for good.
+	// This start does not wait for their word, and accepts that writes which
+	// only they held are lost. Never leave it in a configuration.
+	Override []int
+}
+
+// tuning is the machine that a node runs on, and the times and sizes that suit it.
+type tuning struct {
+	fs     vfs.FS
+	listen func(address string) (net.Listener, error)
+	// A leader that is silent for this long is replaced. A leader whose process
+	// dies is replaced at once, so this can be generous.
+	silence time.Duration
+	// The log is cut back each time this much has been applied.
+	windowBytes, windowEntries int
+}
+
+var standard = tuning{fs: vfs.Default, listen: peer.Listen, silence: time.Second, windowBytes: 64 << 20, windowEntries: 32 << 10}
+
+// ErrClosed is what calls fail with after Close.
+var ErrClosed = errors.New("the node is shutting down")
+
+// Replica is one running node.
+type Replica struct {
+	cfg    Config
+	tuning tuning
+	disk   *store.Disk
+	links  []*link // to the other nodes
+
+	ctx        context.Context // ends when the node stops
+	stop       context.CancelCauseFunc
+	background sync.WaitGroup
+	close      func() error
+
+	applying   sync.RWMutex // guards the machine and the rest of this group
+	machine    Machine
+	reader     Reader
+	unreadable error
+	window     struct{ bytes, entries int }
+
+	progress   signal // the applied position has moved
+	stoodAside signal // slowDisk has just been set
+	windowFull notify.Bell
+	installing sync.Mutex // held while a snapshot comes in, or Raft starts or stops
+
+	floor    atomic.Pointer[floor]  // nil until the gate has learnt it
+	ruling   atomic.Pointer[ruling] // the gate's latest
+	caughtUp atomic.Bool
+	slowDisk atomic.Bool
+	engine   atomic.Pointer[engine] // nil before the gate, and while a snapshot is installed
+	reign    atomic.Pointer[reign]
+	contact  contact
+	observed notify.Bell // Raft's state or leader has changed
+	bereaved notify.Bell // the leader may be gone
+
+	commitGap  atomic.Int64 // a time.Duration
+	proposals  chan *proposal
+	committing chan struct{} // a place for each batch that this node has in the log as leader
+	readIndex  shared[store.Position]
+}
+
+// Open loads the machine and returns. The node joins its cluster in the
+// background, whether this is its first start or its disk is intact, old or empty.
+func Open(cfg Config, m Machine) (*Replica, error) { return open(cfg, m, standard) }
+
+func open(cfg Config, m Machine, tuning tuning) (*Replica, error) {
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	cfg.ServerTLS, cfg.ClientTLS = withEdition(cfg.ServerTLS, cfg.Edition), withEdition(cfg.ClientTLS, cfg.Edition)
+	disk, err := store.Open(tuning.fs, cfg.Dir, cfg.Log)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		cfg: cfg, tuning: tuning, disk: disk, machine: m, reader: disk.State.Reader(),
+		windowFull: notify.New(), observed: notify.New(), bereaved: notify.New(),
+		proposals:  make(chan *proposal, maxBatchProposals),
+		committing: make(chan struct{}, forwarders*len(cfg.Peers)),
+	}
+	if err := disk.Guard(r.claimDisk); err != nil {
+		return nil, errors.Join(err, disk.Close())
+	}
+	if err := r.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("load the state in %s: %w", cfg.Dir, err), disk.Close())
+	}
+	listener, err := tuning.listen(cfg.Peers[cfg.Node-1])
+	if err != nil {
+		return nil, errors.Join(err, disk.Close())
+	}
+
+	r.ctx, r.stop = context.WithCancelCause(context.Background())
+	r.close = sync.OnceValue(func() error { return disk.Guard(r.shutDown) })
+	r.readIndex.run = r.fetchReadIndex
+	r.beginReign(0, 0)
+	r.connect()
+	server := peer.Server[request, reply]{TLS: cfg.ServerTLS, Handle: r.handle, HungUp: r.hungUp}
+	r.background.Go(func() { server.Serve(r.ctx, listener) })
+	r.background.Go(r.stopIfDiskFails)
+	r.background.Go(r.join)
+	return r, nil
+}
+
+func (c Config) check() error {
+	outside := func(node int) bool { return node < 1 || node > len(c.Peers) }
+	switch {
+	case !slices.Contains([]int{1, 3, 5}, len(c.Peers)):
+		return fmt.Errorf("a cluster has 1, 3 or 5 nodes, not %d", len(c.Peers))
+	case outside(c.Node):
+		return fmt.Errorf("there is no node %d in a cluster of %d", c.Node, len(c.Peers))
+	case slices.ContainsFunc(c.Override, outside):
+		return fmt.Errorf("the override names nodes %v, in a cluster of %d", c.Override, len(c.Peers))
+	case len(c.Peers) > 1 && (c.ServerTLS == nil || c.ClientTLS == nil):
+		return errors.New("nodes need TLS to talk to each other")
+	}
+	return nil
+}
+
+func (r *Replica) majority() int { return len(r.cfg.Peers)/2 + 1 }
+
+// claimDisk marks a new disk as this node's, and refuses anyone else's.
+func (r *Replica) claimDisk() error {
+	id, cfg := r.disk.Log.Identity(), r.cfg
+	switch {
+	case id.History == "" && r.disk.State.Applied().Index > 0:
+		return fmt.Errorf("%s holds a state without its log, as after an interrupted restore: empty it and start again", cfg.Dir)
+	case id.Node == 0:
+		id.Cluster, id.Node, id.Nodes = cfg.Cluster, cfg.Node, len(cfg.Peers)
+		r.disk.Log.SetIdentity(id)
+	case id.Cluster != cfg.Cluster:
+		return fmt.Errorf("%s belongs to another cluster: give this node its own directory, or an empty one", cfg.Dir)
+	case id.Node != cfg.Node || id.Nodes != len(cfg.Peers):
+		return fmt.Errorf("%s belongs to node %d of %d, not node %d of %d: give this node its own directory, or an empty one",
+			cfg.Dir, id.Node, id.Nodes, cfg.Node, len(cfg.Peers))
+	}
+	return r.adoptEdition()
+}
+
+// join takes the node through the gate, starts Raft, and catches up.
+func (r *Replica) join() {
+	flushed := r.disk.State.Applied().Index
+	if err := r.passGate(); err != nil {
+		r.fail(err)
+		return
+	}
+	r.installing.Lock()
+	r.startRaft()
+	r.installing.Unlock()
+	r.background.Go(r.followReigns)
+	r.background.Go(r.replaceDeadLeaders)
+	r.background.Go(r.watchDisk)
+	r.background.Go(func() { r.compact(flushed) })
+	for range forwarders {
+		r.background.Go(r.forward)
+	}
+	for _, l := range r.links {
+		r.background.Go(func() { r.sendCommits(l) })
+	}
+	r.catchUp()
+}
+
+func (r *Replica) stopIfDiskFails() {
+	select {
+	case <-r.disk.Failed():
+		r.fail(r.disk.Err())
+		if e := r.engine.Load(); e != nil {
+			e.Shutdown() // without waiting: its main loop may be stuck on the disk
+		}
+	case <-r.ctx.Done():
+	}
+}
+
+// fail stops the node, which hangs up on the others so that they carry on without it.
+func (r *Replica) fail(err error) {
+	if r.ctx.Err() == nil {
+		r.cfg.Log.Error("this node has stopped", "error", err)
+	}
+	r.stop(err)
+	r.hangUp()
+}
+
+// Done is closed when the node has stopped, by Close or by a failure.
+func (r *Replica) Done() <-chan struct{} { return r.ctx.Done() }
+
+// Err is nil while the node runs, and then says why it stopped: ErrClosed, or the failure.
+func (r *Replica) Err() error { return context.Cause(r.ctx) }
+
+// Close stops the node and releases its port and directory. After a disk
+// failure it leaves the directory alone, and the process should exit.
+func (r *Replica) Close() error {
+	r.stop(ErrClosed)
+	return r.close()
+}
+
+func (r *Replica) shutDown() error {
+	r.background.Wait()
+	r.stopRaft()
+	r.hangUp()
+	r.applying.Lock()
+	r.unreadable = ErrClosed
+	r.applying.Unlock()
+	return r.disk.Close()
+}

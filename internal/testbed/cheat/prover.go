@@ -1,0 +1,164 @@
+package cheat
+
+import (
+	"bytes"
+	"context"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Misdeed is a cheat's confession, against which verdicts can be checked.
+type Misdeed struct {
+	Misdeed string `json:"misdeed"`
+	Attempt string `json:"attempt"`
+	Step    uint64 `json:"step"`
+}
+
+// Prover returns a prover that follows the plan. It calls confess just before
+// an affected run returns its root, or when a stalled one starts. It does all
+// its waiting through wait, for which [Sleep] is the real thing.
+func (p Plan) Prover(prog program.Program, confess func(Misdeed), wait func(ctx context.Context, d time.Duration) error) trace.Prover {
+	return &prover{p, prog, confess, wait}
+}
+
+// Sleep waits for d, or for ever if d is negative, unless ctx ends first.
+func Sleep(ctx context.Context, d time.Duration) error {
+	var over <-chan time.Time
+	if d >= 0 {
+		over = time.After(d)
+	}
+	select {
+	case <-over:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+const forever time.Duration = -1
+
+type prover struct {
+	Plan
+	program program.Program
+	confess func(Misdeed)
+	wait    func(context.Context, time.Duration) error
+}
+
+func (p *prover) Run(ctx context.Context, job trace.Job, tape trace.Tape, progress func(uint64)) (root []byte, err error) {
+	d, affected := p.deedFor(job.Task)
+	if !affected {
+		return trace.Honest(p.program).Run(ctx, job, tape, progress)
+	}
+	misdeed := Misdeed{Misdeed: p.kind, Attempt: strconv.FormatUint(job.Task.Attempt, 10), Step: d.step}
+	switch p.kind {
+	case stall:
+		p.confess(misdeed)
+		return nil, p.waitForever(ctx)
+	case slow:
+		root, err = p.runSlowly(ctx, job, tape, progress)
+	case reorder:
+		root, err = trace.Honest(Reordered(p.program, rightToLeft)).Run(ctx, job, tape, progress)
+	case badOutput:
+		root, err = trace.Honest(p.program).Run(ctx, job, tape, progress)
+	default:
+		root, err = p.runForgery(ctx, job, d, tape, progress)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if job.Task.Attempt != 0 {
+		p.confess(misdeed)
+	}
+	return root, nil
+}
+
+// runForgery leaves the forgery's cue at the end of the tape, where the honest
+// prover never looks. It counts steps, so it cannot resume an earlier run.
+func (p *prover) runForgery(ctx context.Context, job trace.Job, d deed, tape trace.Tape, progress func(uint64)) ([]byte, error) {
+	if err := tape.Truncate(0); err != nil {
+		return nil, err
+	}
+	f := &forgery{Program: p.program, deed: d, lazy: p.kind == lazy}
+	root, err := trace.Honest(f).Run(ctx, job, tape, progress)
+	if err != nil {
+		return nil, err
+	}
+	_, err = tape.Write(f.cue[:])
+	return root, err
+}
+
+// runSlowly sleeps as it goes, so that its progress is slow too.
+func (p *prover) runSlowly(ctx context.Context, job trace.Job, tape trace.Tape, progress func(uint64)) ([]byte, error) {
+	woke := time.Now()
+	dawdle := func() error {
+		err := p.wait(ctx, time.Duration(float64(time.Since(woke))*(p.factor-1)))
+		woke = time.Now()
+		return err
+	}
+	root, err := trace.Honest(p.program).Run(ctx, job, tape, func(step uint64) {
+		if dawdle() == nil && progress != nil {
+			progress(step)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return root, dawdle()
+}
+
+func (p *prover) waitForever(ctx context.Context) error {
+	if err := p.wait(ctx, forever); err != nil {
+		return err
+	}
+	return context.Canceled
+}
+
+func (p *prover) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, tape trace.Tape) (*pb.Answer, [][]byte, error) {
+	d, affected := p.deedFor(job.Task)
+	if !affected {
+		return trace.Honest(p.program).Reply(ctx, job, ask, tape)
+	}
+	prog := p.program
+	switch p.kind {
+	case mute:
+		return nil, nil, p.waitForever(ctx)
+	case lie, lazy, badProof:
+		f := &forgery{Program: p.program, deed: d, lazy: p.kind == lazy, replaying: true}
+		if _, err := tape.ReadAt(f.cue[:], tape.Size()-int64(len(f.cue))); err == nil {
+			prog = f
+		}
+	}
+	answer, states, err := trace.Honest(prog).Reply(ctx, job, ask, tape)
+	switch {
+	case err != nil || answer.Unavailable:
+	case p.kind == badProof:
+		err = spoilProof(answer)
+	case p.kind == badOutput && ask.Question.Kind == pb.QuestionKind_QUESTION_KIND_DELIVERY && len(states) > 0:
+		last := len(states) - 1
+		states[last] = bytes.Clone(states[last])
+		flipBit(states[last], d.bit)
+		answer.States[last] = content.Of(states[last])
+	}
+	return answer, states, err
+}
+
+func spoilProof(answer *pb.Answer) (err error) {
+	var statement pb.Statement
+	if err := proto.Unmarshal(answer.Statement, &statement); err != nil {
+		return err
+	}
+	if len(statement.Hashes) > 0 {
+		flipBit(statement.Hashes[0], 0)
+	} else {
+		flipBit(statement.Leaves[0].LastDigest, 0)
+	}
+	answer.Statement, err = proto.Marshal(&statement)
+	return err
+}

@@ -1,0 +1,107 @@
+// Package crowd runs many real workers in one process. Each has its own key,
+// TLS connection and directory, so the cluster cannot tell them from machines.
+package crowd
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/testbed/cheat"
+	"github.com/twinstep/twinstep/internal/worker"
+	"github.com/twinstep/twinstep/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Member is one worker, with one slot.
+type Member struct {
+	Name, Owner string
+	Misbehave   string                        // as for --misbehave
+	Wrap        func(worker.Link) worker.Link // may be nil
+}
+
+// A Crowd is some workers, and where they live.
+type Crowd struct {
+	Members []Member
+	Dir     string
+	// Pace, if set, is how long the honest members sleep in each step of a run.
+	Pace time.Duration
+	// Confess hears of each misdeed, and of each paced run.
+	Confess func(worker string, m cheat.Misdeed)
+	Log     *slog.Logger // nil: silent
+}
+
+// Run registers the owners through an operator's client, and runs the workers
+// until ctx ends or one of them fails.
+func (c Crowd) Run(ctx context.Context, operator *client.Client) error {
+	tokens := map[string]identity.Token{}
+	var configs []worker.Config
+	for _, m := range c.Members {
+		if _, known := tokens[m.Owner]; !known {
+			text, err := operator.CreateToken(ctx, pb.Role_ROLE_JOIN, m.Owner, 0)
+			if err != nil {
+				return err
+			}
+			if tokens[m.Owner], err = identity.ParseToken(text); err != nil {
+				return err
+			}
+		}
+		config, err := c.configure(m, tokens[m.Owner])
+		if err != nil {
+			return err
+		}
+		configs = append(configs, config)
+	}
+
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var workers sync.WaitGroup
+	for _, config := range configs {
+		workers.Go(func() {
+			if err := worker.Run(running, config); err != nil {
+				stop(fmt.Errorf("worker %s: %w", config.Name, err))
+			}
+		})
+	}
+	workers.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(running)
+}
+
+func (c Crowd) configure(m Member, token identity.Token) (worker.Config, error) {
+	config := worker.Config{Token: token, Name: m.Name, Dir: filepath.Join(c.Dir, m.Name), Slots: 1, Wrap: m.Wrap}
+	if c.Log != nil {
+		config.Log = c.Log.With("worker", m.Name)
+	}
+	confess := func(misdeed cheat.Misdeed) { c.Confess(m.Name, misdeed) }
+	if m.Misbehave == "" {
+		if c.Pace > 0 {
+			config.Prover = func(p program.Program) trace.Prover { return paced{trace.Honest(p), p, c.Pace, confess} }
+		}
+		return config, nil
+	}
+	plan, err := cheat.Parse(m.Misbehave)
+	config.Prover = func(p program.Program) trace.Prover { return plan.Prover(p, confess, cheat.Sleep) }
+	return config, err
+}
+
+// ownerInTurn gives one owner 35% of a fleet, the next 20%, and the last 5%.
+var ownerInTurn = []int{1, 2, 3, 1, 4, 2, 1, 5, 3, 1, 2, 6, 1, 4, 7, 1, 2, 3, 1, 8}
+
+// Honest returns so many honest workers, named prefix-1 and up, and shared
+// unevenly among eight owners.
+func Honest(prefix string, n int) []Member {
+	members := make([]Member, n)
+	for i := range members {
+		members[i] = Member{Name: fmt.Sprint(prefix, "-", i+1), Owner: fmt.Sprint("drill-", ownerInTurn[i%len(ownerInTurn)])}
+	}
+	return members
+}

@@ -1,0 +1,220 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/testbed/crowd"
+	"github.com/twinstep/twinstep/internal/testbed/local"
+	"github.com/twinstep/twinstep/internal/testbed/promise"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// Well under the number of answers that a worker keeps in hand.
+	disputesPerWorker = 20
+	// Held answers must not run out the clock, nor even be late: the leader races
+	// a run after 1/75 of this, and goes round a dispute after 1/30, and either
+	// would settle a job before the crash. [Storm] tries the usual timeouts.
+	holdPatience = 30 * 24 * time.Hour
+	// The smallest states keep the drill about disputes, not about the model.
+	disputedSide = 4
+)
+
+// Disputes holds many disputes in the middle, and kills the leader. Then it does
+// so again, and kills every coordinator.
+type Disputes struct {
+	Count int
+	Steps uint64
+}
+
+func (d Disputes) play(ctx context.Context, r *rehearsal) error {
+	err := r.startCluster(ctx, func(c *config.Config) { c.AnswerPatienceMs = holdPatience.Milliseconds() })
+	if err != nil {
+		return err
+	}
+	if err := d.wave(ctx, r, "leader", false); err != nil {
+		return err
+	}
+	return d.wave(ctx, r, "all", true)
+}
+
+func (d Disputes) wave(ctx context.Context, r *rehearsal, name string, everyNode bool) error {
+	// With only two owners, every job pairs a liar with an honest worker. No
+	// liar is convicted, and so taken out of work, before all have started.
+	h := newHold()
+	workers := (d.Count + disputesPerWorker - 1) / disputesPerWorker
+	honest, liars := team(name+"-honest", workers), team(name+"-liar", workers)
+	for i := range workers {
+		honest[i].Wrap = h.wrap(honestSide)
+		liars[i].Wrap, liars[i].Misbehave = h.wrap(lyingSide), fmt.Sprint("lie:seed=", rand.Uint32())
+	}
+	dismiss, err := r.hire(ctx, append(honest, liars...))
+	if err != nil {
+		return err
+	}
+	defer dismiss()
+	b, err := r.witness.Submit(ctx, r.client, "kill-"+name, newJobs(d.Count, allOfSize(disputedSide, d.Steps)))
+	if err != nil {
+		return err
+	}
+	stopLooking := r.keepLooking(ctx, b)
+	if err := r.until(ctx, "every dispute to be held", func() (int, error) { return d.Count - h.stopped(), nil }); err != nil {
+		return err
+	}
+
+	// Winning a dispute proves a step, not a result: that takes a third owner.
+	// Were it to come later, the liars' owner would be given the jobs again.
+	dismissThird, err := r.hire(ctx, team(name+"-third", workers))
+	if err != nil {
+		return err
+	}
+	defer dismissThird()
+	held, err := r.heldDisputes(ctx, b)
+	if err != nil {
+		return err
+	}
+
+	if err := r.crashAndDrain(ctx, b, everyNode, h.release); err != nil {
+		return err
+	}
+	if err := r.awaitEnd(ctx, b); err != nil {
+		return err
+	}
+	stories, err := r.stories(ctx, b)
+	if err != nil {
+		return err
+	}
+	for i, story := range stories {
+		if err := resumed(held[i], story); err != nil {
+			return fmt.Errorf("the dispute of %s in %s %w: it was held as %v, and ended as %v", story.Job.Name, b.Name, err, held[i], story.Job.Disputes)
+		}
+	}
+	r.Say("Each resumed at its round, and ended in one verdict.")
+	stopLooking()
+	return r.witness.Collect(ctx, r.client, b)
+}
+
+// team returns so many honest workers of one owner.
+func team(owner string, n int) []crowd.Member {
+	members := make([]crowd.Member, n)
+	for i := range members {
+		members[i] = crowd.Member{Name: fmt.Sprint(owner, "-", i+1), Owner: owner}
+	}
+	return members
+}
+
+// heldDisputes waits until the jobs lack nothing but their verdicts, and returns
+// each one's open dispute, as the log has it.
+func (r *rehearsal) heldDisputes(ctx context.Context, b *promise.Batch) ([]*pb.Dispute, error) {
+	var stories []*pb.GetJobResponse
+	err := r.until(ctx, "each job's third run", func() (left int, err error) {
+		stories, err = r.stories(ctx, b)
+		for _, story := range stories {
+			lacking := 3
+			for _, a := range story.GetJob().GetAttempts() {
+				if a.State == pb.AttemptState_ATTEMPT_STATE_COMMITTED {
+					lacking--
+				}
+			}
+			left += max(lacking, 0) // one job's trusted replay must not make up for another's run
+		}
+		return left, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var held []*pb.Dispute
+	byRound := map[int]int{}
+	for _, story := range stories {
+		disputes := story.Job.Disputes
+		if len(disputes) != 1 || disputes[0].State != pb.DisputeState_DISPUTE_STATE_OPEN {
+			return nil, fmt.Errorf("%s should have one open dispute: %v", story.Job.Name, story)
+		}
+		held = append(held, disputes[0])
+		byRound[len(disputes[0].Rounds)]++
+	}
+	var depths []string
+	for _, round := range slices.Sorted(maps.Keys(byRound)) {
+		depths = append(depths, fmt.Sprintf("%d at round %d", byRound[round], round))
+	}
+	r.Say("Held %d disputes: %s.", len(held), strings.Join(depths, ", "))
+	return held, nil
+}
+
+// crashAndDrain lets the answers go at the moment of the crash, and returns once
+// no dispute is open and every node is back.
+func (r *rehearsal) crashAndDrain(ctx context.Context, b *promise.Batch, everyNode bool, release func()) error {
+	leader, err := r.cluster.Healthy(ctx)
+	if err != nil {
+		return err
+	}
+	victims, whom := []*local.Process{leader}, "the leader"
+	if everyNode = everyNode || r.Nodes == 1; everyNode {
+		victims, whom = r.cluster.Coordinators, "every coordinator"
+	}
+	killed := time.Now()
+	killAll(victims...)
+	release()
+	if everyNode {
+		if err := startAll(victims...); err != nil {
+			return err
+		}
+	}
+	if _, err := r.cluster.Leader(ctx); err != nil {
+		return err
+	}
+	led := time.Now()
+	err = r.until(ctx, "the disputes to drain", func() (int, error) {
+		now, err := r.client.Batch(ctx, b.Name)
+		return int(now.GetOpenDisputes()), err
+	})
+	if err != nil {
+		return err
+	}
+	r.Say("Killed %s. A leader was up after %.1f s, and the disputes had drained %.1f s after that.",
+		whom, led.Sub(killed).Seconds(), time.Since(led).Seconds())
+	if !everyNode {
+		if err := leader.Start(); err != nil {
+			return err
+		}
+	}
+	_, err = r.cluster.Healthy(ctx)
+	return err
+}
+
+// resumed checks that a dispute went on from where it was held, to one verdict.
+// That the verdict is just is for the promises to check.
+func resumed(held *pb.Dispute, story *pb.GetJobResponse) error {
+	if len(story.Job.Disputes) != 1 || len(story.Verdicts) != 1 {
+		return fmt.Errorf("became %d disputes and %d verdicts", len(story.Job.Disputes), len(story.Verdicts))
+	}
+	ended := story.Job.Disputes[0]
+	if ended.State != pb.DisputeState_DISPUTE_STATE_RULED || ended.Left != held.Left || ended.Right != held.Right {
+		return errors.New("was not ruled on")
+	}
+	same := func(a, b *pb.Round) bool { return proto.Equal(a, b) }
+	if len(ended.Rounds) < len(held.Rounds) || !slices.EqualFunc(held.Rounds, ended.Rounds[:len(held.Rounds)], same) {
+		return errors.New("lost rounds that were logged")
+	}
+	for i := len(held.Rounds); i < len(ended.Rounds); i++ {
+		if before, round := ended.Rounds[i-1], ended.Rounds[i]; round.LastState-round.FirstState > before.LastState-before.FirstState {
+			return errors.New("went back to a wider question")
+		}
+	}
+	verdict := story.Verdicts[0]
+	i := slices.IndexFunc(story.Job.Attempts, func(a *pb.Attempt) bool { return a.Id == verdict.Attempt })
+	if i < 0 || int(story.Job.Attempts[i].Serial) != len(ended.Rounds) || int(verdict.Rounds) != len(ended.Rounds) {
+		return errors.New("had more questions than rounds")
+	}
+	return nil
+}

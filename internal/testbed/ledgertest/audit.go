@@ -1,0 +1,249 @@
+package ledgertest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// spareRounds is the constant in promise 5.
+const spareRounds = 3
+
+// An Auditor watches a ledger, entry by entry. It shares no rule with it: it
+// goes by the store, by what the players confess, and by running jobs itself.
+type Auditor struct {
+	deeds    map[uint64]Deed
+	results  map[ledger.JobID]*pb.Result
+	verdicts map[uint64]uint64 // by attempt
+	dropped  map[uint64]bool   // attempts that were taken back
+	commits  map[uint64]commit // by attempt
+}
+
+// A commit is an attempt's root, and when it was logged.
+type commit struct {
+	root string
+	atMs int64
+}
+
+// NewAuditor returns an auditor for an empty ledger.
+func NewAuditor() *Auditor {
+	return &Auditor{
+		deeds: map[uint64]Deed{}, results: map[ledger.JobID]*pb.Result{},
+		verdicts: map[uint64]uint64{}, dropped: map[uint64]bool{}, commits: map[uint64]commit{},
+	}
+}
+
+// Confess takes a player's word on what it has done.
+func (au *Auditor) Confess(attempt uint64, deed Deed) { au.deeds[attempt] = deed }
+
+// Deed returns what was done to an attempt.
+func (au *Auditor) Deed(attempt uint64) Deed {
+	if deed, ok := au.deeds[attempt]; ok {
+		return deed
+	}
+	return Deed{Kind: Honest}
+}
+
+// Check returns the first promise that an entry has broken.
+func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.Changes) error {
+	for _, changed := range changes.Jobs {
+		job := ledger.ReadJob(store, ledger.IDOf(changed))
+		if err := errors.Join(au.checkResult(store, job), au.checkAttempts(l, store, job), checkRounds(job)); err != nil {
+			return fmt.Errorf("%w, in %s", err, Describe(job))
+		}
+	}
+	for _, id := range changes.Workers {
+		if w := l.Worker(id); w.Hold == pb.Hold_HOLD_CONVICTED && w.Faults == 0 {
+			return fmt.Errorf("promise 3: %s is convicted with no verdict", w.Name)
+		}
+	}
+	return nil
+}
+
+func (au *Auditor) checkResult(store ledger.Reader, job *pb.Job) error {
+	result := job.Result
+	if earlier := au.results[ledger.IDOf(job)]; earlier != nil || result == nil {
+		if !proto.Equal(earlier, result) {
+			return fmt.Errorf("promise 1: its result changed from {%v} to {%v}", earlier, result)
+		}
+		return nil
+	}
+	au.results[ledger.IDOf(job)] = result
+	switch result.Outcome {
+	case pb.Outcome_OUTCOME_ACCEPTED:
+		return au.checkAccepted(store, job)
+	case pb.Outcome_OUTCOME_BOTH_WRONG:
+		if !slices.ContainsFunc(job.Disputes, func(d *pb.Dispute) bool { return atFault(job, d.Left) && atFault(job, d.Right) }) {
+			return errors.New("promise 4: it is both-wrong, and no dispute found two faults")
+		}
+	case pb.Outcome_OUTCOME_UNRESOLVED:
+		if result.Reason == "" {
+			return errors.New("promise 4: it is unresolved for no reason")
+		}
+	default:
+		return errors.New("promise 4: its result has no outcome")
+	}
+	return nil
+}
+
+func (au *Auditor) checkAccepted(store ledger.Reader, job *pb.Job) error {
+	output, owners, honest := ledger.ReadOutput(store, job), map[string]bool{}, false
+	for _, a := range job.Attempts {
+		if a.State != ledger.Committed {
+			continue
+		}
+		honest = honest || au.Deed(a.Id).Honest()
+		if bytes.Equal(a.Root, job.Result.Root) && au.verdicts[a.Id] == 0 {
+			owners[a.Owner] = true
+		}
+	}
+	root, last := Replay(job.Spec)
+	switch {
+	case !content.Names(job.Result.Output, output):
+		return errors.New("promise 1: it is accepted, and its output is not stored")
+	case honest && !(bytes.Equal(root, job.Result.Root) && bytes.Equal(last, output)):
+		return errors.New("promise 2: a wrong result was accepted over an honest worker")
+	case job.Audited != nil && !owners[ledger.Referee]:
+		return errors.New("an audit was accepted without a trusted replay")
+	case job.Audited == nil && len(owners) < 2:
+		return errors.New("promise 2: it was accepted on one owner's word")
+	}
+	return nil
+}
+
+func (au *Auditor) checkAttempts(l *ledger.Ledger, store ledger.Reader, job *pb.Job) error {
+	for _, a := range job.Attempts {
+		live := a.State == ledger.Granted || a.State == ledger.Committed
+		if live && au.dropped[a.Id] {
+			return fmt.Errorf("fencing: attempt %d came back after it was revoked", a.Id)
+		}
+		au.dropped[a.Id] = !live
+		now := commit{string(a.Root), a.EndedMs}
+		if earlier, ok := au.commits[a.Id]; ok && (a.State != ledger.Committed || earlier != now) {
+			return fmt.Errorf("fencing: attempt %d ended again after it had committed", a.Id)
+		}
+		if a.State == ledger.Committed {
+			au.commits[a.Id] = now
+		}
+		if _, held := l.Attempt(a.Id); held != (live && l.Job(ledger.IDOf(job)) != nil) {
+			return fmt.Errorf("attempt %d is held for longer or shorter than its job is open", a.Id)
+		}
+		switch earlier := au.verdicts[a.Id]; {
+		case earlier == a.Verdict:
+		case earlier != 0:
+			return fmt.Errorf("attempt %d was judged twice", a.Id)
+		default:
+			au.verdicts[a.Id] = a.Verdict
+			if err := au.checkVerdict(store, ledger.ReadVerdict(store, job, a)); err != nil {
+				return fmt.Errorf("promise 3: attempt %d, which did %v: %w", a.Id, au.Deed(a.Id), err)
+			}
+		}
+	}
+	return nil
+}
+
+// verdictFor is the only verdict that each kind of deed can earn.
+var verdictFor = map[string]pb.VerdictKind{
+	Lie: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Flip: pb.VerdictKind_VERDICT_KIND_WRONG_STEP,
+	Lazy: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Drift: pb.VerdictKind_VERDICT_KIND_DRIFT,
+	BadProof: pb.VerdictKind_VERDICT_KIND_BAD_PROOF, BadOutput: pb.VerdictKind_VERDICT_KIND_BAD_PROOF,
+	Throw: pb.VerdictKind_VERDICT_KIND_BAD_PROOF,
+}
+
+func (au *Auditor) checkVerdict(store ledger.Reader, v *pb.Verdict) error {
+	deed, ruling := au.Deed(v.GetAttempt()), v.GetRuling()
+	switch want, ok := verdictFor[deed.Kind]; {
+	case !ok || ruling.GetKind() != want:
+		return fmt.Errorf("it was ruled %v", ruling.GetKind())
+	case want != pb.VerdictKind_VERDICT_KIND_BAD_PROOF && ruling.Step != deed.Step:
+		return fmt.Errorf("the verdict names step %d", ruling.Step)
+	case want == pb.VerdictKind_VERDICT_KIND_DRIFT:
+		return nil
+	}
+	e := ledger.ReadEvidence(store, v.Id)
+	if e.GetTask().GetAttempt() != v.Attempt {
+		return errors.New("there is no evidence against it")
+	}
+	f, _, err := referee.Examine(context.Background(), Toy{}, referee.Case{Job: JobOf(e.Task), Ask: e.Ask, Answer: e.Answer})
+	if err != nil || f.Ruling.GetKind() != ruling.Kind || f.Ruling.GetStep() != ruling.Step {
+		return errors.New("its evidence does not bear the verdict out")
+	}
+	return nil
+}
+
+func checkRounds(job *pb.Job) error {
+	if len(job.Disputes) > len(job.Attempts) {
+		return errors.New("a dispute has ended, and put neither side out of play")
+	}
+	for _, d := range job.Disputes {
+		if len(d.Rounds) > bits.Len64(job.Spec.Steps)+spareRounds {
+			return fmt.Errorf("promise 5: a dispute over %d steps is in round %d", job.Spec.Steps, len(d.Rounds))
+		}
+	}
+	return nil
+}
+
+// Close checks the books of a ledger whose batches should all have ended.
+func (au *Auditor) Close(l *ledger.Ledger, store ledger.Reader) error {
+	if open := l.OpenJobs(); len(open) > 0 {
+		return fmt.Errorf("promise 4: a job is still open: %s", Describe(l.Job(open[0])))
+	}
+	for _, b := range ledger.ReadBatches(store, nil) {
+		ended := map[pb.Outcome]uint32{}
+		for _, job := range ledger.ReadJobs(store, b, nil) {
+			if seen := au.results[ledger.IDOf(job)]; job.Result == nil || seen != nil && !proto.Equal(seen, job.Result) {
+				return fmt.Errorf("promise 4: job %s has no result, or another than before", job.Name)
+			}
+			ended[job.Result.Outcome]++
+		}
+		if b.Accepted != ended[pb.Outcome_OUTCOME_ACCEPTED] || b.BothWrong != ended[pb.Outcome_OUTCOME_BOTH_WRONG] ||
+			b.Unresolved != ended[pb.Outcome_OUTCOME_UNRESOLVED] || b.OpenDisputes != 0 || l.Batch(b.Id) != nil {
+			return fmt.Errorf("promise 4: the jobs ended as %v, and their batch says {%v}", ended, b)
+		}
+	}
+	blame := map[[2]string]uint32{}
+	for _, v := range ledger.ReadVerdicts(store, nil, nil) {
+		if au.verdicts[v.Attempt] != v.Id {
+			return fmt.Errorf("attempt %d was judged twice", v.Attempt)
+		}
+		if v.Ruling.Kind != pb.VerdictKind_VERDICT_KIND_DRIFT {
+			blame[[2]string{v.Owner, v.Worker}]++
+		}
+	}
+	for _, w := range l.Workers() {
+		if want := blame[[2]string{w.Owner, w.Name}]; w.Faults != want {
+			return fmt.Errorf("promise 3: %s has %d faults from %d verdicts", w.Name, w.Faults, want)
+		}
+	}
+	return nil
+}
+
+func atFault(job *pb.Job, attempt uint64) bool {
+	return slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool {
+		return a.Id == attempt && a.Verdict != 0 && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT
+	})
+}
+
+// Replay returns the true root and output of a job, or nothing if it fails.
+func Replay(spec *pb.Spec) (root, output []byte) {
+	root, err := trace.Honest(Toy{}).Run(context.Background(), JobOf(&pb.Task{Spec: spec}), &trace.MemoryTape{}, nil)
+	if err != nil {
+		return nil, nil
+	}
+	m, _ := Toy{}.Start(spec.Input.Inline)
+	for range spec.Steps {
+		m.Step()
+	}
+	return root, m.State()
+}

@@ -1,0 +1,53 @@
+package ledgertest
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Describe says on one line how a job stands. Roots go by letters, in the order
+// of their attempts.
+func Describe(job *pb.Job) string {
+	var parts, roots []string
+	for _, a := range job.Attempts {
+		part := fmt.Sprintf("#%d %s %s", a.Id, a.Owner, Word(a.State))
+		if a.State == ledger.Committed {
+			if !slices.Contains(roots, string(a.Root)) {
+				roots = append(roots, string(a.Root))
+			}
+			part = fmt.Sprintf("#%d %s %c", a.Id, a.Owner, 'A'+slices.Index(roots, string(a.Root)))
+		}
+		for _, note := range []struct {
+			text    string
+			applies bool
+		}{
+			{"bypassed", a.Bypassed}, {"silent", a.Silent}, {"check-failed", a.CheckFailed}, {Word(a.VerdictKind), a.Verdict != 0},
+			{"in-" + Word(a.Purpose), a.Question != nil},
+		} {
+			if note.applies {
+				part += " " + note.text
+			}
+		}
+		parts = append(parts, part)
+	}
+	text := fmt.Sprintf("%s [%s]", job.Name, strings.Join(parts, ", "))
+	if r := job.Result; r != nil {
+		text += fmt.Sprintf(" %s: %s%s", Word(r.Outcome), strings.Join(r.Owners, "+"), r.Reason)
+	}
+	return text
+}
+
+// Word returns the value of an enum without its prefix, as in "timed-out".
+func Word(value fmt.Stringer) string {
+	text := value.String()
+	for _, prefix := range []string{"_STATE_", "_KIND_", "OUTCOME_", "PURPOSE_"} {
+		if _, rest, ok := strings.Cut(text, prefix); ok {
+			text = rest
+		}
+	}
+	return strings.ToLower(strings.ReplaceAll(text, "_", "-"))
+}

@@ -1,0 +1,121 @@
+package ledgertest
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Table is one ledger, with players around it who move only when told to.
+type Table struct {
+	*ledger.Ledger
+	Store   Store
+	Auditor *Auditor
+	// The term and the time of the next entry.
+	Term  uint64
+	NowMs int64
+	// Applied, if set, is called after each entry.
+	Applied func(ledger.Entry, ledger.Changes)
+
+	broken  func(error)
+	entries uint64
+	provers map[uint32]trace.Prover // by worker
+	tapes   map[uint64]*trace.MemoryTape
+}
+
+// NewTable returns an empty ledger. It calls broken if a promise is.
+func NewTable(broken func(error)) *Table {
+	store := Store{}
+	return &Table{
+		Ledger: ledger.Load(store), Store: store, Auditor: NewAuditor(), Term: 1, NowMs: 1_000_000,
+		broken: broken, provers: map[uint32]trace.Prover{}, tapes: map[uint64]*trace.MemoryTape{},
+	}
+}
+
+// Log applies a proposal as the next entry.
+func (t *Table) Log(p *ledgerpb.Proposal) ledger.Changes {
+	t.entries++
+	e := ledger.Entry{Term: t.Term, NowMs: t.NowMs, Proposal: p}
+	binary.BigEndian.PutUint64(e.Seed[:], t.entries)
+	changes := t.Apply(t.Store, e)
+	if err := t.Auditor.Check(t.Ledger, t.Store, changes); err != nil {
+		t.broken(err)
+	}
+	if t.Applied != nil {
+		t.Applied(e, changes)
+	}
+	return changes
+}
+
+// Do logs the commands, as one entry.
+func (t *Table) Do(commands ...*ledgerpb.Command) ledger.Changes {
+	return t.Log(&ledgerpb.Proposal{Commands: commands})
+}
+
+// Seat enrols and admits a machine for a player, and returns its id.
+func (t *Table) Seat(owner, name string, p Player) uint32 {
+	id := uint32(len(t.Workers()) + 1)
+	t.provers[id] = p.Prover(t.Auditor.Confess)
+	t.Do(
+		Command(&ledgerpb.Enrol{Owner: owner, Name: name}),
+		Command(&ledgerpb.Tested{Worker: id, Program: []byte("toy"), Passed: true}),
+	)
+	return id
+}
+
+// Grant returns the command that gives a worker a job as it now stands.
+func (t *Table) Grant(job ledger.JobID, worker uint32) *ledgerpb.Command {
+	after := uint32(len(t.Job(job).GetAttempts()))
+	return Command(&ledgerpb.Grant{Batch: job.Batch, Index: job.Index, After: after, Worker: worker})
+}
+
+// Run has an attempt's player run it. It returns the command that comes of
+// that, which for a run that never ends is the leader's.
+func (t *Table) Run(h ledger.Held) *ledgerpb.Command {
+	t.tapes[h.Id] = &trace.MemoryTape{}
+	root, err := t.provers[h.Worker].Run(context.Background(), JobOf(h.Task()), t.tapes[h.Id], nil)
+	switch {
+	case errors.Is(err, ErrNever):
+		return Command(&ledgerpb.Revoke{Attempt: h.Id})
+	case err != nil:
+		return Command(&ledgerpb.Fail{Attempt: h.Id, Error: err.Error(), InProgram: errors.Is(err, trace.ErrProgram)})
+	}
+	return Command(&ledgerpb.Commit{Attempt: h.Id, Root: root})
+}
+
+// LoseTrace empties an attempt's tape.
+func (t *Table) LoseTrace(attempt uint64) { t.tapes[attempt] = &trace.MemoryTape{} }
+
+// Answer has an attempt's player answer its question, and the referee examine
+// that. It returns the command that comes of it, or of waiting in vain.
+func (t *Table) Answer(h ledger.Held) *ledgerpb.Command {
+	ctx, job, ask := context.Background(), JobOf(h.Task()), h.Ask()
+	answer, _, err := t.provers[h.Worker].Reply(ctx, job, ask, t.tapes[h.Id])
+	var finding *pb.Finding
+	if err == nil {
+		finding, _, err = referee.Examine(ctx, Toy{}, referee.Case{Job: job, Ask: ask, Answer: answer})
+	}
+	if err != nil {
+		return Command(&ledgerpb.Silence{Attempt: h.Id, Serial: h.Serial})
+	}
+	return Command(&ledgerpb.Answered{Attempt: h.Id, Serial: h.Serial, Finding: finding})
+}
+
+// Stage returns the command that submits a whole batch. Its jobs are named after
+// it, and numbered from 0.
+func Stage(name string, options *pb.BatchOptions, specs ...*pb.Spec) *ledgerpb.Stage {
+	stage := &ledgerpb.Stage{Batch: &pb.Batch{
+		Name: name, Digest: []byte(name), Options: options, Programs: [][]byte{[]byte("toy")}, Jobs: uint32(len(specs)),
+	}}
+	for i, spec := range specs {
+		stage.Jobs = append(stage.Jobs, &ledgerpb.StagedJob{Name: fmt.Sprint(name, i), Spec: spec})
+	}
+	return stage
+}

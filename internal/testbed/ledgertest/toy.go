@@ -1,0 +1,92 @@
+package ledgertest
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Nature is how the toy program treats one job.
+type Nature byte
+
+const (
+	// Lasting jobs carry an error to their last state.
+	Lasting Nature = iota
+	// Forgetful jobs lose it within two steps, so their traces part and rejoin.
+	Forgetful
+	// Failing jobs return an error from their last step, on any machine.
+	Failing
+)
+
+// A state is the steps left, the input, and a value. Cheats flip a bit in the
+// second half of a state, which is the value.
+const (
+	leftAt, natureAt, valueAt = 0, 4, 8
+	stateBytes                = 16
+)
+
+// Spec returns a job of the toy program.
+func Spec(nature Nature, seed uint16, steps uint64) *pb.Spec {
+	input := append(binary.BigEndian.AppendUint32(nil, uint32(steps)), byte(nature), byte(seed>>8), byte(seed))
+	return &pb.Spec{Program: []byte("toy"), Input: content.Of(input), Steps: steps, StateBytes: stateBytes}
+}
+
+// Toy is a program whose steps take nanoseconds. Each declares one byte of sums,
+// which may honestly be one too high.
+type Toy struct {
+	driftsAt uint64 // the step at which it is, if any
+}
+
+// StateSize returns the size of every state.
+func (Toy) StateSize([]byte) (int, error) { return stateBytes, nil }
+
+// Start returns a machine at state 0.
+func (t Toy) Start(input []byte) (program.Machine, error) {
+	m := &toyMachine{Toy: t}
+	copy(m.state[:valueAt], input)
+	return m, nil
+}
+
+type toyMachine struct {
+	Toy
+	state [stateBytes]byte
+	sums  [1]byte
+	taken uint64
+}
+
+func (m *toyMachine) State() []byte { return m.state[:] }
+func (m *toyMachine) Sums() []byte  { return m.sums[:] }
+func (m *toyMachine) Close()        {}
+
+func (m *toyMachine) noise() uint32 {
+	return uint32(binary.BigEndian.Uint64(m.state[:valueAt]) * 0x9e3779b97f4a7c15 >> 32)
+}
+
+func (m *toyMachine) Step() error {
+	sum := byte(m.noise())
+	if m.taken++; m.taken == m.driftsAt {
+		sum++
+	}
+	_, err := m.StepWith([]byte{sum})
+	return err
+}
+
+func (m *toyMachine) StepWith(sums []byte) (plausible bool, err error) {
+	noise, nature := m.noise(), Nature(m.state[natureAt])
+	left, value := binary.BigEndian.Uint32(m.state[leftAt:]), binary.BigEndian.Uint64(m.state[valueAt:])
+	if nature == Failing && left == 1 {
+		return false, errors.New("the toy broke")
+	}
+	if nature == Forgetful {
+		value <<= 32
+	} else {
+		value *= 3
+	}
+	binary.BigEndian.PutUint32(m.state[leftAt:], left-1)
+	binary.BigEndian.PutUint64(m.state[valueAt:], value+uint64(noise<<8|uint32(sums[0])))
+	m.sums[0] = sums[0]
+	return sums[0]-byte(noise) <= 1, nil
+}

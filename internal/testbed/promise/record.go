@@ -1,0 +1,98 @@
+// Package promise holds a cluster to its five promises, from the outside.
+//
+// A [Witness] acts as a lab, and writes what it sent and what it got back in a
+// [Record]. [Check] then reads only that record. It trusts nothing that the
+// cluster can influence: outputs are held against the bare model, and verdicts
+// against what the cheats themselves confessed.
+package promise
+
+import "github.com/twinstep/twinstep/internal/testbed/cheat"
+
+// A Record is everything that a lab sent and got back. It encodes as JSON.
+type Record struct {
+	Batches []*Batch `json:"batches"`
+	// Confessions are by worker name. An honest worker has none.
+	Confessions map[string][]cheat.Misdeed `json:"confessions"`
+}
+
+// A Batch is one submission, and all that was seen of it.
+type Batch struct {
+	Name string `json:"name"`
+	Jobs []Job  `json:"jobs"`
+	// Confirmed is set if the cluster said that it had stored the batch. If not,
+	// it may or may not exist.
+	Confirmed bool `json:"confirmed"`
+
+	// Looks are in order, and each began after the one before had ended. The
+	// last was taken when the batch was over.
+	Looks []Look `json:"looks"`
+	// Downloads are the digests of the bytes that arrived, by job name.
+	Downloads map[string]string `json:"downloads"`
+	// Proofs are what the evidence for each fault proved, by verdict id.
+	Proofs map[uint64]Proof `json:"proofs"`
+}
+
+// A Job is a run of the ocean model.
+type Job struct {
+	Name  string `json:"name"`
+	Input string `json:"input"`
+	Steps uint64 `json:"steps"`
+}
+
+// A Look is one reading of a batch's results and verdicts.
+type Look struct {
+	AtMs int64 `json:"at_ms"`
+	// Absent is set if the cluster said that there is no such batch.
+	Absent   bool      `json:"absent,omitempty"`
+	Results  []Result  `json:"results"`
+	Verdicts []Verdict `json:"verdicts"`
+}
+
+// A Result is a line of `twinstep results`.
+type Result struct {
+	Job       string `json:"job"`
+	Outcome   string `json:"outcome"`
+	Reason    string `json:"reason,omitempty"`
+	SHA256    string `json:"sha256,omitempty"`
+	Owners    string `json:"owners,omitempty"` // joined by commas
+	StartedMs int64  `json:"started_ms"`
+	EndedMs   int64  `json:"ended_ms"`
+}
+
+// A Verdict is a line of `twinstep verdicts`.
+type Verdict struct {
+	ID      uint64 `json:"id"`
+	Job     string `json:"job"`
+	Attempt uint64 `json:"attempt"`
+	Worker  string `json:"worker"`
+	Kind    string `json:"kind"`
+	Step    uint64 `json:"step"`
+	Rounds  uint32 `json:"rounds"`
+}
+
+// A Proof is what a verdict's evidence shows to someone with no cluster.
+type Proof struct {
+	Worker string `json:"worker"`
+	Kind   string `json:"kind"`
+	Step   uint64 `json:"step"`
+	// Error says why it shows nothing.
+	Error string `json:"error,omitempty"`
+}
+
+// Outcomes and kinds of verdict, as the command line spells them.
+const (
+	accepted  = "accepted"
+	bothWrong = "both-wrong"
+
+	wrongStep = "wrong-step"
+	badProof  = "bad-proof"
+	drift     = "drift"
+)
+
+// Last returns the latest look, which is empty if there was none.
+func (b *Batch) Last() Look {
+	if len(b.Looks) == 0 {
+		return Look{}
+	}
+	return b.Looks[len(b.Looks)-1]
+}

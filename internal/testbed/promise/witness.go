@@ -1,0 +1,146 @@
+package promise
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/testbed/cheat"
+	"github.com/twinstep/twinstep/program/ocean"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const parallelProofs = 16
+
+// A Witness keeps a record. It is safe for concurrent use.
+type Witness struct {
+	looking sync.Mutex // looks that overlapped could not be put in order
+
+	mu     sync.Mutex
+	record Record
+}
+
+// Record returns the record so far. Nobody may use the witness while it is read.
+func (w *Witness) Record() *Record { return &w.record }
+
+// Confess notes what a worker says that it has done.
+func (w *Witness) Confess(worker string, m cheat.Misdeed) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.record.Confessions == nil {
+		w.record.Confessions = map[string][]cheat.Misdeed{}
+	}
+	w.record.Confessions[worker] = append(w.record.Confessions[worker], m)
+}
+
+// Submit sends a batch. It returns the batch's record even if that fails.
+func (w *Witness) Submit(ctx context.Context, c *client.Client, name string, jobs []Job) (*Batch, error) {
+	sent := make([]client.Job, len(jobs))
+	for i, job := range jobs {
+		sent[i] = client.Job{Name: job.Name, Program: "ocean", Steps: job.Steps, Input: []byte(job.Input)}
+	}
+	_, err := c.Submit(ctx, name, sent, nil)
+	b := &Batch{Name: name, Jobs: jobs, Confirmed: err == nil}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.record.Batches = append(w.record.Batches, b)
+	return b, err
+}
+
+// Look reads a batch's results and verdicts. A look that fails is not recorded.
+func (w *Witness) Look(ctx context.Context, c *client.Client, b *Batch) error {
+	w.looking.Lock()
+	defer w.looking.Unlock()
+	look := Look{AtMs: time.Now().UnixMilli()}
+	err := look.read(ctx, c, b.Name)
+	if look.Absent = errors.Is(err, client.ErrNotFound); err != nil && !look.Absent {
+		return err
+	}
+	b.Looks = append(b.Looks, look)
+	return nil
+}
+
+func (l *Look) read(ctx context.Context, c *client.Client, batch string) error {
+	for r, err := range c.Results(ctx, batch) {
+		if err != nil {
+			return err
+		}
+		l.Results = append(l.Results, Result{
+			Job: r.Name, Outcome: word(r.Result.GetOutcome(), "OUTCOME_"), Reason: r.Result.GetReason(),
+			SHA256: hex.EncodeToString(r.Result.GetOutput().GetSha256()), Owners: strings.Join(r.Result.GetOwners(), ","),
+			StartedMs: r.StartedMs, EndedMs: r.Result.GetEndedMs(),
+		})
+	}
+	for v, err := range c.Verdicts(ctx, batch) {
+		if err != nil {
+			return err
+		}
+		l.Verdicts = append(l.Verdicts, Verdict{
+			ID: v.Id, Job: v.Job, Attempt: v.Attempt, Worker: v.Worker, Kind: kindOf(v.Ruling), Step: v.Ruling.GetStep(), Rounds: v.Rounds,
+		})
+	}
+	return nil
+}
+
+// Collect takes a batch that is over home: one more look, every output, and the
+// evidence for every fault.
+func (w *Witness) Collect(ctx context.Context, c *client.Client, b *Batch) error {
+	if err := w.Look(ctx, c, b); err != nil || b.Last().Absent {
+		return err
+	}
+	b.Downloads, b.Proofs = map[string]string{}, map[uint64]Proof{}
+	for output, err := range c.Outputs(ctx, b.Name) {
+		if err != nil {
+			return err
+		}
+		b.Downloads[output.Job] = digest(output.Data)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelProofs)
+	for _, v := range b.Last().Verdicts {
+		if v.Kind == drift {
+			continue
+		}
+		group.Go(func() error {
+			proof, err := prove(ctx, c, v.ID)
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			b.Proofs[v.ID] = proof
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func prove(ctx context.Context, c *client.Client, verdict uint64) (Proof, error) {
+	var file bytes.Buffer
+	if err := c.WriteEvidence(ctx, &file, verdict); err != nil {
+		return Proof{Error: err.Error()}, fmt.Errorf("the evidence for verdict %d: %w", verdict, err)
+	}
+	proof, err := referee.VerifyEvidence(ctx, &file, referee.By(ocean.Program{}))
+	if err != nil {
+		return Proof{Error: err.Error()}, ctx.Err()
+	}
+	return Proof{Worker: proof.Worker, Kind: kindOf(proof.Ruling), Step: proof.Ruling.GetStep()}, nil
+}
+
+func kindOf(r *pb.Ruling) string { return word(r.GetKind(), "VERDICT_KIND_") }
+
+func word(value fmt.Stringer, prefix string) string {
+	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(value.String(), prefix)), "_", "-")
+}
+
+func digest(data []byte) string {
+	sum := sha256.Sum256(data)
+	return hex.EncodeToString(sum[:])
+}

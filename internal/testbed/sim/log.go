@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// maxEntries is dozens of times what a night takes.
+const maxEntries = 5000
+
+// The log stands in for Raft. Its own ledger never lags and never restarts, and
+// is the one that the auditor watches.
+type log struct {
+	*world
+	entries []entry
+	term    uint64
+	leader  *node // nil during an election
+	ledger  *ledger.Ledger
+	store   ledgertest.Store
+
+	leaderlessAt time.Duration
+	paired       map[uint64]bool // honest attempts that have not committed, and still count
+	tests        map[uint32]int  // sat, by worker
+	idle         bool            // no batch is live
+}
+
+type entry struct {
+	ledger.Entry
+	writes uint32 // the checksum of what applying it writes
+}
+
+func newLog(w *world) *log {
+	store := ledgertest.Store{}
+	return &log{world: w, store: store, ledger: ledger.Load(store), paired: map[uint64]bool{}, tests: map[uint32]int{}}
+}
+
+// propose puts commands to the log through a node. It tells that node whether
+// they are logged and applied there; they may be even if it says no.
+func (l *log) propose(via *node, term uint64, commands []*ledgerpb.Command, done func(ok bool)) {
+	proposal := &ledgerpb.Proposal{Term: term, Commands: commands}
+	fail := func() { via.later(l.upTo(time.Second), func() { done(false) }) }
+	if l.chance(l.weather.strayProposals) {
+		l.after(l.upTo(pick(l.world, 50*time.Millisecond, 5*time.Second, 20*time.Second)), func() { l.append(proposal) })
+		if l.tally["stray proposals"]++; l.chance(0.5) {
+			fail()
+			return
+		}
+	}
+	life := via.life
+	l.after(time.Millisecond+l.upTo(l.weather.logLatency), func() {
+		logged := via.inTouch() && !l.chance(l.weather.strayProposals) && l.append(proposal)
+		switch {
+		case via.life != life:
+		case logged:
+			via.whenApplied(len(l.entries), func() { done(true) })
+		default:
+			fail()
+		}
+	})
+}
+
+// append commits a proposal, if there is a leader to do it.
+func (l *log) append(p *ledgerpb.Proposal) bool {
+	if l.leader == nil {
+		return false
+	}
+	e := ledger.Entry{Term: l.term, NowMs: l.leader.clock().UnixMilli(), Proposal: p}
+	binary.BigEndian.PutUint64(e.Seed[:], l.rand.Uint64())
+	l.narrate(e)
+	changes, writes := apply(l.ledger, l.store, e)
+	l.entries = append(l.entries, entry{e, writes})
+	if p.Term != 0 && p.Term != l.term {
+		if l.tally["plans of deposed leaders"]++; len(changes.Jobs) > 0 {
+			l.fail(errors.New("fencing: a deposed leader's plan was carried out"))
+		}
+	}
+	l.fail(l.auditor.Check(l.ledger, l.store, changes))
+	if len(l.entries) == maxEntries {
+		l.fail(errors.New("the log grows, and the night does not end"))
+	}
+	l.checkTests(p)
+	l.checkPatience(changes)
+	l.checkPairs(e, changes)
+	l.idle = len(l.ledger.Batches()) == 0
+	for _, n := range l.nodes {
+		n.follow()
+	}
+	return true
+}
+
+func (l *log) narrate(e ledger.Entry) {
+	if l.story == nil {
+		return
+	}
+	for _, c := range e.Proposal.Commands {
+		var text any = c
+		switch kind := c.Kind.(type) {
+		case *ledgerpb.Command_Stage:
+			text = fmt.Sprintf("stage %s from job %d", kind.Stage.Batch.Name, kind.Stage.First)
+		case *ledgerpb.Command_Enrol:
+			text = "enrol " + kind.Enrol.Name
+		case *ledgerpb.Command_Commit:
+			text = fmt.Sprintf("attempt %d commits %.3x", kind.Commit.Attempt, kind.Commit.Root)
+		case *ledgerpb.Command_Answered:
+			a, f := kind.Answered, kind.Answered.Finding
+			text = fmt.Sprintf("attempt %d answers question %d: unavailable %t, check failed %t, output %t, ruling %d at step %d",
+				a.Attempt, a.Serial, f.Unavailable, f.CheckFailed, f.Output != nil, f.Ruling.GetKind(), f.Ruling.GetStep())
+		}
+		l.tell("entry %d, term %d (%d), next attempt %d: %v", len(l.entries), e.Term, e.Proposal.Term, l.ledger.Horizon(), text)
+	}
+}
+
+// depose starts an election. The old leader is not told, and may go on planning.
+func (l *log) depose() {
+	old := l.leader
+	if old == nil {
+		return
+	}
+	l.tell("%s loses the lead", old.name)
+	l.leader, l.leaderlessAt = nil, l.now
+	term := l.term
+	old.later(l.upTo(3*time.Second), func() { old.resign(term) })
+	l.after(l.upTo(pick(l.world, 300*time.Millisecond, 300*time.Millisecond, 25*time.Second)), l.elect)
+}
+
+func (l *log) elect() {
+	n := pick(l.world, l.nodes...)
+	if !n.up || n.now < max(n.pausedUntil, n.cutUntil) {
+		l.after(100*time.Millisecond, l.elect)
+		return
+	}
+	l.tell("%s leads", n.name)
+	l.tally["elections"]++
+	l.leader = n
+	l.term++
+	term := l.term
+	n.whenApplied(len(l.entries), func() { n.lead(term) })
+}
+
+// apply applies an entry, and returns a checksum of what it wrote.
+func apply(l *ledger.Ledger, store ledgertest.Store, e ledger.Entry) (ledger.Changes, uint32) {
+	w := &summingStore{Store: store}
+	changes := l.Apply(w, e)
+	return changes, w.sum
+}
+
+type summingStore struct {
+	ledgertest.Store
+	sum uint32
+}
+
+func (s *summingStore) Set(key, value []byte) {
+	s.sum = crc32.Update(crc32.Update(s.sum, crc32.IEEETable, key), crc32.IEEETable, value)
+	s.Store.Set(key, value)
+}

@@ -1,0 +1,235 @@
+package sim
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// A node repeats the wiring of package coordinator, at about its pace.
+const (
+	proposalGap        = 20 * time.Millisecond
+	relayGap           = 50 * time.Millisecond
+	relayAtLeast       = 400 * time.Millisecond
+	outOfTouchPatience = 2 * time.Second
+)
+
+// A node is a coordinator: a replica, the desks of its workers, and a
+// dispatcher for as long as it believes that it leads.
+type node struct {
+	process
+	id      uint32
+	replays *worker
+
+	disk, backup nodeDisk
+	cutAt        time.Duration // from the other nodes
+	cutUntil     time.Duration
+	stalledUntil time.Duration // its replica applies nothing, though it is in touch
+
+	nodeMemory
+}
+
+type nodeDisk struct {
+	store   ledgertest.Store
+	applied int
+}
+
+func (d nodeDisk) clone() nodeDisk {
+	store := ledgertest.Store{}
+	maps.Copy(store, d.store)
+	return nodeDisk{store, d.applied}
+}
+
+// nodeMemory is what a crash takes.
+type nodeMemory struct {
+	ledger  *ledger.Ledger
+	waiters []waiter
+	streams []*stream
+
+	outbox   []*ledgerpb.Command
+	draining bool
+	pulses   map[uint32]*ledgerpb.Pulse
+	toldTerm uint64
+
+	term       uint64
+	dispatcher *schedule.Dispatcher
+	proposing  bool
+	plannedAt  time.Duration
+
+	applyAlarm, relayAlarm, planAlarm alarm
+}
+
+type waiter struct {
+	index int
+	do    func()
+}
+
+func (n *node) start() {
+	n.tell("%s starts at entry %d", n.name, n.disk.applied)
+	n.up = true
+	n.nodeMemory = nodeMemory{ledger: ledger.Load(n.disk.store), pulses: map[uint32]*ledgerpb.Pulse{}}
+	n.follow()
+	n.relay()
+	n.replays.start()
+}
+
+func (n *node) crash() {
+	n.tell("%s crashes", n.name)
+	n.die()
+	n.replays.crash()
+	for _, s := range n.streams {
+		s.node = nil
+		if n.chance(0.7) { // or else it lost power, and says nothing
+			s.hangUpOnWorker()
+		}
+	}
+	if n.log.leader == n {
+		n.log.depose()
+	}
+}
+
+func (n *node) inTouch() bool { return n.log.leader != nil && n.now >= n.cutUntil }
+
+// follow has the replica apply what it lacks, a few entries at a time.
+func (n *node) follow() {
+	if !n.up || n.disk.applied == len(n.log.entries) {
+		return
+	}
+	wait := max(n.stalledUntil-n.now, n.cutUntil-n.now, 0) + n.upTo(n.weather.logLatency)
+	n.ringBy(&n.applyAlarm, wait, func() {
+		for left := 1 + n.rand.IntN(8); left > 0 && n.disk.applied < len(n.log.entries) && n.now >= max(n.stalledUntil, n.cutUntil); left-- {
+			n.applyNext()
+		}
+		n.follow()
+	})
+}
+
+func (n *node) applyNext() {
+	e := n.log.entries[n.disk.applied]
+	changes, writes := apply(n.ledger, n.disk.store, e.Entry)
+	if writes != e.writes {
+		n.fail(fmt.Errorf("%s parted from the other replicas at entry %d", n.name, n.disk.applied))
+	}
+	n.disk.applied++
+	for _, s := range n.streams {
+		if slices.Contains(changes.Workers, s.id) {
+			n.ringBy(&s.alarm, 0, s.order)
+		}
+	}
+	if n.dispatcher != nil {
+		n.dispatcher.Notice(changes)
+		n.ringBy(&n.planAlarm, proposalGap/4, n.plan)
+	}
+	n.waiters = slices.DeleteFunc(n.waiters, func(w waiter) bool {
+		if w.index <= n.disk.applied {
+			n.later(0, w.do)
+		}
+		return w.index <= n.disk.applied
+	})
+}
+
+func (n *node) whenApplied(index int, do func()) {
+	if index <= n.disk.applied {
+		n.later(0, do)
+	} else {
+		n.waiters = append(n.waiters, waiter{index, do})
+	}
+}
+
+// post sees to it that workers' news is logged, unless the node dies first.
+func (n *node) post(commands ...*ledgerpb.Command) {
+	n.outbox = append(n.outbox, commands...)
+	if n.draining || len(n.outbox) == 0 {
+		return
+	}
+	n.draining = true
+	taken := slices.Clone(n.outbox)
+	n.log.propose(n, 0, taken, func(ok bool) {
+		if ok {
+			n.outbox = n.outbox[len(taken):]
+		}
+		n.later(proposalGap, func() {
+			n.draining = false
+			n.post()
+		})
+	})
+}
+
+func (n *node) addPulse(p *ledgerpb.Pulse) {
+	if p != nil {
+		n.pulses[p.Worker] = p
+		n.ringBy(&n.relayAlarm, relayGap, n.relay)
+	}
+}
+
+// relay passes pulses to the leader. A node that has been without one for long
+// sends its workers elsewhere.
+func (n *node) relay() {
+	defer n.ringBy(&n.relayAlarm, relayAtLeast, n.relay)
+	if !n.inTouch() {
+		if n.log.leader == nil && n.now-n.log.leaderlessAt > outOfTouchPatience || n.now < n.cutUntil && n.now-n.cutAt > outOfTouchPatience {
+			for len(n.streams) > 0 {
+				n.streams[0].dismiss()
+			}
+		}
+		return
+	}
+	if n.toldTerm != n.log.term {
+		for _, s := range n.streams {
+			if s.pulse != nil {
+				n.pulses[s.id] = s.pulse
+			}
+		}
+	}
+	var pulses []*ledgerpb.Pulse
+	for _, id := range slices.Sorted(maps.Keys(n.pulses)) {
+		pulses = append(pulses, n.pulses[id])
+	}
+	clear(n.pulses)
+	leader := n.log.leader
+	n.toldTerm = n.log.term
+	leader.later(n.upTo(n.weather.logLatency), func() {
+		if leader.dispatcher == nil {
+			n.toldTerm = 0
+			return
+		}
+		leader.dispatcher.Hear(n.id, pulses)
+	})
+}
+
+func (n *node) lead(term uint64) {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], n.rand.Uint64())
+	n.term, n.dispatcher, n.plannedAt = term, schedule.New(n.ledger, schedule.DefaultPatience, seed), n.now
+	n.plan()
+}
+
+func (n *node) resign(term uint64) {
+	if n.term == term {
+		n.dispatcher = nil
+	}
+}
+
+func (n *node) plan() {
+	if n.dispatcher == nil || n.proposing {
+		return
+	}
+	plan := n.dispatcher.Plan(n.disk.store, n.now-n.plannedAt, n.clock().UnixMilli())
+	n.plannedAt = n.now
+	if len(plan) == 0 {
+		n.ringBy(&n.planAlarm, schedule.MaxTick, n.plan)
+		return
+	}
+	n.proposing = true
+	n.log.propose(n, n.term, plan, func(bool) {
+		n.proposing = false
+		n.ringBy(&n.planAlarm, proposalGap, n.plan)
+	})
+}

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	seed  = flag.Uint64("seed", 1, "the first seed")
+	seeds = flag.Uint64("seeds", 300, "how many seeds to run; with 1, its story is told")
+)
+
+func TestThePromisesHoldThroughANightOfFaults(t *testing.T) {
+	if *seeds == 1 {
+		if _, err := Run(*seed, os.Stdout); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	var (
+		mu       sync.Mutex
+		total    = Tally{}
+		failures = map[uint64]error{}
+		taken    atomic.Uint64
+		group    sync.WaitGroup
+	)
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() {
+			for n := taken.Add(1); n <= *seeds; n = taken.Add(1) {
+				tally, err := Run(*seed+n-1, nil)
+				mu.Lock()
+				for name, count := range tally {
+					total[name] += count
+				}
+				if err != nil {
+					failures[*seed+n-1] = err
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	group.Wait()
+	for _, name := range slices.Sorted(maps.Keys(total)) {
+		t.Logf("%10d %s", total[name], name)
+	}
+	if len(failures) == 0 {
+		return
+	}
+	t.Errorf("%d of %d seeds failed. Replay one with: go test ./internal/testbed/sim -run Night -seeds 1 -seed N", len(failures), *seeds)
+	for _, seed := range slices.Sorted(maps.Keys(failures))[:min(len(failures), 30)] {
+		t.Errorf("seed %d: %.300v", seed, failures[seed])
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(15) {
+		var first, second strings.Builder
+		Run(seed, &first)
+		Run(seed, &second)
+		if first.Len() == 0 || first.String() != second.String() {
+			t.Errorf("seed %d told two different stories", seed)
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A node gives up on a stream that has been quiet for this long.
+const quietFor = 30 * time.Second
+
+// A stream joins a worker to its desk on a node. It is worse than the real
+// thing: messages on it can be repeated, and overtake each other.
+type stream struct {
+	worker *worker
+	id     uint32
+	key    ed25519.PublicKey
+
+	node    *node // nil once that end is closed
+	desk    *nodeside.Desk
+	pulse   *ledgerpb.Pulse
+	heardAt time.Duration
+	alarm   alarm
+}
+
+// attend opens a stream for a worker, unless the node does not know its key.
+func (n *node) attend(w *worker) *stream {
+	key := w.disk.key.Public().(ed25519.PublicKey)
+	record := n.ledger.WorkerNamed(w.owner, w.name)
+	if record == nil || !bytes.Equal(record.Key, key) {
+		return nil
+	}
+	if i := slices.IndexFunc(n.streams, func(s *stream) bool { return s.worker == w }); i >= 0 {
+		n.streams[i].dismiss()
+	}
+	s := &stream{worker: w, id: record.Id, key: key, node: n, desk: nodeside.New(record.Id, key), heardAt: n.now}
+	n.streams = append(n.streams, s)
+	return s
+}
+
+// carry delivers a message to one end: never, once, or twice.
+func (s *stream) carry(to *process, deliver func()) {
+	w, weather := s.worker, s.worker.weather
+	switch {
+	case w.home != nil:
+		to.later(0, deliver)
+	case w.now < w.cutUntil || w.chance(weather.loss):
+		w.tally["messages lost"]++
+	default:
+		to.later(weather.latency+w.upTo(weather.latency), deliver)
+		if w.chance(weather.echo) {
+			to.later(w.upTo(5*time.Second), deliver)
+		}
+	}
+}
+
+func (s *stream) report(r *pb.Report) {
+	if s.node != nil {
+		s.carry(&s.node.process, func() { s.hear(r) })
+	}
+}
+
+func (s *stream) hear(r *pb.Report) {
+	n := s.node
+	if n == nil {
+		return
+	}
+	s.heardAt = n.now
+	commands, answers := s.desk.Check(s.desk.Hear(n.ledger, r, n.clock()))
+	n.post(commands...)
+	s.pulse = s.desk.Pulse(false)
+	n.addPulse(s.pulse)
+	for _, a := range answers {
+		n.later(n.upTo(n.weather.logLatency), func() { s.examine(a) })
+	}
+	s.order()
+}
+
+func (s *stream) examine(a nodeside.Answer) {
+	if s.node == nil {
+		return
+	}
+	finding, _, err := referee.Examine(context.Background(), ledgertest.Toy{}, referee.Case{
+		Job: ledgertest.JobOf(a.Task), Ask: a.Ask, Answer: a.Answer,
+	})
+	if err != nil {
+		s.desk.Dropped(a)
+		return
+	}
+	s.node.post(a.Found(finding))
+}
+
+func (s *stream) order() {
+	n, w := s.node, s.worker
+	if n == nil {
+		return
+	}
+	if n.now-s.heardAt >= quietFor || !bytes.Equal(n.ledger.Worker(s.id).Key, s.key) {
+		s.dismiss()
+		return
+	}
+	orders, next := s.desk.Orders(n.ledger, n.tests, n.clock())
+	if orders != nil {
+		s.carry(&w.process, func() {
+			if w.stream == s {
+				w.agenda.Ordered(w.clock(), orders)
+				w.act()
+			}
+		})
+	}
+	wait := s.heardAt + quietFor - n.now
+	if !next.IsZero() {
+		wait = min(wait, next.Sub(n.clock()))
+	}
+	n.ringBy(&s.alarm, wait, s.order)
+}
+
+// dismiss closes the node's end.
+func (s *stream) dismiss() {
+	if n := s.node; n != nil {
+		n.streams = slices.DeleteFunc(n.streams, func(other *stream) bool { return other == s })
+		n.addPulse(&ledgerpb.Pulse{Worker: s.id, Gone: true})
+		s.node = nil
+		s.hangUpOnWorker()
+	}
+}
+
+func (s *stream) hangUpOnWorker() {
+	s.carry(&s.worker.process, func() {
+		if s.worker.stream == s {
+			s.worker.disconnect()
+		}
+	})
+}
+
+func (s *stream) hangUpOnNode() {
+	if s.node != nil {
+		s.carry(&s.node.process, s.dismiss)
+	}
+}

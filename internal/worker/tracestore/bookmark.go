@@ -1,0 +1,111 @@
+package tracestore
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+	"runtime"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A bookmark is a small file beside an unfinished tape, which says whose it is:
+//
+//	steps taken  microseconds run  CRC-32 of the task  the task
+//	8            8                 4
+//
+// Only the first two are ever rewritten, and they only inform scheduling. Nothing
+// says how much of the tape is good, because the prover checks that for itself.
+const (
+	bookmarkSuffix    = ".run"
+	bookmarkHeadBytes = 20
+)
+
+// Save makes what has been written so far outlive a power loss, as an unfinished
+// trace that [Open] will find. A saved tape's [Tape.Seal] is as durable.
+func (t *Tape) Save(task *pb.Task, p *pb.Progress) error {
+	// The buffer stays as it is, so that writes stay aligned.
+	if t.needFile(); t.writeFail == nil {
+		_, t.writeFail = t.f.WriteAt(t.buffer, t.flushed)
+	}
+	if t.writeFail == nil {
+		t.sizeBytes = t.flushed + int64(len(t.buffer))
+		t.writeFail = errors.Join(t.f.Truncate(t.sizeBytes), t.f.Sync())
+	}
+	// The bookmark goes last: until the sync, the file might be an earlier trace.
+	if t.writeFail == nil {
+		t.writeFail = t.writeBookmark(task, p)
+	}
+	return t.writeFail
+}
+
+func (t *Tape) writeBookmark(task *pb.Task, p *pb.Progress) error {
+	f, err := os.OpenFile(t.shelf.path(t.name)+bookmarkSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	data := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, p.Step), p.RunUs)
+	if t.saved {
+		_, err = f.Write(data)
+		return errors.Join(err, f.Close())
+	}
+	t.saved = true
+	label, err := proto.Marshal(task)
+	if err == nil {
+		_, err = f.Write(append(binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(label)), label...))
+	}
+	return errors.Join(err, f.Sync(), f.Close(), syncDir(t.shelf.dir))
+}
+
+// readUnfinished returns the trace that a bookmark marks.
+func (s *Shelf) readUnfinished(name uint64) (*Trace, error) {
+	data, err := os.ReadFile(s.path(name) + bookmarkSuffix)
+	if err != nil {
+		return nil, err
+	}
+	info, err := os.Stat(s.path(name))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) <= bookmarkHeadBytes || info.Size() < headBytes ||
+		binary.LittleEndian.Uint32(data[16:]) != crc32.ChecksumIEEE(data[bookmarkHeadBytes:]) {
+		return nil, errTorn
+	}
+	t := &Trace{
+		Task: new(pb.Task), Progress: &pb.Progress{Step: binary.LittleEndian.Uint64(data), RunUs: binary.LittleEndian.Uint64(data[8:])},
+		file: file{name: name, sizeBytes: info.Size(), saved: true}, tapeBytes: info.Size() - headBytes,
+	}
+	return t, proto.Unmarshal(data[bookmarkHeadBytes:], t.Task)
+}
+
+// Resume turns an unfinished trace back into the tape that was being written.
+// If it fails, the trace has been freed.
+func (s *Shelf) Resume(trace *Trace) (*Tape, error) {
+	f, err := os.OpenFile(s.path(trace.name), os.O_RDWR, 0)
+	if err != nil {
+		s.Free(trace)
+		return nil, err
+	}
+	end := headBytes + trace.tapeBytes
+	t := &Tape{shelf: s, file: trace.file, f: f, flushed: end - end%bufferBytes}
+	t.buffer = buffers.Get().(*[bufferBytes]byte)[:end-t.flushed]
+	if _, err := f.ReadAt(t.buffer, t.flushed); err != nil {
+		t.Discard()
+		return nil, err
+	}
+	return t, nil
+}
+
+func syncDir(dir string) error {
+	if runtime.GOOS == "windows" {
+		return nil // it has no such call
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

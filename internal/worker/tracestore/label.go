@@ -1,0 +1,114 @@
+package tracestore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A file is a head, the tape, a label (the task, then the commitment), and
+// whatever a longer trace left behind. The head is:
+//
+//	magic  tape's length  task's length  commitment's length  CRC-32
+//	4      8              4              4                    4
+//
+// The checksum covers the rest of the head, and the label.
+const (
+	magic         = "twt1"
+	headBytes     = 24
+	maxLabelBytes = 1 << 20
+)
+
+var errTorn = errors.New("the file holds no whole trace")
+
+// Seal turns a blank tape into a trace that [Open] will find. If it fails, the
+// tape has been discarded.
+func (t *Tape) Seal(task *pb.Task, c *pb.Commitment) (*Trace, error) {
+	tapeBytes := t.Size()
+	if err := t.writeLabel(task, c); err != nil {
+		t.Discard()
+		return nil, err
+	}
+	if err := t.Close(); err != nil {
+		t.shelf.release(t.file)
+		return nil, err
+	}
+	return &Trace{Task: task, Commitment: c, file: t.file, tapeBytes: tapeBytes}, nil
+}
+
+func (t *Tape) writeLabel(task *pb.Task, c *pb.Commitment) error {
+	label, err := proto.Marshal(task)
+	if err != nil {
+		return err
+	}
+	taskBytes := len(label)
+	if label, err = (proto.MarshalOptions{}).MarshalAppend(label, c); err != nil {
+		return err
+	}
+	head := binary.LittleEndian.AppendUint64([]byte(magic), uint64(t.Size()))
+	head = binary.LittleEndian.AppendUint32(head, uint32(taskBytes))
+	head = binary.LittleEndian.AppendUint32(head, uint32(len(label)-taskBytes))
+	head = binary.LittleEndian.AppendUint32(head, checksum(head, label))
+
+	if t.Write(label); t.f == nil && t.writeFail == nil {
+		copy(t.buffer, head)
+		t.file, t.writeFail = t.shelf.pack(t.buffer)
+		return t.writeFail
+	}
+	// The head goes last: a crash before it leaves a file that is unfinished.
+	t.flush()
+	if t.syncIfSaved(); t.writeFail == nil {
+		_, t.writeFail = t.f.WriteAt(head, 0)
+	}
+	t.syncIfSaved()
+	return t.writeFail
+}
+
+func (t *Tape) syncIfSaved() {
+	if t.saved && t.writeFail == nil {
+		t.writeFail = t.f.Sync()
+	}
+}
+
+func checksum(head, label []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE(head[:headBytes-crc32.Size]), crc32.IEEETable, label)
+}
+
+// read returns the trace that starts at offset, and where its label ends.
+func read(path string, offset int64) (_ *Trace, end int64, _ error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, 0, err
+	}
+	head := make([]byte, headBytes)
+	if _, err := f.ReadAt(head, offset); err != nil {
+		return nil, 0, err
+	}
+	tapeBytes := binary.LittleEndian.Uint64(head[4:])
+	taskBytes := uint64(binary.LittleEndian.Uint32(head[12:]))
+	labelBytes := taskBytes + uint64(binary.LittleEndian.Uint32(head[16:]))
+	if !bytes.HasPrefix(head, []byte(magic)) || tapeBytes > uint64(info.Size()) || labelBytes > maxLabelBytes {
+		return nil, 0, errTorn
+	}
+	label := make([]byte, labelBytes)
+	labelAt := offset + headBytes + int64(tapeBytes)
+	if _, err := f.ReadAt(label, labelAt); err != nil {
+		return nil, 0, err
+	}
+	if binary.LittleEndian.Uint32(head[20:]) != checksum(head, label) {
+		return nil, 0, errTorn
+	}
+	t := &Trace{Task: new(pb.Task), Commitment: new(pb.Commitment), file: file{sizeBytes: info.Size()}, tapeBytes: int64(tapeBytes)}
+	return t, labelAt + int64(labelBytes), errors.Join(proto.Unmarshal(label[:taskBytes], t.Task), proto.Unmarshal(label[taskBytes:], t.Commitment))
+}

@@ -1,0 +1,157 @@
+package tracestore
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+)
+
+// Writes are whole, aligned buffers, so that the kernel never has to read an
+// old page in order to change part of it.
+const bufferBytes = 64 << 10
+
+var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
+
+var errSealed = errors.New("the tape is sealed")
+
+// A Tape is the append-only storage of one trace, for one goroutine at a time.
+type Tape struct {
+	shelf *Shelf
+	file
+	f         *os.File // nil while the tape may yet end in a pack
+	flushed   int64    // bytes in the file, counting its head
+	buffer    []byte   // the bytes after those; nil if sealed
+	writeFail error
+}
+
+// Blank returns an empty tape. The caller must Seal or Discard it, or Save
+// and Close it.
+func (s *Shelf) Blank() (*Tape, error) {
+	t := &Tape{shelf: s}
+	if !s.wantsPack() {
+		if t.needFile(); t.writeFail != nil {
+			return nil, t.writeFail
+		}
+	}
+	// The first write blanks the head, and with it the trace that was here.
+	t.buffer = buffers.Get().(*[bufferBytes]byte)[:headBytes]
+	clear(t.buffer)
+	return t, nil
+}
+
+// needFile gives the tape a file of its own, if it has none.
+func (t *Tape) needFile() {
+	if t.f != nil || t.writeFail != nil {
+		return
+	}
+	t.file = t.shelf.take()
+	t.f, t.writeFail = t.shelf.create(t.shelf.path(t.name))
+}
+
+func (s *Shelf) create(path string) (*os.File, error) {
+	const flags = os.O_RDWR | os.O_CREATE
+	f, err := os.OpenFile(path, flags, 0o600)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = os.MkdirAll(s.dir, 0o700); err == nil {
+			f, err = os.OpenFile(path, flags, 0o600)
+		}
+	}
+	return f, err
+}
+
+// Read returns a trace's tape. The caller must Close it before freeing the trace.
+func (s *Shelf) Read(trace *Trace) (*Tape, error) {
+	path := s.path(trace.name)
+	if trace.pack != nil {
+		path = trace.pack.path
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return &Tape{file: trace.file, f: f, flushed: headBytes + trace.tapeBytes, writeFail: errSealed}, nil
+}
+
+// Size returns how many bytes have been written.
+func (t *Tape) Size() int64 { return t.flushed + int64(len(t.buffer)) - headBytes }
+
+// Write appends p.
+func (t *Tape) Write(p []byte) (n int, err error) {
+	for n < len(p) && t.writeFail == nil {
+		end := len(t.buffer)
+		copied := copy(t.buffer[end:bufferBytes], p[n:])
+		t.buffer = t.buffer[:end+copied]
+		n += copied
+		if len(t.buffer) == bufferBytes {
+			t.flush()
+		}
+	}
+	return n, t.writeFail
+}
+
+func (t *Tape) flush() {
+	if t.needFile(); t.writeFail == nil {
+		_, t.writeFail = t.f.WriteAt(t.buffer, t.flushed)
+		t.flushed += int64(len(t.buffer))
+		t.sizeBytes = max(t.sizeBytes, t.flushed)
+		t.buffer = t.buffer[:0]
+	}
+}
+
+// Truncate drops all but the first size bytes.
+func (t *Tape) Truncate(size int64) error {
+	if t.writeFail != nil {
+		return t.writeFail
+	}
+	end := headBytes + min(size, t.Size())
+	if end < t.flushed {
+		// Take the last buffer back, so that writes stay aligned.
+		t.flushed = end - end%bufferBytes
+		_, t.writeFail = t.f.ReadAt(t.buffer[:end-t.flushed], t.flushed)
+	}
+	t.buffer = t.buffer[:end-t.flushed]
+	return t.writeFail
+}
+
+// ReadAt reads what has been written, and nothing of the file's earlier life.
+func (t *Tape) ReadAt(p []byte, offset int64) (n int, err error) {
+	if offset < 0 || offset > t.Size() {
+		return 0, io.EOF
+	}
+	at := headBytes + offset
+	if at < t.flushed {
+		if n, err = t.f.ReadAt(p[:min(int64(len(p)), t.flushed-at)], t.offset+at); err != nil {
+			return n, err
+		}
+	}
+	if n < len(p) {
+		n += copy(p[n:], t.buffer[at+int64(n)-t.flushed:])
+	}
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+// Discard gives up a blank tape that will not be sealed.
+func (t *Tape) Discard() {
+	t.Close()
+	t.shelf.release(t.file)
+	if t.writeFail != nil {
+		t.shelf.sweep(0) // the disk may be full
+	}
+}
+
+// Close ends a [Shelf.Read], or leaves a saved tape for the next [Open].
+func (t *Tape) Close() error {
+	if t.buffer != nil {
+		buffers.Put((*[bufferBytes]byte)(t.buffer[:bufferBytes]))
+		t.buffer = nil
+	}
+	if t.f == nil {
+		return nil
+	}
+	return t.f.Close()
+}

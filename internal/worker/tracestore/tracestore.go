@@ -1,0 +1,200 @@
+// Package tracestore keeps a worker's traces on disk until their jobs close.
+//
+// A freed trace's file is written over by a later run. Its pages are then
+// still in the kernel's cache, so a tape costs what a copy in memory would,
+// yet outlives a killed process and adds nothing to its size.
+//
+// A short run's tape is never synced. After a power loss its file may hold any
+// mix of old and new bytes, which is safe because every reply is checked against
+// its root. A long run's is saved as it grows, so that the run can be resumed.
+package tracestore
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Files wait to be reused within these bounds, and are deleted beyond them.
+const (
+	maxSpares     = 256
+	maxSpareBytes = 256 << 20
+	maxSpareAge   = 5 * time.Second
+)
+
+// A Shelf is a directory of traces. It is safe for concurrent use, and holds no
+// file open between runs.
+type Shelf struct {
+	dir string
+	// Frugal, if set before the first run, has files deleted as they are freed.
+	// A file that is written over stays as large as the largest trace it has held.
+	Frugal bool
+
+	packing sync.Mutex // held while a pack is written to
+
+	mu         sync.Mutex
+	lastName   uint64
+	files      int     // but not packs
+	open       *pack   // the latest, or nil
+	spares     []spare // oldest first
+	spareBytes int64
+	sweeper    *time.Timer // nil unless there are spares
+	removals   sync.WaitGroup
+}
+
+// A file is where a trace lies.
+type file struct {
+	name      uint64 // 0 in a pack, and for a tape that has no place yet
+	pack      *pack
+	offset    int64 // in the pack
+	sizeBytes int64
+	saved     bool // it has a bookmark
+}
+
+type spare struct {
+	file
+	since time.Time
+}
+
+// A Trace is a tape at rest, and what it is the trace of.
+type Trace struct {
+	Task *pb.Task
+	// Commitment is as it was given to [Tape.Seal], or nil if the run is unfinished.
+	Commitment *pb.Commitment
+	// Progress is the step and the time at which an unfinished run was last saved.
+	Progress *pb.Progress
+
+	file
+	tapeBytes int64
+}
+
+// Open returns the shelf in dir and the traces on it, some of which may have
+// been freed. It deletes whatever else is there. A directory that cannot be read
+// is as good as empty: if it cannot be written either, runs will say so.
+func Open(dir string) (*Shelf, []*Trace) {
+	s := &Shelf{dir: dir}
+	entries, _ := os.ReadDir(dir)
+	var traces []*Trace
+	wanted := map[string]bool{}
+	for _, entry := range entries {
+		number, packed := strings.CutSuffix(entry.Name(), packSuffix)
+		name, err := strconv.ParseUint(number, 10, 32)
+		if err != nil || number != filepath.Base(s.path(name)) {
+			continue
+		}
+		s.lastName = max(s.lastName, name)
+		if packed {
+			found := readPack(s.path(name) + packSuffix)
+			traces, wanted[entry.Name()] = append(traces, found...), len(found) > 0
+			continue
+		}
+		t, _, err := read(s.path(name), 0)
+		if err != nil {
+			t, err = s.readUnfinished(name)
+		}
+		if err == nil {
+			t.name = name
+			s.files++
+			traces = append(traces, t)
+			wanted[entry.Name()], wanted[entry.Name()+bookmarkSuffix] = true, t.saved
+		}
+	}
+	for _, entry := range entries {
+		if !wanted[entry.Name()] {
+			os.RemoveAll(filepath.Join(dir, entry.Name()))
+		}
+	}
+	return s, traces
+}
+
+// Free gives up a trace. It does not wait for the disk.
+func (s *Shelf) Free(t *Trace) { s.release(t.file) }
+
+// Close deletes the files that hold no trace. No tape may be open.
+func (s *Shelf) Close() {
+	s.sweep(0)
+	s.removals.Wait()
+}
+
+func (s *Shelf) path(name uint64) string {
+	return filepath.Join(s.dir, strconv.FormatUint(name, 10))
+}
+
+// wantsPack reports whether a new tape should end in a pack, if it stays small.
+func (s *Shelf) wantsPack() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.spares) == 0 && !s.Frugal && s.files >= filesBeforePack
+}
+
+// take returns the file freed last, which is likeliest to be cached, or a new name.
+func (s *Shelf) take() file {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := len(s.spares) - 1
+	if last < 0 {
+		s.files++
+		s.lastName++
+		return file{name: s.lastName}
+	}
+	f := s.spares[last].file
+	s.spares = s.spares[:last]
+	s.spareBytes -= f.sizeBytes
+	return f
+}
+
+func (s *Shelf) release(f file) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f.pack != nil {
+		s.unpack(f.pack)
+	}
+	if f.name == 0 {
+		return
+	}
+	if f.saved || s.Frugal || len(s.spares) >= maxSpares || s.spareBytes+f.sizeBytes > maxSpareBytes {
+		s.remove(f)
+		return
+	}
+	s.spares = append(s.spares, spare{f, time.Now()})
+	s.spareBytes += f.sizeBytes
+	s.planSweep()
+}
+
+// sweep deletes the spares that have waited for at least age.
+func (s *Shelf) sweep(age time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.spares) > 0 && time.Since(s.spares[0].since) >= age {
+		s.remove(s.spares[0].file)
+		s.spareBytes -= s.spares[0].sizeBytes
+		s.spares = s.spares[1:]
+	}
+	if s.sweeper != nil {
+		s.sweeper.Stop()
+		s.sweeper = nil
+	}
+	s.planSweep()
+}
+
+func (s *Shelf) planSweep() {
+	if s.sweeper == nil && len(s.spares) > 0 {
+		s.sweeper = time.AfterFunc(maxSpareAge, func() { s.sweep(maxSpareAge) })
+	}
+}
+
+// remove deletes in the background. A file that stays is found by the next Open.
+func (s *Shelf) remove(f file) {
+	s.files--
+	s.removals.Go(func() {
+		os.Remove(s.path(f.name))
+		if f.saved {
+			os.Remove(s.path(f.name) + bookmarkSuffix)
+		}
+	})
+}

@@ -1,0 +1,176 @@
+package tracestore_test
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/iotest"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/worker/tracestore"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func noise(n int) []byte {
+	data := make([]byte, n)
+	rand.NewChaCha8([32]byte{byte(n)}).Read(data)
+	return data
+}
+
+func record(s *tracestore.Shelf, attempt uint64, data []byte) *tracestore.Trace {
+	tape := must(s.Blank())
+	must(tape.Write(data))
+	return must(tape.Seal(&pb.Task{Attempt: attempt}, &pb.Commitment{Root: []byte("root")}))
+}
+
+func contents(tape *tracestore.Tape) []byte {
+	return must(io.ReadAll(io.NewSectionReader(tape, 0, 1<<30)))
+}
+
+func TestATapeReadsBackAtEverySizeAndNeverShowsAnEarlierOne(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := tracestore.Open(dir)
+	defer s.Close()
+	for _, n := range []int{200_000, 65_536, 65_513, 65_512, 65_511, 65_500, 1, 0} {
+		data := noise(n)
+		tape := must(s.Blank())
+		must(io.Copy(tape, iotest.HalfReader(bytes.NewReader(data))))
+		if !bytes.Equal(contents(tape), data) || tape.Size() != int64(n) {
+			t.Fatalf("a tape of %d bytes reads back wrong while it is written", n)
+		}
+		task, c := &pb.Task{Attempt: uint64(n)}, &pb.Commitment{Root: []byte("root"), RunUs: 5}
+		trace := must(tape.Seal(task, c))
+
+		reopened, found := tracestore.Open(dir)
+		if len(found) != 1 || !proto.Equal(found[0].Task, task) || !proto.Equal(found[0].Commitment, c) {
+			t.Fatalf("after a restart, the shelf holds %v", found)
+		}
+		tape = must(reopened.Read(found[0]))
+		if !bytes.Equal(contents(tape), data) {
+			t.Fatalf("a tape of %d bytes reads back wrong after a restart", n)
+		}
+		tape.Close()
+		s.Free(trace)
+	}
+}
+
+func TestACrashInMidRunDoesNotReviveTheTraceThatWasWrittenOver(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := tracestore.Open(dir)
+	defer s.Close()
+	s.Free(record(s, 1, noise(500_000)))
+	tape := must(s.Blank())
+	must(tape.Write(noise(100_000)))
+	tape.Close()
+	if _, found := tracestore.Open(dir); len(found) > 0 || len(must(os.ReadDir(dir))) > 0 {
+		t.Errorf("the shelf found %v, or left the file", found)
+	}
+}
+
+func TestADamagedHeadOrLabelIsNeverBelieved(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := tracestore.Open(dir)
+	record(s, 1, nil)
+	path := filepath.Join(dir, must(os.ReadDir(dir))[0].Name())
+	whole := must(os.ReadFile(path))
+	for i := range whole {
+		flipped := bytes.Clone(whole)
+		flipped[i] ^= 0x80
+		for _, damaged := range [][]byte{flipped, whole[:i]} {
+			os.WriteFile(path, damaged, 0o600)
+			if _, found := tracestore.Open(dir); len(found) > 0 {
+				t.Fatalf("with byte %d damaged, the shelf found %v", i, found)
+			}
+		}
+	}
+}
+
+func TestNewTracesDoNotOverwriteThoseFoundAtTheStart(t *testing.T) {
+	dir := t.TempDir()
+	for attempt := range uint64(3) {
+		s, found := tracestore.Open(dir)
+		if len(found) != int(attempt) {
+			t.Fatalf("%d traces of %d survived", len(found), attempt)
+		}
+		record(s, attempt, noise(10))
+	}
+}
+
+func TestAnIdleShelfGivesItsSpaceBack(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := tracestore.Open(dir)
+		first, second := record(s, 1, noise(10)), record(s, 2, noise(10))
+		record(s, 3, noise(10))
+		s.Free(first)
+		time.Sleep(time.Second)
+		s.Free(second)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		if _, found := tracestore.Open(dir); len(found) != 1 || found[0].Task.Attempt != 3 {
+			t.Errorf("the shelf holds %v, want only the trace that was not freed", found)
+		}
+	})
+}
+
+func TestWritingGoesOnFromWhereATapeWasCut(t *testing.T) {
+	s, _ := tracestore.Open(t.TempDir())
+	defer s.Close()
+	data := noise(200_000)
+	for _, size := range []int{0, 10, 65_000, 70_000, 199_999, 200_000} {
+		tape := must(s.Blank())
+		tape.Write(data)
+		if err := tape.Truncate(int64(size)); err != nil {
+			t.Fatal(err)
+		}
+		tape.Write(data)
+		got := make([]byte, tape.Size())
+		if _, err := tape.ReadAt(got, 0); err != nil || !bytes.Equal(got, append(data[:size:size], data...)) {
+			t.Errorf("after a cut at %d it holds something else: %v", size, err)
+		}
+		tape.Discard()
+	}
+}
+
+func TestASavedTapeIsFoundAfterACrashAndCarriesOn(t *testing.T) {
+	data, task, progress := noise(200_000), &pb.Task{Attempt: 2}, &pb.Progress{Step: 3, RunUs: 4}
+	for _, saved := range []int{1, 65_512, 100_000} {
+		dir := t.TempDir()
+		s, _ := tracestore.Open(dir)
+		s.Free(record(s, 1, noise(500_000)))
+		tape := must(s.Blank())
+		must(tape.Write(data[:saved]))
+		must(0, tape.Save(task, &pb.Progress{Step: 1, RunUs: 2}))
+		must(0, tape.Save(task, progress))
+		must(tape.Write(data[saved:][:10]))
+		tape.Close()
+
+		s, found := tracestore.Open(dir)
+		if len(found) != 1 || found[0].Commitment != nil || !proto.Equal(found[0].Task, task) || !proto.Equal(found[0].Progress, progress) {
+			t.Fatalf("the shelf holds %v", found)
+		}
+		tape = must(s.Resume(found[0]))
+		must(tape.Write(data[saved:]))
+		must(tape.Seal(task, &pb.Commitment{Root: []byte("root")}))
+
+		s, found = tracestore.Open(dir)
+		tape = must(s.Read(found[0]))
+		if found[0].Commitment == nil || !bytes.Equal(contents(tape), data) || len(must(os.ReadDir(dir))) != 1 {
+			t.Errorf("saved at %d, it ends as something else, or beside its bookmark", saved)
+		}
+		tape.Close()
+	}
+}
