@@ -10,8 +10,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
-	"github.com/twinstep/twinstep/internal/storage/blob"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -81,18 +81,18 @@ func (n *node) getBlob(ctx context.Context, c *pb.Content, w io.Writer) error {
 	if !content.Valid(c) {
 		return ErrDamaged
 	}
-	return blobError(blob.Download(ctx, n.web, n.url, content.Digest(c), int64(c.Size), w))
+	return blobError(transfer.Download(ctx, n.web, n.url, content.Digest(c), int64(c.Size), w))
 }
 
 func (n *node) putBlob(ctx context.Context, c *pb.Content, data io.ReaderAt) error {
-	return blobError(blob.Upload(ctx, n.web, n.url, content.Digest(c), int64(c.Size), data))
+	return blobError(transfer.Upload(ctx, n.web, n.url, content.Digest(c), int64(c.Size), data))
 }
 
 func blobError(err error) error {
 	switch {
-	case errors.Is(err, blob.ErrMismatch):
+	case errors.Is(err, transfer.ErrMismatch):
 		return ErrDamaged
-	case errors.Is(err, blob.ErrRefused):
+	case errors.Is(err, transfer.ErrRefused):
 		return &failure{ErrDenied, err.Error()}
 	}
 	return err

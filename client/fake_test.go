@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -93,7 +94,7 @@ func newFake(t testing.TB, ca *identity.CA) *fake {
 	mux := http.NewServeMux()
 	mux.Handle(twinstepv1connect.NewLabServiceHandler(f))
 	mux.Handle(twinstepv1connect.NewOperatorServiceHandler(f))
-	mux.HandleFunc(blob.PathPrefix, func(w http.ResponseWriter, r *http.Request) { f.blobs.ServeHTTP(w, r) })
+	mux.HandleFunc(transfer.PathPrefix, func(w http.ResponseWriter, r *http.Request) { f.blobs.ServeHTTP(w, r) })
 
 	var config *tls.Config
 	if config, _, _, err = ca.NodeTLS(1); err != nil {

@@ -5,7 +5,7 @@ import (
 	"io"
 	"iter"
 
-	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/storage/evidence"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -24,5 +24,5 @@ func (c *Client) WriteEvidence(ctx context.Context, w io.Writer, verdict uint64)
 	if err != nil {
 		return err
 	}
-	return referee.WriteEvidence(w, r.Evidence, r.CaCertificate, func(of *pb.Content) ([]byte, error) { return c.Fetch(ctx, of) })
+	return evidence.Write(w, r.Evidence, r.CaCertificate, func(of *pb.Content) ([]byte, error) { return c.Fetch(ctx, of) })
 }

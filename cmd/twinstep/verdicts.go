@@ -17,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/storage/evidence"
 )
 
 func verdictsCommand(a *cli.App) *cobra.Command {
@@ -99,7 +100,7 @@ only with --allow-native, and can then do all that you can.`,
 			return err
 		}
 		defer h.Close()
-		proof, err := referee.VerifyEvidence(cmd.Context(), file, h.Retry)
+		proof, err := evidence.Verify(cmd.Context(), file, referee.Examiner(h.Retry))
 		if errors.Is(err, sandbox.ErrNoBuild) {
 			return cli.Exit(fmt.Errorf("cannot check %s: %w", args[0], err), cli.ExitFailed, nativeHint)
 		}

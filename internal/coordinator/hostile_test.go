@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator"
 	"github.com/twinstep/twinstep/internal/coordinator/fleet"
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob"
@@ -129,11 +130,11 @@ func TestAWorkerReadsNoOthersBlobsAndUploadsOnlyWhatItIsAsked(t *testing.T) {
 	size := int64(cheats.Spec.StateBytes)
 	upload := func(p *puppet, fill byte, size int64) (blob.Digest, error) {
 		data := bytes.Repeat([]byte{fill}, int(size))
-		return sha256.Sum256(data), blob.Upload(r.ctx, p.web, r.url(), sha256.Sum256(data), size, bytes.NewReader(data))
+		return sha256.Sum256(data), transfer.Upload(r.ctx, p.web, r.url(), sha256.Sum256(data), size, bytes.NewReader(data))
 	}
 	refused := func(what string, err error) {
 		t.Helper()
-		if !errors.Is(err, blob.ErrRefused) {
+		if !errors.Is(err, transfer.ErrRefused) {
 			t.Errorf("%s got %v", what, err)
 		}
 	}
@@ -155,10 +156,10 @@ func TestAWorkerReadsNoOthersBlobsAndUploadsOnlyWhatItIsAsked(t *testing.T) {
 
 	state := must(upload(victim, 0xff, size))
 	var got bytes.Buffer
-	refused("the cheat's download", blob.Download(r.ctx, cheat.web, r.url(), state, size, &got))
-	refused("a join token's download", blob.Download(r.ctx, r.web(&cheat.token, nil), r.url(), state, size, &got))
-	refused("a stranger's download", blob.Download(r.ctx, r.web(nil, nil), r.url(), state, size, &got))
-	must(0, blob.Download(r.ctx, r.web(&r.admin, nil), r.url(), state, size, &got))
+	refused("the cheat's download", transfer.Download(r.ctx, cheat.web, r.url(), state, size, &got))
+	refused("a join token's download", transfer.Download(r.ctx, r.web(&cheat.token, nil), r.url(), state, size, &got))
+	refused("a stranger's download", transfer.Download(r.ctx, r.web(nil, nil), r.url(), state, size, &got))
+	must(0, transfer.Download(r.ctx, r.web(&r.admin, nil), r.url(), state, size, &got))
 }
 
 func TestAWorkerThatFloodsIsSlowedEvenIfItDialsAgain(t *testing.T) {

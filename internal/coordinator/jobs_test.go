@@ -13,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/storage/evidence"
 	"github.com/twinstep/twinstep/program/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -47,9 +48,9 @@ func TestBlobsCarryAJobThroughADisputeToEvidenceAndAcceptance(t *testing.T) {
 		t.Errorf("the output of %d bytes is wrong, or no blob", len(got))
 	}
 
-	var evidence bytes.Buffer
-	must(0, r.WriteEvidence(r.ctx, &evidence, collect(r.Verdicts(r.ctx, ""))[0].Id))
-	proof := must(referee.VerifyEvidence(r.ctx, &evidence, referee.By(ocean.Program{})))
+	var file bytes.Buffer
+	must(0, r.WriteEvidence(r.ctx, &file, collect(r.Verdicts(r.ctx, ""))[0].Id))
+	proof := must(evidence.Verify(r.ctx, &file, referee.By(ocean.Program{})))
 	if proof.Owner != "rogue" || proof.Ruling.Step != 123 {
 		t.Errorf("the evidence proves %+v", proof)
 	}

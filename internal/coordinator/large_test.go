@@ -22,6 +22,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/storage/blob/s3"
+	"github.com/twinstep/twinstep/internal/storage/evidence"
 	"github.com/twinstep/twinstep/internal/worker"
 	"github.com/twinstep/twinstep/program/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -91,9 +92,9 @@ func TestADropFreesWhatNothingElseNeedsAndChangesNoResult(t *testing.T) {
 	if err == nil || errors.Is(err, client.ErrDamaged) || !strings.Contains(err.Error(), `outputs of batch "old" were dropped`) {
 		t.Errorf("downloading them: %v", err)
 	}
-	var evidence bytes.Buffer
-	must(0, r.WriteEvidence(r.ctx, &evidence, collect(r.Verdicts(r.ctx, "disputed"))[0].Id))
-	must(referee.VerifyEvidence(r.ctx, &evidence, referee.By(ocean.Program{})))
+	var file bytes.Buffer
+	must(0, r.WriteEvidence(r.ctx, &file, collect(r.Verdicts(r.ctx, "disputed"))[0].Id))
+	must(evidence.Verify(r.ctx, &file, referee.By(ocean.Program{})))
 }
 
 func TestAnAuditOfAnOwnerCountsTheJobsWhoseInputsWereDropped(t *testing.T) {

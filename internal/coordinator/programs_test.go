@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/blob"
@@ -40,7 +41,7 @@ func TestAWorkerFetchesOnlyTheProgramThatItIsTestedOn(t *testing.T) {
 	wanted, secret := r.addModule("ocean"), r.addModule("rogue")
 	must(r.Submit(r.ctx, "night", []client.Job{{Name: "j", Program: wanted.Name, Steps: 9, Input: []byte("nx=2 ny=2 seed=0 wind=0")}}, nil))
 	fetch := func(p *puppet, of *pb.Program) error {
-		return blob.Download(r.ctx, p.web, r.url(), blob.Digest(of.Digest), int64(of.Bundle.Size), io.Discard)
+		return transfer.Download(r.ctx, p.web, r.url(), blob.Digest(of.Digest), int64(of.Bundle.Size), io.Discard)
 	}
 
 	able, unable := r.puppet("north"), r.puppet("south")
@@ -51,7 +52,7 @@ func TestAWorkerFetchesOnlyTheProgramThatItIsTestedOn(t *testing.T) {
 	}
 	must(0, fetch(able, wanted))
 	for who, err := range map[string]error{"another program": fetch(able, secret), "another worker": fetch(unable, wanted)} {
-		if !errors.Is(err, blob.ErrRefused) {
+		if !errors.Is(err, transfer.ErrRefused) {
 			t.Errorf("%s: the error is %v", who, err)
 		}
 	}

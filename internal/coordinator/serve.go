@@ -17,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/monitor"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/limit"
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/proto/twinstep/ledger/ledgerpbconnect"
@@ -47,7 +48,7 @@ var slowest = limit.Pace{Grace: 30 * time.Second, BytesPerSecond: 16 << 10}
 func (n *node) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", limit.Buffered(slowest.Responses(n.guard.Procedures(n.procedures()))))
-	mux.Handle(blob.PathPrefix, limit.Streamed(slowest.Responses(n.blobs())))
+	mux.Handle(transfer.PathPrefix, limit.Streamed(slowest.Responses(n.blobs())))
 	// Profiles take a leader, since a node that lags may not have heard that a token was revoked.
 	mux.Handle(monitor.ProfilePrefix, n.guard.Page(auth.MayOperate, monitor.Profiles()))
 	mux.Handle("GET /metrics", slowest.Responses(n.guard.Page(auth.MayMonitor, n.monitor.Metrics(n.record.logWrites))))
@@ -103,7 +104,7 @@ func (n *node) authorizeBlob(r *http.Request, d blob.Digest, upload bool, size i
 		uploader, err = n.guard.AuthorizeBlob(r, d, upload, size, n.depot.Names)
 	}
 	if connect.CodeOf(err) == connect.CodeUnavailable {
-		err = errors.Join(blob.ErrUnavailable, err)
+		err = errors.Join(transfer.ErrUnavailable, err)
 	}
 	return uploader, err
 }

@@ -16,8 +16,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
-	"github.com/twinstep/twinstep/internal/storage/blob"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
@@ -173,13 +173,13 @@ func (d *dialer) close() {
 
 func (d *dialer) Upload(ctx context.Context, c *pb.Content, data []byte) error {
 	route := d.blobs.Load()
-	return blob.Upload(ctx, route.client, route.url, content.Digest(c), int64(len(data)), bytes.NewReader(data))
+	return transfer.Upload(ctx, route.client, route.url, content.Digest(c), int64(len(data)), bytes.NewReader(data))
 }
 
 func (d *dialer) Download(ctx context.Context, c *pb.Content) ([]byte, error) {
 	route := d.blobs.Load()
 	data := bytes.NewBuffer(make([]byte, 0, c.Size))
-	err := blob.Download(ctx, route.client, route.url, content.Digest(c), int64(c.Size), data)
+	err := transfer.Download(ctx, route.client, route.url, content.Digest(c), int64(c.Size), data)
 	return data.Bytes(), err
 }
 

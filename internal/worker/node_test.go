@@ -17,6 +17,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -58,7 +59,7 @@ func newCluster(t testing.TB, nodes int) *cluster {
 		store := must(blob.Open(t.TempDir()))
 		mux := http.NewServeMux()
 		mux.Handle(twinstepv1connect.NewFleetServiceHandler(node{c, i}))
-		mux.Handle(blob.PathPrefix, blob.Handler(store, func(r *http.Request, _ blob.Digest, _ bool, _ int64) (string, error) {
+		mux.Handle(transfer.PathPrefix, blob.Handler(store, func(r *http.Request, _ blob.Digest, _ bool, _ int64) (string, error) {
 			if _, ok := identity.PeerOf(r.TLS); !ok {
 				return "", errors.New("no certificate")
 			}

@@ -10,10 +10,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/backup"
-	"github.com/twinstep/twinstep/internal/storage/blob"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -26,7 +26,7 @@ func (s Operator) Backup(ctx context.Context, _ *pb.BackupRequest, stream *conne
 	err := s.Ledger.Backup(ctx, file, func(r ledger.Reader) error {
 		for c := range ledger.ReadBlobs(r) {
 			// What every node has lost must not keep the rest from being saved.
-			if err := s.backUpBlob(ctx, file, c); errors.Is(err, blob.ErrMissing) {
+			if err := s.backUpBlob(ctx, file, c); errors.Is(err, transfer.ErrMissing) {
 				s.Log.Error("no node has a blob that the ledger names", "sha256", fmt.Sprintf("%x", c.Sha256))
 				manifest.LostBlobs++
 			} else if err != nil {

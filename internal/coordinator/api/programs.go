@@ -16,12 +16,13 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/auth"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
-	"github.com/twinstep/twinstep/internal/storage/blob"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -61,7 +62,7 @@ func (s Lab) checkProgram(ctx context.Context, req *pb.AddProgramRequest) (*bund
 		return nil, apierror.Invalid("a bundle is a blob of at most %d MiB", bundle.MaxBytes>>20)
 	}
 	file, err := s.Blobs.ReadUpload(req.Bundle)
-	if errors.Is(err, blob.ErrMissing) || errors.Is(err, blob.ErrMismatch) {
+	if errors.Is(err, transfer.ErrMissing) || errors.Is(err, transfer.ErrMismatch) {
 		return nil, apierror.Precondition("the bundle was not uploaded to this node")
 	} else if err != nil {
 		return nil, apierror.Unavailable("cannot read the bundle: %w", err)
@@ -150,7 +151,7 @@ func (s Lab) unableToReferee(spec *pb.Spec) (name string) {
 			} else if pool := l.WorkerNamed(ledger.Referee, config.PoolName(node)); pool != nil {
 				platforms = append(platforms, pool.Platforms...)
 			}
-			if !bundle.Runs(platforms, spec) {
+			if !platform.Runs(platforms, spec) {
 				name = config.PoolName(node)
 			}
 		}

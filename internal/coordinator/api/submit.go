@@ -15,6 +15,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
@@ -84,7 +85,7 @@ func (s Lab) checkJobs(ctx context.Context, jobs []*pb.NewJob) ([]*ledgerpb.Stag
 		if errors.Is(err, errProgramLost) || ctx.Err() != nil {
 			return nil, apierror.Unavailable("%w", cmp.Or(ctx.Err(), err))
 		}
-		if errors.Is(err, blob.ErrMissing) {
+		if errors.Is(err, transfer.ErrMissing) {
 			return nil, apierror.Precondition("the input of %q was not uploaded to this node", job.Name)
 		}
 		if err != nil {

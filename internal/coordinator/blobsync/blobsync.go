@@ -18,6 +18,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -100,7 +101,7 @@ func (d *Depot) ForOthers(authorize func(r *http.Request, digest blob.Digest, up
 	return blob.Handler(d.store, authorize, func(ctx context.Context, digest blob.Digest) error {
 		named := d.named(digest)
 		if named == nil {
-			return blob.ErrMissing
+			return transfer.ErrMissing
 		}
 		return d.cluster.Fetch(ctx, digest, int64(named.Size))
 	})
@@ -132,7 +133,7 @@ func readAll(f *os.File, c *pb.Content, err error) ([]byte, error) {
 	}
 	defer f.Close()
 	if info, err := f.Stat(); err != nil || uint64(info.Size()) != c.Size {
-		return nil, errors.Join(blob.ErrMismatch, err)
+		return nil, errors.Join(transfer.ErrMismatch, err)
 	}
 	data := make([]byte, c.Size)
 	_, err = io.ReadFull(f, data)

@@ -14,10 +14,8 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
-	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/blob/s3"
@@ -199,18 +197,6 @@ func (c *Config) PoolSlots() int {
 		return c.ReplaySlots
 	}
 	return max(1, runtime.NumCPU()/8)
-}
-
-// Patience is the dispatcher's, with what the file overrides.
-func (c *Config) Patience() schedule.Patience {
-	p := schedule.DefaultPatience
-	if c.ProgressPatienceMs > 0 {
-		p.Progress = time.Duration(c.ProgressPatienceMs) * time.Millisecond
-	}
-	if c.AnswerPatienceMs > 0 {
-		p.Answer = time.Duration(c.AnswerPatienceMs) * time.Millisecond
-	}
-	return p
 }
 
 // PoolName is that of a node's worker for trusted replays.

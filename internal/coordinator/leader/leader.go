@@ -95,7 +95,7 @@ func (l *Leadership) leading(f func(*schedule.Dispatcher, ledger.Reader)) (term 
 		if l.dispatcher == nil || l.term < status.Term {
 			var seed [32]byte
 			rand.Read(seed[:])
-			l.dispatcher, l.term = schedule.New(state, l.cfg.Patience(), seed), status.Term
+			l.dispatcher, l.term = schedule.New(state, patience(l.cfg), seed), status.Term
 		}
 		term = l.term
 		f(l.dispatcher, r)
@@ -129,4 +129,16 @@ func (l *Leadership) Dispatch(ctx context.Context) {
 func (l *Leadership) Census() (present map[uint32]uint32, heldUp int, err error) {
 	_, err = l.leading(func(d *schedule.Dispatcher, r ledger.Reader) { present, heldUp = d.Present(), len(d.Waits(r)) })
 	return present, heldUp, err
+}
+
+// patience returns the scheduler's defaults, with what the node's file overrides.
+func patience(c *config.Config) schedule.Patience {
+	p := schedule.DefaultPatience
+	if c.ProgressPatienceMs > 0 {
+		p.Progress = time.Duration(c.ProgressPatienceMs) * time.Millisecond
+	}
+	if c.AnswerPatienceMs > 0 {
+		p.Answer = time.Duration(c.AnswerPatienceMs) * time.Millisecond
+	}
+	return p
 }

@@ -4,6 +4,7 @@ package content
 
 import (
 	"crypto/sha256"
+	"errors"
 
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -41,6 +42,21 @@ func Valid(c *pb.Content) bool {
 func Names(c *pb.Content, data []byte) bool {
 	digest := sha256.Sum256(data)
 	return c.GetSize() == uint64(len(data)) && string(c.GetSha256()) == string(digest[:])
+}
+
+// Bytes returns the bytes that c names, having checked them.
+func Bytes(c *pb.Content, load func(*pb.Content) ([]byte, error)) ([]byte, error) {
+	if !Valid(c) {
+		return nil, errors.New("it is malformed, or its bytes do not match its digest")
+	}
+	if !IsBlob(c) {
+		return c.Inline, nil
+	}
+	data, err := load(c)
+	if err == nil && !Names(c, data) {
+		err = errors.New("its bytes do not match its digest")
+	}
+	return data, err
 }
 
 // Digest returns the digest of a valid c.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/storage/evidence"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -18,12 +19,12 @@ import (
 func fileOf(c Case) []byte {
 	trace.SignAnswer(testKey, c.Job.Task, c.Ask, c.Answer)
 	var file bytes.Buffer
-	must(0, WriteEvidence(&file, c.evidence(), testCA().Certificate(), c.Load))
+	must(0, evidence.Write(&file, c.evidence(), testCA().Certificate(), c.Load))
 	return file.Bytes()
 }
 
-func verify(file []byte) (*Proof, error) {
-	return VerifyEvidence(context.Background(), bytes.NewReader(file), By(model))
+func verify(file []byte) (*evidence.Proof, error) {
+	return evidence.Verify(context.Background(), bytes.NewReader(file), By(model))
 }
 
 func TestEvidenceProvesTheVerdictOffline(t *testing.T) {
@@ -104,12 +105,12 @@ func TestAnHonestWorkerCannotBeFramed(t *testing.T) {
 		e := proto.CloneOf(c.evidence())
 		frame(e)
 		var file bytes.Buffer
-		must(0, WriteEvidence(&file, e, testCA().Certificate(), nil))
+		must(0, evidence.Write(&file, e, testCA().Certificate(), nil))
 		if _, err := verify(file.Bytes()); err == nil {
 			t.Errorf("%s passed", name)
 		}
 	}
-	if err := WriteEvidence(new(bytes.Buffer), c.evidence(), must(identity.NewCA()).Certificate(), nil); err == nil {
+	if err := evidence.Write(new(bytes.Buffer), c.evidence(), must(identity.NewCA()).Certificate(), nil); err == nil {
 		t.Error("another cluster vouched for the worker")
 	}
 }

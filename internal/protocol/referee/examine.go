@@ -66,6 +66,27 @@ func By(p program.Program) Examiner {
 	return func(ctx context.Context, c Case) (*pb.Finding, []byte, error) { return Examine(ctx, p, c) }
 }
 
+// Reexamine returns the fault that a signed answer shows, or an error if it shows none.
+// load returns the bytes of the blobs that e names, the program among them.
+func (examine Examiner) Reexamine(ctx context.Context, e *pb.Evidence, load func(*pb.Content) ([]byte, error)) (*pb.Ruling, error) {
+	input, err := content.Bytes(e.Task.GetSpec().GetInput(), load)
+	if err != nil {
+		return nil, fmt.Errorf("the job's input: %w", err)
+	}
+	f, _, err := examine(ctx, Case{
+		Job: trace.Job{Task: e.Task, Input: input}, Ask: e.Ask, Answer: e.Answer, Certificate: e.WorkerCertificate, Load: load,
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case f.Unavailable:
+		return nil, errors.New("the answer cannot be judged: it is empty, its question is invalid, or the program failed here")
+	case f.Ruling.GetEvidence() == nil:
+		return nil, errors.New("the answer shows no fault")
+	}
+	return f.Ruling, nil
+}
+
 // RunsProgram reports whether examining an answer to q takes the program.
 func RunsProgram(q *pb.Question) bool {
 	return q.GetKind() != split && q.GetKind() != marks && q.GetKind() != digests
@@ -83,28 +104,13 @@ func (c Case) loadStates() ([][]byte, error) {
 		if state.GetSize() > c.Job.Task.GetSpec().GetStateBytes() {
 			return nil, errors.New("the answer has a state that is too large")
 		}
-		data, err := bytesOf(state, c.Load)
+		data, err := content.Bytes(state, c.Load)
 		if err != nil {
 			return nil, fmt.Errorf("a state of the answer: %w", err)
 		}
 		states = append(states, data)
 	}
 	return states, nil
-}
-
-// bytesOf returns the bytes that c names, having checked them.
-func bytesOf(c *pb.Content, load func(*pb.Content) ([]byte, error)) ([]byte, error) {
-	if !content.Valid(c) {
-		return nil, errors.New("it is malformed, or its bytes do not match its digest")
-	}
-	if !content.IsBlob(c) {
-		return c.Inline, nil
-	}
-	data, err := load(c)
-	if err == nil && !content.Names(c, data) {
-		err = errors.New("its bytes do not match its digest")
-	}
-	return data, err
 }
 
 func (c Case) evidence() *pb.Evidence {

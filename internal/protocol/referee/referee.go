@@ -20,7 +20,7 @@
 //
 // No ruling rests on the other side's word, or on a fingerprint being hard to
 // forge. A fault is one signed answer that contradicts its own root or the
-// program, which is why that answer is all that [VerifyEvidence] needs.
+// program, which is why that answer is all that evidence needs to hold.
 package referee
 
 import (

@@ -9,9 +9,9 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
-	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -125,5 +125,5 @@ func replaying(spec *pb.Spec, run time.Duration) time.Duration {
 
 // mayRun reports whether a machine has a build of a job's program, and has passed its test.
 func (m *machine) mayRun(w *ledger.Worker, spec *pb.Spec) bool {
-	return w.Admitted(spec.Program) && bundle.Runs(m.capacity.GetPlatforms(), spec)
+	return w.Admitted(spec.Program) && platform.Runs(m.capacity.GetPlatforms(), spec)
 }

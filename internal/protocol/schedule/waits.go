@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/protocol/platform"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -100,7 +100,7 @@ func (d *Dispatcher) obstacle(job *pb.Job) string {
 		if !d.working(m) {
 			continue
 		}
-		if working = true; !bundle.Runs(m.capacity.GetPlatforms(), job.Spec) {
+		if working = true; !platform.Runs(m.capacity.GetPlatforms(), job.Spec) {
 			continue
 		}
 		// Room comes before admission, since a machine without it is never tested.

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/platform"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -54,7 +55,7 @@ func TestNativeCodeCannotPassForAnotherPlatforms(t *testing.T) {
 
 func TestOnlyMachinesWithABuildRunAProgram(t *testing.T) {
 	spec := &pb.Spec{Bundle: &pb.Bundle{Platforms: []string{"linux/amd64/v3", "linux/arm64"}}}
-	if Runs([]string{"linux/amd64", Wasm}, spec) || Runs(nil, spec) || !Runs([]string{"linux/arm64", Wasm}, spec) || !Runs(nil, &pb.Spec{}) {
+	if platform.Runs([]string{"linux/amd64", Wasm}, spec) || platform.Runs(nil, spec) || !platform.Runs([]string{"linux/arm64", Wasm}, spec) || !platform.Runs(nil, &pb.Spec{}) {
 		t.Error("it is wrong about one")
 	}
 }

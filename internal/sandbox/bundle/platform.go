@@ -6,11 +6,9 @@ import (
 	"debug/macho"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // Wasm is the platform that every machine has. The others are OS/ARCH as Go names
@@ -58,16 +56,4 @@ func checkPlatform(platform string, code []byte) error {
 		return fmt.Errorf("the build for %.60s: %w", platform, err)
 	}
 	return nil
-}
-
-// Runs reports whether a machine with these platforms can run a job's program.
-func Runs(machine []string, spec *pb.Spec) bool {
-	b := spec.GetBundle()
-	return b == nil || slices.ContainsFunc(b.Platforms, func(p string) bool { return slices.Contains(machine, p) })
-}
-
-// Plausible reports whether a machine could have so many platforms, with such long names.
-func Plausible(machine []string) bool {
-	const maxPlatforms, maxBytes = 3, 2 * identity.MaxNameBytes
-	return len(machine) <= maxPlatforms && !slices.ContainsFunc(machine, func(p string) bool { return len(p) > maxBytes })
 }

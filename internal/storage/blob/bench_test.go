@@ -7,6 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"testing"
+
+	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 // BenchmarkTransfer uses real sockets, TLS and fsync, and new bytes every time.
@@ -43,7 +45,7 @@ func BenchmarkTransfer(b *testing.B) {
 			}
 			run("upload", false, func(b *testing.B) error { return n.upload(b, blob) })
 			run("download", true, func(b *testing.B) error {
-				return Download(b.Context(), n.Client(), n.URL, blob.digest, size, io.Discard)
+				return transfer.Download(b.Context(), n.Client(), n.URL, blob.digest, size, io.Discard)
 			})
 			run("spread", true, func(b *testing.B) error { return cluster.Spread(b.Context(), blob.digest, size) })
 			run("open", true, func(b *testing.B) error {

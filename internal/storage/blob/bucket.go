@@ -8,6 +8,8 @@ import (
 	"io"
 	"iter"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 // A Bucket is object storage that all nodes share. What Put has stored is
@@ -57,12 +59,12 @@ func (c *Cluster) deposit(ctx context.Context, d Digest, size int64, data io.Rea
 
 // withdraw fetches d from the bucket, trying each copy there.
 func (c *Cluster) withdraw(ctx context.Context, d Digest, size int64) error {
-	failure := fmt.Errorf("the bucket lacks %x: %w", d, ErrMissing)
+	failure := fmt.Errorf("the bucket lacks %x: %w", d, transfer.ErrMissing)
 	for o, err := range c.bucket.List(ctx, keyPrefix(d)) {
 		if err != nil {
 			return err
 		}
-		if size != UnknownSize && o.Size != size {
+		if size != transfer.UnknownSize && o.Size != size {
 			continue
 		}
 		if failure = c.withdrawCopy(ctx, d, o); failure == nil || errors.Is(failure, ErrDisk) {
@@ -85,8 +87,8 @@ func (c *Cluster) withdrawCopy(ctx context.Context, d Digest, o Object) error {
 			err = w.fill(body, o.Size)
 			body.Close()
 		}
-		if w.size == before || errors.Is(err, ErrDisk) || errors.Is(err, ErrMismatch) {
-			return fmt.Errorf("fetching %s from the bucket: %w", o.Key, errors.Join(ErrUnavailable, err))
+		if w.size == before || errors.Is(err, ErrDisk) || errors.Is(err, transfer.ErrMismatch) {
+			return fmt.Errorf("fetching %s from the bucket: %w", o.Key, errors.Join(transfer.ErrUnavailable, err))
 		}
 	}
 	return w.commit(d, o.Size)

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/notify"
 )
 
@@ -52,7 +53,7 @@ func NewCluster(store *Store, peers []string, client *http.Client, log *slog.Log
 // Open is [Store.Open] for a blob that may have to be fetched first.
 func (c *Cluster) Open(ctx context.Context, d Digest, size int64) (*os.File, error) {
 	f, err := c.store.openSized(d, size)
-	if !errors.Is(err, ErrMissing) {
+	if !errors.Is(err, transfer.ErrMissing) {
 		return f, err
 	}
 	if err := c.Fetch(ctx, d, size); err != nil {
@@ -92,14 +93,14 @@ func (c *Cluster) Spread(ctx context.Context, d Digest, size int64) error {
 	var pushes sync.WaitGroup
 	for i, peer := range c.peers {
 		pushes.Go(func() {
-			for delay := resumeDelay; ; delay = min(2*delay, maxSpreadDelay) {
-				err := Upload(pushing, c.client, peer, d, info.Size(), f)
+			for delay := transfer.ResumeDelay; ; delay = min(2*delay, maxSpreadDelay) {
+				err := transfer.Upload(pushing, c.client, peer, d, info.Size(), f)
 				select {
 				case answers <- answer{i, err}:
 				case <-returned:
 					return
 				}
-				if err == nil || !notify.Sleep(pushing, jitter(delay)) {
+				if err == nil || !notify.Sleep(pushing, transfer.Jitter(delay)) {
 					return
 				}
 			}

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 // A member is a node on an in-memory network, so that tests run on synctest's
@@ -81,7 +83,7 @@ func inCluster(t *testing.T, size int, test func(t *testing.T, m []*member)) {
 			m := &member{url: urls[i], conns: make(chan net.Conn), closed: make(chan struct{})}
 			m.pauseAfter.Store(1 << 60)
 			m.Cluster = NewCluster(newStore(t), slices.Delete(slices.Clone(urls), i, i+1), client, slog.New(slog.DiscardHandler))
-			m.handler = Handler(m.store, allowAll, func(ctx context.Context, d Digest) error { return m.Fetch(ctx, d, UnknownSize) })
+			m.handler = Handler(m.store, allowAll, func(ctx context.Context, d Digest) error { return m.Fetch(ctx, d, transfer.UnknownSize) })
 			members[i] = m
 			server := &http.Server{Handler: m.handler}
 			go server.Serve(m)
@@ -167,9 +169,9 @@ func TestSpreadTrustsNoEarlierAcknowledgement(t *testing.T) {
 func TestMissingIsSaidOnlyWhenEveryPeerSaysSo(t *testing.T) {
 	b := newSample(1, 1000)
 	inCluster(t, 3, func(t *testing.T, m []*member) {
-		wantError(t, m[0].spread(t, b), ErrMissing)
+		wantError(t, m[0].spread(t, b), transfer.ErrMissing)
 		m[1].down.Store(true)
-		if err := m[0].Fetch(t.Context(), b.digest, b.size); err == nil || errors.Is(err, ErrMissing) {
+		if err := m[0].Fetch(t.Context(), b.digest, b.size); err == nil || errors.Is(err, transfer.ErrMissing) {
 			t.Errorf("with a peer down: %v", err)
 		}
 	})
@@ -197,7 +199,7 @@ func TestFetchesShareOneDownloadAndIgnoreAPausedPeer(t *testing.T) {
 			})
 		}
 		fetches.Wait()
-		if !holds(m[0].store, b) || m[2].passed.Load() >= 2*b.size || time.Since(start) >= stallTimeout {
+		if !holds(m[0].store, b) || m[2].passed.Load() >= 2*b.size || time.Since(start) >= transfer.StallTimeout {
 			t.Errorf("%d bytes in %v", m[2].passed.Load(), time.Since(start))
 		}
 	})
@@ -286,10 +288,10 @@ func TestClientsGiveUpOnAPausedNode(t *testing.T) {
 	b := newSample(1, 500_000)
 	inCluster(t, 3, func(t *testing.T, m []*member) {
 		m[1].pauseAfter.Store(b.size / 2)
-		wantError(t, Upload(t.Context(), m[0].client, m[1].url, b.digest, b.size, b.reader()), ErrStalled)
+		wantError(t, transfer.Upload(t.Context(), m[0].client, m[1].url, b.digest, b.size, b.reader()), transfer.ErrStalled)
 		m[2].put(t, b)
 		m[2].pauseAfter.Store(b.size / 2)
-		wantError(t, Download(t.Context(), m[0].client, m[2].url, b.digest, b.size, io.Discard), ErrStalled)
+		wantError(t, transfer.Download(t.Context(), m[0].client, m[2].url, b.digest, b.size, io.Discard), transfer.ErrStalled)
 	})
 }
 
@@ -298,9 +300,9 @@ func TestClientsWaitForABusyNode(t *testing.T) {
 	inCluster(t, 3, func(t *testing.T, m []*member) {
 		m[2].put(t, b)
 		fetch := m[1].handler.fetch
-		m[1].handler.fetch = func(ctx context.Context, d Digest) error { time.Sleep(5 * stallTimeout); return fetch(ctx, d) }
+		m[1].handler.fetch = func(ctx context.Context, d Digest) error { time.Sleep(5 * transfer.StallTimeout); return fetch(ctx, d) }
 		var got bytes.Buffer
-		must(t, Download(t.Context(), m[0].client, m[1].url, b.digest, b.size, &got))
+		must(t, transfer.Download(t.Context(), m[0].client, m[1].url, b.digest, b.size, &got))
 		if !bytes.Equal(got.Bytes(), b.data) {
 			t.Error("wrong bytes")
 		}
@@ -317,7 +319,7 @@ func TestAnUploadResumesPastItsOwnDeadConnection(t *testing.T) {
 		_, err := io.Copy(dead, io.MultiReader(strings.NewReader(head), bytes.NewReader(b.data[:90_000])))
 		must(t, err)
 		synctest.Wait()
-		must(t, Upload(t.Context(), m[0].client, m[0].url, b.digest, b.size, b.reader()))
+		must(t, transfer.Upload(t.Context(), m[0].client, m[0].url, b.digest, b.size, b.reader()))
 		if !holds(m[0].store, b) || m[0].passed.Load() > b.size*3/2 {
 			t.Errorf("%d bytes travelled", m[0].passed.Load())
 		}

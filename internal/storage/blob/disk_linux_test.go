@@ -7,6 +7,8 @@ import (
 	"os"
 	"syscall"
 	"testing"
+
+	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 // divert starts an upload of b, and sends the rest of it to a device instead of the disk.
@@ -14,7 +16,7 @@ func divert(t *testing.T, s *Store, b sample, device string) uploadKey {
 	t.Helper()
 	key := uploadKey{"", b.digest, b.size}
 	_, err := s.receive(key, 0, bytes.NewReader(b.data[:1]))
-	wantError(t, err, errIncomplete)
+	wantError(t, err, transfer.ErrIncomplete)
 	f, err := os.OpenFile(device, os.O_WRONLY, 0)
 	if err != nil {
 		t.Skip(err)
@@ -33,7 +35,7 @@ func TestAFullDiskAcknowledgesNothingUntilThereIsRoom(t *testing.T) {
 
 	divert(t, n.store, b, "/dev/full")
 	err = n.upload(t, b)
-	wantError(t, err, ErrRemoteDisk)
+	wantError(t, err, transfer.ErrRemoteDisk)
 	if errors.Is(err, ErrDisk) || n.store.Has(b.digest) || countDrafts(t, n.store) != 0 {
 		t.Errorf("after %v, the blob or its draft is there, or the sender blames its own disk", err)
 	}

@@ -8,8 +8,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"sync"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 // A draft is a blob being written. Drafts do not outlive the process, so a
@@ -44,7 +45,7 @@ func (w *draft) Write(p []byte) (int, error) {
 
 // fill appends r to the draft, and stops as soon as it is longer than limit.
 func (w *draft) fill(r io.Reader, limit int64) error {
-	if _, err := copyBuffered(w, io.LimitReader(r, limit-w.size)); err != nil {
+	if _, err := transfer.Copy(w, io.LimitReader(r, limit-w.size)); err != nil {
 		return err
 	}
 	if w.size < limit {
@@ -52,7 +53,7 @@ func (w *draft) fill(r io.Reader, limit int64) error {
 	}
 	// An error here is no matter: the digest decides whether all has arrived.
 	if n, _ := io.ReadFull(r, make([]byte, 1)); n > 0 {
-		return fmt.Errorf("%w: more than %d bytes", ErrMismatch, limit)
+		return fmt.Errorf("%w: more than %d bytes", transfer.ErrMismatch, limit)
 	}
 	return nil
 }
@@ -62,10 +63,10 @@ func (w *draft) digest() Digest { return Digest(w.hash.Sum(nil)) }
 // commit makes the draft the durable blob d, if that is what it holds.
 func (w *draft) commit(d Digest, size int64) error {
 	if got := w.digest(); got != d || w.size != size {
-		return fmt.Errorf("%w: want %d bytes with digest %x, got %d with %x", ErrMismatch, size, d, w.size, got)
+		return fmt.Errorf("%w: want %d bytes with digest %x, got %d with %x", transfer.ErrMismatch, size, d, w.size, got)
 	}
 	s := w.store
-	if err := s.confirm(d, size); !errors.Is(err, ErrMissing) {
+	if err := s.confirm(d, size); !errors.Is(err, transfer.ErrMissing) {
 		return err
 	}
 	// The bytes are synced before they get the name. The other way round, a
@@ -95,15 +96,4 @@ func (w *draft) discard() {
 		os.Remove(w.file.Name()) // or else the next start does
 		w.file = nil
 	}
-}
-
-const bufferBytes = 128 << 10
-
-var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
-
-func copyBuffered(w io.Writer, r io.Reader) (int64, error) {
-	buffer := buffers.Get().(*[bufferBytes]byte)
-	defer buffers.Put(buffer)
-	// The wrappers hide WriteTo and ReadFrom, which would allocate buffers of their own.
-	return io.CopyBuffer(struct{ io.Writer }{w}, struct{ io.Reader }{r}, buffer[:])
 }

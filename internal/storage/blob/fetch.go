@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 // A flightKey includes the size, so that a caller who is wrong about it fails alone.
@@ -21,7 +23,7 @@ type flight struct {
 }
 
 // Fetch makes sure that this node has a copy of d. Concurrent calls share one
-// download. The error matches [ErrMissing] only if every peer said it has none.
+// download. The error matches [transfer.ErrMissing] only if every peer said it has none.
 func (c *Cluster) Fetch(ctx context.Context, d Digest, size int64) error {
 	if c.store.Has(d) {
 		return nil
@@ -83,14 +85,14 @@ func (c *Cluster) download(ctx context.Context, d Digest, size int64) error {
 // paused peer costs nothing. If that one fails, the next carries on from there.
 func (c *Cluster) downloadFromPeers(ctx context.Context, d Digest, size int64) error {
 	type offer struct {
-		remote
+		transfer.Remote
 		err error
 	}
 	offers := make(chan offer, len(c.peers))
 	for _, peer := range c.peers {
-		r := newRemote(c.client, peer, d)
-		r.local = true
-		go func() { offers <- offer{r, r.head(ctx)} }()
+		r := transfer.NewRemote(c.client, peer, d)
+		r.Local = true
+		go func() { offers <- offer{r, r.Head(ctx)} }()
 	}
 
 	var w *draft
@@ -109,14 +111,14 @@ func (c *Cluster) downloadFromPeers(ctx context.Context, d Digest, size int64) e
 			}
 		}
 		if err == nil {
-			err = o.fill(ctx, w, d, size)
+			err = fill(ctx, o.Remote, w, d, size)
 		}
 		switch {
 		case err == nil, errors.Is(err, ErrDisk):
 			return err
-		case errors.Is(err, ErrMissing):
+		case errors.Is(err, transfer.ErrMissing):
 			continue
-		case errors.Is(err, ErrMismatch) && w != nil:
+		case errors.Is(err, transfer.ErrMismatch) && w != nil:
 			w.discard()
 			w = nil
 		}
@@ -125,15 +127,15 @@ func (c *Cluster) downloadFromPeers(ctx context.Context, d Digest, size int64) e
 	if failure != nil {
 		return fmt.Errorf("fetching blob %x: %w", d, failure)
 	}
-	return fmt.Errorf("no node has %x: %w", d, ErrMissing)
+	return fmt.Errorf("no node has %x: %w", d, transfer.ErrMissing)
 }
 
 // fill completes w from the remote and commits it.
-func (r remote) fill(ctx context.Context, w *draft, d Digest, size int64) error {
-	err := r.persist(ctx, func() (advanced bool, err error) {
-		n, err := r.get(ctx, size, w.size, w)
+func fill(ctx context.Context, r transfer.Remote, w *draft, d Digest, size int64) error {
+	err := r.Persist(ctx, func() (advanced bool, err error) {
+		n, err := r.Get(ctx, size, w.size, w)
 		// Rather than wait twice for a stalled peer, move on to the next.
-		return n > 0 && !errors.Is(err, ErrStalled), err
+		return n > 0 && !errors.Is(err, transfer.ErrStalled), err
 	})
 	if err != nil {
 		return err

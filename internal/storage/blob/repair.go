@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 const (
@@ -40,7 +42,7 @@ func (c *Cluster) Want(d Digest, size int64) {
 // replace is told of every copy that the store finds corrupt.
 func (c *Cluster) replace(d Digest) {
 	c.log.Warn("a blob was corrupt on disk; fetching another copy", "blob", hex.EncodeToString(d[:]))
-	c.add(d, UnknownSize, false)
+	c.add(d, transfer.UnknownSize, false)
 }
 
 func (c *Cluster) add(d Digest, size int64, named bool) {
@@ -133,13 +135,13 @@ func (c *Cluster) repairNext(ctx context.Context) (tried bool, fatal error) {
 	defer c.mu.Unlock()
 	switch {
 	case c.wants[w.digest] != w || ctx.Err() != nil:
-	case err == nil || !w.named && errors.Is(err, ErrMissing):
+	case err == nil || !w.named && errors.Is(err, transfer.ErrMissing):
 		delete(c.wants, w.digest)
 	case w.named && errors.Is(err, ErrFull) && w.delay > fullPatience:
 		return true, err
 	default:
-		w.lost = errors.Is(err, ErrMissing)
-		time.AfterFunc(jitter(w.delay), func() {
+		w.lost = errors.Is(err, transfer.ErrMissing)
+		time.AfterFunc(transfer.Jitter(w.delay), func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.enqueue(w)

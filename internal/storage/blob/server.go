@@ -12,34 +12,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/notify"
 )
 
-// PathPrefix is where a [Server] expects to be mounted.
-const PathPrefix = "/blobs/"
-
 const (
-	headerLength = "Upload-Length"
-	headerOffset = "Upload-Offset"
-	// headerPulse asks for "102 Processing" while the server works. It is not
-	// the default, because many HTTP clients take a 102 for the final answer.
-	headerPulse = "Twinstep-Pulse"
-	// headerLocal forbids the server to fetch, lest two nodes wait for each other.
-	headerLocal = "Twinstep-Local"
-
-	stallTimeout     = 20 * time.Second // of silence, after which either end gives up
-	pulseInterval    = 2 * time.Second
-	maxPulsing       = 10 * time.Minute // so that a hung disk does not pass for a slow one
-	progressInterval = time.Second
-)
-
-var (
-	// ErrRefused means that the node does not let this caller have or store this blob.
-	ErrRefused = errors.New("the node refused the blob request")
-	// ErrUnavailable means that a later try, or another node, may do better.
-	ErrUnavailable = errors.New("the blob is unavailable for now")
-	// ErrRemoteDisk is another machine's [ErrDisk], and does not match it.
-	ErrRemoteDisk = errors.New("the node's disk is full or failing")
+	keepAliveInterval = 2 * time.Second
+	maxKeepAlive      = 10 * time.Minute // so that a hung disk does not pass for a slow one
+	progressInterval  = time.Second
 )
 
 // A Server serves a store at /blobs/{digest in hex}.
@@ -63,9 +43,9 @@ type Server struct {
 // Handler returns a server for store.
 //
 // authorize sees every request first; size is that of the whole upload, which
-// the server then enforces, or [UnknownSize] for a read. The name it returns
+// the server then enforces, or [transfer.UnknownSize] for a read. The name it returns
 // keeps one uploader's unfinished uploads from another's. Its errors reach the
-// client as [ErrRefused], unless they match [ErrUnavailable] or [ErrMissing].
+// client as [transfer.ErrRefused], unless they match [transfer.ErrUnavailable] or [transfer.ErrMissing].
 //
 // fetch, if not nil, is called when a GET finds no copy.
 func Handler(
@@ -79,12 +59,12 @@ func Handler(
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.ContentLength != 0 {
 		// Even a refused body gets drained, and must not hold the connection for ever.
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(stallTimeout))
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transfer.StallTimeout))
 	}
-	d, ok := parseDigest(strings.TrimPrefix(r.URL.Path, PathPrefix))
+	d, ok := parseDigest(strings.TrimPrefix(r.URL.Path, transfer.PathPrefix))
 	switch {
 	case !ok:
-		http.Error(w, "want "+PathPrefix+" and a SHA-256 in hex", http.StatusBadRequest)
+		http.Error(w, "want "+transfer.PathPrefix+" and a SHA-256 in hex", http.StatusBadRequest)
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
 		s.get(w, r, d)
 	case r.Method == http.MethodPut:
@@ -96,7 +76,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) get(w http.ResponseWriter, r *http.Request, d Digest) {
-	if _, err := s.authorize(r, d, false, UnknownSize); err != nil {
+	if _, err := s.authorize(r, d, false, transfer.UnknownSize); err != nil {
 		writeError(w, err, http.StatusForbidden)
 		return
 	}
@@ -110,10 +90,10 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, d Digest) {
 	if r.Method == http.MethodHead || r.Header.Get("Range") != "" {
 		open = s.store.openUnchecked // a few bytes asked for must not cost a reading of them all
 	}
-	mayFetch := s.fetch != nil && r.Method == http.MethodGet && r.Header.Get(headerLocal) == ""
+	mayFetch := s.fetch != nil && r.Method == http.MethodGet && r.Header.Get(transfer.HeaderLocal) == ""
 	f, err := pulse(w, r, func() (*os.File, error) {
 		f, err := open(d)
-		if !mayFetch || !errors.Is(err, ErrMissing) {
+		if !mayFetch || !errors.Is(err, transfer.ErrMissing) {
 			return f, err
 		}
 		if err := s.fetch(r.Context(), d); err != nil {
@@ -134,7 +114,7 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, d Digest) {
 }
 
 func (s *Server) put(w http.ResponseWriter, r *http.Request, d Digest) {
-	size, offset := headerInt(r.Header, headerLength, r.ContentLength), headerInt(r.Header, headerOffset, 0)
+	size, offset := transfer.HeaderInt(r.Header, transfer.HeaderLength, r.ContentLength), transfer.HeaderInt(r.Header, transfer.HeaderOffset, 0)
 	if offset < 0 || size < offset {
 		http.Error(w, "want Content-Length, or an Upload-Offset within Upload-Length", http.StatusBadRequest)
 		return
@@ -155,35 +135,23 @@ func (s *Server) put(w http.ResponseWriter, r *http.Request, d Digest) {
 	switch {
 	case err == nil:
 		w.WriteHeader(http.StatusNoContent)
-	case errors.Is(err, errIncomplete):
-		w.Header().Set(headerOffset, strconv.FormatInt(have, 10))
+	case errors.Is(err, transfer.ErrIncomplete):
+		w.Header().Set(transfer.HeaderOffset, strconv.FormatInt(have, 10))
 		http.Error(w, err.Error(), http.StatusConflict)
 	default:
 		writeError(w, err, http.StatusServiceUnavailable)
 	}
 }
 
-// headerInt returns a header's value, absent if there is none, or -1 if it is no number.
-func headerInt(h http.Header, name string, absent int64) int64 {
-	if h.Get(name) == "" {
-		return absent
-	}
-	n, err := strconv.ParseInt(h.Get(name), 10, 64)
-	if err != nil {
-		return -1
-	}
-	return n
-}
-
 func writeError(w http.ResponseWriter, err error, status int) {
 	switch {
 	case errors.Is(err, ErrDisk):
 		status = http.StatusInsufficientStorage
-	case errors.Is(err, ErrUnavailable):
+	case errors.Is(err, transfer.ErrUnavailable):
 		status = http.StatusServiceUnavailable
-	case errors.Is(err, ErrMissing):
+	case errors.Is(err, transfer.ErrMissing):
 		status = http.StatusNotFound
-	case errors.Is(err, ErrMismatch):
+	case errors.Is(err, transfer.ErrMismatch):
 		status = http.StatusUnprocessableEntity
 	}
 	http.Error(w, err.Error(), status)
@@ -192,13 +160,13 @@ func writeError(w http.ResponseWriter, err error, status int) {
 // pulse shows the client that this node is alive during work, for hashing,
 // syncing or fetching a blob may take minutes. work must not write to w.
 func pulse[T any](w http.ResponseWriter, r *http.Request, work func() (T, error)) (T, error) {
-	if r.Header.Get(headerPulse) != "" {
-		ctx, cancel := context.WithTimeout(r.Context(), maxPulsing)
+	if r.Header.Get(transfer.HeaderKeepAlive) != "" {
+		ctx, cancel := context.WithTimeout(r.Context(), maxKeepAlive)
 		var pulsing sync.WaitGroup
 		defer pulsing.Wait()
 		defer cancel()
 		pulsing.Go(func() {
-			for notify.Sleep(ctx, pulseInterval) {
+			for notify.Sleep(ctx, keepAliveInterval) {
 				w.WriteHeader(http.StatusProcessing)
 			}
 		})
@@ -221,7 +189,7 @@ func (in *incoming) Read(p []byte) (n int, _ error) {
 	if in.err != nil {
 		return 0, in.err // a deadline set after the end would cut an HTTP/1 connection later
 	}
-	_ = in.conn.SetReadDeadline(time.Now().Add(stallTimeout))
+	_ = in.conn.SetReadDeadline(time.Now().Add(transfer.StallTimeout))
 	n, in.err = in.body.Read(p)
 	in.received += int64(n)
 	if report := in.server.Progress; report != nil && n > 0 && (in.received == in.key.size || time.Since(in.reported) >= progressInterval) {
@@ -241,7 +209,7 @@ type outgoing struct {
 func (out *outgoing) Read(p []byte) (int, error) {
 	if time.Since(out.extended) >= progressInterval {
 		out.extended = time.Now()
-		_ = out.conn.SetWriteDeadline(out.extended.Add(stallTimeout))
+		_ = out.conn.SetWriteDeadline(out.extended.Add(transfer.StallTimeout))
 	}
 	return out.file.Read(p)
 }

@@ -5,7 +5,7 @@
 // There are three layers:
 //
 //   - A [Store] is one node's directory of blobs.
-//   - A [Server] offers a store over HTTP, to [Upload] and [Download].
+//   - A [Server] offers a store over HTTP, to [transfer.Upload] and [transfer.Download].
 //   - A [Cluster] puts a blob on a majority of nodes before the log may name
 //     it, and afterwards fetches whatever the log names and this node lacks.
 //     Given a [Bucket], it puts blobs there instead, and the stores are caches.
@@ -28,16 +28,14 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 // A Digest is the SHA-256 of a blob, and its only name.
 type Digest = [32]byte
 
 var (
-	// ErrMissing means that there is no intact copy. It matches [fs.ErrNotExist].
-	ErrMissing = fmt.Errorf("no such blob: %w", fs.ErrNotExist)
-	// ErrMismatch means that some bytes do not have the digest or size claimed for them.
-	ErrMismatch = errors.New("the bytes do not match the blob's digest and size")
 	// ErrDisk means that this machine's disk failed to store a blob.
 	ErrDisk = errors.New("cannot store a blob")
 	// ErrFull is the [ErrDisk] of a disk with no room; it matches both.
@@ -118,17 +116,17 @@ func (s *Store) Has(d Digest) bool {
 
 // Open returns the blob d, after reading it once to check its digest: a referee
 // that replayed a rotten input would blame an honest worker. A corrupt copy is
-// set aside and reported as [ErrMissing].
+// set aside and reported as [transfer.ErrMissing].
 func (s *Store) Open(d Digest) (*os.File, error) {
 	f, err := s.openUnchecked(d)
 	if err != nil {
 		return nil, err
 	}
 	hash := sha256.New()
-	_, err = copyBuffered(hash, f)
+	_, err = transfer.Copy(hash, f)
 	if errors.Is(err, syscall.EIO) || err == nil && Digest(hash.Sum(nil)) != d {
 		s.setAside(d, f)
-		return nil, fmt.Errorf("%x: the copy was corrupt: %w", d, ErrMissing)
+		return nil, fmt.Errorf("%x: the copy was corrupt: %w", d, transfer.ErrMissing)
 	}
 	if err == nil {
 		_, err = f.Seek(0, io.SeekStart)
@@ -143,7 +141,7 @@ func (s *Store) Open(d Digest) (*os.File, error) {
 func (s *Store) openUnchecked(d Digest) (*os.File, error) {
 	f, err := os.Open(s.path(d))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%x: %w", d, ErrMissing)
+		return nil, fmt.Errorf("%x: %w", d, transfer.ErrMissing)
 	}
 	return f, err
 }
@@ -155,8 +153,8 @@ func (s *Store) openSized(d Digest, size int64) (*os.File, error) {
 		return nil, err
 	}
 	info, err := f.Stat()
-	if err == nil && size != UnknownSize && info.Size() != size {
-		err = fmt.Errorf("%w: %x has %d bytes, not %d", ErrMismatch, d, info.Size(), size)
+	if err == nil && size != transfer.UnknownSize && info.Size() != size {
+		err = fmt.Errorf("%w: %x has %d bytes, not %d", transfer.ErrMismatch, d, info.Size(), size)
 	}
 	if err != nil {
 		f.Close()
@@ -198,7 +196,7 @@ func (s *Store) acknowledge(d Digest) error {
 	err := os.Chtimes(s.path(d), time.Time{}, time.Now())
 	s.names[d[0]].Unlock()
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%x: %w", d, ErrMissing)
+		return fmt.Errorf("%x: %w", d, transfer.ErrMissing)
 	} else if err != nil {
 		return diskError(err)
 	}

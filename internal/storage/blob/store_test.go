@@ -14,6 +14,8 @@ import (
 	"testing/iotest"
 	"testing/synctest"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 type sample struct {
@@ -107,12 +109,12 @@ func TestPutTakesOnlyTheBytesItWasPromised(t *testing.T) {
 			r    io.Reader
 			want error
 		}{
-			"other bytes":    {b.size, newSample(2, b.size).reader(), ErrMismatch},
-			"too few":        {b.size, bytes.NewReader(b.data[:999]), ErrMismatch},
-			"endless":        {b.size, io.MultiReader(b.reader(), rand.NewChaCha8([32]byte{})), ErrMismatch},
-			"size too small": {b.size - 1, b.reader(), ErrMismatch},
-			"size too large": {b.size + 1, b.reader(), ErrMismatch},
-			"size negative":  {-1, b.reader(), ErrMismatch},
+			"other bytes":    {b.size, newSample(2, b.size).reader(), transfer.ErrMismatch},
+			"too few":        {b.size, bytes.NewReader(b.data[:999]), transfer.ErrMismatch},
+			"endless":        {b.size, io.MultiReader(b.reader(), rand.NewChaCha8([32]byte{})), transfer.ErrMismatch},
+			"size too small": {b.size - 1, b.reader(), transfer.ErrMismatch},
+			"size too large": {b.size + 1, b.reader(), transfer.ErrMismatch},
+			"size negative":  {-1, b.reader(), transfer.ErrMismatch},
 			"torn":           {b.size, io.MultiReader(bytes.NewReader(b.data[:500]), iotest.ErrReader(broken)), broken},
 		} {
 			err := s.Put(b.digest, test.size, test.r)
@@ -144,7 +146,7 @@ func TestACorruptCopyCountsAsMissing(t *testing.T) {
 	s := newStore(t, b)
 	rot(t, s, b)
 	_, err := s.Open(b.digest)
-	wantError(t, err, ErrMissing)
+	wantError(t, err, transfer.ErrMissing)
 	if s.Has(b.digest) {
 		t.Error("the corrupt copy still has its name")
 	}
@@ -187,7 +189,7 @@ func TestAbandonedUploadsAreBoundedAndSwept(t *testing.T) {
 		s := newStore(t)
 		begin := func(key uploadKey) {
 			_, err := s.receive(key, 0, strings.NewReader("abc"))
-			wantError(t, err, errIncomplete)
+			wantError(t, err, transfer.ErrIncomplete)
 		}
 		honest := uploadKey{"honest", Digest{}, 10}
 		begin(honest)

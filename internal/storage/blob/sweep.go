@@ -7,6 +7,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 // Sweep removes abandoned uploads, and the blobs that keep does not want and
@@ -77,7 +79,7 @@ func (c *Cluster) Sweep(ctx context.Context, named func(Digest) bool, cutoff tim
 // cluster that had no bucket, or of a backup, get into one.
 func (c *Cluster) handOver(ctx context.Context, d Digest) error {
 	f, err := c.store.Open(d)
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, transfer.ErrMissing) {
 		return nil // it was corrupt, and has been set aside
 	} else if err != nil {
 		return err

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 // A node is a store behind a real socket, whose requests a test can tamper with.
@@ -51,12 +53,12 @@ func newNode(t testing.TB, http2 bool, samples ...sample) *node {
 }
 
 func (n *node) upload(t testing.TB, b sample) error {
-	return Upload(t.Context(), n.Client(), n.URL, b.digest, b.size, b.reader())
+	return transfer.Upload(t.Context(), n.Client(), n.URL, b.digest, b.size, b.reader())
 }
 
 func (n *node) download(t testing.TB, b sample) error {
 	var got bytes.Buffer
-	err := Download(t.Context(), n.Client(), n.URL, b.digest, b.size, &got)
+	err := transfer.Download(t.Context(), n.Client(), n.URL, b.digest, b.size, &got)
 	if err == nil && !bytes.Equal(got.Bytes(), b.data) {
 		t.Errorf("Download succeeded with %d wrong bytes", got.Len())
 	}
@@ -107,9 +109,9 @@ func TestBlobsMakeTheRoundTripAndTravelOnce(t *testing.T) {
 		n := newNode(t, http2)
 		var reported atomic.Int64
 		n.handler.Progress = func(_ string, _ Digest, received int64) { reported.Store(received) }
-		for _, size := range []int64{0, 1, bufferBytes, 2<<20 + 1} {
+		for _, size := range []int64{0, 1, transfer.BufferBytes, 2<<20 + 1} {
 			b := newSample(1, size)
-			wantError(t, n.download(t, b), ErrMissing)
+			wantError(t, n.download(t, b), transfer.ErrMissing)
 			n.received.Store(0)
 			must(t, n.upload(t, b))
 			must(t, n.upload(t, b))
@@ -124,7 +126,7 @@ func TestBlobsMakeTheRoundTripAndTravelOnce(t *testing.T) {
 func TestTornTransfersResumeWhereTheyBroke(t *testing.T) {
 	overBothProtocols(t, func(t *testing.T, http2 bool) {
 		const each = 100_000
-		n, b := newNode(t, http2), newSample(1, (maxFruitlessTries+1)*each+1)
+		n, b := newNode(t, http2), newSample(1, (transfer.MaxFruitlessTries+1)*each+1)
 		n.tamper = func(w http.ResponseWriter, r *http.Request) http.ResponseWriter {
 			r.Body = io.NopCloser(io.MultiReader(io.LimitReader(r.Body, each), readerFunc(func([]byte) (int, error) {
 				if r.ContentLength > each {
@@ -157,7 +159,7 @@ func TestAnotherUploaderCannotSpoilAnUpload(t *testing.T) {
 		{"alice", "400", b.data[400:], http.StatusNoContent},
 		{"mallory", "700", garbage.data[700:], http.StatusUnprocessableEntity},
 	} {
-		status, reply := n.request(t, http.MethodPut, b.digest, step.part, "Uploader", step.uploader, headerLength, "1000", headerOffset, step.offset)
+		status, reply := n.request(t, http.MethodPut, b.digest, step.part, "Uploader", step.uploader, transfer.HeaderLength, "1000", transfer.HeaderOffset, step.offset)
 		if status != step.want {
 			t.Fatalf("%s at %s: %d %s", step.uploader, step.offset, status, reply)
 		}
@@ -167,7 +169,7 @@ func TestAnotherUploaderCannotSpoilAnUpload(t *testing.T) {
 
 func TestAnUploadOutlivesItsOwnEarlierGarbage(t *testing.T) {
 	n, b := newNode(t, true), newSample(1, 1000)
-	n.request(t, http.MethodPut, b.digest, []byte("garbage"), headerLength, "1000")
+	n.request(t, http.MethodPut, b.digest, []byte("garbage"), transfer.HeaderLength, "1000")
 	must(t, n.upload(t, b))
 }
 
@@ -188,15 +190,15 @@ func TestWrongDigestsAndLyingSizesAreRefused(t *testing.T) {
 	n, b := newNode(t, true), newSample(1, 1000)
 	lies := []sample{{b.data, b.digest, b.size - 1}, {b.data, b.digest, b.size + 1}, {b.data, b.digest, 0}}
 	for _, lie := range append(lies, sample{newSample(2, 1000).data, b.digest, b.size}) {
-		wantError(t, n.upload(t, lie), ErrMismatch)
+		wantError(t, n.upload(t, lie), transfer.ErrMismatch)
 	}
-	if status, _ := n.request(t, http.MethodPut, b.digest, b.data, headerLength, "10"); status != http.StatusUnprocessableEntity || n.store.Has(b.digest) {
+	if status, _ := n.request(t, http.MethodPut, b.digest, b.data, transfer.HeaderLength, "10"); status != http.StatusUnprocessableEntity || n.store.Has(b.digest) {
 		t.Errorf("more bytes than were authorized: %d", status)
 	}
 	must(t, n.upload(t, b))
 	for _, lie := range lies {
-		wantError(t, n.upload(t, lie), ErrMismatch)
-		wantError(t, n.download(t, lie), ErrMismatch)
+		wantError(t, n.upload(t, lie), transfer.ErrMismatch)
+		wantError(t, n.download(t, lie), transfer.ErrMismatch)
 	}
 	must(t, n.download(t, b))
 }
@@ -205,7 +207,7 @@ func TestDownloadDoesNotBelieveTheServer(t *testing.T) {
 	b := newSample(1, 1000)
 	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(newSample(2, 1000).data) }))
 	defer liar.Close()
-	wantError(t, Download(t.Context(), liar.Client(), liar.URL, b.digest, b.size, io.Discard), ErrMismatch)
+	wantError(t, transfer.Download(t.Context(), liar.Client(), liar.URL, b.digest, b.size, io.Discard), transfer.ErrMismatch)
 }
 
 func TestTheCallersOwnFileErrorsAreNeitherRetriedNorBlamedOnTheNode(t *testing.T) {
@@ -216,17 +218,17 @@ func TestTheCallersOwnFileErrorsAreNeitherRetriedNorBlamedOnTheNode(t *testing.T
 	closed, err := os.Open(n.store.path(b.digest))
 	must(t, err)
 	closed.Close()
-	err = Download(t.Context(), n.Client(), n.URL, b.digest, b.size, closed)
+	err = transfer.Download(t.Context(), n.Client(), n.URL, b.digest, b.size, closed)
 	wantError(t, err, os.ErrClosed)
 	if requests.Load() != 1 || strings.Contains(err.Error(), n.URL) {
 		t.Errorf("%d requests, and the error %q", requests.Load(), err)
 	}
-	wantError(t, Upload(t.Context(), n.Client(), n.URL, Digest{}, b.size, closed), os.ErrClosed)
+	wantError(t, transfer.Upload(t.Context(), n.Client(), n.URL, Digest{}, b.size, closed), os.ErrClosed)
 }
 
 func TestNothingMovesWithoutAuthorization(t *testing.T) {
 	held, fresh := newSample(1, 1000), newSample(2, 1000)
-	for cause, want := range map[error]error{errors.New("not yours"): ErrRefused, ErrUnavailable: ErrUnavailable} {
+	for cause, want := range map[error]error{errors.New("not yours"): transfer.ErrRefused, transfer.ErrUnavailable: transfer.ErrUnavailable} {
 		n := newNode(t, true, held)
 		n.handler.authorize = func(*http.Request, Digest, bool, int64) (string, error) { return "", cause }
 		wantError(t, n.upload(t, fresh), want)
@@ -271,8 +273,8 @@ func FuzzUploadParts(f *testing.F) {
 		must(t, s.lose(b.digest))
 		put := func(length, offset string, part []byte) (stored bool) {
 			r, w := httptest.NewRequest(http.MethodPut, fmt.Sprintf("/blobs/%x", b.digest), bytes.NewReader(part)), httptest.NewRecorder()
-			r.Header.Set(headerLength, length)
-			r.Header.Set(headerOffset, offset)
+			r.Header.Set(transfer.HeaderLength, length)
+			r.Header.Set(transfer.HeaderOffset, offset)
 			Handler(s, allowAll, nil).ServeHTTP(w, r)
 			stored = w.Code == http.StatusNoContent
 			if (stored || s.Has(b.digest)) && !holds(s, b) {

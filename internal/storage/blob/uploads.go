@@ -7,6 +7,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 const (
@@ -15,9 +17,6 @@ const (
 	maxIdleUploads       = 2048 // and for all together; each holds a file open
 	idleUploadLifetime   = time.Hour
 )
-
-// errIncomplete is the answer to a part that did not finish its upload.
-var errIncomplete = errors.New("the upload is incomplete")
 
 // An uploadKey includes the uploader, because a wrong byte shows only at the
 // end: in a shared draft, anyone could spoil anyone's upload.
@@ -53,10 +52,10 @@ func (s *Store) resume(ctx context.Context, key uploadKey) (int64, error) {
 				return 0, ctx.Err()
 			}
 		}
-		if err := s.confirm(key.digest, key.size); !errors.Is(err, ErrMissing) {
+		if err := s.confirm(key.digest, key.size); !errors.Is(err, transfer.ErrMissing) {
 			return key.size, err
 		}
-		return have, errIncomplete
+		return have, transfer.ErrIncomplete
 	}
 }
 
@@ -80,20 +79,20 @@ func (s *Store) receive(key uploadKey, offset int64, part io.Reader) (int64, err
 			return 0, err
 		}
 	case w == nil:
-		return 0, errIncomplete
+		return 0, transfer.ErrIncomplete
 	case offset != w.size:
 		resumable = w
-		return w.size, errIncomplete
+		return w.size, transfer.ErrIncomplete
 	}
 
 	err = w.fill(part, key.size)
-	if errors.Is(err, ErrDisk) || errors.Is(err, ErrMismatch) {
+	if errors.Is(err, ErrDisk) || errors.Is(err, transfer.ErrMismatch) {
 		w.discard()
 		return 0, err
 	}
 	if w.size < key.size {
 		resumable = w
-		return w.size, errIncomplete
+		return w.size, transfer.ErrIncomplete
 	}
 	defer w.discard()
 	return w.size, w.commit(key.digest, key.size)
@@ -117,10 +116,10 @@ func (u *uploads) claim(key uploadKey) (*draft, error) {
 		u.active, u.activeEach, u.idle = map[uploadKey]chan struct{}{}, map[string]int{}, map[uploadKey]idleUpload{}
 	}
 	if u.active[key] != nil {
-		return nil, errIncomplete
+		return nil, transfer.ErrIncomplete
 	}
 	if u.activeEach[key.uploader] >= maxActiveUploadsEach {
-		return nil, fmt.Errorf("%w: more than %d uploads at once", ErrUnavailable, maxActiveUploadsEach)
+		return nil, fmt.Errorf("%w: more than %d uploads at once", transfer.ErrUnavailable, maxActiveUploadsEach)
 	}
 	u.active[key] = make(chan struct{})
 	u.activeEach[key.uploader]++

@@ -13,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/storage/evidence"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
 	"github.com/twinstep/twinstep/program/ocean"
@@ -100,7 +101,7 @@ func (d *demo) prove(ctx context.Context) error {
 	}
 	d.tell.Say("The cluster is now shut down. Evidence needs no cluster, and no trust in it.")
 	for _, e := range d.evidence {
-		proof, err := referee.VerifyEvidence(ctx, bytes.NewReader(e.file), referee.By(ocean.Program{}))
+		proof, err := evidence.Verify(ctx, bytes.NewReader(e.file), referee.By(ocean.Program{}))
 		if err != nil {
 			return fmt.Errorf("the evidence against %s proves nothing: %w", e.verdict.Worker, err)
 		}

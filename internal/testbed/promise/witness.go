@@ -15,6 +15,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/storage/evidence"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 	"github.com/twinstep/twinstep/program/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -127,7 +128,7 @@ func prove(ctx context.Context, c *client.Client, verdict uint64) (Proof, error)
 	if err := c.WriteEvidence(ctx, &file, verdict); err != nil {
 		return Proof{Error: err.Error()}, fmt.Errorf("the evidence for verdict %d: %w", verdict, err)
 	}
-	proof, err := referee.VerifyEvidence(ctx, &file, referee.By(ocean.Program{}))
+	proof, err := evidence.Verify(ctx, &file, referee.By(ocean.Program{}))
 	if err != nil {
 		return Proof{Error: err.Error()}, ctx.Err()
 	}

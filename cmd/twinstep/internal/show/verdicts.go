@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/storage/evidence"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -49,7 +49,7 @@ func sentence(worker, owner string, r *pb.Ruling) string {
 }
 
 // Proof shows what a file of evidence has proved.
-func Proof(out *terminal.Output, p *referee.Proof) error {
+func Proof(out *terminal.Output, p *evidence.Proof) error {
 	spec, r := p.Task.Spec, p.Ruling
 	if out.JSON {
 		return terminal.WriteJSON(out, struct {

@@ -11,9 +11,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
-	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -82,7 +82,7 @@ func (e *examiner) examine(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *
 	first := int(rand.NewPCG(uint64(w.Id), uint64(e.sat)).Uint64() >> 40)
 	for i := range tests {
 		test := &tests[(first+i)%len(tests)]
-		if !resources.ToRun(test.Probe.Spec).Within(c) || !bundle.Runs(c.GetPlatforms(), test.Probe.Spec) {
+		if !resources.ToRun(test.Probe.Spec).Within(c) || !platform.Runs(c.GetPlatforms(), test.Probe.Spec) {
 			continue
 		}
 		admission := w.Admission(test.Probe.Spec.Program)

@@ -17,8 +17,8 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
-	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -100,7 +100,7 @@ func (d *Desk) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News {
 		return news
 	}
 	d.heard, d.capacity = r.Seq, r.Capacity
-	if c := d.capacity; c != nil && !bundle.Plausible(c.Platforms) {
+	if c := d.capacity; c != nil && !platform.Plausible(c.Platforms) {
 		c.Platforms = nil // they go to the leader with every pulse
 	}
 	if r.Heard >= d.unheard {

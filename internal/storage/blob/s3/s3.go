@@ -15,6 +15,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 )
 
@@ -127,5 +128,5 @@ func (b *Bucket) explain(err error) error {
 	if err == nil {
 		return nil
 	}
-	return errors.Join(blob.ErrUnavailable, fmt.Errorf("bucket %s: %w", b.name, err))
+	return errors.Join(transfer.ErrUnavailable, fmt.Errorf("bucket %s: %w", b.name, err))
 }

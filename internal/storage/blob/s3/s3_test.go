@@ -18,6 +18,7 @@ import (
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
+	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/blob/s3"
 )
@@ -133,7 +134,7 @@ func TestABlobIsStoredOnceAndOutlivesEveryNodesDisk(t *testing.T) {
 	if keys := s.node("a").keys(); len(keys) != 2 {
 		t.Errorf("the bucket holds %v", keys)
 	}
-	if err := s.node("a").read(noise(3, 40_000)); !errors.Is(err, blob.ErrMissing) {
+	if err := s.node("a").read(noise(3, 40_000)); !errors.Is(err, transfer.ErrMissing) {
 		t.Errorf("reading what was never stored: %v", err)
 	}
 }
@@ -148,7 +149,7 @@ func TestABlobThatTheBucketRefusesIsNotCalledDurable(t *testing.T) {
 		return nil
 	})
 	n, data := s.node("a"), noise(1, 40_000)
-	if err := n.spread(data); !errors.Is(err, blob.ErrUnavailable) {
+	if err := n.spread(data); !errors.Is(err, transfer.ErrUnavailable) {
 		t.Errorf("spreading: %v", err)
 	}
 	if err := n.Sweep(t.Context(), all, time.Now().Add(time.Hour)); err == nil || !n.store.Has(sha256.Sum256(data)) {
@@ -181,7 +182,7 @@ func TestADamagedObjectIsNeverServed(t *testing.T) {
 	n := s.node("a")
 	check(t, n.spread(data))
 	check(t, n.bucket.Put(t.Context(), n.keys()[0], int64(len(data)), bytes.NewReader(noise(2, len(data)))))
-	if err := s.node("a").read(data); !errors.Is(err, blob.ErrMismatch) {
+	if err := s.node("a").read(data); !errors.Is(err, transfer.ErrMismatch) {
 		t.Errorf("reading it: %v", err)
 	}
 }

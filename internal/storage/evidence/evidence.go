@@ -1,4 +1,6 @@
-package referee
+// Package evidence writes and verifies evidence files, which prove a fault with no
+// cluster at hand.
+package evidence
 
 import (
 	"bufio"
@@ -42,9 +44,9 @@ type Proof struct {
 	Ruling        *pb.Ruling
 }
 
-// WriteEvidence writes e as a file that needs nothing else.
+// Write writes e as a file that needs nothing else.
 // load returns the bytes of blobs, which it holds one at a time.
-func WriteEvidence(w io.Writer, e *pb.Evidence, caDER []byte, load func(*pb.Content) ([]byte, error)) error {
+func Write(w io.Writer, e *pb.Evidence, caDER []byte, load func(*pb.Content) ([]byte, error)) error {
 	worker, pin, err := identity.CheckWorker(caDER, e.GetWorkerCertificate())
 	if err != nil {
 		return err
@@ -62,7 +64,7 @@ func WriteEvidence(w io.Writer, e *pb.Evidence, caDER []byte, load func(*pb.Cont
 	writeBlock(out, caBlock, caDER)
 	writeBlock(out, answerBlock, record)
 	for _, c := range blobsOf(e) {
-		data, err := bytesOf(c, load)
+		data, err := content.Bytes(c, load)
 		if err != nil {
 			return fmt.Errorf("blob %x: %w", c.GetSha256(), err)
 		}
@@ -96,31 +98,25 @@ func blobsOf(e *pb.Evidence) []*pb.Content {
 	return slices.DeleteFunc(all, func(c *pb.Content) bool { return !content.IsBlob(c) })
 }
 
-// VerifyEvidence returns what an evidence file proves, or an error unless that
+// An Examiner judges the signed answer in a file. Package referee has them.
+type Examiner interface {
+	Reexamine(ctx context.Context, e *pb.Evidence, load func(*pb.Content) ([]byte, error)) (*pb.Ruling, error)
+}
+
+// Verify returns what an evidence file proves, or an error unless that
 // is a fault. It believes nothing in the file: it checks the signatures, and
-// examines the answer afresh. The case that examine gets can load the program.
-func VerifyEvidence(ctx context.Context, r io.Reader, examine Examiner) (*Proof, error) {
+// examines the answer afresh.
+func Verify(ctx context.Context, r io.Reader, examiner Examiner) (*Proof, error) {
 	file, err := readEvidence(r)
 	if err != nil {
 		return nil, err
 	}
 	e := file.evidence
-	input, err := bytesOf(e.Task.GetSpec().GetInput(), file.load)
+	ruling, err := examiner.Reexamine(ctx, e, file.load)
 	if err != nil {
-		return nil, fmt.Errorf("the job's input: %w", err)
-	}
-	f, _, err := examine(ctx, Case{
-		Job: trace.Job{Task: e.Task, Input: input}, Ask: e.Ask, Answer: e.Answer, Certificate: e.WorkerCertificate, Load: file.load,
-	})
-	switch {
-	case err != nil:
 		return nil, err
-	case f.Unavailable:
-		return nil, errors.New("the answer cannot be judged: it is empty, its question is invalid, or the program failed here")
-	case f.Ruling.GetEvidence() == nil:
-		return nil, errors.New("the answer shows no fault")
 	}
-	return &Proof{CA: file.ca, Owner: file.worker.Owner, Worker: file.worker.Name, Task: e.Task, Ruling: f.Ruling}, nil
+	return &Proof{CA: file.ca, Owner: file.worker.Owner, Worker: file.worker.Name, Task: e.Task, Ruling: ruling}, nil
 }
 
 // An evidenceFile is intact and signed. Whether it shows a fault is another matter.
@@ -170,7 +166,7 @@ func readEvidence(r io.Reader) (*evidenceFile, error) {
 	// The signatures cover what the file means, and this covers how it is
 	// spelled: the lines for people cannot be made to say something else.
 	written := sha256.New()
-	if err := WriteEvidence(written, e, caDER, f.load); err != nil {
+	if err := Write(written, e, caDER, f.load); err != nil {
 		return nil, err
 	}
 	if !bytes.Equal(read.Sum(nil), written.Sum(nil)) {

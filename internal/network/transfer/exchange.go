@@ -1,4 +1,4 @@
-package blob
+package transfer
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 var ErrStalled = errors.New("the transfer stalled")
 
 // An exchange is one request and its response. No deadline suits both 33 KiB
-// and 100 GB, so it is ended by silence instead: no byte moved, and no pulse.
+// and 100 GB, so it is ended by silence instead: no byte moved, and no keep-alive.
 type exchange struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
@@ -31,13 +31,13 @@ type exchange struct {
 func newExchange(ctx context.Context) *exchange {
 	x := new(exchange)
 	x.ctx, x.cancel = context.WithCancelCause(ctx)
-	x.watchdog = time.AfterFunc(stallTimeout, func() { x.cancel(ErrStalled) })
+	x.watchdog = time.AfterFunc(StallTimeout, func() { x.cancel(ErrStalled) })
 	return x
 }
 
-func (x *exchange) alive() { x.watchdog.Reset(stallTimeout) }
+func (x *exchange) alive() { x.watchdog.Reset(StallTimeout) }
 
-func (x *exchange) do(r remote, method string, body io.Reader, bodyBytes int64, header http.Header) (*http.Response, error) {
+func (x *exchange) do(r Remote, method string, body io.Reader, bodyBytes int64, header http.Header) (*http.Response, error) {
 	ctx := httptrace.WithClientTrace(x.ctx, &httptrace.ClientTrace{
 		Got1xxResponse: func(int, textproto.MIMEHeader) error { x.alive(); return nil },
 	})
@@ -49,9 +49,9 @@ func (x *exchange) do(r remote, method string, body io.Reader, bodyBytes int64, 
 		request.Body, request.ContentLength = io.NopCloser(&source{x, body, bodyBytes}), bodyBytes
 	}
 	request.Header = header
-	header.Set(headerPulse, "1")
-	if r.local {
-		header.Set(headerLocal, "1")
+	header.Set(HeaderKeepAlive, "1")
+	if r.Local {
+		header.Set(HeaderLocal, "1")
 	}
 	if x.response, err = r.client.Do(request); err != nil {
 		return nil, x.explain(err)

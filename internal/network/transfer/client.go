@@ -1,4 +1,4 @@
-package blob
+package transfer
 
 import (
 	"context"
@@ -20,8 +20,8 @@ import (
 const UnknownSize = -1
 
 const (
-	maxFruitlessTries = 3 // in a row; a transfer that advances is never given up
-	resumeDelay       = 100 * time.Millisecond
+	MaxFruitlessTries = 3 // in a row; a transfer that advances is never given up
+	ResumeDelay       = 100 * time.Millisecond
 )
 
 // Upload sends the blob in src to the node at baseURL, and returns nil once it
@@ -31,18 +31,18 @@ const (
 //
 // Credentials are the business of client's transport. It should have no Timeout.
 func Upload(ctx context.Context, client *http.Client, baseURL string, d Digest, size int64, src io.ReaderAt) error {
-	remote := newRemote(client, baseURL, d)
+	remote := NewRemote(client, baseURL, d)
 	var furthest int64
-	return remote.persist(ctx, func() (advanced bool, err error) {
+	return remote.Persist(ctx, func() (advanced bool, err error) {
 		offset, err := remote.put(ctx, size, 0, http.NoBody, 0)
-		if !errors.Is(err, errIncomplete) {
+		if !errors.Is(err, ErrIncomplete) {
 			return false, err
 		}
 		advanced, furthest = offset > furthest, max(offset, furthest)
 		_, err = remote.put(ctx, size, offset, io.NewSectionReader(src, offset, size-offset), size-offset)
 		if offset > 0 && errors.Is(err, ErrMismatch) {
 			// An earlier call may have sent the wrong bytes. The node has dropped them.
-			return true, errIncomplete
+			return true, ErrIncomplete
 		}
 		return advanced, err
 	})
@@ -51,11 +51,11 @@ func Upload(ctx context.Context, client *http.Client, baseURL string, d Digest, 
 // Download writes the blob to dst, and resumes and gives up as [Upload] does.
 // Unless it returns nil, whatever dst has received must be thrown away.
 func Download(ctx context.Context, client *http.Client, baseURL string, d Digest, size int64, dst io.Writer) error {
-	remote := newRemote(client, baseURL, d)
+	remote := NewRemote(client, baseURL, d)
 	hash := sha256.New()
 	var have int64
-	err := remote.persist(ctx, func() (advanced bool, err error) {
-		n, err := remote.get(ctx, size, have, io.MultiWriter(dst, hash))
+	err := remote.Persist(ctx, func() (advanced bool, err error) {
+		n, err := remote.Get(ctx, size, have, io.MultiWriter(dst, hash))
 		have += n
 		return n > 0, err
 	})
@@ -65,19 +65,20 @@ func Download(ctx context.Context, client *http.Client, baseURL string, d Digest
 	return err
 }
 
-// A remote is one blob on one node.
-type remote struct {
+// A Remote is one blob on one node.
+type Remote struct {
 	client *http.Client
 	url    string
-	local  bool // see headerLocal
+	Local  bool // see HeaderLocal
 }
 
-func newRemote(client *http.Client, baseURL string, d Digest) remote {
-	return remote{client: client, url: fmt.Sprintf("%s%s%x", strings.TrimSuffix(baseURL, "/"), PathPrefix, d)}
+// NewRemote returns the blob with digest d on the node at baseURL.
+func NewRemote(client *http.Client, baseURL string, d Digest) Remote {
+	return Remote{client: client, url: fmt.Sprintf("%s%s%x", strings.TrimSuffix(baseURL, "/"), PathPrefix, d)}
 }
 
-// persist repeats try for as long as that promises to help.
-func (r remote) persist(ctx context.Context, try func() (advanced bool, err error)) error {
+// Persist repeats try for as long as that promises to help.
+func (r Remote) Persist(ctx context.Context, try func() (advanced bool, err error)) error {
 	for fruitless := 0; ; {
 		advanced, err := try()
 		if err == nil {
@@ -89,10 +90,10 @@ func (r remote) persist(ctx context.Context, try func() (advanced bool, err erro
 		if fruitless++; advanced {
 			fruitless = 0
 		}
-		if isFinal(err) || fruitless == maxFruitlessTries || errors.Is(err, ErrStalled) && !advanced {
+		if isFinal(err) || fruitless == MaxFruitlessTries || errors.Is(err, ErrStalled) && !advanced {
 			return fmt.Errorf("%s: %w", r.url, err)
 		}
-		if !notify.Sleep(ctx, jitter(resumeDelay<<fruitless)) {
+		if !notify.Sleep(ctx, Jitter(ResumeDelay<<fruitless)) {
 			return fmt.Errorf("%s: %w", r.url, ctx.Err())
 		}
 	}
@@ -107,13 +108,13 @@ func isFinal(err error) bool {
 	return errors.Is(err, ErrRefused) || errors.Is(err, ErrMissing) || errors.Is(err, ErrMismatch) || errors.Is(err, ErrRemoteDisk)
 }
 
-// put sends one part. With errIncomplete, it returns the offset to go on from.
-func (r remote) put(ctx context.Context, size, offset int64, part io.Reader, partBytes int64) (int64, error) {
+// put sends one part. With ErrIncomplete, it returns the offset to go on from.
+func (r Remote) put(ctx context.Context, size, offset int64, part io.Reader, partBytes int64) (int64, error) {
 	x := newExchange(ctx)
 	defer x.end()
 	response, err := x.do(r, http.MethodPut, part, partBytes, http.Header{
-		headerLength: {strconv.FormatInt(size, 10)},
-		headerOffset: {strconv.FormatInt(offset, 10)},
+		HeaderLength: {strconv.FormatInt(size, 10)},
+		HeaderOffset: {strconv.FormatInt(offset, 10)},
 	})
 	if err != nil {
 		return 0, err
@@ -122,14 +123,14 @@ func (r remote) put(ctx context.Context, size, offset int64, part io.Reader, par
 		return size, nil
 	}
 	err = responseError(response)
-	if next := headerInt(response.Header, headerOffset, -1); response.StatusCode == http.StatusConflict && 0 <= next && next < size {
-		return next, errIncomplete
+	if next := HeaderInt(response.Header, HeaderOffset, -1); response.StatusCode == http.StatusConflict && 0 <= next && next < size {
+		return next, ErrIncomplete
 	}
 	return 0, err
 }
 
-// head returns nil if the node has a copy.
-func (r remote) head(ctx context.Context) error {
+// Head returns nil if the node has a copy.
+func (r Remote) Head(ctx context.Context) error {
 	x := newExchange(ctx)
 	defer x.end()
 	response, err := x.do(r, http.MethodHead, nil, 0, http.Header{})
@@ -139,8 +140,8 @@ func (r remote) head(ctx context.Context) error {
 	return err
 }
 
-// get copies the blob from offset on, and returns how many bytes dst took.
-func (r remote) get(ctx context.Context, size, offset int64, dst io.Writer) (int64, error) {
+// Get copies the blob from offset on, and returns how many bytes dst took.
+func (r Remote) Get(ctx context.Context, size, offset int64, dst io.Writer) (int64, error) {
 	x := newExchange(ctx)
 	defer x.end()
 	header, want := http.Header{"Accept-Encoding": {"identity"}}, http.StatusOK
@@ -159,7 +160,7 @@ func (r remote) get(ctx context.Context, size, offset int64, dst io.Writer) (int
 	if rest < 0 || size != UnknownSize && offset+rest != size {
 		return 0, fmt.Errorf("%w: the node offers %d bytes, not %d", ErrMismatch, offset+rest, size)
 	}
-	n, err := copyBuffered(sink{x, dst}, response.Body)
+	n, err := Copy(sink{x, dst}, response.Body)
 	if n == rest {
 		return n, nil
 	}
@@ -183,4 +184,5 @@ func responseError(response *http.Response) error {
 	return fmt.Errorf("%w (%s: %s)", kind, response.Status, strings.TrimSpace(string(text)))
 }
 
-func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
+// Jitter returns a random time from half of d to one and a half times d.
+func Jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }

@@ -1,0 +1,20 @@
+// Package platform matches the builds of a program to the workers that can run them.
+package platform
+
+import (
+	"slices"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Runs reports whether a worker with these platforms can run a job's program.
+func Runs(platforms []string, spec *pb.Spec) bool {
+	b := spec.GetBundle()
+	return b == nil || slices.ContainsFunc(b.Platforms, func(p string) bool { return slices.Contains(platforms, p) })
+}
+
+// Plausible reports whether a worker could have so many platforms, with such long names.
+func Plausible(platforms []string) bool {
+	const maxPlatforms, maxBytes = 3, 256
+	return len(platforms) <= maxPlatforms && !slices.ContainsFunc(platforms, func(p string) bool { return len(p) > maxBytes })
+}
