@@ -50,13 +50,13 @@ func fillPage[R any](records iter.Seq2[[]byte, R], add func(R) int) (next []byte
 	return nil
 }
 
-func readBatch(l Ledger, name string) (b *pb.Batch) {
+func readBatch(l Ledger, name string) (b *ledgerpb.Batch) {
 	l.View(func(_ *ledger.Ledger, r ledger.Reader) { b = ledger.ReadBatch(r, name) })
 	return b
 }
 
 // browseBatch runs f on a snapshot in which the named batch exists.
-func browseBatch(l Ledger, name string, f func(ledger.Reader, *pb.Batch) error) error {
+func browseBatch(l Ledger, name string, f func(ledger.Reader, *ledgerpb.Batch) error) error {
 	return l.Browse(func(r ledger.Reader) error {
 		b := ledger.ReadBatch(r, name)
 		if b == nil {
@@ -67,7 +67,7 @@ func browseBatch(l Ledger, name string, f func(ledger.Reader, *pb.Batch) error) 
 }
 
 // browseBatchOrAll is browseBatch, except that no name gives f no batch.
-func browseBatchOrAll(l Ledger, name string, f func(ledger.Reader, *pb.Batch) error) error {
+func browseBatchOrAll(l Ledger, name string, f func(ledger.Reader, *ledgerpb.Batch) error) error {
 	if name == "" {
 		return l.Browse(func(r ledger.Reader) error { return f(r, nil) })
 	}

@@ -49,7 +49,7 @@ func (s Lab) Audit(ctx context.Context, req *pb.AuditRequest) (*pb.AuditResponse
 	case !bytes.HasPrefix(audit.Digest, scope):
 		return nil, apierror.Exists("audit %q already exists, and is about other jobs", req.Name)
 	default:
-		return &pb.AuditResponse{Audit: audit}, nil
+		return &pb.AuditResponse{Audit: publicBatch(audit)}, nil
 	}
 }
 
@@ -89,7 +89,7 @@ func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*
 		return nil, 0, err
 	}
 	sizeBytes := 0
-	consider := func(b *pb.Batch, job *pb.Job) error {
+	consider := func(b *ledgerpb.Batch, job *ledgerpb.Job) error {
 		if job.GetResult().GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED || req.Share != nil && rand.Float64() >= *req.Share ||
 			workers != nil && !slices.ContainsFunc(ledger.Vouchers(job), func(id uint32) bool { return workers[id] }) {
 			return ctx.Err()
@@ -101,7 +101,7 @@ func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*
 			}
 			return errDropped("large inputs", b)
 		}
-		staged := &ledgerpb.StagedJob{Name: job.Name, Spec: job.Spec, Audited: &pb.Audited{Batch: job.Batch, Index: job.Index}}
+		staged := &ledgerpb.StagedJob{Name: job.Name, Spec: job.Spec, Audited: &ledgerpb.Audited{Batch: job.Batch, Index: job.Index}}
 		if req.Batch == "" {
 			staged.Name = fmt.Sprintf("%d-%d", job.Batch, job.Index) // names differ only within a batch
 		}
@@ -111,7 +111,7 @@ func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*
 		}
 		return nil
 	}
-	considerAll := func(r ledger.Reader, b *pb.Batch) error {
+	considerAll := func(r ledger.Reader, b *ledgerpb.Batch) error {
 		if req.Job != "" {
 			return consider(b, ledger.ReadJobNamed(r, b, req.Job))
 		}
@@ -158,7 +158,7 @@ func batchesOf(r ledger.Reader, workers map[uint32]bool) (ids []uint32) {
 
 func (s Lab) ListAlarms(_ context.Context, req *pb.ListAlarmsRequest) (*pb.ListAlarmsResponse, error) {
 	var resp pb.ListAlarmsResponse
-	return &resp, browseBatchOrAll(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
+	return &resp, browseBatchOrAll(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
 		resp.NextPage = fillPage(ledger.ReadAlarms(r, b, req.Page), func(alarm *pb.Alarm) int {
 			resp.Alarms = append(resp.Alarms, alarm)
 			return proto.Size(alarm)

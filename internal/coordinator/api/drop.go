@@ -23,11 +23,11 @@ func (s Operator) DropOutputs(ctx context.Context, req *pb.DropOutputsRequest) (
 	if b.DroppedMs == 0 {
 		return nil, apierror.Precondition("batch %q has jobs or disputes that have not ended; wait for it, or cancel it", b.Name)
 	}
-	return &pb.DropOutputsResponse{Batch: b}, nil
+	return &pb.DropOutputsResponse{Batch: publicBatch(b)}, nil
 }
 
 // errDropped is the answer to whoever wants what a drop has given up.
-func errDropped(what string, b *pb.Batch) error {
+func errDropped(what string, b *ledgerpb.Batch) error {
 	return apierror.Precondition("the %s of batch %q were dropped on %s; its outcomes, digests and verdicts remain",
 		what, b.Name, time.UnixMilli(b.DroppedMs).UTC().Format(time.DateOnly))
 }

@@ -37,17 +37,17 @@ func (s Lab) Cancel(ctx context.Context, req *pb.CancelRequest) (*pb.CancelRespo
 	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Stop{Stop: stop}}); err != nil {
 		return nil, err
 	}
-	return &pb.CancelResponse{Batch: readBatch(s.Ledger, req.Batch)}, nil
+	return &pb.CancelResponse{Batch: publicBatch(readBatch(s.Ledger, req.Batch))}, nil
 }
 
 func (s Lab) ListBatches(_ context.Context, req *pb.ListBatchesRequest) (*pb.ListBatchesResponse, error) {
 	var resp pb.ListBatchesResponse
-	add := func(b *pb.Batch) int {
-		resp.Batches = append(resp.Batches, b)
+	add := func(b *ledgerpb.Batch) int {
+		resp.Batches = append(resp.Batches, publicBatch(b))
 		return proto.Size(b)
 	}
 	if req.Batch != "" {
-		return &resp, browseBatch(s.Ledger, req.Batch, func(_ ledger.Reader, b *pb.Batch) error { add(b); return nil })
+		return &resp, browseBatch(s.Ledger, req.Batch, func(_ ledger.Reader, b *ledgerpb.Batch) error { add(b); return nil })
 	}
 	return &resp, s.Ledger.Browse(func(r ledger.Reader) error {
 		resp.NextPage = fillPage(ledger.ReadBatches(r, req.Page), add)
@@ -57,11 +57,11 @@ func (s Lab) ListBatches(_ context.Context, req *pb.ListBatchesRequest) (*pb.Lis
 
 func (s Lab) ListResults(_ context.Context, req *pb.ListResultsRequest) (*pb.ListResultsResponse, error) {
 	var resp pb.ListResultsResponse
-	return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
+	return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
 		if req.Outputs && b.DroppedMs != 0 {
 			return errDropped("outputs", b)
 		}
-		resp.NextPage = fillPage(ledger.ReadJobs(r, b, req.Page), func(job *pb.Job) int {
+		resp.NextPage = fillPage(ledger.ReadJobs(r, b, req.Page), func(job *ledgerpb.Job) int {
 			if job.Result == nil {
 				return 0
 			}
@@ -81,7 +81,7 @@ func (s Lab) ListResults(_ context.Context, req *pb.ListResultsRequest) (*pb.Lis
 
 func (s Lab) ListVerdicts(_ context.Context, req *pb.ListVerdictsRequest) (*pb.ListVerdictsResponse, error) {
 	var resp pb.ListVerdictsResponse
-	return &resp, browseBatchOrAll(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
+	return &resp, browseBatchOrAll(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
 		resp.NextPage = fillPage(ledger.ReadVerdicts(r, b, req.Page), func(v *pb.Verdict) int {
 			resp.Verdicts = append(resp.Verdicts, v)
 			return proto.Size(v)
@@ -92,15 +92,16 @@ func (s Lab) ListVerdicts(_ context.Context, req *pb.ListVerdictsRequest) (*pb.L
 
 func (s Lab) GetJob(_ context.Context, req *pb.GetJobRequest) (*pb.GetJobResponse, error) {
 	resp := pb.GetJobResponse{Workers: map[uint32]string{}}
-	return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
-		if resp.Job = ledger.ReadJobNamed(r, b, req.Job); resp.Job == nil {
+	return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
+		job := ledger.ReadJobNamed(r, b, req.Job)
+		if job == nil {
 			return apierror.NotFound("batch %q has no job %q", req.Batch, req.Job)
 		}
-		for _, a := range resp.Job.Attempts {
-			a.Finding = nil // half a round is no verdict
+		resp.Job = publicJob(job)
+		for _, a := range job.Attempts {
 			resp.Workers[a.Worker] = ledger.ReadWorker(r, a.Worker).Name
 			if a.Verdict != 0 {
-				resp.Verdicts = append(resp.Verdicts, ledger.ReadVerdict(r, resp.Job, a))
+				resp.Verdicts = append(resp.Verdicts, ledger.ReadVerdict(r, job, a))
 			}
 		}
 		return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -39,11 +40,11 @@ func (s Operator) ListWorkers(ctx context.Context, req *pb.ListWorkersRequest) (
 	}
 	var resp pb.ListWorkersResponse
 	err = s.Ledger.Browse(func(r ledger.Reader) error {
-		resp.NextPage = fillPage(ledger.ReadWorkers(r, req.Page), func(record *pb.Worker) int {
+		resp.NextPage = fillPage(ledger.ReadWorkers(r, req.Page), func(record *ledgerpb.Worker) int {
 			if record.Owner == ledger.Referee && record.Hold == pb.Hold_HOLD_UNSPECIFIED {
 				return 0 // the coordinators' own pool is no part of the fleet, until it needs seeing to
 			}
-			resp.Workers = append(resp.Workers, &pb.WorkerStatus{Worker: record, Slots: present[record.Id]})
+			resp.Workers = append(resp.Workers, &pb.WorkerStatus{Worker: publicWorker(record), Slots: present[record.Id]})
 			return proto.Size(record)
 		})
 		return nil

@@ -8,6 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/throughput"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -37,14 +38,14 @@ func (s Overview) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.
 
 func (s Overview) FindBatches(_ context.Context, req *pb.FindBatchesRequest) (*pb.FindBatchesResponse, error) {
 	var resp pb.FindBatchesResponse
-	add := func(r ledger.Reader, b *pb.Batch) {
-		resp.Batches = append(resp.Batches, &pb.PacedBatch{Batch: b, Pace: throughput.Of(b, ledger.ReadMilestones(r, b), time.Now().UnixMilli())})
+	add := func(r ledger.Reader, b *ledgerpb.Batch) {
+		resp.Batches = append(resp.Batches, &pb.PacedBatch{Batch: publicBatch(b), Pace: throughput.Of(b, ledger.ReadMilestones(r, b), time.Now().UnixMilli())})
 	}
 	if req.Batch != "" {
-		return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error { add(r, b); return nil })
+		return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error { add(r, b); return nil })
 	}
 	return &resp, s.Ledger.Browse(func(r ledger.Reader) error {
-		var batches []*pb.Batch
+		var batches []*ledgerpb.Batch
 		batches, resp.NextPage = fillScreen(ledger.FindBatches(r, req.Page))
 		for _, b := range batches {
 			add(r, b)
@@ -58,17 +59,16 @@ func (s Overview) FindJobs(_ context.Context, req *pb.FindJobsRequest) (*pb.Find
 		return nil, apierror.Invalid("give a filter or the start of a name, not both")
 	}
 	var resp pb.FindJobsResponse
-	return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
+	return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
 		jobs := ledger.FindJobs(r, b, req.Filter, req.Page)
 		if req.Prefix != "" {
 			jobs = ledger.FindJobsNamed(r, b, req.Prefix, req.Page)
 		}
-		resp.Jobs, resp.NextPage = fillScreen(jobs)
-		for _, job := range resp.Jobs {
+		var screen []*ledgerpb.Job
+		screen, resp.NextPage = fillScreen(jobs)
+		for _, job := range screen {
 			job.Spec = nil
-			for _, a := range job.Attempts {
-				a.Finding = nil // half a round is no verdict
-			}
+			resp.Jobs = append(resp.Jobs, publicJob(job))
 		}
 		return nil
 	})
@@ -79,7 +79,7 @@ func (s Overview) FindVerdicts(_ context.Context, req *pb.FindVerdictsRequest) (
 		return nil, apierror.Invalid("give a batch or a worker, not both")
 	}
 	var resp pb.FindVerdictsResponse
-	return &resp, browseBatchOrAll(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
+	return &resp, browseBatchOrAll(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
 		resp.Verdicts, resp.NextPage = fillScreen(ledger.FindVerdicts(r, b.GetId(), req.Worker, req.Page))
 		return nil
 	})

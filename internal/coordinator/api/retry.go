@@ -19,7 +19,7 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 	}
 	var jobs []*ledgerpb.StagedJob
 	var options pb.BatchOptions
-	err := browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *pb.Batch) error {
+	err := browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
 		switch {
 		case req.Name == b.Name:
 			return apierror.Invalid("a retry is a new batch, and needs a name of its own")
@@ -41,5 +41,5 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 		return &pb.RetryResponse{}, err
 	}
 	batch, err := s.enter(ctx, describe(&pb.SubmitRequest{Batch: req.Name, Options: &options}, jobs), jobs)
-	return &pb.RetryResponse{Batch: batch}, err
+	return &pb.RetryResponse{Batch: publicBatch(batch)}, err
 }

@@ -58,7 +58,7 @@ func (s Operator) TakeMeasure(ctx context.Context, req *pb.TakeMeasureRequest) (
 	if err != nil {
 		return nil, err
 	}
-	var w *pb.Worker
+	var w *ledgerpb.Worker
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { w = proto.CloneOf(l.Worker(c.Worker).Worker) })
 	switch {
 	case req.Measure == pb.Measure_MEASURE_TRUST && !w.Trusted:
@@ -68,7 +68,7 @@ func (s Operator) TakeMeasure(ctx context.Context, req *pb.TakeMeasureRequest) (
 	case req.Measure == pb.Measure_MEASURE_REINSTATE && w.Faults != c.Faults:
 		err = errors.New("the machine was found at fault again just now; look at its verdicts first")
 	default:
-		return &pb.TakeMeasureResponse{Worker: w}, nil
+		return &pb.TakeMeasureResponse{Worker: publicWorker(w)}, nil
 	}
 	return nil, apierror.Precondition("%w", err)
 }
@@ -85,9 +85,9 @@ func (s Operator) ListOwners(_ context.Context, req *pb.ListOwnersRequest) (*pb.
 	var resp pb.ListOwnersResponse
 	s.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) {
 		listed := map[string]*pb.OwnerStatus{}
-		resp.NextPage = fillPage(ledger.ReadOwners(r, req.Page), func(owner *pb.Owner) int {
+		resp.NextPage = fillPage(ledger.ReadOwners(r, req.Page), func(owner *ledgerpb.Owner) int {
 			if owner.Name != ledger.Referee {
-				listed[owner.Name] = &pb.OwnerStatus{Owner: owner}
+				listed[owner.Name] = &pb.OwnerStatus{Owner: publicOwner(owner)}
 				resp.Owners = append(resp.Owners, listed[owner.Name])
 			}
 			return proto.Size(owner)

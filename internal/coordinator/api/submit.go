@@ -39,11 +39,11 @@ func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.SubmitRespo
 		return nil, err
 	}
 	batch, err := s.enter(ctx, describe(req, jobs), jobs)
-	return &pb.SubmitResponse{Batch: batch}, err
+	return &pb.SubmitResponse{Batch: publicBatch(batch)}, err
 }
 
 // enter returns the batch that header describes, once it is whole in the ledger.
-func (s Lab) enter(ctx context.Context, header *pb.Batch, jobs []*ledgerpb.StagedJob) (*pb.Batch, error) {
+func (s Lab) enter(ctx context.Context, header *ledgerpb.Batch, jobs []*ledgerpb.StagedJob) (*ledgerpb.Batch, error) {
 	batch := readBatch(s.Ledger, header.Name)
 	if batch == nil {
 		if err := s.stage(ctx, header, jobs); err != nil {
@@ -144,8 +144,8 @@ func (s Lab) specify(ctx context.Context, job *pb.NewJob, programs programsNamed
 }
 
 // describe returns the record that a batch starts with.
-func describe(req *pb.SubmitRequest, jobs []*ledgerpb.StagedJob) *pb.Batch {
-	batch := &pb.Batch{Name: req.Batch, Options: req.Options, Jobs: uint32(len(jobs))}
+func describe(req *pb.SubmitRequest, jobs []*ledgerpb.StagedJob) *ledgerpb.Batch {
+	batch := &ledgerpb.Batch{Name: req.Batch, Options: req.Options, Jobs: uint32(len(jobs))}
 	hash := sha256.New()
 	var line []byte
 	for _, job := range jobs {
@@ -165,7 +165,7 @@ func describe(req *pb.SubmitRequest, jobs []*ledgerpb.StagedJob) *pb.Batch {
 
 // stage logs the jobs, longest first so that the night ends on short ones. If
 // the node dies midway, nobody has seen the batch, and a retry completes it.
-func (s Lab) stage(ctx context.Context, batch *pb.Batch, jobs []*ledgerpb.StagedJob) error {
+func (s Lab) stage(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.StagedJob) error {
 	durable := map[blob.Digest]bool{}
 	for _, job := range jobs {
 		if input := job.Spec.Input; content.IsBlob(input) && !durable[content.Digest(input)] {

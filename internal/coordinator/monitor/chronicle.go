@@ -12,6 +12,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -81,7 +82,7 @@ func newestBatch(r ledger.Reader) uint32 {
 }
 
 // tellSubmissions also returns the batches that have ended since the last look.
-func (c *chronicle) tellSubmissions(r ledger.Reader) (ended []*pb.Batch) {
+func (c *chronicle) tellSubmissions(r ledger.Reader) (ended []*ledgerpb.Batch) {
 	for newest := newestBatch(r); c.lastBatch < newest; {
 		c.lastBatch++
 		c.unended[c.lastBatch] = false
@@ -104,7 +105,7 @@ func (c *chronicle) tellSubmissions(r ledger.Reader) (ended []*pb.Batch) {
 	return ended
 }
 
-func (c *chronicle) tellEnd(b *pb.Batch) {
+func (c *chronicle) tellEnd(b *ledgerpb.Batch) {
 	level, facts := slog.LevelInfo, []any{"batch", b.Name, "accepted", b.Accepted, "both_wrong", b.BothWrong, "unresolved", b.Unresolved,
 		"seconds", float64(b.EndedMs-b.SubmittedMs) / 1000}
 	if b.Accepted < b.Jobs {

@@ -38,7 +38,7 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 		return
 	}
 	t.counters.Attempt++
-	a := &pb.Attempt{
+	a := &ledgerpb.Attempt{
 		Id: t.counters.Attempt, Worker: w.Id, Owner: w.Party(), State: Granted, Urgent: c.Urgent, GrantedMs: t.nowMs,
 	}
 	job.Attempts = append(job.Attempts, a)
@@ -106,7 +106,7 @@ func (t *tx) takeBack(h Held, state pb.AttemptState) {
 }
 
 // open brings a job into memory.
-func (l *Ledger) open(job *pb.Job) {
+func (l *Ledger) open(job *ledgerpb.Job) {
 	l.jobs[IDOf(job)] = job
 	l.batches[job.Batch].openJobs++
 	for _, a := range job.Attempts {
@@ -117,7 +117,7 @@ func (l *Ledger) open(job *pb.Job) {
 }
 
 // close moves a job to history, which frees its traces.
-func (t *tx) close(job *pb.Job) {
+func (t *tx) close(job *ledgerpb.Job) {
 	for _, a := range job.Attempts {
 		if committed(a) {
 			t.release(Held{a, job})
@@ -168,11 +168,11 @@ func (w *Worker) Queue() []Held {
 	return append(urgent, rest...)
 }
 
-func underWay(a *pb.Attempt) bool { return a.State == Granted }
+func underWay(a *ledgerpb.Attempt) bool { return a.State == Granted }
 
-func committed(a *pb.Attempt) bool { return a.State == Committed }
+func committed(a *ledgerpb.Attempt) bool { return a.State == Committed }
 
-func count(attempts []*pb.Attempt, is func(*pb.Attempt) bool) (n int) {
+func count(attempts []*ledgerpb.Attempt, is func(*ledgerpb.Attempt) bool) (n int) {
 	for _, a := range attempts {
 		if is(a) {
 			n++

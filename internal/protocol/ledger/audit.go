@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -13,14 +14,14 @@ import (
 // outputs are there to be fetched, and what it audits is never opened again.
 
 // auditNeeds is Needs for a job of an audit.
-func (l *Ledger) auditNeeds(job *pb.Job) Need {
-	return Need{Replay: !slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool {
+func (l *Ledger) auditNeeds(job *ledgerpb.Job) Need {
+	return Need{Replay: !slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 		return trusted(a) && (underWay(a) || l.vouches(job, a) && !unresponsive(a))
 	})}
 }
 
 // Vouchers returns the machines that committed an accepted job's root.
-func Vouchers(job *pb.Job) (workers []uint32) {
+func Vouchers(job *ledgerpb.Job) (workers []uint32) {
 	for _, a := range job.Attempts {
 		if committed(a) && bytes.Equal(a.Root, job.GetResult().GetRoot()) && !slices.Contains(workers, a.Worker) {
 			workers = append(workers, a.Worker)
@@ -31,7 +32,7 @@ func Vouchers(job *pb.Job) (workers []uint32) {
 
 // indexVouchers lets an audit find a machine's work without reading all history.
 // It costs a key for each machine and batch, not for each job.
-func (t *tx) indexVouchers(job *pb.Job) {
+func (t *tx) indexVouchers(job *ledgerpb.Job) {
 	for _, id := range Vouchers(job) {
 		if w := t.Worker(id); w.VouchedBatch != job.Batch {
 			w.VouchedBatch = job.Batch
@@ -42,7 +43,7 @@ func (t *tx) indexVouchers(job *pb.Job) {
 }
 
 // compareWithAudited raises an alarm if a replay's root is not the accepted one.
-func (t *tx) compareWithAudited(replay *pb.Job) {
+func (t *tx) compareWithAudited(replay *ledgerpb.Job) {
 	id := JobID{replay.Audited.Batch, replay.Audited.Index}
 	job := ReadJob(t.store, id)
 	if job.GetResult().GetRoot() == nil || bytes.Equal(job.Result.Root, replay.Result.Root) {
@@ -70,7 +71,9 @@ func (t *tx) compareWithAudited(replay *pb.Job) {
 }
 
 // ReadBatchByID returns a batch, or nil.
-func ReadBatchByID(r Reader, id uint32) *pb.Batch { return get[pb.Batch](r, batches.key().u32(id)) }
+func ReadBatchByID(r Reader, id uint32) *ledgerpb.Batch {
+	return get[ledgerpb.Batch](r, batches.key().u32(id))
+}
 
 // ReadVouchedBatches lists the batches in which a machine vouched for a job.
 func ReadVouchedBatches(r Reader, worker uint32) (ids []uint32) {
@@ -82,7 +85,7 @@ func ReadVouchedBatches(r Reader, worker uint32) (ids []uint32) {
 }
 
 // ReadAlarms lists the alarms on b, or on every batch if b is nil.
-func ReadAlarms(r Reader, b *pb.Batch, page []byte) iter.Seq2[[]byte, *pb.Alarm] {
+func ReadAlarms(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *pb.Alarm] {
 	prefix := alarms.key()
 	if b != nil {
 		prefix = prefix.u32(b.Id)

@@ -13,16 +13,16 @@ import (
 // A Batch is live from its first staged job until its last job closes, and again
 // while it is being dropped.
 type Batch struct {
-	*pb.Batch
+	*ledgerpb.Batch
 	openJobs int
 }
 
 // Whole reports whether all of a batch's jobs are in the ledger. Until then
 // nothing runs and nobody sees it, which is what makes a submission atomic.
-func Whole(b *pb.Batch) bool { return b.Staged == b.Jobs }
+func Whole(b *ledgerpb.Batch) bool { return b.Staged == b.Jobs }
 
 // Running reports whether a batch has jobs that still need an outcome.
-func Running(b *pb.Batch) bool { return Whole(b) && b.EndedMs == 0 }
+func Running(b *ledgerpb.Batch) bool { return Whole(b) && b.EndedMs == 0 }
 
 // Batch returns a live batch, or nil.
 func (l *Ledger) Batch(id uint32) *Batch { return l.batches[id] }
@@ -45,7 +45,7 @@ func (t *tx) stage(c *ledgerpb.Stage) {
 		return
 	}
 	for _, staged := range c.Jobs {
-		job := &pb.Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec, Audited: staged.Audited}
+		job := &ledgerpb.Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec, Audited: staged.Audited}
 		put(t.store, jobs.key().job(IDOf(job)), job)
 		t.store.Set(jobNames.key().u32(b.Id).name(job.Name), encodeID(job.Index))
 		t.useBlob(job.Spec.Input)
@@ -74,7 +74,7 @@ func (t *tx) staging(c *ledgerpb.Stage) *Batch {
 		return nil
 	}
 	t.counters.Batch++
-	b := &Batch{Batch: &pb.Batch{
+	b := &Batch{Batch: &ledgerpb.Batch{
 		Id: t.counters.Batch, Name: c.Batch.Name, Digest: c.Batch.Digest,
 		Options: c.Batch.Options, Programs: c.Batch.Programs, Jobs: c.Batch.Jobs, Audit: c.Batch.Audit, LeftOut: c.Batch.LeftOut,
 	}}

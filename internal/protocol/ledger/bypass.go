@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // bypass has a job go on as if an answer would never come, while the question
@@ -23,11 +22,11 @@ func (t *tx) bypass(c *ledgerpb.Bypass) {
 }
 
 // unresponsive reports whether a job has stopped counting on a's answers.
-func unresponsive(a *pb.Attempt) bool { return a.Silent || a.Bypassed }
+func unresponsive(a *ledgerpb.Attempt) bool { return a.Silent || a.Bypassed }
 
 // canDeliver reports whether a can be expected to hand over its output. It cannot
 // while it waits in a dispute for a side that does not answer.
-func (l *Ledger) canDeliver(job *pb.Job, a *pb.Attempt) bool {
+func (l *Ledger) canDeliver(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	if d := disputeOf(Held{a, job}); d != nil {
 		return !l.attempts[d.Left].Bypassed && !l.attempts[d.Right].Bypassed
 	}

@@ -10,34 +10,34 @@ import (
 )
 
 const (
-	disputing = pb.Purpose_PURPOSE_DISPUTE
-	delivery  = pb.Purpose_PURPOSE_DELIVERY
-	spotCheck = pb.Purpose_PURPOSE_SPOT_CHECK
+	disputing = ledgerpb.Purpose_PURPOSE_DISPUTE
+	delivery  = ledgerpb.Purpose_PURPOSE_DELIVERY
+	spotCheck = ledgerpb.Purpose_PURPOSE_SPOT_CHECK
 )
 
 // An attempt faces one question at a time.
-func questioned(a *pb.Attempt) bool { return a.Question != nil }
+func questioned(a *ledgerpb.Attempt) bool { return a.Question != nil }
 
 // Awaited reports whether an attempt owes an answer.
-func Awaited(a *pb.Attempt) bool { return questioned(a) && a.Finding == nil }
+func Awaited(a *ledgerpb.Attempt) bool { return questioned(a) && a.Finding == nil }
 
 // available reports whether an attempt can be drawn into a dispute or asked
 // to deliver. Nobody is judged twice.
-func available(a *pb.Attempt) bool {
+func available(a *ledgerpb.Attempt) bool {
 	return committed(a) && a.Verdict == 0 && !a.Silent && !questioned(a)
 }
 
-func (t *tx) ask(a *pb.Attempt, purpose pb.Purpose, q *pb.Question) {
+func (t *tx) ask(a *ledgerpb.Attempt, purpose ledgerpb.Purpose, q *pb.Question) {
 	t.withdraw(a)
 	a.Serial++
 	a.Question, a.Purpose = q, purpose
 }
 
-func (t *tx) withdraw(a *pb.Attempt) {
+func (t *tx) withdraw(a *ledgerpb.Attempt) {
 	for _, state := range evidenceStates(a.Finding.GetRuling()) {
 		t.releaseBlob(state)
 	}
-	a.Question, a.Purpose, a.Finding, a.Bypassed = nil, pb.Purpose_PURPOSE_UNSPECIFIED, nil, false
+	a.Question, a.Purpose, a.Finding, a.Bypassed = nil, ledgerpb.Purpose_PURPOSE_UNSPECIFIED, nil, false
 	t.told.add(a.Worker)
 }
 
@@ -50,7 +50,7 @@ func (t *tx) awaited(id uint64, serial uint32) (Held, bool) {
 
 // openDisputes sets every root that stands against one that differs. Each
 // dispute ends with a verdict or a silence, so no two meet twice.
-func (t *tx) openDisputes(job *pb.Job) {
+func (t *tx) openDisputes(job *ledgerpb.Job) {
 	for _, a := range job.Attempts {
 		if !available(a) || !stands(job, a) {
 			continue
@@ -163,7 +163,7 @@ func (t *tx) weigh(h Held, f *pb.Finding) {
 	t.rule(left, onLeft, len(d.Rounds))
 	t.rule(right, onRight, len(d.Rounds))
 	// A latecomer must not be able to throw away the job of one who came before.
-	preceded := slices.ContainsFunc(h.Job.Attempts, func(a *pb.Attempt) bool {
+	preceded := slices.ContainsFunc(h.Job.Attempts, func(a *ledgerpb.Attempt) bool {
 		return a.Id < max(left.Id, right.Id) && (underWay(a) || stands(h.Job, a))
 	})
 	if isFault(onLeft) && isFault(onRight) && !preceded {
@@ -218,7 +218,7 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 	})
 }
 
-func (t *tx) countDisputes(job *pb.Job, change int) {
+func (t *tx) countDisputes(job *ledgerpb.Job, change int) {
 	b := t.batches[job.Batch]
 	b.OpenDisputes = uint32(int(b.OpenDisputes) + change)
 	t.dirtyBatches.add(b)

@@ -12,7 +12,7 @@ const prunedPerEntry = 256
 
 // Pruning reports whether a batch has been dropped, and still names blobs that
 // it has no need of. It stays live meanwhile, so any leader can carry on.
-func Pruning(b *pb.Batch) bool { return b.DroppedMs != 0 && b.Pruned < b.Jobs }
+func Pruning(b *ledgerpb.Batch) bool { return b.DroppedMs != 0 && b.Pruned < b.Jobs }
 
 // drop gives up the outputs of a batch whose jobs have all closed. No job's
 // record changes, so results and verdicts read as they did.
@@ -28,7 +28,7 @@ func (t *tx) drop(c *ledgerpb.Drop) {
 	var unneeded []*pb.Content
 	last := min(b.Pruned+prunedPerEntry, b.Jobs)
 	for k, data := range t.store.Scan(jobs.key().job(JobID{b.Id, b.Pruned}), jobs.key().job(JobID{b.Id, last})) {
-		job := decode[pb.Job](k, data)
+		job := decode[ledgerpb.Job](k, data)
 		unneeded = append(unneeded, job.GetResult().GetOutput())
 		if !slices.ContainsFunc(job.Attempts, atFault) { // or its evidence needs the input
 			unneeded = append(unneeded, job.Spec.Input)
@@ -54,6 +54,6 @@ func (t *tx) beginDrop(id uint32) *Batch {
 	return t.batches[id]
 }
 
-func atFault(a *pb.Attempt) bool {
+func atFault(a *ledgerpb.Attempt) bool {
 	return a.Verdict != 0 && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT
 }

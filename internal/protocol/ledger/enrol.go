@@ -121,7 +121,7 @@ func (t *tx) enrol(c *ledgerpb.Enrol) {
 		owner := t.register(c.Owner)
 		owner.Machines++
 		t.counters.Worker++
-		w = t.addWorker(&pb.Worker{
+		w = t.addWorker(&ledgerpb.Worker{
 			Id: t.counters.Worker, Name: c.Name, Owner: c.Owner, EnrolledMs: t.nowMs,
 			Trusted: c.Owner == Referee, Newcomer: c.Owner != Referee && t.recentlyConvicted(owner),
 		})

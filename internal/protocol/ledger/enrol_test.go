@@ -67,7 +67,7 @@ func (y *yard) measure(w *ledger.Worker, m pb.Measure) {
 }
 
 // start gives a new job to each of the workers.
-func (y *yard) start(workers ...*ledger.Worker) *pb.Job {
+func (y *yard) start(workers ...*ledger.Worker) *ledgerpb.Job {
 	y.jobs++
 	y.do(Stage(fmt.Sprint("batch", y.jobs), nil, Spec(Lasting, uint16(y.jobs), 20)))
 	id := ledger.JobID{Batch: y.jobs}
@@ -79,7 +79,7 @@ func (y *yard) start(workers ...*ledger.Worker) *pb.Job {
 }
 
 // commit has every running attempt of a job finish.
-func (y *yard) commit(job *pb.Job) *pb.Job {
+func (y *yard) commit(job *ledgerpb.Job) *ledgerpb.Job {
 	for _, a := range job.Attempts {
 		if a.State == ledger.Granted {
 			y.Do(y.Run(ledger.Held{Attempt: a, Job: job}))
@@ -89,7 +89,7 @@ func (y *yard) commit(job *pb.Job) *pb.Job {
 }
 
 // finish gives a job to more workers, and has everyone do all that is asked.
-func (y *yard) finish(job *pb.Job, more ...*ledger.Worker) *pb.Job {
+func (y *yard) finish(job *ledgerpb.Job, more ...*ledger.Worker) *ledgerpb.Job {
 	for _, w := range more {
 		y.Do(y.Grant(ledger.IDOf(job), w.Id))
 	}

@@ -11,11 +11,11 @@ import (
 
 // A Worker is an enrolled machine.
 type Worker struct {
-	*pb.Worker
+	*ledgerpb.Worker
 	// Held is in the order granted.
 	Held []Held
 
-	owner *pb.Owner
+	owner *ledgerpb.Owner
 }
 
 // Names belong to owners, so nobody can squat on another's.
@@ -77,7 +77,7 @@ func (l *Ledger) Standing(w *Worker) string {
 	return ""
 }
 
-func (l *Ledger) addWorker(record *pb.Worker) *Worker {
+func (l *Ledger) addWorker(record *ledgerpb.Worker) *Worker {
 	w := &Worker{Worker: record, owner: l.owners[record.Owner]}
 	l.workers = append(l.workers, w)
 	l.byName[workerName{w.Owner, w.Name}] = w
@@ -85,12 +85,12 @@ func (l *Ledger) addWorker(record *pb.Worker) *Worker {
 }
 
 // Owner returns an owner, or nil.
-func (l *Ledger) Owner(name string) *pb.Owner { return l.owners[name] }
+func (l *Ledger) Owner(name string) *ledgerpb.Owner { return l.owners[name] }
 
 // register returns an owner, who may be new.
-func (t *tx) register(name string) *pb.Owner {
+func (t *tx) register(name string) *ledgerpb.Owner {
 	if t.owners[name] == nil {
-		t.owners[name] = &pb.Owner{Name: name}
+		t.owners[name] = &ledgerpb.Owner{Name: name}
 	}
 	t.dirtyOwners.add(t.owners[name])
 	return t.owners[name]

@@ -13,9 +13,9 @@ import (
 // record with the page that would start at it.
 
 // ReadBatch returns the whole batch of that name, or nil.
-func ReadBatch(r Reader, name string) *pb.Batch {
+func ReadBatch(r Reader, name string) *ledgerpb.Batch {
 	if id, ok := r.Get(batchNames.key().name(name)); ok {
-		if b := get[pb.Batch](r, batches.key().bytes(id)); Whole(b) {
+		if b := get[ledgerpb.Batch](r, batches.key().bytes(id)); Whole(b) {
 			return b
 		}
 	}
@@ -23,9 +23,9 @@ func ReadBatch(r Reader, name string) *pb.Batch {
 }
 
 // ReadBatches lists the whole batches, oldest first.
-func ReadBatches(r Reader, page []byte) iter.Seq2[[]byte, *pb.Batch] {
-	return func(yield func([]byte, *pb.Batch) bool) {
-		for at, b := range scan[pb.Batch](r, batches.key(), page) {
+func ReadBatches(r Reader, page []byte) iter.Seq2[[]byte, *ledgerpb.Batch] {
+	return func(yield func([]byte, *ledgerpb.Batch) bool) {
+		for at, b := range scan[ledgerpb.Batch](r, batches.key(), page) {
 			if Whole(b) && !yield(at, b) {
 				return
 			}
@@ -34,10 +34,10 @@ func ReadBatches(r Reader, page []byte) iter.Seq2[[]byte, *pb.Batch] {
 }
 
 // ReadJob returns a job's record, started or not, or nil.
-func ReadJob(r Reader, id JobID) *pb.Job { return get[pb.Job](r, jobs.key().job(id)) }
+func ReadJob(r Reader, id JobID) *ledgerpb.Job { return get[ledgerpb.Job](r, jobs.key().job(id)) }
 
 // ReadJobNamed returns a job of b, or nil.
-func ReadJobNamed(r Reader, b *pb.Batch, name string) *pb.Job {
+func ReadJobNamed(r Reader, b *ledgerpb.Batch, name string) *ledgerpb.Job {
 	index, ok := r.Get(jobNames.key().u32(b.Id).name(name))
 	if !ok {
 		return nil
@@ -46,9 +46,9 @@ func ReadJobNamed(r Reader, b *pb.Batch, name string) *pb.Job {
 }
 
 // ReadJobs lists the jobs of b, in the order in which they start.
-func ReadJobs(r Reader, b *pb.Batch, page []byte) iter.Seq2[[]byte, *pb.Job] {
-	return func(yield func([]byte, *pb.Job) bool) {
-		for at, job := range scan[pb.Job](r, jobs.key().u32(b.Id), page) {
+func ReadJobs(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *ledgerpb.Job] {
+	return func(yield func([]byte, *ledgerpb.Job) bool) {
+		for at, job := range scan[ledgerpb.Job](r, jobs.key().u32(b.Id), page) {
 			if !yield(at, withResult(b, job)) {
 				return
 			}
@@ -57,7 +57,7 @@ func ReadJobs(r Reader, b *pb.Batch, page []byte) iter.Seq2[[]byte, *pb.Job] {
 }
 
 // withResult fills in the result of a job that a stopped batch never started.
-func withResult(b *pb.Batch, job *pb.Job) *pb.Job {
+func withResult(b *ledgerpb.Batch, job *ledgerpb.Job) *ledgerpb.Job {
 	if job.Result == nil && b.Stopped != "" {
 		job.Result = &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: b.Stopped, EndedMs: b.EndedMs}
 	}
@@ -65,7 +65,7 @@ func withResult(b *pb.Batch, job *pb.Job) *pb.Job {
 }
 
 // ReadOutput returns an accepted job's output, or nil if it is a blob.
-func ReadOutput(r Reader, job *pb.Job) []byte {
+func ReadOutput(r Reader, job *ledgerpb.Job) []byte {
 	if content.IsBlob(job.GetResult().GetOutput()) {
 		return nil
 	}
@@ -74,7 +74,7 @@ func ReadOutput(r Reader, job *pb.Job) []byte {
 }
 
 // ReadVerdicts lists the verdicts on b, or on every batch if b is nil.
-func ReadVerdicts(r Reader, b *pb.Batch, page []byte) iter.Seq2[[]byte, *pb.Verdict] {
+func ReadVerdicts(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *pb.Verdict] {
 	prefix := verdicts.key()
 	if b != nil {
 		prefix = prefix.u32(b.Id)
@@ -83,7 +83,7 @@ func ReadVerdicts(r Reader, b *pb.Batch, page []byte) iter.Seq2[[]byte, *pb.Verd
 }
 
 // ReadVerdict returns the verdict on an attempt of job, or nil.
-func ReadVerdict(r Reader, job *pb.Job, a *pb.Attempt) *pb.Verdict {
+func ReadVerdict(r Reader, job *ledgerpb.Job, a *ledgerpb.Attempt) *pb.Verdict {
 	return get[pb.Verdict](r, verdicts.key().u32(job.Batch).u64(a.Verdict))
 }
 
@@ -93,11 +93,13 @@ func ReadEvidence(r Reader, verdict uint64) *pb.Evidence {
 }
 
 // ReadWorker returns a worker's record, or nil.
-func ReadWorker(r Reader, id uint32) *pb.Worker { return get[pb.Worker](r, workers.key().u32(id)) }
+func ReadWorker(r Reader, id uint32) *ledgerpb.Worker {
+	return get[ledgerpb.Worker](r, workers.key().u32(id))
+}
 
 // ReadWorkers lists the workers, in the order enrolled.
-func ReadWorkers(r Reader, page []byte) iter.Seq2[[]byte, *pb.Worker] {
-	return scan[pb.Worker](r, workers.key(), page)
+func ReadWorkers(r Reader, page []byte) iter.Seq2[[]byte, *ledgerpb.Worker] {
+	return scan[ledgerpb.Worker](r, workers.key(), page)
 }
 
 // ReadBlob returns the blob with that digest if a record names it, or nil.
@@ -120,8 +122,8 @@ func ReadBlobs(r Reader) iter.Seq[*pb.Content] {
 }
 
 // ReadOwners lists the owners, by name.
-func ReadOwners(r Reader, page []byte) iter.Seq2[[]byte, *pb.Owner] {
-	return scan[pb.Owner](r, owners.key(), page)
+func ReadOwners(r Reader, page []byte) iter.Seq2[[]byte, *ledgerpb.Owner] {
+	return scan[ledgerpb.Owner](r, owners.key(), page)
 }
 
 // ReadTokens lists the tokens, by id.

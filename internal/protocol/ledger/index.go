@@ -18,17 +18,17 @@ import (
 const milestonesPerBatch = 512
 
 // indexOutcome notes that a job of b has just ended.
-func (t *tx) indexOutcome(b *pb.Batch, job *pb.Job) {
+func (t *tx) indexOutcome(b *ledgerpb.Batch, job *ledgerpb.Job) {
 	if job.Result.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
 		t.store.Set(notAccepted.key().job(IDOf(job)), nil)
 	}
 	ended, stride := b.Accepted+b.BothWrong+b.Unresolved, (b.Jobs-1)/milestonesPerBatch+1
 	if b.Stopped == "" && ((ended-1)%stride == 0 || ended == b.Jobs) {
-		put(t.store, milestones.key().u32(b.Id).u32(ended), &pb.Milestone{AtMs: t.nowMs, Ended: ended})
+		put(t.store, milestones.key().u32(b.Id).u32(ended), &ledgerpb.Milestone{AtMs: t.nowMs, Ended: ended})
 	}
 }
 
-func (t *tx) indexDispute(job *pb.Job) { t.store.Set(disputed.key().job(IDOf(job)), nil) }
+func (t *tx) indexDispute(job *ledgerpb.Job) { t.store.Set(disputed.key().job(IDOf(job)), nil) }
 
 // indexVerdict lists a verdict under its batch, under its worker, and among all.
 // Its id is inverted, so that the newest comes first.
@@ -41,16 +41,16 @@ func (t *tx) indexVerdict(h Held) {
 func verdictScope(batch, worker uint32) key { return newVerdicts.key().u32(batch).u32(worker) }
 
 // ReadMilestones returns a batch's milestones, in order.
-func ReadMilestones(r Reader, b *pb.Batch) (all []*pb.Milestone) {
-	for _, m := range scan[pb.Milestone](r, milestones.key().u32(b.Id), nil) {
+func ReadMilestones(r Reader, b *ledgerpb.Batch) (all []*ledgerpb.Milestone) {
+	for _, m := range scan[ledgerpb.Milestone](r, milestones.key().u32(b.Id), nil) {
 		all = append(all, m)
 	}
 	return all
 }
 
 // FindBatches lists the whole batches, newest first.
-func FindBatches(r Reader, page []byte) iter.Seq2[[]byte, *pb.Batch] {
-	return func(yield func([]byte, *pb.Batch) bool) {
+func FindBatches(r Reader, page []byte) iter.Seq2[[]byte, *ledgerpb.Batch] {
+	return func(yield func([]byte, *ledgerpb.Batch) bool) {
 		id := get[ledgerpb.Counters](r, counters.key()).GetBatch()
 		if len(page) == len(encodeID(id)) {
 			id = min(id, decodeID(page))
@@ -77,8 +77,8 @@ func FindVerdicts(r Reader, batch, worker uint32, page []byte) iter.Seq2[[]byte,
 }
 
 // FindJobsNamed lists the jobs of b whose names start with prefix, by name.
-func FindJobsNamed(r Reader, b *pb.Batch, prefix string, page []byte) iter.Seq2[[]byte, *pb.Job] {
-	return func(yield func([]byte, *pb.Job) bool) {
+func FindJobsNamed(r Reader, b *ledgerpb.Batch, prefix string, page []byte) iter.Seq2[[]byte, *ledgerpb.Job] {
+	return func(yield func([]byte, *ledgerpb.Job) bool) {
 		for at, index := range scanIndex(r, jobNames.key().u32(b.Id).name(prefix), page) {
 			if !yield(at, withResult(b, ReadJob(r, JobID{b.Id, decodeID(index)}))) {
 				return
@@ -88,7 +88,7 @@ func FindJobsNamed(r Reader, b *pb.Batch, prefix string, page []byte) iter.Seq2[
 }
 
 // FindJobs lists the jobs of b that pass a filter, in the order in which they start.
-func FindJobs(r Reader, b *pb.Batch, filter pb.JobFilter, page []byte) iter.Seq2[[]byte, *pb.Job] {
+func FindJobs(r Reader, b *ledgerpb.Batch, filter pb.JobFilter, page []byte) iter.Seq2[[]byte, *ledgerpb.Job] {
 	index, filtered := map[pb.JobFilter]table{
 		pb.JobFilter_JOB_FILTER_OPEN:         openJobs,
 		pb.JobFilter_JOB_FILTER_DISPUTED:     disputed,
@@ -97,7 +97,7 @@ func FindJobs(r Reader, b *pb.Batch, filter pb.JobFilter, page []byte) iter.Seq2
 	if !filtered {
 		return ReadJobs(r, b, page)
 	}
-	return func(yield func([]byte, *pb.Job) bool) {
+	return func(yield func([]byte, *ledgerpb.Job) bool) {
 		for at := range scanIndex(r, index.key().u32(b.Id), page) {
 			if !yield(at, ReadJob(r, JobID{b.Id, decodeID(at)})) {
 				return

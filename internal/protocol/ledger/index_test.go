@@ -69,19 +69,19 @@ func TestIndexesFindWhatAPersonLooksFor(t *testing.T) {
 		}
 	}
 	jobs := func(filter pb.JobFilter) []string {
-		return found(func(page []byte) iter.Seq2[[]byte, *pb.Job] {
+		return found(func(page []byte) iter.Seq2[[]byte, *ledgerpb.Job] {
 			return ledger.FindJobs(table.Store, ledger.ReadBatch(table.Store, "a"), filter, page)
-		}, (*pb.Job).GetName)
+		}, (*ledgerpb.Job).GetName)
 	}
 	verdicts := func(batch, worker uint32) []string {
 		return found(func(page []byte) iter.Seq2[[]byte, *pb.Verdict] {
 			return ledger.FindVerdicts(table.Store, batch, worker, page)
 		}, (*pb.Verdict).GetWorker)
 	}
-	want(found(func(page []byte) iter.Seq2[[]byte, *pb.Batch] { return ledger.FindBatches(table.Store, page) }, (*pb.Batch).GetName), "b a")
-	want(found(func(page []byte) iter.Seq2[[]byte, *pb.Job] {
+	want(found(func(page []byte) iter.Seq2[[]byte, *ledgerpb.Batch] { return ledger.FindBatches(table.Store, page) }, (*ledgerpb.Batch).GetName), "b a")
+	want(found(func(page []byte) iter.Seq2[[]byte, *ledgerpb.Job] {
 		return ledger.FindJobsNamed(table.Store, ledger.ReadBatch(table.Store, "a"), "a1", page)
-	}, (*pb.Job).GetName), "a1 a10 a11")
+	}, (*ledgerpb.Job).GetName), "a1 a10 a11")
 	want(verdicts(0, 0), "mal eve")
 	want(verdicts(1, 0), "eve")
 	want(verdicts(0, mal), "mal")

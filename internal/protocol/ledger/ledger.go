@@ -27,11 +27,11 @@ const Edition = 7
 type Ledger struct {
 	counters *ledgerpb.Counters
 	batches  map[uint32]*Batch
-	jobs     map[JobID]*pb.Job
+	jobs     map[JobID]*ledgerpb.Job
 	attempts map[uint64]Held // running or committed, in an open job
 	workers  []*Worker       // by id, from 1
 	byName   map[workerName]*Worker
-	owners   map[string]*pb.Owner
+	owners   map[string]*ledgerpb.Owner
 	tokens   map[string]*pb.Token
 }
 
@@ -39,12 +39,12 @@ type Ledger struct {
 type JobID struct{ Batch, Index uint32 }
 
 // IDOf returns a job's id.
-func IDOf(job *pb.Job) JobID { return JobID{job.Batch, job.Index} }
+func IDOf(job *ledgerpb.Job) JobID { return JobID{job.Batch, job.Index} }
 
 // Held is an attempt that a worker is running, or whose trace it must keep.
 type Held struct {
-	*pb.Attempt
-	Job *pb.Job
+	*ledgerpb.Attempt
+	Job *ledgerpb.Job
 }
 
 // Task returns what the attempt's worker may know of it.
@@ -69,7 +69,7 @@ type Entry struct {
 // Changes says what an entry touched, so that nobody has to scan for it.
 type Changes struct {
 	// Jobs includes those that the entry closed.
-	Jobs []*pb.Job
+	Jobs []*ledgerpb.Job
 	// Workers whose record or orders may differ now.
 	Workers []uint32
 	// Blobs that the ledger has begun or ceased to name, in order.
@@ -87,30 +87,30 @@ func Load(r Reader) *Ledger {
 	l := &Ledger{
 		counters: &ledgerpb.Counters{},
 		batches:  map[uint32]*Batch{},
-		jobs:     map[JobID]*pb.Job{},
+		jobs:     map[JobID]*ledgerpb.Job{},
 		attempts: map[uint64]Held{},
 		byName:   map[workerName]*Worker{},
-		owners:   map[string]*pb.Owner{},
+		owners:   map[string]*ledgerpb.Owner{},
 		tokens:   map[string]*pb.Token{},
 	}
 	if c := get[ledgerpb.Counters](r, counters.key()); c != nil {
 		l.counters = c
 	}
-	for _, owner := range scan[pb.Owner](r, owners.key(), nil) {
+	for _, owner := range scan[ledgerpb.Owner](r, owners.key(), nil) {
 		l.owners[owner.Name] = owner
 	}
 	for _, token := range scan[pb.Token](r, tokens.key(), nil) {
 		l.tokens[token.Id] = token
 	}
-	for _, worker := range scan[pb.Worker](r, workers.key(), nil) {
+	for _, worker := range scan[ledgerpb.Worker](r, workers.key(), nil) {
 		l.addWorker(worker)
 	}
 	for k := range r.Scan(liveBatches.key(), liveBatches.key().end()) {
-		batch := get[pb.Batch](r, batches.key().bytes(k[1:]))
+		batch := get[ledgerpb.Batch](r, batches.key().bytes(k[1:]))
 		l.batches[batch.Id] = &Batch{Batch: batch}
 	}
 	for k := range r.Scan(openJobs.key(), openJobs.key().end()) {
-		l.open(get[pb.Job](r, jobs.key().bytes(k[1:])))
+		l.open(get[ledgerpb.Job](r, jobs.key().bytes(k[1:])))
 	}
 	return l
 }
@@ -142,11 +142,11 @@ type tx struct {
 	nowMs int64
 	rand  *rand.Rand
 
-	unsettled    []*pb.Job
-	dirtyJobs    orderedSet[*pb.Job]
+	unsettled    []*ledgerpb.Job
+	dirtyJobs    orderedSet[*ledgerpb.Job]
 	dirtyBatches orderedSet[*Batch]
 	dirtyWorkers orderedSet[*Worker]
-	dirtyOwners  orderedSet[*pb.Owner]
+	dirtyOwners  orderedSet[*ledgerpb.Owner]
 	told         orderedSet[uint32]
 	blobs        []BlobChange
 }
@@ -195,7 +195,7 @@ func (t *tx) do(command *ledgerpb.Command) {
 }
 
 // reconsider has the rules applied to a job once the current command is done.
-func (t *tx) reconsider(job *pb.Job) {
+func (t *tx) reconsider(job *ledgerpb.Job) {
 	t.unsettled = append(t.unsettled, job)
 	t.dirtyJobs.add(job)
 }
@@ -237,7 +237,7 @@ func (s *orderedSet[T]) add(item T) {
 }
 
 // Job returns an open job, or nil.
-func (l *Ledger) Job(id JobID) *pb.Job { return l.jobs[id] }
+func (l *Ledger) Job(id JobID) *ledgerpb.Job { return l.jobs[id] }
 
 // Attempt returns an attempt that its worker still holds.
 func (l *Ledger) Attempt(id uint64) (Held, bool) {

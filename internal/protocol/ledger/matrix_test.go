@@ -43,7 +43,7 @@ func (m match) spec() *pb.Spec {
 }
 
 // play plays a match to its end under the auditor's eye, and returns the job.
-func (m match) play(t *testing.T) *pb.Job {
+func (m match) play(t *testing.T) *ledgerpb.Job {
 	broken := func(err error) { t.Fatalf("%+v: %v", m, err) }
 	table, r := NewTable(broken), rand.New(rand.NewPCG(m.order, 0))
 	if m.watch != nil {
@@ -92,7 +92,7 @@ func (m match) play(t *testing.T) *pb.Job {
 
 // everyoneNamed checks what the promises leave open: that the job is not given
 // up, and that no wrong root gets away without a verdict if it answers at all.
-func everyoneNamed(au *Auditor, job *pb.Job) error {
+func everyoneNamed(au *Auditor, job *ledgerpb.Job) error {
 	if job.Result.Outcome == pb.Outcome_OUTCOME_UNRESOLVED {
 		return fmt.Errorf("it was given up")
 	}

@@ -144,7 +144,7 @@ func TestBenchingGoesByDriftRate(t *testing.T) {
 func TestAnAuditNeverRestsOnMachinesThatHaveLostTheirTrust(t *testing.T) {
 	y := newYard(t)
 	stage := Stage("audit", nil, Spec(Lasting, 1, 50))
-	stage.Batch.Audit, stage.Jobs[0].Audited = true, &pb.Audited{}
+	stage.Batch.Audit, stage.Jobs[0].Audited = true, &ledgerpb.Audited{}
 	y.do(stage)
 	for _, owner := range []string{"north", "south"} {
 		w := y.join(owner, "w", truthful)
@@ -179,7 +179,7 @@ func TestAnAuditRaisesOneAlarmForAWrongResultAndRewritesNothing(t *testing.T) {
 		stage := Stage(name, nil, specs...)
 		stage.Batch.Audit = true
 		for i, job := range stage.Jobs {
-			job.Audited = &pb.Audited{Batch: 1, Index: uint32(i)}
+			job.Audited = &ledgerpb.Audited{Batch: 1, Index: uint32(i)}
 		}
 		y.do(stage)
 		for i := range specs {

@@ -3,7 +3,7 @@ package ledger
 import (
 	"slices"
 
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
 // A Need is the attempts that a job lacks.
@@ -16,7 +16,7 @@ type Need struct {
 
 // Needs returns what a job lacks, if every attempt under way goes well. In a
 // dispute that is one more run: winning proves a step, not a result.
-func (l *Ledger) Needs(job *pb.Job) Need {
+func (l *Ledger) Needs(job *ledgerpb.Job) Need {
 	if job.Result != nil {
 		return Need{}
 	}
@@ -24,7 +24,7 @@ func (l *Ledger) Needs(job *pb.Job) Need {
 		return l.auditNeeds(job)
 	}
 	if awaitsReplay(job) {
-		return Need{Replay: !slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool {
+		return Need{Replay: !slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 			return trusted(a) && underWay(a)
 		})}
 	}
@@ -35,7 +35,7 @@ func (l *Ledger) Needs(job *pb.Job) Need {
 		}
 		lacking = min(lacking, 1)
 		// A pair is no use unless one of the two can hand over the output.
-		if l.canDeliver(job, a) && slices.ContainsFunc(job.Attempts, func(b *pb.Attempt) bool {
+		if l.canDeliver(job, a) && slices.ContainsFunc(job.Attempts, func(b *ledgerpb.Attempt) bool {
 			return b.Owner != a.Owner && !differ(a, b) && l.vouches(job, b)
 		}) {
 			lacking = 0
@@ -59,7 +59,7 @@ const (
 )
 
 // Kinship says whether w may run a job, and how good a choice it is.
-func (l *Ledger) Kinship(job *pb.Job, w *Worker) Kinship {
+func (l *Ledger) Kinship(job *ledgerpb.Job, w *Worker) Kinship {
 	kinship := Stranger
 	for _, a := range job.Attempts {
 		switch {
@@ -79,6 +79,6 @@ func (l *Ledger) Kinship(job *pb.Job, w *Worker) Kinship {
 // another attempt: run times are claims, and colluders could make their honest
 // partner look slow. Only a trusted replay can overtake a run, and once it has,
 // anyone may supply the second owner.
-func (t *tx) hasPlace(job *pb.Job, w *Worker) bool {
+func (t *tx) hasPlace(job *ledgerpb.Job, w *Worker) bool {
 	return (w.Trusted || t.Needs(job).Runs > 0 || Replayed(job)) && t.Kinship(job, w) != Barred
 }

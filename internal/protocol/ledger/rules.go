@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -25,7 +26,7 @@ const (
 
 // settle takes every step that a job's attempts allow. It looks only at how
 // things stand, so the order in which they came about cannot matter.
-func (t *tx) settle(job *pb.Job) {
+func (t *tx) settle(job *ledgerpb.Job) {
 	if t.jobs[IDOf(job)] == nil {
 		return
 	}
@@ -51,27 +52,27 @@ func (t *tx) settle(job *pb.Job) {
 // stands reports whether an attempt has committed a root and is not refuted.
 // Only a ruling on it, a failed check or a trusted replay refutes it: never
 // silence, and never a majority.
-func stands(job *pb.Job, a *pb.Attempt) bool {
+func stands(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	if !committed(a) || a.Verdict != 0 || a.CheckFailed {
 		return false
 	}
-	return trusted(a) || !slices.ContainsFunc(job.Attempts, func(replay *pb.Attempt) bool {
+	return trusted(a) || !slices.ContainsFunc(job.Attempts, func(replay *ledgerpb.Attempt) bool {
 		return trusted(replay) && stands(job, replay) && differ(a, replay)
 	})
 }
 
 // vouches reports whether an attempt counts in favour of its root. A convicted
 // machine's attempt does not, though it still blocks every other root.
-func (l *Ledger) vouches(job *pb.Job, a *pb.Attempt) bool {
+func (l *Ledger) vouches(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	return stands(job, a) && l.believed(l.Worker(a.Worker))
 }
 
 // agreement returns the attempts on whose word a job may be accepted, or nil.
 // It takes two owners, and that no other root stands: otherwise two colluders
 // would outvote an honest worker.
-func (l *Ledger) agreement(job *pb.Job) []*pb.Attempt {
-	var first *pb.Attempt
-	var vouchers []*pb.Attempt
+func (l *Ledger) agreement(job *ledgerpb.Job) []*ledgerpb.Attempt {
+	var first *ledgerpb.Attempt
+	var vouchers []*ledgerpb.Attempt
 	for _, a := range job.Attempts {
 		if !stands(job, a) {
 			continue
@@ -104,29 +105,29 @@ func (l *Ledger) agreement(job *pb.Job) []*pb.Attempt {
 // awaitsReplay reports whether only a trusted replay can move a job on: it was
 // drawn for one, a worker says that its program fails, or a root that cannot
 // be disputed stands against another.
-func awaitsReplay(job *pb.Job) bool {
-	return !Replayed(job) && (job.Drawn || slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool {
+func awaitsReplay(job *ledgerpb.Job) bool {
+	return !Replayed(job) && (job.Drawn || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 		return a.State == failed || deadlocked(job, a)
 	}))
 }
 
 // Replayed reports whether a trusted replay of a job stands.
-func Replayed(job *pb.Job) bool {
-	return slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool { return trusted(a) && stands(job, a) })
+func Replayed(job *ledgerpb.Job) bool {
+	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && stands(job, a) })
 }
 
 // deadlocked reports whether a stands, will not defend itself, and is opposed.
-func deadlocked(job *pb.Job, a *pb.Attempt) bool {
+func deadlocked(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	return unresponsive(a) && stands(job, a) && opposed(job, a)
 }
 
 // opposed reports whether a root other than a's stands.
-func opposed(job *pb.Job, a *pb.Attempt) bool {
-	return slices.ContainsFunc(job.Attempts, func(b *pb.Attempt) bool { return differ(a, b) && stands(job, b) })
+func opposed(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
+	return slices.ContainsFunc(job.Attempts, func(b *ledgerpb.Attempt) bool { return differ(a, b) && stands(job, b) })
 }
 
 // deadEnd returns why a job can never be accepted, if that is so.
-func (l *Ledger) deadEnd(job *pb.Job) string {
+func (l *Ledger) deadEnd(job *ledgerpb.Job) string {
 	for _, a := range job.Attempts {
 		if trusted(a) && a.State == failed {
 			return "on a trusted replay, " + a.Error
@@ -146,14 +147,14 @@ func (l *Ledger) deadEnd(job *pb.Job) string {
 
 // askForOutput has one of the vouchers deliver, unless one is at it. A trusted
 // replay does not wait for a worker.
-func (t *tx) askForOutput(job *pb.Job, vouchers []*pb.Attempt) {
+func (t *tx) askForOutput(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 	vouchers = slices.DeleteFunc(vouchers, unresponsive)
-	if i := slices.IndexFunc(vouchers, func(a *pb.Attempt) bool {
+	if i := slices.IndexFunc(vouchers, func(a *ledgerpb.Attempt) bool {
 		return trusted(a) && (available(a) || a.Purpose == delivery)
 	}); i >= 0 {
 		vouchers = vouchers[i : i+1]
 	}
-	var latest *pb.Attempt // the likeliest to be online
+	var latest *ledgerpb.Attempt // the likeliest to be online
 	for _, a := range vouchers {
 		if a.Purpose == delivery {
 			return
@@ -168,7 +169,7 @@ func (t *tx) askForOutput(job *pb.Job, vouchers []*pb.Attempt) {
 }
 
 // delivered accepts a's output if a is still among those who agree.
-func (t *tx) delivered(job *pb.Job, a *pb.Attempt, output *pb.Content) {
+func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, output *pb.Content) {
 	vouchers := t.agreement(job)
 	if job.Result != nil || !slices.Contains(vouchers, a) {
 		return
@@ -191,7 +192,7 @@ func (t *tx) delivered(job *pb.Job, a *pb.Attempt, output *pb.Content) {
 }
 
 // end gives a job its one outcome, and stops the work that nobody needs now.
-func (t *tx) end(job *pb.Job, result *pb.Result) {
+func (t *tx) end(job *ledgerpb.Job, result *pb.Result) {
 	if job.Result != nil {
 		return
 	}
@@ -223,11 +224,11 @@ func (t *tx) end(job *pb.Job, result *pb.Result) {
 	}
 }
 
-func trusted(a *pb.Attempt) bool { return a.Owner == Referee }
+func trusted(a *ledgerpb.Attempt) bool { return a.Owner == Referee }
 
-func differ(a, b *pb.Attempt) bool { return !bytes.Equal(a.Root, b.Root) }
+func differ(a, b *ledgerpb.Attempt) bool { return !bytes.Equal(a.Root, b.Root) }
 
-func ownersOf(attempts []*pb.Attempt) []string {
+func ownersOf(attempts []*ledgerpb.Attempt) []string {
 	names := make([]string, len(attempts))
 	for i, a := range attempts {
 		names[i] = a.Owner

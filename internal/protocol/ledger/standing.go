@@ -142,7 +142,7 @@ func (t *tx) convict(w *Worker) {
 	t.dirtyWorkers.add(w)
 }
 
-func (t *tx) recentlyConvicted(owner *pb.Owner) bool {
+func (t *tx) recentlyConvicted(owner *ledgerpb.Owner) bool {
 	return owner.Convictions > 0 && t.nowMs-owner.ConvictedMs < convictionMemoryMs
 }
 
@@ -156,7 +156,7 @@ func (t *tx) pardon(w *Worker) {
 }
 
 // credit updates the standing of those who worked on a job, as it closes.
-func (t *tx) credit(job *pb.Job) {
+func (t *tx) credit(job *ledgerpb.Job) {
 	accepted := job.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED
 	for _, a := range job.Attempts {
 		switch w := t.Worker(a.Worker); {

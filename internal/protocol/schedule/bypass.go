@@ -7,7 +7,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // Timeouts are long, because they bring suspicion. The end of a batch does not
@@ -34,7 +33,7 @@ const (
 // is the time that its worker needs to make it.
 func (d *Dispatcher) lateness(m *machine, h ledger.Held, w *watch, rebuilding time.Duration) time.Duration {
 	late := d.now - w.began - d.patience.lateRound()
-	if h.Purpose == pb.Purpose_PURPOSE_DELIVERY {
+	if h.Purpose == ledgerpb.Purpose_PURPOSE_DELIVERY {
 		late = d.now - w.since - d.patience.hiccup() // one that is on its way is worth waiting for
 	}
 	if m.present {
@@ -45,10 +44,10 @@ func (d *Dispatcher) lateness(m *machine, h ledger.Held, w *watch, rebuilding ti
 
 // checkLateAnswer counts a late answer, and bypasses it if it holds up the end of a batch.
 func (d *Dispatcher) checkLateAnswer(m *machine, h ledger.Held, late time.Duration) {
-	if h.Purpose == pb.Purpose_PURPOSE_DISPUTE {
+	if h.Purpose == ledgerpb.Purpose_PURPOSE_DISPUTE {
 		m.lateRounds++
 	}
-	if h.Bypassed || h.Job.Result != nil || h.Purpose == pb.Purpose_PURPOSE_SPOT_CHECK || !d.queues[h.Job.Batch].ending() {
+	if h.Bypassed || h.Job.Result != nil || h.Purpose == ledgerpb.Purpose_PURPOSE_SPOT_CHECK || !d.queues[h.Job.Batch].ending() {
 		return
 	}
 	if d.ledger.HasOtherHolder(h) || d.mayRepeat(m, h, late, time.Duration(h.RunUs)*time.Microsecond) {
@@ -113,8 +112,8 @@ func (d *Dispatcher) standIn(queues []*queue) {
 // only because of those it has bypassed, or of suspicion. Lifting the suspicion
 // instead would let stallers lift their own. A lack of owners strands nothing: the
 // lab is told of it, rather than have the coordinators run its batch.
-func (d *Dispatcher) stranded(job *pb.Job) bool {
-	stranded, replayable := slices.ContainsFunc(job.Attempts, (*pb.Attempt).GetBypassed), false
+func (d *Dispatcher) stranded(job *ledgerpb.Job) bool {
+	stranded, replayable := slices.ContainsFunc(job.Attempts, (*ledgerpb.Attempt).GetBypassed), false
 	for _, m := range d.machines {
 		w := d.ledger.Worker(m.id)
 		if !d.working(m) || !m.mayRun(w, job.Spec) || !m.couldFit(job) {

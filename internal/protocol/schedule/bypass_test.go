@@ -15,7 +15,7 @@ import (
 
 func gone(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
 
-func replays(job *pb.Job) (n int) {
+func replays(job *ledgerpb.Job) (n int) {
 	for _, a := range job.Attempts {
 		if a.Owner == ledger.Referee {
 			n++
@@ -25,7 +25,7 @@ func replays(job *pb.Job) (n int) {
 }
 
 // commitOn has each worker commit to the first job, having taken this long.
-func (s *shift) commitOn(run time.Duration, workers ...uint32) *pb.Job {
+func (s *shift) commitOn(run time.Duration, workers ...uint32) *ledgerpb.Job {
 	s.dispatcher = schedule.New(s.Ledger, schedule.DefaultPatience, [32]byte{})
 	for _, id := range workers {
 		s.dispatcher.Hear(1, []*ledgerpb.Pulse{{Worker: id}})

@@ -7,7 +7,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // How long a job holds out for an owner, and then a machine, that is new to it.
@@ -138,7 +137,7 @@ func (d *Dispatcher) serveTrusted(store ledger.Reader, queues []*queue, m *machi
 
 // An offer is a job for a machine, with the terms of its Grant.
 type offer struct {
-	job    *pb.Job // nil if there is none
+	job    *ledgerpb.Job // nil if there is none
 	urgent bool
 }
 
@@ -169,7 +168,7 @@ func (d *Dispatcher) offer(store ledger.Reader, q *queue, m *machine, w *ledger.
 
 // start returns the batch's next job, if m can run it. One that m cannot run is
 // started for others to draw, lest it hold up those behind it.
-func (d *Dispatcher) start(store ledger.Reader, q *queue, m *machine, w *ledger.Worker) *pb.Job {
+func (d *Dispatcher) start(store ledger.Reader, q *queue, m *machine, w *ledger.Worker) *ledgerpb.Job {
 	if !q.mayStart() {
 		return nil
 	}
@@ -204,7 +203,7 @@ func (d *Dispatcher) suits(m *machine, w *ledger.Worker) func(waiting) bool {
 
 // strikes says how far back in line w is for a job whose attempts have come to
 // nothing. Those that have had their turn go behind the rest, the latest last.
-func strikes(job *pb.Job, w *ledger.Worker) (n int) {
+func strikes(job *ledgerpb.Job, w *ledger.Worker) (n int) {
 	setbacks := 0
 	for _, a := range job.Attempts {
 		if !timedOut(a) && !a.CheckFailed && a.Verdict == 0 {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -18,7 +19,7 @@ const (
 
 // learnLag takes in how long a job's output took to come, once it was asked for.
 // Rounds of disputes would be no guide: in each, one side may be stalling.
-func (d *Dispatcher) learnLag(job *pb.Job) {
+func (d *Dispatcher) learnLag(job *ledgerpb.Job) {
 	if job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED || len(job.Disputes) > 0 {
 		return
 	}

@@ -29,7 +29,7 @@ func (s *shift) submitLong() ledger.JobID {
 	return ledger.JobID{Batch: ledger.ReadBatch(s.Store, "long").Id}
 }
 
-func wantUndisturbed(t *testing.T, job *pb.Job) {
+func wantUndisturbed(t *testing.T, job *ledgerpb.Job) {
 	t.Helper()
 	if len(job.GetAttempts()) != 2 || job.Attempts[0].State != ledger.Granted || job.Attempts[1].State != ledger.Granted {
 		t.Errorf("want the first two attempts still running, and no other: %v", job)

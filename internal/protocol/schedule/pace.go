@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -50,7 +51,7 @@ func (m *median) add(sample float64) {
 }
 
 // learnFrom takes in the run times of a job's newly committed attempts.
-func (d *Dispatcher) learnFrom(job *pb.Job) {
+func (d *Dispatcher) learnFrom(job *ledgerpb.Job) {
 	for _, a := range job.Attempts {
 		m := d.machine(a.Worker)
 		if a.State != ledger.Committed || a.Id <= m.learnedTo {
@@ -80,7 +81,7 @@ func (d *Dispatcher) learnFrom(job *pb.Job) {
 
 // recall takes in a few of the runs that a batch had under earlier leaders. At its
 // end there may be no others to go by.
-func (d *Dispatcher) recall(store ledger.Reader, b *pb.Batch) {
+func (d *Dispatcher) recall(store ledger.Reader, b *ledgerpb.Batch) {
 	const few = 4
 	for index := range min(b.Started, few) {
 		d.learnFrom(ledger.ReadJob(store, ledger.JobID{Batch: b.Id, Index: index}))

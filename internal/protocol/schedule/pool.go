@@ -4,28 +4,28 @@ import (
 	"math/rand/v2"
 	"time"
 
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
 // A pool is a set of jobs that wait for a machine, drawn from at random so that
 // no worker can know whose partner it will be.
 type pool struct {
 	entries []waiting
-	at      map[*pb.Job]int
+	at      map[*ledgerpb.Job]int
 }
 
 type waiting struct {
-	job   *pb.Job
+	job   *ledgerpb.Job
 	since time.Duration
 }
 
 // set puts a job in the pool or takes it out.
-func (p *pool) set(job *pb.Job, in bool, now time.Duration) {
+func (p *pool) set(job *ledgerpb.Job, in bool, now time.Duration) {
 	i, has := p.at[job]
 	switch {
 	case in && !has:
 		if p.at == nil {
-			p.at = map[*pb.Job]int{}
+			p.at = map[*ledgerpb.Job]int{}
 		}
 		p.at[job] = len(p.entries)
 		p.entries = append(p.entries, waiting{job, now})
@@ -42,7 +42,7 @@ func (p *pool) set(job *pb.Job, in bool, now time.Duration) {
 // take removes and returns a job that suits, or nil. Choosing the oldest of a
 // few keeps any from waiting long. The search is bounded, so in a large pool it
 // may miss: the next plan looks elsewhere.
-func (p *pool) take(r *rand.Rand, suits func(waiting) bool) *pb.Job {
+func (p *pool) take(r *rand.Rand, suits func(waiting) bool) *ledgerpb.Job {
 	const draws, search = 3, 64
 	n := len(p.entries)
 	if n == 0 {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // A batch that is half submitted for this long has lost its submitter.
@@ -21,7 +20,7 @@ const abandonedAfterMs = 60 * 60 * 1000
 // pool is full of its own, and then all other machines do nothing but finish
 // them. That is the best pairing there is, with no owner ever counted.
 type queue struct {
-	batch   *pb.Batch
+	batch   *ledgerpb.Batch
 	halves  pool
 	repairs pool          // jobs that need another run, after a dispute or a timeout
 	late    []straggler   // from the last sweep, latest first
@@ -87,7 +86,7 @@ func (d *Dispatcher) inTime(q *queue, elapsed time.Duration) bool {
 }
 
 // file puts a job in the pool that its needs call for.
-func (d *Dispatcher) file(job *pb.Job) {
+func (d *Dispatcher) file(job *ledgerpb.Job) {
 	var need ledger.Need
 	if len(job.Attempts) < ledger.MaxAttempts {
 		need = d.ledger.Needs(job)

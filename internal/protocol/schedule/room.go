@@ -55,7 +55,7 @@ func (m *machine) fitsFirst(w *ledger.Worker, spec *pb.Spec) bool {
 func toStart(spec *pb.Spec) resources.Room { return resources.ToRun(spec).Plus(resources.ToKeep(spec)) }
 
 // toJoin returns the room that a job's next attempt needs.
-func toJoin(job *pb.Job) resources.Room {
+func toJoin(job *ledgerpb.Job) resources.Room {
 	if len(job.Attempts) == 0 {
 		return toStart(job.Spec)
 	}
@@ -63,9 +63,9 @@ func toJoin(job *pb.Job) resources.Room {
 }
 
 // couldFit reports whether a machine that held nothing would have room for a job.
-func (m *machine) couldFit(job *pb.Job) bool { return toJoin(job).Within(m.capacity) }
+func (m *machine) couldFit(job *ledgerpb.Job) bool { return toJoin(job).Within(m.capacity) }
 
-func lackOfRoom(job *pb.Job) string {
+func lackOfRoom(job *ledgerpb.Job) string {
 	need := toJoin(job)
 	return fmt.Sprintf("no machine has room for a job that needs %s of memory and %s of disk",
 		humanize.Bytes(need.MemoryBytes()), humanize.Bytes(need.DiskBytes))

@@ -21,7 +21,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // Patience is how long the leader waits on the shortest of jobs. It waits
@@ -87,7 +86,7 @@ type Dispatcher struct {
 
 	youngWork bool // a young batch has runs to give, in this plan
 
-	staleJobs     []*pb.Job
+	staleJobs     []*ledgerpb.Job
 	staleMachines []*machine
 	plan          []*ledgerpb.Command
 }

@@ -163,7 +163,7 @@ func TestAnAuditOpensOnlyAsManyJobsAsTrustedMachinesCanRun(t *testing.T) {
 	audit := manyJobs("audit", 500)
 	audit.Batch.Audit = true
 	for _, job := range audit.Jobs {
-		job.Audited = &pb.Audited{}
+		job.Audited = &ledgerpb.Audited{}
 	}
 	s := newShift(t, audit)
 	untrusted := s.hire(2)

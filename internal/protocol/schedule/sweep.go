@@ -131,12 +131,12 @@ func (d *Dispatcher) progressPatience(h ledger.Held) time.Duration {
 	return patience << min(doublings, maxDoublings)
 }
 
-func timedOut(a *pb.Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT }
+func timedOut(a *ledgerpb.Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT }
 
 // answerPatience is shorter once a job has its outcome and has waited out one
 // silence. Its other sides are asked in turn, and may well have vanished too.
-func (d *Dispatcher) answerPatience(job *pb.Job) time.Duration {
-	if job.Result != nil && slices.ContainsFunc(job.Attempts, (*pb.Attempt).GetSilent) {
+func (d *Dispatcher) answerPatience(job *ledgerpb.Job) time.Duration {
+	if job.Result != nil && slices.ContainsFunc(job.Attempts, (*ledgerpb.Attempt).GetSilent) {
 		return d.patience.Answer / 4
 	}
 	return d.patience.Answer

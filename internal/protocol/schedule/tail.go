@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
 // The end of a batch waits for its slowest attempts. Which those are is known only
@@ -75,7 +75,7 @@ func (d *Dispatcher) noteTurns(m *machine, queue []ledger.Held, shared bool) {
 
 // mayRace bounds a job's races. Setbacks hardly count, since nothing but a race ends
 // a run that creeps, and stallers could use up the bound for an accomplice.
-func mayRace(job *pb.Job) bool {
+func mayRace(job *ledgerpb.Job) bool {
 	racers := 0
 	for _, a := range job.Attempts {
 		if a.State == ledger.Granted {
@@ -108,7 +108,7 @@ func (d *Dispatcher) critical(h ledger.Held) bool {
 		return false // it has all the runs that it needs
 	}
 	due, replayed := d.watchOf(h.Attempt).due, ledger.Replayed(h.Job)
-	return !slices.ContainsFunc(h.Job.Attempts, func(a *pb.Attempt) bool {
+	return !slices.ContainsFunc(h.Job.Attempts, func(a *ledgerpb.Attempt) bool {
 		if a.State != ledger.Granted {
 			return false
 		}
@@ -116,11 +116,11 @@ func (d *Dispatcher) critical(h ledger.Held) bool {
 	})
 }
 
-func delivering(a *pb.Attempt) bool {
-	return a.Purpose == pb.Purpose_PURPOSE_DELIVERY && ledger.Awaited(a) && !a.Bypassed
+func delivering(a *ledgerpb.Attempt) bool {
+	return a.Purpose == ledgerpb.Purpose_PURPOSE_DELIVERY && ledger.Awaited(a) && !a.Bypassed
 }
 
-func (d *Dispatcher) watchOf(a *pb.Attempt) *watch { return d.watch(d.machine(a.Worker), a.Id) }
+func (d *Dispatcher) watchOf(a *ledgerpb.Attempt) *watch { return d.watch(d.machine(a.Worker), a.Id) }
 
 // relieve offers a job that m would finish well before a straggler does, if there
 // is one. A trusted machine replays it. Any other can only second a replay.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -19,7 +20,7 @@ func busyShift(t *testing.T) *shift {
 }
 
 // queueBehind submits a batch of one job, and puts it at the back of two machines' queues.
-func (s *shift) queueBehind(workers ...uint32) *pb.Job {
+func (s *shift) queueBehind(workers ...uint32) *ledgerpb.Job {
 	s.Do(ledgertest.Command(manyJobs("small", 1)))
 	id := ledger.JobID{Batch: ledger.ReadBatch(s.Store, "small").Id}
 	for _, worker := range workers {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
 // A new leader hears within this time from every node that is up.
@@ -62,7 +62,7 @@ func (d *Dispatcher) Waits(store ledger.Reader) map[string]string {
 }
 
 // nextJobs returns a few of the jobs of q that lack a run on an untrusted machine.
-func (d *Dispatcher) nextJobs(store ledger.Reader, q *queue) (jobs []*pb.Job) {
+func (d *Dispatcher) nextJobs(store ledger.Reader, q *queue) (jobs []*ledgerpb.Job) {
 	const few = 4
 	for _, entries := range [][]waiting{q.repairs.entries, q.halves.entries} {
 		for _, e := range entries[:min(few, len(entries))] {
@@ -72,11 +72,11 @@ func (d *Dispatcher) nextJobs(store ledger.Reader, q *queue) (jobs []*pb.Job) {
 	if q.batch.Started < q.batch.Jobs {
 		jobs = append(jobs, ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: q.batch.Started}))
 	}
-	return slices.DeleteFunc(jobs, func(job *pb.Job) bool { return d.ledger.Needs(job).Runs == 0 })
+	return slices.DeleteFunc(jobs, func(job *ledgerpb.Job) bool { return d.ledger.Needs(job).Runs == 0 })
 }
 
 // commonObstacle returns why none of the jobs can have its runs, or "" if one can.
-func (d *Dispatcher) commonObstacle(jobs []*pb.Job) (reason string) {
+func (d *Dispatcher) commonObstacle(jobs []*ledgerpb.Job) (reason string) {
 	for _, job := range jobs {
 		if reason = d.obstacle(job); reason == "" {
 			break
@@ -87,7 +87,7 @@ func (d *Dispatcher) commonObstacle(jobs []*pb.Job) (reason string) {
 
 // obstacle puts the fleet through each test that a grant must pass, and names
 // the one that leaves a job too few owners.
-func (d *Dispatcher) obstacle(job *pb.Job) string {
+func (d *Dispatcher) obstacle(job *ledgerpb.Job) string {
 	var working, hasBuild, fitting, admitted bool
 	online, able := map[string]bool{}, map[string]bool{}
 	runs := d.ledger.Needs(job).Runs

@@ -9,6 +9,7 @@ package throughput
 import (
 	"sort"
 
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 // Of returns the pace of b at the time nowMs.
-func Of(b *pb.Batch, milestones []*pb.Milestone, nowMs int64) *pb.Pace {
+func Of(b *ledgerpb.Batch, milestones []*ledgerpb.Milestone, nowMs int64) *pb.Pace {
 	c := curve{{AtMs: b.SubmittedMs}}
 	for _, m := range milestones {
 		c = c.extend(m.AtMs, m.Ended)
@@ -50,11 +51,11 @@ func Of(b *pb.Batch, milestones []*pb.Milestone, nowMs int64) *pb.Pace {
 }
 
 // A curve is the number of jobs that have ended, over time.
-type curve []*pb.Milestone
+type curve []*ledgerpb.Milestone
 
 // extend adds a point. A new leader's clock may be behind the last one's.
 func (c curve) extend(atMs int64, ended uint32) curve {
-	return append(c, &pb.Milestone{AtMs: max(atMs, c[len(c)-1].AtMs, c[0].AtMs+1), Ended: ended})
+	return append(c, &ledgerpb.Milestone{AtMs: max(atMs, c[len(c)-1].AtMs, c[0].AtMs+1), Ended: ended})
 }
 
 func (c curve) at(ms float64) float64 {

@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -71,7 +72,7 @@ func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.C
 	return nil
 }
 
-func (au *Auditor) checkResult(store ledger.Reader, job *pb.Job) error {
+func (au *Auditor) checkResult(store ledger.Reader, job *ledgerpb.Job) error {
 	result := job.Result
 	if earlier := au.results[ledger.IDOf(job)]; earlier != nil || result == nil {
 		if !proto.Equal(earlier, result) {
@@ -97,7 +98,7 @@ func (au *Auditor) checkResult(store ledger.Reader, job *pb.Job) error {
 	return nil
 }
 
-func (au *Auditor) checkAccepted(store ledger.Reader, job *pb.Job) error {
+func (au *Auditor) checkAccepted(store ledger.Reader, job *ledgerpb.Job) error {
 	output, owners, honest := ledger.ReadOutput(store, job), map[string]bool{}, false
 	for _, a := range job.Attempts {
 		if a.State != ledger.Committed {
@@ -122,7 +123,7 @@ func (au *Auditor) checkAccepted(store ledger.Reader, job *pb.Job) error {
 	return nil
 }
 
-func (au *Auditor) checkAttempts(l *ledger.Ledger, store ledger.Reader, job *pb.Job) error {
+func (au *Auditor) checkAttempts(l *ledger.Ledger, store ledger.Reader, job *ledgerpb.Job) error {
 	for _, a := range job.Attempts {
 		live := a.State == ledger.Granted || a.State == ledger.Committed
 		if live && au.dropped[a.Id] {
@@ -182,7 +183,7 @@ func (au *Auditor) checkVerdict(store ledger.Reader, v *pb.Verdict) error {
 	return nil
 }
 
-func checkRounds(job *pb.Job) error {
+func checkRounds(job *ledgerpb.Job) error {
 	if len(job.Disputes) > len(job.Attempts) {
 		return errors.New("a dispute has ended, and put neither side out of play")
 	}
@@ -229,8 +230,8 @@ func (au *Auditor) Close(l *ledger.Ledger, store ledger.Reader) error {
 	return nil
 }
 
-func atFault(job *pb.Job, attempt uint64) bool {
-	return slices.ContainsFunc(job.Attempts, func(a *pb.Attempt) bool {
+func atFault(job *ledgerpb.Job, attempt uint64) bool {
+	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 		return a.Id == attempt && a.Verdict != 0 && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT
 	})
 }

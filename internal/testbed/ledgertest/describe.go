@@ -6,12 +6,12 @@ import (
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
 // Describe says on one line how a job stands. Roots go by letters, in the order
 // of their attempts.
-func Describe(job *pb.Job) string {
+func Describe(job *ledgerpb.Job) string {
 	var parts, roots []string
 	for _, a := range job.Attempts {
 		part := fmt.Sprintf("#%d %s %s", a.Id, a.Owner, Word(a.State))

@@ -111,7 +111,7 @@ func (t *Table) Answer(h ledger.Held) *ledgerpb.Command {
 // Stage returns the command that submits a whole batch. Its jobs are named after
 // it, and numbered from 0.
 func Stage(name string, options *pb.BatchOptions, specs ...*pb.Spec) *ledgerpb.Stage {
-	stage := &ledgerpb.Stage{Batch: &pb.Batch{
+	stage := &ledgerpb.Stage{Batch: &ledgerpb.Batch{
 		Name: name, Digest: []byte(name), Options: options, Programs: [][]byte{[]byte("toy")}, Jobs: uint32(len(specs)),
 	}}
 	for i, spec := range specs {

@@ -118,7 +118,7 @@ func (w *world) checkEnd() {
 }
 
 // checkJob objects to a job being given up without need, and counts what it saw.
-func (w *world) checkJob(b *pb.Batch, job *pb.Job) {
+func (w *world) checkJob(b *ledgerpb.Batch, job *ledgerpb.Job) {
 	root, _ := ledgertest.Replay(job.Spec)
 	if job.Result.Outcome == pb.Outcome_OUTCOME_UNRESOLVED && b.Stopped == "" && root != nil {
 		w.fail(fmt.Errorf("job %s was given up: %s", job.Name, job.Result.Reason))

@@ -20,7 +20,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 	{
 		"accept over an unrefuted attempt", "ledger/rules.go",
 		"\t\tif first == nil {",
-		`if count(job.Attempts, func(b *pb.Attempt) bool { return stands(job, b) && !differ(a, b) }) < 2 {
+		`if count(job.Attempts, func(b *ledgerpb.Attempt) bool { return stands(job, b) && !differ(a, b) }) < 2 {
 			continue // outvoted
 		}
 		if first == nil {`,

@@ -449,7 +449,7 @@ func (*Command_Bypass) isCommand_Kind() {}
 type Stage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its name, digest, options, programs and number of jobs.
-	Batch         *v1.Batch    `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Batch         *Batch       `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	First         uint32       `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	Jobs          []*StagedJob `protobuf:"bytes,3,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -486,7 +486,7 @@ func (*Stage) Descriptor() ([]byte, []int) {
 	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Stage) GetBatch() *v1.Batch {
+func (x *Stage) GetBatch() *Batch {
 	if x != nil {
 		return x.Batch
 	}
@@ -511,7 +511,7 @@ type StagedJob struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Spec          *v1.Spec               `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
-	Audited       *v1.Audited            `protobuf:"bytes,3,opt,name=audited,proto3" json:"audited,omitempty"`
+	Audited       *Audited               `protobuf:"bytes,3,opt,name=audited,proto3" json:"audited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,7 +560,7 @@ func (x *StagedJob) GetSpec() *v1.Spec {
 	return nil
 }
 
-func (x *StagedJob) GetAudited() *v1.Audited {
+func (x *StagedJob) GetAudited() *Audited {
 	if x != nil {
 		return x.Audited
 	}
@@ -1676,7 +1676,7 @@ var File_twinstep_ledger_commands_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"n\n" +
+	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x1btwinstep/ledger/state.proto\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"n\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
 	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\x12\x18\n" +
@@ -1703,15 +1703,15 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\adiscard\x18\x17 \x01(\v2\x18.twinstep.ledger.DiscardH\x00R\adiscard\x12(\n" +
 	"\x03age\x18\x18 \x01(\v2\x14.twinstep.ledger.AgeH\x00R\x03age\x121\n" +
 	"\x06bypass\x18\x19 \x01(\v2\x17.twinstep.ledger.BypassH\x00R\x06bypassB\x06\n" +
-	"\x04kind\"w\n" +
-	"\x05Stage\x12(\n" +
-	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\x12\x14\n" +
+	"\x04kind\"{\n" +
+	"\x05Stage\x12,\n" +
+	"\x05batch\x18\x01 \x01(\v2\x16.twinstep.ledger.BatchR\x05batch\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12.\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x1a.twinstep.ledger.StagedJobR\x04jobs\"v\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x1a.twinstep.ledger.StagedJobR\x04jobs\"z\n" +
 	"\tStagedJob\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
-	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x12.\n" +
-	"\aaudited\x18\x03 \x01(\v2\x14.twinstep.v1.AuditedR\aaudited\"4\n" +
+	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x122\n" +
+	"\aaudited\x18\x03 \x01(\v2\x18.twinstep.ledger.AuditedR\aaudited\"4\n" +
 	"\x04Stop\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x1c\n" +
@@ -1826,9 +1826,9 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Versions)(nil),     // 22: twinstep.ledger.Versions
 	(*v1.Token)(nil),     // 23: twinstep.v1.Token
 	(*v1.Program)(nil),   // 24: twinstep.v1.Program
-	(*v1.Batch)(nil),     // 25: twinstep.v1.Batch
+	(*Batch)(nil),        // 25: twinstep.ledger.Batch
 	(*v1.Spec)(nil),      // 26: twinstep.v1.Spec
-	(*v1.Audited)(nil),   // 27: twinstep.v1.Audited
+	(*Audited)(nil),      // 27: twinstep.ledger.Audited
 	(v1.Measure)(0),      // 28: twinstep.v1.Measure
 	(*v1.Finding)(nil),   // 29: twinstep.v1.Finding
 }
@@ -1853,10 +1853,10 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	7,  // 17: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
 	6,  // 18: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
 	19, // 19: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	25, // 20: twinstep.ledger.Stage.batch:type_name -> twinstep.v1.Batch
+	25, // 20: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
 	3,  // 21: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
 	26, // 22: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	27, // 23: twinstep.ledger.StagedJob.audited:type_name -> twinstep.v1.Audited
+	27, // 23: twinstep.ledger.StagedJob.audited:type_name -> twinstep.ledger.Audited
 	28, // 24: twinstep.ledger.TakeMeasure.measure:type_name -> twinstep.v1.Measure
 	29, // 25: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
 	24, // 26: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
@@ -1872,6 +1872,7 @@ func file_twinstep_ledger_commands_proto_init() {
 	if File_twinstep_ledger_commands_proto != nil {
 		return
 	}
+	file_twinstep_ledger_state_proto_init()
 	file_twinstep_ledger_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Stage)(nil),
 		(*Command_Stop)(nil),

@@ -389,59 +389,6 @@ func (x *Pace) GetLeftMs() int64 {
 	return 0
 }
 
-// Milestone records when so many of a batch's jobs had ended.
-type Milestone struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AtMs          int64                  `protobuf:"varint,1,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
-	Ended         uint32                 `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Milestone) Reset() {
-	*x = Milestone{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Milestone) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Milestone) ProtoMessage() {}
-
-func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
-func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *Milestone) GetAtMs() int64 {
-	if x != nil {
-		return x.AtMs
-	}
-	return 0
-}
-
-func (x *Milestone) GetEnded() uint32 {
-	if x != nil {
-		return x.Ended
-	}
-	return 0
-}
-
 type FindJobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -455,7 +402,7 @@ type FindJobsRequest struct {
 
 func (x *FindJobsRequest) Reset() {
 	*x = FindJobsRequest{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[7]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +414,7 @@ func (x *FindJobsRequest) String() string {
 func (*FindJobsRequest) ProtoMessage() {}
 
 func (x *FindJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[7]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +427,7 @@ func (x *FindJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindJobsRequest.ProtoReflect.Descriptor instead.
 func (*FindJobsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FindJobsRequest) GetBatch() string {
@@ -522,7 +469,7 @@ type FindJobsResponse struct {
 
 func (x *FindJobsResponse) Reset() {
 	*x = FindJobsResponse{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[8]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +481,7 @@ func (x *FindJobsResponse) String() string {
 func (*FindJobsResponse) ProtoMessage() {}
 
 func (x *FindJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[8]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +494,7 @@ func (x *FindJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindJobsResponse.ProtoReflect.Descriptor instead.
 func (*FindJobsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FindJobsResponse) GetJobs() []*Job {
@@ -576,7 +523,7 @@ type FindVerdictsRequest struct {
 
 func (x *FindVerdictsRequest) Reset() {
 	*x = FindVerdictsRequest{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[9]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +535,7 @@ func (x *FindVerdictsRequest) String() string {
 func (*FindVerdictsRequest) ProtoMessage() {}
 
 func (x *FindVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[9]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +548,7 @@ func (x *FindVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*FindVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FindVerdictsRequest) GetBatch() string {
@@ -635,7 +582,7 @@ type FindVerdictsResponse struct {
 
 func (x *FindVerdictsResponse) Reset() {
 	*x = FindVerdictsResponse{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[10]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +594,7 @@ func (x *FindVerdictsResponse) String() string {
 func (*FindVerdictsResponse) ProtoMessage() {}
 
 func (x *FindVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[10]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +607,7 @@ func (x *FindVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*FindVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FindVerdictsResponse) GetVerdicts() []*Verdict {
@@ -686,7 +633,7 @@ type FindAlarmsRequest struct {
 
 func (x *FindAlarmsRequest) Reset() {
 	*x = FindAlarmsRequest{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[11]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +645,7 @@ func (x *FindAlarmsRequest) String() string {
 func (*FindAlarmsRequest) ProtoMessage() {}
 
 func (x *FindAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[11]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +658,7 @@ func (x *FindAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*FindAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FindAlarmsRequest) GetPage() []byte {
@@ -731,7 +678,7 @@ type FindAlarmsResponse struct {
 
 func (x *FindAlarmsResponse) Reset() {
 	*x = FindAlarmsResponse{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[12]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +690,7 @@ func (x *FindAlarmsResponse) String() string {
 func (*FindAlarmsResponse) ProtoMessage() {}
 
 func (x *FindAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[12]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +703,7 @@ func (x *FindAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*FindAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FindAlarmsResponse) GetAlarms() []*Alarm {
@@ -798,10 +745,7 @@ const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\x14\n" +
 	"\x05rates\x18\x02 \x03(\x02R\x05rates\x12\x12\n" +
 	"\x04rate\x18\x03 \x01(\x02R\x04rate\x12\x17\n" +
-	"\aleft_ms\x18\x04 \x01(\x03R\x06leftMs\"6\n" +
-	"\tMilestone\x12\x13\n" +
-	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\rR\x05ended\"\x83\x01\n" +
+	"\aleft_ms\x18\x04 \x01(\x03R\x06leftMs\"\x83\x01\n" +
 	"\x0fFindJobsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12.\n" +
 	"\x06filter\x18\x02 \x01(\x0e2\x16.twinstep.v1.JobFilterR\x06filter\x12\x16\n" +
@@ -848,7 +792,7 @@ func file_twinstep_v1_overview_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_overview_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_v1_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_twinstep_v1_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_twinstep_v1_overview_proto_goTypes = []any{
 	(JobFilter)(0),               // 0: twinstep.v1.JobFilter
 	(*ListWaitsRequest)(nil),     // 1: twinstep.v1.ListWaitsRequest
@@ -857,38 +801,37 @@ var file_twinstep_v1_overview_proto_goTypes = []any{
 	(*FindBatchesResponse)(nil),  // 4: twinstep.v1.FindBatchesResponse
 	(*PacedBatch)(nil),           // 5: twinstep.v1.PacedBatch
 	(*Pace)(nil),                 // 6: twinstep.v1.Pace
-	(*Milestone)(nil),            // 7: twinstep.v1.Milestone
-	(*FindJobsRequest)(nil),      // 8: twinstep.v1.FindJobsRequest
-	(*FindJobsResponse)(nil),     // 9: twinstep.v1.FindJobsResponse
-	(*FindVerdictsRequest)(nil),  // 10: twinstep.v1.FindVerdictsRequest
-	(*FindVerdictsResponse)(nil), // 11: twinstep.v1.FindVerdictsResponse
-	(*FindAlarmsRequest)(nil),    // 12: twinstep.v1.FindAlarmsRequest
-	(*FindAlarmsResponse)(nil),   // 13: twinstep.v1.FindAlarmsResponse
-	nil,                          // 14: twinstep.v1.ListWaitsResponse.ReasonsEntry
-	(*Batch)(nil),                // 15: twinstep.v1.Batch
-	(*Job)(nil),                  // 16: twinstep.v1.Job
-	(*Verdict)(nil),              // 17: twinstep.v1.Verdict
-	(*Alarm)(nil),                // 18: twinstep.v1.Alarm
+	(*FindJobsRequest)(nil),      // 7: twinstep.v1.FindJobsRequest
+	(*FindJobsResponse)(nil),     // 8: twinstep.v1.FindJobsResponse
+	(*FindVerdictsRequest)(nil),  // 9: twinstep.v1.FindVerdictsRequest
+	(*FindVerdictsResponse)(nil), // 10: twinstep.v1.FindVerdictsResponse
+	(*FindAlarmsRequest)(nil),    // 11: twinstep.v1.FindAlarmsRequest
+	(*FindAlarmsResponse)(nil),   // 12: twinstep.v1.FindAlarmsResponse
+	nil,                          // 13: twinstep.v1.ListWaitsResponse.ReasonsEntry
+	(*Batch)(nil),                // 14: twinstep.v1.Batch
+	(*Job)(nil),                  // 15: twinstep.v1.Job
+	(*Verdict)(nil),              // 16: twinstep.v1.Verdict
+	(*Alarm)(nil),                // 17: twinstep.v1.Alarm
 }
 var file_twinstep_v1_overview_proto_depIdxs = []int32{
-	14, // 0: twinstep.v1.ListWaitsResponse.reasons:type_name -> twinstep.v1.ListWaitsResponse.ReasonsEntry
+	13, // 0: twinstep.v1.ListWaitsResponse.reasons:type_name -> twinstep.v1.ListWaitsResponse.ReasonsEntry
 	5,  // 1: twinstep.v1.FindBatchesResponse.batches:type_name -> twinstep.v1.PacedBatch
-	15, // 2: twinstep.v1.PacedBatch.batch:type_name -> twinstep.v1.Batch
+	14, // 2: twinstep.v1.PacedBatch.batch:type_name -> twinstep.v1.Batch
 	6,  // 3: twinstep.v1.PacedBatch.pace:type_name -> twinstep.v1.Pace
 	0,  // 4: twinstep.v1.FindJobsRequest.filter:type_name -> twinstep.v1.JobFilter
-	16, // 5: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
-	17, // 6: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	18, // 7: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	15, // 5: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
+	16, // 6: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	17, // 7: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
 	1,  // 8: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
 	3,  // 9: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
-	8,  // 10: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
-	10, // 11: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
-	12, // 12: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
+	7,  // 10: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
+	9,  // 11: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
+	11, // 12: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
 	2,  // 13: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
 	4,  // 14: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
-	9,  // 15: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
-	11, // 16: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
-	13, // 17: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
+	8,  // 15: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
+	10, // 16: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
+	12, // 17: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
 	13, // [13:18] is the sub-list for method output_type
 	8,  // [8:13] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -908,7 +851,7 @@ func file_twinstep_v1_overview_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_overview_proto_rawDesc), len(file_twinstep_v1_overview_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
