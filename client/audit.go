@@ -12,7 +12,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Audit has accepted jobs replayed on trusted machines, and returns the batch of
+// Audit has accepted jobs replayed on trusted workers, and returns the batch of
 // replays, which it names unless the request does. Wait for that batch: its
 // Alarms counts the replays that differ.
 func (c *Client) Audit(ctx context.Context, request *pb.AuditRequest) (*pb.Batch, error) {

@@ -24,8 +24,8 @@ import (
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
 
-// DefaultPatience outlasts a restart of every coordinator.
-const DefaultPatience = time.Minute
+// DefaultTimeouts outlasts a restart of every coordinator.
+const DefaultTimeouts = time.Minute
 
 const (
 	connectTimeout  = 3 * time.Second
@@ -37,8 +37,8 @@ const (
 // A Client talks to one cluster. It is safe for concurrent use, but its fields
 // must not change during a call.
 type Client struct {
-	// Patience is how long a call goes on trying while no node can serve it.
-	Patience time.Duration
+	// Timeouts is how long a call goes on trying while no node can serve it.
+	Timeouts time.Duration
 
 	// Delayed, if set, is told once by each call that has been trying for a
 	// couple of seconds.
@@ -56,7 +56,7 @@ func New(token string) (*Client, error) {
 	if err != nil {
 		return nil, &failure{ErrInvalid, err.Error()}
 	}
-	c := &Client{Patience: DefaultPatience, token: t}
+	c := &Client{Timeouts: DefaultTimeouts, token: t}
 	c.transport = &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,

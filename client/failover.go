@@ -58,7 +58,7 @@ type try struct {
 }
 
 // call runs do on one node after another until it succeeds, fails for good or
-// outlasts the client's patience. Runs on different nodes may overlap; all have
+// outlasts the client's timeout. Runs on different nodes may overlap; all have
 // ended when call returns.
 func call[T any](ctx context.Context, c *Client, s shape, do func(context.Context, *node) (T, error)) (T, error) {
 	var running sync.WaitGroup
@@ -115,8 +115,8 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 				continue
 			}
 			started := failures > 0 || anyTry(tries, func(t *try) bool { return t.running })
-			if waited := time.Since(since); started && waited > c.Patience {
-				return none, c.unavailable(fmt.Sprintf("no coordinator could serve this for %v", c.Patience), tries)
+			if waited := time.Since(since); started && waited > c.Timeouts {
+				return none, c.unavailable(fmt.Sprintf("no coordinator could serve this for %v", c.Timeouts), tries)
 			} else if waited > delayedAfter && !told && c.Delayed != nil {
 				told = true
 				c.Delayed(c.unavailable("no coordinator can serve this yet", tries))

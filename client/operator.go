@@ -43,7 +43,7 @@ func (c *Client) Nodes(ctx context.Context) []Node {
 
 // CreateToken returns a new token for this cluster, which never expires if
 // lifetime is zero. The holder of a join token is the owner that it enrols
-// machines for, and is registered if new.
+// workers for, and is registered if new.
 //
 // The secret is drawn here. The cluster learns only its digest.
 func (c *Client) CreateToken(ctx context.Context, role pb.Role, holder string, lifetime time.Duration) (string, error) {
@@ -57,7 +57,7 @@ func (c *Client) CreateToken(ctx context.Context, role pb.Role, holder string, l
 	return token.String(), nil
 }
 
-// Workers yields every enrolled machine.
+// Workers yields every enrolled worker.
 func (c *Client) Workers(ctx context.Context) iter.Seq2[*pb.WorkerStatus, error] {
 	return each(pages(ctx, func(ctx context.Context, page []byte) ([]*pb.WorkerStatus, []byte, error) {
 		r, err := read(ctx, c, (*node).ListWorkers, &pb.ListWorkersRequest{Page: page})

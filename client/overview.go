@@ -12,7 +12,7 @@ func (c *Client) Waits(ctx context.Context) (map[string]string, error) {
 	return r.GetReasons(), err
 }
 
-// FindBatches returns one short page of batches, newest first, with their pace.
+// FindBatches returns one short page of batches, newest first, with their throughput.
 func (c *Client) FindBatches(ctx context.Context, request *pb.FindBatchesRequest) (*pb.FindBatchesResponse, error) {
 	return read(ctx, c, (*node).FindBatches, request)
 }

@@ -7,10 +7,10 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// TakeMeasure drains, quarantines, reinstates, trusts or untrusts a machine,
+// TakeAction drains, quarantines, reinstates, trusts or untrusts a worker,
 // given as owner/name or by a name that only one owner has.
-func (c *Client) TakeMeasure(ctx context.Context, worker string, measure pb.Measure) (*pb.Worker, error) {
-	r, err := write(ctx, c, (*node).TakeMeasure, &pb.TakeMeasureRequest{Worker: worker, Measure: measure})
+func (c *Client) TakeAction(ctx context.Context, worker string, action pb.Action) (*pb.Worker, error) {
+	r, err := write(ctx, c, (*node).TakeAction, &pb.TakeActionRequest{Worker: worker, Action: action})
 	return r.GetWorker(), err
 }
 
@@ -22,16 +22,16 @@ func (c *Client) Owners(ctx context.Context) iter.Seq2[*pb.OwnerStatus, error] {
 	}))
 }
 
-// SuspendOwner takes all work from an owner's machines, and stops their word
+// SuspendOwner takes all work from an owner's workers, and stops their word
 // from counting, or lifts that.
 func (c *Client) SuspendOwner(ctx context.Context, owner string, suspended bool) error {
 	_, err := write(ctx, c, (*node).SetOwner, &pb.SetOwnerRequest{Name: owner, Suspended: &suspended})
 	return err
 }
 
-// LimitOwner bounds the machines that an owner may enrol. Zero restores the default.
+// LimitOwner bounds the workers that an owner may enrol. Zero restores the default.
 func (c *Client) LimitOwner(ctx context.Context, owner string, machines uint32) error {
-	_, err := write(ctx, c, (*node).SetOwner, &pb.SetOwnerRequest{Name: owner, MaxMachines: &machines})
+	_, err := write(ctx, c, (*node).SetOwner, &pb.SetOwnerRequest{Name: owner, MaxWorkers: &machines})
 	return err
 }
 
@@ -43,7 +43,7 @@ func (c *Client) Tokens(ctx context.Context) iter.Seq2[*pb.Token, error] {
 	}))
 }
 
-// RevokeToken revokes the token with that id, for good. Machines that enrolled
+// RevokeToken revokes the token with that id, for good. Workers that enrolled
 // with it are cut off until they enrol with another.
 func (c *Client) RevokeToken(ctx context.Context, id string) error {
 	_, err := write(ctx, c, (*node).RevokeTokens, &pb.RevokeTokensRequest{Which: &pb.RevokeTokensRequest_Id{Id: id}})

@@ -19,18 +19,18 @@ var ErrRefused = errors.New("input refused")
 // nothing of the program, which may well run elsewhere.
 var ErrUnfit = errors.New("this machine cannot run the program")
 
-// A Program starts machines. It is safe for concurrent use.
+// A Program starts instances. It is safe for concurrent use.
 type Program interface {
 	// StateSize checks an input cheaply, and returns the size of its states.
 	StateSize(input []byte) (int, error)
 
-	// Start returns a machine at state 0.
-	Start(input []byte) (Machine, error)
+	// Start returns an instance at state 0.
+	Start(input []byte) (Instance, error)
 }
 
-// A Machine holds one state and steps it in place.
-type Machine interface {
-	// State returns the machine's own memory: the same bytes for its whole
+// A Instance holds one state and steps it in place.
+type Instance interface {
+	// State returns the instance's own memory: the same bytes for its whole
 	// life. Writing to them sets the state, to anything at all, so Step must
 	// survive hostile bytes.
 	State() []byte
@@ -47,6 +47,6 @@ type Machine interface {
 	// reports whether some order of summation could have given them.
 	StepWith(sums []byte) (plausible bool, err error)
 
-	// Close frees the machine.
+	// Close frees the instance.
 	Close()
 }

@@ -20,25 +20,25 @@ func auditCommand(a *cli.App) *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use:   "audit [BATCH [JOB]]",
-		Short: "Replay accepted jobs on trusted machines",
+		Short: "Replay accepted jobs on trusted workers",
 		Long: `Replays the accepted jobs that meet all that you specify, and exits 1 if any replay
 differs. That raises an alarm, and rewrites nothing. It means that two owners colluded.
 It also exits 1 if it ends before every replay has run, as when it is cancelled.
 
 A job whose large input has been dropped cannot be replayed. An audit of its batch is
-refused; one of a machine or an owner goes on, and says how many it left out.
+refused; one of a worker or an owner goes on, and says how many it left out.
 
-An audit is a batch of its own, which uses trusted machines when nothing else needs
+An audit is a batch of its own, which uses trusted workers when nothing else needs
 them. It carries on if you stop waiting; status, wait, results and cancel all take
 its name.`,
 		Example: `  twinstep audit mon --share 0.01
   twinstep audit mon m00017
-  twinstep audit --machine north-cloud/n17   # what it vouched for, in every batch`,
+  twinstep audit --worker north-cloud/n17   # what it vouched for, in every batch`,
 		Args: cli.Arguments("[BATCH]", "[JOB]"),
 	}
 	flags := command.Flags()
-	flags.StringVar(&request.Worker, "machine", "", "only jobs that this `MACHINE` vouched for")
-	flags.StringVar(&request.Owner, "owner", "", "only jobs that a machine of this `OWNER` vouched for")
+	flags.StringVar(&request.Worker, "worker", "", "only jobs that this `WORKER` vouched for")
+	flags.StringVar(&request.Owner, "owner", "", "only jobs that a worker of this `OWNER` vouched for")
 	flags.Float64Var(&share, "share", 1, "draw this `SHARE` of them at random")
 	flags.StringVar(&request.Name, "name", "", "the audit's own `NAME` (default audit-DATE-RANDOM)")
 	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {

@@ -17,8 +17,8 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// waitPatience lets a night's wait outlast a reboot of the coordinators.
-const waitPatience = 30 * time.Minute
+// waitTimeout lets a night's wait outlast a reboot of the coordinators.
+const waitTimeout = 30 * time.Minute
 
 func submitCommand(a *cli.App) *cobra.Command {
 	var (
@@ -47,7 +47,7 @@ the program reads. "input_file" names a file instead, relative to the batch file
 	flags.BoolVar(&wait, "wait", false, "then wait for every job's outcome; exit 3 unless all are accepted")
 	flags.DurationVar(&deadline, "deadline", 0, "end the jobs that are left after this long as unresolved")
 	flags.Int32Var(&options.Priority, "priority", 0, "go ahead of batches with a lower `NUMBER`")
-	flags.Float64Var(&options.TrustedShare, "trusted-share", 0, "also run this `SHARE` of the jobs, 0 to 1, on a trusted machine")
+	flags.Float64Var(&options.TrustedShare, "trusted-share", 0, "also run this `SHARE` of the jobs, 0 to 1, on a trusted worker")
 	command.MarkFlagRequired("batch")
 
 	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
@@ -163,7 +163,7 @@ func waitCommand(a *cli.App) *cobra.Command {
 		Short: "Wait until every job of a batch has its outcome",
 		Long: `Waits until every job has its outcome, and exits 3 unless all were accepted.
 Once it has found the batch, it sits out an outage of half an hour, unless
---patience says otherwise.`,
+--timeout says otherwise.`,
 		Example: `  twinstep wait mon && twinstep results mon --out outputs`,
 		Args:    cli.Arguments("BATCH"),
 	}
@@ -177,8 +177,8 @@ Once it has found the batch, it sits out an outage of half an hour, unless
 }
 
 func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch) (err error) {
-	if !command.Flags().Changed("patience") {
-		c.Patience = waitPatience
+	if !command.Flags().Changed("timeout") {
+		c.Timeouts = waitTimeout
 	}
 	var bar show.Progress
 	for b, err = range c.Watch(ctx, b.Name) {

@@ -92,7 +92,7 @@ func TestAKilledDemoTakesItsProcessesWithIt(t *testing.T) {
 	dir := t.TempDir()
 	signalDemo(t, dir, syscall.SIGKILL)
 	for began := time.Now(); len(processesIn(dir)) > 0; time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > scriptPatience {
+		if time.Since(began) > scriptTimeout {
 			t.Fatalf("still running: %q", processesIn(dir))
 		}
 	}

@@ -26,13 +26,13 @@ func TestOnSIGTERMAWorkerFinishesItsRunGivesBackTheRestAndExits(t *testing.T) {
 		}
 	}
 	ctx, dir := t.Context(), t.TempDir()
-	cluster, err := local.Start(ctx, "twinstep", dir, 1, func(c *config.Config) { c.ProgressPatienceMs = 600_000 })
+	cluster, err := local.Start(ctx, "twinstep", dir, 1, func(c *config.Config) { c.ProgressTimeoutMs = 600_000 })
 	must(err)
 	defer cluster.Stop()
 	c := cluster.Client
 	// A trusted replay would rightly overtake so slow a run.
 	must(cluster.Until(ctx, "the node's pool to be drained", func() (bool, error) {
-		_, err := c.TakeMeasure(ctx, config.PoolName(1), pb.Measure_MEASURE_DRAIN)
+		_, err := c.TakeAction(ctx, config.PoolName(1), pb.Action_ACTION_DRAIN)
 		return err == nil, nil
 	}))
 	token, err := c.CreateToken(ctx, pb.Role_ROLE_JOIN, "leaver", 0)

@@ -37,7 +37,7 @@ func childCommand() *cobra.Command {
 	}
 }
 
-func newHost(config sandbox.Config) (*sandbox.Host, error) {
+func newHost(config sandbox.Config) (*sandbox.Sandbox, error) {
 	if err := config.Check(); err != nil {
 		return nil, cli.BadInput(err)
 	}

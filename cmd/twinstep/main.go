@@ -31,9 +31,9 @@ func rootCommand(a *cli.App) *cobra.Command {
 	root := &cobra.Command{
 		Use:   "twinstep",
 		Short: "Run batch jobs on machines that nobody trusts, and accept only correct results",
-		Long: `twinstep runs each job on machines of two different owners. When they disagree,
+		Long: `twinstep runs each job on workers of two different owners. When they disagree,
 it finds the first step where they part, re-runs that one step, and names the
-machine at fault, with evidence that anyone can check.`,
+worker at fault, with evidence that anyone can check.`,
 		Example: `  twinstep demo                                     # see it all happen, on this machine
   twinstep submit night.jsonl --batch mon --wait
   twinstep results mon --out outputs`,
@@ -52,10 +52,10 @@ machine at fault, with evidence that anyone can check.`,
 	heading("For a lab:",
 		sweepCommand(a), submitCommand(a), statusCommand(a), waitCommand(a), resultsCommand(a), dashboardCommand(a),
 		cancelCommand(a), retryCommand(a), jobCommand(a), verdictsCommand(a), evidenceCommand(a), programCommand(a), runCommand(a))
-	heading("For a machine's owner:", workerCommand(a))
+	heading("For a worker's owner:", workerCommand(a))
 	heading("For the operator:",
 		initCommand(a), coordinatorCommand(), clusterCommand(a), tokenCommand(a), ownerCommand(a), ownersCommand(a),
-		workersCommand(a), machineCommand(a), auditCommand(a), alarmsCommand(a), dropCommand(a),
+		workersCommand(a), auditCommand(a), alarmsCommand(a), dropCommand(a),
 		backupCommand(a), restoreCommand(a), drills.Drill(a), profileCommand(a))
 	const forAnyone = "For anyone:"
 	heading(forAnyone, drills.Demo(), childCommand(), verifyCommand(a), versionCommand(a))

@@ -20,7 +20,7 @@ import (
 	"github.com/twinstep/twinstep/program/native"
 )
 
-const scriptPatience = time.Minute
+const scriptTimeout = time.Minute
 
 // TestMain puts this test binary on the PATH as twinstep.
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"twinstep": main}) }
@@ -79,24 +79,24 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 // until PATTERN COMMAND... repeats the command until its output matches.
 func until(ts *testscript.TestScript, _ bool, args []string) {
 	pattern := regexp.MustCompile("(?m)" + args[0])
-	for began := time.Now(); time.Since(began) < scriptPatience; time.Sleep(100 * time.Millisecond) {
+	for began := time.Now(); time.Since(began) < scriptTimeout; time.Sleep(100 * time.Millisecond) {
 		if ts.Exec(args[1], args[2:]...) == nil && pattern.MatchString(ts.ReadFile("stdout")) {
 			return
 		}
 	}
-	ts.Fatalf("no match for %s within %v", args[0], scriptPatience)
+	ts.Fatalf("no match for %s within %v", args[0], scriptTimeout)
 }
 
 // accepted FILE submits it as one batch after another, until one is accepted
 // whole, and sets $BATCH to that one's name.
 func accepted(ts *testscript.TestScript, _ bool, args []string) {
-	for i, began := 1, time.Now(); time.Since(began) < scriptPatience; i++ {
+	for i, began := 1, time.Now(); time.Since(began) < scriptTimeout; i++ {
 		ts.Setenv("BATCH", fmt.Sprint("night-", i))
 		if ts.Exec("twinstep", "submit", args[0], "--batch", ts.Getenv("BATCH"), "--wait", "--deadline", "20s") == nil {
 			return
 		}
 	}
-	ts.Fatalf("no batch was accepted within %v", scriptPatience)
+	ts.Fatalf("no batch was accepted within %v", scriptTimeout)
 }
 
 // capture VARIABLE FILE PATTERN sets the variable to the pattern's first group.

@@ -68,7 +68,7 @@ func (t *trial) readInput() ([]byte, error) {
 
 // builds returns, by platform, those among the files that may run here. The name
 // of a built-in program will do for a file.
-func (t *trial) builds(ctx context.Context, h *sandbox.Host, files []string) (map[string]sandbox.Runner, error) {
+func (t *trial) builds(ctx context.Context, h *sandbox.Sandbox, files []string) (map[string]sandbox.Runner, error) {
 	if digest, ok := builtin.ByName(files[0]); ok && len(files) == 1 {
 		runner, err := h.Open(&pb.Spec{Program: digest}, nil)
 		return map[string]sandbox.Runner{"this binary": runner}, err

@@ -15,39 +15,40 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func machineCommand(a *cli.App) *cobra.Command {
-	measure := func(measure pb.Measure, short, long, done string) *cobra.Command {
-		verb := terminal.Word(measure, "MEASURE_")
+// workerActions are the commands under `workers`.
+func workerActions(a *cli.App) []*cobra.Command {
+	action := func(action pb.Action, short, long, done string) *cobra.Command {
+		verb := terminal.Word(action, "ACTION_")
 		return a.Remote(&cobra.Command{
-			Use:     verb + " MACHINE",
+			Use:     verb + " WORKER",
 			Short:   short,
-			Long:    long + "\n\nMACHINE is OWNER/NAME, or just NAME if only one owner has it.",
-			Example: "  twinstep machine " + verb + " north-cloud/n17",
-			Args:    cli.Arguments("MACHINE"),
+			Long:    long + "\n\nWORKER is OWNER/NAME, or just NAME if only one owner has it.",
+			Example: "  twinstep workers " + verb + " north-cloud/n17",
+			Args:    cli.Arguments("WORKER"),
 		}, func(ctx context.Context, c *client.Client, args []string) error {
-			w, err := c.TakeMeasure(ctx, args[0], measure)
+			w, err := c.TakeAction(ctx, args[0], action)
 			if err != nil {
-				return cli.WithHint(err, client.ErrNotFound, "`twinstep workers` lists the machines.")
+				return cli.WithHint(err, client.ErrNotFound, "`twinstep workers` lists the workers.")
 			}
 			a.Out.Line("%s/%s is %s.", w.Owner, w.Name, cmp.Or(done, holdInForce(w)))
 			return nil
 		})
 	}
-	return cli.Parent("machine", "Drain, quarantine, reinstate or trust a machine",
-		measure(pb.Measure_MEASURE_DRAIN, "Give a machine no more work",
-			"The machine finishes what it has, and its word still counts.", ""),
-		measure(pb.Measure_MEASURE_QUARANTINE, "Take a machine's work away, and stop counting its word",
-			"Jobs that leaned on it look for another machine. Accepted results stand: see `twinstep audit`.", ""),
-		measure(pb.Measure_MEASURE_REINSTATE, "Lift a drain, a quarantine or a conviction",
-			"The machine gets work again, with no suspicion. Its faults stay on record.", "reinstated"),
-		measure(pb.Measure_MEASURE_TRUST, "Use a machine for trusted replays, and for nothing else",
-			"Its runs overrule any other machine's, so trust only what you control. The trust ends\nif its key changes, or if it is convicted or quarantined.", "trusted"),
-		measure(pb.Measure_MEASURE_UNTRUST, "Make a trusted machine an ordinary one",
+	return []*cobra.Command{
+		action(pb.Action_ACTION_DRAIN, "Give a worker no more work",
+			"The worker finishes what it has, and its word still counts.", ""),
+		action(pb.Action_ACTION_QUARANTINE, "Take a worker's work away, and stop counting its word",
+			"Jobs that leaned on it look for another worker. Accepted results stand: see `twinstep audit`.", ""),
+		action(pb.Action_ACTION_REINSTATE, "Lift a drain, a quarantine or a conviction",
+			"The worker gets work again, with no suspicion. Its faults stay on record.", "reinstated"),
+		action(pb.Action_ACTION_TRUST, "Use a worker for trusted replays, and for nothing else",
+			"Its runs overrule any other worker's, so trust only what you control. The trust ends\nif its key changes, or if it is convicted or quarantined.", "trusted"),
+		action(pb.Action_ACTION_UNTRUST, "Make a trusted worker an ordinary one",
 			"In jobs that have no outcome yet, its runs then count only as its owner's.", "not trusted"),
-	)
+	}
 }
 
-// holdInForce words how a machine stands after a drain or a quarantine. A graver
+// holdInForce words how a worker stands after a drain or a quarantine. A graver
 // hold may have been there before, and another operator may have lifted it since.
 func holdInForce(w *pb.Worker) string {
 	if w.Hold == pb.Hold_HOLD_UNSPECIFIED {
@@ -56,9 +57,9 @@ func holdInForce(w *pb.Worker) string {
 	return terminal.Word(w.Hold, "HOLD_")
 }
 
-// ownerMeasures are the commands under `owner`, beside add.
-func ownerMeasures(a *cli.App) []*cobra.Command {
-	measure := func(verb, short, long, done string, take func(context.Context, *client.Client, []string) error, more ...string) *cobra.Command {
+// ownerActions are the commands under `owner`, beside add.
+func ownerActions(a *cli.App) []*cobra.Command {
+	action := func(verb, short, long, done string, take func(context.Context, *client.Client, []string) error, more ...string) *cobra.Command {
 		use := verb + " OWNER"
 		for _, name := range more {
 			use += " " + name
@@ -75,30 +76,30 @@ func ownerMeasures(a *cli.App) []*cobra.Command {
 		})
 	}
 	return []*cobra.Command{
-		measure("suspend", "Take all work from an owner, and stop counting its word",
-			"Its machines stay connected and idle, and it can enrol no new ones.", "%s is suspended.",
+		action("suspend", "Take all work from an owner, and stop counting its word",
+			"Its workers stay connected and idle, and it can enrol no new ones.", "%s is suspended.",
 			func(ctx context.Context, c *client.Client, args []string) error {
 				return c.SuspendOwner(ctx, args[0], true)
 			}),
-		measure("resume", "Lift a suspension", "Holds on single machines stay as they are.", "%s may work again.",
+		action("resume", "Lift a suspension", "Holds on single workers stay as they are.", "%s may work again.",
 			func(ctx context.Context, c *client.Client, args []string) error {
 				return c.SuspendOwner(ctx, args[0], false)
 			}),
-		measure("revoke", "Revoke all of an owner's join tokens",
-			"Its machines are cut off at once, until they enrol with a new token from `twinstep owner add`.",
+		action("revoke", "Revoke all of an owner's join tokens",
+			"Its workers are cut off at once, until they enrol with a new token from `twinstep owner add`.",
 			"The tokens of %s are revoked.",
 			func(ctx context.Context, c *client.Client, args []string) error {
 				return c.RevokeOwnerTokens(ctx, args[0])
 			}),
-		measure("limit", "Bound the machines that an owner may enrol",
+		action("limit", "Bound the workers that an owner may enrol",
 			"Those that are enrolled stay. 0 restores the default of 50,000.", "The limit of %s is set.",
 			func(ctx context.Context, c *client.Client, args []string) error {
 				machines, err := strconv.ParseUint(args[1], 10, 32)
 				if err != nil {
-					return cli.BadInput(fmt.Errorf("%q is not a number of machines", args[1]))
+					return cli.BadInput(fmt.Errorf("%q is not a number of workers", args[1]))
 				}
 				return c.LimitOwner(ctx, args[0], uint32(machines))
-			}, "MACHINES"),
+			}, "WORKERS"),
 	}
 }
 
@@ -106,9 +107,9 @@ func ownersCommand(a *cli.App) *cobra.Command {
 	return a.Listing(&cobra.Command{
 		Use:   "owners",
 		Short: "List the owners and their standing",
-		Long: `Sums up each owner's machines. FAULTS are proved, and convict a machine. DRIFTS are
+		Long: `Sums up each owner's workers. FAULTS are proved, and convict a worker. DRIFTS are
 honest numerical differences, and too many bench it. SUSPICION is what timeouts earn,
-and a suspect machine gets less work. Only faults are blame.`,
+and a suspect worker gets less work. Only faults are blame.`,
 		Example: `  twinstep owners`,
 		Args:    cli.Arguments(),
 	}, func(ctx context.Context, c *client.Client, _ []string) error {

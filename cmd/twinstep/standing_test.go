@@ -9,6 +9,6 @@ import (
 
 func TestAHoldThatWasLiftedAtOnceIsSaidToBe(t *testing.T) {
 	if said := holdInForce(&pb.Worker{}); !strings.Contains(said, "reinstated") {
-		t.Errorf("a machine that was drained and then reinstated is %q", said)
+		t.Errorf("a worker that was drained and then reinstated is %q", said)
 	}
 }

@@ -25,7 +25,7 @@ func tokenCreateCommand(a *cli.App) *cobra.Command {
 		Short: "Print a new token",
 		Long: `Prints a new token, once: the cluster keeps only its digest. A reader sees every
 batch, result and verdict. A submitter also submits, cancels and audits. An operator
-may do anything. Machines need a join token instead, from ` + "`twinstep owner add`.",
+may do anything. Workers need a join token instead, from ` + "`twinstep owner add`.",
 		Example: `  twinstep token create --role submitter --holder ocean-lab --expires 90d > lab.token`,
 		Args:    cli.Arguments(),
 	}
@@ -75,7 +75,7 @@ func tokenRevokeCommand(a *cli.App) *cobra.Command {
 	return a.Remote(&cobra.Command{
 		Use:   "revoke TOKEN-ID",
 		Short: "Revoke a token for good",
-		Long: `Revokes a token on every node at once. Machines that enrolled with a join token are
+		Long: `Revokes a token on every node at once. Workers that enrolled with a join token are
 cut off, until they enrol with another. The token in admin.token can be revoked too,
 but one operator token that never expires must remain.`,
 		Args: cli.Arguments("TOKEN-ID"),

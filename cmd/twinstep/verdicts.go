@@ -41,7 +41,7 @@ func evidenceCommand(a *cli.App) *cobra.Command {
 	return a.Remote(&cobra.Command{
 		Use:   "evidence ID",
 		Short: "Print a fault verdict's self-contained evidence",
-		Long:  "Prints all that is needed to check a fault verdict, for the machine's owner or anyone else.",
+		Long:  "Prints all that is needed to check a fault verdict, for the worker's owner or anyone else.",
 		Example: `  twinstep evidence 17 > 17.evidence
   twinstep verify 17.evidence`,
 		Args: cli.Arguments("ID"),

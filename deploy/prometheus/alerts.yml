@@ -55,10 +55,10 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A batch is held up, and nothing is being accepted. `twinstep status` says why."}
 
-      - alert: MachineConvicted
+      - alert: WorkerConvicted
         expr: max(delta(twinstep_verdicts_total{kind="fault"}[1h])) > 0
         labels: {severity: ticket}
-        annotations: {summary: "A machine was proved wrong. See `twinstep verdicts`."}
+        annotations: {summary: "A worker was proved wrong. See `twinstep verdicts`."}
 
       - alert: JobsNotAccepted
         expr: max(delta(twinstep_jobs_ended_total{outcome!="accepted"}[1h])) > 0

@@ -80,7 +80,7 @@ func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
 	}
 }
 
-func TestRevokingAJoinTokenEndsItsMachinesStreams(t *testing.T) {
+func TestRevokingAJoinTokenEndsItsWorkersStreams(t *testing.T) {
 	r := newRig(t, 1)
 	p, bystander := r.puppet("north"), r.puppet("south")
 	must(p.say(&pb.Report{}))
@@ -102,7 +102,7 @@ func TestRevokingAJoinTokenEndsItsMachinesStreams(t *testing.T) {
 	must(must(r.enrol(r.token(pb.Role_ROLE_JOIN, "north", 0), "north")).say(&pb.Report{}))
 }
 
-func TestAnotherTokenCannotTakeOverAMachine(t *testing.T) {
+func TestAnotherTokenCannotTakeOverAWorker(t *testing.T) {
 	r := newRig(t, 1)
 	victim, stolen := r.puppet("north"), r.token(pb.Role_ROLE_JOIN, "north", 0)
 	_, withItsOwnKey := r.enrol(stolen, "north")

@@ -65,7 +65,7 @@ func newRig(t *testing.T, nodes int, edits ...func(*config.Config)) *rig {
 	for i := 1; i <= nodes; i++ {
 		cfg := must(config.Load(filepath.Join(r.dir, fmt.Sprintf("node-%d.conf", i))))
 		// No test waits for a timeout, and a busy machine must not cause one.
-		cfg.ProgressPatienceMs, cfg.AnswerPatienceMs = 600_000, 600_000
+		cfg.ProgressTimeoutMs, cfg.AnswerTimeoutMs = 600_000, 600_000
 		for _, edit := range edits {
 			edit(cfg) // for what the file does not hold
 		}
@@ -142,14 +142,14 @@ func (r *rig) web(token *identity.Token, certificate *tls.Certificate) *http.Cli
 // A puppet is a worker that says exactly what a test tells it to.
 type puppet struct {
 	*rig
-	token     identity.Token
-	key       ed25519.PrivateKey
-	web       *http.Client
-	stream    *connect.BidiStreamForClientSimple[pb.Report, pb.Orders]
-	seq       uint64
-	platforms []string
-	probes    []*pb.ProbeResult
-	tapes     map[uint64]*trace.MemoryTape
+	token      identity.Token
+	key        ed25519.PrivateKey
+	web        *http.Client
+	stream     *connect.BidiStreamForClientSimple[pb.Report, pb.Orders]
+	seq        uint64
+	platforms  []string
+	probes     []*pb.ProbeResult
+	traceFiles map[uint64]*trace.MemoryFile
 }
 
 func (r *rig) enrol(token identity.Token, name string) (*puppet, error) {
@@ -160,7 +160,7 @@ func (r *rig) enrol(token identity.Token, name string) (*puppet, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &puppet{rig: r, token: token, key: key, tapes: map[uint64]*trace.MemoryTape{}}
+	p := &puppet{rig: r, token: token, key: key, traceFiles: map[uint64]*trace.MemoryFile{}}
 	p.web = r.web(nil, &tls.Certificate{Certificate: [][]byte{enrolled.Certificate}, PrivateKey: key})
 	p.dial()
 	return p, nil
@@ -207,10 +207,10 @@ func (p *puppet) awaitAsk() *pb.Ask {
 
 // run returns the honest, signed commitment to a task.
 func (p *puppet) run(task *pb.Task) *pb.Commitment {
-	p.tapes[task.Attempt] = &trace.MemoryTape{}
+	p.traceFiles[task.Attempt] = &trace.MemoryFile{}
 	prover := trace.Honest(ocean.Program{})
 	job := trace.Job{Task: task, Input: task.Spec.Input.Inline}
-	return p.sign(task, must(prover.Run(p.ctx, job, p.tapes[task.Attempt], func(uint64) {})))
+	return p.sign(task, must(prover.Run(p.ctx, job, p.traceFiles[task.Attempt], func(uint64) {})))
 }
 
 func (p *puppet) sign(task *pb.Task, root []byte) *pb.Commitment {

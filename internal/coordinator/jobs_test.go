@@ -68,10 +68,10 @@ func TestAuditsFindColludersAndATrustedShareStopsThem(t *testing.T) {
 	for seed := range jobs {
 		inputs = append(inputs, fmt.Sprintf("nx=4 ny=4 seed=%d wind=100", seed))
 	}
-	// On a busy machine a trusted replay would race their slow runs, and catch them.
+	// On a busy worker a trusted replay would race their slow runs, and catch them.
 	const pool = "referee/node-1"
 	r.until("the node's replays are drained", func() bool {
-		_, err := r.TakeMeasure(r.ctx, pool, pb.Measure_MEASURE_DRAIN)
+		_, err := r.TakeAction(r.ctx, pool, pb.Action_ACTION_DRAIN)
 		return err == nil
 	})
 	r.hire("bonnie", "lie:seed=7,step=2000")
@@ -80,7 +80,7 @@ func TestAuditsFindColludersAndATrustedShareStopsThem(t *testing.T) {
 	// A sampled stretch refutes one such job in a thousand.
 	r.until("most are accepted", func() bool { return must(r.Batch(r.ctx, "open")).Accepted >= jobs/2 })
 	accepted := must(r.Cancel(r.ctx, "open")).Accepted
-	must(r.TakeMeasure(r.ctx, pool, pb.Measure_MEASURE_REINSTATE))
+	must(r.TakeAction(r.ctx, pool, pb.Action_ACTION_REINSTATE))
 	results := collect(r.Results(r.ctx, "open"))
 
 	audit := func(request *pb.AuditRequest) *pb.Batch {
@@ -91,7 +91,7 @@ func TestAuditsFindColludersAndATrustedShareStopsThem(t *testing.T) {
 		t.Errorf("the audit of one job is %v", b)
 	}
 	if b := audit(&pb.AuditRequest{Worker: "bonnie"}); b.Jobs != accepted || b.Alarms != accepted {
-		t.Errorf("the audit of a machine is %v", b)
+		t.Errorf("the audit of a worker is %v", b)
 	}
 	if n := len(collect(r.Alarms(r.ctx, "open"))); n != int(accepted) || must(r.Batch(r.ctx, "open")).Alarms != accepted {
 		t.Errorf("there are %d alarms on %d wrong results", n, accepted)

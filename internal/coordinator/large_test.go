@@ -140,7 +140,7 @@ func TestWithABucketOutputsOutliveEveryNodesCopies(t *testing.T) {
 	}
 }
 
-func TestABatchThatFitsNoMachineWaitsWithoutHoldingUpOthers(t *testing.T) {
+func TestABatchThatFitsNoWorkerWaitsWithoutHoldingUpOthers(t *testing.T) {
 	r := newRig(t, 1)
 	large := "nx=256 ny=256 seed=1 wind=100"
 	r.submit("large", &pb.BatchOptions{Priority: 1}, 4, large, large)

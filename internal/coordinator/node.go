@@ -8,9 +8,9 @@
 //	api      what the lab and the operator ask
 //	fleet    the workers that dial this node, and its own pool for trusted replays
 //	bench    the referee: judging answers, setting admission tests
-//	depot    the blobs that the ledger names
-//	lead     the dispatcher, which runs only on the leader
-//	monitor  metrics, health checks and the chronicle
+//	blob syncer    the blobs that the ledger names
+//	leader     the scheduler, which runs only on the leader
+//	monitor  metrics, health checks and the event log
 //
 // Requests reach them through serve.go. They propose commands, and machine.go tells
 // them what each committed entry has changed.
@@ -57,25 +57,25 @@ type node struct {
 	log    *slog.Logger
 	record *record
 
-	guard   *auth.Guard
-	fleet   *fleet.Fleet
-	bench   *verifier.Bench
-	depot   *blobsync.Depot
-	lead    *leader.Leadership
-	monitor *monitor.Monitor
+	guard    *auth.Guard
+	fleet    *fleet.Fleet
+	verifier *verifier.Verifier
+	blobSync *blobsync.Syncer
+	leader   *leader.Leadership
+	monitor  *monitor.Monitor
 }
 
 // assemble leaves the record without its replica, which calls on the other parts as it opens.
-func assemble(cfg *config.Config, dataDir string, programs *sandbox.Host, peers *http.Client, log *slog.Logger) (_ *node, err error) {
+func assemble(cfg *config.Config, dataDir string, programs *sandbox.Sandbox, peers *http.Client, log *slog.Logger) (_ *node, err error) {
 	n := &node{cfg: cfg, log: log, record: &record{node: cfg.Node, logWrites: monitor.NewLogWrites()}}
-	if n.depot, err = blobsync.Open(filepath.Join(dataDir, blobsDir), cfg, n.record, peers, log); err != nil {
+	if n.blobSync, err = blobsync.Open(filepath.Join(dataDir, blobsDir), cfg, n.record, peers, log); err != nil {
 		return nil, err
 	}
 	n.guard = auth.NewGuard(n.record, cfg.AdminDigest)
-	n.bench = verifier.New(programs, n.depot, n.record, log)
-	n.fleet = fleet.New(cfg, n.record, n.bench, log)
-	n.lead = leader.New(cfg, n.record, peers, log)
-	n.monitor = &monitor.Monitor{Config: cfg, DataDir: dataDir, Log: log, Ledger: n.record, Blobs: n.depot, Fleet: n.fleet, Leader: n.lead}
+	n.verifier = verifier.New(programs, n.blobSync, n.record, log)
+	n.fleet = fleet.New(cfg, n.record, n.verifier, log)
+	n.leader = leader.New(cfg, n.record, peers, log)
+	n.monitor = &monitor.Monitor{Config: cfg, DataDir: dataDir, Log: log, Ledger: n.record, Blobs: n.blobSync, Fleet: n.fleet, Leader: n.leader}
 	return n, nil
 }
 
@@ -108,8 +108,8 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	}
 	n.record.replica, err = replica.Open(replica.Config{
 		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.ReplicaAddresses(), Dir: filepath.Join(dataDir, ledgerDir),
-		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost, Edition: ledger.Edition,
-	}, (*machine)(n))
+		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost, StateVersion: ledger.StateVersion,
+	}, (*stateMachine)(n))
 	if err != nil {
 		return err
 	}
@@ -117,13 +117,13 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.serve(ctx, listener, apiTLS) })
-	group.Go(func() error { return n.depot.Run(ctx) })
-	group.Go(func() error { return n.fleet.RunReplays(ctx, filepath.Join(dataDir, replaysDir), n.depot) })
+	group.Go(func() error { return n.blobSync.Run(ctx) })
+	group.Go(func() error { return n.fleet.RunReplays(ctx, filepath.Join(dataDir, replaysDir), n.blobSync) })
 	group.Go(func() error { return n.watch(ctx) })
 	for _, loop := range []func(context.Context){
-		n.fleet.DrainOutbox, n.lead.Dispatch, n.depot.TakeStock, n.monitor.KeepChronicle, n.monitor.TellReadiness,
-		func(ctx context.Context) { n.lead.RelayPulses(ctx, n.fleet) },
-		func(ctx context.Context) { n.bench.SetTests(ctx, n.fleet.WakeAll) },
+		n.fleet.DrainOutbox, n.leader.Dispatch, n.blobSync.TakeInventory, n.monitor.LogEvents, n.monitor.TellReadiness,
+		func(ctx context.Context) { n.leader.RelayHeartbeats(ctx, n.fleet) },
+		func(ctx context.Context) { n.verifier.SetTests(ctx, n.fleet.WakeAll) },
 	} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
@@ -146,9 +146,9 @@ func newPeerClient(tlsConfig *tls.Config) *http.Client {
 // its workers elsewhere, rather than leave them with orders that go stale.
 func (n *node) watch(ctx context.Context) error {
 	// A blob that only a silent node may have must not keep the others from serving the rest.
-	const blobPatience = time.Minute
+	const blobTimeout = time.Minute
 	// An election, or a moment on a slow disk, is no reason to move ten thousand workers.
-	const outOfTouchPatience = 2 * time.Second
+	const outOfTouchTimeout = 2 * time.Second
 	missing, fetchedAt, touchedAt := 0, time.Now(), time.Now()
 	for notify.Sleep(ctx, notify.UntilBeat(100*time.Millisecond)) {
 		if err := n.record.replica.Err(); err != nil {
@@ -158,16 +158,16 @@ func (n *node) watch(ctx context.Context) error {
 		if status.InTouch {
 			touchedAt = time.Now()
 		}
-		if n.record.adrift.Store(time.Since(touchedAt) > outOfTouchPatience); n.record.adrift.Load() {
+		if n.record.adrift.Store(time.Since(touchedAt) > outOfTouchTimeout); n.record.adrift.Load() {
 			n.fleet.DismissAll()
 		}
 		if n.record.Ready() {
 			continue
 		}
-		if now := n.depot.Missing(); now != missing || status.State == replica.Recovering {
+		if now := n.blobSync.Missing(); now != missing || status.State == replica.Recovering {
 			missing, fetchedAt = now, time.Now()
 		}
-		if status.State != replica.Recovering && (!n.depot.Fetching() || time.Since(fetchedAt) > blobPatience) {
+		if status.State != replica.Recovering && (!n.blobSync.Fetching() || time.Since(fetchedAt) > blobTimeout) {
 			n.log.Info("ready to serve", "applied", status.Applied, "missing_blobs", missing)
 			n.record.ready.Store(true)
 		}

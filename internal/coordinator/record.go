@@ -90,7 +90,7 @@ func (r *record) ProposeIn(ctx context.Context, term uint64, commands ...*ledger
 }
 
 func (r *record) write(ctx context.Context, propose func(context.Context, []byte) ([]byte, error), p *ledgerpb.Proposal) error {
-	p.Edition = ledger.Edition
+	p.StateVersion = ledger.StateVersion
 	data, err := proto.Marshal(p)
 	if err != nil {
 		return err

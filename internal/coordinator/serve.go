@@ -42,7 +42,7 @@ const (
 // maxCallerBytes is for all callers together. 30,000 idle workers take under half of it.
 const maxCallerBytes = 3 << 30
 
-var slowest = limit.Pace{Grace: 30 * time.Second, BytesPerSecond: 16 << 10}
+var slowest = limit.MinRate{Grace: 30 * time.Second, BytesPerSecond: 16 << 10}
 
 // routes returns all that a node serves on its port.
 func (n *node) routes() http.Handler {
@@ -57,9 +57,9 @@ func (n *node) routes() http.Handler {
 }
 
 func (n *node) procedures() http.Handler {
-	lab := api.Lab{Config: n.cfg, Ledger: n.record, Blobs: n.depot, Referee: n.bench}
-	operator := api.Operator{Config: n.cfg, Log: n.log, Ledger: n.record, Blobs: n.depot, Leader: n.lead, Node: n.monitor}
-	overview := api.Overview{Ledger: n.record, Leader: n.lead}
+	lab := api.Lab{Config: n.cfg, Ledger: n.record, Blobs: n.blobSync, Referee: n.verifier}
+	operator := api.Operator{Config: n.cfg, Log: n.log, Ledger: n.record, Blobs: n.blobSync, Leader: n.leader, Node: n.monitor}
+	overview := api.Overview{Ledger: n.record, Leader: n.leader}
 
 	mux := http.NewServeMux()
 	small := limit.Messages(maxRequestBytes, maxRequestNested)
@@ -80,12 +80,12 @@ func (n *node) procedures() http.Handler {
 
 	_, attend := twinstepv1connect.NewFleetServiceHandler(n.fleet, limit.Messages(maxReportBytes, maxReportNested))
 	mux.Handle(twinstepv1connect.FleetServiceAttendProcedure, attend)
-	mux.Handle(ledgerpbconnect.NewPeerServiceHandler(n.lead.Service(), limit.Messages(maxRelayBytes, maxRelayNested)))
+	mux.Handle(ledgerpbconnect.NewPeerServiceHandler(n.leader.Service(), limit.Messages(maxRelayBytes, maxRelayNested)))
 	return mux
 }
 
 func (n *node) blobs() http.Handler {
-	forNodes, forOthers := n.depot.ForNodes(), n.depot.ForOthers(n.authorizeBlob)
+	forNodes, forOthers := n.blobSync.ForNodes(), n.blobSync.ForOthers(n.authorizeBlob)
 	forOthers.Progress = n.fleet.Uploading
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if peer, ok := identity.PeerOf(r.TLS); ok && !peer.IsWorker() {
@@ -101,7 +101,7 @@ func (n *node) authorizeBlob(r *http.Request, d blob.Digest, upload bool, size i
 	if peer, ok := identity.PeerOf(r.TLS); ok {
 		uploader, err = n.fleet.AuthorizeBlob(r.Context(), peer, d, upload, size)
 	} else {
-		uploader, err = n.guard.AuthorizeBlob(r, d, upload, size, n.depot.Names)
+		uploader, err = n.guard.AuthorizeBlob(r, d, upload, size, n.blobSync.Names)
 	}
 	if connect.CodeOf(err) == connect.CodeUnavailable {
 		err = errors.Join(transfer.ErrUnavailable, err)
@@ -122,8 +122,8 @@ func (n *node) serve(ctx context.Context, listener net.Listener, tlsConfig *tls.
 	}
 	defer requests.wait() // the replica must outlive them
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	door := &limit.Door{Listener: listener, MaxStrangers: maxStrangers, StrangerStay: strangerStay, MaxBytes: maxCallerBytes}
-	if err := server.ServeTLS(door, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	limiter := &limit.ConnLimiter{Listener: listener, MaxStrangers: maxStrangers, StrangerStay: strangerStay, MaxBytes: maxCallerBytes}
+	if err := server.ServeTLS(limiter, "", ""); !errors.Is(err, http.ErrServerClosed) {
 		server.Close()
 		return err
 	}

@@ -6,14 +6,14 @@ import (
 	"time"
 )
 
-// A Bell wakes one loop. Ringing it never blocks, and many rings are one.
-type Bell chan struct{}
+// A Notifier wakes one loop. Ringing it never blocks, and many rings are one.
+type Notifier chan struct{}
 
-// New returns a bell that has not been rung.
-func New() Bell { return make(Bell, 1) }
+// New returns a notifier that has not been rung.
+func New() Notifier { return make(Notifier, 1) }
 
-// Ring ends the current Wait, or else the next.
-func (b Bell) Ring() {
+// Notify ends the current Wait, or else the next.
+func (b Notifier) Notify() {
 	select {
 	case b <- struct{}{}:
 	default:
@@ -21,7 +21,7 @@ func (b Bell) Ring() {
 }
 
 // Wait returns at a ring or after d, and reports whether ctx is still live.
-func (b Bell) Wait(ctx context.Context, d time.Duration) bool {
+func (b Notifier) Wait(ctx context.Context, d time.Duration) bool {
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	select {
@@ -33,7 +33,7 @@ func (b Bell) Wait(ctx context.Context, d time.Duration) bool {
 }
 
 // Sleep reports whether ctx is still live.
-func Sleep(ctx context.Context, d time.Duration) bool { return Bell(nil).Wait(ctx, d) }
+func Sleep(ctx context.Context, d time.Duration) bool { return Notifier(nil).Wait(ctx, d) }
 
 // Waking an idle process costs far more than most of what it wakes for. Timers
 // that fall on the same beats wake it once between them.

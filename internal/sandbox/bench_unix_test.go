@@ -56,16 +56,16 @@ func BenchmarkCommittedRun(b *testing.B) {
 func BenchmarkOperation(b *testing.B) {
 	for name, builds := range map[string]map[string][]byte{"native": {here: library(b, oceanSource)}, "wasm": {bundle.Wasm: module("ocean")}} {
 		l := newLab(b, builds)
-		machine := l.machine()
-		job := l.job(machine, "nx=16 ny=16 seed=1 wind=100", 1)
+		instance := l.machine()
+		job := l.job(instance, "nx=16 ny=16 seed=1 wind=100", 1)
 		b.Run(name+"/size", func(b *testing.B) {
 			for b.Loop() {
-				must(machine.StateSize(b.Context(), job.Input))
+				must(instance.StateSize(b.Context(), job.Input))
 			}
 		})
 		b.Run(name+"/run", func(b *testing.B) {
 			for b.Loop() {
-				l.run(machine, job)
+				l.run(instance, job)
 			}
 		})
 	}

@@ -39,7 +39,7 @@ func (g *guest) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byt
 	}
 	err = theirs.seekHiddenState(ctx, c)
 	if flaw, ok := errors.AsType[*Flaw](err); ok {
-		if flawed := g.host.cfg.Flawed; flawed != nil {
+		if flawed := g.sandbox.cfg.Flawed; flawed != nil {
 			flawed(c.Job.Task.Spec.Program, flaw)
 		}
 		return &pb.Finding{Unavailable: true}, nil, nil

@@ -38,7 +38,7 @@ func TestBuildsThatDisagreeBlameNobody(t *testing.T) {
 		t.Errorf("a sandboxed referee rules %v and %v", onLibrary, onModule)
 	}
 	// Nor can anyone make evidence of an honest answer, by judging it with the other build.
-	if f, _, err := l.host(Config{Native: true}).Retry(t.Context(), byModule.answer(stepQuestion(1))); err != nil || f.Ruling != nil {
+	if f, _, err := l.sandbox(Config{Native: true}).Retry(t.Context(), byModule.answer(stepQuestion(1))); err != nil || f.Ruling != nil {
 		t.Errorf("as evidence, it gives %v, %v", f, err)
 	}
 }
@@ -57,35 +57,35 @@ func TestNativeEvidenceIsRunOnlyWithLeave(t *testing.T) {
 	l := discordant(t)
 	liar := l.machine("lie:step=40")
 	c := l.run(liar, l.job(liar, "nothing", 100)).answer(stepQuestion(40))
-	if _, _, err := l.host(Config{}).Retry(t.Context(), c); !errors.Is(err, ErrNoBuild) {
+	if _, _, err := l.sandbox(Config{}).Retry(t.Context(), c); !errors.Is(err, ErrNoBuild) {
 		t.Errorf("without leave: %v", err)
 	}
-	if f, _, err := l.host(Config{Native: true}).Retry(t.Context(), c); err != nil || f.Ruling.GetKind() != fault {
+	if f, _, err := l.sandbox(Config{Native: true}).Retry(t.Context(), c); err != nil || f.Ruling.GetKind() != fault {
 		t.Errorf("with leave: %v, %v", f, err)
 	}
 }
 
-func TestAWorkerThatChangesBuildDisownsItsTapes(t *testing.T) {
+func TestAWorkerThatChangesBuildDisownsItsTraceFiles(t *testing.T) {
 	l := discordant(t)
 	before, after := l.on(Config{}), l.machine()
 	a := l.run(before, l.job(before, "nothing", 1000))
 	ask := &pb.Ask{Attempt: 1, Serial: 1, Root: a.root, Question: stepQuestion(1)}
-	if answer, _, err := after.Reply(t.Context(), a.job, ask, a.tape); err == nil {
+	if answer, _, err := after.Reply(t.Context(), a.job, ask, a.traceFile); err == nil {
 		t.Errorf("it answers %v", answer)
 	}
-	if root := must(after.Run(t.Context(), a.job, a.tape, nil)); !bytes.Equal(root, l.run(after, a.job).root) {
+	if root := must(after.Run(t.Context(), a.job, a.traceFile, nil)); !bytes.Equal(root, l.run(after, a.job).root) {
 		t.Error("it carried on from the other build's checkpoint")
 	}
 }
 
 func TestHiddenStateBlamesNobody(t *testing.T) {
 	bothWays(t, "rogue", rogueSource, func(t *testing.T, l *lab) {
-		machine := l.machine()
-		honest := l.run(machine, l.job(machine, "saved", 20))
+		instance := l.machine()
+		honest := l.run(instance, l.job(instance, "saved", 20))
 		if c := honest.answer(stepQuestion(10)); c.Answer.Unavailable {
 			t.Fatal("the worker has no answer to be blamed for")
 		}
-		if f := honest.finding(machine, stepQuestion(10)); f.Ruling != nil || !f.Unavailable {
+		if f := honest.finding(instance, stepQuestion(10)); f.Ruling != nil || !f.Unavailable {
 			t.Errorf("the finding is %v", f)
 		}
 	})
@@ -136,13 +136,13 @@ type poisoner struct {
 	poison byte
 }
 
-func (p poisoner) Start(input []byte) (program.Machine, error) {
+func (p poisoner) Start(input []byte) (program.Instance, error) {
 	m, err := p.Program.Start(input)
 	return poisoned{m, p.poison}, err
 }
 
 type poisoned struct {
-	program.Machine
+	program.Instance
 	poison byte
 }
 

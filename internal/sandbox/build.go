@@ -20,8 +20,8 @@ type build struct {
 	Platform string
 	bundle.Limits
 
-	host *Host
-	code []byte
+	sandbox *Sandbox
+	code    []byte
 }
 
 // A child that has held more than this is not kept, so that its memory is freed.
@@ -34,20 +34,20 @@ const maxKeptBytes = 16 << 20
 // sizes, which decide nothing that a run does not check.
 func (b *build) call(ctx context.Context, op kind, job trace.Job, s services, more ...[]byte) (results [][]byte, err error) {
 	use := use{b, b.Platform != bundle.Wasm && op == sizeOp}
-	c := b.host.idle.take(use)
+	c := b.sandbox.idle.take(use)
 	if c == nil {
 		if c, err = b.spawn(ctx); err != nil {
 			return nil, err
 		}
 	}
-	var tapeBytes int64
-	if s.tape != nil {
-		tapeBytes = s.tape.Size()
+	var traceFileBytes int64
+	if s.traceFile != nil {
+		traceFileBytes = s.traceFile.Size()
 	}
-	results, err = c.call(ctx, op, append([][]byte{encode(job.Task), job.Input, number(uint64(tapeBytes))}, more...), s)
+	results, err = c.call(ctx, op, append([][]byte{encode(job.Task), job.Input, number(uint64(traceFileBytes))}, more...), s)
 	small := job.Task.GetSpec().GetStateBytes()+uint64(len(job.Input)) <= maxKeptBytes
 	if err == nil && small && (b.Platform == bundle.Wasm || use.sizing) {
-		b.host.idle.put(use, c)
+		b.sandbox.idle.put(use, c)
 	} else {
 		c.end()
 	}
@@ -63,7 +63,7 @@ func (b *build) spawn(ctx context.Context) (*child, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := startChild(b.host.cfg, b.Platform != bundle.Wasm)
+	c, err := startChild(b.sandbox.cfg, b.Platform != bundle.Wasm)
 	if err != nil {
 		return nil, err
 	}
@@ -82,14 +82,14 @@ func (b *build) StateSize(ctx context.Context, input []byte) (int, error) {
 	return int(numberIn(results[0])), nil
 }
 
-func (b *build) Run(ctx context.Context, job trace.Job, tape trace.Tape, progress func(step uint64)) ([]byte, error) {
-	own, ok := b.ownPart(tape)
+func (b *build) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(step uint64)) ([]byte, error) {
+	own, ok := b.ownPart(traceFile)
 	if !ok {
 		if err := own.begin(); err != nil {
-			return nil, fmt.Errorf("writing the tape: %w", err)
+			return nil, fmt.Errorf("writing the trace file: %w", err)
 		}
 	}
-	results, err := b.call(ctx, runOp, job, services{tape: own, progress: progress})
+	results, err := b.call(ctx, runOp, job, services{traceFile: own, progress: progress})
 	if err != nil {
 		return nil, err
 	}
@@ -97,12 +97,12 @@ func (b *build) Run(ctx context.Context, job trace.Job, tape trace.Tape, progres
 }
 
 // Reply adds to the statement which build it comes from, to be signed with the rest.
-func (b *build) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, tape trace.Tape) (*pb.Answer, [][]byte, error) {
-	own, ok := b.ownPart(tape)
+func (b *build) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile trace.File) (*pb.Answer, [][]byte, error) {
+	own, ok := b.ownPart(traceFile)
 	if !ok {
 		return nil, nil, errors.New("its trace was not made by the build that this machine now runs")
 	}
-	results, err := b.call(ctx, replyOp, job, services{tape: own}, encode(ask))
+	results, err := b.call(ctx, replyOp, job, services{traceFile: own}, encode(ask))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -140,7 +140,7 @@ func (b *build) Walk(ctx context.Context, w Walk) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	results, err := b.call(ctx, walkOp, w.Job, services{tape: w.Hashes}, options, w.From)
+	results, err := b.call(ctx, walkOp, w.Job, services{traceFile: w.Hashes}, options, w.From)
 	if err != nil {
 		return nil, err
 	}

@@ -97,16 +97,16 @@ func (c *checker) restore(step uint64) error {
 }
 
 func (c *checker) walk(w Walk, steps uint64) (hashes, last []byte, err error) {
-	var tape trace.MemoryTape
-	w.Hashes = &tape
+	var traceFile trace.MemoryFile
+	w.Hashes = &traceFile
 	if w.Job, err = NewJob(c.ctx, c.runner, c.input, steps); err == nil {
 		last, err = c.runner.Walk(c.ctx, w)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("the build for %s: %w", c.platform, err)
 	}
-	hashes = make([]byte, tape.Size())
-	tape.ReadAt(hashes, 0)
+	hashes = make([]byte, traceFile.Size())
+	traceFile.ReadAt(hashes, 0)
 	return hashes, last, nil
 }
 

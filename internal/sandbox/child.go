@@ -21,9 +21,9 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// ChildCommand is a child's first argument. A binary that uses a [Host] must
+// ChildCommand is a child's first argument. A binary that uses a [Sandbox] must
 // call [Serve] when it is given that.
-const ChildCommand = "program-host"
+const ChildCommand = "sandbox-child"
 
 const (
 	// The largest state, and some room for what goes with one.
@@ -39,7 +39,7 @@ type child struct {
 	native bool
 	said   func([]byte)
 	output lastWords
-	copied []byte // for copying to the tape
+	copied []byte // for copying to the trace file
 }
 
 func startChild(cfg Config, native bool) (*child, error) {
@@ -82,9 +82,9 @@ func (c *child) end() {
 
 // services are what a child may ask for during one operation. Each may be nil.
 type services struct {
-	tape     trace.Tape
-	progress func(step uint64)
-	load     func(*pb.Content) ([]byte, error)
+	traceFile trace.File
+	progress  func(step uint64)
+	load      func(*pb.Content) ([]byte, error)
 }
 
 // A broken is an error of the pipe, which means that the child is gone.
@@ -114,8 +114,8 @@ func (c *child) attend(s services) (results [][]byte, err error) {
 		switch {
 		case err != nil:
 			return nil, broken{err}
-		case k == writeTape && s.tape != nil:
-			if err := c.copyTo(s.tape, size); err != nil {
+		case k == writeTraceFile && s.traceFile != nil:
+			if err := c.copyTo(s.traceFile, size); err != nil {
 				return nil, err
 			}
 			continue
@@ -140,14 +140,14 @@ func (c *child) attend(s services) (results [][]byte, err error) {
 	}
 }
 
-func (c *child) copyTo(tape trace.Tape, size uint64) error {
+func (c *child) copyTo(traceFile trace.File, size uint64) error {
 	for size > 0 {
 		piece := c.copied[:min(size, bufferBytes)]
 		if _, err := io.ReadFull(c.in, piece); err != nil {
 			return broken{err}
 		}
-		if _, err := tape.Write(piece); err != nil {
-			return fmt.Errorf("writing the tape: %w", err)
+		if _, err := traceFile.Write(piece); err != nil {
+			return fmt.Errorf("writing the trace file: %w", err)
 		}
 		size -= uint64(len(piece))
 	}
@@ -156,18 +156,18 @@ func (c *child) copyTo(tape trace.Tape, size uint64) error {
 
 func (c *child) grant(k kind, request []byte, s services) error {
 	switch {
-	case k == pulse:
+	case k == heartbeat:
 	case k == progressed:
 		if s.progress != nil {
 			s.progress(numberIn(request))
 		}
 	case k == said && c.said != nil:
 		c.said(request)
-	case k == truncateTape && s.tape != nil:
-		return s.tape.Truncate(int64(numberIn(request)))
-	case k == readTape && s.tape != nil && len(request) == 16:
+	case k == truncateTraceFile && s.traceFile != nil:
+		return s.traceFile.Truncate(int64(numberIn(request)))
+	case k == readTraceFile && s.traceFile != nil && len(request) == 16:
 		piece := c.copied[:min(numberIn(request[8:]), bufferBytes)]
-		n, _ := s.tape.ReadAt(piece, int64(numberIn(request)))
+		n, _ := s.traceFile.ReadAt(piece, int64(numberIn(request)))
 		c.send(field, piece[:n])
 	case k == loadBlob && s.load != nil:
 		name := new(pb.Content)

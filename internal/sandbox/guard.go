@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	tick          = 20 * time.Millisecond
-	ticksAPulse   = 50
-	ticksACleanup = 100
+	tick            = 20 * time.Millisecond
+	ticksAHeartbeat = 50
+	ticksACleanup   = 100
 
 	// A call that uses no processor is given this many times its limit.
 	blockedFactor = 12
@@ -27,7 +27,7 @@ const (
 // A guard ends the child when one call into the program goes on too long, or the
 // process grows too large.
 //
-// It lives in the child and counts the child's processor time, so a machine that
+// It lives in the child and counts the child's processor time, so an instance that
 // is overloaded, suspended or stopped makes no program fail.
 type guard struct {
 	bundle.Limits
@@ -73,7 +73,7 @@ func (g *guard) patrol(over <-chan struct{}, limitBytes uint64) {
 			return
 		case <-ticker.C:
 		}
-		if ticks%ticksAPulse == 0 && g.wire.send(pulse, nil) != nil {
+		if ticks%ticksAHeartbeat == 0 && g.wire.send(heartbeat, nil) != nil {
 			os.Exit(1)
 		}
 		if ticks%ticksACleanup == 0 {
@@ -111,29 +111,29 @@ func (p guardedProgram) StateSize(input []byte) (int, error) {
 	return p.Program.StateSize(input)
 }
 
-func (p guardedProgram) Start(input []byte) (program.Machine, error) {
+func (p guardedProgram) Start(input []byte) (program.Instance, error) {
 	p.guard.enter()
 	defer p.guard.leave()
 	m, err := p.Program.Start(input)
 	if err != nil {
 		return nil, err
 	}
-	return &guardedMachine{m, p.guard}, nil
+	return &guardedInstance{m, p.guard}, nil
 }
 
-type guardedMachine struct {
-	program.Machine
+type guardedInstance struct {
+	program.Instance
 	guard *guard
 }
 
-func (m *guardedMachine) Step() error {
+func (m *guardedInstance) Step() error {
 	m.guard.enter()
 	defer m.guard.leave()
-	return m.Machine.Step()
+	return m.Instance.Step()
 }
 
-func (m *guardedMachine) StepWith(sums []byte) (bool, error) {
+func (m *guardedInstance) StepWith(sums []byte) (bool, error) {
 	m.guard.enter()
 	defer m.guard.leave()
-	return m.Machine.StepWith(sums)
+	return m.Instance.StepWith(sums)
 }

@@ -22,11 +22,11 @@ type guest struct {
 	builds    map[string]*build // those that may run here
 }
 
-func (h *Host) newGuest(digest string, b *bundle.Bundle) *guest {
+func (h *Sandbox) newGuest(digest string, b *bundle.Bundle) *guest {
 	g := &guest{digest: digest, platforms: b.Platforms(), builds: map[string]*build{}}
 	for _, platform := range slices.Backward(h.cfg.Platforms()) {
 		if code := b.Builds[platform]; code != nil {
-			g.build = &build{host: h, Platform: platform, Limits: b.Limits, code: code}
+			g.build = &build{sandbox: h, Platform: platform, Limits: b.Limits, code: code}
 			g.builds[platform] = g.build
 		}
 	}
@@ -45,7 +45,7 @@ func (g *guest) statedIn(a *pb.Answer) string {
 
 // Retry examines evidence, whose case can load the program. Where a referee
 // would give the worker the benefit of the doubt, it says which build it lacks.
-func (h *Host) Retry(ctx context.Context, c referee.Case) (*pb.Finding, []byte, error) {
+func (h *Sandbox) Retry(ctx context.Context, c referee.Case) (*pb.Finding, []byte, error) {
 	spec := c.Job.Task.GetSpec()
 	if p, ok := builtin.ByDigest(spec.GetProgram()); ok {
 		return referee.Examine(ctx, p, c)

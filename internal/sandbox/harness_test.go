@@ -97,13 +97,13 @@ func labOf(t testing.TB, b *bundle.Bundle) *lab {
 
 func (l *lab) load(*pb.Content) ([]byte, error) { return l.file, nil }
 
-func (l *lab) host(cfg Config) *Host {
+func (l *lab) sandbox(cfg Config) *Sandbox {
 	h := New(cfg, trace.Honest)
 	l.t.Cleanup(h.Close)
 	return h
 }
 
-func (l *lab) on(cfg Config) Runner { return must(l.host(cfg).Open(l.spec, l.load)) }
+func (l *lab) on(cfg Config) Runner { return must(l.sandbox(cfg).Open(l.spec, l.load)) }
 
 // machine allows any build, and misbehaves if it is told how.
 func (l *lab) machine(misbehave ...string) Runner {
@@ -120,20 +120,20 @@ func (l *lab) job(r Runner, input string, steps uint64) trace.Job {
 // An attempt is a finished run.
 type attempt struct {
 	*lab
-	by   Runner
-	job  trace.Job
-	tape *trace.MemoryTape
-	root []byte
+	by        Runner
+	job       trace.Job
+	traceFile *trace.MemoryFile
+	root      []byte
 }
 
 func (l *lab) run(by Runner, job trace.Job) *attempt {
-	tape := new(trace.MemoryTape)
-	return &attempt{l, by, job, tape, must(by.Run(l.t.Context(), job, tape, nil))}
+	traceFile := new(trace.MemoryFile)
+	return &attempt{l, by, job, traceFile, must(by.Run(l.t.Context(), job, traceFile, nil))}
 }
 
 func (a *attempt) answer(q *pb.Question) referee.Case {
 	ask := &pb.Ask{Attempt: 1, Serial: 1, Root: a.root, Question: q}
-	answer, states, err := a.by.Reply(a.t.Context(), a.job, ask, a.tape)
+	answer, states, err := a.by.Reply(a.t.Context(), a.job, ask, a.traceFile)
 	must(0, err)
 	return referee.Case{Job: a.job, Ask: ask, Answer: answer, Load: func(c *pb.Content) ([]byte, error) {
 		for _, state := range states {

@@ -32,7 +32,7 @@ type idleChild struct {
 func (p *idleChildren) take(u use) *child {
 	for {
 		c := p.remove(func(c *idleChild) bool { return c.use == u })
-		if c == nil || c.send(pulse, nil) == nil {
+		if c == nil || c.send(heartbeat, nil) == nil {
 			return c
 		}
 		c.end()

@@ -20,10 +20,10 @@ func runOn(l *lab, input string, steps uint64, progress func(*child)) (root [][]
 	c := must(g.spawn(l.t.Context()))
 	defer c.end()
 	return c.call(l.t.Context(), runOp, [][]byte{encode(job.Task), job.Input, number(0)},
-		services{tape: new(trace.MemoryTape), progress: func(uint64) { progress(c) }})
+		services{traceFile: new(trace.MemoryFile), progress: func(uint64) { progress(c) }})
 }
 
-func TestAChildThatTheMachineKillsIsNotTheProgramsFailure(t *testing.T) {
+func TestAChildThatTheInstanceKillsIsNotTheProgramsFailure(t *testing.T) {
 	bothWays(t, "ocean", oceanSource, func(t *testing.T, l *lab) {
 		_, err := runOn(l, smallSea, 1<<30, func(c *child) { c.cmd.Process.Kill() })
 		if err == nil || errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), "killed") {
@@ -45,7 +45,7 @@ func TestAChildOutlastsAPauseAndASignalToItsGroup(t *testing.T) {
 			c.cmd.Process.Signal(syscall.SIGCONT)
 		}
 	})
-	if machine := l.machine(); !paused || err != nil || !bytes.Equal(root[0], l.run(machine, l.job(machine, input, steps)).root) {
+	if instance := l.machine(); !paused || err != nil || !bytes.Equal(root[0], l.run(instance, l.job(instance, input, steps)).root) {
 		t.Errorf("paused: %v; the error is %v", paused, err)
 	}
 }
@@ -60,7 +60,7 @@ func TestAChildInAnEndlessStepEndsWithItsParent(t *testing.T) {
 		c.queue(field, f)
 	}
 	must(0, c.send(runOp, nil))
-	for k := field; k != pulse; { // by when it is in its loop
+	for k := field; k != heartbeat; { // by when it is in its loop
 		var size uint64
 		var err error
 		k, size, err = c.next()
@@ -78,7 +78,7 @@ func TestAChildThatDiedWhileIdleIsPassedOver(t *testing.T) {
 	l := newLab(t, map[string][]byte{bundle.Wasm: module("rogue")})
 	g := l.machine().(*guest)
 	job := l.job(g, "nothing", 9)
-	idle := g.host.idle.waiting[0]
+	idle := g.sandbox.idle.waiting[0]
 	must(0, idle.cmd.Process.Kill())
 	idle.cmd.Wait()
 	l.run(g, job)
@@ -89,9 +89,9 @@ func TestNativeCodeGetsNoFilesSocketsOrNeighbours(t *testing.T) {
 		t.Skip("this kernel has no seccomp")
 	}
 	l := newLab(t, map[string][]byte{here: library(t, rogueSource)})
-	machine := l.machine()
+	instance := l.machine()
 	for _, deed := range []string{"files", "sockets", "murder"} {
-		_, err := machine.Run(t.Context(), l.job(machine, deed, 9), new(trace.MemoryTape), nil)
+		_, err := instance.Run(t.Context(), l.job(instance, deed, 9), new(trace.MemoryFile), nil)
 		if !errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), "Operation not permitted") {
 			t.Errorf("%s: the error is %v", deed, err)
 		}

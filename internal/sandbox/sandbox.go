@@ -4,7 +4,7 @@
 // A built-in program runs in this process. Any other runs in a child, which is
 // this same binary (see [Serve]). A step can take a microsecond, and a word with
 // another process takes tens, so the child does whole operations: a run, an
-// answer, an examination. Only the tape and the progress cross the pipe.
+// answer, an examination. Only the trace file and the progress cross the pipe.
 //
 // The child never has a key, so whatever happens in it is signed, or not, by the
 // parent. When it fails, the error wraps [trace.ErrProgram] only if the program
@@ -84,8 +84,8 @@ func (c Config) Platforms() []string {
 	return []string{plain + "/" + c.Variant, plain, bundle.Wasm}
 }
 
-// A Host keeps the programs used last, and the children that can be used again.
-type Host struct {
+// A Sandbox keeps the programs used last, and the children that can be used again.
+type Sandbox struct {
 	cfg    Config
 	prover func(program.Program) trace.Prover
 	idle   idleChildren
@@ -96,17 +96,17 @@ type Host struct {
 
 const maxRecent = 8
 
-// New returns a host, which has started nothing yet. prover is for the programs
+// New returns a sandbox, which has started nothing yet. prover is for the programs
 // that are built in.
-func New(cfg Config, prover func(program.Program) trace.Prover) *Host {
-	return &Host{cfg: cfg, prover: prover}
+func New(cfg Config, prover func(program.Program) trace.Prover) *Sandbox {
+	return &Sandbox{cfg: cfg, prover: prover}
 }
 
 // Close ends the idle children. The others end with their operations.
-func (h *Host) Close() { h.idle.close() }
+func (h *Sandbox) Close() { h.idle.close() }
 
 // Open returns the program of a job. load is called if it needs the bundle.
-func (h *Host) Open(spec *pb.Spec, load func(*pb.Content) ([]byte, error)) (Runner, error) {
+func (h *Sandbox) Open(spec *pb.Spec, load func(*pb.Content) ([]byte, error)) (Runner, error) {
 	if p, ok := builtin.ByDigest(spec.GetProgram()); ok {
 		return local{h.prover(p), p}, nil
 	}
@@ -120,12 +120,12 @@ func (h *Host) Open(spec *pb.Spec, load func(*pb.Content) ([]byte, error)) (Runn
 	return g, nil
 }
 
-func (h *Host) noBuild(builds []string) error {
+func (h *Sandbox) noBuild(builds []string) error {
 	return fmt.Errorf("%w: it needs %s, and this machine allows only %s",
 		ErrNoBuild, strings.Join(builds, " or "), strings.Join(h.cfg.Platforms(), " and "))
 }
 
-func (h *Host) guest(spec *pb.Spec, load func(*pb.Content) ([]byte, error)) (*guest, error) {
+func (h *Sandbox) guest(spec *pb.Spec, load func(*pb.Content) ([]byte, error)) (*guest, error) {
 	name := bundle.Of(spec)
 	if name == nil {
 		return nil, fmt.Errorf("the program %.8x is not built into this twinstep, which may need upgrading", spec.GetProgram())
@@ -152,7 +152,7 @@ func (h *Host) guest(spec *pb.Spec, load func(*pb.Content) ([]byte, error)) (*gu
 
 // recall returns the recent guest with this digest. If there is none, it takes
 // otherwise for it, unless that is nil.
-func (h *Host) recall(digest string, otherwise *guest) *guest {
+func (h *Sandbox) recall(digest string, otherwise *guest) *guest {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	found := otherwise
@@ -168,7 +168,7 @@ func (h *Host) recall(digest string, otherwise *guest) *guest {
 
 // Builds loads each build of a bundle that may run here, and returns them by
 // platform. It fails if any is not a whole program.
-func (h *Host) Builds(ctx context.Context, b *bundle.Bundle) (map[string]Runner, error) {
+func (h *Sandbox) Builds(ctx context.Context, b *bundle.Bundle) (map[string]Runner, error) {
 	runners := map[string]Runner{}
 	for platform, build := range h.newGuest("", b).builds {
 		c, err := build.spawn(ctx)

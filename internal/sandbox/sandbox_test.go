@@ -25,10 +25,10 @@ const smallSea = "nx=8 ny=8 seed=7 wind=100"
 func TestTheOceanInCGivesThePublishedVectors(t *testing.T) {
 	lines := strings.Split(strings.TrimSpace(string(must(os.ReadFile("../../program/ocean/testdata/vectors.tsv")))), "\n")[1:]
 	bothWays(t, "ocean", oceanSource, func(t *testing.T, l *lab) {
-		machine := l.machine()
+		instance := l.machine()
 		for _, line := range lines {
 			v := strings.Split(line, "\t")
-			last := must(machine.Walk(t.Context(), Walk{Job: l.job(machine, v[0], must(strconv.ParseUint(v[1], 10, 64)))}))
+			last := must(instance.Walk(t.Context(), Walk{Job: l.job(instance, v[0], must(strconv.ParseUint(v[1], 10, 64)))}))
 			if got := fmt.Sprintf("%x", sha256.Sum256(last)); got != v[2] {
 				t.Errorf("%s gives %s", line, got)
 			}
@@ -39,13 +39,13 @@ func TestTheOceanInCGivesThePublishedVectors(t *testing.T) {
 // The states are blobs here, which the child has to ask for.
 func TestAChildCommitsToAndDeliversWhatTheBuiltInModelDoes(t *testing.T) {
 	bothWays(t, "ocean", oceanSource, func(t *testing.T, l *lab) {
-		machine := l.machine()
-		job := l.job(machine, "nx=90 ny=90 seed=7 wind=100", 300)
-		theirs, ours := l.run(machine, job), l.run(local{trace.Honest(ocean.Program{}), ocean.Program{}}, job)
+		instance := l.machine()
+		job := l.job(instance, "nx=90 ny=90 seed=7 wind=100", 300)
+		theirs, ours := l.run(instance, job), l.run(local{trace.Honest(ocean.Program{}), ocean.Program{}}, job)
 		if !bytes.Equal(theirs.root, ours.root) {
 			t.Error("the roots differ")
 		}
-		f, output, err := machine.Examine(t.Context(), theirs.answer(referee.Delivery(job.Task.Spec, true, 1)))
+		f, output, err := instance.Examine(t.Context(), theirs.answer(referee.Delivery(job.Task.Spec, true, 1)))
 		if want := must(ours.by.Walk(t.Context(), Walk{Job: job})); err != nil || !bytes.Equal(output, want) || !content.Names(f.Output, want) {
 			t.Errorf("the delivery gives %v, %v", f, err)
 		}
@@ -70,35 +70,35 @@ func TestEachCheatIsNamedAtItsStep(t *testing.T) {
 	})
 }
 
-func TestARunResumesFromItsTapeAcrossThePipe(t *testing.T) {
+func TestARunResumesFromItsTraceFileAcrossThePipe(t *testing.T) {
 	l := newLab(t, map[string][]byte{bundle.Wasm: module("ocean")})
-	machine := l.machine()
-	a := l.run(machine, l.job(machine, smallSea, 20_000))
-	size := a.tape.Size()
-	must(0, a.tape.Truncate(size*3/4))
-	counted := &countingTape{Tape: a.tape}
-	if root := must(machine.Run(t.Context(), a.job, counted, nil)); !bytes.Equal(root, a.root) || a.tape.Size() != size || counted.written > size/2 {
-		t.Errorf("it wrote %d bytes again, for a tape of %d that had %d", counted.written, a.tape.Size(), size)
+	instance := l.machine()
+	a := l.run(instance, l.job(instance, smallSea, 20_000))
+	size := a.traceFile.Size()
+	must(0, a.traceFile.Truncate(size*3/4))
+	counted := &countingTraceFile{File: a.traceFile}
+	if root := must(instance.Run(t.Context(), a.job, counted, nil)); !bytes.Equal(root, a.root) || a.traceFile.Size() != size || counted.written > size/2 {
+		t.Errorf("it wrote %d bytes again, for a trace file of %d that had %d", counted.written, a.traceFile.Size(), size)
 	}
 }
 
-type countingTape struct {
-	trace.Tape
+type countingTraceFile struct {
+	trace.File
 	written int64
 	err     error
 }
 
-func (t *countingTape) Write(p []byte) (int, error) {
+func (t *countingTraceFile) Write(p []byte) (int, error) {
 	if t.written += int64(len(p)); t.err != nil && t.written > stampBytes {
 		return 0, t.err
 	}
-	return t.Tape.Write(p)
+	return t.File.Write(p)
 }
 
 func TestAFullDiskIsNotTheProgramsFailure(t *testing.T) {
 	l := newLab(t, map[string][]byte{bundle.Wasm: module("ocean")})
-	machine, full := l.machine(), errors.New("full")
-	_, err := machine.Run(t.Context(), l.job(machine, smallSea, 1000), &countingTape{Tape: new(trace.MemoryTape), err: full}, nil)
+	instance, full := l.machine(), errors.New("full")
+	_, err := instance.Run(t.Context(), l.job(instance, smallSea, 1000), &countingTraceFile{File: new(trace.MemoryFile), err: full}, nil)
 	if !errors.Is(err, full) || errors.Is(err, trace.ErrProgram) {
 		t.Errorf("the error is %v", err)
 	}
@@ -106,8 +106,8 @@ func TestAFullDiskIsNotTheProgramsFailure(t *testing.T) {
 
 func TestAHostileProgramFailsClearlyAndSpoilsNoOtherJob(t *testing.T) {
 	bothWays(t, "rogue", rogueSource, func(t *testing.T, l *lab) {
-		machine := l.machine()
-		fine := l.run(machine, l.job(machine, "chatter", 9))
+		instance := l.machine()
+		fine := l.run(instance, l.job(instance, "chatter", 9))
 		for deed, want := range map[string][2]string{ // as a module, and natively
 			"loop":    {"one step took more than its 500ms", "one step took more than its 500ms"},
 			"bomb":    {"at step 3: it needs more than its 16 MiB", "it needs more than its 16 MiB"},
@@ -120,20 +120,20 @@ func TestAHostileProgramFailsClearlyAndSpoilsNoOtherJob(t *testing.T) {
 			if !strings.HasSuffix(t.Name(), "wasm") {
 				want[0] = want[1]
 			}
-			machine := machine
+			instance := instance
 			if deed != "loop" { // which alone should come near the limit on a step
-				machine = l.patient().machine()
+				instance = l.patient().machine()
 			}
-			_, err := machine.Run(t.Context(), l.job(machine, deed, 9), new(trace.MemoryTape), nil)
+			_, err := instance.Run(t.Context(), l.job(instance, deed, 9), new(trace.MemoryFile), nil)
 			if !errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), want[0]) {
 				t.Errorf("%s: the error is %v", deed, err)
 			}
-			if again := l.run(machine, fine.job); !bytes.Equal(again.root, fine.root) {
+			if again := l.run(instance, fine.job); !bytes.Equal(again.root, fine.root) {
 				t.Errorf("after %s, another job has another root", deed)
 			}
 		}
 		for _, input := range []string{"refuse", "huge"} {
-			if _, err := machine.StateSize(t.Context(), []byte(input)); !errors.Is(err, program.ErrRefused) {
+			if _, err := instance.StateSize(t.Context(), []byte(input)); !errors.Is(err, program.ErrRefused) {
 				t.Errorf("%s: the error is %v", input, err)
 			}
 		}
@@ -142,9 +142,9 @@ func TestAHostileProgramFailsClearlyAndSpoilsNoOtherJob(t *testing.T) {
 
 func TestHiddenStateDoesNotPassFromJobToJob(t *testing.T) {
 	bothWays(t, "rogue", rogueSource, func(t *testing.T, l *lab) {
-		machine := l.machine()
-		job := l.job(machine, "saved", 9)
-		if !bytes.Equal(l.run(machine, job).root, l.run(machine, job).root) {
+		instance := l.machine()
+		job := l.job(instance, "saved", 9)
+		if !bytes.Equal(l.run(instance, job).root, l.run(instance, job).root) {
 			t.Error("the second run has another root")
 		}
 	})
@@ -152,35 +152,35 @@ func TestHiddenStateDoesNotPassFromJobToJob(t *testing.T) {
 
 func TestCancellingEndsAnEndlessStep(t *testing.T) {
 	l := newLab(t, map[string][]byte{bundle.Wasm: module("rogue")}).patient()
-	machine := l.machine()
+	instance := l.machine()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	_, err := machine.Run(ctx, l.job(machine, "loop", 9), &cancellingTape{cancel: cancel}, nil)
+	_, err := instance.Run(ctx, l.job(instance, "loop", 9), &cancellingTraceFile{cancel: cancel}, nil)
 	if !errors.Is(err, context.Canceled) {
 		t.Errorf("the error is %v", err)
 	}
 }
 
-// A cancellingTape cancels once the child has written to it.
-type cancellingTape struct {
-	trace.MemoryTape
+// A cancellingTraceFile cancels once the child has written to it.
+type cancellingTraceFile struct {
+	trace.MemoryFile
 	cancel func()
 }
 
-func (t *cancellingTape) Write(p []byte) (int, error) {
+func (t *cancellingTraceFile) Write(p []byte) (int, error) {
 	if t.Size() >= stampBytes {
 		t.cancel()
 	}
-	return t.MemoryTape.Write(p)
+	return t.MemoryFile.Write(p)
 }
 
-func TestAMachineRunsOnlyWhatItsOwnerAllows(t *testing.T) {
+func TestAInstanceRunsOnlyWhatItsOwnerAllows(t *testing.T) {
 	l := newLab(t, map[string][]byte{here: library(t, rogueSource)})
-	if _, err := l.host(Config{}).Open(l.spec, l.load); !errors.Is(err, ErrNoBuild) {
+	if _, err := l.sandbox(Config{}).Open(l.spec, l.load); !errors.Is(err, ErrNoBuild) {
 		t.Errorf("without leave for native code: %v", err)
 	}
 	other := newLab(t, map[string][]byte{bundle.Wasm: module("rogue")})
-	if _, err := l.host(Config{Native: true}).Open(l.spec, other.load); err == nil {
+	if _, err := l.sandbox(Config{Native: true}).Open(l.spec, other.load); err == nil {
 		t.Error("it opened a bundle with another digest")
 	}
 }

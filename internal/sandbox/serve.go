@@ -49,7 +49,7 @@ func Serve(prover func(p program.Program, say io.Writer) trace.Prover) error {
 			return nil
 		case k == field:
 			fields = append(fields, data)
-		case k != pulse:
+		case k != heartbeat:
 			s.finish(s.do(k, fields))
 			fields = nil
 		}
@@ -112,7 +112,7 @@ func (s *server) do(op kind, fields [][]byte) ([][]byte, error) {
 	if err := proto.Unmarshal(fields[0], job.Task); err != nil {
 		return nil, err
 	}
-	tape, more := &farTape{s.wire, int64(numberIn(fields[2]))}, fields[3:]
+	traceFile, more := &farTraceFile{s.wire, int64(numberIn(fields[2]))}, fields[3:]
 	// More than any operation holds. The limit is there to stop a bomb.
 	const stateCopies = 8
 	defer s.guard.watch(uint64(len(job.Input)) + stateCopies*job.Task.GetSpec().GetStateBytes())()
@@ -126,13 +126,13 @@ func (s *server) do(op kind, fields [][]byte) ([][]byte, error) {
 		}
 		return [][]byte{number(uint64(size))}, err
 	case runOp:
-		root, err := s.local.Run(ctx, job, tape, s.reporter())
+		root, err := s.local.Run(ctx, job, traceFile, s.reporter())
 		return [][]byte{root}, err
 	case replyOp:
 		if err := proto.Unmarshal(more[0], ask); err != nil {
 			return nil, err
 		}
-		answer, states, err := s.local.Reply(ctx, job, ask, tape)
+		answer, states, err := s.local.Reply(ctx, job, ask, traceFile)
 		return append([][]byte{encode(answer)}, states...), err
 	case examineOp:
 		if err := errors.Join(proto.Unmarshal(more[0], ask), proto.Unmarshal(more[1], answer)); err != nil {
@@ -147,7 +147,7 @@ func (s *server) do(op kind, fields [][]byte) ([][]byte, error) {
 		}
 		w := Walk{Job: job, From: more[1], FromStep: options.FromStep, WithSums: options.WithSums}
 		if options.Hashes {
-			w.Hashes = tape
+			w.Hashes = traceFile
 		}
 		last, err := s.local.Walk(ctx, w)
 		return [][]byte{last}, err
@@ -155,7 +155,7 @@ func (s *server) do(op kind, fields [][]byte) ([][]byte, error) {
 	return nil, errGarbled
 }
 
-// reporter passes progress on, and with it the tape so far. Waking the parent as
+// reporter passes progress on, and with it the trace file so far. Waking the parent as
 // often as a run reports would cost a busy machine too much.
 func (s *server) reporter() func(step uint64) {
 	const gap = 50 * time.Millisecond
@@ -181,29 +181,29 @@ type sayer struct{ *wire }
 
 func (s sayer) Write(p []byte) (int, error) { return len(p), s.send(said, p) }
 
-// A farTape is the parent's tape. Writes and cuts need no answer: if one fails,
+// A farTraceFile is the parent's trace file. Writes and cuts need no answer: if one fails,
 // the parent ends the operation itself.
-type farTape struct {
+type farTraceFile struct {
 	*wire
 	size int64
 }
 
-func (t *farTape) Size() int64 { return t.size }
+func (t *farTraceFile) Size() int64 { return t.size }
 
-func (t *farTape) Write(p []byte) (int, error) {
-	t.queue(writeTape, p)
+func (t *farTraceFile) Write(p []byte) (int, error) {
+	t.queue(writeTraceFile, p)
 	t.size += int64(len(p))
 	return len(p), nil
 }
 
-func (t *farTape) Truncate(size int64) error {
+func (t *farTraceFile) Truncate(size int64) error {
 	t.size = min(t.size, size)
-	return t.send(truncateTape, number(uint64(size)))
+	return t.send(truncateTraceFile, number(uint64(size)))
 }
 
-func (t *farTape) ReadAt(p []byte, offset int64) (n int, err error) {
+func (t *farTraceFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	for n < len(p) {
-		t.send(readTape, append(number(uint64(offset)+uint64(n)), number(uint64(len(p)-n))...))
+		t.send(readTraceFile, append(number(uint64(offset)+uint64(n)), number(uint64(len(p)-n))...))
 		_, size, err := t.next()
 		if err != nil || size == 0 {
 			return n, io.EOF

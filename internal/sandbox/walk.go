@@ -24,7 +24,7 @@ type Walk struct {
 	FromStep uint64
 	// Hashes, unless it is nil, gets a hash of each state that the walk makes, and
 	// of the sums that came with it.
-	Hashes trace.Tape
+	Hashes trace.File
 	// WithSums takes each step a second time, with the sums that the first gave.
 	WithSums bool
 }
@@ -49,7 +49,7 @@ func (l local) Walk(ctx context.Context, w Walk) ([]byte, error) {
 		return nil, err
 	}
 	if w.WithSums {
-		m = &twice{Machine: m}
+		m = &twice{Instance: m}
 	}
 	for s := w.FromStep + 1; s <= w.Job.Task.Spec.Steps; s++ {
 		if err := m.Step(); err != nil {
@@ -62,18 +62,18 @@ func (l local) Walk(ctx context.Context, w Walk) ([]byte, error) {
 	return bytes.Clone(m.State()), nil
 }
 
-// twice is a machine that steps as a worker's does when it rebuilds a state.
+// twice is an instance that steps as a worker's does when it rebuilds a state.
 type twice struct {
-	program.Machine
+	program.Instance
 	before, sums []byte
 }
 
 func (m *twice) Step() error {
 	m.before = append(m.before[:0], m.State()...)
-	if err := m.Machine.Step(); err != nil {
+	if err := m.Instance.Step(); err != nil {
 		return err
 	}
-	m.sums = append(m.sums[:0], m.Machine.Sums()...)
+	m.sums = append(m.sums[:0], m.Instance.Sums()...)
 	copy(m.State(), m.before)
 	plausible, err := m.StepWith(m.sums)
 	if err == nil && !plausible {

@@ -30,13 +30,13 @@ const (
 
 	// Of the child's requests, only the first two are answered, with a field. If
 	// the parent cannot grant one, it ends the child.
-	readTape // an offset and a size
+	readTraceFile // an offset and a size
 	loadBlob
-	writeTape
-	truncateTape
+	writeTraceFile
+	truncateTraceFile
 	progressed
 	said
-	pulse // lets the child notice that the parent has died
+	heartbeat // lets the child notice that the parent has died
 
 	done
 	// In place of done, with a message.

@@ -17,7 +17,7 @@ import (
 
 // BenchmarkOverhead feeds one slot from a node in the same process. Beside the
 // time for an attempt, it reports how much of that was not computing the trace:
-// between runs, and in writing the tape.
+// between runs, and in writing the trace file.
 func BenchmarkOverhead(b *testing.B) {
 	for _, steps := range []uint64{300, 200_000} {
 		b.Run(fmt.Sprint(steps, "steps"), func(b *testing.B) {
@@ -35,7 +35,7 @@ func BenchmarkOverhead(b *testing.B) {
 			}
 			perAttempt := func(d time.Duration) float64 { return float64(d.Microseconds()) / float64(b.N) }
 			b.ReportMetric(perAttempt(watch.between), "between-us/op")
-			b.ReportMetric(perAttempt(watch.writing), "tape-us/op")
+			b.ReportMetric(perAttempt(watch.writing), "trace file-us/op")
 			b.ReportMetric(float64(node.seq)/float64(b.N), "reports/op")
 		})
 	}
@@ -43,23 +43,23 @@ func BenchmarkOverhead(b *testing.B) {
 
 type stopwatch struct {
 	trace.Prover
-	trace.Tape
+	trace.File
 	lastEnded        time.Time
 	between, writing time.Duration
 }
 
-func (s *stopwatch) Run(ctx context.Context, job trace.Job, tape trace.Tape, progress func(uint64)) ([]byte, error) {
+func (s *stopwatch) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(uint64)) ([]byte, error) {
 	if !s.lastEnded.IsZero() {
 		s.between += time.Since(s.lastEnded)
 	}
 	defer func() { s.lastEnded = time.Now() }()
-	s.Tape = tape
+	s.File = traceFile
 	return s.Prover.Run(ctx, job, s, progress)
 }
 
 func (s *stopwatch) Write(p []byte) (int, error) {
 	defer func(began time.Time) { s.writing += time.Since(began) }(time.Now())
-	return s.Tape.Write(p)
+	return s.File.Write(p)
 }
 
 // A feeder keeps a worker's queue full, and closes each job a few runs after its commitment.

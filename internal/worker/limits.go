@@ -41,7 +41,7 @@ func (w *worker) neededInputs() map[string]bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	needed := map[string]bool{}
-	for _, spec := range w.agenda.Specs() {
+	for _, spec := range w.planner.Specs() {
 		needed[hex.EncodeToString(spec.GetInput().GetSha256())] = true
 		needed[hex.EncodeToString(spec.GetProgram())] = true
 	}

@@ -162,8 +162,8 @@ func (c *cluster) order(o *pb.Orders) {
 	})
 }
 
-// patience only turns a hang into a failure.
-const patience = time.Minute
+// timeout only turns a hang into a failure.
+const timeout = time.Minute
 
 // await returns the first of a report's items that is about an attempt.
 func await[T interface{ GetAttempt() uint64 }](c *cluster, attempt uint64, items func(*pb.Report) []T) (item T) {
@@ -180,13 +180,13 @@ func await[T interface{ GetAttempt() uint64 }](c *cluster, attempt uint64, items
 
 func (c *cluster) until(wanted func(*pb.Report) bool) {
 	c.t.Helper()
-	for timeout := time.After(patience); ; {
+	for expired := time.After(timeout); ; {
 		select {
 		case r := <-c.reports:
 			if wanted(r) {
 				return
 			}
-		case <-timeout:
+		case <-expired:
 			c.t.Fatal("the report never came")
 		}
 	}
@@ -259,7 +259,7 @@ func oceanTask(attempt uint64, side int, steps uint64) (*pb.Task, []byte) {
 }
 
 func trueRoot(task *pb.Task, input []byte) []byte {
-	return must(trace.Honest(ocean.Program{}).Run(context.Background(), trace.Job{Task: task, Input: input}, new(trace.MemoryTape), func(uint64) {}))
+	return must(trace.Honest(ocean.Program{}).Run(context.Background(), trace.Job{Task: task, Input: input}, new(trace.MemoryFile), func(uint64) {}))
 }
 
 func must[T any](v T, err error) T {

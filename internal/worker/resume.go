@@ -14,9 +14,9 @@ const (
 	savesPerAge = 64
 )
 
-// A recording is a tape in use, and the time spent on it over all the worker's lives.
+// A recording is a trace file in use, and the time spent on it over all the worker's lives.
 type recording struct {
-	*tracestore.Tape
+	*tracestore.File
 	task  *pb.Task
 	began time.Time
 	step  uint64
@@ -25,19 +25,19 @@ type recording struct {
 	savedBytes int64
 }
 
-// record returns a blank tape for a task, or the unfinished one if from is not nil.
+// record returns a blank trace file for a task, or the unfinished one if from is not nil.
 func (w *worker) record(task *pb.Task, from *tracestore.Trace) (*recording, error) {
 	if from != nil {
-		tape, err := w.shelf.Resume(from)
+		traceFile, err := w.traceStore.Resume(from)
 		if err == nil {
 			ran := time.Duration(from.Progress.RunUs) * time.Microsecond
 			w.cfg.Log.Info("resuming a run from its last checkpoint", "attempt", task.Attempt, "ran", ran.Round(time.Second))
-			return &recording{Tape: tape, task: task, began: time.Now().Add(-ran), step: from.Progress.Step, savedAt: ran}, nil
+			return &recording{File: traceFile, task: task, began: time.Now().Add(-ran), step: from.Progress.Step, savedAt: ran}, nil
 		}
 		w.cfg.Log.Warn("cannot resume a run, so it starts again", "attempt", task.Attempt, "error", err)
 	}
-	tape, err := w.shelf.Blank()
-	return &recording{Tape: tape, task: task, began: time.Now()}, err
+	traceFile, err := w.traceStore.Blank()
+	return &recording{File: traceFile, task: task, began: time.Now()}, err
 }
 
 func (r *recording) ran() time.Duration { return time.Since(r.began) }
@@ -46,7 +46,7 @@ func (r *recording) save() error {
 	return r.Save(r.task, &pb.Progress{Step: r.step, RunUs: uint64(r.ran().Microseconds())})
 }
 
-// progressed saves the run if that is due. It leaves any error on the tape, for
+// progressed saves the run if that is due. It leaves any error on the trace file, for
 // the run's next write to find.
 func (r *recording) progressed(step uint64) {
 	r.step = max(r.step, step)
@@ -56,7 +56,7 @@ func (r *recording) progressed(step uint64) {
 	}
 }
 
-// interrupt leaves the tape for the worker's next life.
+// interrupt leaves the trace file for the worker's next life.
 func (r *recording) interrupt() {
 	if r.Size() == 0 || r.save() != nil {
 		r.Discard()

@@ -30,41 +30,41 @@ func watch(step func()) func(program.Program) trace.Prover {
 	return func(p program.Program) trace.Prover { return trace.Honest(watched{p, step}) }
 }
 
-func (w watched) Start(input []byte) (program.Machine, error) {
+func (w watched) Start(input []byte) (program.Instance, error) {
 	m, err := w.Program.Start(input)
-	return watchedMachine{m, w.step}, err
+	return watchedInstance{m, w.step}, err
 }
 
-type watchedMachine struct {
-	program.Machine
+type watchedInstance struct {
+	program.Instance
 	step func()
 }
 
-func (m watchedMachine) Step() error {
+func (m watchedInstance) Step() error {
 	m.step()
-	return m.Machine.Step()
+	return m.Instance.Step()
 }
 
-// halting is a prover whose run goes no further once its tape is so long.
+// halting is a prover whose run goes no further once its trace file is so long.
 type halting struct {
 	trace.Prover
-	tapeBytes int64
-	halted    chan struct{}
+	traceFileBytes int64
+	halted         chan struct{}
 }
 
-func (h halting) Run(ctx context.Context, job trace.Job, tape trace.Tape, progress func(uint64)) ([]byte, error) {
-	return h.Prover.Run(ctx, job, haltingTape{tape, h, ctx}, progress)
+func (h halting) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(uint64)) ([]byte, error) {
+	return h.Prover.Run(ctx, job, haltingTraceFile{traceFile, h, ctx}, progress)
 }
 
-type haltingTape struct {
-	trace.Tape
+type haltingTraceFile struct {
+	trace.File
 	halting
 	ctx context.Context
 }
 
-func (t haltingTape) Write(p []byte) (int, error) {
-	if t.Size() < t.tapeBytes {
-		return t.Tape.Write(p)
+func (t haltingTraceFile) Write(p []byte) (int, error) {
+	if t.Size() < t.traceFileBytes {
+		return t.File.Write(p)
 	}
 	close(t.halted)
 	<-t.ctx.Done()
@@ -73,7 +73,7 @@ func (t haltingTape) Write(p []byte) (int, error) {
 
 // interrupt leaves a worker's directory with a run of task that is 3/4 done.
 func (c *cluster) interrupt(dir string, task *pb.Task, input []byte) {
-	var whole trace.MemoryTape
+	var whole trace.MemoryFile
 	must(trace.Honest(ocean.Program{}).Run(c.t.Context(), trace.Job{Task: task, Input: input}, &whole, nil))
 	halted := make(chan struct{})
 	stop, _ := c.start(worker.Config{Dir: dir, Prover: func(p program.Program) trace.Prover {
@@ -90,7 +90,7 @@ func TestARestartedWorkerResumesFromItsLastSoundCheckpoint(t *testing.T) {
 	task, input := oceanTask(1, 16, steps)
 	other, otherInput := oceanTask(2, 16, steps)
 	for name, test := range map[string]struct {
-		damage       func(c *cluster, tape []byte) []byte
+		damage       func(c *cluster, traceFile []byte) []byte
 		fewest, most int64 // steps left to take
 	}{
 		"intact":    {func(_ *cluster, b []byte) []byte { return b }, steps / 5, steps / 3},

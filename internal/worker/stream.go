@@ -43,7 +43,7 @@ func (w *worker) stayConnected() error {
 			return err
 		}
 		var pause time.Duration
-		w.tell(func(now time.Time) { w.stream, pause = nil, w.agenda.Disconnected(now) })
+		w.tell(func(now time.Time) { w.stream, pause = nil, w.planner.Disconnected(now) })
 		d.lost(err)
 		sleep(w.ctx, pause)
 	}
@@ -64,7 +64,7 @@ func (w *worker) attend(heard func(*pb.Orders)) error {
 
 	w.tell(func(now time.Time) {
 		w.stream = &stream{link: link, end: end}
-		w.agenda.Connected(now)
+		w.planner.Connected(now)
 	})
 	for {
 		orders, err := link.Receive()
@@ -75,7 +75,7 @@ func (w *worker) attend(heard func(*pb.Orders)) error {
 			return err
 		}
 		var fresh bool
-		if w.tell(func(now time.Time) { fresh = w.agenda.Ordered(now, orders) }); fresh {
+		if w.tell(func(now time.Time) { fresh = w.planner.Ordered(now, orders) }); fresh {
 			heard(orders)
 		}
 	}

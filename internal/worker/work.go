@@ -16,7 +16,7 @@ func (w *worker) fetch(ctx context.Context, a workerside.Fetch) ending {
 	if err := w.inputs.prefetch(ctx, a.Task.GetSpec().GetInput()); err != nil {
 		return w.failed(ctx, a.ID, a.Task, err)
 	}
-	return func(time.Time) { w.agenda.Fetched(a.ID) }
+	return func(time.Time) { w.planner.Fetched(a.ID) }
 }
 
 func (w *worker) run(ctx context.Context, a workerside.Run, from *tracestore.Trace) ending {
@@ -26,36 +26,36 @@ func (w *worker) run(ctx context.Context, a workerside.Run, from *tracestore.Tra
 	}
 	return func(time.Time) {
 		w.traces[a.ID] = t
-		w.agenda.Finished(a.ID, t.Commitment)
+		w.planner.Finished(a.ID, t.Commitment)
 	}
 }
 
 func (w *worker) compute(ctx context.Context, a workerside.Run, from *tracestore.Trace) (*tracestore.Trace, error) {
-	tape, err := w.record(a.Task, from)
+	traceFile, err := w.record(a.Task, from)
 	if err != nil {
 		return nil, err
 	}
 	var root []byte
 	prover, job, err := w.prepare(ctx, a.Task)
 	if err == nil {
-		root, err = prover.Run(ctx, job, tape, func(step uint64) {
-			tape.progressed(step)
+		root, err = prover.Run(ctx, job, traceFile, func(step uint64) {
+			traceFile.progressed(step)
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			w.agenda.Progressed(a.ID, step)
+			w.planner.Progressed(a.ID, step)
 		})
 	}
 	if err != nil {
 		if w.ctx.Err() != nil {
-			tape.interrupt()
+			traceFile.interrupt()
 		} else {
-			tape.Discard()
+			traceFile.Discard()
 		}
 		return nil, err
 	}
-	c := &pb.Commitment{Attempt: a.Task.Attempt, Root: root, RunUs: uint64(tape.ran().Microseconds())}
+	c := &pb.Commitment{Attempt: a.Task.Attempt, Root: root, RunUs: uint64(traceFile.ran().Microseconds())}
 	trace.SignCommitment(w.key, a.Task, c)
-	return tape.Seal(a.Task, c)
+	return traceFile.Seal(a.Task, c)
 }
 
 func (w *worker) failed(ctx context.Context, id workerside.ID, task *pb.Task, err error) ending {
@@ -63,18 +63,18 @@ func (w *worker) failed(ctx context.Context, id workerside.ID, task *pb.Task, er
 		return w.stopped(id)
 	}
 	w.cfg.Log.Warn("giving an attempt back", "attempt", task.Attempt, "error", err)
-	return func(now time.Time) { w.agenda.Failed(now, id, err.Error(), errors.Is(err, trace.ErrProgram)) }
+	return func(now time.Time) { w.planner.Failed(now, id, err.Error(), errors.Is(err, trace.ErrProgram)) }
 }
 
 func (w *worker) stopped(id workerside.ID) ending {
-	return func(time.Time) { w.agenda.Stopped(id) }
+	return func(time.Time) { w.planner.Stopped(id) }
 }
 
 func (w *worker) probe(ctx context.Context, a workerside.Probe) ending {
 	var root []byte
 	prover, job, err := w.prepare(ctx, a.Task)
 	if err == nil {
-		root, err = prover.Run(ctx, job, new(trace.MemoryTape), func(uint64) {})
+		root, err = prover.Run(ctx, job, new(trace.MemoryFile), func(uint64) {})
 	}
 	if err != nil {
 		if ctx.Err() != nil {
@@ -83,7 +83,7 @@ func (w *worker) probe(ctx context.Context, a workerside.Probe) ending {
 		w.cfg.Log.Warn("cannot run an admission test", "error", err)
 		root = nil
 	}
-	return func(time.Time) { w.agenda.Probed(a.ID, root) }
+	return func(time.Time) { w.planner.Probed(a.ID, root) }
 }
 
 // reply answers from a trace, which may be nil. Whatever goes wrong, the worst
@@ -99,7 +99,7 @@ func (w *worker) reply(ctx context.Context, a workerside.Reply, from *tracestore
 	}
 	answer.Attempt, answer.Serial = a.Ask.Attempt, a.Ask.Serial
 	trace.SignAnswer(w.key, a.Task, a.Ask, answer)
-	return func(time.Time) { w.agenda.Replied(a.ID, answer, states) }
+	return func(time.Time) { w.planner.Replied(a.ID, answer, states) }
 }
 
 func (w *worker) prove(ctx context.Context, a workerside.Reply, from *tracestore.Trace) (*pb.Answer, [][]byte, error) {
@@ -110,12 +110,12 @@ func (w *worker) prove(ctx context.Context, a workerside.Reply, from *tracestore
 	if err != nil {
 		return nil, nil, err
 	}
-	tape, err := w.shelf.Read(from)
+	traceFile, err := w.traceStore.Read(from)
 	if err != nil {
 		return nil, nil, err
 	}
-	defer tape.Close()
-	return prover.Reply(ctx, job, a.Ask, tape)
+	defer traceFile.Close()
+	return prover.Reply(ctx, job, a.Ask, traceFile)
 }
 
 func (w *worker) upload(ctx context.Context, a workerside.Upload) ending {
@@ -128,7 +128,7 @@ func (w *worker) upload(ctx context.Context, a workerside.Upload) ending {
 	if err != nil && ctx.Err() == nil {
 		w.cfg.Log.Warn("cannot upload a state; will try again", "error", err)
 	}
-	return func(now time.Time) { w.agenda.Uploaded(now, a.ID, err == nil) }
+	return func(now time.Time) { w.planner.Uploaded(now, a.ID, err == nil) }
 }
 
 // prepare finds a task's program and its input.

@@ -1,8 +1,8 @@
 // Package worker is a machine that runs attempts for a cluster.
 //
 // Every decision is made by package workerside. This package gives it hands: a
-// goroutine for each piece of work, a shelf for traces, and one stream to one
-// node. Events reach the agenda under a single lock, and nothing that holds the
+// goroutine for each piece of work, a trace store for traces, and one stream to one
+// node. Events reach the planner under a single lock, and nothing that holds the
 // lock waits for the network or the disk.
 //
 // A worker's directory holds:
@@ -145,29 +145,29 @@ func lockDir(cfg Config) (unlock func(), err error) {
 }
 
 type worker struct {
-	cfg    Config
-	key    ed25519.PrivateKey
-	up     Uplink
-	shelf  *tracestore.Shelf
-	inputs *inputs
-	host   *sandbox.Host
+	cfg        Config
+	key        ed25519.PrivateKey
+	up         Uplink
+	traceStore *tracestore.Store
+	inputs     *inputs
+	host       *sandbox.Sandbox
 
 	ctx        context.Context
 	quit       context.CancelFunc
 	goroutines sync.WaitGroup
 
-	mu     sync.Mutex
-	agenda *workerside.Agenda
-	alarm  *time.Timer
-	stops  map[workerside.ID]context.CancelFunc
-	traces map[workerside.ID]*tracestore.Trace
-	stream *stream // nil between nodes
+	mu      sync.Mutex
+	planner *workerside.Planner
+	alarm   *time.Timer
+	stops   map[workerside.ID]context.CancelFunc
+	traces  map[workerside.ID]*tracestore.Trace
+	stream  *stream // nil between nodes
 }
 
 func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) error {
 	w := &worker{
 		cfg: cfg, key: key, up: up,
-		agenda: workerside.New(workerside.Config{
+		planner: workerside.New(workerside.Config{
 			Slots: cfg.Slots, MemoryBytes: cfg.memoryForJobs(), DiskBytes: cfg.diskForJobs(),
 			Platforms: cfg.Programs.Platforms(), Seed: rand.Uint64(),
 		}),
@@ -180,15 +180,15 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 	w.alarm = time.AfterFunc(time.Hour, func() { w.tell(func(time.Time) {}) })
 
 	var found []*tracestore.Trace
-	w.shelf, found = tracestore.Open(filepath.Join(cfg.Dir, "traces"))
-	w.shelf.Frugal = cfg.DiskBytes != 0
+	w.traceStore, found = tracestore.Open(filepath.Join(cfg.Dir, "traces"))
+	w.traceStore.Frugal = cfg.DiskBytes != 0
 	for _, t := range found {
 		if t.Commitment == nil {
-			w.traces[w.agenda.Interrupted(t.Task, t.Progress)] = t
+			w.traces[w.planner.Interrupted(t.Task, t.Progress)] = t
 			continue
 		}
 		trace.SignCommitment(key, t.Task, t.Commitment) // the key may be new
-		w.traces[w.agenda.Found(t.Task, t.Commitment)] = t
+		w.traces[w.planner.Found(t.Task, t.Commitment)] = t
 	}
 	if cfg.Drain != nil {
 		w.goroutines.Go(w.awaitDrain)
@@ -202,7 +202,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 	w.mu.Unlock()
 	w.goroutines.Wait()
 	w.host.Close()
-	w.shelf.Close()
+	w.traceStore.Close()
 	return err
 }
 
@@ -210,12 +210,12 @@ func (w *worker) awaitDrain() {
 	select {
 	case <-w.cfg.Drain:
 		w.cfg.Log.Info("draining: finishing the runs in hand, and taking no more")
-		w.tell(func(time.Time) { w.agenda.Drain() })
+		w.tell(func(time.Time) { w.planner.Drain() })
 	case <-w.ctx.Done():
 	}
 }
 
-// tell gives the agenda an event, and sets going whatever follows from it.
+// tell gives the planner an event, and sets going whatever follows from it.
 func (w *worker) tell(event func(now time.Time)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -224,7 +224,7 @@ func (w *worker) tell(event func(now time.Time)) {
 	}
 	now := time.Now()
 	event(now)
-	actions, wake := w.agenda.Next(now)
+	actions, wake := w.planner.Next(now)
 	for _, action := range actions {
 		w.do(action)
 	}
@@ -253,7 +253,7 @@ func (w *worker) do(action workerside.Action) {
 	case workerside.Stop:
 		w.stops[a.ID]()
 	case workerside.Free:
-		w.shelf.Free(w.traces[a.Trace])
+		w.traceStore.Free(w.traces[a.Trace])
 		delete(w.traces, a.Trace)
 	case workerside.Send:
 		w.send(a.Report)
@@ -264,7 +264,7 @@ func (w *worker) do(action workerside.Action) {
 	}
 }
 
-// An ending tells the agenda how a piece of work went.
+// An ending tells the planner how a piece of work went.
 type ending func(now time.Time)
 
 func (w *worker) begin(id workerside.ID, work func(context.Context) ending) {

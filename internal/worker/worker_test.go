@@ -35,9 +35,9 @@ func hook(before func(context.Context, *trace.Job)) func(program.Program) trace.
 	return func(p program.Program) trace.Prover { return hooked{trace.Honest(p), before} }
 }
 
-func (h hooked) Run(ctx context.Context, job trace.Job, tape trace.Tape, progress func(uint64)) ([]byte, error) {
+func (h hooked) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(uint64)) ([]byte, error) {
 	h.before(ctx, &job)
-	return h.Prover.Run(ctx, job, tape, progress)
+	return h.Prover.Run(ctx, job, traceFile, progress)
 }
 
 func TestAWorkerPassesAProbeThenCommitsAndDeliversThroughLoss(t *testing.T) {
@@ -235,7 +235,7 @@ func TestARefusalEndsTheWorkerWithAClearError(t *testing.T) {
 		c := newCluster(t, 2)
 		token := c.token
 		spoil(c, &token)
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		if err := worker.Run(ctx, worker.Config{Token: token, Name: "w", Dir: t.TempDir()}); !errors.Is(err, worker.ErrRefused) {
 			t.Errorf("%s: the worker ended with %v", name, err)
 		}

@@ -19,10 +19,10 @@ import (
 // Supported reports whether this binary can load shared libraries.
 const Supported = true
 
-// A referee that finds a step wrong takes it again, on a second machine.
-const maxMachines = 2
+// A referee that finds a step wrong takes it again, on a second instance.
+const maxInstances = 2
 
-// Load gives this process over to a shared library, for at most two machines. It
+// Load gives this process over to a shared library, for at most two instances. It
 // runs the library's constructors, and then confines the process.
 func Load(code []byte) (program.Program, error) {
 	l := new(library)
@@ -38,7 +38,7 @@ func Load(code []byte) (program.Program, error) {
 
 type library struct {
 	mu      sync.Mutex
-	copies  [maxMachines]*funcs
+	copies  [maxInstances]*funcs
 	started int
 }
 
@@ -52,14 +52,14 @@ func (l *library) StateSize(input []byte) (int, error) {
 	return abi.SizeOf(&instance{funcs: l.copies[0]}, input)
 }
 
-func (l *library) Start(input []byte) (program.Machine, error) {
+func (l *library) Start(input []byte) (program.Instance, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.started == maxMachines {
+	if l.started == maxInstances {
 		return nil, errSpent
 	}
 	l.started++
-	return abi.NewMachine(&instance{funcs: l.copies[maxMachines-l.started]}, input)
+	return abi.NewInstance(&instance{funcs: l.copies[maxInstances-l.started]}, input)
 }
 
 var errSpent = fmt.Errorf("%w: this process has no fresh copy of the library left", program.ErrUnfit)

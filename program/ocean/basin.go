@@ -28,7 +28,7 @@ type header struct {
 
 const headerWords = 8
 
-// A basin is a [program.Machine].
+// A basin is a [program.Instance].
 type basin struct {
 	// Views of the same memory.
 	state  []byte

@@ -38,7 +38,7 @@ func (Program) StateSize(input []byte) (int, error) {
 }
 
 // Start implements [program.Program].
-func (Program) Start(input []byte) (program.Machine, error) {
+func (Program) Start(input []byte) (program.Instance, error) {
 	c, err := parse(input)
 	if err != nil {
 		return nil, err

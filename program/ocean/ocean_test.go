@@ -13,7 +13,7 @@ import (
 	"github.com/twinstep/twinstep/program"
 )
 
-func start(t testing.TB, input string) program.Machine {
+func start(t testing.TB, input string) program.Instance {
 	t.Helper()
 	m, err := Program{}.Start([]byte(input))
 	if err != nil {

@@ -26,7 +26,7 @@ import (
 
 const allocName = "twinstep_alloc"
 
-// A Program is a compiled module. Each machine is a fresh instance of it.
+// A Program is a compiled module. Each instance is a fresh instance of it.
 type Program struct {
 	runtime     wazero.Runtime
 	module      wazero.CompiledModule
@@ -98,12 +98,12 @@ func (p *Program) StateSize(input []byte) (int, error) {
 }
 
 // Start implements [program.Program].
-func (p *Program) Start(input []byte) (program.Machine, error) {
+func (p *Program) Start(input []byte) (program.Instance, error) {
 	in, err := p.instantiate()
 	if err != nil {
 		return nil, err
 	}
-	return abi.NewMachine(in, input)
+	return abi.NewInstance(in, input)
 }
 
 type instance struct {

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-_PATIENCE_S = 120
+_TIMEOUT_S = 120
 
 
 def _free_addresses(count):
@@ -27,7 +27,7 @@ def _free_addresses(count):
 
 
 def until(what, done):
-    deadline = time.monotonic() + _PATIENCE_S
+    deadline = time.monotonic() + _TIMEOUT_S
     while not (value := done()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"waited in vain until {what}")

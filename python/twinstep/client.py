@@ -19,7 +19,7 @@ from .inputs import MAX_INLINE_BYTES, Input
 from .progress import Progress
 
 # A night's wait must outlast a reboot of the coordinators.
-_WAIT_PATIENCE_S = 30 * 60
+_WAIT_TIMEOUT_S = 30 * 60
 _MIN_POLL_S, _MAX_POLL_S = 0.05, 1
 
 
@@ -73,17 +73,17 @@ class Result:
 class Client:
     """Talks to one cluster, from one thread at a time.
 
-    The token defaults to $TWINSTEP_TOKEN. A call goes on trying for patience_s
+    The token defaults to $TWINSTEP_TOKEN. A call goes on trying for timeout_s
     while no node can serve it.
     """
 
-    def __init__(self, token: str | None = None, patience_s: float = 60):
+    def __init__(self, token: str | None = None, timeout_s: float = 60):
         if token is None:
             token = os.environ.get("TWINSTEP_TOKEN")
         if token is None:
             raise Invalid("no token: pass one, or set TWINSTEP_TOKEN")
         self._cluster = Cluster(Token.parse(token))
-        self.patience_s = patience_s
+        self.timeout_s = timeout_s
 
     def close(self):
         self._cluster.close()
@@ -125,14 +125,14 @@ class Client:
                     raise Unavailable(error) from None
                 raise
 
-        stored = self._cluster.on_any(send, self.patience_s)["batch"]
+        stored = self._cluster.on_any(send, self.timeout_s)["batch"]
         kept = {key: float(stored.get("options", {}).get(key, 0)) for key in options}
         if ignored := [f"{key} {kept[key]:.15g}, not {asked}" for key, asked in options.items() if kept[key] != asked]:
             warnings.warn(f"{batch} already existed, and keeps {'; '.join(ignored)}: submit under another name", stacklevel=2)
         return _batch(stored)
 
     def status(self, batch: str) -> Batch:
-        return self._status(batch, self.patience_s)
+        return self._status(batch, self.timeout_s)
 
     def wait(self, batch: str, *, progress: bool = True) -> Batch:
         """Returns once every job has its outcome, whatever that is."""
@@ -143,7 +143,7 @@ class Client:
             if status.done:
                 return status
             time.sleep(min(max((time.monotonic() - began) / 100, _MIN_POLL_S), _MAX_POLL_S))
-            status = self._status(batch, max(self.patience_s, _WAIT_PATIENCE_S))
+            status = self._status(batch, max(self.timeout_s, _WAIT_TIMEOUT_S))
 
     def cancel(self, batch: str) -> Batch:
         """Ends the jobs that have no outcome yet as unresolved. Results so far are kept."""
@@ -181,12 +181,12 @@ class Client:
         return paths
 
     def _call(self, method, request):
-        return self._cluster.on_any(lambda node: node.call(method, request), self.patience_s)
+        return self._cluster.on_any(lambda node: node.call(method, request), self.timeout_s)
 
-    def _status(self, batch, patience_s):
+    def _status(self, batch, timeout_s):
         if not batch:  # which would ask for all
             raise NotFound("a batch's name is never empty")
-        answer = self._cluster.on_any(lambda node: node.call("ListBatches", {"batch": batch}), patience_s)
+        answer = self._cluster.on_any(lambda node: node.call("ListBatches", {"batch": batch}), timeout_s)
         return _batch(answer["batches"][0])
 
     def _results(self, batch, outputs):
@@ -200,7 +200,7 @@ class Client:
 
     def _fetch(self, result, inline, file):
         if result.size > MAX_INLINE_BYTES:
-            self._cluster.on_any(lambda node: node.download(result.sha256, result.size, file), self.patience_s)
+            self._cluster.on_any(lambda node: node.download(result.sha256, result.size, file), self.timeout_s)
         elif hashlib.sha256(inline).hexdigest() == result.sha256:
             file.write(inline)
         else:

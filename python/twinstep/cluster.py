@@ -124,7 +124,7 @@ class Cluster:
         for node in self._nodes:
             node.close()
 
-    def on_any(self, do, patience_s):
+    def on_any(self, do, timeout_s):
         """Runs do(node) on one node after another, until it succeeds or fails for good."""
         failures, hopeless = {}, set()
         since, backoff_s, told = None, 0.02, False
@@ -147,7 +147,7 @@ class Cluster:
 
             reasons = "; ".join(f"{node.address}: {error}" for node, error in failures.items())
             waited_s = time.monotonic() - since
-            if len(hopeless) == len(self._nodes) or waited_s > patience_s:
+            if len(hopeless) == len(self._nodes) or waited_s > timeout_s:
                 kind = Damaged if any(isinstance(e, Damaged) for e in failures.values()) else Unavailable
                 raise kind(f"no coordinator can serve this ({reasons})")
             if waited_s > _DELAYED_AFTER_S and not told:

@@ -25,7 +25,7 @@ func (s Lab) Audit(ctx context.Context, req *pb.AuditRequest) (*pb.AuditResponse
 	case err != nil:
 		return nil, apierror.Invalid("%w", err)
 	case req.Batch == "" && (req.Job != "" || req.Worker == "" && req.Owner == ""):
-		return nil, apierror.Invalid("an audit needs a batch, a job and its batch, a machine or an owner")
+		return nil, apierror.Invalid("an audit needs a batch, a job and its batch, a worker or an owner")
 	case req.Share != nil && !(*req.Share > 0 && *req.Share <= 1):
 		return nil, apierror.Invalid("the share to audit is above 0, and 1 at most")
 	}
@@ -60,7 +60,7 @@ func scopeOf(req *pb.AuditRequest) []byte {
 	return digest[:]
 }
 
-// underAudit returns the machines whose word a request is about, or nil for all.
+// underAudit returns the workers whose word a request is about, or nil for all.
 func (s Lab) underAudit(req *pb.AuditRequest) (workers map[uint32]bool, err error) {
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		switch {
@@ -82,7 +82,7 @@ func (s Lab) underAudit(req *pb.AuditRequest) (workers map[uint32]bool, err erro
 }
 
 // chooseForAudit reads only the batch that is named, or those in which the
-// machines vouched, and does so on a snapshot: nothing waits for it.
+// workers vouched, and does so on a snapshot: nothing waits for it.
 func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*ledgerpb.StagedJob, leftOut uint32, err error) {
 	workers, err := s.underAudit(req)
 	if err != nil {
@@ -97,7 +97,7 @@ func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*
 		if b.DroppedMs != 0 && content.IsBlob(job.Spec.Input) {
 			if req.Batch == "" {
 				leftOut++
-				return nil // the rest of the machine's work can still be audited
+				return nil // the rest of the worker's work can still be audited
 			}
 			return errDropped("large inputs", b)
 		}

@@ -39,7 +39,7 @@ func (s Overview) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.
 func (s Overview) FindBatches(_ context.Context, req *pb.FindBatchesRequest) (*pb.FindBatchesResponse, error) {
 	var resp pb.FindBatchesResponse
 	add := func(r ledger.Reader, b *ledgerpb.Batch) {
-		resp.Batches = append(resp.Batches, &pb.PacedBatch{Batch: publicBatch(b), Pace: throughput.Of(b, ledger.ReadMilestones(r, b), time.Now().UnixMilli())})
+		resp.Batches = append(resp.Batches, &pb.BatchProgress{Batch: publicBatch(b), Throughput: throughput.Of(b, ledger.ReadMilestones(r, b), time.Now().UnixMilli())})
 	}
 	if req.Batch != "" {
 		return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error { add(r, b); return nil })

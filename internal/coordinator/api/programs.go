@@ -129,7 +129,7 @@ func (s Lab) resolve(ctx context.Context, reference string, known programsNamed)
 	}
 	spec := &pb.Spec{Program: versions[i].Digest, Bundle: versions[i].Bundle}
 	if node := s.unableToReferee(spec); node != "" {
-		return nil, fmt.Errorf("%q is built only for %s, which coordinator %s cannot referee: add a WebAssembly build, or start every coordinator with --allow-native on such a machine",
+		return nil, fmt.Errorf("%q is built only for %s, which coordinator %s cannot referee: add a WebAssembly build, or start every coordinator with --allow-native on such a worker",
 			name, strings.Join(spec.Bundle.Platforms, " and "), node)
 	}
 	runner, err := s.Referee.Program(ctx, spec)

@@ -49,6 +49,6 @@ func publicWorker(w *ledgerpb.Worker) *pb.Worker {
 
 func publicOwner(o *ledgerpb.Owner) *pb.Owner {
 	return &pb.Owner{
-		Name: o.Name, Suspended: o.Suspended, Machines: o.Machines, MaxMachines: o.MaxMachines,
+		Name: o.Name, Suspended: o.Suspended, Workers: o.Workers, MaxWorkers: o.MaxWorkers,
 	}
 }

@@ -23,13 +23,13 @@ func findWorker(l *ledger.Ledger, name string) (found *ledger.Worker, err error)
 				continue
 			}
 			if found != nil {
-				return nil, apierror.Invalid("%s and %s both have a machine %q; say which, as in %[1]s/%[3]s", found.Owner, w.Owner, name)
+				return nil, apierror.Invalid("%s and %s both have a worker %q; say which, as in %[1]s/%[3]s", found.Owner, w.Owner, name)
 			}
 			found = w
 		}
 	}
 	if found == nil {
-		return nil, apierror.NotFound("there is no machine %q", name)
+		return nil, apierror.NotFound("there is no worker %q", name)
 	}
 	return found, nil
 }
@@ -41,11 +41,11 @@ func checkOwner(l *ledger.Ledger, name string) error {
 	return nil
 }
 
-func (s Operator) TakeMeasure(ctx context.Context, req *pb.TakeMeasureRequest) (resp *pb.TakeMeasureResponse, err error) {
-	if _, known := pb.Measure_name[int32(req.Measure)]; !known || req.Measure == pb.Measure_MEASURE_UNSPECIFIED {
-		return nil, apierror.Invalid("say which measure to take")
+func (s Operator) TakeAction(ctx context.Context, req *pb.TakeActionRequest) (resp *pb.TakeActionResponse, err error) {
+	if _, known := pb.Action_name[int32(req.Action)]; !known || req.Action == pb.Action_ACTION_UNSPECIFIED {
+		return nil, apierror.Invalid("say which action to take")
 	}
-	c := &ledgerpb.TakeMeasure{Measure: req.Measure}
+	c := &ledgerpb.TakeAction{Action: req.Action}
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		var w *ledger.Worker
 		if w, err = findWorker(l, req.Worker); err == nil {
@@ -53,7 +53,7 @@ func (s Operator) TakeMeasure(ctx context.Context, req *pb.TakeMeasureRequest) (
 		}
 	})
 	if err == nil {
-		err = s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_TakeMeasure{TakeMeasure: c}})
+		err = s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_TakeAction{TakeAction: c}})
 	}
 	if err != nil {
 		return nil, err
@@ -61,14 +61,14 @@ func (s Operator) TakeMeasure(ctx context.Context, req *pb.TakeMeasureRequest) (
 	var w *ledgerpb.Worker
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { w = proto.CloneOf(l.Worker(c.Worker).Worker) })
 	switch {
-	case req.Measure == pb.Measure_MEASURE_TRUST && !w.Trusted:
-		err = errors.New("a machine that is convicted, quarantined, suspended or cut off cannot be trusted")
-	case req.Measure == pb.Measure_MEASURE_UNTRUST && w.Trusted:
+	case req.Action == pb.Action_ACTION_TRUST && !w.Trusted:
+		err = errors.New("a worker that is convicted, quarantined, suspended or cut off cannot be trusted")
+	case req.Action == pb.Action_ACTION_UNTRUST && w.Trusted:
 		err = errors.New("the coordinators' own pool is always trusted; drain or quarantine it instead")
-	case req.Measure == pb.Measure_MEASURE_REINSTATE && w.Faults != c.Faults:
-		err = errors.New("the machine was found at fault again just now; look at its verdicts first")
+	case req.Action == pb.Action_ACTION_REINSTATE && w.Faults != c.Faults:
+		err = errors.New("the worker was found at fault again just now; look at its verdicts first")
 	default:
-		return &pb.TakeMeasureResponse{Worker: publicWorker(w)}, nil
+		return &pb.TakeActionResponse{Worker: publicWorker(w)}, nil
 	}
 	return nil, apierror.Precondition("%w", err)
 }
@@ -77,7 +77,7 @@ func (s Operator) SetOwner(ctx context.Context, req *pb.SetOwnerRequest) (resp *
 	if s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { err = checkOwner(l, req.Name) }); err != nil {
 		return nil, err
 	}
-	set := &ledgerpb.SetOwner{Name: req.Name, Suspended: req.Suspended, MaxMachines: req.MaxMachines}
+	set := &ledgerpb.SetOwner{Name: req.Name, Suspended: req.Suspended, MaxWorkers: req.MaxWorkers}
 	return &pb.SetOwnerResponse{}, s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_SetOwner{SetOwner: set}})
 }
 

@@ -52,7 +52,7 @@ var rules = map[string]Rule{
 	twinstepv1connect.OperatorServiceCreateTokenProcedure:  MayOperate,
 	twinstepv1connect.OperatorServiceListTokensProcedure:   MayOperate,
 	twinstepv1connect.OperatorServiceRevokeTokensProcedure: MayOperate,
-	twinstepv1connect.OperatorServiceTakeMeasureProcedure:  MayOperate,
+	twinstepv1connect.OperatorServiceTakeActionProcedure:   MayOperate,
 	twinstepv1connect.OperatorServiceListOwnersProcedure:   mayRead,
 	twinstepv1connect.OperatorServiceSetOwnerProcedure:     MayOperate,
 

@@ -2,7 +2,7 @@
 //
 // The rule is that the log may name a blob only once it is durable on a majority,
 // or in the bucket. So whoever proposes an entry that names one calls
-// [Depot.Spread] first. In return, every node fetches what its ledger names, and
+// [Syncer.Spread] first. In return, every node fetches what its ledger names, and
 // deletes what it has not named for [OrphanAge].
 package blobsync
 
@@ -35,18 +35,18 @@ type Ledger interface {
 	Status() replica.Status
 }
 
-// A Depot is one node's blobs.
-type Depot struct {
+// A Syncer is one node's blobs.
+type Syncer struct {
 	ledger   Ledger
 	log      *slog.Logger
 	store    *blob.Store
 	cluster  *blob.Cluster
 	inBucket bool
-	freed    notify.Bell // the ledger has ceased to name some
+	freed    notify.Notifier // the ledger has ceased to name some
 }
 
 // Open opens the blobs in dir. The client is for reaching the other nodes.
-func Open(dir string, cfg *config.Config, l Ledger, client *http.Client, log *slog.Logger) (*Depot, error) {
+func Open(dir string, cfg *config.Config, l Ledger, client *http.Client, log *slog.Logger) (*Syncer, error) {
 	store, err := blob.Open(dir)
 	if err != nil {
 		return nil, err
@@ -57,7 +57,7 @@ func Open(dir string, cfg *config.Config, l Ledger, client *http.Client, log *sl
 			others = append(others, cfg.URL(i+1))
 		}
 	}
-	d := &Depot{ledger: l, log: log, store: store, cluster: blob.NewCluster(store, others, client, log), inBucket: cfg.Bucket != nil, freed: notify.New()}
+	d := &Syncer{ledger: l, log: log, store: store, cluster: blob.NewCluster(store, others, client, log), inBucket: cfg.Bucket != nil, freed: notify.New()}
 	if d.inBucket {
 		bucket, err := cfg.OpenBucket()
 		if err != nil {
@@ -69,26 +69,26 @@ func Open(dir string, cfg *config.Config, l Ledger, client *http.Client, log *sl
 }
 
 // Run fetches the blobs that are wanted, until ctx ends.
-func (d *Depot) Run(ctx context.Context) error { return d.cluster.Run(ctx) }
+func (d *Syncer) Run(ctx context.Context) error { return d.cluster.Run(ctx) }
 
 // Want is for a blob that the ledger has begun to name.
-func (d *Depot) Want(c *pb.Content) { d.cluster.Want(content.Digest(c), int64(c.Size)) }
+func (d *Syncer) Want(c *pb.Content) { d.cluster.Want(content.Digest(c), int64(c.Size)) }
 
 // Forget is for a blob that the ledger has ceased to name.
-func (d *Depot) Forget(c *pb.Content) {
+func (d *Syncer) Forget(c *pb.Content) {
 	d.cluster.Forget(content.Digest(c))
-	d.freed.Ring()
+	d.freed.Notify()
 }
 
 // Missing counts the blobs that are wanted and not here yet.
-func (d *Depot) Missing() int { return d.cluster.Missing() }
+func (d *Syncer) Missing() int { return d.cluster.Missing() }
 
 // Fetching is [blob.Cluster.Fetching].
-func (d *Depot) Fetching() bool { return d.cluster.Fetching() }
+func (d *Syncer) Fetching() bool { return d.cluster.Fetching() }
 
 // ForNodes serves other nodes. They are told only what this one holds, or two
 // that lacked a blob would ask each other for ever.
-func (d *Depot) ForNodes() http.Handler {
+func (d *Syncer) ForNodes() http.Handler {
 	return blob.Handler(d.store, func(r *http.Request, _ blob.Digest, _ bool, _ int64) (string, error) {
 		peer, _ := identity.PeerOf(r.TLS)
 		return fmt.Sprint("node ", peer.Node), nil
@@ -97,7 +97,7 @@ func (d *Depot) ForNodes() http.Handler {
 
 // ForOthers serves whomever authorize lets in, and fetches what they ask for if
 // the ledger names it.
-func (d *Depot) ForOthers(authorize func(r *http.Request, digest blob.Digest, upload bool, size int64) (uploader string, err error)) *blob.Server {
+func (d *Syncer) ForOthers(authorize func(r *http.Request, digest blob.Digest, upload bool, size int64) (uploader string, err error)) *blob.Server {
 	return blob.Handler(d.store, authorize, func(ctx context.Context, digest blob.Digest) error {
 		named := d.named(digest)
 		if named == nil {
@@ -108,12 +108,12 @@ func (d *Depot) ForOthers(authorize func(r *http.Request, digest blob.Digest, up
 }
 
 // OpenBlob opens a blob that the ledger names, wherever it has to come from.
-func (d *Depot) OpenBlob(ctx context.Context, c *pb.Content) (*os.File, error) {
+func (d *Syncer) OpenBlob(ctx context.Context, c *pb.Content) (*os.File, error) {
 	return d.cluster.Open(ctx, content.Digest(c), int64(c.Size))
 }
 
 // Read returns content that the ledger names.
-func (d *Depot) Read(ctx context.Context, c *pb.Content) ([]byte, error) {
+func (d *Syncer) Read(ctx context.Context, c *pb.Content) ([]byte, error) {
 	if !content.IsBlob(c) {
 		return c.GetInline(), nil
 	}
@@ -122,7 +122,7 @@ func (d *Depot) Read(ctx context.Context, c *pb.Content) ([]byte, error) {
 }
 
 // ReadUpload returns a blob that a worker or a client has sent to this node.
-func (d *Depot) ReadUpload(c *pb.Content) ([]byte, error) {
+func (d *Syncer) ReadUpload(c *pb.Content) ([]byte, error) {
 	f, err := d.store.Open(content.Digest(c))
 	return readAll(f, c, err)
 }
@@ -141,12 +141,12 @@ func readAll(f *os.File, c *pb.Content, err error) ([]byte, error) {
 }
 
 // Write stores a blob on this node only.
-func (d *Depot) Write(c *pb.Content, data []byte) error {
+func (d *Syncer) Write(c *pb.Content, data []byte) error {
 	return d.store.Put(content.Digest(c), int64(c.Size), bytes.NewReader(data))
 }
 
 // Spread returns once c, if it is a blob, is durable on a majority or in the bucket.
-func (d *Depot) Spread(ctx context.Context, c *pb.Content) error {
+func (d *Syncer) Spread(ctx context.Context, c *pb.Content) error {
 	if !content.IsBlob(c) {
 		return nil
 	}
@@ -154,9 +154,9 @@ func (d *Depot) Spread(ctx context.Context, c *pb.Content) error {
 }
 
 // Names reports whether any record names a blob.
-func (d *Depot) Names(digest blob.Digest) bool { return d.named(digest) != nil }
+func (d *Syncer) Names(digest blob.Digest) bool { return d.named(digest) != nil }
 
-func (d *Depot) named(digest blob.Digest) (c *pb.Content) {
+func (d *Syncer) named(digest blob.Digest) (c *pb.Content) {
 	d.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { c = ledger.ReadBlob(r, digest[:]) })
 	return c
 }

@@ -42,8 +42,8 @@ type Config struct {
 
 	// The least time that a worker is given to make progress, and to answer a
 	// question. Unset, they are 10 s and 30 s.
-	ProgressPatienceMs int64 `json:"progress_patience_ms,omitempty"`
-	AnswerPatienceMs   int64 `json:"answer_patience_ms,omitempty"`
+	ProgressTimeoutMs int64 `json:"progress_timeout_ms,omitempty"`
+	AnswerTimeoutMs   int64 `json:"answer_timeout_ms,omitempty"`
 
 	// Bucket, if set, keeps the blobs, in place of a majority of the nodes' disks.
 	Bucket *s3.Config `json:"bucket,omitempty"`

@@ -41,7 +41,7 @@ func request(t *testing.T, method, url, host, key string) *http.Response {
 	return response
 }
 
-func TestOnlyTheKeyFromThisMachineReadsAndNothingWrites(t *testing.T) {
+func TestOnlyTheKeyFromThisWorkerReadsAndNothingWrites(t *testing.T) {
 	_, root, key := serve(t)
 	for _, c := range []struct {
 		method, path, host, key string

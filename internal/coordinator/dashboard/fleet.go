@@ -49,11 +49,11 @@ func (c *census) take(ctx context.Context, cluster *client.Client) ([]*pb.Worker
 	return workers, nil
 }
 
-// A tally sums up some machines. Faults, suspicion and drift are never added
+// A tally sums up some workers. Faults, suspicion and drift are never added
 // together, since only the first is blame.
 type tally struct {
 	Name           string `json:"name"`
-	Machines       uint32 `json:"machines"`
+	Workers        uint32 `json:"workers"`
 	Online         uint32 `json:"online"`
 	Slots          uint32 `json:"slots"`
 	Vouched        uint64 `json:"vouched"`
@@ -66,7 +66,7 @@ type tally struct {
 }
 
 func (t *tally) add(w *pb.WorkerStatus) {
-	t.Machines++
+	t.Workers++
 	t.Online += min(w.Slots, 1)
 	t.Slots += w.Slots
 	t.Vouched += w.Worker.GetVouched()
@@ -92,7 +92,7 @@ func tallyOf(w *pb.WorkerStatus) tally {
 // worstFirst goes by what seldom changes, so that rows stay put between refreshes.
 func worstFirst(a, b tally) int {
 	return cmp.Or(cmp.Compare(b.Faults, a.Faults), cmp.Compare(b.Suspect, a.Suspect), cmp.Compare(b.Benched, a.Benched),
-		cmp.Compare(b.Machines, a.Machines), cmp.Compare(a.Name, b.Name))
+		cmp.Compare(b.Workers, a.Workers), cmp.Compare(a.Name, b.Name))
 }
 
 // screen returns the rows of the page that q asks for, and the next page or "".

@@ -41,18 +41,18 @@ type link interface {
 
 // An attendee is a worker connected to this node.
 type attendee struct {
-	fleet   *Fleet
-	peer    identity.Peer
-	worker  uint32
-	bell    notify.Bell // its orders may have changed
-	dismiss func()
+	fleet    *Fleet
+	peer     identity.Peer
+	worker   uint32
+	notifier notify.Notifier // its orders may have changed
+	dismiss  func()
 
-	desk      *nodeside.Desk // belongs to the attending goroutine
-	dropped   chan nodeside.Answer
-	pulse     atomic.Pointer[ledgerpb.Pulse] // the latest
-	probe     atomic.Pointer[pb.Probe]       // the test that it is sitting, if any
-	uploading atomic.Bool
-	account   *account
+	conversation *nodeside.Conversation // belongs to the attending goroutine
+	dropped      chan nodeside.Answer
+	heartbeat    atomic.Pointer[ledgerpb.Heartbeat] // the latest
+	probe        atomic.Pointer[pb.Probe]           // the test that it is sitting, if any
+	uploading    atomic.Bool
+	account      *account
 }
 
 // attend carries one worker's stream until either side ends it.
@@ -75,13 +75,13 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, stream link) err
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	a := &attendee{
-		fleet: f, peer: peer, worker: id, bell: notify.New(), dismiss: cancel,
-		desk: nodeside.New(id, peer.Key), dropped: make(chan nodeside.Answer), account: account,
+		fleet: f, peer: peer, worker: id, notifier: notify.New(), dismiss: cancel,
+		conversation: nodeside.New(id, peer.Key), dropped: make(chan nodeside.Answer), account: account,
 	}
 	f.attendees.join(a)
 	defer func() {
 		if f.attendees.leave(a) {
-			f.pulses.add(&ledgerpb.Pulse{Worker: id, Gone: true})
+			f.heartbeats.add(&ledgerpb.Heartbeat{Worker: id, Gone: true})
 		}
 	}()
 
@@ -96,8 +96,8 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, stream link) err
 				examinations.Go(func() { a.examine(ctx, answer) })
 			}
 		case answer := <-a.dropped:
-			a.desk.Dropped(answer)
-		case <-a.bell:
+			a.conversation.Dropped(answer)
+		case <-a.notifier:
 			if a.uploading.Swap(false) {
 				a.beat(true)
 			}
@@ -168,13 +168,13 @@ func (a *attendee) receive(ctx context.Context, stream link) <-chan *pb.Report {
 // hear passes a report's news on, and returns the answers in it.
 func (a *attendee) hear(report *pb.Report) []nodeside.Answer {
 	var news nodeside.News
-	a.desk.CommitGap = a.fleet.ledger.CommitGap()
-	a.glance(func(l *ledger.Ledger) {
+	a.conversation.CommitGap = a.fleet.ledger.CommitGap()
+	a.sharedRead(func(l *ledger.Ledger) {
 		if enrolled(l, l.Worker(a.worker), a.peer.Key) {
-			news = a.desk.Hear(l, report, time.Now())
+			news = a.conversation.Hear(l, report, time.Now())
 		}
 	})
-	commands, answers := a.desk.Check(news)
+	commands, answers := a.conversation.Check(news)
 	a.account.charge(wasteReports * (news.Len() - len(commands) - len(answers)))
 	a.fleet.outbox.add(commands...)
 	a.beat(false)
@@ -199,22 +199,22 @@ func (a *attendee) examine(ctx context.Context, answer nodeside.Answer) {
 }
 
 func (a *attendee) orders() (orders *pb.Orders, next time.Time, err error) {
-	a.glance(func(l *ledger.Ledger) {
+	a.sharedRead(func(l *ledger.Ledger) {
 		if !enrolled(l, l.Worker(a.worker), a.peer.Key) {
 			err = errEnrolAgain
 			return
 		}
-		orders, next = a.desk.Orders(l, a.fleet.referee.Tests(), time.Now())
-		a.probe.Store(a.desk.Probe())
+		orders, next = a.conversation.Orders(l, a.fleet.referee.Tests(), time.Now())
+		a.probe.Store(a.conversation.Probe())
 	})
 	return orders, next, err
 }
 
 func (a *attendee) beat(uploading bool) {
-	a.pulse.Store(a.desk.Pulse(uploading))
-	a.repeatPulse()
+	a.heartbeat.Store(a.conversation.Heartbeat(uploading))
+	a.repeatHeartbeat()
 }
 
-func (a *attendee) repeatPulse() { a.fleet.pulses.add(a.pulse.Load()) }
+func (a *attendee) repeatHeartbeat() { a.fleet.heartbeats.add(a.heartbeat.Load()) }
 
-func (a *attendee) wake() { a.bell.Ring() }
+func (a *attendee) wake() { a.notifier.Notify() }

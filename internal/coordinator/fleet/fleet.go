@@ -3,7 +3,7 @@
 // A worker enrols (enrol.go), and then attends one node on one stream (attend.go).
 // Package nodeside does the thinking; this one carries messages. What a worker has to
 // tell goes to the log through the outbox, its answers by way of the referee, and
-// its signs of life go to the leader as pulses. Its orders are read from the ledger
+// its signs of life go to the leader as heartbeats. Its orders are read from the ledger
 // whenever an entry may have changed them. limits.go and blobs.go bound what it can
 // cost, read and write.
 //
@@ -47,10 +47,10 @@ type Fleet struct {
 	referee Referee
 	log     *slog.Logger
 
-	attendees roster
-	lanes     [lanes]lane
-	outbox    *outbox
-	pulses    *pulses
+	attendees  roster
+	lanes      [lanes]lane
+	outbox     *outbox
+	heartbeats *heartbeats
 
 	// What workers have in hand: see limits.go.
 	streams  limit.Quota[uint32]
@@ -59,7 +59,7 @@ type Fleet struct {
 
 // New returns a fleet that no worker has dialled yet.
 func New(cfg *config.Config, l Ledger, referee Referee, log *slog.Logger) *Fleet {
-	return &Fleet{cfg: cfg, ledger: l, referee: referee, log: log, outbox: newOutbox(), pulses: newPulses()}
+	return &Fleet{cfg: cfg, ledger: l, referee: referee, log: log, outbox: newOutbox(), heartbeats: newHeartbeats()}
 }
 
 // Size counts the workers that are connected to this node, without its own pool.
@@ -80,7 +80,7 @@ func (f *Fleet) Shed(count int) {
 		return
 	}
 	f.attendees.each(func(a *attendee) {
-		if count > 0 && len(a.pulse.Load().GetAnswering()) == 0 {
+		if count > 0 && len(a.heartbeat.Load().GetAnswering()) == 0 {
 			a.dismiss()
 			count--
 		}

@@ -24,17 +24,17 @@ const (
 )
 
 // The outbox holds workers' news until it is in the log. It needs no bound of
-// its own: a desk hands over each thing that the ledger waits for only once.
+// its own: a conversation hands over each thing that the ledger waits for only once.
 // If the node dies, the workers tell another.
 type outbox struct {
 	mu       sync.Mutex
 	commands []*ledgerpb.Command
 	since    time.Time // of the oldest, by the wall clock, which blobs age by
-	bell     notify.Bell
-	plenty   notify.Bell
+	notifier notify.Notifier
+	plenty   notify.Notifier
 }
 
-func newOutbox() *outbox { return &outbox{bell: notify.New(), plenty: notify.New()} }
+func newOutbox() *outbox { return &outbox{notifier: notify.New(), plenty: notify.New()} }
 
 func (o *outbox) add(commands ...*ledgerpb.Command) {
 	if len(commands) == 0 {
@@ -46,9 +46,9 @@ func (o *outbox) add(commands ...*ledgerpb.Command) {
 		o.since = time.Now().Round(0)
 	}
 	o.commands = append(o.commands, commands...)
-	o.bell.Ring()
+	o.notifier.Notify()
 	if len(o.commands) >= plentyOfNews {
-		o.plenty.Ring()
+		o.plenty.Notify()
 	}
 }
 
@@ -70,7 +70,7 @@ func (f *Fleet) DrainOutbox(ctx context.Context) {
 // the leader commits. If it gives any up it calls hangUp, so that the workers
 // tell it afresh.
 func (o *outbox) drain(ctx context.Context, propose func([]*ledgerpb.Command) error, commitGap func() time.Duration, hangUp func()) {
-	for early := forwardWithin; o.bell.Wait(ctx, time.Hour); {
+	for early := forwardWithin; o.notifier.Wait(ctx, time.Hour); {
 		began := time.Now()
 		for commands, since := o.take(); len(commands) > 0 && ctx.Err() == nil; {
 			if time.Since(since) > staleNews {

@@ -1,7 +1,7 @@
 // Package leader is the only work that is not spread over all nodes: the leader
-// runs the dispatcher, and logs its plans (lead.go).
+// runs the scheduler, and logs its plans (lead.go).
 //
-// What the dispatcher knows of who is online and how far they have got is never
+// What the scheduler knows of who is online and how far they have got is never
 // logged. Every node relays that to whichever leads, and asks it in turn when a
 // person wants to know (relay.go). The reply tells a node whether it has more than
 // its share of the workers (balance.go).
@@ -27,7 +27,7 @@ import (
 	"github.com/twinstep/twinstep/proto/twinstep/ledger/ledgerpbconnect"
 )
 
-// A Ledger is what the dispatcher reads, and where its plans go.
+// A Ledger is what the scheduler reads, and where its plans go.
 type Ledger interface {
 	View(func(*ledger.Ledger, ledger.Reader))
 	// ProposeIn makes the commands void unless they are logged in the term.
@@ -41,17 +41,17 @@ type Ledger interface {
 
 // Leadership is a node's part in leading, whether it or another leads just now.
 type Leadership struct {
-	cfg    *config.Config
-	ledger Ledger
-	log    *slog.Logger
-	peers  []ledgerpbconnect.PeerServiceClient // by node, from 1
-	shares shares
-	bell   notify.Bell // the ledger has changed
+	cfg      *config.Config
+	ledger   Ledger
+	log      *slog.Logger
+	peers    []ledgerpbconnect.PeerServiceClient // by node, from 1
+	shares   shares
+	notifier notify.Notifier // the ledger has changed
 
-	// The dispatcher reads the ledger, so mu is taken inside a view, or by Apply.
-	mu         sync.Mutex
-	dispatcher *schedule.Dispatcher // nil unless this node leads
-	term       uint64
+	// The scheduler reads the ledger, so mu is taken inside a view, or by Apply.
+	mu        sync.Mutex
+	scheduler *schedule.Scheduler // nil unless this node leads
+	term      uint64
 }
 
 // New takes the client with which to reach the other nodes.
@@ -62,28 +62,28 @@ func New(cfg *config.Config, l Ledger, client *http.Client, log *slog.Logger) *L
 	for i := range cfg.Nodes {
 		peers = append(peers, ledgerpbconnect.NewPeerServiceClient(client, cfg.URL(i+1), noCompression))
 	}
-	return &Leadership{cfg: cfg, ledger: l, log: log, peers: peers, bell: notify.New()}
+	return &Leadership{cfg: cfg, ledger: l, log: log, peers: peers, notifier: notify.New()}
 }
 
 // Notice passes on what an entry has changed.
 func (l *Leadership) Notice(changes ledger.Changes) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.dispatcher != nil {
-		l.dispatcher.Notice(changes)
-		l.bell.Ring()
+	if l.scheduler != nil {
+		l.scheduler.Notice(changes)
+		l.notifier.Notify()
 	}
 }
 
-// Resign drops the dispatcher. If this node leads, it starts afresh from the ledger.
+// Resign drops the scheduler. If this node leads, it starts afresh from the ledger.
 func (l *Leadership) Resign() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.dispatcher = nil
+	l.scheduler = nil
 }
 
-// leading runs f on the dispatcher of the current term, if this node leads.
-func (l *Leadership) leading(f func(*schedule.Dispatcher, ledger.Reader)) (term uint64, err error) {
+// leading runs f on the scheduler of the current term, if this node leads.
+func (l *Leadership) leading(f func(*schedule.Scheduler, ledger.Reader)) (term uint64, err error) {
 	status := l.ledger.Status()
 	if status.State != replica.Leader {
 		l.Resign()
@@ -92,13 +92,13 @@ func (l *Leadership) leading(f func(*schedule.Dispatcher, ledger.Reader)) (term 
 	l.ledger.View(func(state *ledger.Ledger, r ledger.Reader) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		if l.dispatcher == nil || l.term < status.Term {
+		if l.scheduler == nil || l.term < status.Term {
 			var seed [32]byte
 			rand.Read(seed[:])
-			l.dispatcher, l.term = schedule.New(state, patience(l.cfg), seed), status.Term
+			l.scheduler, l.term = schedule.New(state, timeouts(l.cfg), seed), status.Term
 		}
 		term = l.term
-		f(l.dispatcher, r)
+		f(l.scheduler, r)
 	})
 	return term, nil
 }
@@ -106,12 +106,12 @@ func (l *Leadership) leading(f func(*schedule.Dispatcher, ledger.Reader)) (term 
 // Dispatch plans, waits until the plan is applied, and plans again. So a plan
 // never has to allow for another in flight, and a slow log slows the grants.
 func (l *Leadership) Dispatch(ctx context.Context) {
-	for last := time.Now(); l.bell.Wait(ctx, schedule.MaxTick/2); {
+	for last := time.Now(); l.notifier.Wait(ctx, schedule.MaxTick/2); {
 		began := time.Now()
 		var plan []*ledgerpb.Command
-		term, _ := l.leading(func(d *schedule.Dispatcher, r ledger.Reader) {
+		term, _ := l.leading(func(d *schedule.Scheduler, r ledger.Reader) {
 			plan = d.Plan(r, began.Sub(last), began.UnixMilli())
-			l.ledger.SetCommitGap(d.Tempo())
+			l.ledger.SetCommitGap(d.CommitInterval())
 		})
 		last = began
 		if len(plan) == 0 {
@@ -127,18 +127,18 @@ func (l *Leadership) Dispatch(ctx context.Context) {
 // Census returns the slots of each worker that is online, and how many batches are
 // held up. It fails unless this node leads.
 func (l *Leadership) Census() (present map[uint32]uint32, heldUp int, err error) {
-	_, err = l.leading(func(d *schedule.Dispatcher, r ledger.Reader) { present, heldUp = d.Present(), len(d.Waits(r)) })
+	_, err = l.leading(func(d *schedule.Scheduler, r ledger.Reader) { present, heldUp = d.Present(), len(d.Waits(r)) })
 	return present, heldUp, err
 }
 
-// patience returns the scheduler's defaults, with what the node's file overrides.
-func patience(c *config.Config) schedule.Patience {
-	p := schedule.DefaultPatience
-	if c.ProgressPatienceMs > 0 {
-		p.Progress = time.Duration(c.ProgressPatienceMs) * time.Millisecond
+// timeout returns the scheduler's defaults, with what the node's file overrides.
+func timeouts(c *config.Config) schedule.Timeouts {
+	p := schedule.DefaultTimeouts
+	if c.ProgressTimeoutMs > 0 {
+		p.Progress = time.Duration(c.ProgressTimeoutMs) * time.Millisecond
 	}
-	if c.AnswerPatienceMs > 0 {
-		p.Answer = time.Duration(c.AnswerPatienceMs) * time.Millisecond
+	if c.AnswerTimeoutMs > 0 {
+		p.Answer = time.Duration(c.AnswerTimeoutMs) * time.Millisecond
 	}
 	return p
 }

@@ -24,17 +24,17 @@ const (
 // Workers are those that are connected to this node.
 type Workers interface {
 	Size() int
-	// TakePulses returns their signs of life since the last call, and RepeatPulses
+	// TakeHeartbeats returns their signs of life since the last call, and RepeatHeartbeats
 	// makes the next call return everyone's latest.
-	TakePulses() []*ledgerpb.Pulse
-	RepeatPulses()
+	TakeHeartbeats() []*ledgerpb.Heartbeat
+	RepeatHeartbeats()
 	// Shed sends so many of them to other nodes.
 	Shed(count int)
 }
 
-// RelayPulses keeps the leader told of this node's workers, and this node of the
+// RelayHeartbeats keeps the leader told of this node's workers, and this node of the
 // leader's commit gap, until ctx ends.
-func (l *Leadership) RelayPulses(ctx context.Context, workers Workers) {
+func (l *Leadership) RelayHeartbeats(ctx context.Context, workers Workers) {
 	var toldTerm uint64 // whose leader knows of all this node's workers
 	var toldAt time.Time
 	for notify.Sleep(ctx, notify.UntilBeat(max(relayGap, l.ledger.CommitGap()))) {
@@ -43,10 +43,10 @@ func (l *Leadership) RelayPulses(ctx context.Context, workers Workers) {
 			continue
 		}
 		if status.Term != toldTerm || time.Since(toldAt) > relayTimeout {
-			workers.RepeatPulses()
+			workers.RepeatHeartbeats()
 		}
-		request := &ledgerpb.RelayRequest{Node: uint32(l.cfg.Node), Pulses: workers.TakePulses()}
-		if len(request.Pulses) == 0 && time.Since(toldAt) < relayAtLeast {
+		request := &ledgerpb.RelayRequest{Node: uint32(l.cfg.Node), Heartbeats: workers.TakeHeartbeats()}
+		if len(request.Heartbeats) == 0 && time.Since(toldAt) < relayAtLeast {
 			continue
 		}
 		if l.ledger.Ready() && status.InTouch {
@@ -116,7 +116,7 @@ func (l *Leadership) Service() ledgerpbconnect.PeerServiceHandler { return peer{
 type peer struct{ *Leadership }
 
 func (p peer) Relay(_ context.Context, req *ledgerpb.RelayRequest) (*ledgerpb.RelayResponse, error) {
-	_, err := p.leading(func(d *schedule.Dispatcher, _ ledger.Reader) { d.Hear(req.Node, req.Pulses) })
+	_, err := p.leading(func(d *schedule.Scheduler, _ ledger.Reader) { d.Hear(req.Node, req.Heartbeats) })
 	return &ledgerpb.RelayResponse{
 		FairShare:   p.shares.note(req.Node, req.Workers, time.Now()),
 		CommitGapMs: uint32(p.ledger.CommitGap().Milliseconds()),
@@ -126,7 +126,7 @@ func (p peer) Relay(_ context.Context, req *ledgerpb.RelayRequest) (*ledgerpb.Re
 func (p peer) ListPresent(context.Context, *ledgerpb.ListPresentRequest) (*ledgerpb.ListPresentResponse, error) {
 	var resp ledgerpb.ListPresentResponse
 	var known bool
-	_, err := p.leading(func(d *schedule.Dispatcher, _ ledger.Reader) {
+	_, err := p.leading(func(d *schedule.Scheduler, _ ledger.Reader) {
 		resp.Slots, known = d.Present(), d.KnowsWhoIsOnline(len(p.peers))
 	})
 	if err == nil && !known { // or the whole fleet would seem offline after each election
@@ -137,6 +137,6 @@ func (p peer) ListPresent(context.Context, *ledgerpb.ListPresentRequest) (*ledge
 
 func (p peer) ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
 	var resp pb.ListWaitsResponse
-	_, err := p.leading(func(d *schedule.Dispatcher, r ledger.Reader) { resp.Reasons = d.Waits(r) })
+	_, err := p.leading(func(d *schedule.Scheduler, r ledger.Reader) { resp.Reasons = d.Waits(r) })
 	return &resp, err
 }

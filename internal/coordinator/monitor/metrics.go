@@ -98,7 +98,7 @@ func (g gauges) collectFleet(s series) {
 		verdicts["fault"], verdicts["drift"] = faults, drifts
 	})
 	s.by("kind", prometheus.CounterValue, "verdicts_total", "Verdicts. Only a fault is blame.", verdicts)
-	s.by("standing", prometheus.GaugeValue, "workers", "Enrolled machines, online or not.", standings)
+	s.by("standing", prometheus.GaugeValue, "workers", "Enrolled workers, online or not.", standings)
 }
 
 // collectLeader adds what only the leader knows.
@@ -115,8 +115,8 @@ func (g gauges) collectLeader(s series) {
 			}
 		}
 	})
-	s.gauge("slots_online", "Slots of the machines that are online and may work. From the leader only.", slots)
-	s.gauge("owners_online", "Owners of those machines. A result needs two. From the leader only.", float64(len(owners)))
+	s.gauge("slots_online", "Slots of the workers that are online and may work. From the leader only.", slots)
+	s.gauge("owners_online", "Owners of those workers. A result needs two. From the leader only.", float64(len(owners)))
 	s.gauge("batches_held_up", "Batches for which status gives a reason. From the leader only.", float64(heldUp))
 }
 

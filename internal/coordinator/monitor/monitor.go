@@ -1,5 +1,5 @@
 // Package monitor tells the operator how a node and its cluster are doing: by
-// metrics, health checks and profiles, and by a chronicle on standard error.
+// metrics, health checks and profiles, and by a event log on standard error.
 //
 // It looks at the rest of the node, which knows nothing of it. So it changes
 // nothing, and a reader that is slow or stuck holds nothing up.

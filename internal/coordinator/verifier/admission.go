@@ -26,10 +26,10 @@ const (
 )
 
 // Tests returns the admission tests in stock, for each program that is in demand.
-func (b *Bench) Tests() []nodeside.Test { return *b.tests.Load() }
+func (b *Verifier) Tests() []nodeside.Test { return *b.tests.Load() }
 
 // Restock says that other programs may be in demand now.
-func (b *Bench) Restock() { b.restock.Ring() }
+func (b *Verifier) Restock() { b.restock.Notify() }
 
 // A stock is one program's tests, the oldest first.
 type stock struct {
@@ -41,9 +41,9 @@ type stock struct {
 }
 
 // SetTests keeps tests in stock until ctx ends, and calls announce when there is one
-// that a machine may be waiting for. It sets each program's tests apart, so that one
+// that a worker may be waiting for. It sets each program's tests apart, so that one
 // that hangs delays no other.
-func (b *Bench) SetTests(ctx context.Context, announce func()) {
+func (b *Verifier) SetTests(ctx context.Context, announce func()) {
 	var setting sync.WaitGroup
 	defer setting.Wait()
 	r, stocks := newRand(), map[string]*stock{}
@@ -65,7 +65,7 @@ func (b *Bench) SetTests(ctx context.Context, announce func()) {
 			set := make(chan *nodeside.Test, 1)
 			s.setting, s.began = set, time.Now()
 			setting.Go(func() {
-				defer b.restock.Ring()
+				defer b.restock.Notify()
 				test, err := b.newTest(ctx, spec)
 				if err != nil && ctx.Err() == nil {
 					b.log.Warn("cannot set an admission test", "error", err)
@@ -82,7 +82,7 @@ func (b *Bench) SetTests(ctx context.Context, announce func()) {
 
 func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
 
-// lacks reports whether a machine may have room for this job, and none for the tests in stock.
+// lacks reports whether a worker may have room for this job, and none for the tests in stock.
 func (s *stock) lacks(spec *pb.Spec) bool {
 	return !slices.ContainsFunc(s.tests, func(t nodeside.Test) bool { return resources.DataBytes(t.Probe.Spec) <= resources.DataBytes(spec) })
 }
@@ -97,7 +97,7 @@ func (s *stock) wants(spec *pb.Spec) bool {
 }
 
 // collect takes in the test that was being set, if it is ready, and reports
-// whether some machine may have been waiting for it.
+// whether some worker may have been waiting for it.
 func (s *stock) collect() (awaited bool) {
 	if len(s.setting) == 0 {
 		return false
@@ -119,8 +119,8 @@ func (s *stock) collect() (awaited bool) {
 }
 
 // sampleJobs draws a job for each program of each running batch, and returns each
-// program's smallest, so that a batch of large jobs shuts no small machine out.
-func (b *Bench) sampleJobs(r *rand.Rand) map[string]*pb.Spec {
+// program's smallest, so that a batch of large jobs shuts no small worker out.
+func (b *Verifier) sampleJobs(r *rand.Rand) map[string]*pb.Spec {
 	samples := map[string]*pb.Spec{}
 	b.ledger.View(func(l *ledger.Ledger, store ledger.Reader) {
 		batches := l.Batches()
@@ -142,18 +142,18 @@ func (b *Bench) sampleJobs(r *rand.Rand) map[string]*pb.Spec {
 	return samples
 }
 
-func (b *Bench) newTest(ctx context.Context, spec *pb.Spec) (*nodeside.Test, error) {
+func (b *Verifier) newTest(ctx context.Context, spec *pb.Spec) (*nodeside.Test, error) {
 	s, err := b.sit(ctx, spec, b.lines.enterToSetTest)
 	if err != nil {
 		return nil, err
 	}
 	defer s.leave()
 	// A test is sized by its states, and a lab's model may take seconds over a small one.
-	const patience, fewSteps = 3 * time.Second, 8
+	const timeout, fewSteps = 3 * time.Second, 8
 	hurried := ctx
 	if spec.Bundle != nil && spec.Steps > fewSteps {
 		var cancel func()
-		hurried, cancel = context.WithTimeout(ctx, patience)
+		hurried, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
 	test, err := nodeside.NewTest(hurried, s.program, spec, s.input, newRand())

@@ -1,7 +1,7 @@
 // Package verifier is where a node runs a lab's programs as the referee.
 //
-// It judges workers' answers ([Bench.Judge]), and sets the admission tests that a
-// machine must pass before its runs of a program count (admission.go). Both first
+// It judges workers' answers ([Verifier.Judge]), and sets the admission tests that a
+// worker must pass before its runs of a program count (admission.go). Both first
 // wait for room (lines.go), which bounds the memory and the cores that a fleet can
 // make a node use.
 package verifier
@@ -35,37 +35,37 @@ type Ledger interface {
 	View(func(*ledger.Ledger, ledger.Reader))
 }
 
-// A Bench is one node's referee.
-type Bench struct {
-	host   *sandbox.Host
-	blobs  Blobs
-	ledger Ledger
-	log    *slog.Logger
-	lines  lines
+// A Verifier is one node's referee.
+type Verifier struct {
+	sandbox *sandbox.Sandbox
+	blobs   Blobs
+	ledger  Ledger
+	log     *slog.Logger
+	lines   lines
 
 	tests   atomic.Pointer[[]nodeside.Test]
-	restock notify.Bell // a batch has come, or a test has been set
+	restock notify.Notifier // a batch has come, or a test has been set
 }
 
-// New returns a bench with no tests in stock.
-func New(h *sandbox.Host, blobs Blobs, l Ledger, log *slog.Logger) *Bench {
-	b := &Bench{host: h, blobs: blobs, ledger: l, log: log, lines: newLines(), restock: notify.New()}
+// New returns a verifier with no tests in stock.
+func New(h *sandbox.Sandbox, blobs Blobs, l Ledger, log *slog.Logger) *Verifier {
+	b := &Verifier{sandbox: h, blobs: blobs, ledger: l, log: log, lines: newLines(), restock: notify.New()}
 	b.tests.Store(new([]nodeside.Test))
 	return b
 }
 
 // Program returns the program of a job.
-func (b *Bench) Program(ctx context.Context, spec *pb.Spec) (sandbox.Runner, error) {
-	return b.host.Open(spec, func(c *pb.Content) ([]byte, error) { return b.blobs.Read(ctx, c) })
+func (b *Verifier) Program(ctx context.Context, spec *pb.Spec) (sandbox.Runner, error) {
+	return b.sandbox.Open(spec, func(c *pb.Content) ([]byte, error) { return b.blobs.Read(ctx, c) })
 }
 
 // CheckBuilds loads each of a bundle's builds that this node may run.
-func (b *Bench) CheckBuilds(ctx context.Context, builds *bundle.Bundle) error {
-	_, err := b.host.Builds(ctx, builds)
+func (b *Verifier) CheckBuilds(ctx context.Context, builds *bundle.Bundle) error {
+	_, err := b.sandbox.Builds(ctx, builds)
 	return err
 }
 
-// A sitting is a job that has its place on the bench, until it leaves.
+// A sitting is a job that has its place in the verifier, until it leaves.
 type sitting struct {
 	program sandbox.Runner
 	input   []byte
@@ -73,7 +73,7 @@ type sitting struct {
 }
 
 // sit waits in a line, and only then loads what the job needs.
-func (b *Bench) sit(ctx context.Context, spec *pb.Spec, enter func(context.Context, *pb.Spec) (func(), error)) (s sitting, err error) {
+func (b *Verifier) sit(ctx context.Context, spec *pb.Spec, enter func(context.Context, *pb.Spec) (func(), error)) (s sitting, err error) {
 	if s.leave, err = enter(ctx, spec); err != nil {
 		return sitting{}, err
 	}
@@ -89,7 +89,7 @@ func (b *Bench) sit(ctx context.Context, spec *pb.Spec, enter func(context.Conte
 
 // Judge examines an answer. Every blob that its finding names is durable, so the
 // finding may go straight to the log.
-func (b *Bench) Judge(ctx context.Context, answer nodeside.Answer, certificate []byte) (*pb.Finding, error) {
+func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, certificate []byte) (*pb.Finding, error) {
 	s, err := b.sit(ctx, answer.Task.Spec, b.lines.enter)
 	if err != nil {
 		return nil, err

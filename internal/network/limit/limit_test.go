@@ -52,8 +52,8 @@ func TestUnknownFieldsAreDropped(t *testing.T) {
 // paced serves over HTTP/2, where a caller can stall one stream of a healthy
 // connection, and returns what the handler does.
 func paced(t *testing.T, body io.Reader, handle func(http.ResponseWriter, *http.Request) error) error {
-	pace, ended := Pace{Grace: 50 * time.Millisecond, BytesPerSecond: 1 << 30}, make(chan error, 1)
-	server := httptest.NewUnstartedServer(pace.Responses(pace.Requests(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	minRate, ended := MinRate{Grace: 50 * time.Millisecond, BytesPerSecond: 1 << 30}, make(chan error, 1)
+	server := httptest.NewUnstartedServer(minRate.Responses(minRate.Requests(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ended <- handle(w, r)
 	}))))
 	server.EnableHTTP2 = true
@@ -107,10 +107,10 @@ func (pipes) Accept() (net.Conn, error) {
 func isClosed(conn net.Conn) bool { return errors.Is(conn.SetDeadline(time.Time{}), io.ErrClosedPipe) }
 
 func TestACrowdPushesOutOnlyItsOwnOldestConnections(t *testing.T) {
-	door := &Door{Listener: pipes{}, MaxStrangers: 2, StrangerStay: time.Hour, MaxBytes: 1 << 30}
+	limiter := &ConnLimiter{Listener: pipes{}, MaxStrangers: 2, StrangerStay: time.Hour, MaxBytes: 1 << 30}
 	var conns []net.Conn
 	for _, holder := range []string{"ada", "bob", "bob", "bob", stranger, stranger, stranger, "ada"} {
-		conn, _ := door.Accept()
+		conn, _ := limiter.Accept()
 		if conns = append(conns, conn); holder != stranger {
 			Recognised(ConnContext(t.Context(), conn), Holder{Name: holder, Connections: 2})
 		}
@@ -120,13 +120,13 @@ func TestACrowdPushesOutOnlyItsOwnOldestConnections(t *testing.T) {
 		got.WriteString(map[bool]string{true: "x", false: "o"}[isClosed(conn)])
 		conn.Close()
 	}
-	if got.String() != "oxooxxoo" || len(door.held) > 0 {
-		t.Errorf("those marked x were closed: %s, and %d holders are remembered", &got, len(door.held))
+	if got.String() != "oxooxxoo" || len(limiter.held) > 0 {
+		t.Errorf("those marked x were closed: %s, and %d holders are remembered", &got, len(limiter.held))
 	}
 }
 
 func TestAStrangerIsShownOut(t *testing.T) {
-	conn, _ := (&Door{Listener: pipes{}, MaxStrangers: 2, StrangerStay: time.Millisecond, MaxBytes: 1 << 30}).Accept()
+	conn, _ := (&ConnLimiter{Listener: pipes{}, MaxStrangers: 2, StrangerStay: time.Millisecond, MaxBytes: 1 << 30}).Accept()
 	conn.SetDeadline(time.Now().Add(time.Minute))
 	if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.ErrClosedPipe) {
 		t.Errorf("got %v", err)

@@ -16,7 +16,7 @@ const (
 	requestBytes    = 16 << 10
 	windowBytes     = 1 << 20
 
-	// The door adds up again once this fraction of its bound has come in, which is
+	// The limiter adds up again once this fraction of its bound has come in, which is
 	// also about as far as the bound can be passed.
 	recountShare = 32
 )
@@ -40,11 +40,11 @@ func (v *visit) Read(p []byte) (int, error) {
 		v.unread.Store(0)
 	}
 	v.unread.Add(int64(n))
-	v.door.arrive(n)
+	v.limiter.arrive(n)
 	return n, err
 }
 
-func (d *Door) arrive(bytes int) {
+func (d *ConnLimiter) arrive(bytes int) {
 	if arrived := d.arrived.Add(int64(bytes)); arrived > d.MaxBytes/recountShare && d.arrived.CompareAndSwap(arrived, 0) {
 		d.shed()
 	}
@@ -52,7 +52,7 @@ func (d *Door) arrive(bytes int) {
 
 // shed closes connections until the rest are within the bound. It takes each from
 // the party that holds most, so a party with less than an even share loses none.
-func (d *Door) shed() {
+func (d *ConnLimiter) shed() {
 	type claim struct {
 		*visit
 		own, rank int64
@@ -112,7 +112,7 @@ func metered(next http.Handler, buffered bool) http.Handler {
 			v.bodies.Add(1)
 			defer body.end()
 			defer Hold(r.Context(), requestBytes)()
-			v.door.arrive(requestBytes)
+			v.limiter.arrive(requestBytes)
 			r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, body))
 			r.Body = body
 		}

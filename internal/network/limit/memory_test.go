@@ -13,7 +13,7 @@ import (
 
 func TestWhenMemoryRunsOutOnlyTheGreediestPartyLosesConnections(t *testing.T) {
 	const unit = 1 << 20
-	door := &Door{Listener: pipes{}, MaxStrangers: 8, StrangerStay: time.Hour, MaxBytes: 21 * unit}
+	limiter := &ConnLimiter{Listener: pipes{}, MaxStrangers: 8, StrangerStay: time.Hour, MaxBytes: 21 * unit}
 	var conns []net.Conn
 	for _, c := range []struct {
 		Holder
@@ -23,14 +23,14 @@ func TestWhenMemoryRunsOutOnlyTheGreediestPartyLosesConnections(t *testing.T) {
 		{Holder{Name: "eve 1", Party: "eve"}, 4}, {Holder{Name: "eve 2", Party: "eve"}, 7},
 		{Holder{Name: "eve 3", Party: "eve"}, 6}, {Holder{Name: "eve 4", Party: "eve"}, 5},
 	} {
-		conn, _ := door.Accept()
+		conn, _ := limiter.Accept()
 		ctx := ConnContext(t.Context(), conn)
 		c.Connections = 1
 		Recognised(ctx, c.Holder)
 		Hold(ctx, c.units*unit)
 		conns = append(conns, conn)
 	}
-	door.arrive(unit)
+	limiter.arrive(unit)
 	var got strings.Builder
 	for _, conn := range conns {
 		got.WriteString(map[bool]string{true: "x", false: "o"}[isClosed(conn)])
@@ -44,7 +44,7 @@ func TestWhenMemoryRunsOutOnlyTheGreediestPartyLosesConnections(t *testing.T) {
 // reports whether the caller got a response.
 func survives(t *testing.T, bodyBytes int64, meter func(http.Handler) http.Handler, handle func(context.Context, io.Reader)) bool {
 	server := httptest.NewUnstartedServer(meter(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { handle(r.Context(), r.Body) })))
-	server.Listener = &Door{Listener: server.Listener, MaxStrangers: 1, StrangerStay: time.Hour, MaxBytes: 512 << 10}
+	server.Listener = &ConnLimiter{Listener: server.Listener, MaxStrangers: 1, StrangerStay: time.Hour, MaxBytes: 512 << 10}
 	server.EnableHTTP2, server.Config.ConnContext = true, ConnContext
 	server.StartTLS()
 	defer server.Close()
@@ -71,8 +71,8 @@ func TestBytesCountWhetherOrNotTheHandlerReadsThem(t *testing.T) {
 }
 
 func TestALongStreamIsChargedOnlyForWhatItHasInHand(t *testing.T) {
-	door := &Door{Listener: pipes{}, MaxStrangers: 1, StrangerStay: time.Hour, MaxBytes: 1 << 30}
-	conn, _ := door.Accept()
+	limiter := &ConnLimiter{Listener: pipes{}, MaxStrangers: 1, StrangerStay: time.Hour, MaxBytes: 1 << 30}
+	conn, _ := limiter.Accept()
 	tab := &conn.(*visit).tab
 	request := httptest.NewRequestWithContext(ConnContext(t.Context(), conn), "POST", "/", strings.NewReader(strings.Repeat("x", 3000)))
 	Buffered(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

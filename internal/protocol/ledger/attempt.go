@@ -87,7 +87,7 @@ func (t *tx) fail(c *ledgerpb.Fail) {
 	}
 	// Giving work back costs a little, or a worker could pick its jobs. So does
 	// blaming the program, until that is borne out, or a worker could send a
-	// whole night to the few trusted machines.
+	// whole night to the few trusted workers.
 	t.suspect(h.Worker, forGivingBack)
 }
 

@@ -9,7 +9,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// An audit is a batch whose jobs repeat accepted ones, on trusted machines only.
+// An audit is a batch whose jobs repeat accepted ones, on trusted workers only.
 // So it is queued, bounded, watched and cancelled like any other batch, its
 // outputs are there to be fetched, and what it audits is never opened again.
 
@@ -20,7 +20,7 @@ func (l *Ledger) auditNeeds(job *ledgerpb.Job) Need {
 	})}
 }
 
-// Vouchers returns the machines that committed an accepted job's root.
+// Vouchers returns the workers that committed an accepted job's root.
 func Vouchers(job *ledgerpb.Job) (workers []uint32) {
 	for _, a := range job.Attempts {
 		if committed(a) && bytes.Equal(a.Root, job.GetResult().GetRoot()) && !slices.Contains(workers, a.Worker) {
@@ -30,8 +30,8 @@ func Vouchers(job *ledgerpb.Job) (workers []uint32) {
 	return workers
 }
 
-// indexVouchers lets an audit find a machine's work without reading all history.
-// It costs a key for each machine and batch, not for each job.
+// indexVouchers lets an audit find a worker's work without reading all history.
+// It costs a key for each worker and batch, not for each job.
 func (t *tx) indexVouchers(job *ledgerpb.Job) {
 	for _, id := range Vouchers(job) {
 		if w := t.Worker(id); w.VouchedBatch != job.Batch {
@@ -75,7 +75,7 @@ func ReadBatchByID(r Reader, id uint32) *ledgerpb.Batch {
 	return get[ledgerpb.Batch](r, batches.key().u32(id))
 }
 
-// ReadVouchedBatches lists the batches in which a machine vouched for a job.
+// ReadVouchedBatches lists the batches in which a worker vouched for a job.
 func ReadVouchedBatches(r Reader, worker uint32) (ids []uint32) {
 	prefix := vouchedIn.key().u32(worker)
 	for k := range r.Scan(prefix, prefix.end()) {

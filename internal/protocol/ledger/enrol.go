@@ -11,16 +11,16 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// DefaultMaxMachines is how many machines an owner may enrol, unless the
+// DefaultMaxWorkers is how many workers an owner may enrol, unless the
 // operator says otherwise.
-const DefaultMaxMachines = 50_000
+const DefaultMaxWorkers = 50_000
 
-// Why a machine may not enrol.
+// Why a worker may not enrol.
 var (
 	ErrRevoked   = errors.New("the token has been revoked")
-	ErrSuspended = errors.New("the owner is suspended, and may enrol no new machine")
-	ErrOwnerFull = errors.New("the owner has as many machines as the operator allows")
-	ErrNameTaken = errors.New("the name belongs to a machine with another key and another token; use that token, or another name")
+	ErrSuspended = errors.New("the owner is suspended, and may enrol no new worker")
+	ErrOwnerFull = errors.New("the owner has as many workers as the operator allows")
+	ErrNameTaken = errors.New("the name belongs to a worker with another key and another token; use that token, or another name")
 )
 
 // Token returns the record of the token with this secret, or nil. The token may
@@ -40,8 +40,8 @@ func Expired(token *pb.Token, nowMs int64) bool {
 	return token.ExpiresMs != 0 && nowMs >= token.ExpiresMs
 }
 
-// CutOff reports whether the token that a machine enrolled with is revoked.
-// Expiry cuts nobody off: it only closes the door to more machines.
+// CutOff reports whether the token that a worker enrolled with is revoked.
+// Expiry cuts nobody off: it only closes the door to more workers.
 func (l *Ledger) CutOff(w *Worker) bool { return l.tokens[w.Token].GetRevoked() }
 
 func tokenID(secretDigest []byte) string {
@@ -98,19 +98,19 @@ func (l *Ledger) MayEnrol(c *ledgerpb.Enrol, nowMs int64) error {
 		return ErrRevoked
 	case w == nil && owner.GetSuspended():
 		return ErrSuspended
-	case w == nil && owner.GetMachines() >= cmp.Or(owner.GetMaxMachines(), DefaultMaxMachines):
+	case w == nil && owner.GetWorkers() >= cmp.Or(owner.GetMaxWorkers(), DefaultMaxWorkers):
 		return ErrOwnerFull
 	case w == nil, w.Token == c.Token, bytes.Equal(w.Key, c.Key):
 		return nil
 	}
-	// So a stolen token reaches only the machines that enrolled with it.
+	// So a stolen token reaches only the workers that enrolled with it.
 	if first := l.tokens[w.Token]; first != nil && !first.Revoked && !Expired(first, nowMs) {
 		return ErrNameTaken
 	}
 	return nil
 }
 
-// enrol registers a machine. One that is known keeps its whole record, so a
+// enrol registers a worker. One that is known keeps its whole record, so a
 // wiped disk washes nothing.
 func (t *tx) enrol(c *ledgerpb.Enrol) {
 	if t.MayEnrol(c, t.nowMs) != nil {
@@ -119,7 +119,7 @@ func (t *tx) enrol(c *ledgerpb.Enrol) {
 	w := t.WorkerNamed(c.Owner, c.Name)
 	if w == nil {
 		owner := t.register(c.Owner)
-		owner.Machines++
+		owner.Workers++
 		t.counters.Worker++
 		w = t.addWorker(&ledgerpb.Worker{
 			Id: t.counters.Worker, Name: c.Name, Owner: c.Owner, EnrolledMs: t.nowMs,
@@ -138,7 +138,7 @@ func (t *tx) enrol(c *ledgerpb.Enrol) {
 
 // disown keeps a new key from speaking for the old one's attempts. Otherwise a
 // thief with the join token could sign a bad proof for an honest root, which
-// would frame its machine and clear the way for a false one. The roots stand.
+// would frame its worker and clear the way for a false one. The roots stand.
 func (t *tx) disown(w *Worker) {
 	t.untrust(w)
 	for _, h := range slices.Clone(w.Held) {

@@ -62,8 +62,8 @@ func (y *yard) enrol(owner, name, key, token string) *ledger.Worker {
 	return y.WorkerNamed(owner, name)
 }
 
-func (y *yard) measure(w *ledger.Worker, m pb.Measure) {
-	y.do(&ledgerpb.TakeMeasure{Worker: w.Id, Measure: m, Faults: w.Faults, Key: w.Key})
+func (y *yard) measure(w *ledger.Worker, m pb.Action) {
+	y.do(&ledgerpb.TakeAction{Worker: w.Id, Action: m, Faults: w.Faults, Key: w.Key})
 }
 
 // start gives a new job to each of the workers.
@@ -106,7 +106,7 @@ func (y *yard) finish(job *ledgerpb.Job, more ...*ledger.Worker) *ledgerpb.Job {
 	return job
 }
 
-// convict returns a new machine of the owner that has been caught lying.
+// convict returns a new worker of the owner that has been caught lying.
 func (y *yard) convict(owner, name string) *ledger.Worker {
 	w := y.join(owner, name, liar)
 	y.finish(y.start(w, y.join("witness", owner+name, truthful)))
@@ -149,7 +149,7 @@ func TestANewNameServesItsOwnersProbationWithGoodWork(t *testing.T) {
 	y.want(y.join("rogue", "next month", truthful), "")
 }
 
-func TestOneBadMachineDoesNotCondemnALargeOwner(t *testing.T) {
+func TestOneBadWorkerDoesNotCondemnALargeOwner(t *testing.T) {
 	y := newYard(t)
 	partner, early := y.join("north", "n", truthful), y.join("cloud", "early", truthful)
 	y.convict("cloud", "bad")
@@ -193,19 +193,19 @@ func TestANewKeyCannotSpeakForTheOldKeysAttempts(t *testing.T) {
 	}
 }
 
-func TestAStolenTokenReachesOnlyTheMachinesThatEnrolledWithIt(t *testing.T) {
+func TestAStolenTokenReachesOnlyTheWorkersThatEnrolledWithIt(t *testing.T) {
 	y := newYard(t)
 	w := y.join("north", "n", truthful)
 	own, other := w.Token, y.token(pb.Role_ROLE_JOIN, "north", "another", y.NowMs+1000)
 	theft := &ledgerpb.Enrol{Owner: "north", Name: "n", Key: []byte("thief"), Token: other}
 	if y.do(theft); string(w.Key) != "n" || !errors.Is(y.MayEnrol(theft, y.NowMs), ledger.ErrNameTaken) {
-		t.Fatalf("the machine is now %v", w.Worker)
+		t.Fatalf("the worker is now %v", w.Worker)
 	}
 	if y.enrol("south", "n", "thief", y.joinToken("south")) == w {
 		t.Fatal("another owner's token reached it")
 	}
 
-	// The machine itself may move to another token, and a lost disk is no dead end.
+	// The worker itself may move to another token, and a lost disk is no dead end.
 	if y.enrol("north", "n", "n", other); w.Token != other {
 		t.Fatal("it could not change tokens")
 	}
@@ -218,7 +218,7 @@ func TestAStolenTokenReachesOnlyTheMachinesThatEnrolledWithIt(t *testing.T) {
 func TestTrustDoesNotPassToANewKey(t *testing.T) {
 	y := newYard(t)
 	w := y.join("lab", "ours", truthful)
-	trust := &ledgerpb.TakeMeasure{Worker: w.Id, Measure: pb.Measure_MEASURE_TRUST, Key: w.Key}
+	trust := &ledgerpb.TakeAction{Worker: w.Id, Action: pb.Action_ACTION_TRUST, Key: w.Key}
 	if y.do(trust); !w.Trusted {
 		t.Fatal("it is not trusted")
 	}
@@ -228,7 +228,7 @@ func TestTrustDoesNotPassToANewKey(t *testing.T) {
 	}
 }
 
-func TestRevokingAJoinTokenCutsOffItsMachinesUntilTheyEnrolWithAnother(t *testing.T) {
+func TestRevokingAJoinTokenCutsOffItsWorkersUntilTheyEnrolWithAnother(t *testing.T) {
 	y := newYard(t)
 	w, partner := y.join("north", "n", truthful), y.join("south", "s", truthful)
 	agreed, running := y.commit(y.start(w, partner)), y.start(w)
@@ -268,11 +268,11 @@ func TestOneOperatorTokenThatNeverExpiresAlwaysRemains(t *testing.T) {
 func TestAnOwnerEnrolsNoMoreThanItsLimit(t *testing.T) {
 	y := newYard(t)
 	w := y.join("north", "one", truthful)
-	y.do(&ledgerpb.SetOwner{Name: "north", MaxMachines: new(uint32(2))})
+	y.do(&ledgerpb.SetOwner{Name: "north", MaxWorkers: new(uint32(2))})
 	if y.enrol("north", "two", "two", w.Token) == nil || y.enrol("north", "three", "three", w.Token) != nil {
-		t.Fatal("want two machines")
+		t.Fatal("want two workers")
 	}
 	if y.enrol("north", "one", "new disk", w.Token); string(w.Key) != "new disk" {
-		t.Fatal("a known machine could not enrol again")
+		t.Fatal("a known worker could not enrol again")
 	}
 }

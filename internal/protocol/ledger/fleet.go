@@ -9,7 +9,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A Worker is an enrolled machine.
+// A Worker is an enrolled worker.
 type Worker struct {
 	*ledgerpb.Worker
 	// Held is in the order granted.
@@ -43,17 +43,17 @@ func (l *Ledger) Workers() []*Worker { return l.workers }
 // WorkerNamed returns a worker, or nil.
 func (l *Ledger) WorkerNamed(owner, name string) *Worker { return l.byName[workerName{owner, name}] }
 
-// MayWork reports whether a machine may be given new attempts.
+// MayWork reports whether a worker may be given new attempts.
 func (l *Ledger) MayWork(w *Worker) bool {
 	return w.Hold == pb.Hold_HOLD_UNSPECIFIED && l.believed(w)
 }
 
-// believed reports whether a machine's commitments count in favour of a root.
+// believed reports whether a worker's commitments count in favour of a root.
 func (l *Ledger) believed(w *Worker) bool {
 	return !detained(w) && !w.owner.Suspended && !l.CutOff(w)
 }
 
-// Standing returns one word for why a machine gets little or no work, or ""
+// Standing returns one word for why a worker gets little or no work, or ""
 // if it is in good standing.
 func (l *Ledger) Standing(w *Worker) string {
 	switch {
@@ -102,8 +102,8 @@ func (t *tx) setOwner(c *ledgerpb.SetOwner) {
 		return
 	}
 	t.dirtyOwners.add(owner)
-	if c.MaxMachines != nil {
-		owner.MaxMachines = *c.MaxMachines
+	if c.MaxWorkers != nil {
+		owner.MaxWorkers = *c.MaxWorkers
 	}
 	if c.Suspended == nil {
 		return
@@ -116,30 +116,30 @@ func (t *tx) setOwner(c *ledgerpb.SetOwner) {
 	}
 }
 
-func (t *tx) takeMeasure(c *ledgerpb.TakeMeasure) {
+func (t *tx) takeAction(c *ledgerpb.TakeAction) {
 	w := t.Worker(c.Worker)
 	if w == nil {
 		return
 	}
-	switch c.Measure {
-	case pb.Measure_MEASURE_DRAIN:
+	switch c.Action {
+	case pb.Action_ACTION_DRAIN:
 		// A milder hold never replaces a graver one.
 		w.Hold = cmp.Or(w.Hold, pb.Hold_HOLD_DRAINED)
-	case pb.Measure_MEASURE_QUARANTINE:
+	case pb.Action_ACTION_QUARANTINE:
 		t.detain(w, pb.Hold_HOLD_QUARANTINED)
-	case pb.Measure_MEASURE_REINSTATE:
+	case pb.Action_ACTION_REINSTATE:
 		if w.Faults == c.Faults {
 			t.pardon(w)
 		}
-	case pb.Measure_MEASURE_TRUST:
+	case pb.Action_ACTION_TRUST:
 		w.Trusted = w.Trusted || bytes.Equal(w.Key, c.Key) && t.believed(w)
-	case pb.Measure_MEASURE_UNTRUST:
+	case pb.Action_ACTION_UNTRUST:
 		t.untrust(w)
 	}
 	t.review(w)
 }
 
-// detain convicts or quarantines a machine. The hold follows its key, under
+// detain convicts or quarantines a worker. The hold follows its key, under
 // whatever name that turns up.
 func (t *tx) detain(w *Worker, hold pb.Hold) {
 	if w.Hold != pb.Hold_HOLD_CONVICTED {
@@ -153,7 +153,7 @@ func detained(w *Worker) bool {
 	return w.Hold == pb.Hold_HOLD_CONVICTED || w.Hold == pb.Hold_HOLD_QUARANTINED
 }
 
-// untrust makes a machine's word its owner's again, in every undecided job too.
+// untrust makes a worker's word its owner's again, in every undecided job too.
 // The coordinators' own pool has no other owner.
 func (t *tx) untrust(w *Worker) {
 	if !w.Trusted || w.Owner == Referee {
@@ -171,7 +171,7 @@ func (t *tx) untrust(w *Worker) {
 	}
 }
 
-// review follows a change in a machine's standing. If it is no longer believed
+// review follows a change in a worker's standing. If it is no longer believed
 // its work is taken away, and the jobs that leaned on its word look for another.
 // It is still asked to defend what it has committed.
 func (t *tx) review(w *Worker) {

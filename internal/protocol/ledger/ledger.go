@@ -18,9 +18,9 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Edition numbers the rules. Raise it with any change to what Apply makes of a
+// StateVersion numbers the rules. Raise it with any change to what Apply makes of a
 // command, so that nodes with different rules refuse each other instead of parting.
-const Edition = 7
+const StateVersion = 7
 
 // A Ledger is not safe for concurrent use. The records that it hands out are
 // its own: read them, and only until the next Apply.
@@ -167,8 +167,8 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.addToken(c.AddToken)
 	case *ledgerpb.Command_RevokeTokens:
 		t.revokeTokens(c.RevokeTokens)
-	case *ledgerpb.Command_TakeMeasure:
-		t.takeMeasure(c.TakeMeasure)
+	case *ledgerpb.Command_TakeAction:
+		t.takeAction(c.TakeAction)
 	case *ledgerpb.Command_SetOwner:
 		t.setOwner(c.SetOwner)
 	case *ledgerpb.Command_AddProgram:

@@ -25,20 +25,20 @@ var (
 // its own, and honest strangers get any more that it takes.
 type match struct {
 	nature  Nature
-	grain   *pb.Grain
+	layout  *pb.Layout
 	steps   int
 	players []Player
 	order   uint64                   // decides which of the possible moves comes next
 	watch   func(*testing.T, *Table) // may be nil
 }
 
-// grains are the usual one, which makes these jobs one stretch, and tiny ones
+// layouts are the usual one, which makes these jobs one stretch, and tiny ones
 // with fingerprints as they are and as if any could be forged.
-var grains = []*pb.Grain{nil, {StretchStates: 2, FingerprintBytes: 8}, {StretchStates: 4}}
+var grains = []*pb.Layout{nil, {StretchStates: 2, FingerprintBytes: 8}, {StretchStates: 4}}
 
 func (m match) spec() *pb.Spec {
 	spec := Spec(m.nature, uint16(m.order), uint64(m.steps))
-	spec.Grain = m.grain
+	spec.Layout = m.layout
 	return spec
 }
 
@@ -125,7 +125,7 @@ func playersOf(steps int, seed uint64) (players []Player) {
 	return players
 }
 
-// eachLength runs f in parallel for every step count, grain and nature. sample
+// eachLength runs f in parallel for every step count, layout and nature. sample
 // says whether to play a match: always in a thorough run, else once in 2n.
 func eachLength(t *testing.T, f func(t *testing.T, m match, sample func(n int) (order uint64, ok bool))) {
 	for steps := 1; steps <= mostSteps; steps++ {
@@ -133,9 +133,9 @@ func eachLength(t *testing.T, f func(t *testing.T, m match, sample func(n int) (
 			t.Parallel()
 			r := rand.New(rand.NewPCG(uint64(steps), 0))
 			sample := func(n int) (uint64, bool) { return r.Uint64(), r.IntN(2*n) == 0 || thorough }
-			for _, grain := range grains {
-				f(t, match{nature: Lasting, grain: grain, steps: steps}, sample)
-				f(t, match{nature: Forgetful, grain: grain, steps: steps}, sample)
+			for _, layout := range grains {
+				f(t, match{nature: Lasting, layout: layout, steps: steps}, sample)
+				f(t, match{nature: Forgetful, layout: layout, steps: steps}, sample)
 			}
 		})
 	}
@@ -153,8 +153,8 @@ func TestAnHonestWorkerBeatsEveryCheatAtEveryStep(t *testing.T) {
 				if job.Result.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
 					t.Fatalf("%+v: %v", m, job.Result)
 				}
-				// Only its fingerprint pins down what a machine cannot do again.
-				pinned := m.grain == nil || m.grain.FingerprintBytes > 0
+				// Only its fingerprint pins down what a worker cannot do again.
+				pinned := m.layout == nil || m.layout.FingerprintBytes > 0
 				if p.Kind == Flip && pinned && job.Attempts[0].Verdict+job.Attempts[1].Verdict == 0 {
 					t.Fatalf("%+v: the flip was not named", m)
 				}

@@ -8,7 +8,7 @@ import (
 
 // A Need is the attempts that a job lacks.
 type Need struct {
-	// Runs on untrusted machines.
+	// Runs on untrusted workers.
 	Runs int
 	// A run on a trusted one.
 	Replay bool

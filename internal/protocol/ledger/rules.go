@@ -62,7 +62,7 @@ func stands(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 }
 
 // vouches reports whether an attempt counts in favour of its root. A convicted
-// machine's attempt does not, though it still blocks every other root.
+// worker's attempt does not, though it still blocks every other root.
 func (l *Ledger) vouches(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	return stands(job, a) && l.believed(l.Worker(a.Worker))
 }

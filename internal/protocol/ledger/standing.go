@@ -15,16 +15,16 @@ const (
 	forLostRoot   = 2000 // another root was accepted, and no dispute could say why
 	forGarbage    = 4000 // what followed a drift was no drift
 
-	// SuspectMilli is the suspicion from which a machine gets less work.
+	// SuspectMilli is the suspicion from which a worker gets less work.
 	SuspectMilli = 3000
 	maxMilli     = 30_000
 
-	// One outage fails all that a machine holds. Timeouts this close together
+	// One outage fails all that a worker holds. Timeouts this close together
 	// are taken for one spell, and those after the first count a tenth.
 	spellMs = 5000
 )
 
-// Probation is for machines that enrol within a month of a conviction. At its
+// Probation is for workers that enrol within a month of a conviction. At its
 // heaviest it takes 19 accepted jobs to serve.
 const (
 	convictionMemoryMs = 30 * 24 * 60 * 60 * 1000
@@ -32,7 +32,7 @@ const (
 	servedPerJobMilli  = 500
 )
 
-// A machine's drift rate is a moving average over about this many runs. Past
+// A worker's drift rate is a moving average over about this many runs. Past
 // one half it is benched, until it has passed this many tests in a row.
 const (
 	driftWindow       = 16
@@ -40,14 +40,14 @@ const (
 	benchedDriftMilli = 500
 )
 
-// Admitted reports whether a machine's runs of a program count. The pool on the
+// Admitted reports whether a worker's runs of a program count. The pool on the
 // coordinators is what the others are tested against.
 func (w *Worker) Admitted(program []byte) bool {
 	a := w.Admission(program)
 	return w.Owner == Referee || a != nil && a.PassesNeeded == 0
 }
 
-// Admission returns a machine's record for a program, or nil if it has never
+// Admission returns a worker's record for a program, or nil if it has never
 // been tested on it.
 func (w *Worker) Admission(program []byte) *pb.Admission {
 	for _, a := range w.Admissions {
@@ -58,18 +58,18 @@ func (w *Worker) Admission(program []byte) *pb.Admission {
 	return nil
 }
 
-// Benched reports whether a machine is kept from a program because it drifts.
+// Benched reports whether a worker is kept from a program because it drifts.
 func (w *Worker) Benched() bool {
 	return slices.ContainsFunc(w.Admissions, func(a *pb.Admission) bool { return a.PassesNeeded > 0 })
 }
 
-// Suspect reports whether a machine has earned enough suspicion to get less work.
+// Suspect reports whether a worker has earned enough suspicion to get less work.
 func (w *Worker) Suspect() bool { return w.Doubt() >= SuspectMilli }
 
-// Doubt returns a machine's own suspicion plus its probation, in thousandths.
+// Doubt returns a worker's own suspicion plus its probation, in thousandths.
 //
-// A name that appears soon after a conviction may be the same machine again.
-// Its probation goes by the share of the owner's working machines that were
+// A name that appears soon after a conviction may be the same worker again.
+// Its probation goes by the share of the owner's working workers that were
 // convicted, so idle names cannot water it down, and one in a thousand is nothing.
 func (w *Worker) Doubt() uint32 {
 	if !w.Newcomer {
@@ -99,7 +99,7 @@ func (t *tx) tested(c *ledgerpb.Tested) {
 	case a.PassesNeeded == 1:
 		a.PassesNeeded, a.Failures, a.DriftMilli = 0, 0, a.DriftMilli/2
 	case a.PassesNeeded > 1:
-		// The wait between tests grows only for a machine that fails most of them.
+		// The wait between tests grows only for a worker that fails most of them.
 		a.PassesNeeded--
 		a.Failures -= min(a.Failures, 1)
 	}
@@ -146,7 +146,7 @@ func (t *tx) recentlyConvicted(owner *ledgerpb.Owner) bool {
 	return owner.Convictions > 0 && t.nowMs-owner.ConvictedMs < convictionMemoryMs
 }
 
-// pardon gives a machine a fresh start. Its faults and its drift stay on record.
+// pardon gives a worker a fresh start. Its faults and its drift stay on record.
 func (t *tx) pardon(w *Worker) {
 	if w.Hold == pb.Hold_HOLD_CONVICTED && w.owner.Convictions > 0 {
 		w.owner.Convictions--

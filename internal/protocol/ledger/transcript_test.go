@@ -88,7 +88,7 @@ func (s *script) do(words []string) {
 	case "reset":
 		s.reset()
 		return
-	case "machines":
+	case "workers":
 		for _, arg := range args {
 			s.seat(arg)
 		}
@@ -118,7 +118,7 @@ func (s *script) do(words []string) {
 	}
 }
 
-// seat reads a machine in the form OWNER[/NAME][=KIND[@STEP]].
+// seat reads a worker in the form OWNER[/NAME][=KIND[@STEP]].
 func (s *script) seat(text string) {
 	name, conduct, _ := strings.Cut(text, "=")
 	owner, _, _ := strings.Cut(name, "/")
@@ -189,7 +189,7 @@ func (s *script) stage(args []string) *ledgerpb.Stage {
 	specs := make([]*pb.Spec, s.number(args[1]))
 	for i := range specs {
 		specs[i] = Spec(nature, uint16(i), 1000)
-		specs[i].Grain = &pb.Grain{StretchStates: 8, FingerprintBytes: 8}
+		specs[i].Layout = &pb.Layout{StretchStates: 8, FingerprintBytes: 8}
 	}
 	stage := Stage(args[0], options, specs...)
 	if slices.Contains(args, "other") {

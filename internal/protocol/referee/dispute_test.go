@@ -23,7 +23,7 @@ func TestTranscripts(t *testing.T) {
 	for _, plan := range []string{"lie:step=73211", "flip:step=200000", "reorder", "badproof:step=5"} {
 		fmt.Fprintf(&got, "# 200,000 steps: honest against %s\n%s\n", plan, &play(t, truth, commit(misbehaving("%s", plan), job)).transcript)
 	}
-	job = grained(oceanJob(4, 200_000), 447, 0)
+	job = laidOut(oceanJob(4, 200_000), 447, 0)
 	fmt.Fprintf(&got, "# 200,000 steps: honest against lie:step=73211, who can forge any fingerprint\n%s",
 		&play(t, commit(honest, job), commit(misbehaving("lie:step=73211"), job)).transcript)
 	const file = "testdata/disputes.txt"
@@ -37,9 +37,9 @@ func TestTranscripts(t *testing.T) {
 
 func TestEveryFaultIsNamedAtItsStep(t *testing.T) {
 	// Faults fall on and around every checkpoint, and on the last step.
-	jobs := []trace.Job{oceanJob(3, 1), oceanJob(3, 64), oceanJob(3, 65), oceanJob(3, 131), grained(oceanJob(3, 140), 2, 4)}
+	jobs := []trace.Job{oceanJob(3, 1), oceanJob(3, 64), oceanJob(3, 65), oceanJob(3, 131), laidOut(oceanJob(3, 140), 2, 4)}
 	for steps := range uint64(17) {
-		jobs = append(jobs, grained(oceanJob(3, steps+1), 4, 4))
+		jobs = append(jobs, laidOut(oceanJob(3, steps+1), 4, 4))
 	}
 	for _, job := range jobs {
 		truth := commit(honest, job)
@@ -62,7 +62,7 @@ func TestATraceThatRejoinsTheTruthIsStillCaught(t *testing.T) {
 	job := oceanJob(4, 3000)
 	for _, s := range []uint64{1, 255, 1500, 2999} {
 		// The next step overwrites the energy without reading it.
-		rejoiner := commit(suffering(model, s, func(m program.Machine) { m.State()[28] ^= 1 }), job)
+		rejoiner := commit(suffering(model, s, func(m program.Instance) { m.State()[28] ^= 1 }), job)
 		expect(t, commit(honest, job), rejoiner, "none, wrong-step at %d", s)
 	}
 }
@@ -95,13 +95,13 @@ func TestRulingsWaitUntilBothSidesStandOnTheSameState(t *testing.T) {
 
 type broken struct{ program.Program }
 
-func (broken) Start([]byte) (program.Machine, error) { return nil, errors.New("out of memory") }
+func (broken) Start([]byte) (program.Instance, error) { return nil, errors.New("out of memory") }
 
 func TestTheRefereesOwnFailureIsNeverAVerdict(t *testing.T) {
 	job := oceanJob(2, 100)
 	truthful := commit(honest, job).answer(lastRound(t, job, 50).Ask.Question)
 	flips := 0
-	flaky := tampered{model, func(_ uint64, m program.Machine) {
+	flaky := tampered{model, func(_ uint64, m program.Instance) {
 		flips++
 		m.State()[40+flips] ^= 1
 	}}
@@ -128,20 +128,20 @@ func TestBytesThatWereNotSignedCountAsLost(t *testing.T) {
 
 // wordy is the ocean, with as many sums as a program may declare.
 type wordy struct{ program.Program }
-type wordyMachine struct{ program.Machine }
+type wordyInstance struct{ program.Instance }
 
-func (p wordy) Start(input []byte) (program.Machine, error) {
+func (p wordy) Start(input []byte) (program.Instance, error) {
 	m, err := p.Program.Start(input)
-	return wordyMachine{m}, err
+	return wordyInstance{m}, err
 }
 
-func (m wordyMachine) Sums() []byte { return bytes.Repeat(m.Machine.Sums(), trace.MaxSumsBytes/4) }
+func (m wordyInstance) Sums() []byte { return bytes.Repeat(m.Instance.Sums(), trace.MaxSumsBytes/4) }
 
-func (m wordyMachine) StepWith(sums []byte) (bool, error) { return m.Machine.StepWith(sums[:4]) }
+func (m wordyInstance) StepWith(sums []byte) (bool, error) { return m.Instance.StepWith(sums[:4]) }
 
 func TestTheLargestHonestStatementIsWithinTheBound(t *testing.T) {
 	p := wordy{model}
-	c := commit(trace.Honest(p), grained(oceanJob(2, 5000), 512, 8)).answer(question(digests, trace.Span{First: 512, Last: 1023}))
+	c := commit(trace.Honest(p), laidOut(oceanJob(2, 5000), 512, 8)).answer(question(digests, trace.Span{First: 512, Last: 1023}))
 	// The rest is room for the longest path that a tree can have.
 	if size := len(c.Answer.Statement); examineWith(p, c).Unavailable || size > trace.MaxStatementBytes-4096 {
 		t.Errorf("it has %d bytes", size)

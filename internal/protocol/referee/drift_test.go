@@ -73,7 +73,7 @@ func TestTheLowestBitOfAFieldIsAFault(t *testing.T) {
 		for field := range 3 {
 			s := 1 + (grid.steps-1)*uint64(field)/2
 			lastCell := 32 + 4*((field+1)*grid.n*grid.n-1)
-			expect(t, truth, commit(suffering(model, s, func(m program.Machine) { m.State()[lastCell] ^= 1 }), job), "none, wrong-step at %d", s)
+			expect(t, truth, commit(suffering(model, s, func(m program.Instance) { m.State()[lastCell] ^= 1 }), job), "none, wrong-step at %d", s)
 		}
 	}
 }
@@ -82,13 +82,13 @@ func TestAFlipCannotHideInADriftOfTheSameStep(t *testing.T) {
 	job := oceanJob(16, 50)
 	truth, drifter := commit(honest, job), cheat.Reordered(model, pairwise)
 	s := play(t, truth, commit(trace.Honest(drifter), job)).rulings[1].Step
-	expect(t, truth, commit(suffering(drifter, s, func(m program.Machine) { m.State()[100] ^= 1 }), job), "none, wrong-step at %d", s)
+	expect(t, truth, commit(suffering(drifter, s, func(m program.Instance) { m.State()[100] ^= 1 }), job), "none, wrong-step at %d", s)
 }
 
 // nudged returns a prover that is off by so many last places in the sum of step s.
 func nudged(s uint64, places uint32) trace.Prover {
 	var before []byte
-	return trace.Honest(tampered{model, func(step uint64, m program.Machine) {
+	return trace.Honest(tampered{model, func(step uint64, m program.Instance) {
 		if step == s {
 			sums := binary.LittleEndian.AppendUint32(nil, binary.LittleEndian.Uint32(m.Sums())+places)
 			copy(m.State(), before)
@@ -104,7 +104,7 @@ func TestASumIsDriftOnlyWithinTheBoundAndIfItExplainsTheState(t *testing.T) {
 	expect(t, truth, commit(nudged(20, 1), job), "none, drift at 20")
 	expect(t, commit(nudged(20, 50), job), commit(nudged(20, 1), job), "drift at 20, drift at 20")
 	expect(t, commit(nudged(20, 160), job), commit(nudged(20, 1), job), "wrong-step at 20, drift at 20")
-	expect(t, truth, commit(suffering(model, 20, func(m program.Machine) { m.Sums()[0] ^= 1 }), job), "none, wrong-step at 20")
+	expect(t, truth, commit(suffering(model, 20, func(m program.Instance) { m.Sums()[0] ^= 1 }), job), "none, wrong-step at 20")
 }
 
 func TestADrifterRebuildsStatesThatItCannotRepeat(t *testing.T) {
@@ -119,7 +119,7 @@ func TestADrifterRebuildsStatesThatItCannotRepeat(t *testing.T) {
 
 func TestASpotCheckFindsGarbageBehindADrift(t *testing.T) {
 	job := oceanJob(8, 3000)
-	garbage := tampered{cheat.Reordered(model, pairwise), func(s uint64, m program.Machine) {
+	garbage := tampered{cheat.Reordered(model, pairwise), func(s uint64, m program.Instance) {
 		if s > 5 {
 			m.State()[200] ^= 1
 		}
@@ -153,7 +153,7 @@ func TestASpotCheckHoldsSumsToTheBound(t *testing.T) {
 
 func TestAFlipInTheRefereeFailsNoDelivery(t *testing.T) {
 	job, flipped := oceanJob(4, 500), false
-	unlucky := tampered{model, func(_ uint64, m program.Machine) {
+	unlucky := tampered{model, func(_ uint64, m program.Instance) {
 		if !flipped {
 			flipped, m.State()[50] = true, m.State()[50]^1
 		}

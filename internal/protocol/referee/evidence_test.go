@@ -31,7 +31,7 @@ func TestEvidenceProvesTheVerdictOffline(t *testing.T) {
 	small, large := oceanJob(2, 1000), oceanJob(64, 10)
 	for _, c := range []Case{
 		lastRound(t, small, 0), lastRound(t, small, 777), lastRound(t, large, 5),
-		lastRound(t, grained(oceanJob(2, 1000), 8, 0), 777),
+		lastRound(t, laidOut(oceanJob(2, 1000), 8, 0), 777),
 		play(t, commit(honest, small), commit(misbehaving("flip"), small)).last[1],
 		commit(misbehaving("badproof"), small).answer(Opening(small.Task.Spec)),
 		commit(misbehaving("badoutput"), small).answer(Delivery(small.Task.Spec, true, 1)),

@@ -53,7 +53,7 @@ func TestForgedFingerprintsMisleadNoRuling(t *testing.T) {
 	fallbacks := 0
 	for steps := uint64(1); steps <= 33; steps++ {
 		for _, stretchStates := range []uint32{2, 5, 16} {
-			all := rivals(t, grained(oceanJob(3, steps), stretchStates, 0))
+			all := rivals(t, laidOut(oceanJob(3, steps), stretchStates, 0))
 			truth := all[0]
 			for i, left := range all {
 				// Every cheat meets the honest side, and on short runs every other cheat.
@@ -85,7 +85,7 @@ func TestForgedFingerprintsMisleadNoRuling(t *testing.T) {
 // or name a later step of it whose sum the flip spoiled.
 func checkDeserts(t *testing.T, d *dispute, left, right rival) {
 	t.Helper()
-	g, _ := trace.GrainOf(left.job.Task.Spec)
+	g, _ := trace.LayoutOf(left.job.Task.Spec)
 	contested := g.Stretch(min(left.step, right.step))
 	blurs := func(r rival) bool { return r.flipped() && r.step <= contested.Last }
 	for i, r := range []rival{left, right} {
@@ -108,8 +108,8 @@ func checkDeserts(t *testing.T, d *dispute, left, right rival) {
 }
 
 func TestTheLongestDisputeOfTheNightTakesSixRounds(t *testing.T) {
-	job := grained(oceanJob(2, 200_000), 447, 0)
-	if g, _ := trace.GrainOf(oceanJob(16, 200_000).Task.Spec); g.Stretch(0).Len() != 447 {
+	job := laidOut(oceanJob(2, 200_000), 447, 0)
+	if g, _ := trace.LayoutOf(oceanJob(16, 200_000).Task.Spec); g.Stretch(0).Len() != 447 {
 		t.Fatalf("the night's first stretch is %v", g.Stretch(0))
 	}
 	truth, most := commit(honest, job), 0
@@ -127,18 +127,18 @@ func TestTheLongestDisputeOfTheNightTakesSixRounds(t *testing.T) {
 // sumless is the ocean without its declared sums, which would otherwise give a
 // lie away almost as a fingerprint does.
 type sumless struct{ program.Program }
-type sumlessMachine struct{ program.Machine }
+type sumlessInstance struct{ program.Instance }
 
-func (p sumless) Start(input []byte) (program.Machine, error) {
+func (p sumless) Start(input []byte) (program.Instance, error) {
 	m, err := p.Program.Start(input)
-	return sumlessMachine{m}, err
+	return sumlessInstance{m}, err
 }
 
-func (sumlessMachine) Sums() []byte                    { return nil }
-func (m sumlessMachine) StepWith([]byte) (bool, error) { return true, m.Step() }
+func (sumlessInstance) Sums() []byte                    { return nil }
+func (m sumlessInstance) StepWith([]byte) (bool, error) { return true, m.Step() }
 
 func TestALieIsNamedEvenIfMarksAreEmpty(t *testing.T) {
-	p, job := sumless{model}, grained(oceanJob(3, 33), 8, 0)
+	p, job := sumless{model}, laidOut(oceanJob(3, 33), 8, 0)
 	truth := commit(trace.Honest(p), job)
 	for s := range uint64(34) {
 		liar := commit(must(cheat.Parse(fmt.Sprintf("lie:step=%d", s))).Prover(p, func(cheat.Misdeed) {}, nil), job)
@@ -156,8 +156,8 @@ type weasel struct {
 	random *rand.Rand
 }
 
-func (w weasel) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, tape trace.Tape) (*pb.Answer, [][]byte, error) {
-	answer, states, err := w.Prover.Reply(ctx, job, ask, tape)
+func (w weasel) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile trace.File) (*pb.Answer, [][]byte, error) {
+	answer, states, err := w.Prover.Reply(ctx, job, ask, traceFile)
 	if err != nil || answer.Unavailable {
 		return answer, states, err
 	}
@@ -189,7 +189,7 @@ func (w weasel) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, tape trac
 }
 
 func TestNoStoryOfACheatsTouchesTheHonestSide(t *testing.T) {
-	job, random := grained(oceanJob(3, 33), 8, 0), rand.New(rand.NewPCG(3, 4))
+	job, random := laidOut(oceanJob(3, 33), 8, 0), rand.New(rand.NewPCG(3, 4))
 	truth, endings := commit(honest, job), map[pb.VerdictKind]int{}
 	for range 3000 {
 		liar := commit(misbehaving("lie:seed=%d", random.Uint32()), job)
@@ -210,7 +210,7 @@ func TestNoStoryOfACheatsTouchesTheHonestSide(t *testing.T) {
 }
 
 func TestNoForgedFingerprintGetsAWrongOutputDelivered(t *testing.T) {
-	job := grained(oceanJob(3, 33), 4, 0)
+	job := laidOut(oceanJob(3, 33), 4, 0)
 	all := rivals(t, job)
 	_, want := deliver(t, all[0].side, false, 0)
 	for _, r := range all[1:] {

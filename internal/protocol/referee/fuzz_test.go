@@ -57,7 +57,7 @@ func FuzzExamine(f *testing.F) {
 	})
 }
 
-// Compare runs inside the ledger, where a panic would stop every node.
+// Compare runs inside the ledger, where a panic would stop every subtree.
 func FuzzCompare(f *testing.F) {
 	truth, cases := sampleCases(f)
 	liar := commit(misbehaving("lie:step=333"), truth.job)

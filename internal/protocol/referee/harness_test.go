@@ -61,9 +61,9 @@ func jobOf(input string, steps uint64) trace.Job {
 	return trace.Job{Task: &pb.Task{Attempt: 1, Spec: spec}, Input: []byte(input)}
 }
 
-// grained gives the job a grain of its own.
-func grained(job trace.Job, stretchStates, fingerprintBytes uint32) trace.Job {
-	job.Task.Spec.Grain = &pb.Grain{StretchStates: stretchStates, FingerprintBytes: fingerprintBytes}
+// grained gives the job a layout of its own.
+func laidOut(job trace.Job, stretchStates, fingerprintBytes uint32) trace.Job {
+	job.Task.Spec.Layout = &pb.Layout{StretchStates: stretchStates, FingerprintBytes: fingerprintBytes}
 	return job
 }
 
@@ -76,31 +76,31 @@ func misbehaving(format string, args ...any) trace.Prover {
 // tampered is the ocean, with a hook that follows each step of a run.
 type tampered struct {
 	program.Program
-	after func(step uint64, m program.Machine)
+	after func(step uint64, m program.Instance)
 }
 
-type tamperedMachine struct {
-	program.Machine
-	after func(uint64, program.Machine)
+type tamperedInstance struct {
+	program.Instance
+	after func(uint64, program.Instance)
 	steps uint64
 }
 
-func (p tampered) Start(input []byte) (program.Machine, error) {
+func (p tampered) Start(input []byte) (program.Instance, error) {
 	m, err := p.Program.Start(input)
-	return &tamperedMachine{Machine: m, after: p.after}, err
+	return &tamperedInstance{Instance: m, after: p.after}, err
 }
 
-func (m *tamperedMachine) Step() error {
-	err := m.Machine.Step()
+func (m *tamperedInstance) Step() error {
+	err := m.Instance.Step()
 	m.steps++
-	m.after(m.steps, m.Machine)
+	m.after(m.steps, m.Instance)
 	return err
 }
 
 // suffering returns an honest prover whose machine is upset once, after that
 // step. Replays use StepWith, so it cannot reproduce the upset.
-func suffering(p program.Program, step uint64, upset func(m program.Machine)) trace.Prover {
-	return trace.Honest(tampered{p, func(s uint64, m program.Machine) {
+func suffering(p program.Program, step uint64, upset func(m program.Instance)) trace.Prover {
+	return trace.Honest(tampered{p, func(s uint64, m program.Instance) {
 		if s == step {
 			upset(m)
 		}
@@ -109,22 +109,22 @@ func suffering(p program.Program, step uint64, upset func(m program.Machine)) tr
 
 // A side is one committed attempt.
 type side struct {
-	prover trace.Prover
-	job    trace.Job
-	tape   trace.MemoryTape
-	root   []byte
+	prover    trace.Prover
+	job       trace.Job
+	traceFile trace.MemoryFile
+	root      []byte
 }
 
 func commit(p trace.Prover, job trace.Job) *side {
 	s := &side{prover: p, job: job}
-	s.root = must(p.Run(context.Background(), job, &s.tape, nil))
+	s.root = must(p.Run(context.Background(), job, &s.traceFile, nil))
 	return s
 }
 
 // answer returns the side's reply to q, not yet signed.
 func (s *side) answer(q *pb.Question) Case {
 	ask := &pb.Ask{Attempt: s.job.Task.Attempt, Serial: 1, Root: s.root, Question: q}
-	answer, states, err := s.prover.Reply(context.Background(), s.job, ask, &s.tape)
+	answer, states, err := s.prover.Reply(context.Background(), s.job, ask, &s.traceFile)
 	if err != nil {
 		answer = &pb.Answer{Unavailable: true}
 	}

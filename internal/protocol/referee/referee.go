@@ -49,15 +49,15 @@ func question(kind pb.QuestionKind, states trace.Span, reruns ...trace.Span) *pb
 
 // Opening returns the first question of a dispute, for both sides.
 func Opening(spec *pb.Spec) *pb.Question {
-	g, ok := trace.GrainOf(spec)
+	g, ok := trace.LayoutOf(spec)
 	if !ok {
 		return &pb.Question{} // nobody can have run such a job, and nobody can answer
 	}
 	return narrowTo(g, trace.Span{First: 0, Last: spec.Steps})
 }
 
-// narrowTo returns the question for two traces that first differ under this node.
-func narrowTo(g trace.Grain, states trace.Span) *pb.Question {
+// narrowTo returns the question for two traces that first differ under this subtree.
+func narrowTo(g trace.Layout, states trace.Span) *pb.Question {
 	if states == g.Stretch(states.First) {
 		return question(marks, states)
 	}
@@ -68,7 +68,7 @@ func narrowTo(g trace.Grain, states trace.Span) *pb.Question {
 // or the rulings. A side that took the step correctly gets no ruling. If it
 // returns nothing, the dispute cannot go on.
 func Compare(spec *pb.Spec, q *pb.Question, left, right *pb.Finding) (next *pb.Question, leftRuling, rightRuling *pb.Ruling) {
-	g, ok := trace.GrainOf(spec)
+	g, ok := trace.LayoutOf(spec)
 	about := trace.Span{First: q.GetFirstState(), Last: q.GetLastState()}
 	if !ok || about.First > about.Last || about.Last > spec.Steps {
 		return nil, nil, nil
@@ -116,7 +116,7 @@ func firstDifference(left, right []byte, n int) (int, bool) {
 // It re-runs the first stretch too, and if sample is set, one between them
 // chosen by draw. That catches two machines that agree because they drift alike.
 func Delivery(spec *pb.Spec, sample bool, draw uint64) *pb.Question {
-	g, ok := trace.GrainOf(spec)
+	g, ok := trace.LayoutOf(spec)
 	if !ok {
 		return &pb.Question{}
 	}
@@ -135,7 +135,7 @@ func Delivery(spec *pb.Spec, sample bool, draw uint64) *pb.Question {
 // with later steps, chosen by draw, which the referee re-runs with the trace's
 // own sums. It returns nil if afterStep was the last.
 func SpotCheck(spec *pb.Spec, afterStep, draw uint64) *pb.Question {
-	g, ok := trace.GrainOf(spec)
+	g, ok := trace.LayoutOf(spec)
 	if !ok || afterStep >= spec.Steps {
 		return nil
 	}

@@ -36,7 +36,7 @@ func (h *hearing) rerun(ctx context.Context, q *pb.Question) (last []byte, ok bo
 		return nil, false, err
 	}
 	defer m.Close()
-	drifting := &declared{Machine: m, marks: h.disclosed.Marks, next: max(q.FirstState, 1)}
+	drifting := &declared{Instance: m, marks: h.disclosed.Marks, next: max(q.FirstState, 1)}
 	if q.Kind == spotCheck {
 		if _, sums := drifting.marks.Of(q.FirstState); len(sums) != len(m.Sums()) {
 			return nil, false, nil
@@ -48,8 +48,8 @@ func (h *hearing) rerun(ctx context.Context, q *pb.Question) (last []byte, ok bo
 			copy(m.State(), h.disclosed.States[r.FirstState-1])
 		}
 		for s := r.FirstState; s <= r.LastState; {
-			stretch := h.disclosed.Grain.Stretch(s)
-			leaf, err := h.disclosed.Grain.Rerun(ctx, m, stretch)
+			stretch := h.disclosed.Layout.Stretch(s)
+			leaf, err := h.disclosed.Layout.Rerun(ctx, m, stretch)
 			if err != nil || leaf != h.disclosed.Leaves[stretch] || drifting.implausible {
 				return nil, false, err
 			}
@@ -59,9 +59,9 @@ func (h *hearing) rerun(ctx context.Context, q *pb.Question) (last []byte, ok bo
 	return bytes.Clone(m.State()), true, nil
 }
 
-// declared is a machine that adds as the worker's did, by using its sums.
+// declared is an instance that adds as the worker's did, by using its sums.
 type declared struct {
-	program.Machine
+	program.Instance
 	marks       trace.Marks
 	next        uint64 // the step that it takes next
 	sums        []byte // of the last step
@@ -78,7 +78,7 @@ func (m *declared) Step() error {
 
 func (m *declared) Sums() []byte {
 	if m.sums == nil {
-		return m.Machine.Sums()
+		return m.Instance.Sums()
 	}
 	return m.sums
 }

@@ -40,7 +40,7 @@ func (h *hearing) judgeStep(s uint64) (*pb.Finding, error) {
 	return f, nil
 }
 
-// retakeStep takes step s on a fresh machine, and returns nil if the worker
+// retakeStep takes step s on a fresh instance, and returns nil if the worker
 // claims the same result.
 func (h *hearing) retakeStep(s uint64) (*pb.Ruling, error) {
 	m, err := trace.Start(h.program, h.Job)
@@ -84,13 +84,13 @@ func (h *hearing) retakeStep(s uint64) (*pb.Ruling, error) {
 
 // A claim is what an answer says of one state.
 type claim struct {
-	grain             trace.Grain
+	layout            trace.Layout
 	fingerprint, sums []byte
 	digest            []byte // nil if the worker cannot reproduce the state
 }
 
 func (h *hearing) claimAbout(s uint64) claim {
-	c := claim{grain: h.disclosed.Grain}
+	c := claim{layout: h.disclosed.Layout}
 	c.fingerprint, c.sums = h.disclosed.Marks.Of(s)
 	if digest, ok := h.disclosed.Digests[s]; ok {
 		c.digest = digest[:]
@@ -101,6 +101,6 @@ func (h *hearing) claimAbout(s uint64) claim {
 // fits reports whether the claim could be about this state. A fingerprint that
 // fits proves little, but one that does not is conclusive.
 func (c claim) fits(state []byte) bool {
-	return bytes.Equal(c.fingerprint, c.grain.AppendFingerprint(nil, state)) &&
+	return bytes.Equal(c.fingerprint, c.layout.AppendFingerprint(nil, state)) &&
 		(c.digest == nil || trace.Hash(c.digest) == sha256.Sum256(state))
 }

@@ -11,15 +11,15 @@ import (
 )
 
 const (
-	// An answer needs a machine of its own, and opens up to two states.
+	// An answer needs a worker of its own, and opens up to two states.
 	statesPerAnswer = 3
 
-	// mostBytes is more than any machine has, and many thousands of it can be added up.
+	// mostBytes is more than any worker has, and many thousands of it can be added up.
 	mostBytes = 1 << 44
 )
 
-// Room is what some attempts take.
-type Room struct {
+// Usage is what some attempts take.
+type Usage struct {
 	// RunBytes is the memory of those that are running.
 	RunBytes uint64
 	// AnswerBytes is the memory for an answer about the largest. A worker gives
@@ -29,10 +29,10 @@ type Room struct {
 }
 
 // ToKeep returns what a finished attempt takes until its job closes.
-func ToKeep(spec *pb.Spec) Room {
-	r := Room{
+func ToKeep(spec *pb.Spec) Usage {
+	r := Usage{
 		AnswerBytes: statesPerAnswer*stateBytes(spec) + inputBytes(spec) + programBytes(spec),
-		DiskBytes:   min(uint64(trace.MaxTapeBytes(spec)), mostBytes) + min(spec.GetBundle().GetSize(), mostBytes),
+		DiskBytes:   min(uint64(trace.MaxFileBytes(spec)), mostBytes) + min(spec.GetBundle().GetSize(), mostBytes),
 	}
 	if content.IsBlob(spec.GetInput()) {
 		r.DiskBytes += min(spec.Input.Size, mostBytes)
@@ -41,7 +41,7 @@ func ToKeep(spec *pb.Spec) Room {
 }
 
 // ToRun returns what an attempt takes while it runs.
-func ToRun(spec *pb.Spec) Room {
+func ToRun(spec *pb.Spec) Usage {
 	r := ToKeep(spec)
 	r.RunBytes = stateBytes(spec) + inputBytes(spec) + programBytes(spec)
 	return r
@@ -63,15 +63,15 @@ func inputBytes(spec *pb.Spec) uint64 {
 }
 
 // Plus returns the two together.
-func (r Room) Plus(other Room) Room {
-	return Room{r.RunBytes + other.RunBytes, max(r.AnswerBytes, other.AnswerBytes), r.DiskBytes + other.DiskBytes}
+func (r Usage) Plus(other Usage) Usage {
+	return Usage{r.RunBytes + other.RunBytes, max(r.AnswerBytes, other.AnswerBytes), r.DiskBytes + other.DiskBytes}
 }
 
 // MemoryBytes returns all the memory that r takes.
-func (r Room) MemoryBytes() uint64 { return r.RunBytes + r.AnswerBytes }
+func (r Usage) MemoryBytes() uint64 { return r.RunBytes + r.AnswerBytes }
 
 // Within reports whether a worker's limits allow r.
-func (r Room) Within(c *pb.Capacity) bool {
+func (r Usage) Within(c *pb.Capacity) bool {
 	within := func(bytes, limit uint64) bool { return limit == 0 || bytes <= limit }
 	return within(r.MemoryBytes(), c.GetMemoryBytes()) && within(r.DiskBytes, c.GetDiskBytes())
 }

@@ -15,10 +15,10 @@ import (
 // one more run, and last a trusted replay.
 
 const (
-	// A mute cheat costs a replay for each lie until its first timeout. So a machine
+	// A mute cheat costs a replay for each lie until its first timeout. So a worker
 	// that is late in as many disputes as would make it suspect gets no more work.
 	maxLateRounds = ledger.SuspectMilli / 1000
-	// A machine that is away for longer than a reboot is not waited for.
+	// A worker that is away for longer than a reboot is not waited for.
 	awayForGood = 5 * time.Minute
 	// Most workers find a new leader, or another node, within this time.
 	mostFindUs = 5 * time.Second
@@ -31,10 +31,10 @@ const (
 
 // lateness returns how late an answer is, which may be less than zero. rebuilding
 // is the time that its worker needs to make it.
-func (d *Dispatcher) lateness(m *machine, h ledger.Held, w *watch, rebuilding time.Duration) time.Duration {
-	late := d.now - w.began - d.patience.lateRound()
+func (d *Scheduler) lateness(m *machine, h ledger.Held, w *watch, rebuilding time.Duration) time.Duration {
+	late := d.now - w.began - d.timeouts.lateRound()
 	if h.Purpose == ledgerpb.Purpose_PURPOSE_DELIVERY {
-		late = d.now - w.since - d.patience.hiccup() // one that is on its way is worth waiting for
+		late = d.now - w.since - d.timeouts.hiccup() // one that is on its way is worth waiting for
 	}
 	if m.present {
 		late -= rebuilding + 2*duration(d.lag.value)
@@ -43,7 +43,7 @@ func (d *Dispatcher) lateness(m *machine, h ledger.Held, w *watch, rebuilding ti
 }
 
 // checkLateAnswer counts a late answer, and bypasses it if it holds up the end of a batch.
-func (d *Dispatcher) checkLateAnswer(m *machine, h ledger.Held, late time.Duration) {
+func (d *Scheduler) checkLateAnswer(m *machine, h ledger.Held, late time.Duration) {
 	if h.Purpose == ledgerpb.Purpose_PURPOSE_DISPUTE {
 		m.lateRounds++
 	}
@@ -55,20 +55,20 @@ func (d *Dispatcher) checkLateAnswer(m *machine, h ledger.Held, late time.Durati
 	}
 }
 
-// checkReplay takes back a replay whose machine has gone, so that another can make it.
-func (d *Dispatcher) checkReplay(m *machine, h ledger.Held) {
+// checkReplay takes back a replay whose worker has gone, so that another can make it.
+func (d *Scheduler) checkReplay(m *machine, h ledger.Held) {
 	if m.present || h.Owner != ledger.Referee {
 		return
 	}
 	run, _ := d.typicalRun(h.Job.Spec)
-	if d.mayRepeat(m, h, d.now-m.heardAt-d.patience.lateRound(), cmp.Or(run, awayForGood)) {
+	if d.mayRepeat(m, h, d.now-m.heardAt-d.timeouts.lateRound(), cmp.Or(run, awayForGood)) {
 		d.bypass(h)
 	}
 }
 
 // mayRepeat reports whether a job has waited long enough for m to be worth another
 // run. If so, it counts that among the sweep's detours.
-func (d *Dispatcher) mayRepeat(m *machine, h ledger.Held, waited, run time.Duration) bool {
+func (d *Scheduler) mayRepeat(m *machine, h ledger.Held, waited, run time.Duration) bool {
 	if !m.present {
 		if lostAt := m.excusedUntil - findingUs; d.now-lostAt < mostFindUs {
 			return false
@@ -82,15 +82,15 @@ func (d *Dispatcher) mayRepeat(m *machine, h ledger.Held, waited, run time.Durat
 	return true
 }
 
-func (d *Dispatcher) bypass(h ledger.Held) {
+func (d *Scheduler) bypass(h ledger.Held) {
 	if !d.full() {
 		d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Bypass{Bypass: &ledgerpb.Bypass{Attempt: h.Id, Serial: h.Serial}}})
 	}
 }
 
-// standIn has a trusted machine make the run that a stranded job lacks. It looks
+// standIn has a trusted worker make the run that a stranded job lacks. It looks
 // at a few waiting jobs, since each look may take in the whole fleet.
-func (d *Dispatcher) standIn(queues []*queue) {
+func (d *Scheduler) standIn(queues []*queue) {
 	var pools []*pool
 	for _, q := range queues {
 		if q.ending() {
@@ -108,11 +108,11 @@ func (d *Dispatcher) standIn(queues []*queue) {
 	}
 }
 
-// stranded reports whether no machine in good standing may run a job, and that is
+// stranded reports whether no worker in good standing may run a job, and that is
 // only because of those it has bypassed, or of suspicion. Lifting the suspicion
 // instead would let stallers lift their own. A lack of owners strands nothing: the
 // lab is told of it, rather than have the coordinators run its batch.
-func (d *Dispatcher) stranded(job *ledgerpb.Job) bool {
+func (d *Scheduler) stranded(job *ledgerpb.Job) bool {
 	stranded, replayable := slices.ContainsFunc(job.Attempts, (*ledgerpb.Attempt).GetBypassed), false
 	for _, m := range d.machines {
 		w := d.ledger.Worker(m.id)

@@ -13,7 +13,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func gone(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+func gone(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Gone = true }
 
 func replays(job *ledgerpb.Job) (n int) {
 	for _, a := range job.Attempts {
@@ -26,9 +26,9 @@ func replays(job *ledgerpb.Job) (n int) {
 
 // commitOn has each worker commit to the first job, having taken this long.
 func (s *shift) commitOn(run time.Duration, workers ...uint32) *ledgerpb.Job {
-	s.dispatcher = schedule.New(s.Ledger, schedule.DefaultPatience, [32]byte{})
+	s.scheduler = schedule.New(s.Ledger, schedule.DefaultTimeouts, [32]byte{})
 	for _, id := range workers {
-		s.dispatcher.Hear(1, []*ledgerpb.Pulse{{Worker: id}})
+		s.scheduler.Hear(1, []*ledgerpb.Heartbeat{{Worker: id}})
 		s.Do(s.Grant(ledger.JobID{Batch: 1}, id))
 		s.NowMs += run.Milliseconds()
 		command := s.Run(s.Worker(id).Held[0])
@@ -96,7 +96,7 @@ func TestAJobEndsThoughItsHoldersAndItsReplayVanishBetweenElections(t *testing.T
 		s.Seat(ledger.Referee, "other", honestPlayer)
 		s.hire(1)
 		for range 3 { // no leader lasts for a timeout
-			s.dispatcher = schedule.New(s.Ledger, schedule.DefaultPatience, [32]byte{})
+			s.scheduler = schedule.New(s.Ledger, schedule.DefaultTimeouts, [32]byte{})
 			s.pass(8 * time.Second)
 		}
 		if job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED {
@@ -122,7 +122,7 @@ func TestAnAnswerThatIsLostAFewTimesCostsNoReplay(t *testing.T) {
 func TestBypassedDisputesEndWithoutAReplayOnceTheirAnswersCome(t *testing.T) {
 	const jobs, detours = 20, 8
 	s := newShift(t, manyJobs("night", jobs))
-	s.dispatcher = schedule.New(s.Ledger, schedule.DefaultPatience, [32]byte{})
+	s.scheduler = schedule.New(s.Ledger, schedule.DefaultTimeouts, [32]byte{})
 	s.withoutReplays()
 	for i := range uint32(jobs) {
 		for _, id := range []uint32{s.hire(1), s.Seat(fmt.Sprint("rogue", i), "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 5})} {
@@ -161,16 +161,16 @@ func TestAJobDoesNotWaitOutTheRestOfTheOnlyMachineThatMayRunIt(t *testing.T) {
 	}
 	s.Do(ledgertest.Command(manyJobs("night", 12)))
 	if took := s.until(t, "night"); took > 20*time.Second || s.runs[newcomer.Id] > 4 {
-		t.Errorf("12 jobs took %v, and the machine on probation made %d runs", took, s.runs[newcomer.Id])
+		t.Errorf("12 jobs took %v, and the worker on probation made %d runs", took, s.runs[newcomer.Id])
 	}
 }
 
 func TestAMuteCheatGetsNoMoreWorkLongBeforeItIsSuspect(t *testing.T) {
 	s := newShift(t, manyJobs("night", 1000))
-	s.dispatcher = schedule.New(s.Ledger, schedule.DefaultPatience, [32]byte{})
+	s.scheduler = schedule.New(s.Ledger, schedule.DefaultTimeouts, [32]byte{})
 	s.hire(3)
 	mute := s.Worker(s.Seat("rogue", "mute", ledgertest.Player{Kind: ledgertest.Lie, Step: 5}))
-	s.stalling[mute.Id] = func(*ledgerpb.Pulse, []ledger.Held) {
+	s.stalling[mute.Id] = func(*ledgerpb.Heartbeat, []ledger.Held) {
 		if queue := mute.Queue(); len(queue) > 0 {
 			s.run(queue[0])
 		}

@@ -15,7 +15,7 @@ func TestADeadlineHeedsNoWallClockAndOutlastsLeaders(t *testing.T) {
 	batch := s.Batches()[0]
 	for i, step := range []time.Duration{72 * time.Hour, time.Hour, -200 * time.Hour, 0, 0} {
 		s.NowMs += step.Milliseconds()
-		s.dispatcher = schedule.New(s.Ledger, patience, [32]byte{})
+		s.scheduler = schedule.New(s.Ledger, timeouts, [32]byte{})
 		if s.pass(11 * time.Second); batch.Stopped != "" {
 			t.Fatalf("under leader %d it was stopped after %d ms: %s", i+1, batch.AgeMs, batch.Stopped)
 		}

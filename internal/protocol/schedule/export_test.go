@@ -3,4 +3,4 @@ package schedule
 import "time"
 
 // SweepInterval is the time between two sweeps while no batch runs.
-func (d *Dispatcher) SweepInterval() time.Duration { return d.sweepInterval(nil) }
+func (d *Scheduler) SweepInterval() time.Duration { return d.sweepInterval(nil) }

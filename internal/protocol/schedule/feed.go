@@ -9,11 +9,11 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// How long a job holds out for an owner, and then a machine, that is new to it.
+// How long a job holds out for an owner, and then a worker, that is new to it.
 const (
 	sameOwnerAfter  = 300 * time.Millisecond
 	sameWorkerAfter = 3 * time.Second
-	// Machines that stall are always idle, and would always be first in line.
+	// Workers that stall are always idle, and would always be first in line.
 	// So each strike against one adds this.
 	strikeWait = 2 * sameWorkerAfter
 )
@@ -28,9 +28,9 @@ const (
 	maxBriefUnderway = 8192
 )
 
-// feed grants attempts to the machines that want them: in random order, idle
+// feed grants attempts to the workers that want them: in random order, idle
 // slots first, a helping each in turn.
-func (d *Dispatcher) feed(store ledger.Reader, queues []*queue) {
+func (d *Scheduler) feed(store ledger.Reader, queues []*queue) {
 	queues = d.rank(queues)
 	for _, idleOnly := range []bool{true, false} {
 		for n := len(d.hungry); n > 0; {
@@ -42,10 +42,10 @@ func (d *Dispatcher) feed(store ledger.Reader, queues []*queue) {
 	}
 }
 
-// turn offers a helping to each of the first n hungry machines. It moves those
+// turn offers a helping to each of the first n hungry workers. It moves those
 // that got one to the front, and returns how many they are. It shuffles as it
-// goes, so that it costs little when the work runs out before the machines do.
-func (d *Dispatcher) turn(store ledger.Reader, queues []*queue, n int, idleOnly bool) (served int) {
+// goes, so that it costs little when the work runs out before the workers do.
+func (d *Scheduler) turn(store ledger.Reader, queues []*queue, n int, idleOnly bool) (served int) {
 	swap := func(i, j int) { d.hungry[i], d.hungry[j] = d.hungry[j], d.hungry[i] }
 	for i := 0; i < n; {
 		if d.full() || len(d.replays.entries) == 0 && !slices.ContainsFunc(queues, (*queue).supplied) {
@@ -71,7 +71,7 @@ func (d *Dispatcher) turn(store ledger.Reader, queues []*queue, n int, idleOnly 
 
 // serveHelping plans one grant for m, or several if they are brief. It reports
 // whether there may be more.
-func (d *Dispatcher) serveHelping(store ledger.Reader, queues []*queue, m *machine) bool {
+func (d *Scheduler) serveHelping(store ledger.Reader, queues []*queue, m *machine) bool {
 	for cover, queued := m.cover, m.queued; m.cover-cover < helping && m.queued-queued < maxHelping && d.wants(m); {
 		if !d.serve(store, queues, m) {
 			return false
@@ -81,12 +81,12 @@ func (d *Dispatcher) serveHelping(store ledger.Reader, queues []*queue, m *machi
 }
 
 // serve plans one grant for m, from the first queue that has one for it.
-func (d *Dispatcher) serve(store ledger.Reader, queues []*queue, m *machine) bool {
+func (d *Scheduler) serve(store ledger.Reader, queues []*queue, m *machine) bool {
 	w := d.ledger.Worker(m.id)
 	if w.Trusted {
 		return d.serveTrusted(store, queues, m, w)
 	}
-	// If a few of an owner's machines find nothing, so will its thousand others.
+	// If a few of an owner's workers find nothing, so will its thousand others.
 	const enoughMisses = 8
 	for i, q := range queues {
 		if q.batch.Audit || !d.takes(m, d.young(q)) || q.misses[w.Owner] >= enoughMisses || !slices.ContainsFunc(q.batch.Programs, w.Admitted) {
@@ -111,7 +111,7 @@ func (d *Dispatcher) serve(store ledger.Reader, queues []*queue, m *machine) boo
 
 // serveTrusted plans a replay for m. An audit gets only the time that is left
 // over, and its jobs open only as there is room to run them.
-func (d *Dispatcher) serveTrusted(store ledger.Reader, queues []*queue, m *machine, w *ledger.Worker) bool {
+func (d *Scheduler) serveTrusted(store ledger.Reader, queues []*queue, m *machine, w *ledger.Worker) bool {
 	if job := d.replays.take(d.rand, d.suits(m, w)); job != nil {
 		d.grant(offer{job: job, urgent: job.Audited == nil}, m)
 		return true
@@ -135,14 +135,14 @@ func (d *Dispatcher) serveTrusted(store ledger.Reader, queues []*queue, m *machi
 	return false
 }
 
-// An offer is a job for a machine, with the terms of its Grant.
+// An offer is a job for a worker, with the terms of its Grant.
 type offer struct {
 	job    *ledgerpb.Job // nil if there is none
 	urgent bool
 }
 
 // offer returns the job of q that m should run next.
-func (d *Dispatcher) offer(store ledger.Reader, q *queue, m *machine, w *ledger.Worker) offer {
+func (d *Scheduler) offer(store ledger.Reader, q *queue, m *machine, w *ledger.Worker) offer {
 	suits := d.suits(m, w)
 	job := q.repairs.take(d.rand, suits)
 	if job != nil {
@@ -168,7 +168,7 @@ func (d *Dispatcher) offer(store ledger.Reader, q *queue, m *machine, w *ledger.
 
 // start returns the batch's next job, if m can run it. One that m cannot run is
 // started for others to draw, lest it hold up those behind it.
-func (d *Dispatcher) start(store ledger.Reader, q *queue, m *machine, w *ledger.Worker) *ledgerpb.Job {
+func (d *Scheduler) start(store ledger.Reader, q *queue, m *machine, w *ledger.Worker) *ledgerpb.Job {
 	if !q.mayStart() {
 		return nil
 	}
@@ -182,7 +182,7 @@ func (d *Dispatcher) start(store ledger.Reader, q *queue, m *machine, w *ledger.
 }
 
 // suits returns a test of whether m may take a waiting job yet.
-func (d *Dispatcher) suits(m *machine, w *ledger.Worker) func(waiting) bool {
+func (d *Scheduler) suits(m *machine, w *ledger.Worker) func(waiting) bool {
 	return func(e waiting) bool {
 		if len(e.job.Attempts) == 0 && !m.fitsFirst(w, e.job.Spec) {
 			return false
@@ -220,8 +220,8 @@ func strikes(job *ledgerpb.Job, w *ledger.Worker) (n int) {
 }
 
 // grant plans an attempt and returns its expected run time. The job and the
-// machine are looked at again in the next plan, in case the ledger says no.
-func (d *Dispatcher) grant(o offer, m *machine) time.Duration {
+// worker are looked at again in the next plan, in case the ledger says no.
+func (d *Scheduler) grant(o offer, m *machine) time.Duration {
 	job := o.job
 	d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{
 		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Attempts)), Worker: m.id, Urgent: o.urgent,

@@ -27,12 +27,12 @@ func (s *shift) until(t *testing.T, batch string) time.Duration {
 	return time.Duration(s.beats-began) * beat
 }
 
-// newLeader replaces the dispatcher, as an election does.
+// newLeader replaces the scheduler, as an election does.
 func (s *shift) newLeader(seed byte) {
-	s.dispatcher = schedule.New(s.Ledger, patience, [32]byte{seed})
+	s.scheduler = schedule.New(s.Ledger, timeouts, [32]byte{seed})
 }
 
-// pairs returns the two machines that each job of a batch was first given to.
+// pairs returns the two workers that each job of a batch was first given to.
 func (s *shift) pairs(batch string) (pairs [][2]uint32) {
 	for _, job := range ledger.ReadJobs(s.Store, ledger.ReadBatch(s.Store, batch), nil) {
 		pairs = append(pairs, [2]uint32{job.Attempts[0].Worker, job.Attempts[1].Worker})
@@ -50,7 +50,7 @@ func TestPairingIsAsFastAsTheOwnersSharesAllow(t *testing.T) {
 				s.Seat(fmt.Sprint("owner", owner), fmt.Sprint("w", fleet), honestPlayer)
 			}
 		}
-		// Every job needs two machines, and one of them outside the largest owner.
+		// Every job needs two workers, and one of them outside the largest owner.
 		ideal := jobs * beat / time.Duration(min(fleet/2, fleet-slices.Max(shares)))
 		if took := s.until(t, "night"); took > ideal+ideal/12 {
 			t.Errorf("owners of %v took %v, and %v is possible", shares, took, ideal)
@@ -70,7 +70,7 @@ func TestNeighboursMeetNoMoreOftenThanStrangers(t *testing.T) {
 	const couples = fleet * (fleet - 1) / 2
 	for pair, times := range met {
 		if times > 2*jobs/couples || len(met) < couples {
-			t.Errorf("machines %v met %d times in %d jobs, of %d pairs that met at all", pair, times, jobs, len(met))
+			t.Errorf("workers %v met %d times in %d jobs, of %d pairs that met at all", pair, times, jobs, len(met))
 		}
 	}
 }
@@ -99,10 +99,10 @@ func TestOnlyTheLeadersSecretSaysWhoMeetsWhom(t *testing.T) {
 func TestASmallBatchDoesNotWaitBehindALargeOne(t *testing.T) {
 	s := newShift(t, manyJobs("night", 2000))
 	s.hire(8)
-	s.pass(5 * time.Second) // every machine now has seconds of work queued
+	s.pass(5 * time.Second) // every worker now has seconds of work queued
 	s.Do(ledgertest.Command(manyJobs("small", 8)))
 	if took := s.until(t, "small"); took > time.Second {
-		t.Errorf("two runs for each machine took %v", took)
+		t.Errorf("two runs for each worker took %v", took)
 	}
 }
 
@@ -136,7 +136,7 @@ func TestADeadlineEndsWhatIsLeftOfABatch(t *testing.T) {
 func TestAJobIsGivenOnlyToMachinesThatHaveRoomForIt(t *testing.T) {
 	s := newShift(t, manyJobs("night", 50))
 	small := s.hire(1)
-	s.stalling[small] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+	s.stalling[small] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
 		if p.Capacity.MemoryBytes = 1; len(held) > 0 {
 			t.Fatal("it was given a job that is too large for it")
 		}
@@ -145,7 +145,7 @@ func TestAJobIsGivenOnlyToMachinesThatHaveRoomForIt(t *testing.T) {
 	s.until(t, "night")
 }
 
-// Otherwise each machine would begin another of the night's runs before its grant came.
+// Otherwise each worker would begin another of the night's runs before its grant came.
 func TestASmallBatchIsNextOnEveryMachineBeforeAnyRunEnds(t *testing.T) {
 	s := newShift(t, manyJobs("night", 2000))
 	s.hire(8)
@@ -157,9 +157,9 @@ func TestASmallBatchIsNextOnEveryMachineBeforeAnyRunEnds(t *testing.T) {
 	s.Do(ledgertest.Command(manyJobs("small", 50)))
 	s.pass(2 * beat)
 	for _, w := range machines {
-		// The rest of the batch is kept for whichever machines turn out to be free.
+		// The rest of the batch is kept for whichever workers turn out to be free.
 		if next := slices.IndexFunc(w.Queue(), func(h ledger.Held) bool { return h.Job.Batch == 1 }); next != 2 {
-			t.Errorf("machine %d has %d of its attempts ahead of the night's", w.Id, next)
+			t.Errorf("worker %d has %d of its attempts ahead of the night's", w.Id, next)
 		}
 	}
 }

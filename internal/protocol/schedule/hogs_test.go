@@ -15,7 +15,7 @@ func TestStallersThatClaimProgressAreRacedOnAProgramNotYetTimed(t *testing.T) {
 	s := newShift(t, longJob("night"))
 	for range 2 {
 		staller := s.hire(1)
-		s.stalling[staller] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+		s.stalling[staller] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
 			for _, h := range held {
 				p.Progress = append(p.Progress, &pb.Progress{Attempt: h.Id, Started: true, Step: h.Job.Spec.Steps - 1, RunUs: 1})
 			}
@@ -34,7 +34,7 @@ func TestStallersThatClaimProgressAreRacedOnAProgramNotYetTimed(t *testing.T) {
 func TestASlowRunBuysLittleTimeForAnAnswerThatIsAlwaysOnItsWay(t *testing.T) {
 	const run = 2 * time.Minute
 	stage := longJob("night")
-	stage.Jobs[0].Spec.Grain = &pb.Grain{StretchStates: 2, FingerprintBytes: 8} // an answer has little to replay
+	stage.Jobs[0].Spec.Layout = &pb.Layout{StretchStates: 2, FingerprintBytes: 8} // an answer has little to replay
 	s := newShift(t, stage)
 	liar := s.Seat("rogue", "liar", ledgertest.Player{Kind: ledgertest.Lie, Step: 5})
 	s.slowly(liar, run, run)
@@ -44,7 +44,7 @@ func TestASlowRunBuysLittleTimeForAnAnswerThatIsAlwaysOnItsWay(t *testing.T) {
 	for held.State == ledger.Granted {
 		s.pass(beat)
 	}
-	s.stalling[liar] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Answering = []uint64{held.Id} }
+	s.stalling[liar] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Answering = []uint64{held.Id} }
 	if s.pass(run); !ledger.Awaited(held.Attempt) {
 		t.Fatalf("a slow answer was not waited for: %s", ledgertest.Describe(held.Job))
 	}

@@ -19,7 +19,7 @@ const (
 
 // learnLag takes in how long a job's output took to come, once it was asked for.
 // Rounds of disputes would be no guide: in each, one side may be stalling.
-func (d *Dispatcher) learnLag(job *ledgerpb.Job) {
+func (d *Scheduler) learnLag(job *ledgerpb.Job) {
 	if job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED || len(job.Disputes) > 0 {
 		return
 	}
@@ -41,7 +41,7 @@ func (d *Dispatcher) learnLag(job *ledgerpb.Job) {
 // slack returns what to add to a timeout. It never shrinks during one wait,
 // since the last worker to get through a bad spell does so after the rest.
 // It is for the slow: a worker that has hung up and stayed away gets none.
-func (d *Dispatcher) slack(m *machine, w *watch) time.Duration {
+func (d *Scheduler) slack(m *machine, w *watch) time.Duration {
 	if (m.hungUp || m.node == 0) && d.now-m.heardAt > absentAfter {
 		return 0
 	}

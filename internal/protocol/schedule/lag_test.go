@@ -13,7 +13,7 @@ import (
 // that has just been asked. From then on the workers do nothing.
 func (s *shift) answerSlowly(workers []*ledger.Worker, usual time.Duration) ledger.Held {
 	for _, w := range workers {
-		s.stalling[w.Id] = func(*ledgerpb.Pulse, []ledger.Held) {}
+		s.stalling[w.Id] = func(*ledgerpb.Heartbeat, []ledger.Held) {}
 	}
 	// Each question is answered at the turn after the one that brought it.
 	var awaited []ledger.Held
@@ -48,7 +48,7 @@ func TestNoAllowanceForASlowFleetGoesToAWorkerThatHasLeft(t *testing.T) {
 	s := newShift(t, manyJobs("night", 500))
 	workers := []*ledger.Worker{s.Worker(s.hire(1)), s.Worker(s.hire(1))}
 	awaited := s.answerSlowly(workers, 2*time.Second)
-	s.stalling[awaited.Worker] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+	s.stalling[awaited.Worker] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Gone = true }
 	if s.pass(16 * time.Second); !awaited.Silent {
 		t.Errorf("the job still waits for it: %v", awaited.Job)
 	}

@@ -13,10 +13,10 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// plod has a machine take a step a second on the first attempt that it holds.
+// plod has a worker take a step a second on the first attempt that it holds.
 func (s *shift) plod(worker uint32) {
 	began := s.beats
-	s.stalling[worker] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+	s.stalling[worker] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
 		ran := time.Duration(s.beats-began) * beat
 		for _, h := range held[:min(1, len(held))] {
 			p.Progress = append(p.Progress, &pb.Progress{Attempt: h.Id, Started: true, Step: uint64(ran / time.Second), RunUs: uint64(ran.Microseconds())})
@@ -57,7 +57,7 @@ func TestALongRunIsNotRacedForASlowStart(t *testing.T) {
 	s.plod(a)
 	s.plod(b)
 	steady, began := s.stalling[b], s.beats
-	s.stalling[b] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+	s.stalling[b] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
 		if steady(p, held); len(p.Progress) > 0 && s.beats > began+10 {
 			p.Progress[0].RunUs += 5e6 // to load the program, say
 		}
@@ -77,18 +77,18 @@ func TestANewLeaderDoesNotMoveARunThatItHasYetToHearOf(t *testing.T) {
 	s.pass(time.Minute)
 	s.hire(3)
 
-	s.dispatcher = schedule.New(s.Ledger, patience, [32]byte{})
+	s.scheduler = schedule.New(s.Ledger, timeouts, [32]byte{})
 	back := s.stalling[a]
-	s.stalling[a] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+	s.stalling[a] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Gone = true }
 	s.pass(time.Minute)
-	s.stalling[a] = func(*ledgerpb.Pulse, []ledger.Held) {} // restarted, and yet to get its orders
+	s.stalling[a] = func(*ledgerpb.Heartbeat, []ledger.Held) {} // restarted, and yet to get its orders
 	s.pass(3 * beat)
 	s.stalling[a] = back
 	s.pass(time.Minute)
 	wantUndisturbed(t, s.Job(long))
 }
 
-// A queued attempt cannot be moved to a machine that comes later.
+// A queued attempt cannot be moved to a worker that comes later.
 func TestNothingIsQueuedBehindARunThatHasNeverBeenTimed(t *testing.T) {
 	s := newShift(t, manyJobs("night", 2))
 	first := s.hire(1)
@@ -118,7 +118,7 @@ func TestAnAttemptThatWaitsForADownloadOrATestIsNotTimedOut(t *testing.T) {
 		s.withoutReplays()
 		s.hire(1)
 		slow := s.hire(1)
-		s.stalling[slow] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Capacity.Preparing = preparing }
+		s.stalling[slow] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Capacity.Preparing = preparing }
 		s.pass(10 * time.Minute)
 		if suspected := s.Worker(slow).SuspicionMilli > 0; suspected == preparing {
 			t.Errorf("preparing %v, suspected %v", preparing, suspected)
@@ -137,11 +137,11 @@ func TestSmallDisksAreNeverOverfilledAndNeverAllWaitForEachOther(t *testing.T) {
 			s := newShift(t, stage)
 			for range 3 {
 				w := s.Worker(s.hire(1))
-				s.stalling[w.Id] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+				s.stalling[w.Id] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
 					p.Capacity = limits
-					used := resources.Room{RunBytes: uint64(len(w.Queue())) * each.RunBytes, AnswerBytes: each.AnswerBytes, DiskBytes: uint64(len(held)) * each.DiskBytes}
+					used := resources.Usage{RunBytes: uint64(len(w.Queue())) * each.RunBytes, AnswerBytes: each.AnswerBytes, DiskBytes: uint64(len(held)) * each.DiskBytes}
 					if !used.Within(limits) {
-						t.Fatalf("a machine was given %+v", used)
+						t.Fatalf("a worker was given %+v", used)
 					}
 					s.work(w)
 				}
@@ -166,8 +166,8 @@ func TestALargeAnswerIsNotTimedOutWhileTheRefereeIsBusyWithTheOneBeforeIt(t *tes
 			s.Do(ledgertest.Command(&ledgerpb.Commit{Attempt: s.Horizon() - 1, Root: []byte("root")}))
 		}
 	}
-	s.stalling[a] = func(*ledgerpb.Pulse, []ledger.Held) {}
-	s.stalling[b] = func(p *ledgerpb.Pulse, held []ledger.Held) { p.Answering = []uint64{held[0].Id} }
+	s.stalling[a] = func(*ledgerpb.Heartbeat, []ledger.Held) {}
+	s.stalling[b] = func(p *ledgerpb.Heartbeat, held []ledger.Held) { p.Answering = []uint64{held[0].Id} }
 	s.pass(90 * time.Second)
 	for _, h := range s.Worker(b).Held {
 		if !ledger.Awaited(h.Attempt) {

@@ -16,7 +16,7 @@ const (
 	// nothing behind a long one until that is nearly done.
 	lead = 2 * time.Second
 
-	// Bounds on what is queued, whatever speed a machine claims.
+	// Bounds on what is queued, whatever speed a worker claims.
 	maxDepthPerSlot = 64
 	maxAheadInFleet = 20_000
 
@@ -31,7 +31,7 @@ const (
 	MaxSlots = 1024
 )
 
-// A machine is what the leader has seen of a worker.
+// A worker is what the leader has seen of a worker.
 type machine struct {
 	id      uint32
 	node    uint32 // that it is connected to; 0 until this leader hears of it
@@ -55,7 +55,7 @@ type machine struct {
 	queued, urgent int
 	cover          time.Duration // slot time within the lead that is spoken for
 	front          time.Duration // the part of that which a new urgent attempt would wait for
-	used           resources.Room
+	used           resources.Usage
 
 	stale, listed bool // in staleMachines; in hungry
 }
@@ -81,14 +81,14 @@ type watch struct {
 	turn time.Duration // how much of that is a wait for its turn among batches, at the last sweep
 }
 
-func (d *Dispatcher) machine(id uint32) *machine {
+func (d *Scheduler) machine(id uint32) *machine {
 	for len(d.machines) < int(id) {
 		d.machines = append(d.machines, &machine{id: uint32(len(d.machines) + 1), slots: 1, excusedUntil: findingUs})
 	}
 	return d.machines[id-1]
 }
 
-func (d *Dispatcher) watch(m *machine, attempt uint64) *watch {
+func (d *Scheduler) watch(m *machine, attempt uint64) *watch {
 	if m.watches[attempt] == nil {
 		if m.watches == nil {
 			m.watches = map[uint64]*watch{}
@@ -98,7 +98,7 @@ func (d *Dispatcher) watch(m *machine, attempt uint64) *watch {
 	return m.watches[attempt]
 }
 
-func (d *Dispatcher) markStale(m *machine) {
+func (d *Scheduler) markStale(m *machine) {
 	if !m.stale {
 		m.stale = true
 		d.staleMachines = append(d.staleMachines, m)
@@ -107,9 +107,9 @@ func (d *Dispatcher) markStale(m *machine) {
 
 // Hear takes in what a node has heard from its workers. A node calls in even
 // with nothing to tell, to show that it is alive.
-func (d *Dispatcher) Hear(node uint32, pulses []*ledgerpb.Pulse) {
+func (d *Scheduler) Hear(node uint32, heartbeats []*ledgerpb.Heartbeat) {
 	d.nodeHeard[node] = d.now
-	for _, p := range pulses {
+	for _, p := range heartbeats {
 		if d.ledger.Worker(p.Worker) == nil {
 			continue
 		}
@@ -148,7 +148,7 @@ func (d *Dispatcher) Hear(node uint32, pulses []*ledgerpb.Pulse) {
 
 // hearProgress renews a lease only if the step has moved. It may move back,
 // when a restarted worker resumes from a checkpoint, but not for ever.
-func (d *Dispatcher) hearProgress(m *machine, p *pb.Progress) {
+func (d *Scheduler) hearProgress(m *machine, p *pb.Progress) {
 	h, ok := d.ledger.Attempt(p.Attempt)
 	if !ok || h.Worker != m.id || h.State != ledger.Granted {
 		return
@@ -166,9 +166,9 @@ func (d *Dispatcher) hearProgress(m *machine, p *pb.Progress) {
 	}
 }
 
-// forecast works out when each of a machine's attempts should commit, and
+// forecast works out when each of a worker's attempts should commit, and
 // whether it should have another. It returns them in the order they will run.
-func (d *Dispatcher) forecast(m *machine) []ledger.Held {
+func (d *Scheduler) forecast(m *machine) []ledger.Held {
 	m.stale = false
 	queue := d.ledger.Worker(m.id).Queue()
 	d.queued += len(queue) - m.queued
@@ -217,16 +217,16 @@ func (m *machine) add(left time.Duration, urgent, started bool) {
 	}
 }
 
-// working reports whether a machine is online, and neither draining nor kept from work.
-func (d *Dispatcher) working(m *machine) bool {
+// working reports whether a worker is online, and neither draining nor kept from work.
+func (d *Scheduler) working(m *machine) bool {
 	return m.present && !m.capacity.GetDraining() && d.ledger.MayWork(d.ledger.Worker(m.id))
 }
 
-// wants reports whether a machine should be given another attempt now, by any batch.
-func (d *Dispatcher) wants(m *machine) bool { return d.takes(m, d.youngWork) }
+// wants reports whether a worker should be given another attempt now, by any batch.
+func (d *Scheduler) wants(m *machine) bool { return d.takes(m, d.youngWork) }
 
-// takes reports whether a machine has a place for an attempt, which may be of a young batch.
-func (d *Dispatcher) takes(m *machine, young bool) bool {
+// takes reports whether a worker has a place for an attempt, which may be of a young batch.
+func (d *Scheduler) takes(m *machine, young bool) bool {
 	w, leads := d.ledger.Worker(m.id), time.Duration(m.slots)*lead
 	switch {
 	case !d.working(m) || m.lateRounds >= maxLateRounds:
@@ -244,7 +244,7 @@ func (d *Dispatcher) takes(m *machine, young bool) bool {
 		young && !w.Trusted && m.front < leads && m.urgent < m.slots*urgentPerSlot
 }
 
-// rest returns how long a suspect machine waits between attempts: from one run
+// rest returns how long a suspect worker waits between attempts: from one run
 // time, growing with the square of its suspicion.
 func rest(w *ledger.Worker, run time.Duration) time.Duration {
 	over := time.Duration(w.Doubt()-ledger.SuspectMilli)/1000 + 1

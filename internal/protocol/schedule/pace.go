@@ -14,7 +14,7 @@ const (
 	// longest caps every estimate, so that sums of them cannot overflow.
 	longest = 30 * 24 * time.Hour
 
-	// A run's own progress is a better guide than its machine's past runs once
+	// A run's own progress is a better guide than its worker's past runs once
 	// it has gone on this long.
 	telling = 50 * time.Millisecond
 )
@@ -22,7 +22,7 @@ const (
 // Work is a job's size, in units that only compare within one program.
 func Work(spec *pb.Spec) float64 { return float64(spec.Steps) * float64(max(spec.StateBytes, 1)) }
 
-// A pace is a machine's recent time per unit of work. Keeping the two sums apart
+// A pace is a worker's recent time per unit of work. Keeping the two sums apart
 // lets long runs outweigh short ones, which are mostly overhead.
 type pace struct{ ns, work float64 }
 
@@ -31,7 +31,7 @@ func (p *pace) add(ran time.Duration, work float64) {
 	p.ns, p.work = p.ns*kept+float64(ran), p.work*kept+work
 }
 
-// A median is that of the latest samples, which no few machines can move by
+// A median is that of the latest samples, which no few workers can move by
 // lying, even if they are the first to speak.
 type median struct {
 	samples, sorted [63]float64
@@ -51,7 +51,7 @@ func (m *median) add(sample float64) {
 }
 
 // learnFrom takes in the run times of a job's newly committed attempts.
-func (d *Dispatcher) learnFrom(job *ledgerpb.Job) {
+func (d *Scheduler) learnFrom(job *ledgerpb.Job) {
 	for _, a := range job.Attempts {
 		m := d.machine(a.Worker)
 		if a.State != ledger.Committed || a.Id <= m.learnedTo {
@@ -81,7 +81,7 @@ func (d *Dispatcher) learnFrom(job *ledgerpb.Job) {
 
 // recall takes in a few of the runs that a batch had under earlier leaders. At its
 // end there may be no others to go by.
-func (d *Dispatcher) recall(store ledger.Reader, b *ledgerpb.Batch) {
+func (d *Scheduler) recall(store ledger.Reader, b *ledgerpb.Batch) {
 	const few = 4
 	for index := range min(b.Started, few) {
 		d.learnFrom(ledger.ReadJob(store, ledger.JobID{Batch: b.Id, Index: index}))
@@ -105,9 +105,9 @@ func (q *queue) runTime(spec *pb.Spec) (time.Duration, bool) {
 	return duration(pace * Work(spec)), pace > 0
 }
 
-// typicalRun returns how long a job takes on the fleet's median machine, if
+// typicalRun returns how long a job takes on the fleet's median worker, if
 // anything has been measured.
-func (d *Dispatcher) typicalRun(spec *pb.Spec) (time.Duration, bool) {
+func (d *Scheduler) typicalRun(spec *pb.Spec) (time.Duration, bool) {
 	typical := d.typical[string(spec.Program)]
 	if typical == nil {
 		return 0, false
@@ -117,7 +117,7 @@ func (d *Dispatcher) typicalRun(spec *pb.Spec) (time.Duration, bool) {
 
 // runTime returns how long a job should take on m. With nothing measured it
 // guesses just long enough that nothing is queued behind the job.
-func (d *Dispatcher) runTime(m *machine, spec *pb.Spec) time.Duration {
+func (d *Scheduler) runTime(m *machine, spec *pb.Spec) time.Duration {
 	if p := m.paces[string(spec.Program)]; p != nil {
 		return duration(p.ns / p.work * Work(spec))
 	}
@@ -129,7 +129,7 @@ func (d *Dispatcher) runTime(m *machine, spec *pb.Spec) time.Duration {
 
 // timeLeft estimates the rest of an attempt's run. One that should have ended
 // by now is expected to take as long again as it is overdue.
-func (d *Dispatcher) timeLeft(m *machine, spec *pb.Spec, w *watch) time.Duration {
+func (d *Scheduler) timeLeft(m *machine, spec *pb.Spec, w *watch) time.Duration {
 	share := float64(w.step) / float64(spec.Steps)
 	whole := d.runTime(m, spec)
 	typical, known := d.typicalRun(spec)
@@ -145,7 +145,7 @@ func (d *Dispatcher) timeLeft(m *machine, spec *pb.Spec, w *watch) time.Duration
 	// A worker can claim for ever to be nearly done. Well past the usual time its
 	// word is no guide, and the run is worth racing.
 	if known && w.started {
-		left = max(left, d.now-w.began-8*typical-d.patience.Progress)
+		left = max(left, d.now-w.began-8*typical-d.timeouts.Progress)
 	}
 	return left
 }

@@ -8,11 +8,11 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 )
 
-// The other tests bring a shorter patience of their own. This one holds what a
+// The other tests bring a shorter timeout of their own. This one holds what a
 // cluster gets by default to the times in docs/protocol.md.
 func TestAClusterWaitsAsLongAsTheProtocolSays(t *testing.T) {
 	s, question, run := owing(t)
-	s.dispatcher = schedule.New(s.Ledger, schedule.DefaultPatience, [32]byte{})
+	s.scheduler = schedule.New(s.Ledger, schedule.DefaultTimeouts, [32]byte{})
 	for _, stage := range []struct {
 		after           time.Duration
 		running, silent bool

@@ -7,7 +7,7 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// A pool is a set of jobs that wait for a machine, drawn from at random so that
+// A pool is a set of jobs that wait for a worker, drawn from at random so that
 // no worker can know whose partner it will be.
 type pool struct {
 	entries []waiting

@@ -15,9 +15,9 @@ const abandonedAfterMs = 60 * 60 * 1000
 // A queue is a running batch's supply of work.
 //
 // A job's two attempts are granted apart: the first puts it in the pool of
-// halves, and any other owner's machine may draw it from there. An owner with
+// halves, and any other owner's worker may draw it from there. An owner with
 // most of the fleet finds few halves of others, so it starts jobs until the
-// pool is full of its own, and then all other machines do nothing but finish
+// pool is full of its own, and then all other workers do nothing but finish
 // them. That is the best pairing there is, with no owner ever counted.
 type queue struct {
 	batch   *ledgerpb.Batch
@@ -32,7 +32,7 @@ type queue struct {
 	fastest float64
 	run     time.Duration
 	brief   bool // its latest grant was of less than a helping
-	held    bool // by any untrusted machine, at the last sweep
+	held    bool // by any untrusted worker, at the last sweep
 
 	// Within one plan.
 	starting uint32         // jobs that it starts
@@ -41,7 +41,7 @@ type queue struct {
 }
 
 // openQueues returns a queue for each running batch, and ends overdue batches.
-func (d *Dispatcher) openQueues(store ledger.Reader, elapsed time.Duration, wallMs int64) []*queue {
+func (d *Scheduler) openQueues(store ledger.Reader, elapsed time.Duration, wallMs int64) []*queue {
 	var queues []*queue
 	pruning := false
 	for _, b := range d.ledger.Batches() {
@@ -71,7 +71,7 @@ func (d *Dispatcher) openQueues(store ledger.Reader, elapsed time.Duration, wall
 // inTime ages a batch, and stops it at its deadline. Unresolved is final, so no
 // wall clock has a say: one that steps ahead would end the night. Each leader
 // counts on from the age that the last one logged.
-func (d *Dispatcher) inTime(q *queue, elapsed time.Duration) bool {
+func (d *Scheduler) inTime(q *queue, elapsed time.Duration) bool {
 	q.age += elapsed
 	switch b, ageMs := q.batch, q.age.Milliseconds(); {
 	case b.Options.GetDeadlineAfterMs() == 0:
@@ -86,7 +86,7 @@ func (d *Dispatcher) inTime(q *queue, elapsed time.Duration) bool {
 }
 
 // file puts a job in the pool that its needs call for.
-func (d *Dispatcher) file(job *ledgerpb.Job) {
+func (d *Scheduler) file(job *ledgerpb.Job) {
 	var need ledger.Need
 	if len(job.Attempts) < ledger.MaxAttempts {
 		need = d.ledger.Needs(job)
@@ -100,7 +100,7 @@ func (d *Dispatcher) file(job *ledgerpb.Job) {
 }
 
 // rank readies the queues that have work to give, and puts them in order.
-func (d *Dispatcher) rank(queues []*queue) []*queue {
+func (d *Scheduler) rank(queues []*queue) []*queue {
 	if len(queues) == 0 {
 		return nil
 	}
@@ -116,9 +116,9 @@ func (d *Dispatcher) rank(queues []*queue) []*queue {
 
 // young batches go ahead of their equals, so that a small one need not wait
 // behind the night. A batch is young until it has started a job for each slot.
-func (d *Dispatcher) young(q *queue) bool { return int(q.batch.Started+q.starting) <= max(64, d.slots) }
+func (d *Scheduler) young(q *queue) bool { return int(q.batch.Started+q.starting) <= max(64, d.slots) }
 
-func (d *Dispatcher) compare(a, b *queue) int {
+func (d *Scheduler) compare(a, b *queue) int {
 	age := func(q *queue) int {
 		if d.young(q) {
 			return 0

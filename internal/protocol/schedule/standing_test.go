@@ -14,25 +14,25 @@ import (
 
 const beat = 100 * time.Millisecond
 
-var patience = schedule.Patience{Progress: 10 * time.Second, Answer: 5 * time.Second}
+var timeouts = schedule.Timeouts{Progress: 10 * time.Second, Answer: 5 * time.Second}
 
-// A shift is a dispatcher over one-slot machines that take a beat for each run.
+// A shift is a scheduler over one-slot workers that take a beat for each run.
 type shift struct {
 	*ledgertest.Table
-	dispatcher *schedule.Dispatcher
-	beats      int
-	// A machine in here sends this pulse, and neither commits nor answers.
-	stalling map[uint32]func(*ledgerpb.Pulse, []ledger.Held)
+	scheduler *schedule.Scheduler
+	beats     int
+	// A worker in here sends this heartbeat, and neither commits nor answers.
+	stalling map[uint32]func(*ledgerpb.Heartbeat, []ledger.Held)
 	runs     map[uint32]int
 }
 
 func newShift(t *testing.T, stage *ledgerpb.Stage) *shift {
 	s := &shift{
 		Table:    ledgertest.NewTable(func(err error) { t.Fatal(err) }),
-		stalling: map[uint32]func(*ledgerpb.Pulse, []ledger.Held){}, runs: map[uint32]int{},
+		stalling: map[uint32]func(*ledgerpb.Heartbeat, []ledger.Held){}, runs: map[uint32]int{},
 	}
-	s.dispatcher = schedule.New(s.Ledger, patience, [32]byte{})
-	s.Applied = func(_ ledger.Entry, changes ledger.Changes) { s.dispatcher.Notice(changes) }
+	s.scheduler = schedule.New(s.Ledger, timeouts, [32]byte{})
+	s.Applied = func(_ ledger.Entry, changes ledger.Changes) { s.scheduler.Notice(changes) }
 	s.Do(ledgertest.Command(stage))
 	s.Seat(ledger.Referee, "pool", ledgertest.Player{Kind: ledgertest.Honest})
 	return s
@@ -57,18 +57,18 @@ func (s *shift) pass(d time.Duration) {
 	for range d / beat {
 		s.beats++
 		s.NowMs += beat.Milliseconds()
-		var pulses []*ledgerpb.Pulse
+		var heartbeats []*ledgerpb.Heartbeat
 		for _, w := range s.Workers() {
-			pulse := &ledgerpb.Pulse{Worker: w.Id, Capacity: &pb.Capacity{Slots: 1}}
-			pulses = append(pulses, pulse)
+			heartbeat := &ledgerpb.Heartbeat{Worker: w.Id, Capacity: &pb.Capacity{Slots: 1}}
+			heartbeats = append(heartbeats, heartbeat)
 			if stall := s.stalling[w.Id]; stall != nil {
-				stall(pulse, w.Held)
+				stall(heartbeat, w.Held)
 			} else {
 				s.work(w)
 			}
 		}
-		s.dispatcher.Hear(1, pulses)
-		s.Do(s.dispatcher.Plan(s.Store, beat, s.NowMs)...)
+		s.scheduler.Hear(1, heartbeats)
+		s.Do(s.scheduler.Plan(s.Store, beat, s.NowMs)...)
 	}
 }
 
@@ -102,9 +102,9 @@ func TestAMachineWhoseRootsKeepLosingGetsLessAndLessWork(t *testing.T) {
 		s.pass(40 * time.Second)
 		runs = append(runs, s.runs[mute.Id]-before)
 	}
-	t.Logf("it ran %v, and an honest machine %d in all", runs, s.runs[honest])
+	t.Logf("it ran %v, and an honest worker %d in all", runs, s.runs[honest])
 	if runs[0] > 40 || runs[1] > 2 || runs[2] > 1 || s.runs[honest] < 1100 {
-		t.Errorf("it ran %v, and an honest machine %d in all", runs, s.runs[honest])
+		t.Errorf("it ran %v, and an honest worker %d in all", runs, s.runs[honest])
 	}
 	if s.Standing(mute) != "suspect" || mute.Faults > 0 {
 		t.Errorf("it is %q: %v", s.Standing(mute), mute.Worker)
@@ -125,7 +125,7 @@ func TestNoClaimOfProgressHoldsUpAJobForEver(t *testing.T) {
 		}
 		s.hire(1)
 		hog := s.hire(1)
-		s.stalling[hog] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+		s.stalling[hog] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
 			for _, h := range held {
 				p.Progress = append(p.Progress, &pb.Progress{Attempt: h.Id, Started: true, Step: c.step(s.beats), RunUs: 1000})
 			}
@@ -146,7 +146,7 @@ func TestAnAnswerThatIsAlwaysOnItsWayIsGivenUpOn(t *testing.T) {
 	for s.runs[liar] == 0 {
 		s.pass(beat)
 	}
-	s.stalling[liar] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+	s.stalling[liar] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
 		for _, h := range held {
 			p.Answering = append(p.Answering, h.Id)
 		}

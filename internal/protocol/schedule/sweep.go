@@ -29,7 +29,7 @@ const (
 
 // sweepInterval keeps sweeping to a few percent of a core on any fleet, and to
 // less when every run is so long that nothing turns on a second.
-func (d *Dispatcher) sweepInterval(queues []*queue) time.Duration {
+func (d *Scheduler) sweepInterval(queues []*queue) time.Duration {
 	const sweepsPerRun, slowest = 256, time.Second
 	var unhurried time.Duration
 	if len(queues) > 0 {
@@ -42,8 +42,8 @@ func (d *Dispatcher) sweepInterval(queues []*queue) time.Duration {
 	return max(50*time.Millisecond, unhurried, time.Duration(len(d.ledger.Workers()))*perWorker, time.Duration(d.swept)*perAttempt)
 }
 
-// sweep visits every machine, for all that depends only on time passing.
-func (d *Dispatcher) sweep(queues []*queue) {
+// sweep visits every worker, for all that depends only on time passing.
+func (d *Scheduler) sweep(queues []*queue) {
 	d.sweptAt, d.slots, d.detours = d.now, 0, len(d.replays.entries)
 	d.swept = 0
 	var tail []ledger.Held
@@ -73,7 +73,7 @@ func (d *Dispatcher) sweep(queues []*queue) {
 				q.held = true
 				q.observe(h.Job.Spec, m.watches[h.Id])
 			}
-			if d.overdue(m, m.watches[h.Id], d.progressPatience(h)) {
+			if d.overdue(m, m.watches[h.Id], d.progressTimeout(h)) {
 				d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Revoke{Revoke: &ledgerpb.Revoke{Attempt: h.Id}}})
 			} else if q.ending() && w.Trusted {
 				d.checkReplay(m, h)
@@ -90,9 +90,9 @@ func (d *Dispatcher) sweep(queues []*queue) {
 	d.standIn(queues)
 }
 
-// checkPresence notices a machine that has gone quiet. If its node went quiet
+// checkPresence notices a worker that has gone quiet. If its node went quiet
 // too, the fault is ours, and its timeouts wait until it is back.
-func (d *Dispatcher) checkPresence(m *machine) {
+func (d *Scheduler) checkPresence(m *machine) {
 	if !m.present {
 		return
 	}
@@ -104,23 +104,23 @@ func (d *Dispatcher) checkPresence(m *machine) {
 	}
 }
 
-func (d *Dispatcher) overdue(m *machine, w *watch, patience time.Duration) bool {
-	return d.now-w.since > patience+d.slack(m, w) && d.now >= m.excusedUntil && !d.full()
+func (d *Scheduler) overdue(m *machine, w *watch, timeouts time.Duration) bool {
+	return d.now-w.since > timeouts+d.slack(m, w) && d.now >= m.excusedUntil && !d.full()
 }
 
-// progressPatience lets a long run survive its worker's restart, and doubles the
+// progressTimeout lets a long run survive its worker's restart, and doubles the
 // first few times that a job times out, in case the job is to blame. Claimed run
 // times only add to it, so no worker can cut another's lease short of a step.
-func (d *Dispatcher) progressPatience(h ledger.Held) time.Duration {
+func (d *Scheduler) progressTimeout(h ledger.Held) time.Duration {
 	spec := h.Job.Spec
-	patience := max(d.patience.Progress, 2*time.Duration(spec.Bundle.GetStepMs())*time.Millisecond) + handling(spec)
+	timeouts := max(d.timeouts.Progress, 2*time.Duration(spec.Bundle.GetStepMs())*time.Millisecond) + handling(spec)
 	if run, known := d.typicalRun(spec); known {
-		patience += run/4 + 4*run/time.Duration(spec.Steps)
+		timeouts += run/4 + 4*run/time.Duration(spec.Steps)
 	} else {
-		patience += untimedStep
+		timeouts += untimedStep
 	}
 	if w := d.watchOf(h.Attempt); w.started {
-		patience += (w.since - w.began) / 4 // the more there is to lose, the longer
+		timeouts += (w.since - w.began) / 4 // the more there is to lose, the longer
 	}
 	doublings := 0
 	for _, a := range h.Job.Attempts {
@@ -128,23 +128,23 @@ func (d *Dispatcher) progressPatience(h ledger.Held) time.Duration {
 			doublings++
 		}
 	}
-	return patience << min(doublings, maxDoublings)
+	return timeouts << min(doublings, maxDoublings)
 }
 
 func timedOut(a *ledgerpb.Attempt) bool { return a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT }
 
-// answerPatience is shorter once a job has its outcome and has waited out one
+// answerTimeout is shorter once a job has its outcome and has waited out one
 // silence. Its other sides are asked in turn, and may well have vanished too.
-func (d *Dispatcher) answerPatience(job *ledgerpb.Job) time.Duration {
+func (d *Scheduler) answerTimeout(job *ledgerpb.Job) time.Duration {
 	if job.Result != nil && slices.ContainsFunc(job.Attempts, (*ledgerpb.Attempt).GetSilent) {
-		return d.patience.Answer / 4
+		return d.timeouts.Answer / 4
 	}
-	return d.patience.Answer
+	return d.timeouts.Answer
 }
 
 // checkAnswers gives up on questions that have gone unanswered. An answer may
 // mean rebuilding states from a checkpoint, and may wait behind others.
-func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
+func (d *Scheduler) checkAnswers(m *machine, worker *ledger.Worker) {
 	var rebuilding, uploading time.Duration
 	m.lateRounds = 0
 	for _, h := range worker.Held {
@@ -160,12 +160,12 @@ func (d *Dispatcher) checkAnswers(m *machine, worker *ledger.Worker) {
 		if late := d.lateness(m, h, w, rebuilding); late >= 0 {
 			d.checkLateAnswer(m, h, late)
 		}
-		patience := d.answerPatience(h.Job) + run/2 + rebuilding
+		timeouts := d.answerTimeout(h.Job) + run/2 + rebuilding
 		// The clock stops while an answer arrives or is examined, and a worker can
 		// arrange for that to go on. So there is an end to it.
 		uploading += duration(float64(h.Job.Spec.StateBytes) * 4 / slowestUploadBytesPerSecond * float64(time.Second))
-		spent := d.now-w.began > excused+4*patience+uploading && !d.full()
-		if spent || d.overdue(m, w, patience) {
+		spent := d.now-w.began > excused+4*timeouts+uploading && !d.full()
+		if spent || d.overdue(m, w, timeouts) {
 			silence := &ledgerpb.Silence{Attempt: h.Id, Serial: h.Serial}
 			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: silence}})
 		}

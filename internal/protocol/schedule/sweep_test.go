@@ -11,14 +11,14 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func stuck(*ledgerpb.Pulse, []ledger.Held) {}
+func stuck(*ledgerpb.Heartbeat, []ledger.Held) {}
 
 // withoutReplays takes the pool away, so that nothing can overtake a run.
 func (s *shift) withoutReplays() {
-	s.stalling[s.WorkerNamed(ledger.Referee, "pool").Id] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+	s.stalling[s.WorkerNamed(ledger.Referee, "pool").Id] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Gone = true }
 }
 
-// owing returns a shift in which one machine, now stuck, has just been asked a
+// owing returns a shift in which one worker, now stuck, has just been asked a
 // question and has a run to make. Nobody can relieve it of either.
 func owing(t *testing.T) (s *shift, question, run ledger.Held) {
 	s = newShift(t, ledgertest.Stage("night", nil, ledgertest.Spec(ledgertest.Lasting, 0, 1000), ledgertest.Spec(ledgertest.Lasting, 1, 1000)))
@@ -39,11 +39,11 @@ func waitedFor(question, run ledger.Held) bool {
 	return !question.Silent && run.State == ledger.Granted
 }
 
-// idle has the leader plan for a while, hearing only from node 1's machines.
+// idle has the leader plan for a while, hearing only from node 1's workers.
 func (s *shift) idle(d, pause time.Duration) {
 	for range d / beat {
-		s.dispatcher.Hear(1, nil)
-		s.Do(s.dispatcher.Plan(s.Store, pause, s.NowMs)...)
+		s.scheduler.Hear(1, nil)
+		s.Do(s.scheduler.Plan(s.Store, pause, s.NowMs)...)
 	}
 }
 
@@ -71,14 +71,14 @@ func TestAJobThatHasEndedDoesNotWaitOutEachSilentSideInFull(t *testing.T) {
 	}
 	s.hire(1)
 	s.until(t, "night")
-	if s.pass(patience.Answer + patience.Answer/2); len(s.OpenJobs()) > 0 {
+	if s.pass(timeouts.Answer + timeouts.Answer/2); len(s.OpenJobs()) > 0 {
 		t.Errorf("it is still open: %s", ledgertest.Describe(s.Job(ledger.JobID{Batch: 1})))
 	}
 }
 
 func TestProgressRenewsALease(t *testing.T) {
 	s, _, run := owing(t)
-	s.stalling[run.Worker] = func(p *ledgerpb.Pulse, _ []ledger.Held) {
+	s.stalling[run.Worker] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) {
 		p.Progress = []*pb.Progress{{Attempt: run.Id, Started: true, Step: uint64(s.beats / 80)}}
 	}
 	if s.pass(2 * time.Minute); run.State != ledger.Granted {
@@ -93,7 +93,7 @@ func TestNoClaimOfSpeedCutsAnothersLeaseShortOfAStep(t *testing.T) {
 	s.withoutReplays()
 	boaster, ada := s.hire(1), s.hire(1)
 	s.slowly(boaster, beat, time.Microsecond)
-	s.stalling[ada] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+	s.stalling[ada] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
 		for _, h := range held {
 			p.Progress = append(p.Progress, &pb.Progress{Attempt: h.Id, Started: true, Step: uint64(s.beats / 600)})
 		}
@@ -134,9 +134,9 @@ func TestALeadersOwnPausesCountAgainstNobody(t *testing.T) {
 func TestAFrozenNodesWorkersAreWaitedFor(t *testing.T) {
 	s, question, run := owing(t)
 	s.pass(time.Second)
-	s.dispatcher.Hear(2, []*ledgerpb.Pulse{{Worker: run.Worker}})
+	s.scheduler.Hear(2, []*ledgerpb.Heartbeat{{Worker: run.Worker}})
 	s.idle(15*time.Second, beat)
-	if s.pass(patience.Answer - time.Second); !waitedFor(question, run) {
+	if s.pass(timeouts.Answer - time.Second); !waitedFor(question, run) {
 		t.Fatalf("%v and %v", question.Attempt, run.Attempt)
 	}
 }
@@ -177,7 +177,7 @@ func TestADrifterCannotUseUpAJobsAttempts(t *testing.T) {
 	s.withoutReplays()
 	s.hire(1)
 	bob := s.hire(1)
-	s.stalling[bob] = stuck // once, which puts it behind a machine that has never timed out
+	s.stalling[bob] = stuck // once, which puts it behind a worker that has never timed out
 	s.pass(3 * beat)
 	run := s.Worker(bob).Held[0]
 	for run.State == ledger.Granted {
@@ -194,14 +194,14 @@ func TestSweepsGrowRarerAsWorkersHoldMore(t *testing.T) {
 	const jobs, workers = 12_000, 100
 	s := newShift(t, manyJobs("night", jobs))
 	last := s.hire(workers)
-	idle := s.dispatcher.SweepInterval()
+	idle := s.scheduler.SweepInterval()
 	var grants []*ledgerpb.Command
 	for index := range uint32(jobs) {
 		grants = append(grants, s.Grant(ledger.JobID{Batch: 1, Index: index}, last-index%workers))
 	}
 	s.Do(grants...)
-	s.dispatcher.Plan(s.Store, beat, s.NowMs)
-	if busy := s.dispatcher.SweepInterval(); busy <= idle {
+	s.scheduler.Plan(s.Store, beat, s.NowMs)
+	if busy := s.scheduler.SweepInterval(); busy <= idle {
 		t.Errorf("every %v with %d attempts to visit, and every %v with none", busy, jobs, idle)
 	}
 }

@@ -32,7 +32,7 @@ type straggler struct {
 	holder    *machine
 }
 
-func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
+func (d *Scheduler) listStragglers(queues []*queue, tail []ledger.Held) {
 	for _, q := range queues {
 		q.late = q.late[:0]
 	}
@@ -54,9 +54,9 @@ func (d *Dispatcher) listStragglers(queues []*queue, tail []ledger.Held) {
 }
 
 // noteTurns works out how much of each wait in m's queue comes of sharing the fleet
-// among batches. The runs under way are no part of that, so it excuses no machine
+// among batches. The runs under way are no part of that, so it excuses no worker
 // that is stuck or slow.
-func (d *Dispatcher) noteTurns(m *machine, queue []ledger.Held, shared bool) {
+func (d *Scheduler) noteTurns(m *machine, queue []ledger.Held, shared bool) {
 	waiting := queue[min(m.slots, len(queue)):]
 	other := slices.IndexFunc(waiting, func(h ledger.Held) bool { return h.Job.Batch != waiting[0].Job.Batch })
 	for i, h := range queue {
@@ -88,7 +88,7 @@ func mayRace(job *ledgerpb.Job) bool {
 // halfOfFleet returns how many of the first stragglers it takes to fill half of the
 // slots that are online, or -1 if all of them do not. While so many are still at a
 // batch, to be in a queue is not to be late.
-func (d *Dispatcher) halfOfFleet(late []straggler) int {
+func (d *Scheduler) halfOfFleet(late []straggler) int {
 	free, filled := max(1, d.slots/2), map[*machine]int{}
 	return slices.IndexFunc(late, func(s straggler) bool {
 		if filled[s.holder]++; s.holder.present && filled[s.holder] <= s.holder.slots {
@@ -100,9 +100,9 @@ func (d *Dispatcher) halfOfFleet(late []straggler) int {
 
 // critical reports whether h decides when its job ends. A job waits for all of its
 // runs until it has been replayed, and then only for the first.
-func (d *Dispatcher) critical(h ledger.Held) bool {
+func (d *Scheduler) critical(h ledger.Held) bool {
 	if d.ledger.Needs(h.Job).Runs > 0 {
-		return false // it waits for a machine as well
+		return false // it waits for a worker as well
 	}
 	if slices.ContainsFunc(h.Job.Attempts, delivering) {
 		return false // it has all the runs that it needs
@@ -120,11 +120,11 @@ func delivering(a *ledgerpb.Attempt) bool {
 	return a.Purpose == ledgerpb.Purpose_PURPOSE_DELIVERY && ledger.Awaited(a) && !a.Bypassed
 }
 
-func (d *Dispatcher) watchOf(a *ledgerpb.Attempt) *watch { return d.watch(d.machine(a.Worker), a.Id) }
+func (d *Scheduler) watchOf(a *ledgerpb.Attempt) *watch { return d.watch(d.machine(a.Worker), a.Id) }
 
 // relieve offers a job that m would finish well before a straggler does, if there
-// is one. A trusted machine replays it. Any other can only second a replay.
-func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) offer {
+// is one. A trusted worker replays it. Any other can only second a replay.
+func (d *Scheduler) relieve(q *queue, m *machine, w *ledger.Worker) offer {
 	busy := m.queued >= m.slots
 	if w.Suspect() || busy && w.Trusted {
 		return offer{}
@@ -135,7 +135,7 @@ func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) offer {
 	}
 	const search = 16
 	for i, s := range q.late[:min(search, len(q.late))] {
-		// Other batches may never leave a machine idle. One that is busy is offered
+		// Other batches may never leave a worker idle. One that is busy is offered
 		// work only when it can start within the lead, which has to be worth the wait.
 		if busy && s.due-s.turn < d.now+2*lead {
 			break
@@ -154,10 +154,10 @@ func (d *Dispatcher) relieve(q *queue, m *machine, w *ledger.Worker) offer {
 }
 
 // outpaces reports whether m, starting now, would take half the time that h has left.
-func (d *Dispatcher) outpaces(q *queue, m *machine, h ledger.Held) bool {
+func (d *Scheduler) outpaces(q *queue, m *machine, h ledger.Held) bool {
 	w, spec := d.watchOf(h.Attempt), h.Job.Spec
-	// One hiccup in a short run makes its machine's whole queue look hopeless.
-	if d.now-w.seenAt < d.patience.hiccup() {
+	// One hiccup in a short run makes its worker's whole queue look hopeless.
+	if d.now-w.seenAt < d.timeouts.hiccup() {
 		return false
 	}
 	// m may look fast only because nobody has timed it on this batch.
@@ -165,7 +165,7 @@ func (d *Dispatcher) outpaces(q *queue, m *machine, h ledger.Held) bool {
 	typical, known := d.typicalRun(spec)
 	ours := max(inBatch, typical, d.runTime(m, spec))
 	if !known && !seen {
-		ours = d.patience.Progress + handling(spec) // its first step may just be long
+		ours = d.timeouts.Progress + handling(spec) // its first step may just be long
 	}
 	// A slow start, or a report just before a step ends, says little of the rest.
 	const watchedShare = 16
@@ -179,8 +179,8 @@ func (d *Dispatcher) outpaces(q *queue, m *machine, h ledger.Held) bool {
 	// A new leader cannot tell a queued attempt from one that is hours into its run.
 	holder := d.machine(h.Worker)
 	unseen := !w.started && h.Id < d.inherited && (holder.node == 0 || d.now-holder.metAt < firstReports)
-	if unseen && (!known && !seen || d.now < 2*ours+d.patience.hiccup()) {
+	if unseen && (!known && !seen || d.now < 2*ours+d.timeouts.hiccup()) {
 		return false
 	}
-	return w.due-w.turn >= max(d.now+ours, q.thinsAt)+ours+d.patience.hiccup()
+	return w.due-w.turn >= max(d.now+ours, q.thinsAt)+ours+d.timeouts.hiccup()
 }

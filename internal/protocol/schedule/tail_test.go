@@ -12,11 +12,11 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// slowly has a machine take this long over each run, and claim another time.
+// slowly has a worker take this long over each run, and claim another time.
 func (s *shift) slowly(worker uint32, takes, claims time.Duration) {
 	var attempt uint64
 	var ran time.Duration
-	s.stalling[worker] = func(p *ledgerpb.Pulse, held []ledger.Held) {
+	s.stalling[worker] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
 		var commands []*ledgerpb.Command
 		for _, h := range held {
 			if ledger.Awaited(h.Attempt) {
@@ -61,7 +61,7 @@ func TestTheEndOfABatchDoesNotWaitForAStraggler(t *testing.T) {
 		straggler := s.hire(5)
 		slow(s, straggler)
 		if took := s.until(t, "night"); took > 3500*time.Millisecond || s.backups("night") == 0 {
-			t.Errorf("2 s of work took %v beside a %s machine", took, name)
+			t.Errorf("2 s of work took %v beside a %s worker", took, name)
 		}
 		if w := s.Worker(straggler); w.SuspicionMilli > 0 {
 			t.Errorf("losing a race earned suspicion: %v", w.Worker)
@@ -89,7 +89,7 @@ func TestClaimingSpeedDoesNotLetAMachineOustAnHonestRun(t *testing.T) {
 	s.Do(s.Grant(ledger.JobID{Batch: 1}, boaster))
 	s.Do(s.Grant(ledger.JobID{Batch: 1}, ada))
 	s.pass(2 * time.Second)
-	s.stalling[bob] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+	s.stalling[bob] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Gone = true }
 	s.until(t, "first")
 
 	s.slowly(bob, 10*time.Second, 10*time.Second)
@@ -118,7 +118,7 @@ func TestTwoColludersCannotPassAnHonestRunOffAsAStraggler(t *testing.T) {
 	}
 }
 
-// Most of the claims are theirs, so by the usual time the honest machine is a straggler.
+// Most of the claims are theirs, so by the usual time the honest worker is a straggler.
 func TestColludersCannotTakeAnHonestPlaceLateInABatch(t *testing.T) {
 	const jobs = 80
 	stage := manyJobs("night", jobs)
@@ -136,7 +136,7 @@ func TestColludersCannotTakeAnHonestPlaceLateInABatch(t *testing.T) {
 		s.work(s.Worker(quick[1]))
 	}
 	for _, id := range quick {
-		s.stalling[id] = func(p *ledgerpb.Pulse, _ []ledger.Held) { p.Gone = true }
+		s.stalling[id] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Gone = true }
 	}
 	colluder := ledgertest.Player{Kind: ledgertest.Lie, Step: 2500}
 	ada, eve := s.hire(1), s.Seat("eve", "w", colluder)
@@ -220,7 +220,7 @@ func TestOneStuckMachinesLongQueueDoesNotPassForABusyFleet(t *testing.T) {
 
 func TestAnOperatorWhoAllowsForSlowLinksGetsNoReplayForAHiccup(t *testing.T) {
 	s := newShift(t, longJob("night"))
-	s.dispatcher = schedule.New(s.Ledger, schedule.Patience{Progress: patience.Progress, Answer: time.Hour}, [32]byte{})
+	s.scheduler = schedule.New(s.Ledger, schedule.Timeouts{Progress: timeouts.Progress, Answer: time.Hour}, [32]byte{})
 	straggler := s.hire(2)
 	s.slowly(straggler, 10*time.Minute, 10*time.Minute)
 	s.pass(5 * time.Second)
@@ -243,7 +243,7 @@ func TestACreepingRunIsRacedWhateverBecameOfEarlierAttempts(t *testing.T) {
 				timeOut(s, s.hire(1))
 			}
 		},
-		"the only trusted machine lost a replay": func(s *shift) { timeOut(s, s.WorkerNamed(ledger.Referee, "pool").Id) },
+		"the only trusted worker lost a replay": func(s *shift) { timeOut(s, s.WorkerNamed(ledger.Referee, "pool").Id) },
 	} {
 		s := newShift(t, longJob("night"))
 		before(s)

@@ -9,8 +9,8 @@ import (
 // nobody is waiting for any one entry of the log. Committing seldom then saves
 // most of the coordinators' CPU, which goes on rounds and not on what they carry.
 const (
-	briskTempo = 10 * time.Millisecond
-	easyTempo  = 200 * time.Millisecond
+	shortInterval = 10 * time.Millisecond
+	longInterval  = 200 * time.Millisecond
 
 	// How long the log stays brisk after the last reason for it.
 	briskFor = time.Second
@@ -18,17 +18,17 @@ const (
 	manyDisputes = 64
 )
 
-// Tempo returns how long the log may wait between commits.
-func (d *Dispatcher) Tempo() time.Duration {
+// CommitInterval returns how long the log may wait between commits.
+func (d *Scheduler) CommitInterval() time.Duration {
 	if d.now-d.rushedAt < briskFor {
-		return briskTempo
+		return shortInterval
 	}
-	return easyTempo
+	return longInterval
 }
 
 // noteRush keeps the log brisk unless every running batch is in mid-course. A
 // queue of brief runs would not last from one easy commit to the next.
-func (d *Dispatcher) noteRush(queues []*queue) {
+func (d *Scheduler) noteRush(queues []*queue) {
 	if len(queues) == 0 || slices.ContainsFunc(queues, func(q *queue) bool {
 		return d.young(q) || q.ending() || q.brief || q.batch.OpenDisputes >= manyDisputes
 	}) {

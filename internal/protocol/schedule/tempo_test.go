@@ -19,11 +19,11 @@ func TestTheLogEasesInMidBatchUnlessItsRunsAreBrief(t *testing.T) {
 					commit.GetCommit().RunUs = uint64(run.Microseconds())
 					s.Do(commit)
 				}
-				s.dispatcher.Hear(1, []*ledgerpb.Pulse{{Worker: w.Id}})
+				s.scheduler.Hear(1, []*ledgerpb.Heartbeat{{Worker: w.Id}})
 			}
-			s.Do(s.dispatcher.Plan(s.Store, beat, s.NowMs)...)
+			s.Do(s.scheduler.Plan(s.Store, beat, s.NowMs)...)
 		}
-		if tempo := s.dispatcher.Tempo(); (tempo >= 100*time.Millisecond) != wantEasy {
+		if tempo := s.scheduler.CommitInterval(); (tempo >= 100*time.Millisecond) != wantEasy {
 			t.Errorf("with runs of %v, commits are %v apart", run, tempo)
 		}
 	}

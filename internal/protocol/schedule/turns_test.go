@@ -10,7 +10,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// busyShift returns a shift in which eight machines have seconds of a night queued,
+// busyShift returns a shift in which eight workers have seconds of a night queued,
 // and will have for a minute.
 func busyShift(t *testing.T) *shift {
 	s := newShift(t, manyJobs("night", 2500))
@@ -19,7 +19,7 @@ func busyShift(t *testing.T) *shift {
 	return s
 }
 
-// queueBehind submits a batch of one job, and puts it at the back of two machines' queues.
+// queueBehind submits a batch of one job, and puts it at the back of two workers' queues.
 func (s *shift) queueBehind(workers ...uint32) *ledgerpb.Job {
 	s.Do(ledgertest.Command(manyJobs("small", 1)))
 	id := ledger.JobID{Batch: ledger.ReadBatch(s.Store, "small").Id}
@@ -68,7 +68,7 @@ func TestOtherBatchesInItsQueueDoNotExcuseAMachineThatIsInTrouble(t *testing.T) 
 		job := s.queueBehind(ada, bob)
 		// The job needs Ada's run in any case, which is 2 s away.
 		if took := s.until(t, "small"); took > 3*time.Second {
-			t.Errorf("beside a %s machine it took %v: %s", name, took, ledgertest.Describe(job))
+			t.Errorf("beside a %s worker it took %v: %s", name, took, ledgertest.Describe(job))
 		}
 	}
 }

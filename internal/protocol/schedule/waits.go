@@ -17,13 +17,13 @@ import (
 const rollCall = time.Second
 
 // KnowsWhoIsOnline reports whether a cluster of so many nodes has had time to tell this leader.
-func (d *Dispatcher) KnowsWhoIsOnline(nodes int) bool {
+func (d *Scheduler) KnowsWhoIsOnline(nodes int) bool {
 	return d.now >= rollCall || len(d.nodeHeard) >= nodes
 }
 
 // Waits says what holds up each running batch that is held up, by its name. It
 // changes nothing, and looks at the whole fleet only for a batch that is stuck.
-func (d *Dispatcher) Waits(store ledger.Reader) map[string]string {
+func (d *Scheduler) Waits(store ledger.Reader) map[string]string {
 	reasons := map[string]string{}
 	if d.now < rollCall {
 		return reasons
@@ -32,7 +32,7 @@ func (d *Dispatcher) Waits(store ledger.Reader) map[string]string {
 	for _, e := range d.replays.entries {
 		replays[e.job.Batch]++
 	}
-	var ahead *queue // the first that can use every machine it is offered
+	var ahead *queue // the first that can use every worker it is offered
 	for _, q := range slices.SortedFunc(maps.Values(d.queues), func(a, b *queue) int {
 		return cmp.Or(cmp.Compare(b.priority(), a.priority()), cmp.Compare(a.batch.Id, b.batch.Id))
 	}) {
@@ -61,8 +61,8 @@ func (d *Dispatcher) Waits(store ledger.Reader) map[string]string {
 	return reasons
 }
 
-// nextJobs returns a few of the jobs of q that lack a run on an untrusted machine.
-func (d *Dispatcher) nextJobs(store ledger.Reader, q *queue) (jobs []*ledgerpb.Job) {
+// nextJobs returns a few of the jobs of q that lack a run on an untrusted worker.
+func (d *Scheduler) nextJobs(store ledger.Reader, q *queue) (jobs []*ledgerpb.Job) {
 	const few = 4
 	for _, entries := range [][]waiting{q.repairs.entries, q.halves.entries} {
 		for _, e := range entries[:min(few, len(entries))] {
@@ -76,7 +76,7 @@ func (d *Dispatcher) nextJobs(store ledger.Reader, q *queue) (jobs []*ledgerpb.J
 }
 
 // commonObstacle returns why none of the jobs can have its runs, or "" if one can.
-func (d *Dispatcher) commonObstacle(jobs []*ledgerpb.Job) (reason string) {
+func (d *Scheduler) commonObstacle(jobs []*ledgerpb.Job) (reason string) {
 	for _, job := range jobs {
 		if reason = d.obstacle(job); reason == "" {
 			break
@@ -87,7 +87,7 @@ func (d *Dispatcher) commonObstacle(jobs []*ledgerpb.Job) (reason string) {
 
 // obstacle puts the fleet through each test that a grant must pass, and names
 // the one that leaves a job too few owners.
-func (d *Dispatcher) obstacle(job *ledgerpb.Job) string {
+func (d *Scheduler) obstacle(job *ledgerpb.Job) string {
 	var working, hasBuild, fitting, admitted bool
 	online, able := map[string]bool{}, map[string]bool{}
 	runs := d.ledger.Needs(job).Runs
@@ -103,7 +103,7 @@ func (d *Dispatcher) obstacle(job *ledgerpb.Job) string {
 		if working = true; !platform.Runs(m.capacity.GetPlatforms(), job.Spec) {
 			continue
 		}
-		// Room comes before admission, since a machine without it is never tested.
+		// Usage comes before admission, since a worker without it is never tested.
 		if hasBuild = true; !m.couldFit(job) {
 			continue
 		}
@@ -119,17 +119,17 @@ func (d *Dispatcher) obstacle(job *ledgerpb.Job) string {
 	}
 	switch {
 	case len(online) == 0:
-		return "no machine is online"
+		return "no worker is online"
 	case !working:
-		return "every machine that is online is draining or kept from work"
+		return "every worker that is online is draining or kept from work"
 	case !hasBuild:
-		return "no machine may run a build of its program, which is for " + strings.Join(job.Spec.Bundle.GetPlatforms(), ", ")
+		return "no worker may run a build of its program, which is for " + strings.Join(job.Spec.Bundle.GetPlatforms(), ", ")
 	case !fitting:
 		return lackOfRoom(job)
 	case !admitted:
-		return "no machine with room for it has passed the admission test for its program"
+		return "no worker with room for it has passed the admission test for its program"
 	case len(online) == 1:
 		return "only one owner is online"
 	}
-	return "only one owner has a machine that may run it"
+	return "only one owner has a worker that may run it"
 }

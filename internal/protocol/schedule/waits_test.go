@@ -20,28 +20,28 @@ func TestAWaitingBatchIsToldWhatHoldsItUp(t *testing.T) {
 	for _, c := range []struct {
 		want    string
 		fleet   []online
-		program string // if not the one that machines are admitted for
+		program string // if not the one that workers are admitted for
 		bundle  *pb.Bundle
 		options *pb.BatchOptions
 		rival   *pb.BatchOptions // of a large batch beside it
-		run     bool             // machines finish what they are given
+		run     bool             // workers finish what they are given
 	}{
 		{want: "", fleet: pair},
 		{want: "", fleet: pair, rival: &pb.BatchOptions{}},
-		{want: "no machine is online"},
+		{want: "no worker is online"},
 		{want: "only one owner is online", fleet: []online{{owner: "ada"}, {owner: "ada"}}},
 		{want: "only one owner is online", fleet: []online{{owner: "ada"}}, run: true},
-		{want: "only one owner has a machine that may run it", fleet: []online{{owner: "ada"}, {"bob", &pb.Capacity{Draining: true}}}},
-		{want: "every machine that is online is draining or kept from work", fleet: []online{{"ada", &pb.Capacity{Draining: true}}}},
-		{want: "no machine may run a build of its program, which is for plan9/arm", fleet: pair, bundle: &pb.Bundle{Platforms: []string{"plan9/arm"}}},
-		{want: "no machine with room for it has passed the admission test for its program", fleet: pair, program: "other"},
-		{want: "no machine has room for a job that needs 4.0 kB of memory and 810 B of disk", fleet: []online{{"ada", &pb.Capacity{MemoryBytes: 999}}}},
-		{want: "no machine has room for a job that needs 4.0 kB of memory and 810 B of disk", fleet: []online{{"ada", &pb.Capacity{MemoryBytes: 999}}}, program: "other"},
+		{want: "only one owner has a worker that may run it", fleet: []online{{owner: "ada"}, {"bob", &pb.Capacity{Draining: true}}}},
+		{want: "every worker that is online is draining or kept from work", fleet: []online{{"ada", &pb.Capacity{Draining: true}}}},
+		{want: "no worker may run a build of its program, which is for plan9/arm", fleet: pair, bundle: &pb.Bundle{Platforms: []string{"plan9/arm"}}},
+		{want: "no worker with room for it has passed the admission test for its program", fleet: pair, program: "other"},
+		{want: "no worker has room for a job that needs 4.0 kB of memory and 810 B of disk", fleet: []online{{"ada", &pb.Capacity{MemoryBytes: 999}}}},
+		{want: "no worker has room for a job that needs 4.0 kB of memory and 810 B of disk", fleet: []online{{"ada", &pb.Capacity{MemoryBytes: 999}}}, program: "other"},
 		{want: "it is behind rival, which has a higher priority", fleet: pair, rival: &pb.BatchOptions{Priority: 1}},
 		{want: "3 jobs are waiting for a trusted replay", fleet: pair, options: &pb.BatchOptions{TrustedShare: 1}, run: true},
 	} {
 		table := ledgertest.NewTable(func(err error) { t.Fatal(err) })
-		d := schedule.New(table.Ledger, patience, [32]byte{})
+		d := schedule.New(table.Ledger, timeouts, [32]byte{})
 		table.Applied = func(_ ledger.Entry, changes ledger.Changes) { d.Notice(changes) }
 		submit := func(name string, jobs int, options *pb.BatchOptions) {
 			var specs []*pb.Spec
@@ -62,16 +62,16 @@ func TestAWaitingBatchIsToldWhatHoldsItUp(t *testing.T) {
 		if c.rival != nil {
 			submit("rival", 100, c.rival)
 		}
-		var pulses []*ledgerpb.Pulse
+		var heartbeats []*ledgerpb.Heartbeat
 		for i, m := range c.fleet {
 			id := table.Seat(m.owner, string(rune('a'+i)), ledgertest.Player{Kind: ledgertest.Honest})
-			pulses = append(pulses, &ledgerpb.Pulse{Worker: id, Capacity: m.capacity})
+			heartbeats = append(heartbeats, &ledgerpb.Heartbeat{Worker: id, Capacity: m.capacity})
 		}
 		if waits := d.Waits(table.Store); len(waits) > 0 {
 			t.Errorf("a leader that has heard from nobody yet says %v", waits)
 		}
 		for range 2 * time.Second / schedule.MaxTick {
-			d.Hear(1, pulses)
+			d.Hear(1, heartbeats)
 			table.Do(d.Plan(table.Store, schedule.MaxTick, table.NowMs)...)
 			for _, w := range table.Workers() {
 				if queue := w.Queue(); c.run && len(queue) > 0 {
@@ -87,10 +87,10 @@ func TestAWaitingBatchIsToldWhatHoldsItUp(t *testing.T) {
 
 func TestANewLeaderDoesNotSayWhoIsOnlineUntilTheNodesHaveToldIt(t *testing.T) {
 	s := newShift(t, manyJobs("night", 1))
-	if s.pass(beat); s.dispatcher.KnowsWhoIsOnline(2) || !s.dispatcher.KnowsWhoIsOnline(1) {
+	if s.pass(beat); s.scheduler.KnowsWhoIsOnline(2) || !s.scheduler.KnowsWhoIsOnline(1) {
 		t.Error("it has heard from one node")
 	}
-	if s.pass(time.Second); !s.dispatcher.KnowsWhoIsOnline(2) {
+	if s.pass(time.Second); !s.scheduler.KnowsWhoIsOnline(2) {
 		t.Error("it still waits for a node that is down")
 	}
 }

@@ -20,8 +20,8 @@ const (
 	minRecentMs = 10_000
 )
 
-// Of returns the pace of b at the time nowMs.
-func Of(b *ledgerpb.Batch, milestones []*ledgerpb.Milestone, nowMs int64) *pb.Pace {
+// Of returns the throughput of b at the time nowMs.
+func Of(b *ledgerpb.Batch, milestones []*ledgerpb.Milestone, nowMs int64) *pb.Throughput {
 	c := curve{{AtMs: b.SubmittedMs}}
 	for _, m := range milestones {
 		c = c.extend(m.AtMs, m.Ended)
@@ -35,7 +35,7 @@ func Of(b *ledgerpb.Batch, milestones []*ledgerpb.Milestone, nowMs int64) *pb.Pa
 	}
 	c = c.extend(max(nowMs, b.SubmittedMs+1), ended)
 
-	p := &pb.Pace{UntilMs: c[len(c)-1].AtMs}
+	p := &pb.Throughput{UntilMs: c[len(c)-1].AtMs}
 	from, until := float64(b.SubmittedMs), float64(p.UntilMs)
 	for i, width := 0.0, (until-from)/spans; i < spans; i++ {
 		p.Rates = append(p.Rates, c.rate(from+i*width, until-(spans-1-i)*width)) // the last ends at until exactly

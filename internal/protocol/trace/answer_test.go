@@ -34,17 +34,17 @@ const (
 
 // everyQuestion returns all that a referee can ask, but for sampled deliveries.
 func everyQuestion(job Job) []*pb.Question {
-	g := grainOf(job)
+	g := layoutOf(job)
 	questions := []*pb.Question{question(delivery, 0, g.steps, g.Ending())}
 	for queue := []Span{{0, g.steps}}; len(queue) > 0; queue = queue[1:] {
-		node := queue[0]
-		if node != g.Stretch(node.First) {
-			questions, queue = append(questions, question(split, node.First, node.Last)), append(queue, g.Parts(node)...)
+		subtree := queue[0]
+		if subtree != g.Stretch(subtree.First) {
+			questions, queue = append(questions, question(split, subtree.First, subtree.Last)), append(queue, g.Parts(subtree)...)
 			continue
 		}
 		questions = append(questions,
-			question(marks, node.First, node.Last), question(digests, node.First, node.Last), question(spotCheck, node.First, node.Last, node))
-		for s := node.First; s <= node.Last; s++ {
+			question(marks, subtree.First, subtree.Last), question(digests, subtree.First, subtree.Last), question(spotCheck, subtree.First, subtree.Last, subtree))
+		for s := subtree.First; s <= subtree.Last; s++ {
 			questions = append(questions, question(step, s, s))
 		}
 	}
@@ -71,9 +71,9 @@ func checkTruth(t *testing.T, job Job, truth [][]byte, ask *pb.Ask, answer *pb.A
 }
 
 func TestEveryQuestionIsAnsweredWithTheTruth(t *testing.T) {
-	jobs := []Job{oceanJob(2, 64), oceanJob(2, 65), oceanJob(2, 200), grained(2100, 2, 8)}
+	jobs := []Job{oceanJob(2, 64), oceanJob(2, 65), oceanJob(2, 200), laidOut(2100, 2, 8)}
 	for steps := range uint64(70) {
-		jobs = append(jobs, grained(steps, 2, 4), grained(steps, 5, 0))
+		jobs = append(jobs, laidOut(steps, 2, 4), laidOut(steps, 5, 0))
 	}
 	for _, job := range jobs {
 		r := newRun(t, job)
@@ -87,7 +87,7 @@ func TestEveryQuestionIsAnsweredWithTheTruth(t *testing.T) {
 
 func TestAnyChangeToAProofIsABadProof(t *testing.T) {
 	for _, steps := range []uint64{1, 2, 5, 13, 110} {
-		r := newRun(t, grained(steps, 3, 4))
+		r := newRun(t, laidOut(steps, 3, 4))
 		for _, q := range everyQuestion(r.job) {
 			ask, answer, states := r.reply(t, q)
 			var statement pb.Statement
@@ -133,15 +133,15 @@ func TestAnyChangeToAProofIsABadProof(t *testing.T) {
 
 // With no fingerprints to warn it, only the digests stand between a worker's
 // bad disk and its signature on a wrong state.
-func TestADamagedTapeNeverMakesAWorkerSayAnythingFalse(t *testing.T) {
+func TestADamagedTraceFileNeverMakesAWorkerSayAnythingFalse(t *testing.T) {
 	for _, fingerprintBytes := range []uint32{4, 0} {
-		r := newRun(t, grained(13, 4, fingerprintBytes))
+		r := newRun(t, laidOut(13, 4, fingerprintBytes))
 		truth, _ := allStates(t, r.job)
-		intact, unavailable := r.tape.data, 0
+		intact, unavailable := r.traceFile.data, 0
 		for i := range intact {
 			flipped := bytes.Clone(intact)
 			flipped[i] ^= 1 << (i % 8)
-			for _, r.tape.data = range [][]byte{flipped, intact[:i]} {
+			for _, r.traceFile.data = range [][]byte{flipped, intact[:i]} {
 				for _, q := range everyQuestion(r.job) {
 					if ask, answer, states := r.reply(t, q); answer.Unavailable {
 						unavailable++
@@ -160,8 +160,8 @@ func TestADamagedTapeNeverMakesAWorkerSayAnythingFalse(t *testing.T) {
 // The model forgets some flips, so a replay from a damaged checkpoint can end on
 // the right digest by way of wrong states.
 func TestAWorkerNoticesDamageThatItsReplayWouldForget(t *testing.T) {
-	r := newRun(t, grained(1100, 512, 0))
-	checkpoint := r.tape.data[newLayout(grainOf(r.job), 4).checkpointAt(0):][:80]
+	r := newRun(t, laidOut(1100, 512, 0))
+	checkpoint := r.traceFile.data[newFileLayout(layoutOf(r.job), 4).checkpointAt(0):][:80]
 	for bit := range 8 * len(checkpoint) {
 		checkpoint[bit/8] ^= 1 << (bit % 8)
 		if _, answer, _ := r.reply(t, question(step, 514, 514)); !answer.Unavailable {
@@ -173,30 +173,30 @@ func TestAWorkerNoticesDamageThatItsReplayWouldForget(t *testing.T) {
 
 // shaky is the ocean on a machine that runs well, and replays badly.
 type shaky struct{ ocean.Program }
-type shakyMachine struct{ program.Machine }
+type shakyInstance struct{ program.Instance }
 
-func (p shaky) Start(input []byte) (program.Machine, error) {
+func (p shaky) Start(input []byte) (program.Instance, error) {
 	m, err := p.Program.Start(input)
-	return shakyMachine{m}, err
+	return shakyInstance{m}, err
 }
 
-func (m shakyMachine) StepWith(sums []byte) (bool, error) {
+func (m shakyInstance) StepWith(sums []byte) (bool, error) {
 	m.State()[34] ^= 1
-	return m.Machine.StepWith(sums)
+	return m.Instance.StepWith(sums)
 }
 
 func TestAWorkerDoesNotSignStatesFromAReplayThatWentAstray(t *testing.T) {
 	for _, fingerprintBytes := range []uint32{4, 0} {
-		r := newRun(t, grained(30, 10, fingerprintBytes))
+		r := newRun(t, laidOut(30, 10, fingerprintBytes))
 		ask := &pb.Ask{Root: r.root, Question: question(step, 15, 15)}
-		if answer, _, err := Honest(shaky{}).Reply(t.Context(), r.job, ask, r.tape); err != nil || !answer.Unavailable {
+		if answer, _, err := Honest(shaky{}).Reply(t.Context(), r.job, ask, r.traceFile); err != nil || !answer.Unavailable {
 			t.Errorf("with fingerprints of %d bytes it answered: %v", fingerprintBytes, err)
 		}
 	}
 }
 
 func TestAWorkerThatRanAgainDoesNotAnswerForItsOldRoot(t *testing.T) {
-	r := newRun(t, grained(20, 4, 4))
+	r := newRun(t, laidOut(20, 4, 4))
 	r.root = newRun(t, oceanJob(3, 20)).root
 	for _, q := range everyQuestion(r.job) {
 		if _, answer, _ := r.reply(t, q); !answer.Unavailable {
@@ -207,7 +207,7 @@ func TestAWorkerThatRanAgainDoesNotAnswerForItsOldRoot(t *testing.T) {
 
 func TestHostileQuestionsGetNoAnswerAndProveNothing(t *testing.T) {
 	const most = math.MaxUint64
-	r := newRun(t, grained(999, 10, 4))
+	r := newRun(t, laidOut(999, 10, 4))
 	end := Span{990, 999}
 	for _, q := range []*pb.Question{
 		nil, {}, question(99, 0, 999),

@@ -64,13 +64,13 @@ func raceTheBareModel(b *testing.B, job Job, dir string) (ratio float64, err err
 		bare += threadTime() - began
 	}
 
-	file, err := os.CreateTemp(dir, "tape")
+	file, err := os.CreateTemp(dir, "trace file")
 	if err != nil {
 		return 0, err
 	}
-	tape := &fileTape{out: bufio.NewWriterSize(file, 64<<10)}
-	_, err = Honest(ocean.Program{}).Run(b.Context(), job, tape, catchUp)
-	tape.out.Flush()
+	traceFile := &diskFile{out: bufio.NewWriterSize(file, 64<<10)}
+	_, err = Honest(ocean.Program{}).Run(b.Context(), job, traceFile, catchUp)
+	traceFile.out.Flush()
 	file.Close()
 	os.Remove(file.Name())
 	catchUp(job.Task.Spec.Steps)
@@ -84,11 +84,11 @@ func threadTime() time.Duration {
 	return time.Duration(now.Nano())
 }
 
-// A fileTape is written once and never read.
-type fileTape struct {
-	Tape
+// A diskFile is written once and never read.
+type diskFile struct {
+	File
 	out *bufio.Writer
 }
 
-func (t *fileTape) Size() int64                 { return 0 }
-func (t *fileTape) Write(p []byte) (int, error) { return t.out.Write(p) }
+func (t *diskFile) Size() int64                 { return 0 }
+func (t *diskFile) Write(p []byte) (int, error) { return t.out.Write(p) }

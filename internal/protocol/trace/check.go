@@ -20,8 +20,8 @@ const MaxStatementBytes = 64 << 10
 
 // A Disclosure is what an answer shows of a trace.
 type Disclosure struct {
-	Grain Grain
-	// The hashes of the [Grain.Parts] that a split question asked for.
+	Layout Layout
+	// The hashes of the [Layout.Parts] that a split question asked for.
 	Parts []Hash
 	// The opened leaves.
 	Leaves map[Span]Leaf
@@ -43,7 +43,7 @@ func Check(spec *pb.Spec, ask *pb.Ask, answer *pb.Answer, states [][]byte) (*Dis
 		return nil, err
 	}
 	c := checker{shape: sh, Disclosure: Disclosure{
-		Grain: sh.Grain, Leaves: map[Span]Leaf{}, States: map[uint64][]byte{}, Digests: map[uint64]Hash{},
+		Layout: sh.Layout, Leaves: map[Span]Leaf{}, States: map[uint64][]byte{}, Digests: map[uint64]Hash{},
 	}}
 	var flaw string
 	switch {
@@ -77,15 +77,15 @@ func (c *checker) treeGives(root []byte) bool {
 		copy(h[:], b)
 		return h
 	}
-	got := fold(c.shape.tree(), c.shape.opens, func(node Span) Hash {
-		if c.shape.opens(node) {
-			next, states := pop(&leaves), c.shape.statesOf(node)
+	got := fold(c.shape.tree(), c.shape.opens, func(subtree Span) Hash {
+		if c.shape.opens(subtree) {
+			next, states := pop(&leaves), c.shape.statesOf(subtree)
 			leaf := Leaf{asHash(next.GetMarksDigest()), asHash(next.GetLastDigest())}
 			c.Leaves[states], c.Digests[states.Last] = leaf, leaf.Last
 			return leaf.hash()
 		}
 		h := asHash(pop(&hashes))
-		if slices.Contains(c.shape.parts, node) {
+		if slices.Contains(c.shape.parts, subtree) {
 			c.Parts = append(c.Parts, h)
 		}
 		return h

@@ -21,8 +21,8 @@ const (
 )
 
 // Parts returns the states of the subtrees into which a split question divides
-// those of one node.
-func (g Grain) Parts(states Span) []Span {
+// those of one subtree.
+func (g Layout) Parts(states Span) []Span {
 	parts := g.leavesOf(states).descendants(levelsPerRound)
 	for i, leaves := range parts {
 		parts[i] = g.statesOf(leaves)
@@ -33,19 +33,19 @@ func (g Grain) Parts(states Span) []Span {
 // A shape is what a question calls for. Both the prover and the checker take
 // it from the question, so an answer carries no positions that could lie.
 type shape struct {
-	Grain
+	Layout
 	kind  pb.QuestionKind
 	about Span // the question's states
 
-	parts  []Span   // nodes whose hashes are shown
+	parts  []Span   // subtrees whose hashes are shown
 	leaves []Span   // leaves that are opened
 	marks  bool     // whether the marks of the question's stretch are shown
 	opened []uint64 // states whose bytes are handed over
 }
 
 func shapeOf(spec *pb.Spec, q *pb.Question) (*shape, error) {
-	g, ok := GrainOf(spec)
-	sh := &shape{Grain: g, kind: q.GetKind(), about: Span{q.GetFirstState(), q.GetLastState()}}
+	g, ok := LayoutOf(spec)
+	sh := &shape{Layout: g, kind: q.GetKind(), about: Span{q.GetFirstState(), q.GetLastState()}}
 	if !ok || !sh.exist(sh.about) {
 		return nil, ErrBadQuestion
 	}
@@ -54,7 +54,7 @@ func shapeOf(spec *pb.Spec, q *pb.Question) (*shape, error) {
 	switch sh.kind {
 	case pb.QuestionKind_QUESTION_KIND_SPLIT:
 		sh.parts = leaves.descendants(levelsPerRound)
-		ok = sh.whole(sh.about) && leaves.Len() > 1 && sh.tree().hasNode(leaves)
+		ok = sh.whole(sh.about) && leaves.Len() > 1 && sh.tree().hasSubtree(leaves)
 	case pb.QuestionKind_QUESTION_KIND_MARKS:
 		sh.leaves, sh.marks, ok = []Span{leaves}, true, oneStretch
 	case pb.QuestionKind_QUESTION_KIND_DIGESTS:
@@ -127,8 +127,8 @@ func (sh *shape) openBefore(s uint64) {
 	}
 }
 
-// opens reports whether an answer shows what is inside this node or leaf.
-func (sh *shape) opens(node Span) bool {
-	return slices.ContainsFunc(sh.leaves, node.overlaps) ||
-		slices.ContainsFunc(sh.parts, func(part Span) bool { return node != part && node.contains(part) })
+// opens reports whether an answer shows what is inside this subtree or leaf.
+func (sh *shape) opens(subtree Span) bool {
+	return slices.ContainsFunc(sh.leaves, subtree.overlaps) ||
+		slices.ContainsFunc(sh.parts, func(part Span) bool { return subtree != part && subtree.contains(part) })
 }

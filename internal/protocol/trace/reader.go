@@ -6,21 +6,21 @@ import (
 	"math/bits"
 )
 
-// A reader reads a finished tape. After a failure it returns zeros, and keeps
+// A reader reads a finished trace file. After a failure it returns zeros, and keeps
 // the error.
 type reader struct {
-	layout
-	tape Tape
-	err  error
+	fileLayout
+	traceFile File
+	err       error
 }
 
-func newReader(g Grain, tape Tape) (*reader, error) {
-	r := &reader{tape: tape}
-	var sumsBytes [tapeHeaderBytes]byte
+func newReader(g Layout, traceFile File) (*reader, error) {
+	r := &reader{traceFile: traceFile}
+	var sumsBytes [traceFileHeaderBytes]byte
 	if r.readInto(sumsBytes[:], 0); sumsBytes[0] > MaxSumsBytes {
-		return nil, errors.New("the tape's header is damaged")
+		return nil, errors.New("the trace file's header is damaged")
 	}
-	r.layout = newLayout(g, int(sumsBytes[0]))
+	r.fileLayout = newFileLayout(g, int(sumsBytes[0]))
 	return r, r.err
 }
 
@@ -28,7 +28,7 @@ func (r *reader) readInto(p []byte, offset int64) {
 	if r.err != nil {
 		return
 	}
-	if n, err := r.tape.ReadAt(p, offset); n < len(p) {
+	if n, err := r.traceFile.ReadAt(p, offset); n < len(p) {
 		r.err = err
 	}
 }
@@ -42,12 +42,12 @@ func (r *reader) stretch(stretch uint64) (Marks, Leaf) {
 	return marks, Leaf{sha256.Sum256(marks.data), Hash(record[size:])}
 }
 
-// hash returns the hash of a node. Those on the tree's right edge are not stored.
-func (r *reader) hash(node Span) (h Hash) {
-	if bits.OnesCount64(node.Len()) == 1 {
-		r.readInto(h[:], r.nodeAt(node.Last, bits.TrailingZeros64(node.Len())))
+// hash returns the hash of a subtree. Those on the tree's right edge are not stored.
+func (r *reader) hash(subtree Span) (h Hash) {
+	if bits.OnesCount64(subtree.Len()) == 1 {
+		r.readInto(h[:], r.subtreeAt(subtree.Last, bits.TrailingZeros64(subtree.Len())))
 		return h
 	}
-	left, right := node.halves()
-	return nodeHash(r.hash(left), r.hash(right))
+	left, right := subtree.halves()
+	return subtreeHash(r.hash(left), r.hash(right))
 }

@@ -12,12 +12,12 @@ import (
 var errCannotReproduce = errors.New("the replay differs from the trace")
 
 // A replay rebuilds the states of a finished trace, going forward only. It steps
-// with the sums on the tape, so it need not add in the same order again.
+// with the sums on the trace file, so it need not add in the same order again.
 type replay struct {
 	*reader
-	pace    pacer
-	machine program.Machine
-	at      uint64 // the machine's state
+	tick     ticker
+	instance program.Instance
+	at       uint64 // the instance's state
 
 	// As they stand in the answer, and so as they will be checked against the root.
 	leaves map[uint64]Leaf
@@ -33,17 +33,17 @@ func (p *replay) rebuild(sh *shape) (states, digests [][]byte, err error) {
 		if err := p.seekEnd(p.stretchOf(s)); err != nil {
 			return nil, nil, err
 		}
-		states = append(states, bytes.Clone(p.machine.State()))
+		states = append(states, bytes.Clone(p.instance.State()))
 	}
 	return states, nil, nil
 }
 
-// seekEnd brings the machine to the last state of a stretch, by way of the last
+// seekEnd brings the instance to the last state of a stretch, by way of the last
 // checkpoint before it.
 func (p *replay) seekEnd(target uint64) error {
 	if n := p.checkpointsBefore(target + 1); n > 0 {
 		if checkpoint := p.first + (n-1)*p.every; p.states(checkpoint).Last > p.at {
-			p.readInto(p.machine.State(), p.checkpointAt(checkpoint))
+			p.readInto(p.instance.State(), p.checkpointAt(checkpoint))
 			p.at = p.states(checkpoint).Last
 		}
 	}
@@ -60,17 +60,17 @@ func (p *replay) seekEnd(target uint64) error {
 
 func (p *replay) step(marks Marks) error {
 	p.at++
-	if err := p.pace.before(p.at); err != nil {
+	if err := p.tick.before(p.at); err != nil {
 		return err
 	}
 	_, sums := marks.Of(p.at)
-	_, err := p.machine.StepWith(sums)
+	_, err := p.instance.StepWith(sums)
 	return err
 }
 
-// isAtEndOf reports whether the machine holds the state that ends this stretch.
+// isAtEndOf reports whether the instance holds the state that ends this stretch.
 func (p *replay) isAtEndOf(stretch uint64) bool {
-	return sha256.Sum256(p.machine.State()) == p.leaves[stretch].Last
+	return sha256.Sum256(p.instance.State()) == p.leaves[stretch].Last
 }
 
 // testify returns states and digests from inside the question's stretch. No
@@ -78,7 +78,7 @@ func (p *replay) isAtEndOf(stretch uint64) bool {
 // that they are its trace's before it signs them: it replays the whole stretch,
 // from the digest at one end to the digest at the other.
 func (p *replay) testify(sh *shape) (states, digests [][]byte, err error) {
-	stretch, state := sh.stretch(), p.machine.State()
+	stretch, state := sh.stretch(), p.instance.State()
 	if stretch > 0 {
 		if err := p.seekEnd(stretch - 1); err != nil {
 			return nil, nil, err

@@ -10,9 +10,9 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func (h honest) Reply(ctx context.Context, job Job, ask *pb.Ask, tape Tape) (*pb.Answer, [][]byte, error) {
+func (h honest) Reply(ctx context.Context, job Job, ask *pb.Ask, traceFile File) (*pb.Answer, [][]byte, error) {
 	answer := &pb.Answer{Attempt: ask.GetAttempt(), Serial: ask.GetSerial()}
-	states, err := h.compose(ctx, job, ask.GetQuestion(), tape, answer)
+	states, err := h.compose(ctx, job, ask.GetQuestion(), traceFile, answer)
 	if err == nil {
 		_, err = Check(job.Task.Spec, ask, answer, states)
 	}
@@ -26,38 +26,38 @@ func (h honest) Reply(ctx context.Context, job Job, ask *pb.Ask, tape Tape) (*pb
 	return answer, states, nil
 }
 
-// compose fills in the answer from the tape, and returns the states it opens.
-func (h honest) compose(ctx context.Context, job Job, q *pb.Question, tape Tape, answer *pb.Answer) (states [][]byte, err error) {
+// compose fills in the answer from the trace file, and returns the states it opens.
+func (h honest) compose(ctx context.Context, job Job, q *pb.Question, traceFile File, answer *pb.Answer) (states [][]byte, err error) {
 	sh, err := shapeOf(job.Task.GetSpec(), q)
 	if err != nil {
 		return nil, err
 	}
-	r, err := newReader(sh.Grain, tape)
+	r, err := newReader(sh.Layout, traceFile)
 	if err != nil {
 		return nil, err
 	}
 	var statement pb.Statement
-	p := &replay{reader: r, pace: pacer{ctx: ctx}, leaves: map[uint64]Leaf{}}
-	fold(sh.tree(), sh.opens, func(node Span) Hash {
-		if !sh.opens(node) {
-			hash := r.hash(node)
+	p := &replay{reader: r, tick: ticker{ctx: ctx}, leaves: map[uint64]Leaf{}}
+	fold(sh.tree(), sh.opens, func(subtree Span) Hash {
+		if !sh.opens(subtree) {
+			hash := r.hash(subtree)
 			statement.Hashes = append(statement.Hashes, hash[:])
 			return hash
 		}
-		marks, leaf := r.stretch(node.First)
-		p.leaves[node.First] = leaf
+		marks, leaf := r.stretch(subtree.First)
+		p.leaves[subtree.First] = leaf
 		statement.Leaves = append(statement.Leaves, &pb.Leaf{MarksDigest: leaf.Marks[:], LastDigest: leaf.Last[:]})
-		if sh.marks && node.First == sh.stretch() {
+		if sh.marks && subtree.First == sh.stretch() {
 			p.marks, statement.Marks = marks, marks.data
 		}
 		return leaf.hash()
 	})
 
 	if len(sh.opened) > 0 || sh.wantsDigests() {
-		if p.machine, err = Start(h.program, job); err != nil {
+		if p.instance, err = Start(h.program, job); err != nil {
 			return nil, err
 		}
-		defer p.machine.Close()
+		defer p.instance.Close()
 		if states, statement.Digests, err = p.rebuild(sh); err != nil {
 			return nil, err
 		}

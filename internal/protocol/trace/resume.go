@@ -13,40 +13,40 @@ import (
 
 const scanBufferBytes = 64 << 10
 
-// resume cuts the tape back to its last sound checkpoint, and brings r and m
-// there. With no such checkpoint it empties the tape, and leaves them as they are.
-func (r *recording) resume(tape Tape, m program.Machine, pace *pacer) error {
-	if tape.Size() == 0 {
+// resume cuts the trace file back to its last sound checkpoint, and brings r and m
+// there. With no such checkpoint it empties the trace file, and leaves them as they are.
+func (r *recording) resume(traceFile File, m program.Instance, tick *ticker) error {
+	if traceFile.Size() == 0 {
 		return nil
 	}
-	tree, last := r.lastSoundCheckpoint(tape, pace)
-	if err := pace.ctx.Err(); err != nil {
+	tree, last := r.lastSoundCheckpoint(traceFile, tick)
+	if err := tick.ctx.Err(); err != nil {
 		return err
 	}
 	if tree.size == 0 {
-		return tape.Truncate(0)
+		return traceFile.Truncate(0)
 	}
-	if n, err := tape.ReadAt(m.State(), r.checkpointAt(tree.size-1)); n < len(m.State()) {
+	if n, err := traceFile.ReadAt(m.State(), r.checkpointAt(tree.size-1)); n < len(m.State()) {
 		return err
 	}
 	if sha256.Sum256(m.State()) != last {
 		return errors.New("a checkpoint read differently the second time")
 	}
 	r.tree = tree
-	return tape.Truncate(r.stretchAt(tree.size))
+	return traceFile.Truncate(r.stretchAt(tree.size))
 }
 
 // lastSoundCheckpoint returns the tree up to that checkpoint, and the digest of
 // its state. A checkpoint is sound if every byte up to its end is what a run of
 // this job would write, given the marks and digests among them. Those in turn
 // are under the checkpoint's seal.
-func (r recording) lastSoundCheckpoint(tape Tape, pace *pacer) (sound frontier, digest Hash) {
-	in := bufio.NewReaderSize(io.NewSectionReader(tape, 0, tape.Size()), scanBufferBytes)
+func (r recording) lastSoundCheckpoint(traceFile File, tick *ticker) (sound frontier, digest Hash) {
+	in := bufio.NewReaderSize(io.NewSectionReader(traceFile, 0, traceFile.Size()), scanBufferBytes)
 	if sumsBytes, err := in.ReadByte(); err != nil || int(sumsBytes) != r.sumsBytes {
 		return sound, digest
 	}
 	var record []byte
-	for stretch := uint64(0); stretch < r.stretches() && pace.ctx.Err() == nil; stretch++ {
+	for stretch := uint64(0); stretch < r.stretches() && tick.ctx.Err() == nil; stretch++ {
 		size := int(r.marksBytes(stretch))
 		record = slices.Grow(record[:0], size)[:size]
 		if _, err := io.ReadFull(in, record); err != nil {
@@ -70,8 +70,8 @@ func (r recording) lastSoundCheckpoint(tape Tape, pace *pacer) (sound frontier, 
 			break
 		}
 		sound, digest = frontier{r.tree.size, slices.Clone(r.tree.peaks)}, last
-		if pace.progress != nil {
-			pace.progress(r.states(stretch).Last)
+		if tick.progress != nil {
+			tick.progress(r.states(stretch).Last)
 		}
 	}
 	return sound, digest

@@ -15,36 +15,36 @@ type counting struct {
 	steps *uint64
 }
 
-type countingMachine struct {
-	program.Machine
+type countingInstance struct {
+	program.Instance
 	steps *uint64
 }
 
-func (p counting) Start(input []byte) (program.Machine, error) {
+func (p counting) Start(input []byte) (program.Instance, error) {
 	m, err := p.Program.Start(input)
-	return countingMachine{m, p.steps}, err
+	return countingInstance{m, p.steps}, err
 }
 
-func (m countingMachine) Step() error {
+func (m countingInstance) Step() error {
 	*m.steps++
-	return m.Machine.Step()
+	return m.Instance.Step()
 }
 
-// resume runs r's job on what is left of a tape, and returns how many steps that
+// resume runs r's job on what is left of a trace file, and returns how many steps that
 // took. The result must be the same as r's in every byte.
 func (r run) resume(t *testing.T, left []byte) (steps uint64) {
 	t.Helper()
-	tape := &MemoryTape{data: bytes.Clone(left)}
-	root, err := Honest(counting{steps: &steps}).Run(t.Context(), r.job, tape, nil)
-	if err != nil || !bytes.Equal(root, r.root) || !bytes.Equal(tape.data, r.tape.data) {
+	traceFile := &MemoryFile{data: bytes.Clone(left)}
+	root, err := Honest(counting{steps: &steps}).Run(t.Context(), r.job, traceFile, nil)
+	if err != nil || !bytes.Equal(root, r.root) || !bytes.Equal(traceFile.data, r.traceFile.data) {
 		t.Fatalf("resuming from %d bytes gave another trace: %v", len(left), err)
 	}
 	return steps
 }
 
 func TestARunResumesFromTheLastCheckpointBeforeAnyDamage(t *testing.T) {
-	r := newRun(t, grained(140, 4, 0))
-	l, intact := newLayout(grainOf(r.job), 4), r.tape.data
+	r := newRun(t, laidOut(140, 4, 0))
+	l, intact := newFileLayout(layoutOf(r.job), 4), r.traceFile.data
 	for i := range intact {
 		want := l.steps
 		for stretch := range l.stretches() {
@@ -63,25 +63,25 @@ func TestARunResumesFromTheLastCheckpointBeforeAnyDamage(t *testing.T) {
 	}
 }
 
-func TestARunDoesNotResumeFromPiecesOfAnotherJobsTape(t *testing.T) {
-	r, other := newRun(t, grained(40, 4, 4)), grained(40, 4, 4)
+func TestARunDoesNotResumeFromPiecesOfAnotherJobsTraceFile(t *testing.T) {
+	r, other := newRun(t, laidOut(40, 4, 4)), laidOut(40, 4, 4)
 	other.Input = []byte("nx=2 ny=2 seed=8 wind=100")
 	other.Task.Spec.Input.Sha256[0]++
-	foreign := newRun(t, other).tape.data
+	foreign := newRun(t, other).traceFile.data
 	for i := range foreign {
-		r.resume(t, slices.Concat(r.tape.data[:i], foreign[i:]))
-		r.resume(t, slices.Concat(foreign[:i], r.tape.data[i:]))
+		r.resume(t, slices.Concat(r.traceFile.data[:i], foreign[i:]))
+		r.resume(t, slices.Concat(foreign[:i], r.traceFile.data[i:]))
 	}
 }
 
-// fickle is a tape that reads wrongly whenever it is asked for just so many bytes.
+// fickle is a trace file that reads wrongly whenever it is asked for just so many bytes.
 type fickle struct {
-	Tape
+	File
 	sizeBytes int
 }
 
 func (t fickle) ReadAt(p []byte, offset int64) (int, error) {
-	n, err := t.Tape.ReadAt(p, offset)
+	n, err := t.File.ReadAt(p, offset)
 	if len(p) == t.sizeBytes {
 		p[0] ^= 1
 	}
@@ -90,9 +90,9 @@ func (t fickle) ReadAt(p []byte, offset int64) (int, error) {
 
 // A run from a state that nobody checked would be a fault of the worker's.
 func TestARunDoesNotResumeFromACheckpointThatChangesOnceItIsChecked(t *testing.T) {
-	r := newRun(t, grained(140, 4, 4))
-	tape := fickle{&MemoryTape{data: bytes.Clone(r.tape.data)}, int(r.job.Task.Spec.StateBytes)}
-	if root, err := Honest(ocean.Program{}).Run(t.Context(), r.job, tape, nil); err == nil && !bytes.Equal(root, r.root) {
+	r := newRun(t, laidOut(140, 4, 4))
+	traceFile := fickle{&MemoryFile{data: bytes.Clone(r.traceFile.data)}, int(r.job.Task.Spec.StateBytes)}
+	if root, err := Honest(ocean.Program{}).Run(t.Context(), r.job, traceFile, nil); err == nil && !bytes.Equal(root, r.root) {
 		t.Error("it committed to a wrong trace")
 	}
 }

@@ -9,35 +9,35 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func (h honest) Run(ctx context.Context, job Job, tape Tape, progress func(step uint64)) ([]byte, error) {
+func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(step uint64)) ([]byte, error) {
 	m, err := Start(h.program, job)
 	if err != nil {
 		return nil, err
 	}
 	defer m.Close()
-	g, _ := GrainOf(job.Task.Spec)
-	r := &recording{layout: newLayout(g, len(m.Sums())), spec: job.Task.Spec}
-	pace := &pacer{ctx: ctx, progress: progress}
-	if err := r.resume(tape, m, pace); err != nil {
-		return nil, fmt.Errorf("resuming from the tape: %w", err)
+	g, _ := LayoutOf(job.Task.Spec)
+	r := &recording{fileLayout: newFileLayout(g, len(m.Sums())), spec: job.Task.Spec}
+	tick := &ticker{ctx: ctx, progress: progress}
+	if err := r.resume(traceFile, m, tick); err != nil {
+		return nil, fmt.Errorf("resuming from the trace file: %w", err)
 	}
 
 	if r.tree.size == 0 {
-		if _, err := tape.Write([]byte{byte(r.sumsBytes)}); err != nil {
-			return nil, fmt.Errorf("writing the tape: %w", err)
+		if _, err := traceFile.Write([]byte{byte(r.sumsBytes)}); err != nil {
+			return nil, fmt.Errorf("writing the trace file: %w", err)
 		}
 	}
 	var record []byte
 	for stretch := r.tree.size; stretch < g.stretches(); stretch++ {
-		if record, err = g.appendMarks(record[:0], m, g.states(stretch), r.sumsBytes, pace); err != nil {
+		if record, err = g.appendMarks(record[:0], m, g.states(stretch), r.sumsBytes, tick); err != nil {
 			return nil, err
 		}
 		record = r.finishStretch(record, sha256.Sum256(m.State()))
-		if _, err = tape.Write(record); err == nil && r.isCheckpoint(stretch) {
-			_, err = tape.Write(m.State())
+		if _, err = traceFile.Write(record); err == nil && r.isCheckpoint(stretch) {
+			_, err = traceFile.Write(m.State())
 		}
 		if err != nil {
-			return nil, fmt.Errorf("writing the tape: %w", err)
+			return nil, fmt.Errorf("writing the trace file: %w", err)
 		}
 	}
 	root := r.tree.root()
@@ -46,13 +46,13 @@ func (h honest) Run(ctx context.Context, job Job, tape Tape, progress func(step 
 
 // A recording is a trace in the making.
 type recording struct {
-	layout
+	fileLayout
 	spec *pb.Spec
 	tree frontier
 }
 
 // finishStretch adds the next stretch to the tree. It appends to the stretch's
-// marks all that follows them on the tape, short of a checkpoint's state.
+// marks all that follows them on the trace file, short of a checkpoint's state.
 func (r *recording) finishStretch(marks []byte, last Hash) []byte {
 	stretch := r.tree.size
 	leaf := Leaf{sha256.Sum256(marks), last}
@@ -68,13 +68,13 @@ func (r *recording) finishStretch(marks []byte, last Hash) []byte {
 
 // appendMarks takes m through these states, and appends their marks. Nearly all
 // of a fleet's time is spent in this loop.
-func (g Grain) appendMarks(marks []byte, m program.Machine, states Span, sumsBytes int, pace *pacer) ([]byte, error) {
+func (g Layout) appendMarks(marks []byte, m program.Instance, states Span, sumsBytes int, tick *ticker) ([]byte, error) {
 	state := m.State()
 	if states.First == 0 {
 		marks = append(g.AppendFingerprint(marks, state), make([]byte, sumsBytes)...)
 	}
 	for s := max(states.First, 1); s <= states.Last; s++ {
-		if err := pace.before(s); err != nil {
+		if err := tick.before(s); err != nil {
 			return nil, err
 		}
 		if err := m.Step(); err != nil {
@@ -91,8 +91,8 @@ func (g Grain) appendMarks(marks []byte, m program.Machine, states Span, sumsByt
 
 // Rerun takes m through one stretch, from the state before it or from state 0,
 // and returns the leaf that a run would commit to.
-func (g Grain) Rerun(ctx context.Context, m program.Machine, stretch Span) (Leaf, error) {
-	marks, err := g.appendMarks(nil, m, stretch, len(m.Sums()), &pacer{ctx: ctx})
+func (g Layout) Rerun(ctx context.Context, m program.Instance, stretch Span) (Leaf, error) {
+	marks, err := g.appendMarks(nil, m, stretch, len(m.Sums()), &ticker{ctx: ctx})
 	if err != nil {
 		return Leaf{}, err
 	}

@@ -81,8 +81,8 @@ func (m message) task(t *pb.Task) message {
 
 func (m message) spec(s *pb.Spec) message {
 	m = m.bytes(s.GetProgram()).content(s.GetInput()).numbers(s.GetSteps(), s.GetStateBytes())
-	grain := s.GetGrain()
-	m = m.flag(grain != nil).numbers(uint64(grain.GetStretchStates()), uint64(grain.GetFingerprintBytes()))
+	layout := s.GetLayout()
+	m = m.flag(layout != nil).numbers(uint64(layout.GetStretchStates()), uint64(layout.GetFingerprintBytes()))
 	return m.bundle(s.GetBundle())
 }
 

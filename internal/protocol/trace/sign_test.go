@@ -78,17 +78,17 @@ func TestSignaturesCannotBeMovedOrForged(t *testing.T) {
 	// Where these are absent, adding them must break a signature. But then it
 	// breaks whichever of their fields changed, so they must also be present.
 	t.Run("bare", func(t *testing.T) { alterWhatIsSigned(t, nil, nil) })
-	t.Run("full", func(t *testing.T) { alterWhatIsSigned(t, &pb.Grain{}, &pb.Bundle{Platforms: []string{"linux/amd64"}}) })
+	t.Run("full", func(t *testing.T) { alterWhatIsSigned(t, &pb.Layout{}, &pb.Bundle{Platforms: []string{"linux/amd64"}}) })
 }
 
-func alterWhatIsSigned(t *testing.T, grain *pb.Grain, bundle *pb.Bundle) {
+func alterWhatIsSigned(t *testing.T, layout *pb.Layout, bundle *pb.Bundle) {
 	public, key, _ := ed25519.GenerateKey(nil)
 	stranger, _, _ := ed25519.GenerateKey(nil)
 	r := newRun(t, oceanJob(2, 5000))
 	task := r.job.Task
-	ask, answer, _ := r.reply(t, question(delivery, 0, 5000, grainOf(r.job).Ending()))
+	ask, answer, _ := r.reply(t, question(delivery, 0, 5000, layoutOf(r.job).Ending()))
 	commitment := &pb.Commitment{Root: bytes.Clone(r.root)}
-	task.Spec.Grain, task.Spec.Bundle = grain, bundle
+	task.Spec.Layout, task.Spec.Bundle = layout, bundle
 	SignAnswer(key, task, ask, answer)
 	SignCommitment(key, task, commitment)
 

@@ -19,7 +19,7 @@
 // quickly, and to pin an accident to its step. An output rests on the digest of
 // the last state, and a ruling on states and digests that the accused has signed.
 //
-// A worker keeps the marks, the tree and a few checkpoints on a [Tape]. That
+// A worker keeps the marks, the tree and a few checkpoints on a [File]. That
 // lets it show what it committed to even where it cannot compute it again, as
 // after a flipped bit, rebuild any other state at a small share of the run's
 // cost, and carry on after a restart.
@@ -39,14 +39,14 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Bounds on what can be traced. They keep every offset on a tape within int64.
+// Bounds on what can be traced. They keep every offset on a trace file within int64.
 const (
 	MaxSteps      = 1 << 48
 	MaxStateBytes = 1 << 40
 	MaxSumsBytes  = 64
 )
 
-// ErrProgram marks a failure of the program, as opposed to the machine it ran on.
+// ErrProgram marks a failure of the program, as opposed to the instance it ran on.
 var ErrProgram = errors.New("the program failed")
 
 // A Job is a task with the bytes of its input. Attempt 0 marks an admission probe.
@@ -57,18 +57,18 @@ type Job struct {
 
 // A Prover is a worker's side of the game. It is safe for concurrent use.
 type Prover interface {
-	// Run computes the job onto tape and returns the root. If the tape holds an
+	// Run computes the job onto trace file and returns the root. If the trace file holds an
 	// earlier run of the job, it carries on from the last sound checkpoint.
 	//
 	// It reports progress every few milliseconds, or every step if those take
 	// longer, and stops as promptly when ctx ends. Errors of the program wrap
 	// [ErrProgram].
-	Run(ctx context.Context, job Job, tape Tape, progress func(step uint64)) (root []byte, err error)
+	Run(ctx context.Context, job Job, traceFile File, progress func(step uint64)) (root []byte, err error)
 
-	// Reply answers from a finished tape, whatever has become of it. The answer
+	// Reply answers from a finished trace file, whatever has become of it. The answer
 	// is unsigned, and states[i] are the bytes of answer.States[i]. If it would
 	// not fit ask.Root, the answer says only that it is unavailable.
-	Reply(ctx context.Context, job Job, ask *pb.Ask, tape Tape) (answer *pb.Answer, states [][]byte, err error)
+	Reply(ctx context.Context, job Job, ask *pb.Ask, traceFile File) (answer *pb.Answer, states [][]byte, err error)
 }
 
 // Honest returns the prover that runs p and tells the truth about it.
@@ -76,12 +76,12 @@ func Honest(p program.Program) Prover { return honest{p} }
 
 type honest struct{ program program.Program }
 
-// Start returns a machine at the job's state 0, having checked that the job
+// Start returns an instance at the job's state 0, having checked that the job
 // can be traced and that the program fits it.
-func Start(p program.Program, job Job) (program.Machine, error) {
+func Start(p program.Program, job Job) (program.Instance, error) {
 	spec := job.Task.GetSpec()
-	if _, ok := GrainOf(spec); !ok {
-		return nil, fmt.Errorf("cannot trace %d steps on states of %d bytes, with grain {%v}", spec.GetSteps(), spec.GetStateBytes(), spec.GetGrain())
+	if _, ok := LayoutOf(spec); !ok {
+		return nil, fmt.Errorf("cannot trace %d steps on states of %d bytes, with layout {%v}", spec.GetSteps(), spec.GetStateBytes(), spec.GetLayout())
 	}
 	m, err := p.Start(job.Input)
 	if err != nil {

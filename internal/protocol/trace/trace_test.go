@@ -25,30 +25,30 @@ func oceanJob(grid int, steps uint64) Job {
 	return Job{Task: &pb.Task{Attempt: 1, Spec: spec}, Input: input}
 }
 
-// grained returns a job on the smallest grid, with a grain of its own.
-func grained(steps uint64, stretchStates, fingerprintBytes uint32) Job {
+// grained returns a job on the smallest grid, with a layout of its own.
+func laidOut(steps uint64, stretchStates, fingerprintBytes uint32) Job {
 	job := oceanJob(2, steps)
-	job.Task.Spec.Grain = &pb.Grain{StretchStates: stretchStates, FingerprintBytes: fingerprintBytes}
+	job.Task.Spec.Layout = &pb.Layout{StretchStates: stretchStates, FingerprintBytes: fingerprintBytes}
 	return job
 }
 
-func grainOf(job Job) Grain {
-	g, _ := GrainOf(job.Task.Spec)
+func layoutOf(job Job) Layout {
+	g, _ := LayoutOf(job.Task.Spec)
 	return g
 }
 
 // A run is a finished honest trace.
 type run struct {
-	job  Job
-	tape *MemoryTape
-	root []byte
+	job       Job
+	traceFile *MemoryFile
+	root      []byte
 }
 
 func newRun(t testing.TB, job Job) run {
 	t.Helper()
-	r := run{job: job, tape: new(MemoryTape)}
+	r := run{job: job, traceFile: new(MemoryFile)}
 	var err error
-	if r.root, err = Honest(ocean.Program{}).Run(t.Context(), job, r.tape, nil); err != nil {
+	if r.root, err = Honest(ocean.Program{}).Run(t.Context(), job, r.traceFile, nil); err != nil {
 		t.Fatal(err)
 	}
 	return r
@@ -57,7 +57,7 @@ func newRun(t testing.TB, job Job) run {
 func (r run) reply(t testing.TB, q *pb.Question) (*pb.Ask, *pb.Answer, [][]byte) {
 	t.Helper()
 	ask := &pb.Ask{Attempt: 1, Serial: 1, Root: r.root, Question: q}
-	answer, states, err := Honest(ocean.Program{}).Reply(t.Context(), r.job, ask, r.tape)
+	answer, states, err := Honest(ocean.Program{}).Reply(t.Context(), r.job, ask, r.traceFile)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -114,7 +114,7 @@ func TestRootsAreThoseOfRFC6962(t *testing.T) {
 			marksDigest, lastDigest := sha256.Sum256(marks), sha256.Sum256(states[last])
 			leaves = append(leaves, slices.Concat(marksDigest[:], lastDigest[:]))
 		}
-		if r := newRun(t, grained(uint64(steps), 3, 4)); !bytes.Equal(r.root, rfc6962(t, leaves)) {
+		if r := newRun(t, laidOut(uint64(steps), 3, 4)); !bytes.Equal(r.root, rfc6962(t, leaves)) {
 			t.Fatalf("%d steps: the roots differ", steps)
 		}
 	}
@@ -128,11 +128,11 @@ func TestRootsNeverChange(t *testing.T) {
 	}
 }
 
-func TestTapesStayWithinTheirBound(t *testing.T) {
+func TestTraceFilesStayWithinTheirBound(t *testing.T) {
 	for _, steps := range []uint64{0, 1, 64, 65, 129, 130, 5000, 70_000} {
 		r := newRun(t, oceanJob(2, steps))
-		l := newLayout(grainOf(r.job), 4)
-		if size := r.tape.Size(); size != l.stretchAt(l.stretches()) || size > MaxTapeBytes(r.job.Task.Spec) {
+		l := newFileLayout(layoutOf(r.job), 4)
+		if size := r.traceFile.Size(); size != l.stretchAt(l.stretches()) || size > MaxFileBytes(r.job.Task.Spec) {
 			t.Errorf("%d steps took %d bytes, and should take %d", steps, size, l.stretchAt(l.stretches()))
 		}
 	}
@@ -141,8 +141,8 @@ func TestTapesStayWithinTheirBound(t *testing.T) {
 func TestEveryJobHasFewCheckpointsAndShortEnds(t *testing.T) {
 	for _, stateBytes := range []uint64{80, 3104, 12 << 20, 256 << 20} {
 		for steps := uint64(200); steps < MaxSteps; steps += steps/7 + 1 {
-			g, _ := GrainOf(&pb.Spec{Steps: steps, StateBytes: stateBytes})
-			l, ending := newLayout(g, 4), g.Ending()
+			g, _ := LayoutOf(&pb.Spec{Steps: steps, StateBytes: stateBytes})
+			l, ending := newFileLayout(g, 4), g.Ending()
 			if n := l.checkpointsBefore(g.stretches()); n > maxCheckpoints || n*stateBytes > checkpointBudgetBytes {
 				t.Fatalf("%+v has %d checkpoints", g, n)
 			}
@@ -159,7 +159,7 @@ func TestEveryJobHasFewCheckpointsAndShortEnds(t *testing.T) {
 func TestARunReportsProgressAndStopsWhenAsked(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var reports []uint64
-	_, err := Honest(ocean.Program{}).Run(ctx, oceanJob(16, 1e9), new(MemoryTape), func(step uint64) {
+	_, err := Honest(ocean.Program{}).Run(ctx, oceanJob(16, 1e9), new(MemoryFile), func(step uint64) {
 		if reports = append(reports, step); len(reports) == 5 {
 			cancel()
 		}
@@ -171,32 +171,32 @@ func TestARunReportsProgressAndStopsWhenAsked(t *testing.T) {
 
 // crashing is the ocean, on which every step fails.
 type crashing struct{ ocean.Program }
-type crashingMachine struct{ program.Machine }
+type crashingInstance struct{ program.Instance }
 
-func (p crashing) Start(input []byte) (program.Machine, error) {
+func (p crashing) Start(input []byte) (program.Instance, error) {
 	m, err := p.Program.Start(input)
-	return crashingMachine{m}, err
+	return crashingInstance{m}, err
 }
 
-func (crashingMachine) Step() error { return errors.New("trap") }
+func (crashingInstance) Step() error { return errors.New("trap") }
 
-type fullTape struct{ MemoryTape }
+type fullTraceFile struct{ MemoryFile }
 
-func (*fullTape) Write([]byte) (int, error) { return 0, errors.New("disk full") }
+func (*fullTraceFile) Write([]byte) (int, error) { return 0, errors.New("disk full") }
 
-func TestAnImpossibleGrainIsRefused(t *testing.T) {
-	for _, job := range []Job{grained(9, 0, 4), grained(9, 1, 4), grained(9, 513, 4), grained(9, 4, 9), oceanJob(2, MaxSteps+1)} {
-		if _, err := Honest(ocean.Program{}).Run(t.Context(), job, new(MemoryTape), nil); err == nil {
+func TestAnImpossibleLayoutIsRefused(t *testing.T) {
+	for _, job := range []Job{laidOut(9, 0, 4), laidOut(9, 1, 4), laidOut(9, 513, 4), laidOut(9, 4, 9), oceanJob(2, MaxSteps+1)} {
+		if _, err := Honest(ocean.Program{}).Run(t.Context(), job, new(MemoryFile), nil); err == nil {
 			t.Errorf("it ran %v", job.Task.Spec)
 		}
 	}
 }
 
-func TestTheProgramsFailuresAreToldFromTheMachines(t *testing.T) {
-	if _, err := Honest(crashing{}).Run(t.Context(), oceanJob(2, 5), new(MemoryTape), nil); !errors.Is(err, ErrProgram) {
+func TestTheProgramsFailuresAreToldFromTheInstances(t *testing.T) {
+	if _, err := Honest(crashing{}).Run(t.Context(), oceanJob(2, 5), new(MemoryFile), nil); !errors.Is(err, ErrProgram) {
 		t.Errorf("a trap gave %v", err)
 	}
-	if _, err := Honest(ocean.Program{}).Run(t.Context(), oceanJob(2, 5), new(fullTape), nil); err == nil || errors.Is(err, ErrProgram) {
+	if _, err := Honest(ocean.Program{}).Run(t.Context(), oceanJob(2, 5), new(fullTraceFile), nil); err == nil || errors.Is(err, ErrProgram) {
 		t.Errorf("a full disk gave %v", err)
 	}
 }

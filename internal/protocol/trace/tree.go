@@ -17,14 +17,14 @@ func (s Span) Len() uint64 { return s.Last - s.First + 1 }
 func (s Span) contains(t Span) bool { return s.First <= t.First && t.Last <= s.Last }
 func (s Span) overlaps(t Span) bool { return s.First <= t.Last && t.First <= s.Last }
 
-// halves returns the children of a node with several leaves. The left one is
+// halves returns the children of a subtree with several leaves. The left one is
 // the largest complete tree that leaves something for the right.
 func (s Span) halves() (left, right Span) {
 	middle := s.First + 1<<(bits.Len64(s.Len()-1)-1)
 	return Span{s.First, middle - 1}, Span{middle, s.Last}
 }
 
-// descendants returns the nodes so many levels below s, and the leaves above those.
+// descendants returns the subtrees so many levels below s, and the leaves above those.
 func (s Span) descendants(levels int) []Span {
 	if levels == 0 || s.Len() == 1 {
 		return []Span{s}
@@ -33,8 +33,8 @@ func (s Span) descendants(levels int) []Span {
 	return append(left.descendants(levels-1), right.descendants(levels-1)...)
 }
 
-// hasNode reports whether t is a node of the tree over s.
-func (s Span) hasNode(t Span) bool {
+// hasSubtree reports whether t is a subtree of the tree over s.
+func (s Span) hasSubtree(t Span) bool {
 	for s != t && s.Len() > 1 {
 		left, right := s.halves()
 		if s = right; left.contains(t) {
@@ -44,7 +44,7 @@ func (s Span) hasNode(t Span) bool {
 	return s == t
 }
 
-// fold returns the hash of the tree over s. It descends into the nodes that
+// fold returns the hash of the tree over s. It descends into the subtrees that
 // open chooses, and asks closed for the hashes of the rest, left to right.
 //
 // Proving and checking are both this one walk: a prover notes what closed
@@ -54,13 +54,13 @@ func fold(s Span, open func(Span) bool, closed func(Span) Hash) Hash {
 		return closed(s)
 	}
 	left, right := s.halves()
-	return nodeHash(fold(left, open, closed), fold(right, open, closed))
+	return subtreeHash(fold(left, open, closed), fold(right, open, closed))
 }
 
-// Leaves and nodes are hashed apart, so that neither can pass for the other.
+// Leaves and subtrees are hashed apart, so that neither can pass for the other.
 const (
-	leafPrefix = 0
-	nodePrefix = 1
+	leafPrefix    = 0
+	subtreePrefix = 1
 )
 
 // A Leaf commits to one stretch of states.
@@ -71,7 +71,7 @@ type Leaf struct {
 
 func (l Leaf) hash() Hash { return hashPair(leafPrefix, l.Marks, l.Last) }
 
-func nodeHash(left, right Hash) Hash { return hashPair(nodePrefix, left, right) }
+func subtreeHash(left, right Hash) Hash { return hashPair(subtreePrefix, left, right) }
 
 func hashPair(prefix byte, left, right Hash) Hash {
 	buf := [1 + 2*sha256.Size]byte{prefix}
@@ -87,27 +87,27 @@ type frontier struct {
 	peaks []Hash // largest first
 }
 
-// add adds a leaf's hash, and appends to nodes that hash and
-// every node that it completes, lowest first.
-func (f *frontier) add(h Hash, nodes []byte) []byte {
-	nodes = append(nodes, h[:]...)
+// add adds a leaf's hash, and appends to subtrees that hash and
+// every subtree that it completes, lowest first.
+func (f *frontier) add(h Hash, subtrees []byte) []byte {
+	subtrees = append(subtrees, h[:]...)
 	for range bits.TrailingZeros64(^f.size) {
 		last := len(f.peaks) - 1
-		h, f.peaks = nodeHash(f.peaks[last], h), f.peaks[:last]
-		nodes = append(nodes, h[:]...)
+		h, f.peaks = subtreeHash(f.peaks[last], h), f.peaks[:last]
+		subtrees = append(subtrees, h[:]...)
 	}
 	f.peaks = append(f.peaks, h)
 	f.size++
-	return nodes
+	return subtrees
 }
 
-// nodesBefore returns how many hashes add has appended after n calls.
-func nodesBefore(n uint64) uint64 { return 2*n - uint64(bits.OnesCount64(n)) }
+// subtreesBefore returns how many hashes add has appended after n calls.
+func subtreesBefore(n uint64) uint64 { return 2*n - uint64(bits.OnesCount64(n)) }
 
 func (f *frontier) root() Hash {
 	h := f.peaks[len(f.peaks)-1]
 	for i := len(f.peaks) - 2; i >= 0; i-- {
-		h = nodeHash(f.peaks[i], h)
+		h = subtreeHash(f.peaks[i], h)
 	}
 	return h
 }

@@ -1,8 +1,8 @@
 // Package builtin lists the programs that are built into the binary.
 //
 // A job names its program by digest. A built-in program has no file to hash, so
-// its digest is that of its name and edition. Any change to what it computes
-// needs a new edition, or old evidence would be judged by new rules.
+// its digest is that of its name and revision. Any change to what it computes
+// needs a new revision, or old evidence would be judged by new rules.
 package builtin
 
 import (
@@ -15,15 +15,15 @@ import (
 )
 
 type entry struct {
-	name    string
-	edition int
-	program program.Program
+	name     string
+	revision int
+	program  program.Program
 }
 
 var builtIn = []entry{{"ocean", 1, ocean.Program{}}}
 
 func (e entry) digest() []byte {
-	digest := sha256.Sum256(fmt.Appendf(nil, "twinstep built-in program %s, edition %d", e.name, e.edition))
+	digest := sha256.Sum256(fmt.Appendf(nil, "twinstep built-in program %s, edition %d", e.name, e.revision))
 	return digest[:]
 }
 

@@ -41,7 +41,7 @@ type Limits struct {
 	StepMs int64 `json:"step_ms"`
 }
 
-// DefaultLimits end an endless loop before the leader's patience does, so that it
+// DefaultLimits end an endless loop before the leader's timeout does, so that it
 // earns no worker any suspicion.
 var DefaultLimits = Limits{MemoryBytes: 256 << 20, StepMs: 5000}
 

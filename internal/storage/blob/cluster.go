@@ -32,8 +32,8 @@ type Cluster struct {
 	mu      sync.Mutex
 	flights map[flightKey]*flight
 	wants   map[Digest]*want
-	due     []*want     // a queue; forgotten wants are skipped
-	wake    notify.Bell // due is not empty
+	due     []*want         // a queue; forgotten wants are skipped
+	wake    notify.Notifier // due is not empty
 }
 
 // NewCluster joins store to the other nodes, whose [Server]s are at the base

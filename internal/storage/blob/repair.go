@@ -17,7 +17,7 @@ const (
 	minRepairDelay = 200 * time.Millisecond
 	maxRepairDelay = 30 * time.Second
 	// A disk may be full only of an upload that is about to be dropped.
-	fullPatience = time.Second
+	fullTimeout = time.Second
 )
 
 // A want is a blob to be fetched in the background. Cluster.mu guards it.
@@ -59,7 +59,7 @@ func (c *Cluster) add(d Digest, size int64, named bool) {
 
 func (c *Cluster) enqueue(w *want) {
 	c.due = append(c.due, w)
-	c.wake.Ring()
+	c.wake.Notify()
 }
 
 // Forget undoes [Cluster.Want]. It leaves this node's copy to [Cluster.Sweep],
@@ -137,7 +137,7 @@ func (c *Cluster) repairNext(ctx context.Context) (tried bool, fatal error) {
 	case c.wants[w.digest] != w || ctx.Err() != nil:
 	case err == nil || !w.named && errors.Is(err, transfer.ErrMissing):
 		delete(c.wants, w.digest)
-	case w.named && errors.Is(err, ErrFull) && w.delay > fullPatience:
+	case w.named && errors.Is(err, ErrFull) && w.delay > fullTimeout:
 		return true, err
 	default:
 		w.lost = errors.Is(err, transfer.ErrMissing)
@@ -162,7 +162,7 @@ func (c *Cluster) take(cancel context.CancelFunc) *want {
 		c.due[0], c.due = nil, c.due[1:]
 		if c.wants[w.digest] == w {
 			w.cancel = cancel
-			c.wake.Ring() // there may be more, for another repairer
+			c.wake.Notify() // there may be more, for another repairer
 			return w
 		}
 	}

@@ -91,7 +91,7 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, d Digest) {
 		open = s.store.openUnchecked // a few bytes asked for must not cost a reading of them all
 	}
 	mayFetch := s.fetch != nil && r.Method == http.MethodGet && r.Header.Get(transfer.HeaderLocal) == ""
-	f, err := pulse(w, r, func() (*os.File, error) {
+	f, err := heartbeat(w, r, func() (*os.File, error) {
 		f, err := open(d)
 		if !mayFetch || !errors.Is(err, transfer.ErrMissing) {
 			return f, err
@@ -125,7 +125,7 @@ func (s *Server) put(w http.ResponseWriter, r *http.Request, d Digest) {
 		return
 	}
 	key := uploadKey{uploader, d, size}
-	have, err := pulse(w, r, func() (int64, error) {
+	have, err := heartbeat(w, r, func() (int64, error) {
 		if r.ContentLength == 0 && size > 0 {
 			return s.store.resume(r.Context(), key)
 		}
@@ -157,9 +157,9 @@ func writeError(w http.ResponseWriter, err error, status int) {
 	http.Error(w, err.Error(), status)
 }
 
-// pulse shows the client that this node is alive during work, for hashing,
+// heartbeat shows the client that this node is alive during work, for hashing,
 // syncing or fetching a blob may take minutes. work must not write to w.
-func pulse[T any](w http.ResponseWriter, r *http.Request, work func() (T, error)) (T, error) {
+func heartbeat[T any](w http.ResponseWriter, r *http.Request, work func() (T, error)) (T, error) {
 	if r.Header.Get(transfer.HeaderKeepAlive) != "" {
 		ctx, cancel := context.WithTimeout(r.Context(), maxKeepAlive)
 		var pulsing sync.WaitGroup

@@ -83,8 +83,10 @@ func Open(dir string) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) shelf(d Digest) string { return filepath.Join(s.dir, hex.EncodeToString(d[:1])) }
-func (s *Store) path(d Digest) string  { return filepath.Join(s.shelf(d), hex.EncodeToString(d[:])) }
+func (s *Store) traceStore(d Digest) string { return filepath.Join(s.dir, hex.EncodeToString(d[:1])) }
+func (s *Store) path(d Digest) string {
+	return filepath.Join(s.traceStore(d), hex.EncodeToString(d[:]))
+}
 
 func parseDigest(s string) (Digest, bool) {
 	b, err := hex.DecodeString(s)
@@ -206,7 +208,7 @@ func (s *Store) acknowledge(d Digest) error {
 		}
 		s.shelved[d[0]].Store(true)
 	}
-	return s.synced(SyncDir(s.shelf(d)))
+	return s.synced(SyncDir(s.traceStore(d)))
 }
 
 // synced takes the result of a sync, and returns nil if it may be believed.

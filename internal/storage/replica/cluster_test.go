@@ -22,8 +22,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// patience is how long anything that must happen may take, on the busiest machine.
-const patience = time.Minute
+// timeout is how long anything that must happen may take, on the busiest machine.
+const timeout = time.Minute
 
 // chain is a machine that stores "key=value" commands, and hashes every entry
 // it is given, so that two nodes agree only if they applied the same.
@@ -242,7 +242,7 @@ func (c *testCluster) others(number int) []int {
 
 func (c *testCluster) eventually(what string, holds func() bool) {
 	c.Helper()
-	for deadline := time.Now().Add(patience); !holds(); time.Sleep(2 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !holds(); time.Sleep(2 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			for _, number := range c.running() {
 				c.Logf("node %d: %+v %+v", number, c.nodes[number].Status(), c.nodes[number].report())
@@ -274,7 +274,7 @@ func (c *testCluster) within(d time.Duration) context.Context {
 // put retries until the write is confirmed, as callers do.
 func (c *testCluster) put(number int, key, value string) {
 	c.Helper()
-	for ctx := c.within(patience); ; {
+	for ctx := c.within(timeout); ; {
 		if _, err := c.nodes[number].Propose(ctx, []byte(key+"="+value)); err == nil {
 			return
 		} else if ctx.Err() != nil || c.nodes[number].Err() != nil {
@@ -295,7 +295,7 @@ func read(r *Replica, key string) (value string) {
 func (c *testCluster) expect(key, value string) {
 	c.Helper()
 	for _, number := range c.running() {
-		if err := c.nodes[number].Sync(c.within(patience)); err != nil {
+		if err := c.nodes[number].Sync(c.within(timeout)); err != nil {
 			c.Fatalf("sync on node %d: %v", number, err)
 		}
 		if got := read(c.nodes[number].Replica, key); got != value {

@@ -27,7 +27,7 @@ const urgentGap = 10 * time.Millisecond
 type group struct {
 	entries   []raft.Log
 	sizeBytes int
-	leave     notify.Bell // without waiting out the gap
+	leave     notify.Notifier // without waiting out the gap
 
 	done     chan struct{}
 	outcomes []outcome
@@ -63,7 +63,7 @@ func (r *Replica) hurry() {
 	e.groups.mu.Lock()
 	defer e.groups.mu.Unlock()
 	if e.groups.open != nil {
-		e.groups.open.leave.Ring()
+		e.groups.open.leave.Notify()
 	}
 }
 
@@ -78,7 +78,7 @@ func (r *Replica) commit(ctx context.Context, data [][]byte, urgent bool) ([]out
 	return r.log(ctx, entries, urgent)
 }
 
-// barrier commits an entry that the machine does not see.
+// barrier commits an entry that the state machine does not see.
 func (r *Replica) barrier(ctx context.Context) (store.Position, error) {
 	outcomes, err := r.log(ctx, make([]raft.Log, 1), false)
 	if err != nil {
@@ -124,9 +124,9 @@ func (e *engine) join(entries []raft.Log, gap time.Duration, urgent bool) (g *gr
 		g.sizeBytes += len(entry.Data)
 	}
 	if len(g.entries) >= fullGroupEntries || g.sizeBytes >= fullGroupBytes {
-		g.leave.Ring()
+		g.leave.Notify()
 	} else if urgent {
-		time.AfterFunc(urgentGap-time.Since(e.groups.lastLeft), g.leave.Ring)
+		time.AfterFunc(urgentGap-time.Since(e.groups.lastLeft), g.leave.Notify)
 	}
 	return g, offset
 }

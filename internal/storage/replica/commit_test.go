@@ -13,7 +13,7 @@ func TestAnUrgentProposalDoesNotWaitForTheCommitGap(t *testing.T) {
 		c.nodes[number].SetCommitGap(time.Hour)
 	}
 	for _, number := range c.all() {
-		if _, err := c.nodes[number].ProposeNow(c.within(patience), []byte("k=urgent")); err != nil {
+		if _, err := c.nodes[number].ProposeNow(c.within(timeout), []byte("k=urgent")); err != nil {
 			t.Errorf("node %d: %v", number, err)
 		}
 	}
@@ -26,7 +26,7 @@ func TestAShorterCommitGapFreesThoseThatWaitOutALongerOne(t *testing.T) {
 	c.nodes[1].SetCommitGap(time.Hour)
 	done := make(chan error, 1)
 	go func() {
-		_, err := c.nodes[1].Propose(c.within(patience), []byte("k=second"))
+		_, err := c.nodes[1].Propose(c.within(timeout), []byte("k=second"))
 		done <- err
 	}()
 	select {
@@ -48,7 +48,7 @@ func TestUrgentProposalsCannotKeepTheDiskSyncing(t *testing.T) {
 	const count = 20
 	began := time.Now()
 	for range count + 1 {
-		if _, err := c.nodes[1].ProposeNow(c.within(patience), []byte("k=urgent")); err != nil {
+		if _, err := c.nodes[1].ProposeNow(c.within(timeout), []byte("k=urgent")); err != nil {
 			t.Fatal(err)
 		}
 	}

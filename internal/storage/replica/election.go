@@ -10,20 +10,20 @@ import (
 	"github.com/twinstep/twinstep/internal/notify"
 )
 
-// reign is a stretch of time with one leader, or with none, as this node sees it.
-type reign struct {
+// leadership is a stretch of time with one leader, or with none, as this node sees it.
+type leadership struct {
 	leader int
 	term   uint64
-	ctx    context.Context // ends with the reign, and with it all calls to its leader
+	ctx    context.Context // ends with the leadership, and with it all calls to its leader
 	end    context.CancelCauseFunc
 }
 
 var errLeaderChanged = errors.New("the leader changed")
 
-func (r *Replica) beginReign(leader int, term uint64) *reign {
-	next := &reign{leader: leader, term: term}
+func (r *Replica) beginLeadership(leader int, term uint64) *leadership {
+	next := &leadership{leader: leader, term: term}
 	next.ctx, next.end = context.WithCancelCause(r.ctx)
-	if previous := r.reign.Swap(next); previous != nil {
+	if previous := r.leadership.Swap(next); previous != nil {
 		previous.end(errLeaderChanged)
 	}
 	return next
@@ -34,18 +34,18 @@ func (r *Replica) beginReign(leader int, term uint64) *reign {
 // does not outlast the election of the next.
 func (r *Replica) WhileLeads(ctx context.Context, node int) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
-	reign := r.reign.Load()
-	if reign.leader != node {
+	leadership := r.leadership.Load()
+	if leadership.leader != node {
 		cancel()
 	}
-	stop := context.AfterFunc(reign.ctx, cancel)
+	stop := context.AfterFunc(leadership.ctx, cancel)
 	return ctx, func() {
 		stop()
 		cancel()
 	}
 }
 
-func (r *Replica) followReigns() {
+func (r *Replica) followLeaders() {
 	for await(r.ctx, r, r.observed) == nil {
 		leader, term := 0, r.disk.Log.Term()
 		if e := r.engine.Load(); e != nil {
@@ -53,24 +53,24 @@ func (r *Replica) followReigns() {
 			if e.CurrentTerm() != term {
 				// The term is just changing, and the leader may belong to either.
 				notify.Sleep(r.ctx, time.Millisecond)
-				r.observed.Ring()
+				r.observed.Notify()
 				continue
 			}
 			leader = nodeOf(id)
 		}
-		if current := r.reign.Load(); current.leader == leader && current.term == term {
+		if current := r.leadership.Load(); current.leader == leader && current.term == term {
 			continue
 		}
-		reign := r.beginReign(leader, term)
+		leadership := r.beginLeadership(leader, term)
 		if leader == 0 {
-			r.bereaved.Ring()
+			r.bereaved.Notify()
 			continue
 		}
 		r.cfg.Log.Info("new leader", "leader", leader, "term", term)
 		if leader == r.cfg.Node {
 			// Once this is applied, so is everything from earlier terms. It fails
-			// only if the reign ends.
-			r.background.Go(func() { _, _ = r.barrier(reign.ctx) })
+			// only if the leadership ends.
+			r.background.Go(func() { _, _ = r.barrier(leadership.ctx) })
 		}
 	}
 }
@@ -78,20 +78,20 @@ func (r *Replica) followReigns() {
 // hungUp notes that a connection has ended. The kernel closes those of a dead
 // process at once, long before any timeout could tell.
 func (r *Replica) hungUp(last *request) {
-	if last.From == r.reign.Load().leader {
+	if last.From == r.leadership.Load().leader {
 		r.contact.hungUp.Store(true)
-		r.bereaved.Ring()
+		r.bereaved.Notify()
 	}
 }
 
 // leaderIsSilent reports whether another node leads, and has let its lease run out.
 func (r *Replica) leaderIsSilent() bool {
-	leader, at := r.reign.Load().leader, r.contact.at.Load()
+	leader, at := r.leadership.Load().leader, r.contact.at.Load()
 	return leader != 0 && leader != r.cfg.Node && at != nil && time.Since(*at) >= r.tuning.silence
 }
 
 func (r *Replica) leaderless() bool {
-	leader := r.reign.Load().leader
+	leader := r.leadership.Load().leader
 	return leader == 0 || leader != r.cfg.Node && r.contact.hungUp.Load() || r.leaderIsSilent()
 }
 

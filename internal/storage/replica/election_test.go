@@ -15,7 +15,7 @@ import (
 
 func startWithoutTimeouts(t *testing.T) *testCluster {
 	c := newCluster(t, 3)
-	c.tuning.silence = 10 * patience
+	c.tuning.silence = 10 * timeout
 	c.start(c.all()...)
 	c.settle()
 	return c
@@ -46,7 +46,7 @@ func TestASilentLeaderIsReplaced(t *testing.T) {
 func (c *testCluster) stopRaftsTimer(number int) {
 	e := c.nodes[number].engine.Load()
 	config := e.ReloadableConfig()
-	config.HeartbeatTimeout, config.ElectionTimeout = 10*patience, 10*patience
+	config.HeartbeatTimeout, config.ElectionTimeout = 10*timeout, 10*timeout
 	if err := e.ReloadConfig(config); err != nil {
 		c.Fatal(err)
 	}
@@ -169,7 +169,7 @@ func TestDisksSlowerThanTheLeadersLeaseStillCommit(t *testing.T) {
 	for _, follower := range c.others(leader) {
 		c.delaySyncs(follower, func() { notify.Sleep(t.Context(), c.tuning.silence*3/2) })
 	}
-	if _, err := c.nodes[leader].Propose(c.within(patience), []byte("k=v")); err != nil {
+	if _, err := c.nodes[leader].Propose(c.within(timeout), []byte("k=v")); err != nil {
 		t.Fatal(err)
 	}
 }

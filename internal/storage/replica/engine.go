@@ -55,18 +55,18 @@ func (r *Replica) startRaft() {
 		return
 	}
 	e.RegisterObserver(raft.NewObserver(nil, false, func(*raft.Observation) bool {
-		r.observed.Ring()
+		r.observed.Notify()
 		return false
 	}))
 	r.engine.Store(e)
-	r.observed.Ring()
+	r.observed.Notify()
 }
 
 func (r *Replica) stopRaft() {
 	if e := r.engine.Swap(nil); e != nil {
 		e.cancel()
 		_ = e.Shutdown().Error() // it only waits
-		r.observed.Ring()
+		r.observed.Notify()
 	}
 }
 

@@ -97,7 +97,7 @@ type link struct {
 
 	mu       sync.Mutex
 	follower followerProgress
-	behind   notify.Bell // the follower may not know of the latest commit
+	behind   notify.Notifier // the follower may not know of the latest commit
 }
 
 func (r *Replica) connect() {

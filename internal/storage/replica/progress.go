@@ -22,7 +22,7 @@ func (l *link) noteMatch(term uint64, match store.Position, told uint64) {
 	l.follower = followerProgress{term: term, match: match, told: told, at: time.Now()}
 	l.mu.Unlock()
 	if e := l.replica.engine.Load(); e != nil && min(e.CommitIndex(), match.Index) > told {
-		l.behind.Ring()
+		l.behind.Notify()
 	}
 }
 
@@ -33,9 +33,9 @@ func (l *link) progress() followerProgress {
 }
 
 func (r *Replica) announceCommit() {
-	if r.reign.Load().leader == r.cfg.Node {
+	if r.leadership.Load().leader == r.cfg.Node {
 		for _, l := range r.links {
-			l.behind.Ring()
+			l.behind.Notify()
 		}
 	}
 }

@@ -36,13 +36,13 @@ type proposal struct {
 	err     error
 }
 
-// outcome is where a proposal was committed, and what the machine made of it.
+// outcome is where a proposal was committed, and what the state machine made of it.
 type outcome struct {
 	Position store.Position
 	Result   []byte
 }
 
-// Propose commits data, from any node, and returns the machine's result once
+// Propose commits data, from any node, and returns the state machine's result once
 // this node has applied it too. It waits for a leader until ctx ends, but gives
 // up if this node's own disk turns out to be slow. After an error the entry may or
 // may not be applied, but never more than once.
@@ -117,10 +117,10 @@ func (r *Replica) forwardBatch(batch []*proposal) {
 		if len(batch) == 0 {
 			return
 		}
-		reign := r.reign.Load()
-		outcomes, err := r.commitUnder(reign, batch)
+		leadership := r.leadership.Load()
+		outcomes, err := r.commitUnder(leadership, batch)
 		if errors.Is(err, errRefused) {
-			notify.Sleep(reign.ctx, redialPause)
+			notify.Sleep(leadership.ctx, redialPause)
 			continue
 		}
 		for i, p := range batch {
@@ -133,18 +133,18 @@ func (r *Replica) forwardBatch(batch []*proposal) {
 	}
 }
 
-func (r *Replica) commitUnder(reign *reign, batch []*proposal) ([]outcome, error) {
-	if reign.leader == 0 || r.leaderless() {
+func (r *Replica) commitUnder(leadership *leadership, batch []*proposal) ([]outcome, error) {
+	if leadership.leader == 0 || r.leaderless() {
 		return nil, errNotLeader // better to wait than to send it where it may vanish
 	}
 	data, urgent := make([][]byte, len(batch)), false
 	for i, p := range batch {
 		data[i], urgent = p.data, urgent || p.urgent
 	}
-	if reign.leader == r.cfg.Node {
-		return r.commit(reign.ctx, data, urgent)
+	if leadership.leader == r.cfg.Node {
+		return r.commit(leadership.ctx, data, urgent)
 	}
-	answer, err := r.link(reign.leader).callWithin(reign.ctx, forwardTimeout, &request{Propose: data, Urgent: urgent})
+	answer, err := r.link(leadership.leader).callWithin(leadership.ctx, forwardTimeout, &request{Propose: data, Urgent: urgent})
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,8 @@
-// Package replica keeps a deterministic machine alike on 1, 3 or 5 nodes. It
+// Package replica keeps a deterministic state machine alike on 1, 3 or 5 nodes. It
 // knows nothing of jobs.
 //
 // Any node takes a proposal and passes it to the leader, who orders it in a Raft
-// log (hashicorp/raft). Every node applies the log to the machine, whose keys
+// log (hashicorp/raft). Every node applies the log to the state machine, whose keys
 // live in Pebble. Around that:
 //
 //   - gate.go keeps a node that returns with an old or empty disk from helping to
@@ -38,11 +38,11 @@ import (
 
 // Config describes one node.
 type Config struct {
-	Cluster string   // names the cluster, such as by its CA's pin; a disk with another name is refused
-	Node    int      // counts from 1
-	Peers   []string // host:port of every node, this one included; their number never changes
-	Dir     string
-	Edition int // of the machine's rules; it rises with any change to what Apply does
+	Cluster      string   // names the cluster, such as by its CA's pin; a disk with another name is refused
+	Node         int      // counts from 1
+	Peers        []string // host:port of every node, this one included; their number never changes
+	Dir          string
+	StateVersion int // of the state machine's rules; it rises with any change to what Apply does
 
 	ServerTLS, ClientTLS *tls.Config // mutual TLS that admits only this cluster's nodes
 	Log                  *slog.Logger
@@ -53,7 +53,7 @@ type Config struct {
 	Override []int
 }
 
-// tuning is the machine that a node runs on, and the times and sizes that suit it.
+// tuning is the state machine that a node runs on, and the times and sizes that suit it.
 type tuning struct {
 	fs     vfs.FS
 	listen func(address string) (net.Listener, error)
@@ -81,26 +81,26 @@ type Replica struct {
 	background sync.WaitGroup
 	close      func() error
 
-	applying   sync.RWMutex // guards the machine and the rest of this group
-	machine    Machine
+	applying   sync.RWMutex // guards the state machine and the rest of this group
+	machine    StateMachine
 	reader     Reader
 	unreadable error
 	window     struct{ bytes, entries int }
 
 	progress   signal // the applied position has moved
 	stoodAside signal // slowDisk has just been set
-	windowFull notify.Bell
+	windowFull notify.Notifier
 	installing sync.Mutex // held while a snapshot comes in, or Raft starts or stops
 
-	floor    atomic.Pointer[floor]  // nil until the gate has learnt it
-	ruling   atomic.Pointer[ruling] // the gate's latest
-	caughtUp atomic.Bool
-	slowDisk atomic.Bool
-	engine   atomic.Pointer[engine] // nil before the gate, and while a snapshot is installed
-	reign    atomic.Pointer[reign]
-	contact  contact
-	observed notify.Bell // Raft's state or leader has changed
-	bereaved notify.Bell // the leader may be gone
+	floor      atomic.Pointer[floor]  // nil until the gate has learnt it
+	ruling     atomic.Pointer[ruling] // the gate's latest
+	caughtUp   atomic.Bool
+	slowDisk   atomic.Bool
+	engine     atomic.Pointer[engine] // nil before the gate, and while a snapshot is installed
+	leadership atomic.Pointer[leadership]
+	contact    contact
+	observed   notify.Notifier // Raft's state or leader has changed
+	bereaved   notify.Notifier // the leader may be gone
 
 	commitGap  atomic.Int64 // a time.Duration
 	proposals  chan *proposal
@@ -108,18 +108,18 @@ type Replica struct {
 	readIndex  shared[store.Position]
 }
 
-// Open loads the machine and returns. The node joins its cluster in the
+// Open loads the state machine and returns. The node joins its cluster in the
 // background, whether this is its first start or its disk is intact, old or empty.
-func Open(cfg Config, m Machine) (*Replica, error) { return open(cfg, m, standard) }
+func Open(cfg Config, m StateMachine) (*Replica, error) { return open(cfg, m, standard) }
 
-func open(cfg Config, m Machine, tuning tuning) (*Replica, error) {
+func open(cfg Config, m StateMachine, tuning tuning) (*Replica, error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	cfg.ServerTLS, cfg.ClientTLS = withEdition(cfg.ServerTLS, cfg.Edition), withEdition(cfg.ClientTLS, cfg.Edition)
+	cfg.ServerTLS, cfg.ClientTLS = withStateVersion(cfg.ServerTLS, cfg.StateVersion), withStateVersion(cfg.ClientTLS, cfg.StateVersion)
 	disk, err := store.Open(tuning.fs, cfg.Dir, cfg.Log)
 	if err != nil {
 		return nil, err
@@ -144,7 +144,7 @@ func open(cfg Config, m Machine, tuning tuning) (*Replica, error) {
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.close = sync.OnceValue(func() error { return disk.Guard(r.shutDown) })
 	r.readIndex.run = r.fetchReadIndex
-	r.beginReign(0, 0)
+	r.beginLeadership(0, 0)
 	r.connect()
 	server := peer.Server[request, reply]{TLS: cfg.ServerTLS, Handle: r.handle, HungUp: r.hungUp}
 	r.background.Go(func() { server.Serve(r.ctx, listener) })
@@ -185,7 +185,7 @@ func (r *Replica) claimDisk() error {
 		return fmt.Errorf("%s belongs to node %d of %d, not node %d of %d: give this node its own directory, or an empty one",
 			cfg.Dir, id.Node, id.Nodes, cfg.Node, len(cfg.Peers))
 	}
-	return r.adoptEdition()
+	return r.adoptStateVersion()
 }
 
 // join takes the node through the gate, starts Raft, and catches up.
@@ -198,7 +198,7 @@ func (r *Replica) join() {
 	r.installing.Lock()
 	r.startRaft()
 	r.installing.Unlock()
-	r.background.Go(r.followReigns)
+	r.background.Go(r.followLeaders)
 	r.background.Go(r.replaceDeadLeaders)
 	r.background.Go(r.watchDisk)
 	r.background.Go(func() { r.compact(flushed) })

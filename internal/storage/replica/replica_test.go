@@ -44,7 +44,7 @@ func TestEachProposerGetsItsOwnResult(t *testing.T) {
 		proposers.Go(func() {
 			number, key := 1+i%3, fmt.Sprint(i)
 			c.put(number, key, "first of "+key)
-			previous, err := c.nodes[number].Propose(c.within(patience), []byte(key+"=second"))
+			previous, err := c.nodes[number].Propose(c.within(timeout), []byte(key+"=second"))
 			if err == nil && string(previous) != "first of "+key {
 				t.Errorf("proposer %d got the result %q", i, previous)
 			}
@@ -154,7 +154,7 @@ func TestAFullDiskStopsTheNodeAndLosesNothing(t *testing.T) {
 			c.put(1, "0", "v")
 			c.breakDisk(1, under, []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite}, syscall.ENOSPC)
 			confirmed := 0
-			for ctx := c.within(patience); ; confirmed++ {
+			for ctx := c.within(timeout); ; confirmed++ {
 				if _, err := c.nodes[1].Propose(ctx, fmt.Appendf(nil, "%d=v", confirmed+1)); err != nil {
 					break
 				}
@@ -175,7 +175,7 @@ func TestABackupFoundsANewClusterThatOldDisksCannotJoin(t *testing.T) {
 	c := startCluster(t, 3)
 	c.put(1, "k", "backed up")
 	var backup bytes.Buffer
-	if err := c.nodes[2].Backup(c.within(patience), &backup, func(Reader) error { return nil }); err != nil {
+	if err := c.nodes[2].Backup(c.within(timeout), &backup, func(Reader) error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	c.put(1, "k", "too late")
@@ -205,12 +205,12 @@ func TestARestoredDiskAmongOldOnesWaitsForThemToBeEmptied(t *testing.T) {
 	c := startCluster(t, 3)
 	c.put(1, "k", "backed up")
 	var backup bytes.Buffer
-	if err := c.nodes[2].Backup(c.within(patience), &backup, func(Reader) error { return nil }); err != nil {
+	if err := c.nodes[2].Backup(c.within(timeout), &backup, func(Reader) error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	c.put(1, "k", "too late")
 	for _, node := range c.all() {
-		if err := c.nodes[node].Sync(c.within(patience)); err != nil {
+		if err := c.nodes[node].Sync(c.within(timeout)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -238,7 +238,7 @@ func TestRestoreRefusesDamageAndNeverOverwrites(t *testing.T) {
 	c := startCluster(t, 1)
 	c.put(1, "k", "v")
 	var backup bytes.Buffer
-	if err := c.nodes[1].Backup(c.within(patience), &backup, func(Reader) error { return nil }); err != nil {
+	if err := c.nodes[1].Backup(c.within(timeout), &backup, func(Reader) error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	c.crash(1)

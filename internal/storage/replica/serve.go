@@ -89,7 +89,7 @@ func (r *Replica) receiveAppend(e *engine, q *raft.AppendEntriesRequest) (*raft.
 			r.contact.commit.Store(q.LeaderCommitIndex)
 		}
 	}
-	if reign := r.reign.Load(); isHeartbeat(q) && reign.leader == nodeOf(raft.ServerID(q.ID)) && reign.term == q.Term && e.CurrentTerm() == q.Term {
+	if leadership := r.leadership.Load(); isHeartbeat(q) && leadership.leader == nodeOf(raft.ServerID(q.ID)) && leadership.term == q.Term && e.CurrentTerm() == q.Term {
 		// This heartbeat is no news, so answer it without waiting for the main loop:
 		// a slow fsync there must not cost the leader its place. The answer promises
 		// nothing, since reads do not rest on heartbeats.

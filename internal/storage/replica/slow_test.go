@@ -63,7 +63,7 @@ func TestAWriteDoesNotWaitOnANodeWhoseDiskHangs(t *testing.T) {
 	c := startCluster(t, 3)
 	hung := c.others(c.settle())[0]
 	c.delaySyncs(hung, func() { <-t.Context().Done() })
-	if _, err := c.nodes[hung].Propose(c.within(patience), []byte("k=v")); !errors.Is(err, errSlowDisk) {
+	if _, err := c.nodes[hung].Propose(c.within(timeout), []byte("k=v")); !errors.Is(err, errSlowDisk) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -106,7 +106,7 @@ func TestASlowNodeLeadsAgainIfTheFasterOnesElectNobody(t *testing.T) {
 	b.cutFrom[a.number].Store(true)
 	c.slowDown(slow.number)
 	c.eventually("it stands aside", func() bool {
-		_, _ = slow.Propose(c.within(patience), []byte("k=early"))
+		_, _ = slow.Propose(c.within(timeout), []byte("k=early"))
 		return slow.Status().SlowDisk
 	})
 	_, _ = slow.Propose(c.within(c.tuning.silence), []byte("k=unsent"))

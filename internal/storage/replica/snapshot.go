@@ -21,7 +21,7 @@ const (
 	// The log keeps one to two windows, or up to this many for a follower that is catching up.
 	maxWindows = 16
 	// A follower that has acknowledged nothing for this long is not catching up.
-	catchUpPatience = 10 * time.Second
+	catchUpTimeout = 10 * time.Second
 )
 
 // countTowardCompaction needs r.applying to be held.
@@ -30,7 +30,7 @@ func (r *Replica) countTowardCompaction(entries, sizeBytes int) {
 	r.window.bytes += sizeBytes
 	if r.window.entries >= r.tuning.windowEntries || r.window.bytes >= r.tuning.windowBytes {
 		r.window.entries, r.window.bytes = 0, 0
-		r.windowFull.Ring()
+		r.windowFull.Notify()
 	}
 }
 
@@ -59,7 +59,7 @@ func (r *Replica) compact(flushedAtStart uint64) {
 func (r *Replica) neededByFollowers() uint64 {
 	needed := uint64(math.MaxUint64)
 	for _, l := range r.links {
-		if follower := l.progress(); follower.receiving || time.Since(follower.at) < catchUpPatience {
+		if follower := l.progress(); follower.receiving || time.Since(follower.at) < catchUpTimeout {
 			needed = min(needed, follower.match.Index)
 		}
 	}
@@ -155,8 +155,8 @@ func (r *Replica) receiveSnapshot(term uint64, body io.ReadCloser) (*raft.Instal
 // closeIfDeposed keeps a leader that froze in mid-stream from holding up the
 // snapshot of its successor.
 func (r *Replica) closeIfDeposed(ctx context.Context, term uint64, stream io.Closer) {
-	for reign := r.reign.Load(); reign.term <= term; reign = r.reign.Load() {
-		if await(ctx, r, reign.ctx.Done()) != nil || r.Err() != nil {
+	for leadership := r.leadership.Load(); leadership.term <= term; leadership = r.leadership.Load() {
+		if await(ctx, r, leadership.ctx.Done()) != nil || r.Err() != nil {
 			return
 		}
 	}

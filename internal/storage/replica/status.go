@@ -49,20 +49,20 @@ type contact struct {
 
 // Status is cheap enough to call for every request.
 func (r *Replica) Status() Status {
-	reign, applied := r.reign.Load(), r.disk.State.Applied()
-	s := Status{Leader: reign.leader, Term: reign.term, Applied: applied.Index, SlowDisk: r.slowDisk.Load()}
+	leadership, applied := r.leadership.Load(), r.disk.State.Applied()
+	s := Status{Leader: leadership.leader, Term: leadership.term, Applied: applied.Index, SlowDisk: r.slowDisk.Load()}
 	if ruling := r.ruling.Load(); ruling != nil {
 		s.WaitingFor, s.Because = ruling.waitingFor, ruling.why
 	}
 	switch {
 	case r.ctx.Err() != nil:
 		s.Leader = 0
-	case reign.leader == r.cfg.Node && applied.Term == reign.term:
+	case leadership.leader == r.cfg.Node && applied.Term == leadership.term:
 		s.State, s.InTouch = Leader, !s.SlowDisk
 	case r.caughtUp.Load():
 		s.State = Follower
 		at := r.contact.at.Load()
-		s.InTouch = !s.SlowDisk && reign.leader != 0 && at != nil && time.Since(*at) < r.tuning.silence &&
+		s.InTouch = !s.SlowDisk && leadership.leader != 0 && at != nil && time.Since(*at) < r.tuning.silence &&
 			r.contact.commit.Load() <= applied.Index+maxLagEntries
 	}
 	return s

@@ -12,14 +12,14 @@ import (
 // trusts no clock, and waits for a leader until ctx ends.
 func (r *Replica) Sync(ctx context.Context) error {
 	for {
-		reign := r.reign.Load()
+		leadership := r.leadership.Load()
 		position, err := r.readIndex.do(ctx)
 		if err == nil {
 			return r.awaitApplied(ctx, position)
 		}
 		select {
 		case <-time.After(retryPause):
-		case <-reign.ctx.Done():
+		case <-leadership.ctx.Done():
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -30,14 +30,14 @@ func (r *Replica) Sync(ctx context.Context) error {
 }
 
 func (r *Replica) fetchReadIndex() (store.Position, error) {
-	switch reign := r.reign.Load(); reign.leader {
+	switch leadership := r.leadership.Load(); leadership.leader {
 	case 0:
-		<-reign.ctx.Done()
+		<-leadership.ctx.Done()
 		return store.Position{}, errLeaderChanged
 	case r.cfg.Node:
 		return r.confirmLead()
 	default:
-		answer, err := r.link(reign.leader).callWithin(reign.ctx, callTimeout, &request{ReadIndex: true})
+		answer, err := r.link(leadership.leader).callWithin(leadership.ctx, callTimeout, &request{ReadIndex: true})
 		if err != nil {
 			return store.Position{}, err
 		}

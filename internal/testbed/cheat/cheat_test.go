@@ -22,7 +22,7 @@ func oceanJob(attempt uint64, seed int, steps uint64) trace.Job {
 
 // A rehearsal is one run under a plan, with what the cheat confessed and waited for.
 type rehearsal struct {
-	tape      trace.MemoryTape
+	traceFile trace.MemoryFile
 	root      []byte
 	err       error
 	confessed []Misdeed
@@ -46,7 +46,7 @@ func (r *rehearsal) prover(t *testing.T, plan string) trace.Prover {
 
 func rehearse(t *testing.T, plan string, job trace.Job) *rehearsal {
 	r := new(rehearsal)
-	r.root, r.err = r.prover(t, plan).Run(t.Context(), job, &r.tape, nil)
+	r.root, r.err = r.prover(t, plan).Run(t.Context(), job, &r.traceFile, nil)
 	return r
 }
 
@@ -98,7 +98,7 @@ func TestALiarDefendsItsTraceAfterARestartAndAFlipperCannot(t *testing.T) {
 		r := rehearse(t, plan, job)
 		// It must replay from the start, through the step that it got wrong.
 		ask := &pb.Ask{Root: r.root, Question: referee.SpotCheck(job.Task.Spec, 1, 1)}
-		if answer, _, err := r.prover(t, plan).Reply(t.Context(), job, ask, &r.tape); err != nil || answer.Unavailable == defends {
+		if answer, _, err := r.prover(t, plan).Reply(t.Context(), job, ask, &r.traceFile); err != nil || answer.Unavailable == defends {
 			t.Errorf("%s: unavailable %v, %v", plan, answer.GetUnavailable(), err)
 		}
 	}
@@ -107,7 +107,7 @@ func TestALiarDefendsItsTraceAfterARestartAndAFlipperCannot(t *testing.T) {
 func TestAMuteWaitsForEver(t *testing.T) {
 	job := oceanJob(1, 1, 10)
 	r := rehearse(t, mute, job)
-	if _, _, err := r.prover(t, mute).Reply(t.Context(), job, &pb.Ask{Root: r.root, Question: referee.Opening(job.Task.Spec)}, &r.tape); !errors.Is(err, errWaiting) {
+	if _, _, err := r.prover(t, mute).Reply(t.Context(), job, &pb.Ask{Root: r.root, Question: referee.Opening(job.Task.Spec)}, &r.traceFile); !errors.Is(err, errWaiting) {
 		t.Error(err)
 	}
 }

@@ -18,7 +18,7 @@ type forgery struct {
 	cue       [sha256.Size]byte // the digest of the state before the step
 }
 
-func (f *forgery) Start(input []byte) (program.Machine, error) {
+func (f *forgery) Start(input []byte) (program.Instance, error) {
 	m, err := f.Program.Start(input)
 	if err != nil {
 		return nil, err
@@ -26,20 +26,20 @@ func (f *forgery) Start(input []byte) (program.Machine, error) {
 	if f.step == 0 {
 		flipBit(m.State(), f.bit)
 	}
-	return &forger{Machine: m, forgery: f}, nil
+	return &forger{Instance: m, forgery: f}, nil
 }
 
 type forger struct {
-	program.Machine
+	program.Instance
 	forgery *forgery
 	taken   uint64
 }
 
-func (m *forger) Step() error { return m.step(m.Machine.Step) }
+func (m *forger) Step() error { return m.step(m.Instance.Step) }
 
 func (m *forger) StepWith(sums []byte) (plausible bool, err error) {
 	err = m.step(func() (err error) {
-		plausible, err = m.Machine.StepWith(sums)
+		plausible, err = m.Instance.StepWith(sums)
 		return err
 	})
 	return plausible, err

@@ -51,10 +51,10 @@ type prover struct {
 	wait    func(context.Context, time.Duration) error
 }
 
-func (p *prover) Run(ctx context.Context, job trace.Job, tape trace.Tape, progress func(uint64)) (root []byte, err error) {
+func (p *prover) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(uint64)) (root []byte, err error) {
 	d, affected := p.deedFor(job.Task)
 	if !affected {
-		return trace.Honest(p.program).Run(ctx, job, tape, progress)
+		return trace.Honest(p.program).Run(ctx, job, traceFile, progress)
 	}
 	misdeed := Misdeed{Misdeed: p.kind, Attempt: strconv.FormatUint(job.Task.Attempt, 10), Step: d.step}
 	switch p.kind {
@@ -62,13 +62,13 @@ func (p *prover) Run(ctx context.Context, job trace.Job, tape trace.Tape, progre
 		p.confess(misdeed)
 		return nil, p.waitForever(ctx)
 	case slow:
-		root, err = p.runSlowly(ctx, job, tape, progress)
+		root, err = p.runSlowly(ctx, job, traceFile, progress)
 	case reorder:
-		root, err = trace.Honest(Reordered(p.program, rightToLeft)).Run(ctx, job, tape, progress)
+		root, err = trace.Honest(Reordered(p.program, rightToLeft)).Run(ctx, job, traceFile, progress)
 	case badOutput:
-		root, err = trace.Honest(p.program).Run(ctx, job, tape, progress)
+		root, err = trace.Honest(p.program).Run(ctx, job, traceFile, progress)
 	default:
-		root, err = p.runForgery(ctx, job, d, tape, progress)
+		root, err = p.runForgery(ctx, job, d, traceFile, progress)
 	}
 	if err != nil {
 		return nil, err
@@ -79,30 +79,30 @@ func (p *prover) Run(ctx context.Context, job trace.Job, tape trace.Tape, progre
 	return root, nil
 }
 
-// runForgery leaves the forgery's cue at the end of the tape, where the honest
+// runForgery leaves the forgery's cue at the end of the trace file, where the honest
 // prover never looks. It counts steps, so it cannot resume an earlier run.
-func (p *prover) runForgery(ctx context.Context, job trace.Job, d deed, tape trace.Tape, progress func(uint64)) ([]byte, error) {
-	if err := tape.Truncate(0); err != nil {
+func (p *prover) runForgery(ctx context.Context, job trace.Job, d deed, traceFile trace.File, progress func(uint64)) ([]byte, error) {
+	if err := traceFile.Truncate(0); err != nil {
 		return nil, err
 	}
 	f := &forgery{Program: p.program, deed: d, lazy: p.kind == lazy}
-	root, err := trace.Honest(f).Run(ctx, job, tape, progress)
+	root, err := trace.Honest(f).Run(ctx, job, traceFile, progress)
 	if err != nil {
 		return nil, err
 	}
-	_, err = tape.Write(f.cue[:])
+	_, err = traceFile.Write(f.cue[:])
 	return root, err
 }
 
 // runSlowly sleeps as it goes, so that its progress is slow too.
-func (p *prover) runSlowly(ctx context.Context, job trace.Job, tape trace.Tape, progress func(uint64)) ([]byte, error) {
+func (p *prover) runSlowly(ctx context.Context, job trace.Job, traceFile trace.File, progress func(uint64)) ([]byte, error) {
 	woke := time.Now()
 	dawdle := func() error {
 		err := p.wait(ctx, time.Duration(float64(time.Since(woke))*(p.factor-1)))
 		woke = time.Now()
 		return err
 	}
-	root, err := trace.Honest(p.program).Run(ctx, job, tape, func(step uint64) {
+	root, err := trace.Honest(p.program).Run(ctx, job, traceFile, func(step uint64) {
 		if dawdle() == nil && progress != nil {
 			progress(step)
 		}
@@ -120,10 +120,10 @@ func (p *prover) waitForever(ctx context.Context) error {
 	return context.Canceled
 }
 
-func (p *prover) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, tape trace.Tape) (*pb.Answer, [][]byte, error) {
+func (p *prover) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile trace.File) (*pb.Answer, [][]byte, error) {
 	d, affected := p.deedFor(job.Task)
 	if !affected {
-		return trace.Honest(p.program).Reply(ctx, job, ask, tape)
+		return trace.Honest(p.program).Reply(ctx, job, ask, traceFile)
 	}
 	prog := p.program
 	switch p.kind {
@@ -131,11 +131,11 @@ func (p *prover) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, tape tra
 		return nil, nil, p.waitForever(ctx)
 	case lie, lazy, badProof:
 		f := &forgery{Program: p.program, deed: d, lazy: p.kind == lazy, replaying: true}
-		if _, err := tape.ReadAt(f.cue[:], tape.Size()-int64(len(f.cue))); err == nil {
+		if _, err := traceFile.ReadAt(f.cue[:], traceFile.Size()-int64(len(f.cue))); err == nil {
 			prog = f
 		}
 	}
-	answer, states, err := trace.Honest(prog).Reply(ctx, job, ask, tape)
+	answer, states, err := trace.Honest(prog).Reply(ctx, job, ask, traceFile)
 	switch {
 	case err != nil || answer.Unavailable:
 	case p.kind == badProof:

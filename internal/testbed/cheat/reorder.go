@@ -9,7 +9,7 @@ import (
 	"github.com/twinstep/twinstep/program"
 )
 
-// Reordered returns the ocean model p as it would run on a machine that adds
+// Reordered returns the ocean model p as it would run on an instance that adds
 // the terms of its energy with sum. It leaves any other program as it is.
 func Reordered(p program.Program, sum func(terms []float32) float32) program.Program {
 	return reordered{p, sum}
@@ -30,7 +30,7 @@ type reordered struct {
 // An ocean's state starts with nx and ny, and its sea levels follow this header.
 const oceanHeaderBytes = 32
 
-func (p reordered) Start(input []byte) (program.Machine, error) {
+func (p reordered) Start(input []byte) (program.Instance, error) {
 	m, err := p.Program.Start(input)
 	if err != nil {
 		return nil, err
@@ -43,11 +43,11 @@ func (p reordered) Start(input []byte) (program.Machine, error) {
 	if cells > uint64(len(state)) || uint64(len(state)) != oceanHeaderBytes+12*cells {
 		return m, nil
 	}
-	return &drifter{Machine: m, sum: p.sum, before: make([]byte, len(state)), terms: make([]float32, cells)}, nil
+	return &drifter{Instance: m, sum: p.sum, before: make([]byte, len(state)), terms: make([]float32, cells)}, nil
 }
 
 type drifter struct {
-	program.Machine
+	program.Instance
 	sum    func([]float32) float32
 	before []byte
 	terms  []float32
@@ -57,7 +57,7 @@ type drifter struct {
 func (m *drifter) Step() error {
 	state := m.State()
 	copy(m.before, state)
-	if err := m.Machine.Step(); err != nil {
+	if err := m.Instance.Step(); err != nil {
 		return err
 	}
 	for i := range m.terms {

@@ -26,16 +26,16 @@ type paced struct {
 	confess func(cheat.Misdeed)
 }
 
-func (p paced) Run(ctx context.Context, job trace.Job, tape trace.Tape, progress func(uint64)) ([]byte, error) {
+func (p paced) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(uint64)) ([]byte, error) {
 	if job.Task.Attempt == 0 {
-		return p.Prover.Run(ctx, job, tape, progress)
+		return p.Prover.Run(ctx, job, traceFile, progress)
 	}
 	slow := &sleeper{Program: p.program, ctx: ctx, step: p.step}
 	say := func(what string) {
 		p.confess(cheat.Misdeed{Misdeed: what, Attempt: strconv.FormatUint(job.Task.Attempt, 10), Step: slow.steps})
 	}
 	say(Began)
-	root, err := trace.Honest(slow).Run(ctx, job, tape, progress)
+	root, err := trace.Honest(slow).Run(ctx, job, traceFile, progress)
 	if err != nil {
 		say(Abandoned)
 		return nil, err
@@ -52,20 +52,20 @@ type sleeper struct {
 	steps uint64
 }
 
-func (s *sleeper) Start(input []byte) (program.Machine, error) {
+func (s *sleeper) Start(input []byte) (program.Instance, error) {
 	m, err := s.Program.Start(input)
-	return sleepingMachine{m, s}, err
+	return sleepingInstance{m, s}, err
 }
 
-type sleepingMachine struct {
-	program.Machine
+type sleepingInstance struct {
+	program.Instance
 	run *sleeper
 }
 
-func (m sleepingMachine) Step() error {
+func (m sleepingInstance) Step() error {
 	if err := cheat.Sleep(m.run.ctx, m.run.step); err != nil {
 		return err
 	}
 	m.run.steps++
-	return m.Machine.Step()
+	return m.Instance.Step()
 }

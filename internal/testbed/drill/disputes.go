@@ -25,7 +25,7 @@ const (
 	// Held answers must not run out the clock, nor even be late: the leader races
 	// a run after 1/75 of this, and goes round a dispute after 1/30, and either
 	// would settle a job before the crash. [Storm] tries the usual timeouts.
-	holdPatience = 30 * 24 * time.Hour
+	holdTimeout = 30 * 24 * time.Hour
 	// The smallest states keep the drill about disputes, not about the model.
 	disputedSide = 4
 )
@@ -38,7 +38,7 @@ type Disputes struct {
 }
 
 func (d Disputes) play(ctx context.Context, r *rehearsal) error {
-	err := r.startCluster(ctx, func(c *config.Config) { c.AnswerPatienceMs = holdPatience.Milliseconds() })
+	err := r.startCluster(ctx, func(c *config.Config) { c.AnswerTimeoutMs = holdTimeout.Milliseconds() })
 	if err != nil {
 		return err
 	}

@@ -238,7 +238,7 @@ func atFault(job *ledgerpb.Job, attempt uint64) bool {
 
 // Replay returns the true root and output of a job, or nothing if it fails.
 func Replay(spec *pb.Spec) (root, output []byte) {
-	root, err := trace.Honest(Toy{}).Run(context.Background(), JobOf(&pb.Task{Spec: spec}), &trace.MemoryTape{}, nil)
+	root, err := trace.Honest(Toy{}).Run(context.Background(), JobOf(&pb.Task{Spec: spec}), &trace.MemoryFile{}, nil)
 	if err != nil {
 		return nil, nil
 	}

@@ -98,17 +98,17 @@ func (e extra) deed(spec *pb.Spec) Deed {
 	return Deed{e.Kind, min(max(uint64(e.Step), 1), spec.Steps)}
 }
 
-func (e extra) Run(ctx context.Context, job trace.Job, tape trace.Tape, progress func(uint64)) ([]byte, error) {
+func (e extra) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(uint64)) ([]byte, error) {
 	deed, toy := e.deed(job.Task.Spec), Toy{}
 	if deed.Kind == Drift {
 		toy.driftsAt = deed.Step
 	}
 	e.confess(job.Task.Attempt, deed)
-	return trace.Honest(toy).Run(ctx, job, tape, progress)
+	return trace.Honest(toy).Run(ctx, job, traceFile, progress)
 }
 
-func (e extra) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, tape trace.Tape) (*pb.Answer, [][]byte, error) {
-	answer, states, err := trace.Honest(Toy{}).Reply(ctx, job, ask, tape)
+func (e extra) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile trace.File) (*pb.Answer, [][]byte, error) {
+	answer, states, err := trace.Honest(Toy{}).Reply(ctx, job, ask, traceFile)
 	if err == nil && e.deed(job.Task.Spec).Kind == Throw {
 		answer.Statement = append(answer.Statement, 0xff)
 	}

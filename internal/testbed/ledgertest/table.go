@@ -24,10 +24,10 @@ type Table struct {
 	// Applied, if set, is called after each entry.
 	Applied func(ledger.Entry, ledger.Changes)
 
-	broken  func(error)
-	entries uint64
-	provers map[uint32]trace.Prover // by worker
-	tapes   map[uint64]*trace.MemoryTape
+	broken     func(error)
+	entries    uint64
+	provers    map[uint32]trace.Prover // by worker
+	traceFiles map[uint64]*trace.MemoryFile
 }
 
 // NewTable returns an empty ledger. It calls broken if a promise is.
@@ -35,7 +35,7 @@ func NewTable(broken func(error)) *Table {
 	store := Store{}
 	return &Table{
 		Ledger: ledger.Load(store), Store: store, Auditor: NewAuditor(), Term: 1, NowMs: 1_000_000,
-		broken: broken, provers: map[uint32]trace.Prover{}, tapes: map[uint64]*trace.MemoryTape{},
+		broken: broken, provers: map[uint32]trace.Prover{}, traceFiles: map[uint64]*trace.MemoryFile{},
 	}
 }
 
@@ -59,7 +59,7 @@ func (t *Table) Do(commands ...*ledgerpb.Command) ledger.Changes {
 	return t.Log(&ledgerpb.Proposal{Commands: commands})
 }
 
-// Seat enrols and admits a machine for a player, and returns its id.
+// Seat enrols and admits a worker for a player, and returns its id.
 func (t *Table) Seat(owner, name string, p Player) uint32 {
 	id := uint32(len(t.Workers()) + 1)
 	t.provers[id] = p.Prover(t.Auditor.Confess)
@@ -79,8 +79,8 @@ func (t *Table) Grant(job ledger.JobID, worker uint32) *ledgerpb.Command {
 // Run has an attempt's player run it. It returns the command that comes of
 // that, which for a run that never ends is the leader's.
 func (t *Table) Run(h ledger.Held) *ledgerpb.Command {
-	t.tapes[h.Id] = &trace.MemoryTape{}
-	root, err := t.provers[h.Worker].Run(context.Background(), JobOf(h.Task()), t.tapes[h.Id], nil)
+	t.traceFiles[h.Id] = &trace.MemoryFile{}
+	root, err := t.provers[h.Worker].Run(context.Background(), JobOf(h.Task()), t.traceFiles[h.Id], nil)
 	switch {
 	case errors.Is(err, ErrNever):
 		return Command(&ledgerpb.Revoke{Attempt: h.Id})
@@ -90,14 +90,14 @@ func (t *Table) Run(h ledger.Held) *ledgerpb.Command {
 	return Command(&ledgerpb.Commit{Attempt: h.Id, Root: root})
 }
 
-// LoseTrace empties an attempt's tape.
-func (t *Table) LoseTrace(attempt uint64) { t.tapes[attempt] = &trace.MemoryTape{} }
+// LoseTrace empties an attempt's trace file.
+func (t *Table) LoseTrace(attempt uint64) { t.traceFiles[attempt] = &trace.MemoryFile{} }
 
 // Answer has an attempt's player answer its question, and the referee examine
 // that. It returns the command that comes of it, or of waiting in vain.
 func (t *Table) Answer(h ledger.Held) *ledgerpb.Command {
 	ctx, job, ask := context.Background(), JobOf(h.Task()), h.Ask()
-	answer, _, err := t.provers[h.Worker].Reply(ctx, job, ask, t.tapes[h.Id])
+	answer, _, err := t.provers[h.Worker].Reply(ctx, job, ask, t.traceFiles[h.Id])
 	var finding *pb.Finding
 	if err == nil {
 		finding, _, err = referee.Examine(ctx, Toy{}, referee.Case{Job: job, Ask: ask, Answer: answer})

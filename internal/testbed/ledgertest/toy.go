@@ -44,28 +44,28 @@ type Toy struct {
 func (Toy) StateSize([]byte) (int, error) { return stateBytes, nil }
 
 // Start returns a machine at state 0.
-func (t Toy) Start(input []byte) (program.Machine, error) {
-	m := &toyMachine{Toy: t}
+func (t Toy) Start(input []byte) (program.Instance, error) {
+	m := &toyInstance{Toy: t}
 	copy(m.state[:valueAt], input)
 	return m, nil
 }
 
-type toyMachine struct {
+type toyInstance struct {
 	Toy
 	state [stateBytes]byte
 	sums  [1]byte
 	taken uint64
 }
 
-func (m *toyMachine) State() []byte { return m.state[:] }
-func (m *toyMachine) Sums() []byte  { return m.sums[:] }
-func (m *toyMachine) Close()        {}
+func (m *toyInstance) State() []byte { return m.state[:] }
+func (m *toyInstance) Sums() []byte  { return m.sums[:] }
+func (m *toyInstance) Close()        {}
 
-func (m *toyMachine) noise() uint32 {
+func (m *toyInstance) noise() uint32 {
 	return uint32(binary.BigEndian.Uint64(m.state[:valueAt]) * 0x9e3779b97f4a7c15 >> 32)
 }
 
-func (m *toyMachine) Step() error {
+func (m *toyInstance) Step() error {
 	sum := byte(m.noise())
 	if m.taken++; m.taken == m.driftsAt {
 		sum++
@@ -74,7 +74,7 @@ func (m *toyMachine) Step() error {
 	return err
 }
 
-func (m *toyMachine) StepWith(sums []byte) (plausible bool, err error) {
+func (m *toyInstance) StepWith(sums []byte) (plausible bool, err error) {
 	noise, nature := m.noise(), Nature(m.state[natureAt])
 	left, value := binary.BigEndian.Uint32(m.state[leftAt:]), binary.BigEndian.Uint64(m.state[valueAt:])
 	if nature == Failing && left == 1 {

@@ -102,7 +102,7 @@ func (w *world) order(name string) {
 		}
 		specs[i] = ledgertest.Spec(nature, uint16(w.rand.Uint32()), 1+w.rand.Uint64N(pick[uint64](w, 40, 400)))
 		// Short stretches let a lie hide between those that are re-run.
-		specs[i].Grain = pick(w, nil, &pb.Grain{StretchStates: 2, FingerprintBytes: 8}, &pb.Grain{StretchStates: 7}, &pb.Grain{StretchStates: 16, FingerprintBytes: 8})
+		specs[i].Layout = pick(w, nil, &pb.Layout{StretchStates: 2, FingerprintBytes: 8}, &pb.Layout{StretchStates: 7}, &pb.Layout{StretchStates: 16, FingerprintBytes: 8})
 	}
 	test, err := nodeside.NewTest(context.Background(), trace.Honest(ledgertest.Toy{}), specs[0], specs[0].Input.Inline, w.rand)
 	w.fail(err)

@@ -37,8 +37,8 @@ func (w *worker) checkFree(id workerside.ID) {
 	w.fail(fmt.Errorf("%s freed the trace of attempt %d while its job was open", w.name, freed.task.Attempt))
 }
 
-// checkPatience objects to an honest worker being timed out in fair weather.
-func (w *world) checkPatience(changes ledger.Changes) {
+// checkTimeout objects to an honest worker being timed out in fair weather.
+func (w *world) checkTimeout(changes ledger.Changes) {
 	if !w.weather.fair {
 		return
 	}
@@ -56,7 +56,7 @@ func (w *world) checkPatience(changes ledger.Changes) {
 // loses its key, or is put aside by the operator.
 func (w *world) checkPairs(e ledger.Entry, changes ledger.Changes) {
 	putAside := slices.ContainsFunc(e.Proposal.Commands, func(c *ledgerpb.Command) bool {
-		return c.GetTakeMeasure() != nil || c.GetSetOwner() != nil || c.GetEnrol() != nil
+		return c.GetTakeAction() != nil || c.GetSetOwner() != nil || c.GetEnrol() != nil
 	})
 	for _, job := range changes.Jobs {
 		for _, a := range job.Attempts {

@@ -152,7 +152,7 @@ func (w *world) crashWorker() {
 
 func (w *world) drainWorker() {
 	if worker := pick(w, w.workers...); worker.up {
-		worker.ending(0, worker.agenda.Drain)
+		worker.ending(0, worker.planner.Drain)
 	}
 }
 
@@ -163,13 +163,13 @@ func (w *world) meddle() {
 	if record == nil {
 		return
 	}
-	measure := func(m pb.Measure) proto.Message {
-		return &ledgerpb.TakeMeasure{Worker: record.Id, Measure: m, Key: record.Key}
+	measure := func(m pb.Action) proto.Message {
+		return &ledgerpb.TakeAction{Worker: record.Id, Action: m, Key: record.Key}
 	}
 	steps := pick(w,
-		[2]proto.Message{measure(pb.Measure_MEASURE_DRAIN), measure(pb.Measure_MEASURE_REINSTATE)},
-		[2]proto.Message{measure(pb.Measure_MEASURE_QUARANTINE), measure(pb.Measure_MEASURE_REINSTATE)},
-		[2]proto.Message{measure(pb.Measure_MEASURE_TRUST), measure(pb.Measure_MEASURE_UNTRUST)},
+		[2]proto.Message{measure(pb.Action_ACTION_DRAIN), measure(pb.Action_ACTION_REINSTATE)},
+		[2]proto.Message{measure(pb.Action_ACTION_QUARANTINE), measure(pb.Action_ACTION_REINSTATE)},
+		[2]proto.Message{measure(pb.Action_ACTION_TRUST), measure(pb.Action_ACTION_UNTRUST)},
 		[2]proto.Message{&ledgerpb.SetOwner{Name: record.Owner, Suspended: new(true)}, &ledgerpb.SetOwner{Name: record.Owner, Suspended: new(false)}},
 	)
 	do := func(step proto.Message) bool {

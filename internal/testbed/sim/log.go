@@ -86,7 +86,7 @@ func (l *log) append(p *ledgerpb.Proposal) bool {
 		l.fail(errors.New("the log grows, and the night does not end"))
 	}
 	l.checkTests(p)
-	l.checkPatience(changes)
+	l.checkTimeout(changes)
 	l.checkPairs(e, changes)
 	l.idle = len(l.ledger.Batches()) == 0
 	for _, n := range l.nodes {

@@ -15,14 +15,14 @@ import (
 
 // A node repeats the wiring of package coordinator, at about its pace.
 const (
-	proposalGap        = 20 * time.Millisecond
-	relayGap           = 50 * time.Millisecond
-	relayAtLeast       = 400 * time.Millisecond
-	outOfTouchPatience = 2 * time.Second
+	proposalGap       = 20 * time.Millisecond
+	relayGap          = 50 * time.Millisecond
+	relayAtLeast      = 400 * time.Millisecond
+	outOfTouchTimeout = 2 * time.Second
 )
 
-// A node is a coordinator: a replica, the desks of its workers, and a
-// dispatcher for as long as it believes that it leads.
+// A node is a coordinator: a replica, the conversations of its workers, and a
+// scheduler for as long as it believes that it leads.
 type node struct {
 	process
 	id      uint32
@@ -53,15 +53,15 @@ type nodeMemory struct {
 	waiters []waiter
 	streams []*stream
 
-	outbox   []*ledgerpb.Command
-	draining bool
-	pulses   map[uint32]*ledgerpb.Pulse
-	toldTerm uint64
+	outbox     []*ledgerpb.Command
+	draining   bool
+	heartbeats map[uint32]*ledgerpb.Heartbeat
+	toldTerm   uint64
 
-	term       uint64
-	dispatcher *schedule.Dispatcher
-	proposing  bool
-	plannedAt  time.Duration
+	term      uint64
+	scheduler *schedule.Scheduler
+	proposing bool
+	plannedAt time.Duration
 
 	applyAlarm, relayAlarm, planAlarm alarm
 }
@@ -74,7 +74,7 @@ type waiter struct {
 func (n *node) start() {
 	n.tell("%s starts at entry %d", n.name, n.disk.applied)
 	n.up = true
-	n.nodeMemory = nodeMemory{ledger: ledger.Load(n.disk.store), pulses: map[uint32]*ledgerpb.Pulse{}}
+	n.nodeMemory = nodeMemory{ledger: ledger.Load(n.disk.store), heartbeats: map[uint32]*ledgerpb.Heartbeat{}}
 	n.follow()
 	n.relay()
 	n.replays.start()
@@ -123,8 +123,8 @@ func (n *node) applyNext() {
 			n.ringBy(&s.alarm, 0, s.order)
 		}
 	}
-	if n.dispatcher != nil {
-		n.dispatcher.Notice(changes)
+	if n.scheduler != nil {
+		n.scheduler.Notice(changes)
 		n.ringBy(&n.planAlarm, proposalGap/4, n.plan)
 	}
 	n.waiters = slices.DeleteFunc(n.waiters, func(w waiter) bool {
@@ -162,19 +162,19 @@ func (n *node) post(commands ...*ledgerpb.Command) {
 	})
 }
 
-func (n *node) addPulse(p *ledgerpb.Pulse) {
+func (n *node) addHeartbeat(p *ledgerpb.Heartbeat) {
 	if p != nil {
-		n.pulses[p.Worker] = p
+		n.heartbeats[p.Worker] = p
 		n.ringBy(&n.relayAlarm, relayGap, n.relay)
 	}
 }
 
-// relay passes pulses to the leader. A node that has been without one for long
+// relay passes heartbeats to the leader. A node that has been without one for long
 // sends its workers elsewhere.
 func (n *node) relay() {
 	defer n.ringBy(&n.relayAlarm, relayAtLeast, n.relay)
 	if !n.inTouch() {
-		if n.log.leader == nil && n.now-n.log.leaderlessAt > outOfTouchPatience || n.now < n.cutUntil && n.now-n.cutAt > outOfTouchPatience {
+		if n.log.leader == nil && n.now-n.log.leaderlessAt > outOfTouchTimeout || n.now < n.cutUntil && n.now-n.cutAt > outOfTouchTimeout {
 			for len(n.streams) > 0 {
 				n.streams[0].dismiss()
 			}
@@ -183,45 +183,45 @@ func (n *node) relay() {
 	}
 	if n.toldTerm != n.log.term {
 		for _, s := range n.streams {
-			if s.pulse != nil {
-				n.pulses[s.id] = s.pulse
+			if s.heartbeat != nil {
+				n.heartbeats[s.id] = s.heartbeat
 			}
 		}
 	}
-	var pulses []*ledgerpb.Pulse
-	for _, id := range slices.Sorted(maps.Keys(n.pulses)) {
-		pulses = append(pulses, n.pulses[id])
+	var heartbeats []*ledgerpb.Heartbeat
+	for _, id := range slices.Sorted(maps.Keys(n.heartbeats)) {
+		heartbeats = append(heartbeats, n.heartbeats[id])
 	}
-	clear(n.pulses)
+	clear(n.heartbeats)
 	leader := n.log.leader
 	n.toldTerm = n.log.term
 	leader.later(n.upTo(n.weather.logLatency), func() {
-		if leader.dispatcher == nil {
+		if leader.scheduler == nil {
 			n.toldTerm = 0
 			return
 		}
-		leader.dispatcher.Hear(n.id, pulses)
+		leader.scheduler.Hear(n.id, heartbeats)
 	})
 }
 
 func (n *node) lead(term uint64) {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], n.rand.Uint64())
-	n.term, n.dispatcher, n.plannedAt = term, schedule.New(n.ledger, schedule.DefaultPatience, seed), n.now
+	n.term, n.scheduler, n.plannedAt = term, schedule.New(n.ledger, schedule.DefaultTimeouts, seed), n.now
 	n.plan()
 }
 
 func (n *node) resign(term uint64) {
 	if n.term == term {
-		n.dispatcher = nil
+		n.scheduler = nil
 	}
 }
 
 func (n *node) plan() {
-	if n.dispatcher == nil || n.proposing {
+	if n.scheduler == nil || n.proposing {
 		return
 	}
-	plan := n.dispatcher.Plan(n.disk.store, n.now-n.plannedAt, n.clock().UnixMilli())
+	plan := n.scheduler.Plan(n.disk.store, n.now-n.plannedAt, n.clock().UnixMilli())
 	n.plannedAt = n.now
 	if len(plan) == 0 {
 		n.ringBy(&n.planAlarm, schedule.MaxTick, n.plan)

@@ -1,7 +1,7 @@
 // Package sim runs a whole cluster, its fleet and a night of faults in one
 // goroutine, from one seed.
 //
-// The ledger, the referee, the dispatcher, the desks and the workers' agendas
+// The ledger, the referee, the scheduler, the conversations and the workers' agendas
 // are the real ones. What is simulated is what they leave to their callers:
 // time, the network, disks, and the log. The log is taken to keep Raft's
 // promise and no more. Entries have one order, but a proposal may be lost,

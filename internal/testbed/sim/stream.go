@@ -17,18 +17,18 @@ import (
 // A node gives up on a stream that has been quiet for this long.
 const quietFor = 30 * time.Second
 
-// A stream joins a worker to its desk on a node. It is worse than the real
+// A stream joins a worker to its conversation on a node. It is worse than the real
 // thing: messages on it can be repeated, and overtake each other.
 type stream struct {
 	worker *worker
 	id     uint32
 	key    ed25519.PublicKey
 
-	node    *node // nil once that end is closed
-	desk    *nodeside.Desk
-	pulse   *ledgerpb.Pulse
-	heardAt time.Duration
-	alarm   alarm
+	node         *node // nil once that end is closed
+	conversation *nodeside.Conversation
+	heartbeat    *ledgerpb.Heartbeat
+	heardAt      time.Duration
+	alarm        alarm
 }
 
 // attend opens a stream for a worker, unless the node does not know its key.
@@ -41,7 +41,7 @@ func (n *node) attend(w *worker) *stream {
 	if i := slices.IndexFunc(n.streams, func(s *stream) bool { return s.worker == w }); i >= 0 {
 		n.streams[i].dismiss()
 	}
-	s := &stream{worker: w, id: record.Id, key: key, node: n, desk: nodeside.New(record.Id, key), heardAt: n.now}
+	s := &stream{worker: w, id: record.Id, key: key, node: n, conversation: nodeside.New(record.Id, key), heardAt: n.now}
 	n.streams = append(n.streams, s)
 	return s
 }
@@ -74,10 +74,10 @@ func (s *stream) hear(r *pb.Report) {
 		return
 	}
 	s.heardAt = n.now
-	commands, answers := s.desk.Check(s.desk.Hear(n.ledger, r, n.clock()))
+	commands, answers := s.conversation.Check(s.conversation.Hear(n.ledger, r, n.clock()))
 	n.post(commands...)
-	s.pulse = s.desk.Pulse(false)
-	n.addPulse(s.pulse)
+	s.heartbeat = s.conversation.Heartbeat(false)
+	n.addHeartbeat(s.heartbeat)
 	for _, a := range answers {
 		n.later(n.upTo(n.weather.logLatency), func() { s.examine(a) })
 	}
@@ -92,7 +92,7 @@ func (s *stream) examine(a nodeside.Answer) {
 		Job: ledgertest.JobOf(a.Task), Ask: a.Ask, Answer: a.Answer,
 	})
 	if err != nil {
-		s.desk.Dropped(a)
+		s.conversation.Dropped(a)
 		return
 	}
 	s.node.post(a.Found(finding))
@@ -107,11 +107,11 @@ func (s *stream) order() {
 		s.dismiss()
 		return
 	}
-	orders, next := s.desk.Orders(n.ledger, n.tests, n.clock())
+	orders, next := s.conversation.Orders(n.ledger, n.tests, n.clock())
 	if orders != nil {
 		s.carry(&w.process, func() {
 			if w.stream == s {
-				w.agenda.Ordered(w.clock(), orders)
+				w.planner.Ordered(w.clock(), orders)
 				w.act()
 			}
 		})
@@ -127,7 +127,7 @@ func (s *stream) order() {
 func (s *stream) dismiss() {
 	if n := s.node; n != nil {
 		n.streams = slices.DeleteFunc(n.streams, func(other *stream) bool { return other == s })
-		n.addPulse(&ledgerpb.Pulse{Worker: s.id, Gone: true})
+		n.addHeartbeat(&ledgerpb.Heartbeat{Worker: s.id, Gone: true})
 		s.node = nil
 		s.hangUpOnWorker()
 	}

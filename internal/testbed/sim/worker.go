@@ -18,7 +18,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A worker gives an agenda its hands, as package worker does.
+// A worker gives an planner its hands, as package worker does.
 type worker struct {
 	process
 	owner    string
@@ -34,11 +34,11 @@ type worker struct {
 	cutUntil     time.Duration // from every node
 	fullUntil    time.Duration // its disk
 
-	agenda *workerside.Agenda
-	stream *stream
-	dials  int
-	runs   []*run
-	alarm  alarm
+	planner *workerside.Planner
+	stream  *stream
+	dials   int
+	runs    []*run
+	alarm   alarm
 }
 
 type workerDisk struct {
@@ -50,7 +50,7 @@ type workerDisk struct {
 type run struct {
 	id         workerside.ID
 	task       *pb.Task
-	tape       trace.MemoryTape
+	traceFile  trace.MemoryFile
 	commitment *pb.Commitment
 	progress   *pb.Progress // when it was interrupted
 	began      time.Duration
@@ -62,7 +62,7 @@ func (w *worker) start() {
 	w.tell("%s starts with %d traces", w.name, len(w.disk.traces))
 	w.up, w.stream, w.runs, w.alarm = true, nil, nil, alarm{}
 	w.dials = w.rand.IntN(len(w.nodes))
-	w.agenda = workerside.New(workerside.Config{Slots: w.slots, Seed: w.rand.Uint64()})
+	w.planner = workerside.New(workerside.Config{Slots: w.slots, Seed: w.rand.Uint64()})
 	if w.disk.key == nil || w.home != nil {
 		w.disk.key = ed25519.NewKeyFromSeed(binary.BigEndian.AppendUint64(make([]byte, ed25519.SeedSize-8), w.rand.Uint64()))
 	}
@@ -71,11 +71,11 @@ func (w *worker) start() {
 	for _, id := range slices.Sorted(maps.Keys(found)) {
 		r := *found[id]
 		if r.commitment == nil {
-			w.disk.traces[w.agenda.Interrupted(r.task, r.progress)] = &r
+			w.disk.traces[w.planner.Interrupted(r.task, r.progress)] = &r
 			continue
 		}
 		r.commitment = w.commit(&r, r.commitment.Root)
-		w.disk.traces[w.agenda.Found(r.task, r.commitment)] = &r
+		w.disk.traces[w.planner.Found(r.task, r.commitment)] = &r
 	}
 	w.later(w.upTo(100*time.Millisecond), w.dial)
 }
@@ -104,7 +104,7 @@ func (w *worker) interrupt() {
 		ran := min(w.now-r.began, r.takes)
 		progress := &pb.Progress{Step: r.task.Spec.Steps * uint64(ran) / uint64(r.takes), RunUs: uint64(ran.Microseconds())}
 		unfinished := &run{task: r.task, progress: progress, stopped: true}
-		io.Copy(&unfinished.tape, io.NewSectionReader(&r.tape, 0, r.tape.Size()*int64(ran)/int64(r.takes)))
+		io.Copy(&unfinished.traceFile, io.NewSectionReader(&r.traceFile, 0, r.traceFile.Size()*int64(ran)/int64(r.takes)))
 		w.disk.traces[r.id] = unfinished
 	}
 	w.runs = nil
@@ -127,7 +127,7 @@ func (w *worker) dial() {
 		return
 	}
 	w.tell("%s attends %s", w.name, n.name)
-	w.agenda.Connected(w.clock())
+	w.planner.Connected(w.clock())
 	w.act()
 }
 
@@ -136,24 +136,24 @@ func (w *worker) disconnect() {
 		w.stream.hangUpOnNode()
 	}
 	w.stream = nil
-	w.later(w.agenda.Disconnected(w.clock()), w.dial)
+	w.later(w.planner.Disconnected(w.clock()), w.dial)
 }
 
-// act carries out what the agenda wants now.
+// act carries out what the planner wants now.
 func (w *worker) act() {
 	for _, r := range w.runs {
 		if r.takes > 0 {
-			w.agenda.Progressed(r.id, r.task.Spec.Steps*uint64(min(w.now-r.began, r.takes))/uint64(r.takes))
+			w.planner.Progressed(r.id, r.task.Spec.Steps*uint64(min(w.now-r.began, r.takes))/uint64(r.takes))
 		}
 	}
-	actions, wake := w.agenda.Next(w.clock())
+	actions, wake := w.planner.Next(w.clock())
 	for _, action := range actions {
 		switch a := action.(type) {
 		case workerside.Run:
 			w.run(a)
 		case workerside.Probe:
-			root, _ := w.proverFor(a.Task.Attempt).Run(context.Background(), ledgertest.JobOf(a.Task), &trace.MemoryTape{}, nil)
-			w.ending(w.upTo(20*time.Millisecond), func() { w.agenda.Probed(a.ID, root) })
+			root, _ := w.proverFor(a.Task.Attempt).Run(context.Background(), ledgertest.JobOf(a.Task), &trace.MemoryFile{}, nil)
+			w.ending(w.upTo(20*time.Millisecond), func() { w.planner.Probed(a.ID, root) })
 		case workerside.Reply:
 			w.reply(a)
 		case workerside.Stop:
@@ -177,7 +177,7 @@ func (w *worker) act() {
 	}
 }
 
-// ending tells the agenda, after d, how some work went.
+// ending tells the planner, after d, how some work went.
 func (w *worker) ending(d time.Duration, tell func()) {
 	w.later(d, func() {
 		tell()
@@ -189,7 +189,7 @@ func (w *worker) run(a workerside.Run) {
 	from := w.disk.traces[a.Resume]
 	delete(w.disk.traces, a.Resume)
 	if w.now < w.fullUntil {
-		w.ending(0, func() { w.agenda.Failed(w.clock(), a.ID, "the disk is full", false) })
+		w.ending(0, func() { w.planner.Failed(w.clock(), a.ID, "the disk is full", false) })
 		return
 	}
 	r := &run{id: a.ID, task: a.Task, began: w.now}
@@ -197,9 +197,9 @@ func (w *worker) run(a workerside.Run) {
 	if from != nil {
 		w.tell("%s resumes attempt %d", w.name, a.Task.Attempt)
 		w.tally["runs resumed"]++
-		io.Copy(&r.tape, io.NewSectionReader(&from.tape, 0, from.tape.Size()))
+		io.Copy(&r.traceFile, io.NewSectionReader(&from.traceFile, 0, from.traceFile.Size()))
 	}
-	root, err := w.proverFor(a.Task.Attempt).Run(context.Background(), ledgertest.JobOf(a.Task), &r.tape, nil)
+	root, err := w.proverFor(a.Task.Attempt).Run(context.Background(), ledgertest.JobOf(a.Task), &r.traceFile, nil)
 	if errors.Is(err, ledgertest.ErrNever) {
 		return
 	}
@@ -207,7 +207,7 @@ func (w *worker) run(a workerside.Run) {
 	if err != nil {
 		w.ending(r.takes, func() {
 			if w.endRun(r) {
-				w.agenda.Failed(w.clock(), r.id, err.Error(), errors.Is(err, trace.ErrProgram))
+				w.planner.Failed(w.clock(), r.id, err.Error(), errors.Is(err, trace.ErrProgram))
 			}
 		})
 		return
@@ -222,7 +222,7 @@ func (w *worker) finish(r *run) {
 		r.takes = w.now - r.began
 		r.commitment = w.commit(r, r.commitment.Root)
 		w.disk.traces[r.id] = r
-		w.agenda.Finished(r.id, r.commitment)
+		w.planner.Finished(r.id, r.commitment)
 	}
 }
 
@@ -252,7 +252,7 @@ func (w *worker) stop(id workerside.ID) {
 		if r.commitment != nil && w.chance(0.1) {
 			w.finish(r)
 		} else if w.endRun(r) {
-			w.agenda.Stopped(id)
+			w.planner.Stopped(id)
 		}
 	})
 }
@@ -261,30 +261,30 @@ func (w *worker) reply(a workerside.Reply) {
 	answer := &pb.Answer{Unavailable: true}
 	if r := w.disk.traces[a.Trace]; r != nil {
 		var err error
-		if answer, _, err = w.proverFor(a.Task.Attempt).Reply(context.Background(), ledgertest.JobOf(a.Task), a.Ask, &r.tape); err != nil {
-			w.ending(time.Minute, func() { w.agenda.Stopped(a.ID) })
+		if answer, _, err = w.proverFor(a.Task.Attempt).Reply(context.Background(), ledgertest.JobOf(a.Task), a.Ask, &r.traceFile); err != nil {
+			w.ending(time.Minute, func() { w.planner.Stopped(a.ID) })
 			return
 		}
 	}
 	w.filibuster(answer)
 	trace.SignAnswer(w.disk.key, a.Task, a.Ask, answer)
-	w.ending(w.upTo(10*time.Millisecond), func() { w.agenda.Replied(a.ID, answer, nil) })
+	w.ending(w.upTo(10*time.Millisecond), func() { w.planner.Replied(a.ID, answer, nil) })
 }
 
-// damage returns the disk as a loss of power may leave it: tapes are not synced.
+// damage returns the disk as a loss of power may leave it: trace files are not synced.
 func (w *worker) damage(d workerDisk) workerDisk {
 	damaged := workerDisk{key: d.key, traces: map[workerside.ID]*run{}}
 	for _, id := range slices.Sorted(maps.Keys(d.traces)) {
 		r := *d.traces[id]
-		data := make([]byte, r.tape.Size())
-		r.tape.ReadAt(data, 0)
+		data := make([]byte, r.traceFile.Size())
+		r.traceFile.ReadAt(data, 0)
 		if at := w.rand.IntN(len(data) + 1); w.chance(0.5) {
 			data = data[:at]
 		} else {
 			copy(data[at:], bytes.Repeat([]byte{0}, 64))
 		}
-		r.tape = trace.MemoryTape{}
-		r.tape.Write(data)
+		r.traceFile = trace.MemoryFile{}
+		r.traceFile.Write(data)
 		damaged.traces[id] = &r
 	}
 	return damaged

@@ -12,21 +12,21 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A bookmark is a small file beside an unfinished tape, which says whose it is:
+// A bookmark is a small file beside an unfinished trace file, which says whose it is:
 //
 //	steps taken  microseconds run  CRC-32 of the task  the task
 //	8            8                 4
 //
 // Only the first two are ever rewritten, and they only inform scheduling. Nothing
-// says how much of the tape is good, because the prover checks that for itself.
+// says how much of the trace file is good, because the prover checks that for itself.
 const (
 	bookmarkSuffix    = ".run"
 	bookmarkHeadBytes = 20
 )
 
 // Save makes what has been written so far outlive a power loss, as an unfinished
-// trace that [Open] will find. A saved tape's [Tape.Seal] is as durable.
-func (t *Tape) Save(task *pb.Task, p *pb.Progress) error {
+// trace that [Open] will find. A saved trace file's [File.Seal] is as durable.
+func (t *File) Save(task *pb.Task, p *pb.Progress) error {
 	// The buffer stays as it is, so that writes stay aligned.
 	if t.needFile(); t.writeFail == nil {
 		_, t.writeFail = t.f.WriteAt(t.buffer, t.flushed)
@@ -42,8 +42,8 @@ func (t *Tape) Save(task *pb.Task, p *pb.Progress) error {
 	return t.writeFail
 }
 
-func (t *Tape) writeBookmark(task *pb.Task, p *pb.Progress) error {
-	f, err := os.OpenFile(t.shelf.path(t.name)+bookmarkSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
+func (t *File) writeBookmark(task *pb.Task, p *pb.Progress) error {
+	f, err := os.OpenFile(t.traceStore.path(t.name)+bookmarkSuffix, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -57,11 +57,11 @@ func (t *Tape) writeBookmark(task *pb.Task, p *pb.Progress) error {
 	if err == nil {
 		_, err = f.Write(append(binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(label)), label...))
 	}
-	return errors.Join(err, f.Sync(), f.Close(), syncDir(t.shelf.dir))
+	return errors.Join(err, f.Sync(), f.Close(), syncDir(t.traceStore.dir))
 }
 
 // readUnfinished returns the trace that a bookmark marks.
-func (s *Shelf) readUnfinished(name uint64) (*Trace, error) {
+func (s *Store) readUnfinished(name uint64) (*Trace, error) {
 	data, err := os.ReadFile(s.path(name) + bookmarkSuffix)
 	if err != nil {
 		return nil, err
@@ -76,21 +76,21 @@ func (s *Shelf) readUnfinished(name uint64) (*Trace, error) {
 	}
 	t := &Trace{
 		Task: new(pb.Task), Progress: &pb.Progress{Step: binary.LittleEndian.Uint64(data), RunUs: binary.LittleEndian.Uint64(data[8:])},
-		file: file{name: name, sizeBytes: info.Size(), saved: true}, tapeBytes: info.Size() - headBytes,
+		file: file{name: name, sizeBytes: info.Size(), saved: true}, traceFileBytes: info.Size() - headBytes,
 	}
 	return t, proto.Unmarshal(data[bookmarkHeadBytes:], t.Task)
 }
 
-// Resume turns an unfinished trace back into the tape that was being written.
+// Resume turns an unfinished trace back into the trace file that was being written.
 // If it fails, the trace has been freed.
-func (s *Shelf) Resume(trace *Trace) (*Tape, error) {
+func (s *Store) Resume(trace *Trace) (*File, error) {
 	f, err := os.OpenFile(s.path(trace.name), os.O_RDWR, 0)
 	if err != nil {
 		s.Free(trace)
 		return nil, err
 	}
-	end := headBytes + trace.tapeBytes
-	t := &Tape{shelf: s, file: trace.file, f: f, flushed: end - end%bufferBytes}
+	end := headBytes + trace.traceFileBytes
+	t := &File{traceStore: s, file: trace.file, f: f, flushed: end - end%bufferBytes}
 	t.buffer = buffers.Get().(*[bufferBytes]byte)[:end-t.flushed]
 	if _, err := f.ReadAt(t.buffer, t.flushed); err != nil {
 		t.Discard()

@@ -11,7 +11,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func TestATapeOnAFullDiskCannotBeSealed(t *testing.T) {
+func TestATraceFileOnAFullDiskCannotBeSealed(t *testing.T) {
 	if _, err := os.Stat("/dev/full"); err != nil {
 		t.Skip(err)
 	}
@@ -21,9 +21,9 @@ func TestATapeOnAFullDiskCannotBeSealed(t *testing.T) {
 		if err := os.Symlink("/dev/full", filepath.Join(dir, "1")); err != nil {
 			t.Fatal(err)
 		}
-		tape := must(s.Blank())
-		tape.Write(noise(n))
-		if _, err := tape.Seal(&pb.Task{}, &pb.Commitment{}); !errors.Is(err, syscall.ENOSPC) {
+		traceFile := must(s.Blank())
+		traceFile.Write(noise(n))
+		if _, err := traceFile.Seal(&pb.Task{}, &pb.Commitment{}); !errors.Is(err, syscall.ENOSPC) {
 			t.Errorf("sealing %d bytes gave %v", n, err)
 		}
 		record(s, 1, noise(n)) // in another file

@@ -12,10 +12,10 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A file is a head, the tape, a label (the task, then the commitment), and
+// A file is a head, the trace file, a label (the task, then the commitment), and
 // whatever a longer trace left behind. The head is:
 //
-//	magic  tape's length  task's length  commitment's length  CRC-32
+//	magic  trace file's length  task's length  commitment's length  CRC-32
 //	4      8              4              4                    4
 //
 // The checksum covers the rest of the head, and the label.
@@ -27,22 +27,22 @@ const (
 
 var errTorn = errors.New("the file holds no whole trace")
 
-// Seal turns a blank tape into a trace that [Open] will find. If it fails, the
-// tape has been discarded.
-func (t *Tape) Seal(task *pb.Task, c *pb.Commitment) (*Trace, error) {
-	tapeBytes := t.Size()
+// Seal turns a blank trace file into a trace that [Open] will find. If it fails, the
+// trace file has been discarded.
+func (t *File) Seal(task *pb.Task, c *pb.Commitment) (*Trace, error) {
+	traceFileBytes := t.Size()
 	if err := t.writeLabel(task, c); err != nil {
 		t.Discard()
 		return nil, err
 	}
 	if err := t.Close(); err != nil {
-		t.shelf.release(t.file)
+		t.traceStore.release(t.file)
 		return nil, err
 	}
-	return &Trace{Task: task, Commitment: c, file: t.file, tapeBytes: tapeBytes}, nil
+	return &Trace{Task: task, Commitment: c, file: t.file, traceFileBytes: traceFileBytes}, nil
 }
 
-func (t *Tape) writeLabel(task *pb.Task, c *pb.Commitment) error {
+func (t *File) writeLabel(task *pb.Task, c *pb.Commitment) error {
 	label, err := proto.Marshal(task)
 	if err != nil {
 		return err
@@ -58,7 +58,7 @@ func (t *Tape) writeLabel(task *pb.Task, c *pb.Commitment) error {
 
 	if t.Write(label); t.f == nil && t.writeFail == nil {
 		copy(t.buffer, head)
-		t.file, t.writeFail = t.shelf.pack(t.buffer)
+		t.file, t.writeFail = t.traceStore.pack(t.buffer)
 		return t.writeFail
 	}
 	// The head goes last: a crash before it leaves a file that is unfinished.
@@ -70,7 +70,7 @@ func (t *Tape) writeLabel(task *pb.Task, c *pb.Commitment) error {
 	return t.writeFail
 }
 
-func (t *Tape) syncIfSaved() {
+func (t *File) syncIfSaved() {
 	if t.saved && t.writeFail == nil {
 		t.writeFail = t.f.Sync()
 	}
@@ -95,20 +95,20 @@ func read(path string, offset int64) (_ *Trace, end int64, _ error) {
 	if _, err := f.ReadAt(head, offset); err != nil {
 		return nil, 0, err
 	}
-	tapeBytes := binary.LittleEndian.Uint64(head[4:])
+	traceFileBytes := binary.LittleEndian.Uint64(head[4:])
 	taskBytes := uint64(binary.LittleEndian.Uint32(head[12:]))
 	labelBytes := taskBytes + uint64(binary.LittleEndian.Uint32(head[16:]))
-	if !bytes.HasPrefix(head, []byte(magic)) || tapeBytes > uint64(info.Size()) || labelBytes > maxLabelBytes {
+	if !bytes.HasPrefix(head, []byte(magic)) || traceFileBytes > uint64(info.Size()) || labelBytes > maxLabelBytes {
 		return nil, 0, errTorn
 	}
 	label := make([]byte, labelBytes)
-	labelAt := offset + headBytes + int64(tapeBytes)
+	labelAt := offset + headBytes + int64(traceFileBytes)
 	if _, err := f.ReadAt(label, labelAt); err != nil {
 		return nil, 0, err
 	}
 	if binary.LittleEndian.Uint32(head[20:]) != checksum(head, label) {
 		return nil, 0, errTorn
 	}
-	t := &Trace{Task: new(pb.Task), Commitment: new(pb.Commitment), file: file{sizeBytes: info.Size()}, tapeBytes: int64(tapeBytes)}
+	t := &Trace{Task: new(pb.Task), Commitment: new(pb.Commitment), file: file{sizeBytes: info.Size()}, traceFileBytes: int64(traceFileBytes)}
 	return t, labelAt + int64(labelBytes), errors.Join(proto.Unmarshal(label[:taskBytes], t.Task), proto.Unmarshal(label[taskBytes:], t.Commitment))
 }

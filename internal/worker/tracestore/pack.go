@@ -6,7 +6,7 @@ import (
 )
 
 // A new file costs more than a brief run, and such runs come by the dozen. So a
-// shelf that has a few files and none to spare appends small traces to a pack,
+// trace store that has a few files and none to spare appends small traces to a pack,
 // each laid out as in a file of its own. A pack is never written over, and is
 // deleted with its last trace.
 const (
@@ -15,7 +15,7 @@ const (
 	fullPackBytes   = 1 << 20
 )
 
-// A pack's counts are guarded by the shelf's lock.
+// A pack's counts are guarded by the trace store's lock.
 type pack struct {
 	path      string
 	sizeBytes int64
@@ -23,7 +23,7 @@ type pack struct {
 }
 
 // pack appends a whole trace to the open pack.
-func (s *Shelf) pack(data []byte) (file, error) {
+func (s *Store) pack(data []byte) (file, error) {
 	s.packing.Lock() // a gap would hide every later trace from Open
 	defer s.packing.Unlock()
 	place := s.reserve(int64(len(data)))
@@ -40,7 +40,7 @@ func (s *Shelf) pack(data []byte) (file, error) {
 	return place, err
 }
 
-func (s *Shelf) reserve(sizeBytes int64) file {
+func (s *Store) reserve(sizeBytes int64) file {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.open == nil || s.open.traces == 0 || s.open.sizeBytes >= fullPackBytes {
@@ -53,8 +53,8 @@ func (s *Shelf) reserve(sizeBytes int64) file {
 	return place
 }
 
-// unpack needs the shelf's lock to be held.
-func (s *Shelf) unpack(p *pack) {
+// unpack needs the trace store's lock to be held.
+func (s *Store) unpack(p *pack) {
 	if p.traces--; p.traces == 0 {
 		s.removals.Go(func() { os.Remove(p.path) })
 	}

@@ -11,17 +11,17 @@ import (
 )
 
 // holds checks that each trace reads back as noise of its attempt's size.
-func holds(t *testing.T, s *tracestore.Shelf, traces []*tracestore.Trace, count int) {
+func holds(t *testing.T, s *tracestore.Store, traces []*tracestore.Trace, count int) {
 	t.Helper()
 	if len(traces) != count {
 		t.Fatalf("the shelf holds %d traces, want %d", len(traces), count)
 	}
 	for _, trace := range traces {
-		tape := must(s.Read(trace))
-		if !bytes.Equal(contents(tape), noise(int(trace.Task.Attempt))) {
-			t.Errorf("the tape of %d bytes reads back wrong", trace.Task.Attempt)
+		traceFile := must(s.Read(trace))
+		if !bytes.Equal(contents(traceFile), noise(int(trace.Task.Attempt))) {
+			t.Errorf("the trace file of %d bytes reads back wrong", trace.Task.Attempt)
 		}
-		tape.Close()
+		traceFile.Close()
 	}
 }
 
@@ -62,17 +62,17 @@ func TestATornPackKeepsTheTracesBeforeTheTear(t *testing.T) {
 	holds(t, s, found, 9)
 }
 
-func TestASmallTapeThatIsSavedGetsAFileOfItsOwn(t *testing.T) {
+func TestASmallTraceFileThatIsSavedGetsAFileOfItsOwn(t *testing.T) {
 	dir := t.TempDir()
 	s, _ := tracestore.Open(dir)
 	for n := range 5 {
 		record(s, uint64(n), noise(n))
 	}
 	must(s.Blank()).Discard()
-	tape := must(s.Blank())
-	must(tape.Write(noise(50)))
-	must(0, tape.Save(&pb.Task{Attempt: 50}, &pb.Progress{Step: 1}))
-	tape.Close()
+	traceFile := must(s.Blank())
+	must(traceFile.Write(noise(50)))
+	must(0, traceFile.Save(&pb.Task{Attempt: 50}, &pb.Progress{Step: 1}))
+	traceFile.Close()
 	s, found := tracestore.Open(dir)
 	holds(t, s, found, 6)
 }

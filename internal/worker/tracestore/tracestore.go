@@ -1,10 +1,10 @@
 // Package tracestore keeps a worker's traces on disk until their jobs close.
 //
 // A freed trace's file is written over by a later run. Its pages are then
-// still in the kernel's cache, so a tape costs what a copy in memory would,
+// still in the kernel's cache, so a trace file costs what a copy in memory would,
 // yet outlives a killed process and adds nothing to its size.
 //
-// A short run's tape is never synced. After a power loss its file may hold any
+// A short run's trace file is never synced. After a power loss its file may hold any
 // mix of old and new bytes, which is safe because every reply is checked against
 // its root. A long run's is saved as it grows, so that the run can be resumed.
 package tracestore
@@ -27,9 +27,9 @@ const (
 	maxSpareAge   = 5 * time.Second
 )
 
-// A Shelf is a directory of traces. It is safe for concurrent use, and holds no
+// A Store is a directory of traces. It is safe for concurrent use, and holds no
 // file open between runs.
-type Shelf struct {
+type Store struct {
 	dir string
 	// Frugal, if set before the first run, has files deleted as they are freed.
 	// A file that is written over stays as large as the largest trace it has held.
@@ -49,7 +49,7 @@ type Shelf struct {
 
 // A file is where a trace lies.
 type file struct {
-	name      uint64 // 0 in a pack, and for a tape that has no place yet
+	name      uint64 // 0 in a pack, and for a trace file that has no place yet
 	pack      *pack
 	offset    int64 // in the pack
 	sizeBytes int64
@@ -61,23 +61,23 @@ type spare struct {
 	since time.Time
 }
 
-// A Trace is a tape at rest, and what it is the trace of.
+// A Trace is a trace file at rest, and what it is the trace of.
 type Trace struct {
 	Task *pb.Task
-	// Commitment is as it was given to [Tape.Seal], or nil if the run is unfinished.
+	// Commitment is as it was given to [File.Seal], or nil if the run is unfinished.
 	Commitment *pb.Commitment
 	// Progress is the step and the time at which an unfinished run was last saved.
 	Progress *pb.Progress
 
 	file
-	tapeBytes int64
+	traceFileBytes int64
 }
 
-// Open returns the shelf in dir and the traces on it, some of which may have
+// Open returns the trace store in dir and the traces on it, some of which may have
 // been freed. It deletes whatever else is there. A directory that cannot be read
 // is as good as empty: if it cannot be written either, runs will say so.
-func Open(dir string) (*Shelf, []*Trace) {
-	s := &Shelf{dir: dir}
+func Open(dir string) (*Store, []*Trace) {
+	s := &Store{dir: dir}
 	entries, _ := os.ReadDir(dir)
 	var traces []*Trace
 	wanted := map[string]bool{}
@@ -113,27 +113,27 @@ func Open(dir string) (*Shelf, []*Trace) {
 }
 
 // Free gives up a trace. It does not wait for the disk.
-func (s *Shelf) Free(t *Trace) { s.release(t.file) }
+func (s *Store) Free(t *Trace) { s.release(t.file) }
 
-// Close deletes the files that hold no trace. No tape may be open.
-func (s *Shelf) Close() {
+// Close deletes the files that hold no trace. No trace file may be open.
+func (s *Store) Close() {
 	s.sweep(0)
 	s.removals.Wait()
 }
 
-func (s *Shelf) path(name uint64) string {
+func (s *Store) path(name uint64) string {
 	return filepath.Join(s.dir, strconv.FormatUint(name, 10))
 }
 
-// wantsPack reports whether a new tape should end in a pack, if it stays small.
-func (s *Shelf) wantsPack() bool {
+// wantsPack reports whether a new trace file should end in a pack, if it stays small.
+func (s *Store) wantsPack() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.spares) == 0 && !s.Frugal && s.files >= filesBeforePack
 }
 
 // take returns the file freed last, which is likeliest to be cached, or a new name.
-func (s *Shelf) take() file {
+func (s *Store) take() file {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := len(s.spares) - 1
@@ -148,7 +148,7 @@ func (s *Shelf) take() file {
 	return f
 }
 
-func (s *Shelf) release(f file) {
+func (s *Store) release(f file) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if f.pack != nil {
@@ -167,7 +167,7 @@ func (s *Shelf) release(f file) {
 }
 
 // sweep deletes the spares that have waited for at least age.
-func (s *Shelf) sweep(age time.Duration) {
+func (s *Store) sweep(age time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(s.spares) > 0 && time.Since(s.spares[0].since) >= age {
@@ -182,14 +182,14 @@ func (s *Shelf) sweep(age time.Duration) {
 	s.planSweep()
 }
 
-func (s *Shelf) planSweep() {
+func (s *Store) planSweep() {
 	if s.sweeper == nil && len(s.spares) > 0 {
 		s.sweeper = time.AfterFunc(maxSpareAge, func() { s.sweep(maxSpareAge) })
 	}
 }
 
 // remove deletes in the background. A file that stays is found by the next Open.
-func (s *Shelf) remove(f file) {
+func (s *Store) remove(f file) {
 	s.files--
 	s.removals.Go(func() {
 		os.Remove(s.path(f.name))

@@ -30,39 +30,39 @@ func noise(n int) []byte {
 	return data
 }
 
-func record(s *tracestore.Shelf, attempt uint64, data []byte) *tracestore.Trace {
-	tape := must(s.Blank())
-	must(tape.Write(data))
-	return must(tape.Seal(&pb.Task{Attempt: attempt}, &pb.Commitment{Root: []byte("root")}))
+func record(s *tracestore.Store, attempt uint64, data []byte) *tracestore.Trace {
+	traceFile := must(s.Blank())
+	must(traceFile.Write(data))
+	return must(traceFile.Seal(&pb.Task{Attempt: attempt}, &pb.Commitment{Root: []byte("root")}))
 }
 
-func contents(tape *tracestore.Tape) []byte {
-	return must(io.ReadAll(io.NewSectionReader(tape, 0, 1<<30)))
+func contents(traceFile *tracestore.File) []byte {
+	return must(io.ReadAll(io.NewSectionReader(traceFile, 0, 1<<30)))
 }
 
-func TestATapeReadsBackAtEverySizeAndNeverShowsAnEarlierOne(t *testing.T) {
+func TestATraceFileReadsBackAtEverySizeAndNeverShowsAnEarlierOne(t *testing.T) {
 	dir := t.TempDir()
 	s, _ := tracestore.Open(dir)
 	defer s.Close()
 	for _, n := range []int{200_000, 65_536, 65_513, 65_512, 65_511, 65_500, 1, 0} {
 		data := noise(n)
-		tape := must(s.Blank())
-		must(io.Copy(tape, iotest.HalfReader(bytes.NewReader(data))))
-		if !bytes.Equal(contents(tape), data) || tape.Size() != int64(n) {
-			t.Fatalf("a tape of %d bytes reads back wrong while it is written", n)
+		traceFile := must(s.Blank())
+		must(io.Copy(traceFile, iotest.HalfReader(bytes.NewReader(data))))
+		if !bytes.Equal(contents(traceFile), data) || traceFile.Size() != int64(n) {
+			t.Fatalf("a trace file of %d bytes reads back wrong while it is written", n)
 		}
 		task, c := &pb.Task{Attempt: uint64(n)}, &pb.Commitment{Root: []byte("root"), RunUs: 5}
-		trace := must(tape.Seal(task, c))
+		trace := must(traceFile.Seal(task, c))
 
 		reopened, found := tracestore.Open(dir)
 		if len(found) != 1 || !proto.Equal(found[0].Task, task) || !proto.Equal(found[0].Commitment, c) {
 			t.Fatalf("after a restart, the shelf holds %v", found)
 		}
-		tape = must(reopened.Read(found[0]))
-		if !bytes.Equal(contents(tape), data) {
-			t.Fatalf("a tape of %d bytes reads back wrong after a restart", n)
+		traceFile = must(reopened.Read(found[0]))
+		if !bytes.Equal(contents(traceFile), data) {
+			t.Fatalf("a trace file of %d bytes reads back wrong after a restart", n)
 		}
-		tape.Close()
+		traceFile.Close()
 		s.Free(trace)
 	}
 }
@@ -72,9 +72,9 @@ func TestACrashInMidRunDoesNotReviveTheTraceThatWasWrittenOver(t *testing.T) {
 	s, _ := tracestore.Open(dir)
 	defer s.Close()
 	s.Free(record(s, 1, noise(500_000)))
-	tape := must(s.Blank())
-	must(tape.Write(noise(100_000)))
-	tape.Close()
+	traceFile := must(s.Blank())
+	must(traceFile.Write(noise(100_000)))
+	traceFile.Close()
 	if _, found := tracestore.Open(dir); len(found) > 0 || len(must(os.ReadDir(dir))) > 0 {
 		t.Errorf("the shelf found %v, or left the file", found)
 	}
@@ -126,51 +126,51 @@ func TestAnIdleShelfGivesItsSpaceBack(t *testing.T) {
 	})
 }
 
-func TestWritingGoesOnFromWhereATapeWasCut(t *testing.T) {
+func TestWritingGoesOnFromWhereATraceFileWasCut(t *testing.T) {
 	s, _ := tracestore.Open(t.TempDir())
 	defer s.Close()
 	data := noise(200_000)
 	for _, size := range []int{0, 10, 65_000, 70_000, 199_999, 200_000} {
-		tape := must(s.Blank())
-		tape.Write(data)
-		if err := tape.Truncate(int64(size)); err != nil {
+		traceFile := must(s.Blank())
+		traceFile.Write(data)
+		if err := traceFile.Truncate(int64(size)); err != nil {
 			t.Fatal(err)
 		}
-		tape.Write(data)
-		got := make([]byte, tape.Size())
-		if _, err := tape.ReadAt(got, 0); err != nil || !bytes.Equal(got, append(data[:size:size], data...)) {
+		traceFile.Write(data)
+		got := make([]byte, traceFile.Size())
+		if _, err := traceFile.ReadAt(got, 0); err != nil || !bytes.Equal(got, append(data[:size:size], data...)) {
 			t.Errorf("after a cut at %d it holds something else: %v", size, err)
 		}
-		tape.Discard()
+		traceFile.Discard()
 	}
 }
 
-func TestASavedTapeIsFoundAfterACrashAndCarriesOn(t *testing.T) {
+func TestASavedTraceFileIsFoundAfterACrashAndCarriesOn(t *testing.T) {
 	data, task, progress := noise(200_000), &pb.Task{Attempt: 2}, &pb.Progress{Step: 3, RunUs: 4}
 	for _, saved := range []int{1, 65_512, 100_000} {
 		dir := t.TempDir()
 		s, _ := tracestore.Open(dir)
 		s.Free(record(s, 1, noise(500_000)))
-		tape := must(s.Blank())
-		must(tape.Write(data[:saved]))
-		must(0, tape.Save(task, &pb.Progress{Step: 1, RunUs: 2}))
-		must(0, tape.Save(task, progress))
-		must(tape.Write(data[saved:][:10]))
-		tape.Close()
+		traceFile := must(s.Blank())
+		must(traceFile.Write(data[:saved]))
+		must(0, traceFile.Save(task, &pb.Progress{Step: 1, RunUs: 2}))
+		must(0, traceFile.Save(task, progress))
+		must(traceFile.Write(data[saved:][:10]))
+		traceFile.Close()
 
 		s, found := tracestore.Open(dir)
 		if len(found) != 1 || found[0].Commitment != nil || !proto.Equal(found[0].Task, task) || !proto.Equal(found[0].Progress, progress) {
 			t.Fatalf("the shelf holds %v", found)
 		}
-		tape = must(s.Resume(found[0]))
-		must(tape.Write(data[saved:]))
-		must(tape.Seal(task, &pb.Commitment{Root: []byte("root")}))
+		traceFile = must(s.Resume(found[0]))
+		must(traceFile.Write(data[saved:]))
+		must(traceFile.Seal(task, &pb.Commitment{Root: []byte("root")}))
 
 		s, found = tracestore.Open(dir)
-		tape = must(s.Read(found[0]))
-		if found[0].Commitment == nil || !bytes.Equal(contents(tape), data) || len(must(os.ReadDir(dir))) != 1 {
+		traceFile = must(s.Read(found[0]))
+		if found[0].Commitment == nil || !bytes.Equal(contents(traceFile), data) || len(must(os.ReadDir(dir))) != 1 {
 			t.Errorf("saved at %d, it ends as something else, or beside its bookmark", saved)
 		}
-		tape.Close()
+		traceFile.Close()
 	}
 }

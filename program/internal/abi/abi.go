@@ -1,4 +1,4 @@
-// Package abi makes a [program.Machine] of the functions in twinstep.h, however
+// Package abi makes a [program.Instance] of the functions in twinstep.h, however
 // they were loaded.
 package abi
 
@@ -102,15 +102,15 @@ func why(in Instance, otherwise string) string {
 	return otherwise
 }
 
-type machine struct {
+type instance struct {
 	in              Instance
 	state, sums     []byte
 	stateAt, sumsAt uint64
 }
 
-// NewMachine returns a machine at state 0. It takes in over, even if it fails.
-func NewMachine(in Instance, input []byte) (program.Machine, error) {
-	m := &machine{in: in}
+// NewInstance returns an instance at state 0. It takes in over, even if it fails.
+func NewInstance(in Instance, input []byte) (program.Instance, error) {
+	m := &instance{in: in}
 	if err := m.start(input); err != nil {
 		in.Close()
 		return nil, err
@@ -118,7 +118,7 @@ func NewMachine(in Instance, input []byte) (program.Machine, error) {
 	return m, nil
 }
 
-func (m *machine) start(input []byte) error {
+func (m *instance) start(input []byte) error {
 	stateBytes, inputAt, err := offer(m.in, input)
 	if err != nil {
 		return err
@@ -146,23 +146,23 @@ func (m *machine) start(input []byte) error {
 }
 
 // check turns what a call gave into an error. A C int fills only half a register.
-func (m *machine) check(status uint64, err error) error {
+func (m *instance) check(status uint64, err error) error {
 	if err != nil || int32(status) == ok {
 		return err
 	}
 	return errors.New(why(m.in, fmt.Sprint("it returned ", int32(status))))
 }
 
-func (m *machine) State() []byte { return m.state }
-func (m *machine) Sums() []byte  { return m.sums }
-func (m *machine) Close()        { m.in.Close() }
+func (m *instance) State() []byte { return m.state }
+func (m *instance) Sums() []byte  { return m.sums }
+func (m *instance) Close()        { m.in.Close() }
 
-func (m *machine) Step() error {
+func (m *instance) Step() error {
 	clear(m.sums) // or bytes that a step leaves alone would be hidden state
 	return m.check(m.in.Call(Step, m.stateAt, m.sumsAt, 0))
 }
 
-func (m *machine) StepWith(sums []byte) (plausible bool, err error) {
+func (m *instance) StepWith(sums []byte) (plausible bool, err error) {
 	switch {
 	case len(sums) != len(m.sums):
 		return false, fmt.Errorf("the program has %d bytes of sums, not %d", len(m.sums), len(sums))

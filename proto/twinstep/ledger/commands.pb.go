@@ -31,8 +31,8 @@ type Proposal struct {
 	// in this very term.
 	Term     uint64     `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Commands []*Command `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
-	// The edition of the ledger's rules on the node that proposed it.
-	Edition       uint32 `protobuf:"varint,3,opt,name=edition,proto3" json:"edition,omitempty"`
+	// The state version of the ledger's rules on the node that proposed it.
+	StateVersion  uint32 `protobuf:"varint,3,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,9 +81,9 @@ func (x *Proposal) GetCommands() []*Command {
 	return nil
 }
 
-func (x *Proposal) GetEdition() uint32 {
+func (x *Proposal) GetStateVersion() uint32 {
 	if x != nil {
-		return x.Edition
+		return x.StateVersion
 	}
 	return 0
 }
@@ -96,7 +96,7 @@ type Command struct {
 	//	*Command_Stop
 	//	*Command_AddToken
 	//	*Command_RevokeTokens
-	//	*Command_TakeMeasure
+	//	*Command_TakeAction
 	//	*Command_SetOwner
 	//	*Command_Drop
 	//	*Command_AddProgram
@@ -189,10 +189,10 @@ func (x *Command) GetRevokeTokens() *RevokeTokens {
 	return nil
 }
 
-func (x *Command) GetTakeMeasure() *TakeMeasure {
+func (x *Command) GetTakeAction() *TakeAction {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_TakeMeasure); ok {
-			return x.TakeMeasure
+		if x, ok := x.Kind.(*Command_TakeAction); ok {
+			return x.TakeAction
 		}
 	}
 	return nil
@@ -345,8 +345,8 @@ type Command_RevokeTokens struct {
 	RevokeTokens *RevokeTokens `protobuf:"bytes,4,opt,name=revoke_tokens,json=revokeTokens,proto3,oneof"`
 }
 
-type Command_TakeMeasure struct {
-	TakeMeasure *TakeMeasure `protobuf:"bytes,5,opt,name=take_measure,json=takeMeasure,proto3,oneof"`
+type Command_TakeAction struct {
+	TakeAction *TakeAction `protobuf:"bytes,5,opt,name=take_action,json=takeAction,proto3,oneof"`
 }
 
 type Command_SetOwner struct {
@@ -415,7 +415,7 @@ func (*Command_AddToken) isCommand_Kind() {}
 
 func (*Command_RevokeTokens) isCommand_Kind() {}
 
-func (*Command_TakeMeasure) isCommand_Kind() {}
+func (*Command_TakeAction) isCommand_Kind() {}
 
 func (*Command_SetOwner) isCommand_Kind() {}
 
@@ -817,11 +817,11 @@ func (x *RevokeTokens) GetOwner() string {
 	return ""
 }
 
-type TakeMeasure struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Worker  uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	Measure v1.Measure             `protobuf:"varint,2,opt,name=measure,proto3,enum=twinstep.v1.Measure" json:"measure,omitempty"`
-	// The machine as the operator saw it. A late command must not pardon a later
+type TakeAction struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Action v1.Action              `protobuf:"varint,2,opt,name=action,proto3,enum=twinstep.v1.Action" json:"action,omitempty"`
+	// The worker as the operator saw it. A late command must not pardon a later
 	// fault, or trust a later key.
 	Faults        uint32 `protobuf:"varint,3,opt,name=faults,proto3" json:"faults,omitempty"`
 	Key           []byte `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
@@ -829,20 +829,20 @@ type TakeMeasure struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TakeMeasure) Reset() {
-	*x = TakeMeasure{}
+func (x *TakeAction) Reset() {
+	*x = TakeAction{}
 	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TakeMeasure) String() string {
+func (x *TakeAction) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TakeMeasure) ProtoMessage() {}
+func (*TakeAction) ProtoMessage() {}
 
-func (x *TakeMeasure) ProtoReflect() protoreflect.Message {
+func (x *TakeAction) ProtoReflect() protoreflect.Message {
 	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -854,33 +854,33 @@ func (x *TakeMeasure) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TakeMeasure.ProtoReflect.Descriptor instead.
-func (*TakeMeasure) Descriptor() ([]byte, []int) {
+// Deprecated: Use TakeAction.ProtoReflect.Descriptor instead.
+func (*TakeAction) Descriptor() ([]byte, []int) {
 	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *TakeMeasure) GetWorker() uint32 {
+func (x *TakeAction) GetWorker() uint32 {
 	if x != nil {
 		return x.Worker
 	}
 	return 0
 }
 
-func (x *TakeMeasure) GetMeasure() v1.Measure {
+func (x *TakeAction) GetAction() v1.Action {
 	if x != nil {
-		return x.Measure
+		return x.Action
 	}
-	return v1.Measure(0)
+	return v1.Action(0)
 }
 
-func (x *TakeMeasure) GetFaults() uint32 {
+func (x *TakeAction) GetFaults() uint32 {
 	if x != nil {
 		return x.Faults
 	}
 	return 0
 }
 
-func (x *TakeMeasure) GetKey() []byte {
+func (x *TakeAction) GetKey() []byte {
 	if x != nil {
 		return x.Key
 	}
@@ -892,7 +892,7 @@ type SetOwner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Suspended     *bool                  `protobuf:"varint,2,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
-	MaxMachines   *uint32                `protobuf:"varint,3,opt,name=max_machines,json=maxMachines,proto3,oneof" json:"max_machines,omitempty"`
+	MaxWorkers    *uint32                `protobuf:"varint,3,opt,name=max_workers,json=maxWorkers,proto3,oneof" json:"max_workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -941,9 +941,9 @@ func (x *SetOwner) GetSuspended() bool {
 	return false
 }
 
-func (x *SetOwner) GetMaxMachines() uint32 {
-	if x != nil && x.MaxMachines != nil {
-		return *x.MaxMachines
+func (x *SetOwner) GetMaxWorkers() uint32 {
+	if x != nil && x.MaxWorkers != nil {
+		return *x.MaxWorkers
 	}
 	return 0
 }
@@ -1452,7 +1452,7 @@ func (x *Silence) GetSerial() uint32 {
 }
 
 // Bypass has a job go on without a late answer, or without a trusted replay whose
-// machine has gone. It brings no suspicion.
+// worker has gone. It brings no suspicion.
 type Bypass struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -1676,17 +1676,18 @@ var File_twinstep_ledger_commands_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\n" +
-	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x1btwinstep/ledger/state.proto\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"n\n" +
+	"\x1etwinstep/ledger/commands.proto\x12\x0ftwinstep.ledger\x1a\x1btwinstep/ledger/state.proto\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"y\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
-	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\x12\x18\n" +
-	"\aedition\x18\x03 \x01(\rR\aedition\"\xf2\a\n" +
+	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\x12#\n" +
+	"\rstate_version\x18\x03 \x01(\rR\fstateVersion\"\xef\a\n" +
 	"\aCommand\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
 	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x121\n" +
 	"\tadd_token\x18\x03 \x01(\v2\x12.twinstep.v1.TokenH\x00R\baddToken\x12D\n" +
-	"\rrevoke_tokens\x18\x04 \x01(\v2\x1d.twinstep.ledger.RevokeTokensH\x00R\frevokeTokens\x12A\n" +
-	"\ftake_measure\x18\x05 \x01(\v2\x1c.twinstep.ledger.TakeMeasureH\x00R\vtakeMeasure\x128\n" +
+	"\rrevoke_tokens\x18\x04 \x01(\v2\x1d.twinstep.ledger.RevokeTokensH\x00R\frevokeTokens\x12>\n" +
+	"\vtake_action\x18\x05 \x01(\v2\x1b.twinstep.ledger.TakeActionH\x00R\n" +
+	"takeAction\x128\n" +
 	"\tset_owner\x18\x06 \x01(\v2\x19.twinstep.ledger.SetOwnerH\x00R\bsetOwner\x12+\n" +
 	"\x04drop\x18\t \x01(\v2\x15.twinstep.ledger.DropH\x00R\x04drop\x127\n" +
 	"\vadd_program\x18\x1e \x01(\v2\x14.twinstep.v1.ProgramH\x00R\n" +
@@ -1724,19 +1725,21 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\"4\n" +
 	"\fRevokeTokens\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\tR\x05owner\"\x7f\n" +
-	"\vTakeMeasure\x12\x16\n" +
-	"\x06worker\x18\x01 \x01(\rR\x06worker\x12.\n" +
-	"\ameasure\x18\x02 \x01(\x0e2\x14.twinstep.v1.MeasureR\ameasure\x12\x16\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\"{\n" +
+	"\n" +
+	"TakeAction\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12+\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x13.twinstep.v1.ActionR\x06action\x12\x16\n" +
 	"\x06faults\x18\x03 \x01(\rR\x06faults\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\fR\x03key\"\x88\x01\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\"\x85\x01\n" +
 	"\bSetOwner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\tsuspended\x18\x02 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12&\n" +
-	"\fmax_machines\x18\x03 \x01(\rH\x01R\vmaxMachines\x88\x01\x01B\f\n" +
+	"\tsuspended\x18\x02 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12$\n" +
+	"\vmax_workers\x18\x03 \x01(\rH\x01R\n" +
+	"maxWorkers\x88\x01\x01B\f\n" +
 	"\n" +
-	"_suspendedB\x0f\n" +
-	"\r_max_machines\"w\n" +
+	"_suspendedB\x0e\n" +
+	"\f_max_workers\"w\n" +
 	"\x05Enrol\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -1810,7 +1813,7 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Age)(nil),          // 6: twinstep.ledger.Age
 	(*Discard)(nil),      // 7: twinstep.ledger.Discard
 	(*RevokeTokens)(nil), // 8: twinstep.ledger.RevokeTokens
-	(*TakeMeasure)(nil),  // 9: twinstep.ledger.TakeMeasure
+	(*TakeAction)(nil),   // 9: twinstep.ledger.TakeAction
 	(*SetOwner)(nil),     // 10: twinstep.ledger.SetOwner
 	(*Enrol)(nil),        // 11: twinstep.ledger.Enrol
 	(*Tested)(nil),       // 12: twinstep.ledger.Tested
@@ -1829,7 +1832,7 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Batch)(nil),        // 25: twinstep.ledger.Batch
 	(*v1.Spec)(nil),      // 26: twinstep.v1.Spec
 	(*Audited)(nil),      // 27: twinstep.ledger.Audited
-	(v1.Measure)(0),      // 28: twinstep.v1.Measure
+	(v1.Action)(0),       // 28: twinstep.v1.Action
 	(*v1.Finding)(nil),   // 29: twinstep.v1.Finding
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
@@ -1838,7 +1841,7 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	4,  // 2: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
 	23, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
 	8,  // 4: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
-	9,  // 5: twinstep.ledger.Command.take_measure:type_name -> twinstep.ledger.TakeMeasure
+	9,  // 5: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
 	10, // 6: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
 	5,  // 7: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
 	24, // 8: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
@@ -1857,7 +1860,7 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	3,  // 21: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
 	26, // 22: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
 	27, // 23: twinstep.ledger.StagedJob.audited:type_name -> twinstep.ledger.Audited
-	28, // 24: twinstep.ledger.TakeMeasure.measure:type_name -> twinstep.v1.Measure
+	28, // 24: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
 	29, // 25: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
 	24, // 26: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
 	27, // [27:27] is the sub-list for method output_type
@@ -1878,7 +1881,7 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_Stop)(nil),
 		(*Command_AddToken)(nil),
 		(*Command_RevokeTokens)(nil),
-		(*Command_TakeMeasure)(nil),
+		(*Command_TakeAction)(nil),
 		(*Command_SetOwner)(nil),
 		(*Command_Drop)(nil),
 		(*Command_AddProgram)(nil),

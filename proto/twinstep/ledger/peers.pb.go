@@ -24,9 +24,9 @@ const (
 
 // RelayRequest tells the leader what a node has heard from its workers.
 type RelayRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Node   uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Pulses []*Pulse               `protobuf:"bytes,2,rep,name=pulses,proto3" json:"pulses,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Node       uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Heartbeats []*Heartbeat           `protobuf:"bytes,2,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
 	// How many workers it has. Absent if it is taking none.
 	Workers       *uint32 `protobuf:"varint,3,opt,name=workers,proto3,oneof" json:"workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -70,9 +70,9 @@ func (x *RelayRequest) GetNode() uint32 {
 	return 0
 }
 
-func (x *RelayRequest) GetPulses() []*Pulse {
+func (x *RelayRequest) GetHeartbeats() []*Heartbeat {
 	if x != nil {
-		return x.Pulses
+		return x.Heartbeats
 	}
 	return nil
 }
@@ -138,8 +138,8 @@ func (x *RelayResponse) GetCommitGapMs() uint32 {
 	return 0
 }
 
-// Pulse is a sign of life from a worker, or word that it has gone.
-type Pulse struct {
+// Heartbeat is a sign of life from a worker, or word that it has gone.
+type Heartbeat struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Worker   uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	Gone     bool                   `protobuf:"varint,2,opt,name=gone,proto3" json:"gone,omitempty"`
@@ -153,20 +153,20 @@ type Pulse struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pulse) Reset() {
-	*x = Pulse{}
+func (x *Heartbeat) Reset() {
+	*x = Heartbeat{}
 	mi := &file_twinstep_ledger_peers_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pulse) String() string {
+func (x *Heartbeat) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pulse) ProtoMessage() {}
+func (*Heartbeat) ProtoMessage() {}
 
-func (x *Pulse) ProtoReflect() protoreflect.Message {
+func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 	mi := &file_twinstep_ledger_peers_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -178,40 +178,40 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
-func (*Pulse) Descriptor() ([]byte, []int) {
+// Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
+func (*Heartbeat) Descriptor() ([]byte, []int) {
 	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Pulse) GetWorker() uint32 {
+func (x *Heartbeat) GetWorker() uint32 {
 	if x != nil {
 		return x.Worker
 	}
 	return 0
 }
 
-func (x *Pulse) GetGone() bool {
+func (x *Heartbeat) GetGone() bool {
 	if x != nil {
 		return x.Gone
 	}
 	return false
 }
 
-func (x *Pulse) GetCapacity() *v1.Capacity {
+func (x *Heartbeat) GetCapacity() *v1.Capacity {
 	if x != nil {
 		return x.Capacity
 	}
 	return nil
 }
 
-func (x *Pulse) GetProgress() []*v1.Progress {
+func (x *Heartbeat) GetProgress() []*v1.Progress {
 	if x != nil {
 		return x.Progress
 	}
 	return nil
 }
 
-func (x *Pulse) GetAnswering() []uint64 {
+func (x *Heartbeat) GetAnswering() []uint64 {
 	if x != nil {
 		return x.Answering
 	}
@@ -303,18 +303,20 @@ var File_twinstep_ledger_peers_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/peers.proto\x12\x0ftwinstep.ledger\x1a\x17twinstep/v1/fleet.proto\x1a\x1atwinstep/v1/overview.proto\"}\n" +
+	"\x1btwinstep/ledger/peers.proto\x12\x0ftwinstep.ledger\x1a\x17twinstep/v1/fleet.proto\x1a\x1atwinstep/v1/overview.proto\"\x89\x01\n" +
 	"\fRelayRequest\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\x12.\n" +
-	"\x06pulses\x18\x02 \x03(\v2\x16.twinstep.ledger.PulseR\x06pulses\x12\x1d\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12:\n" +
+	"\n" +
+	"heartbeats\x18\x02 \x03(\v2\x1a.twinstep.ledger.HeartbeatR\n" +
+	"heartbeats\x12\x1d\n" +
 	"\aworkers\x18\x03 \x01(\rH\x00R\aworkers\x88\x01\x01B\n" +
 	"\n" +
 	"\b_workers\"R\n" +
 	"\rRelayResponse\x12\x1d\n" +
 	"\n" +
 	"fair_share\x18\x01 \x01(\rR\tfairShare\x12\"\n" +
-	"\rcommit_gap_ms\x18\x02 \x01(\rR\vcommitGapMs\"\xb7\x01\n" +
-	"\x05Pulse\x12\x16\n" +
+	"\rcommit_gap_ms\x18\x02 \x01(\rR\vcommitGapMs\"\xbb\x01\n" +
+	"\tHeartbeat\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\x121\n" +
 	"\bcapacity\x18\x03 \x01(\v2\x15.twinstep.v1.CapacityR\bcapacity\x121\n" +
@@ -348,7 +350,7 @@ var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_twinstep_ledger_peers_proto_goTypes = []any{
 	(*RelayRequest)(nil),         // 0: twinstep.ledger.RelayRequest
 	(*RelayResponse)(nil),        // 1: twinstep.ledger.RelayResponse
-	(*Pulse)(nil),                // 2: twinstep.ledger.Pulse
+	(*Heartbeat)(nil),            // 2: twinstep.ledger.Heartbeat
 	(*ListPresentRequest)(nil),   // 3: twinstep.ledger.ListPresentRequest
 	(*ListPresentResponse)(nil),  // 4: twinstep.ledger.ListPresentResponse
 	nil,                          // 5: twinstep.ledger.ListPresentResponse.SlotsEntry
@@ -358,9 +360,9 @@ var file_twinstep_ledger_peers_proto_goTypes = []any{
 	(*v1.ListWaitsResponse)(nil), // 9: twinstep.v1.ListWaitsResponse
 }
 var file_twinstep_ledger_peers_proto_depIdxs = []int32{
-	2, // 0: twinstep.ledger.RelayRequest.pulses:type_name -> twinstep.ledger.Pulse
-	6, // 1: twinstep.ledger.Pulse.capacity:type_name -> twinstep.v1.Capacity
-	7, // 2: twinstep.ledger.Pulse.progress:type_name -> twinstep.v1.Progress
+	2, // 0: twinstep.ledger.RelayRequest.heartbeats:type_name -> twinstep.ledger.Heartbeat
+	6, // 1: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
+	7, // 2: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
 	5, // 3: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
 	0, // 4: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
 	3, // 5: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest

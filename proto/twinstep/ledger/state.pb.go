@@ -116,7 +116,7 @@ type Batch struct {
 	Alarms uint32 `protobuf:"varint,21,opt,name=alarms,proto3" json:"alarms,omitempty"`
 	// If it has a deadline: how long it has run, as last logged.
 	AgeMs int64 `protobuf:"varint,22,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// For an audit of a machine or an owner: the jobs that it had to leave out,
+	// For an audit of a worker or an owner: the jobs that it had to leave out,
 	// because their large inputs had been dropped.
 	LeftOut       uint32 `protobuf:"varint,23,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -689,7 +689,7 @@ type Worker struct {
 	SuspicionMilli uint32          `protobuf:"varint,12,opt,name=suspicion_milli,json=suspicionMilli,proto3" json:"suspicion_milli,omitempty"`
 	SuspectedMs    int64           `protobuf:"varint,13,opt,name=suspected_ms,json=suspectedMs,proto3" json:"suspected_ms,omitempty"`
 	Admissions     []*v1.Admission `protobuf:"bytes,14,rep,name=admissions,proto3" json:"admissions,omitempty"`
-	// It enrolled soon after a conviction among its owner's machines.
+	// It enrolled soon after a conviction among its owner's workers.
 	Newcomer bool `protobuf:"varint,15,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
 	// The batch that it last vouched in.
 	VouchedBatch uint32 `protobuf:"varint,16,opt,name=vouched_batch,json=vouchedBatch,proto3" json:"vouched_batch,omitempty"`
@@ -852,12 +852,12 @@ type Owner struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Suspended bool                   `protobuf:"varint,2,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	// Its machines, the most it may have (zero for the default), and those that
+	// Its workers, the most it may have (zero for the default), and those that
 	// have vouched for a job.
-	Machines    uint32 `protobuf:"varint,3,opt,name=machines,proto3" json:"machines,omitempty"`
-	MaxMachines uint32 `protobuf:"varint,4,opt,name=max_machines,json=maxMachines,proto3" json:"max_machines,omitempty"`
-	Proven      uint32 `protobuf:"varint,5,opt,name=proven,proto3" json:"proven,omitempty"`
-	// Its machines convicted since it last went a month without, and when last.
+	Workers    uint32 `protobuf:"varint,3,opt,name=workers,proto3" json:"workers,omitempty"`
+	MaxWorkers uint32 `protobuf:"varint,4,opt,name=max_workers,json=maxWorkers,proto3" json:"max_workers,omitempty"`
+	Proven     uint32 `protobuf:"varint,5,opt,name=proven,proto3" json:"proven,omitempty"`
+	// Its workers convicted since it last went a month without, and when last.
 	Convictions   uint32 `protobuf:"varint,6,opt,name=convictions,proto3" json:"convictions,omitempty"`
 	ConvictedMs   int64  `protobuf:"varint,7,opt,name=convicted_ms,json=convictedMs,proto3" json:"convicted_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -908,16 +908,16 @@ func (x *Owner) GetSuspended() bool {
 	return false
 }
 
-func (x *Owner) GetMachines() uint32 {
+func (x *Owner) GetWorkers() uint32 {
 	if x != nil {
-		return x.Machines
+		return x.Workers
 	}
 	return 0
 }
 
-func (x *Owner) GetMaxMachines() uint32 {
+func (x *Owner) GetMaxWorkers() uint32 {
 	if x != nil {
-		return x.MaxMachines
+		return x.MaxWorkers
 	}
 	return 0
 }
@@ -1085,12 +1085,13 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"admissions\x12\x1a\n" +
 	"\bnewcomer\x18\x0f \x01(\bR\bnewcomer\x12#\n" +
 	"\rvouched_batch\x18\x10 \x01(\rR\fvouchedBatch\x12\x1c\n" +
-	"\tplatforms\x18\x1e \x03(\tR\tplatforms\"\xd5\x01\n" +
+	"\tplatforms\x18\x1e \x03(\tR\tplatforms\"\xd1\x01\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
-	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x1a\n" +
-	"\bmachines\x18\x03 \x01(\rR\bmachines\x12!\n" +
-	"\fmax_machines\x18\x04 \x01(\rR\vmaxMachines\x12\x16\n" +
+	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x18\n" +
+	"\aworkers\x18\x03 \x01(\rR\aworkers\x12\x1f\n" +
+	"\vmax_workers\x18\x04 \x01(\rR\n" +
+	"maxWorkers\x12\x16\n" +
 	"\x06proven\x18\x05 \x01(\rR\x06proven\x12 \n" +
 	"\vconvictions\x18\x06 \x01(\rR\vconvictions\x12!\n" +
 	"\fconvicted_ms\x18\a \x01(\x03R\vconvictedMs\"6\n" +

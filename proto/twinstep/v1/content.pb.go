@@ -93,7 +93,7 @@ type Spec struct {
 	// The size of every state, as the program gave it for this input.
 	StateBytes uint64 `protobuf:"varint,4,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	// If absent, it follows from the job's size.
-	Grain *Grain `protobuf:"bytes,5,opt,name=grain,proto3" json:"grain,omitempty"`
+	Layout *Layout `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Absent for a built-in program. Otherwise the program's digest is this bundle's.
 	Bundle        *Bundle `protobuf:"bytes,10,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -158,9 +158,9 @@ func (x *Spec) GetStateBytes() uint64 {
 	return 0
 }
 
-func (x *Spec) GetGrain() *Grain {
+func (x *Spec) GetLayout() *Layout {
 	if x != nil {
-		return x.Grain
+		return x.Layout
 	}
 	return nil
 }
@@ -172,9 +172,9 @@ func (x *Spec) GetBundle() *Bundle {
 	return nil
 }
 
-// Grain is how finely a job's traces are committed. It trades cost against how
+// Layout is how finely a job's traces are committed. It trades cost against how
 // surely a hardware fault is located. No promise depends on it.
-type Grain struct {
+type Layout struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The states under one leaf: 2 to 512.
 	StretchStates uint32 `protobuf:"varint,1,opt,name=stretch_states,json=stretchStates,proto3" json:"stretch_states,omitempty"`
@@ -185,20 +185,20 @@ type Grain struct {
 	sizeCache        protoimpl.SizeCache
 }
 
-func (x *Grain) Reset() {
-	*x = Grain{}
+func (x *Layout) Reset() {
+	*x = Layout{}
 	mi := &file_twinstep_v1_content_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Grain) String() string {
+func (x *Layout) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Grain) ProtoMessage() {}
+func (*Layout) ProtoMessage() {}
 
-func (x *Grain) ProtoReflect() protoreflect.Message {
+func (x *Layout) ProtoReflect() protoreflect.Message {
 	mi := &file_twinstep_v1_content_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -210,19 +210,19 @@ func (x *Grain) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Grain.ProtoReflect.Descriptor instead.
-func (*Grain) Descriptor() ([]byte, []int) {
+// Deprecated: Use Layout.ProtoReflect.Descriptor instead.
+func (*Layout) Descriptor() ([]byte, []int) {
 	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Grain) GetStretchStates() uint32 {
+func (x *Layout) GetStretchStates() uint32 {
 	if x != nil {
 		return x.StretchStates
 	}
 	return 0
 }
 
-func (x *Grain) GetFingerprintBytes() uint32 {
+func (x *Layout) GetFingerprintBytes() uint32 {
 	if x != nil {
 		return x.FingerprintBytes
 	}
@@ -284,7 +284,7 @@ func (x *Task) GetSpec() *Spec {
 }
 
 // Bundle describes the blob that holds a program's builds, for those who only
-// have to find it a machine.
+// have to find it a worker.
 type Bundle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Size  uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
@@ -364,17 +364,17 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\aContent\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06inline\x18\x03 \x01(\fR\x06inline\"\xda\x01\n" +
+	"\x06inline\x18\x03 \x01(\fR\x06inline\"\xdd\x01\n" +
 	"\x04Spec\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\fR\aprogram\x12*\n" +
 	"\x05input\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x05input\x12\x14\n" +
 	"\x05steps\x18\x03 \x01(\x04R\x05steps\x12\x1f\n" +
 	"\vstate_bytes\x18\x04 \x01(\x04R\n" +
-	"stateBytes\x12(\n" +
-	"\x05grain\x18\x05 \x01(\v2\x12.twinstep.v1.GrainR\x05grain\x12+\n" +
+	"stateBytes\x12+\n" +
+	"\x06layout\x18\x05 \x01(\v2\x13.twinstep.v1.LayoutR\x06layout\x12+\n" +
 	"\x06bundle\x18\n" +
-	" \x01(\v2\x13.twinstep.v1.BundleR\x06bundle\"[\n" +
-	"\x05Grain\x12%\n" +
+	" \x01(\v2\x13.twinstep.v1.BundleR\x06bundle\"\\\n" +
+	"\x06Layout\x12%\n" +
 	"\x0estretch_states\x18\x01 \x01(\rR\rstretchStates\x12+\n" +
 	"\x11fingerprint_bytes\x18\x02 \x01(\rR\x10fingerprintBytes\"G\n" +
 	"\x04Task\x12\x18\n" +
@@ -402,13 +402,13 @@ var file_twinstep_v1_content_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_twinstep_v1_content_proto_goTypes = []any{
 	(*Content)(nil), // 0: twinstep.v1.Content
 	(*Spec)(nil),    // 1: twinstep.v1.Spec
-	(*Grain)(nil),   // 2: twinstep.v1.Grain
+	(*Layout)(nil),  // 2: twinstep.v1.Layout
 	(*Task)(nil),    // 3: twinstep.v1.Task
 	(*Bundle)(nil),  // 4: twinstep.v1.Bundle
 }
 var file_twinstep_v1_content_proto_depIdxs = []int32{
 	0, // 0: twinstep.v1.Spec.input:type_name -> twinstep.v1.Content
-	2, // 1: twinstep.v1.Spec.grain:type_name -> twinstep.v1.Grain
+	2, // 1: twinstep.v1.Spec.layout:type_name -> twinstep.v1.Layout
 	4, // 2: twinstep.v1.Spec.bundle:type_name -> twinstep.v1.Bundle
 	1, // 3: twinstep.v1.Task.spec:type_name -> twinstep.v1.Spec
 	4, // [4:4] is the sub-list for method output_type

@@ -414,7 +414,7 @@ type Failure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Error   string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	// The program failed. Otherwise the trouble is the machine's, such as a full
+	// The program failed. Otherwise the trouble is the worker's, such as a full
 	// disk, or the worker is leaving.
 	InProgram     bool `protobuf:"varint,3,opt,name=in_program,json=inProgram,proto3" json:"in_program,omitempty"`
 	unknownFields protoimpl.UnknownFields

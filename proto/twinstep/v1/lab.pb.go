@@ -1079,9 +1079,9 @@ type AuditRequest struct {
 	Batch string `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
 	// Needs batch.
 	Job string `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
-	// Vouched for by this machine: owner/name, or a name that only one owner has.
+	// Vouched for by this worker: owner/name, or a name that only one owner has.
 	Worker string `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
-	// Vouched for by any machine of this owner.
+	// Vouched for by any worker of this owner.
 	Owner string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Draw this share of them at random, above 0 and up to 1. Unset for all.
 	Share         *float64 `protobuf:"fixed64,6,opt,name=share,proto3,oneof" json:"share,omitempty"`

@@ -892,29 +892,29 @@ func (*RevokeTokensResponse) Descriptor() ([]byte, []int) {
 	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{14}
 }
 
-type TakeMeasureRequest struct {
+type TakeActionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As owner/name, or a name that only one owner has.
-	Worker        string  `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	Measure       Measure `protobuf:"varint,2,opt,name=measure,proto3,enum=twinstep.v1.Measure" json:"measure,omitempty"`
+	Worker        string `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Action        Action `protobuf:"varint,2,opt,name=action,proto3,enum=twinstep.v1.Action" json:"action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TakeMeasureRequest) Reset() {
-	*x = TakeMeasureRequest{}
+func (x *TakeActionRequest) Reset() {
+	*x = TakeActionRequest{}
 	mi := &file_twinstep_v1_operator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TakeMeasureRequest) String() string {
+func (x *TakeActionRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TakeMeasureRequest) ProtoMessage() {}
+func (*TakeActionRequest) ProtoMessage() {}
 
-func (x *TakeMeasureRequest) ProtoReflect() protoreflect.Message {
+func (x *TakeActionRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_twinstep_v1_operator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -926,46 +926,46 @@ func (x *TakeMeasureRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TakeMeasureRequest.ProtoReflect.Descriptor instead.
-func (*TakeMeasureRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use TakeActionRequest.ProtoReflect.Descriptor instead.
+func (*TakeActionRequest) Descriptor() ([]byte, []int) {
 	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *TakeMeasureRequest) GetWorker() string {
+func (x *TakeActionRequest) GetWorker() string {
 	if x != nil {
 		return x.Worker
 	}
 	return ""
 }
 
-func (x *TakeMeasureRequest) GetMeasure() Measure {
+func (x *TakeActionRequest) GetAction() Action {
 	if x != nil {
-		return x.Measure
+		return x.Action
 	}
-	return Measure_MEASURE_UNSPECIFIED
+	return Action_ACTION_UNSPECIFIED
 }
 
-type TakeMeasureResponse struct {
+type TakeActionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Worker        *Worker                `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TakeMeasureResponse) Reset() {
-	*x = TakeMeasureResponse{}
+func (x *TakeActionResponse) Reset() {
+	*x = TakeActionResponse{}
 	mi := &file_twinstep_v1_operator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TakeMeasureResponse) String() string {
+func (x *TakeActionResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TakeMeasureResponse) ProtoMessage() {}
+func (*TakeActionResponse) ProtoMessage() {}
 
-func (x *TakeMeasureResponse) ProtoReflect() protoreflect.Message {
+func (x *TakeActionResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_twinstep_v1_operator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -977,12 +977,12 @@ func (x *TakeMeasureResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TakeMeasureResponse.ProtoReflect.Descriptor instead.
-func (*TakeMeasureResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use TakeActionResponse.ProtoReflect.Descriptor instead.
+func (*TakeActionResponse) Descriptor() ([]byte, []int) {
 	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *TakeMeasureResponse) GetWorker() *Worker {
+func (x *TakeActionResponse) GetWorker() *Worker {
 	if x != nil {
 		return x.Worker
 	}
@@ -1085,18 +1085,18 @@ func (x *ListOwnersResponse) GetNextPage() []byte {
 	return nil
 }
 
-// OwnerStatus sums up an owner's machines. Only faults are blame.
+// OwnerStatus sums up an owner's workers. Only faults are blame.
 type OwnerStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Owner   *Owner                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	Vouched uint64                 `protobuf:"varint,2,opt,name=vouched,proto3" json:"vouched,omitempty"`
-	// Fault verdicts, and the machines that stand convicted.
+	// Fault verdicts, and the workers that stand convicted.
 	Faults    uint32 `protobuf:"varint,3,opt,name=faults,proto3" json:"faults,omitempty"`
 	Convicted uint32 `protobuf:"varint,4,opt,name=convicted,proto3" json:"convicted,omitempty"`
-	// Suspicion, and the machines that get less work for it.
+	// Suspicion, and the workers that get less work for it.
 	SuspicionMilli uint64 `protobuf:"varint,5,opt,name=suspicion_milli,json=suspicionMilli,proto3" json:"suspicion_milli,omitempty"`
 	Suspect        uint32 `protobuf:"varint,6,opt,name=suspect,proto3" json:"suspect,omitempty"`
-	// Drift verdicts, and the machines that are benched.
+	// Drift verdicts, and the workers that are benched.
 	Drifts        uint32 `protobuf:"varint,7,opt,name=drifts,proto3" json:"drifts,omitempty"`
 	Benched       uint32 `protobuf:"varint,8,opt,name=benched,proto3" json:"benched,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1193,10 +1193,10 @@ func (x *OwnerStatus) GetBenched() uint32 {
 type SetOwnerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// A suspended owner's machines lose their work, and their word does not count.
+	// A suspended owner's workers lose their work, and their word does not count.
 	Suspended *bool `protobuf:"varint,2,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
-	// No more machines than this may enrol. Zero restores the default.
-	MaxMachines   *uint32 `protobuf:"varint,3,opt,name=max_machines,json=maxMachines,proto3,oneof" json:"max_machines,omitempty"`
+	// No more workers than this may enrol. Zero restores the default.
+	MaxWorkers    *uint32 `protobuf:"varint,3,opt,name=max_workers,json=maxWorkers,proto3,oneof" json:"max_workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,9 +1245,9 @@ func (x *SetOwnerRequest) GetSuspended() bool {
 	return false
 }
 
-func (x *SetOwnerRequest) GetMaxMachines() uint32 {
-	if x != nil && x.MaxMachines != nil {
-		return *x.MaxMachines
+func (x *SetOwnerRequest) GetMaxWorkers() uint32 {
+	if x != nil && x.MaxWorkers != nil {
+		return *x.MaxWorkers
 	}
 	return 0
 }
@@ -1340,11 +1340,11 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tH\x00R\x02id\x12\x16\n" +
 	"\x05owner\x18\x02 \x01(\tH\x00R\x05ownerB\a\n" +
 	"\x05which\"\x16\n" +
-	"\x14RevokeTokensResponse\"\\\n" +
-	"\x12TakeMeasureRequest\x12\x16\n" +
-	"\x06worker\x18\x01 \x01(\tR\x06worker\x12.\n" +
-	"\ameasure\x18\x02 \x01(\x0e2\x14.twinstep.v1.MeasureR\ameasure\"B\n" +
-	"\x13TakeMeasureResponse\x12+\n" +
+	"\x14RevokeTokensResponse\"X\n" +
+	"\x11TakeActionRequest\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\tR\x06worker\x12+\n" +
+	"\x06action\x18\x02 \x01(\x0e2\x13.twinstep.v1.ActionR\x06action\"A\n" +
+	"\x12TakeActionResponse\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.twinstep.v1.WorkerR\x06worker\"'\n" +
 	"\x11ListOwnersRequest\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\"c\n" +
@@ -1359,20 +1359,21 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x0fsuspicion_milli\x18\x05 \x01(\x04R\x0esuspicionMilli\x12\x18\n" +
 	"\asuspect\x18\x06 \x01(\rR\asuspect\x12\x16\n" +
 	"\x06drifts\x18\a \x01(\rR\x06drifts\x12\x18\n" +
-	"\abenched\x18\b \x01(\rR\abenched\"\x8f\x01\n" +
+	"\abenched\x18\b \x01(\rR\abenched\"\x8c\x01\n" +
 	"\x0fSetOwnerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\tsuspended\x18\x02 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12&\n" +
-	"\fmax_machines\x18\x03 \x01(\rH\x01R\vmaxMachines\x88\x01\x01B\f\n" +
+	"\tsuspended\x18\x02 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12$\n" +
+	"\vmax_workers\x18\x03 \x01(\rH\x01R\n" +
+	"maxWorkers\x88\x01\x01B\f\n" +
 	"\n" +
-	"_suspendedB\x0f\n" +
-	"\r_max_machines\"\x12\n" +
+	"_suspendedB\x0e\n" +
+	"\f_max_workers\"\x12\n" +
 	"\x10SetOwnerResponse*r\n" +
 	"\tNodeState\x12\x1a\n" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NODE_STATE_RECOVERING\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_FOLLOWER\x10\x02\x12\x15\n" +
-	"\x11NODE_STATE_LEADER\x10\x032\xa0\x06\n" +
+	"\x11NODE_STATE_LEADER\x10\x032\x9d\x06\n" +
 	"\x0fOperatorService\x12D\n" +
 	"\aGetNode\x12\x1b.twinstep.v1.GetNodeRequest\x1a\x1c.twinstep.v1.GetNodeResponse\x12P\n" +
 	"\vCreateToken\x12\x1f.twinstep.v1.CreateTokenRequest\x1a .twinstep.v1.CreateTokenResponse\x12C\n" +
@@ -1381,8 +1382,9 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\vListWorkers\x12\x1f.twinstep.v1.ListWorkersRequest\x1a .twinstep.v1.ListWorkersResponse\x12M\n" +
 	"\n" +
 	"ListTokens\x12\x1e.twinstep.v1.ListTokensRequest\x1a\x1f.twinstep.v1.ListTokensResponse\x12S\n" +
-	"\fRevokeTokens\x12 .twinstep.v1.RevokeTokensRequest\x1a!.twinstep.v1.RevokeTokensResponse\x12P\n" +
-	"\vTakeMeasure\x12\x1f.twinstep.v1.TakeMeasureRequest\x1a .twinstep.v1.TakeMeasureResponse\x12M\n" +
+	"\fRevokeTokens\x12 .twinstep.v1.RevokeTokensRequest\x1a!.twinstep.v1.RevokeTokensResponse\x12M\n" +
+	"\n" +
+	"TakeAction\x12\x1e.twinstep.v1.TakeActionRequest\x1a\x1f.twinstep.v1.TakeActionResponse\x12M\n" +
 	"\n" +
 	"ListOwners\x12\x1e.twinstep.v1.ListOwnersRequest\x1a\x1f.twinstep.v1.ListOwnersResponse\x12G\n" +
 	"\bSetOwner\x12\x1c.twinstep.v1.SetOwnerRequest\x1a\x1d.twinstep.v1.SetOwnerResponseB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
@@ -1418,8 +1420,8 @@ var file_twinstep_v1_operator_proto_goTypes = []any{
 	(*ListTokensResponse)(nil),   // 13: twinstep.v1.ListTokensResponse
 	(*RevokeTokensRequest)(nil),  // 14: twinstep.v1.RevokeTokensRequest
 	(*RevokeTokensResponse)(nil), // 15: twinstep.v1.RevokeTokensResponse
-	(*TakeMeasureRequest)(nil),   // 16: twinstep.v1.TakeMeasureRequest
-	(*TakeMeasureResponse)(nil),  // 17: twinstep.v1.TakeMeasureResponse
+	(*TakeActionRequest)(nil),    // 16: twinstep.v1.TakeActionRequest
+	(*TakeActionResponse)(nil),   // 17: twinstep.v1.TakeActionResponse
 	(*ListOwnersRequest)(nil),    // 18: twinstep.v1.ListOwnersRequest
 	(*ListOwnersResponse)(nil),   // 19: twinstep.v1.ListOwnersResponse
 	(*OwnerStatus)(nil),          // 20: twinstep.v1.OwnerStatus
@@ -1429,7 +1431,7 @@ var file_twinstep_v1_operator_proto_goTypes = []any{
 	(*Token)(nil),                // 24: twinstep.v1.Token
 	(*Batch)(nil),                // 25: twinstep.v1.Batch
 	(*Worker)(nil),               // 26: twinstep.v1.Worker
-	(Measure)(0),                 // 27: twinstep.v1.Measure
+	(Action)(0),                  // 27: twinstep.v1.Action
 	(*Owner)(nil),                // 28: twinstep.v1.Owner
 }
 var file_twinstep_v1_operator_proto_depIdxs = []int32{
@@ -1440,8 +1442,8 @@ var file_twinstep_v1_operator_proto_depIdxs = []int32{
 	11, // 4: twinstep.v1.ListWorkersResponse.workers:type_name -> twinstep.v1.WorkerStatus
 	26, // 5: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
 	24, // 6: twinstep.v1.ListTokensResponse.tokens:type_name -> twinstep.v1.Token
-	27, // 7: twinstep.v1.TakeMeasureRequest.measure:type_name -> twinstep.v1.Measure
-	26, // 8: twinstep.v1.TakeMeasureResponse.worker:type_name -> twinstep.v1.Worker
+	27, // 7: twinstep.v1.TakeActionRequest.action:type_name -> twinstep.v1.Action
+	26, // 8: twinstep.v1.TakeActionResponse.worker:type_name -> twinstep.v1.Worker
 	20, // 9: twinstep.v1.ListOwnersResponse.owners:type_name -> twinstep.v1.OwnerStatus
 	28, // 10: twinstep.v1.OwnerStatus.owner:type_name -> twinstep.v1.Owner
 	1,  // 11: twinstep.v1.OperatorService.GetNode:input_type -> twinstep.v1.GetNodeRequest
@@ -1451,7 +1453,7 @@ var file_twinstep_v1_operator_proto_depIdxs = []int32{
 	9,  // 15: twinstep.v1.OperatorService.ListWorkers:input_type -> twinstep.v1.ListWorkersRequest
 	12, // 16: twinstep.v1.OperatorService.ListTokens:input_type -> twinstep.v1.ListTokensRequest
 	14, // 17: twinstep.v1.OperatorService.RevokeTokens:input_type -> twinstep.v1.RevokeTokensRequest
-	16, // 18: twinstep.v1.OperatorService.TakeMeasure:input_type -> twinstep.v1.TakeMeasureRequest
+	16, // 18: twinstep.v1.OperatorService.TakeAction:input_type -> twinstep.v1.TakeActionRequest
 	18, // 19: twinstep.v1.OperatorService.ListOwners:input_type -> twinstep.v1.ListOwnersRequest
 	21, // 20: twinstep.v1.OperatorService.SetOwner:input_type -> twinstep.v1.SetOwnerRequest
 	2,  // 21: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
@@ -1461,7 +1463,7 @@ var file_twinstep_v1_operator_proto_depIdxs = []int32{
 	10, // 25: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
 	13, // 26: twinstep.v1.OperatorService.ListTokens:output_type -> twinstep.v1.ListTokensResponse
 	15, // 27: twinstep.v1.OperatorService.RevokeTokens:output_type -> twinstep.v1.RevokeTokensResponse
-	17, // 28: twinstep.v1.OperatorService.TakeMeasure:output_type -> twinstep.v1.TakeMeasureResponse
+	17, // 28: twinstep.v1.OperatorService.TakeAction:output_type -> twinstep.v1.TakeActionResponse
 	19, // 29: twinstep.v1.OperatorService.ListOwners:output_type -> twinstep.v1.ListOwnersResponse
 	22, // 30: twinstep.v1.OperatorService.SetOwner:output_type -> twinstep.v1.SetOwnerResponse
 	21, // [21:31] is the sub-list for method output_type

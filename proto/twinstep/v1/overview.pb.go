@@ -213,7 +213,7 @@ func (x *FindBatchesRequest) GetPage() []byte {
 
 type FindBatchesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Batches       []*PacedBatch          `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	Batches       []*BatchProgress       `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	NextPage      []byte                 `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -249,7 +249,7 @@ func (*FindBatchesResponse) Descriptor() ([]byte, []int) {
 	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *FindBatchesResponse) GetBatches() []*PacedBatch {
+func (x *FindBatchesResponse) GetBatches() []*BatchProgress {
 	if x != nil {
 		return x.Batches
 	}
@@ -263,28 +263,28 @@ func (x *FindBatchesResponse) GetNextPage() []byte {
 	return nil
 }
 
-type PacedBatch struct {
+type BatchProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Batch         *Batch                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	Pace          *Pace                  `protobuf:"bytes,2,opt,name=pace,proto3" json:"pace,omitempty"`
+	Throughput    *Throughput            `protobuf:"bytes,2,opt,name=throughput,proto3" json:"throughput,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PacedBatch) Reset() {
-	*x = PacedBatch{}
+func (x *BatchProgress) Reset() {
+	*x = BatchProgress{}
 	mi := &file_twinstep_v1_overview_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PacedBatch) String() string {
+func (x *BatchProgress) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PacedBatch) ProtoMessage() {}
+func (*BatchProgress) ProtoMessage() {}
 
-func (x *PacedBatch) ProtoReflect() protoreflect.Message {
+func (x *BatchProgress) ProtoReflect() protoreflect.Message {
 	mi := &file_twinstep_v1_overview_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -296,28 +296,28 @@ func (x *PacedBatch) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PacedBatch.ProtoReflect.Descriptor instead.
-func (*PacedBatch) Descriptor() ([]byte, []int) {
+// Deprecated: Use BatchProgress.ProtoReflect.Descriptor instead.
+func (*BatchProgress) Descriptor() ([]byte, []int) {
 	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *PacedBatch) GetBatch() *Batch {
+func (x *BatchProgress) GetBatch() *Batch {
 	if x != nil {
 		return x.Batch
 	}
 	return nil
 }
 
-func (x *PacedBatch) GetPace() *Pace {
+func (x *BatchProgress) GetThroughput() *Throughput {
 	if x != nil {
-		return x.Pace
+		return x.Throughput
 	}
 	return nil
 }
 
-// Pace is how fast a batch's jobs have come to their outcomes, in jobs a second.
+// Throughput is how fast a batch's jobs have come to their outcomes, in jobs a second.
 // Those that were ended by stopping the batch do not count.
-type Pace struct {
+type Throughput struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Its end or, while it runs, the present.
 	UntilMs int64 `protobuf:"varint,1,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
@@ -331,20 +331,20 @@ type Pace struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pace) Reset() {
-	*x = Pace{}
+func (x *Throughput) Reset() {
+	*x = Throughput{}
 	mi := &file_twinstep_v1_overview_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pace) String() string {
+func (x *Throughput) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pace) ProtoMessage() {}
+func (*Throughput) ProtoMessage() {}
 
-func (x *Pace) ProtoReflect() protoreflect.Message {
+func (x *Throughput) ProtoReflect() protoreflect.Message {
 	mi := &file_twinstep_v1_overview_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -356,33 +356,33 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pace.ProtoReflect.Descriptor instead.
-func (*Pace) Descriptor() ([]byte, []int) {
+// Deprecated: Use Throughput.ProtoReflect.Descriptor instead.
+func (*Throughput) Descriptor() ([]byte, []int) {
 	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Pace) GetUntilMs() int64 {
+func (x *Throughput) GetUntilMs() int64 {
 	if x != nil {
 		return x.UntilMs
 	}
 	return 0
 }
 
-func (x *Pace) GetRates() []float32 {
+func (x *Throughput) GetRates() []float32 {
 	if x != nil {
 		return x.Rates
 	}
 	return nil
 }
 
-func (x *Pace) GetRate() float32 {
+func (x *Throughput) GetRate() float32 {
 	if x != nil {
 		return x.Rate
 	}
 	return 0
 }
 
-func (x *Pace) GetLeftMs() int64 {
+func (x *Throughput) GetLeftMs() int64 {
 	if x != nil {
 		return x.LeftMs
 	}
@@ -733,15 +733,17 @@ const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
 	"\x12FindBatchesRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +
-	"\x04page\x18\x02 \x01(\fR\x04page\"e\n" +
-	"\x13FindBatchesResponse\x121\n" +
-	"\abatches\x18\x01 \x03(\v2\x17.twinstep.v1.PacedBatchR\abatches\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"]\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\"h\n" +
+	"\x13FindBatchesResponse\x124\n" +
+	"\abatches\x18\x01 \x03(\v2\x1a.twinstep.v1.BatchProgressR\abatches\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"r\n" +
+	"\rBatchProgress\x12(\n" +
+	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\x127\n" +
 	"\n" +
-	"PacedBatch\x12(\n" +
-	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\x12%\n" +
-	"\x04pace\x18\x02 \x01(\v2\x11.twinstep.v1.PaceR\x04pace\"d\n" +
-	"\x04Pace\x12\x19\n" +
+	"throughput\x18\x02 \x01(\v2\x17.twinstep.v1.ThroughputR\n" +
+	"throughput\"j\n" +
+	"\n" +
+	"Throughput\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\x14\n" +
 	"\x05rates\x18\x02 \x03(\x02R\x05rates\x12\x12\n" +
 	"\x04rate\x18\x03 \x01(\x02R\x04rate\x12\x17\n" +
@@ -799,8 +801,8 @@ var file_twinstep_v1_overview_proto_goTypes = []any{
 	(*ListWaitsResponse)(nil),    // 2: twinstep.v1.ListWaitsResponse
 	(*FindBatchesRequest)(nil),   // 3: twinstep.v1.FindBatchesRequest
 	(*FindBatchesResponse)(nil),  // 4: twinstep.v1.FindBatchesResponse
-	(*PacedBatch)(nil),           // 5: twinstep.v1.PacedBatch
-	(*Pace)(nil),                 // 6: twinstep.v1.Pace
+	(*BatchProgress)(nil),        // 5: twinstep.v1.BatchProgress
+	(*Throughput)(nil),           // 6: twinstep.v1.Throughput
 	(*FindJobsRequest)(nil),      // 7: twinstep.v1.FindJobsRequest
 	(*FindJobsResponse)(nil),     // 8: twinstep.v1.FindJobsResponse
 	(*FindVerdictsRequest)(nil),  // 9: twinstep.v1.FindVerdictsRequest
@@ -815,9 +817,9 @@ var file_twinstep_v1_overview_proto_goTypes = []any{
 }
 var file_twinstep_v1_overview_proto_depIdxs = []int32{
 	13, // 0: twinstep.v1.ListWaitsResponse.reasons:type_name -> twinstep.v1.ListWaitsResponse.ReasonsEntry
-	5,  // 1: twinstep.v1.FindBatchesResponse.batches:type_name -> twinstep.v1.PacedBatch
-	14, // 2: twinstep.v1.PacedBatch.batch:type_name -> twinstep.v1.Batch
-	6,  // 3: twinstep.v1.PacedBatch.pace:type_name -> twinstep.v1.Pace
+	5,  // 1: twinstep.v1.FindBatchesResponse.batches:type_name -> twinstep.v1.BatchProgress
+	14, // 2: twinstep.v1.BatchProgress.batch:type_name -> twinstep.v1.Batch
+	6,  // 3: twinstep.v1.BatchProgress.throughput:type_name -> twinstep.v1.Throughput
 	0,  // 4: twinstep.v1.FindJobsRequest.filter:type_name -> twinstep.v1.JobFilter
 	15, // 5: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
 	16, // 6: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict

@@ -189,7 +189,7 @@ func (DisputeState) EnumDescriptor() ([]byte, []int) {
 	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{2}
 }
 
-// Hold is a reason, other than suspicion, why a machine gets no work.
+// Hold is a reason, other than suspicion, why a worker gets no work.
 type Hold int32
 
 const (
@@ -245,63 +245,63 @@ func (Hold) EnumDescriptor() ([]byte, []int) {
 	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{3}
 }
 
-// Measure is what the operator can do about a machine.
-type Measure int32
+// Action is what the operator can do about a worker.
+type Action int32
 
 const (
-	Measure_MEASURE_UNSPECIFIED Measure = 0
-	Measure_MEASURE_DRAIN       Measure = 1
-	Measure_MEASURE_QUARANTINE  Measure = 2
+	Action_ACTION_UNSPECIFIED Action = 0
+	Action_ACTION_DRAIN       Action = 1
+	Action_ACTION_QUARANTINE  Action = 2
 	// Lifts any hold, a conviction too, and clears suspicion. Faults stay on record.
-	Measure_MEASURE_REINSTATE Measure = 3
-	Measure_MEASURE_TRUST     Measure = 4
-	Measure_MEASURE_UNTRUST   Measure = 5
+	Action_ACTION_REINSTATE Action = 3
+	Action_ACTION_TRUST     Action = 4
+	Action_ACTION_UNTRUST   Action = 5
 )
 
-// Enum value maps for Measure.
+// Enum value maps for Action.
 var (
-	Measure_name = map[int32]string{
-		0: "MEASURE_UNSPECIFIED",
-		1: "MEASURE_DRAIN",
-		2: "MEASURE_QUARANTINE",
-		3: "MEASURE_REINSTATE",
-		4: "MEASURE_TRUST",
-		5: "MEASURE_UNTRUST",
+	Action_name = map[int32]string{
+		0: "ACTION_UNSPECIFIED",
+		1: "ACTION_DRAIN",
+		2: "ACTION_QUARANTINE",
+		3: "ACTION_REINSTATE",
+		4: "ACTION_TRUST",
+		5: "ACTION_UNTRUST",
 	}
-	Measure_value = map[string]int32{
-		"MEASURE_UNSPECIFIED": 0,
-		"MEASURE_DRAIN":       1,
-		"MEASURE_QUARANTINE":  2,
-		"MEASURE_REINSTATE":   3,
-		"MEASURE_TRUST":       4,
-		"MEASURE_UNTRUST":     5,
+	Action_value = map[string]int32{
+		"ACTION_UNSPECIFIED": 0,
+		"ACTION_DRAIN":       1,
+		"ACTION_QUARANTINE":  2,
+		"ACTION_REINSTATE":   3,
+		"ACTION_TRUST":       4,
+		"ACTION_UNTRUST":     5,
 	}
 )
 
-func (x Measure) Enum() *Measure {
-	p := new(Measure)
+func (x Action) Enum() *Action {
+	p := new(Action)
 	*p = x
 	return p
 }
 
-func (x Measure) String() string {
+func (x Action) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Measure) Descriptor() protoreflect.EnumDescriptor {
+func (Action) Descriptor() protoreflect.EnumDescriptor {
 	return file_twinstep_v1_records_proto_enumTypes[4].Descriptor()
 }
 
-func (Measure) Type() protoreflect.EnumType {
+func (Action) Type() protoreflect.EnumType {
 	return &file_twinstep_v1_records_proto_enumTypes[4]
 }
 
-func (x Measure) Number() protoreflect.EnumNumber {
+func (x Action) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Measure.Descriptor instead.
-func (Measure) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use Action.Descriptor instead.
+func (Action) EnumDescriptor() ([]byte, []int) {
 	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
@@ -312,7 +312,7 @@ const (
 	Role_ROLE_OPERATOR    Role = 1
 	Role_ROLE_SUBMITTER   Role = 2
 	Role_ROLE_READER      Role = 3
-	// Enrols machines for one owner, and opens nothing else.
+	// Enrols workers for one owner, and opens nothing else.
 	Role_ROLE_JOIN Role = 4
 )
 
@@ -385,7 +385,7 @@ type Batch struct {
 	Audit bool `protobuf:"varint,20,opt,name=audit,proto3" json:"audit,omitempty"`
 	// Its jobs whose replay in an audit differed; for an audit, those it found.
 	Alarms uint32 `protobuf:"varint,21,opt,name=alarms,proto3" json:"alarms,omitempty"`
-	// For an audit of a machine or an owner: the jobs that it had to leave out,
+	// For an audit of a worker or an owner: the jobs that it had to leave out,
 	// because their large inputs had been dropped.
 	LeftOut       uint32 `protobuf:"varint,23,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -548,7 +548,7 @@ type BatchOptions struct {
 	// Jobs with no outcome this long after submission end as unresolved. Time
 	// without a leader does not count.
 	DeadlineAfterMs int64 `protobuf:"varint,2,opt,name=deadline_after_ms,json=deadlineAfterMs,proto3" json:"deadline_after_ms,omitempty"`
-	// The share of jobs, 0 to 1, that also need a run on a trusted machine.
+	// The share of jobs, 0 to 1, that also need a run on a trusted worker.
 	TrustedShare  float64 `protobuf:"fixed64,3,opt,name=trusted_share,json=trustedShare,proto3" json:"trusted_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -801,7 +801,7 @@ type Alarm struct {
 	Batch    string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	Job      string                 `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
 	Accepted *Result                `protobuf:"bytes,3,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	// The machines that committed the accepted root, as owner/name.
+	// The workers that committed the accepted root, as owner/name.
 	Workers []string `protobuf:"bytes,4,rep,name=workers,proto3" json:"workers,omitempty"`
 	// The audit, and its job that has the replay's output.
 	Audit         string  `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
@@ -1429,7 +1429,7 @@ func (x *Worker) GetAdmissions() []*Admission {
 	return nil
 }
 
-// Admission is a machine's fitness to run one program.
+// Admission is a worker's fitness to run one program.
 type Admission struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Program []byte                 `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
@@ -1513,9 +1513,9 @@ type Owner struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Suspended bool                   `protobuf:"varint,2,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	// Its machines, and the most it may have (zero for the default).
-	Machines      uint32 `protobuf:"varint,3,opt,name=machines,proto3" json:"machines,omitempty"`
-	MaxMachines   uint32 `protobuf:"varint,4,opt,name=max_machines,json=maxMachines,proto3" json:"max_machines,omitempty"`
+	// Its workers, and the most it may have (zero for the default).
+	Workers       uint32 `protobuf:"varint,3,opt,name=workers,proto3" json:"workers,omitempty"`
+	MaxWorkers    uint32 `protobuf:"varint,4,opt,name=max_workers,json=maxWorkers,proto3" json:"max_workers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1564,16 +1564,16 @@ func (x *Owner) GetSuspended() bool {
 	return false
 }
 
-func (x *Owner) GetMachines() uint32 {
+func (x *Owner) GetWorkers() uint32 {
 	if x != nil {
-		return x.Machines
+		return x.Workers
 	}
 	return 0
 }
 
-func (x *Owner) GetMaxMachines() uint32 {
+func (x *Owner) GetMaxWorkers() uint32 {
 	if x != nil {
-		return x.MaxMachines
+		return x.MaxWorkers
 	}
 	return 0
 }
@@ -1862,12 +1862,13 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\bfailures\x18\x03 \x01(\rR\bfailures\x12\x1b\n" +
 	"\ttested_ms\x18\x04 \x01(\x03R\btestedMs\x12\x1f\n" +
 	"\vdrift_milli\x18\x05 \x01(\rR\n" +
-	"driftMilli\"x\n" +
+	"driftMilli\"t\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
-	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x1a\n" +
-	"\bmachines\x18\x03 \x01(\rR\bmachines\x12!\n" +
-	"\fmax_machines\x18\x04 \x01(\rR\vmaxMachines\"\xd3\x01\n" +
+	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x18\n" +
+	"\aworkers\x18\x03 \x01(\rR\aworkers\x12\x1f\n" +
+	"\vmax_workers\x18\x04 \x01(\rR\n" +
+	"maxWorkers\"\xd3\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rsecret_digest\x18\x02 \x01(\fR\fsecretDigest\x12%\n" +
@@ -1904,14 +1905,14 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x10HOLD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eHOLD_CONVICTED\x10\x01\x12\x10\n" +
 	"\fHOLD_DRAINED\x10\x02\x12\x14\n" +
-	"\x10HOLD_QUARANTINED\x10\x03*\x8c\x01\n" +
-	"\aMeasure\x12\x17\n" +
-	"\x13MEASURE_UNSPECIFIED\x10\x00\x12\x11\n" +
-	"\rMEASURE_DRAIN\x10\x01\x12\x16\n" +
-	"\x12MEASURE_QUARANTINE\x10\x02\x12\x15\n" +
-	"\x11MEASURE_REINSTATE\x10\x03\x12\x11\n" +
-	"\rMEASURE_TRUST\x10\x04\x12\x13\n" +
-	"\x0fMEASURE_UNTRUST\x10\x05*c\n" +
+	"\x10HOLD_QUARANTINED\x10\x03*\x85\x01\n" +
+	"\x06Action\x12\x16\n" +
+	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fACTION_DRAIN\x10\x01\x12\x15\n" +
+	"\x11ACTION_QUARANTINE\x10\x02\x12\x14\n" +
+	"\x10ACTION_REINSTATE\x10\x03\x12\x10\n" +
+	"\fACTION_TRUST\x10\x04\x12\x12\n" +
+	"\x0eACTION_UNTRUST\x10\x05*c\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rROLE_OPERATOR\x10\x01\x12\x12\n" +
@@ -1938,7 +1939,7 @@ var file_twinstep_v1_records_proto_goTypes = []any{
 	(AttemptState)(0),    // 1: twinstep.v1.AttemptState
 	(DisputeState)(0),    // 2: twinstep.v1.DisputeState
 	(Hold)(0),            // 3: twinstep.v1.Hold
-	(Measure)(0),         // 4: twinstep.v1.Measure
+	(Action)(0),          // 4: twinstep.v1.Action
 	(Role)(0),            // 5: twinstep.v1.Role
 	(*Batch)(nil),        // 6: twinstep.v1.Batch
 	(*BatchOptions)(nil), // 7: twinstep.v1.BatchOptions

@@ -25,7 +25,7 @@ type App struct {
 
 	// How the flags say to reach the cluster.
 	token, tokenFile string
-	patience         time.Duration
+	timeout          time.Duration
 }
 
 // NewApp returns an App that writes to standard output.

@@ -16,7 +16,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-const completionPatience = time.Second
+const completionTimeout = time.Second
 
 // offer completes a word with what the cluster lists, if it answers promptly.
 func offer[T any](a *App, list func(*client.Client, context.Context) iter.Seq2[T, error], describe func(T) (word, about string)) cobra.CompletionFunc {
@@ -26,7 +26,7 @@ func offer[T any](a *App, list func(*client.Client, context.Context) iter.Seq2[T
 			return nil, cobra.ShellCompDirectiveNoFileComp
 		}
 		defer c.Close()
-		ctx, cancel := context.WithTimeout(cmd.Context(), completionPatience)
+		ctx, cancel := context.WithTimeout(cmd.Context(), completionTimeout)
 		defer cancel()
 		var words []cobra.Completion
 		for item, err := range list(c, ctx) {
@@ -52,11 +52,11 @@ func (a *App) completions(placeholder string) cobra.CompletionFunc {
 		})
 	case "JOB":
 		return a.completeJob
-	case "MACHINE":
+	case "WORKER":
 		return offer(a, (*client.Client).Workers, func(s *pb.WorkerStatus) (string, string) { return s.Worker.Owner + "/" + s.Worker.Name, s.State })
 	case "OWNER":
 		return offer(a, (*client.Client).Owners, func(s *pb.OwnerStatus) (string, string) {
-			return s.Owner.Name, terminal.Count(s.Owner.Machines, "machine")
+			return s.Owner.Name, terminal.Count(s.Owner.Workers, "worker")
 		})
 	case "PROGRAM":
 		return offer(a, (*client.Client).Programs, func(p *pb.Program) (string, string) { return p.Name, "" })

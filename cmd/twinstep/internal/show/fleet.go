@@ -9,9 +9,9 @@ import (
 
 func suspicion(w *pb.Worker) float64 { return float64(w.GetSuspicionMilli()) / 1000 }
 
-// Workers shows machines and their standing.
+// Workers shows workers and their standing.
 var Workers = View[*pb.WorkerStatus]{
-	none:    "No machine has enrolled yet. `twinstep owner add NAME` prints a token to enrol with.",
+	none:    "No worker has enrolled yet. `twinstep owner add NAME` prints a token to enrol with.",
 	headers: []string{"WORKER", "OWNER", "STATE", "TRUSTED", "SLOTS", "RUNNING", "VOUCHED", "FAULTS", "DRIFTS", "SUSPICION"},
 	cells: func(s *pb.WorkerStatus) []any {
 		w := s.Worker
@@ -42,28 +42,28 @@ func ownerState(o *pb.Owner) string {
 	return "active"
 }
 
-// Owners shows owners, each with the sum of its machines.
+// Owners shows owners, each with the sum of its workers.
 var Owners = View[*pb.OwnerStatus]{
 	none:    "There are no owners yet. `twinstep owner add NAME` registers one.",
-	headers: []string{"OWNER", "STATE", "MACHINES", "VOUCHED", "FAULTS", "CONVICTED", "DRIFTS", "BENCHED", "SUSPICION", "SUSPECT"},
+	headers: []string{"OWNER", "STATE", "WORKERS", "VOUCHED", "FAULTS", "CONVICTED", "DRIFTS", "BENCHED", "SUSPICION", "SUSPECT"},
 	cells: func(s *pb.OwnerStatus) []any {
-		return []any{s.Owner.GetName(), coloured(ownerState(s.Owner)), s.Owner.GetMachines(), s.Vouched, s.Faults, s.Convicted,
+		return []any{s.Owner.GetName(), coloured(ownerState(s.Owner)), s.Owner.GetWorkers(), s.Vouched, s.Faults, s.Convicted,
 			s.Drifts, s.Benched, terminal.Cell{Text: fmt.Sprintf("%.1f", float64(s.SuspicionMilli)/1000), Right: true}, s.Suspect}
 	},
 	json: func(s *pb.OwnerStatus) any {
 		return struct {
-			Name        string  `json:"name"`
-			State       string  `json:"state"`
-			Machines    uint32  `json:"machines"`
-			MaxMachines uint32  `json:"max_machines,omitempty"`
-			Vouched     uint64  `json:"vouched"`
-			Faults      uint32  `json:"faults"`
-			Convicted   uint32  `json:"convicted"`
-			Drifts      uint32  `json:"drifts"`
-			Benched     uint32  `json:"benched"`
-			Suspicion   float64 `json:"suspicion"`
-			Suspect     uint32  `json:"suspect"`
-		}{s.Owner.GetName(), ownerState(s.Owner), s.Owner.GetMachines(), s.Owner.GetMaxMachines(), s.Vouched, s.Faults, s.Convicted,
+			Name       string  `json:"name"`
+			State      string  `json:"state"`
+			Machines   uint32  `json:"workers"`
+			MaxWorkers uint32  `json:"max_workers,omitempty"`
+			Vouched    uint64  `json:"vouched"`
+			Faults     uint32  `json:"faults"`
+			Convicted  uint32  `json:"convicted"`
+			Drifts     uint32  `json:"drifts"`
+			Benched    uint32  `json:"benched"`
+			Suspicion  float64 `json:"suspicion"`
+			Suspect    uint32  `json:"suspect"`
+		}{s.Owner.GetName(), ownerState(s.Owner), s.Owner.GetWorkers(), s.Owner.GetMaxWorkers(), s.Vouched, s.Faults, s.Convicted,
 			s.Drifts, s.Benched, float64(s.SuspicionMilli) / 1000, s.Suspect}
 	},
 }

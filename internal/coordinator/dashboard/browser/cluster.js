@@ -46,7 +46,7 @@ export class Cluster {
     for (let n = 1; n <= nodes; n++) {
       // One test watches the referee give up on a silent worker.
       const config = join(this.dir, `config/node-${n}.conf`);
-      writeFileSync(config, JSON.stringify({ ...JSON.parse(readFileSync(config, "utf8")), answer_patience_ms: 5000 }));
+      writeFileSync(config, JSON.stringify({ ...JSON.parse(readFileSync(config, "utf8")), answer_timeout_ms: 5000 }));
       this.spawn(`node-${n}`, "coordinator", "--config", config, "--data", `node-${n}`);
     }
     await until("every node", async () => (await this.list("cluster", "status")).every(({ state }) => /leader|follower/.test(state)));

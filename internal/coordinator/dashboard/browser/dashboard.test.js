@@ -88,13 +88,13 @@ test("the link opens an empty cluster, and its key leaves the address bar", asyn
   assert.equal(page.url(), `${origin}/#/batches`);
   await inspect("empty");
   await follow("Fleet");
-  await see("No machine has enrolled");
+  await see("No worker has enrolled");
 });
 
 test("a batch says why it waits, and moves on without a reload", async () => {
   await cluster.submit("first", [oddName, "plain"], 1000);
   await visit("batch", { batch: "first" });
-  await see("No machine is online.");
+  await see("No worker is online.");
   await cluster.hire("fjord-1", "fjord-cloud");
   await see("Only one owner is online.");
   await inspect("waiting");
@@ -150,7 +150,7 @@ test("each verdict leads to its dispute, and to evidence that verifies", async (
   }
 });
 
-test("the fleet leads from an owner to the machine to pull, and to a job's timeline", async () => {
+test("the fleet leads from an owner to the worker to pull, and to a job's timeline", async () => {
   await visit("fleet");
   await see("2 convicted");
   await inspect("fleet");
@@ -158,7 +158,7 @@ test("the fleet leads from an owner to the machine to pull, and to a job's timel
   await titled("cheap-cycles");
   await inspect("owner");
   await follow("bargain");
-  await see("This machine is convicted.");
+  await see("This worker is convicted.");
   await inspect("worker");
   await page.getByRole("link", { name: /^m0/ }).first().click();
   await see("Dispute 1");

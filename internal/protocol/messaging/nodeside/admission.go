@@ -19,13 +19,13 @@ import (
 )
 
 const (
-	// An admitted machine is tested again this often, while it works on.
+	// An admitted worker is tested again this often, while it works on.
 	retestAfter = 6 * time.Hour
 	// The wait after a failed test doubles from the first of these to the second.
 	firstRetry, lastRetry = 20 * time.Millisecond, 10 * time.Minute
 )
 
-// A Test is an admission test. It is there to catch honest machines whose
+// A Test is an admission test. It is there to catch honest workers whose
 // arithmetic differs, not cheats, so many workers can sit the same one.
 type Test struct {
 	Probe *pb.Probe
@@ -41,7 +41,7 @@ func NewTest(ctx context.Context, prover trace.Prover, job *pb.Spec, input []byt
 	spec := proto.CloneOf(job)
 	spec.Steps = steps - r.Uint64N(steps/2+1)
 	run := func() ([]byte, error) {
-		return prover.Run(ctx, trace.Job{Task: &pb.Task{Spec: spec}, Input: input}, &trace.MemoryTape{}, func(uint64) {})
+		return prover.Run(ctx, trace.Job{Task: &pb.Task{Spec: spec}, Input: input}, &trace.MemoryFile{}, func(uint64) {})
 	}
 	root, err := run()
 	if errors.Is(err, trace.ErrProgram) {
@@ -77,7 +77,7 @@ func (e *examiner) examine(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *
 	if w.Owner == ledger.Referee || !l.MayWork(w) {
 		return next
 	}
-	// In a fixed order, a machine that fails two or three tests of the stock might
+	// In a fixed order, a worker that fails two or three tests of the stock might
 	// never pass enough in a row.
 	first := int(rand.NewPCG(uint64(w.Id), uint64(e.sat)).Uint64() >> 40)
 	for i := range tests {

@@ -33,16 +33,16 @@ const (
 	sabotages
 )
 
-// A saboteur holds one attempt, and reaches the ledger only through a desk.
+// A saboteur holds one attempt, and reaches the ledger only through a conversation.
 type saboteur struct {
-	t      *testing.T
-	table  *ledgertest.Table
-	desk   *nodeside.Desk
-	key    ed25519.PrivateKey
-	prover trace.Prover
-	tape   trace.MemoryTape
-	raw    []byte
-	seq    uint64
+	t            *testing.T
+	table        *ledgertest.Table
+	conversation *nodeside.Conversation
+	key          ed25519.PrivateKey
+	prover       trace.Prover
+	traceFile    trace.MemoryFile
+	raw          []byte
+	seq          uint64
 }
 
 func (s *saboteur) compose(h ledger.Held, how byte) *pb.Report {
@@ -54,10 +54,10 @@ func (s *saboteur) compose(h ledger.Held, how byte) *pb.Report {
 	switch {
 	case how%sabotages == onlyRaw:
 	case h.State == ledger.Granted:
-		root, _ := s.prover.Run(s.t.Context(), job, &s.tape, nil)
+		root, _ := s.prover.Run(s.t.Context(), job, &s.traceFile, nil)
 		report.Commitments = append(report.Commitments, &pb.Commitment{Root: root})
 	default:
-		answer, _, _ := s.prover.Reply(s.t.Context(), job, h.Ask(), &s.tape)
+		answer, _, _ := s.prover.Reply(s.t.Context(), job, h.Ask(), &s.traceFile)
 		s.spoil(answer, how)
 		report.Answers = append(report.Answers, answer)
 	}
@@ -93,17 +93,17 @@ func (s *saboteur) spoil(a *pb.Answer, how byte) {
 // send takes a report down the path that a node does.
 func (s *saboteur) send(report *pb.Report) {
 	now := time.UnixMilli(s.table.NowMs)
-	commands, answers := s.desk.Check(s.desk.Hear(s.table.Ledger, report, now))
+	commands, answers := s.conversation.Check(s.conversation.Hear(s.table.Ledger, report, now))
 	for _, a := range answers {
 		finding, _, err := referee.Examine(s.t.Context(), ledgertest.Toy{}, referee.Case{Job: ledgertest.JobOf(a.Task), Ask: a.Ask, Answer: a.Answer})
 		if err != nil {
-			s.desk.Dropped(a)
+			s.conversation.Dropped(a)
 			continue
 		}
 		commands = append(commands, a.Found(finding))
 	}
-	orders, _ := s.desk.Orders(s.table.Ledger, nil, now)
-	for _, m := range []proto.Message{&ledgerpb.Proposal{Commands: commands}, s.desk.Pulse(false), orders} {
+	orders, _ := s.conversation.Orders(s.table.Ledger, nil, now)
+	for _, m := range []proto.Message{&ledgerpb.Proposal{Commands: commands}, s.conversation.Heartbeat(false), orders} {
 		if _, err := proto.Marshal(m); err != nil {
 			s.t.Fatalf("%T cannot be sent on: %v", m, err)
 		}
@@ -132,7 +132,7 @@ func FuzzReports(f *testing.F) {
 		}
 		rogue, key := table.Seat("rogue", "r", player), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 		s := &saboteur{
-			t: t, table: table, desk: nodeside.New(rogue, key.Public().(ed25519.PublicKey)), key: key,
+			t: t, table: table, conversation: nodeside.New(rogue, key.Public().(ed25519.PublicKey)), key: key,
 			prover: player.Prover(table.Auditor.Confess), raw: raw,
 		}
 		table.Do(ledgertest.Command(ledgertest.Stage("night", nil, spec)), table.Grant(id, rogue))

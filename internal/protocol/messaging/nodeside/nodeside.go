@@ -1,8 +1,8 @@
 // Package nodeside is a node's side of its conversation with one worker.
 //
-// A Desk turns the worker's reports into news for the log, and the ledger into
+// A Conversation turns the worker's reports into news for the log, and the ledger into
 // orders. Both directions say how things stand rather than what has changed, so
-// a desk remembers nothing that matters: any node can take the worker over, and
+// a conversation remembers nothing that matters: any node can take the worker over, and
 // a lost message is made good by the next. Like the ledger, it reads no clock
 // and no socket.
 package nodeside
@@ -30,8 +30,8 @@ const (
 	maxAnswerBytes = trace.MaxStatementBytes + (trace.MaxReruns+1)*content.MaxInlineBytes
 )
 
-// A Desk lasts as long as one stream. It is not safe for concurrent use.
-type Desk struct {
+// A Conversation lasts as long as one stream. It is not safe for concurrent use.
+type Conversation struct {
 	// CommitGap is how long news may wait before it is logged. The caller keeps it up to date.
 	CommitGap time.Duration
 
@@ -62,9 +62,9 @@ type item struct {
 	serial  uint32
 }
 
-// New returns the desk for a worker that has proved that it holds key.
-func New(worker uint32, key ed25519.PublicKey) *Desk {
-	return &Desk{
+// New returns the conversation for a worker that has proved that it holds key.
+func New(worker uint32, key ed25519.PublicKey) *Conversation {
+	return &Conversation{
 		worker: worker, key: key, held: map[uint64]bool{}, inHand: map[item]bool{}, sent: &pb.Orders{},
 		examiner: examiner{markedAt: map[string]time.Time{}},
 	}
@@ -94,14 +94,14 @@ type Answer struct {
 
 // Hear takes in a report. Whatever is not about the worker's own attempts, or is
 // late or repeated, is passed over as if it had been lost.
-func (d *Desk) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News {
+func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News {
 	var news News
 	if r.Seq <= d.heard {
 		return news
 	}
 	d.heard, d.capacity = r.Seq, r.Capacity
 	if c := d.capacity; c != nil && !platform.Plausible(c.Platforms) {
-		c.Platforms = nil // they go to the leader with every pulse
+		c.Platforms = nil // they go to the leader with every heartbeat
 	}
 	if r.Heard >= d.unheard {
 		d.unheard, d.resends = 0, 0
@@ -152,7 +152,7 @@ func (d *Desk) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News {
 }
 
 // wanted returns the attempt if the ledger is waiting for this item of it.
-func (d *Desk) wanted(l *ledger.Ledger, it item) (ledger.Held, bool) {
+func (d *Conversation) wanted(l *ledger.Ledger, it item) (ledger.Held, bool) {
 	h, ok := l.Attempt(it.attempt)
 	if !ok || h.Worker != d.worker {
 		return h, false
@@ -163,7 +163,7 @@ func (d *Desk) wanted(l *ledger.Ledger, it item) (ledger.Held, bool) {
 	return h, ledger.Awaited(h.Attempt) && h.Serial == it.serial
 }
 
-func (d *Desk) take(l *ledger.Ledger, it item) (ledger.Held, bool) {
+func (d *Conversation) take(l *ledger.Ledger, it item) (ledger.Held, bool) {
 	h, ok := d.wanted(l, it)
 	if !ok || d.inHand[it] {
 		return h, false
@@ -174,7 +174,7 @@ func (d *Desk) take(l *ledger.Ledger, it item) (ledger.Held, bool) {
 
 // Check verifies the news's signatures. It is apart from Hear because it is slow
 // and needs no ledger. The caller must see that the commands are logged.
-func (d *Desk) Check(news News) (commands []*ledgerpb.Command, answers []Answer) {
+func (d *Conversation) Check(news News) (commands []*ledgerpb.Command, answers []Answer) {
 	commands = news.commands
 	for _, c := range news.commitments {
 		if !trace.CommitmentSigned(d.key, c.task, c.Commitment) {
@@ -195,7 +195,7 @@ func (d *Desk) Check(news News) (commands []*ledgerpb.Command, answers []Answer)
 }
 
 // Dropped says that an answer came to nothing, so that it may be sent again.
-func (d *Desk) Dropped(a Answer) { delete(d.inHand, item{a.Attempt, a.Serial}) }
+func (d *Conversation) Dropped(a Answer) { delete(d.inHand, item{a.Attempt, a.Serial}) }
 
 // Found returns the command that logs what the referee made of an answer.
 func (a Answer) Found(f *pb.Finding) *ledgerpb.Command {
@@ -203,13 +203,13 @@ func (a Answer) Found(f *pb.Finding) *ledgerpb.Command {
 	return &ledgerpb.Command{Kind: &ledgerpb.Command_Answered{Answered: answered}}
 }
 
-// Pulse returns what the leader should know of the worker, or nil before its
+// Heartbeat returns what the leader should know of the worker, or nil before its
 // first report. uploading says that one of its states is arriving.
-func (d *Desk) Pulse(uploading bool) *ledgerpb.Pulse {
+func (d *Conversation) Heartbeat(uploading bool) *ledgerpb.Heartbeat {
 	if d.heard == 0 {
 		return nil
 	}
-	p := &ledgerpb.Pulse{Worker: d.worker, Capacity: d.capacity, Progress: d.progress}
+	p := &ledgerpb.Heartbeat{Worker: d.worker, Capacity: d.capacity, Progress: d.progress}
 	for it := range d.inHand {
 		p.Answering = append(p.Answering, it.attempt)
 	}

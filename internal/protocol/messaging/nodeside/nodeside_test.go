@@ -16,14 +16,14 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A visit is ada at her desk. She has attempt 1, and bob attempt 2 of the same job.
+// A visit is ada at her conversation. She has attempt 1, and bob attempt 2 of the same job.
 type visit struct {
 	*ledgertest.Table
-	desk  *nodeside.Desk
-	key   ed25519.PrivateKey
-	now   time.Time
-	seq   uint64
-	tests []nodeside.Test
+	conversation *nodeside.Conversation
+	key          ed25519.PrivateKey
+	now          time.Time
+	seq          uint64
+	tests        []nodeside.Test
 }
 
 var visitSpec = ledgertest.Spec(ledgertest.Lasting, 0, 10)
@@ -35,20 +35,20 @@ func newVisit(t *testing.T) *visit {
 	for _, owner := range []string{"ada", "bob"} {
 		v.Do(v.Grant(ledger.JobID{Batch: 1}, v.Seat(owner, owner, ledgertest.Player{Kind: ledgertest.Honest})))
 	}
-	v.desk = nodeside.New(1, v.key.Public().(ed25519.PublicKey))
+	v.conversation = nodeside.New(1, v.key.Public().(ed25519.PublicKey))
 	return v
 }
 
 func (v *visit) report(r *pb.Report) ([]*ledgerpb.Command, []nodeside.Answer) {
 	v.seq++
 	r.Seq = v.seq
-	return v.desk.Check(v.desk.Hear(v.Ledger, r, v.now))
+	return v.conversation.Check(v.conversation.Hear(v.Ledger, r, v.now))
 }
 
-// ordersWithin returns the orders that the desk sends of its own accord, over a time.
+// ordersWithin returns the orders that the conversation sends of its own accord, over a time.
 func (v *visit) ordersWithin(d time.Duration) (sent []*pb.Orders) {
 	for end := v.now.Add(d); ; {
-		orders, next := v.desk.Orders(v.Ledger, v.tests, v.now)
+		orders, next := v.conversation.Orders(v.Ledger, v.tests, v.now)
 		if orders != nil {
 			sent = append(sent, orders)
 		}
@@ -100,8 +100,8 @@ func TestAReportThatWasOvertakenIsLost(t *testing.T) {
 	v.seq = 5
 	v.report(&pb.Report{Capacity: &pb.Capacity{Draining: true}})
 	v.seq = 1
-	if commands, _ := v.report(v.commitment(1)); len(commands) > 0 || !v.desk.Pulse(false).Capacity.GetDraining() {
-		t.Errorf("it gave %v and %v", commands, v.desk.Pulse(false))
+	if commands, _ := v.report(v.commitment(1)); len(commands) > 0 || !v.conversation.Heartbeat(false).Capacity.GetDraining() {
+		t.Errorf("it gave %v and %v", commands, v.conversation.Heartbeat(false))
 	}
 }
 
@@ -117,7 +117,7 @@ func TestAnAnswerStopsTheClockUntilItIsLoggedOrDropped(t *testing.T) {
 		_, answers := v.report(&pb.Report{Answers: []*pb.Answer{a}})
 		return answers
 	}
-	answering := func() bool { return slices.Contains(v.desk.Pulse(false).Answering, 1) }
+	answering := func() bool { return slices.Contains(v.conversation.Heartbeat(false).Answering, 1) }
 
 	if len(answer(0))+len(answer(2)) > 0 || answering() {
 		t.Fatal("an answer to another question was taken")
@@ -126,7 +126,7 @@ func TestAnAnswerStopsTheClockUntilItIsLoggedOrDropped(t *testing.T) {
 	if len(first) != 1 || len(answer(1)) > 0 || !answering() {
 		t.Fatal("an answer was not taken exactly once")
 	}
-	if v.desk.Dropped(first[0]); answering() || len(answer(1)) != 1 {
+	if v.conversation.Dropped(first[0]); answering() || len(answer(1)) != 1 {
 		t.Fatal("a dropped answer was not taken again")
 	}
 	v.Do(first[0].Found(&pb.Finding{Unavailable: true}))
@@ -199,7 +199,7 @@ func (v *visit) sit(t *testing.T, pass bool) (sat int) {
 	return sat
 }
 
-func TestAMachineThatPassesIsNotTestedOverAndOverWhateverTheClocksSay(t *testing.T) {
+func TestAWorkerThatPassesIsNotTestedOverAndOverWhateverTheClocksSay(t *testing.T) {
 	for _, skew := range []time.Duration{0, -5 * time.Second, -24 * time.Hour, 24 * time.Hour} {
 		v := newVisit(t)
 		v.now = v.now.Add(skew)
@@ -209,7 +209,7 @@ func TestAMachineThatPassesIsNotTestedOverAndOverWhateverTheClocksSay(t *testing
 	}
 }
 
-func TestAMachineThatFailsIsBenchedAndTestedLessAndLess(t *testing.T) {
+func TestAWorkerThatFailsIsBenchedAndTestedLessAndLess(t *testing.T) {
 	v := newVisit(t)
 	v.NowMs, v.now = v.NowMs+(24*time.Hour).Milliseconds(), v.now.Add(24*time.Hour)
 	if sat, w := v.sit(t, false), v.Worker(1); sat < 5 || sat > 20 || v.Standing(w) != "benched" || w.Faults > 0 {
@@ -249,7 +249,7 @@ func TestAnAcknowledgementWaitsForCompanyOnlyIfTheLogCouldBringAny(t *testing.T)
 		v := newVisit(t)
 		v.report(&pb.Report{})
 		v.ordersWithin(0)
-		v.desk.CommitGap = gap
+		v.conversation.CommitGap = gap
 		commitment := v.commitment(1)
 		commitment.Heard = 1
 		v.report(commitment)

@@ -26,7 +26,7 @@ const (
 
 // Orders returns the orders to send now, or nil, and when to call again even if
 // neither the ledger nor the worker has stirred (zero for never).
-func (d *Desk) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*pb.Orders, time.Time) {
+func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*pb.Orders, time.Time) {
 	if d.heard == 0 {
 		return nil, time.Time{}
 	}
@@ -64,7 +64,7 @@ func (d *Desk) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*pb.Orders
 	return orders, earliest(d.sendAt, testAt)
 }
 
-func (d *Desk) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
+func (d *Conversation) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
 	orders := &pb.Orders{Horizon: l.Horizon(), Notice: notices[l.Standing(w)]}
 	room := maxTaskBytes
 	addTask := func(h ledger.Held) {
@@ -92,7 +92,7 @@ func (d *Desk) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
 
 // pressing reports whether orders ask for something that the last did not, or
 // call off a run.
-func (d *Desk) pressing(l *ledger.Ledger, orders *pb.Orders) bool {
+func (d *Conversation) pressing(l *ledger.Ledger, orders *pb.Orders) bool {
 	return !d.canWait(l, orders.Tasks) && hasNew(orders.Tasks, d.sent.Tasks, func(t *pb.Task) item { return item{attempt: t.Attempt} }) ||
 		hasNew(orders.Asks, d.sent.Asks, func(a *pb.Ask) item { return item{a.Attempt, a.Serial} }) ||
 		hasNew(orders.Probes, d.sent.Probes, func(p *pb.Probe) item { return item{attempt: p.Id} }) ||
@@ -105,7 +105,7 @@ func (d *Desk) pressing(l *ledger.Ledger, orders *pb.Orders) bool {
 // canWait reports whether tasks may ride with the next acknowledgement, which
 // spares a message and its receipt. They may if they go to the back of a queue
 // so long that the worker will report twice before it gets to them.
-func (d *Desk) canWait(l *ledger.Ledger, tasks []*pb.Task) bool {
+func (d *Conversation) canWait(l *ledger.Ledger, tasks []*pb.Task) bool {
 	queued := len(d.held) - len(d.progress)
 	return queued >= 2*int(max(d.capacity.GetSlots(), 1)) && !slices.ContainsFunc(tasks, func(t *pb.Task) bool {
 		h, _ := l.Attempt(t.Attempt)
@@ -124,7 +124,7 @@ func hasNew[T any](now, before []T, key func(T) item) bool {
 	return slices.ContainsFunc(now, func(x T) bool { return !known[key(x)] })
 }
 
-func (d *Desk) sendBy(t time.Time) { d.sendAt = earliest(d.sendAt, t) }
+func (d *Conversation) sendBy(t time.Time) { d.sendAt = earliest(d.sendAt, t) }
 
 // earliest returns the earlier of two times, of which zero means never.
 func earliest(a, b time.Time) time.Time {
@@ -135,11 +135,11 @@ func earliest(a, b time.Time) time.Time {
 }
 
 var notices = map[string]string{
-	"convicted":   "this machine gave a wrong result and gets no more work; the operator has the evidence",
-	"quarantined": "the operator has quarantined this machine",
-	"suspended":   "the operator has suspended this machine's owner",
-	"drained":     "the operator has drained this machine",
-	"benched":     "this machine's arithmetic differs from the referee's; that is no fault, and it will be tested again",
-	"probation":   "another of this owner's machines was convicted lately, so this new one gets less work at first",
-	"suspect":     "this machine has missed deadlines or given work back, and gets less until it has finished some",
+	"convicted":   "this worker gave a wrong result and gets no more work; the operator has the evidence",
+	"quarantined": "the operator has quarantined this worker",
+	"suspended":   "the operator has suspended this worker's owner",
+	"drained":     "the operator has drained this worker",
+	"benched":     "this worker's arithmetic differs from the referee's; that is no fault, and it will be tested again",
+	"probation":   "another of this owner's workers was convicted lately, so this new one gets less work at first",
+	"suspect":     "this worker has missed deadlines or given work back, and gets less until it has finished some",
 }

@@ -16,14 +16,14 @@ const None ID = 0
 type Action interface{ action() }
 
 // Fetch brings a task's input, which is a blob, within reach. It ends with
-// [Agenda.Fetched] or [Agenda.Failed].
+// [Planner.Fetched] or [Planner.Failed].
 type Fetch struct {
 	ID   ID
 	Task *pb.Task
 }
 
-// Run computes a trace. It ends with [Agenda.Finished], after which the driver
-// keeps the trace under ID, or with [Agenda.Failed].
+// Run computes a trace. It ends with [Planner.Finished], after which the driver
+// keeps the trace under ID, or with [Planner.Failed].
 type Run struct {
 	ID   ID
 	Task *pb.Task
@@ -32,14 +32,14 @@ type Run struct {
 	Resume ID
 }
 
-// Probe computes a root and keeps nothing. It ends with [Agenda.Probed].
+// Probe computes a root and keeps nothing. It ends with [Planner.Probed].
 type Probe struct {
 	ID   ID
 	Task *pb.Task
 }
 
 // Reply answers a question from a trace, or as unavailable if Trace is [None].
-// It ends with [Agenda.Replied].
+// It ends with [Planner.Replied].
 type Reply struct {
 	ID    ID
 	Trace ID
@@ -48,14 +48,14 @@ type Reply struct {
 }
 
 // Upload gives the current node those of States that are blobs. Bytes[i] is
-// what States[i] names. It ends with [Agenda.Uploaded].
+// what States[i] names. It ends with [Planner.Uploaded].
 type Upload struct {
 	ID     ID
 	States []*pb.Content
 	Bytes  [][]byte
 }
 
-// Stop cuts work short. The work still has to end: with [Agenda.Stopped], or
+// Stop cuts work short. The work still has to end: with [Planner.Stopped], or
 // with its usual event if it was too late to stop it.
 type Stop struct{ ID ID }
 
@@ -66,7 +66,7 @@ type Free struct{ Trace ID }
 type Send struct{ Report *pb.Report }
 
 // Move gives up on the current node. The driver closes the stream and calls
-// [Agenda.Disconnected], as if the stream had broken.
+// [Planner.Disconnected], as if the stream had broken.
 type Move struct{}
 
 // Leave says that a draining worker may exit.

@@ -21,7 +21,7 @@ type attempt struct {
 	id   uint64
 	task *pb.Task // nil until orders bring it
 
-	wanted     bool      // it is in Agenda.wanted
+	wanted     bool      // it is in Planner.wanted
 	held       bool      // orders brought its task, and have listed it under run since
 	mentioned  bool      // scratch for matchAttempts
 	doubtUntil time.Time // zero unless it was known to be over
@@ -46,7 +46,7 @@ func (t *attempt) onDisk() bool { return t.trace != None || t.unfinished != None
 
 // Found takes in a finished trace from an earlier life, before any orders, and
 // returns the ID to keep it under. The orders will say what becomes of it.
-func (a *Agenda) Found(task *pb.Task, c *pb.Commitment) ID {
+func (a *Planner) Found(task *pb.Task, c *pb.Commitment) ID {
 	a.lastID++
 	t := a.attemptOrNew(task.Attempt)
 	a.clear(t)
@@ -57,7 +57,7 @@ func (a *Agenda) Found(task *pb.Task, c *pb.Commitment) ID {
 // Interrupted takes in an unfinished trace from an earlier life, before any
 // orders, and returns the ID to keep it under. If the orders still want the
 // attempt, its [Run] resumes from there.
-func (a *Agenda) Interrupted(task *pb.Task, before *pb.Progress) ID {
+func (a *Planner) Interrupted(task *pb.Task, before *pb.Progress) ID {
 	a.lastID++
 	t := a.attemptOrNew(task.Attempt)
 	if t.trace != None || t.unfinished != None {
@@ -80,7 +80,7 @@ func (t *attempt) runUs(now time.Time) uint64 {
 }
 
 // Specs returns the jobs of all the attempts that the worker holds.
-func (a *Agenda) Specs() (specs []*pb.Spec) {
+func (a *Planner) Specs() (specs []*pb.Spec) {
 	for _, t := range a.attempts {
 		if t.task != nil {
 			specs = append(specs, t.task.Spec)
@@ -89,7 +89,7 @@ func (a *Agenda) Specs() (specs []*pb.Spec) {
 	return specs
 }
 
-func (a *Agenda) matchAttempts(now time.Time, o *pb.Orders, tasks map[uint64]*pb.Task) {
+func (a *Planner) matchAttempts(now time.Time, o *pb.Orders, tasks map[uint64]*pb.Task) {
 	for _, task := range o.Tasks {
 		if t := a.attempt(task.Attempt); t != nil && t.task != nil && !proto.Equal(t.task, task) {
 			a.clear(t)
@@ -129,7 +129,7 @@ func (a *Agenda) matchAttempts(now time.Time, o *pb.Orders, tasks map[uint64]*pb
 }
 
 // want notes that the orders list an attempt under run. task may be nil.
-func (a *Agenda) want(now time.Time, id uint64, task *pb.Task) {
+func (a *Planner) want(now time.Time, id uint64, task *pb.Task) {
 	t := a.attempt(id)
 	if t == nil {
 		t = a.attemptOrNew(id)
@@ -154,14 +154,14 @@ func (a *Agenda) want(now time.Time, id uint64, task *pb.Task) {
 	a.wanted = append(a.wanted, t)
 }
 
-func (a *Agenda) keep(id uint64) {
+func (a *Planner) keep(id uint64) {
 	if t := a.attempt(id); t != nil && !t.mentioned {
 		t.mentioned, t.wanted, t.held = true, false, false
 	}
 }
 
 // clear stops an attempt's work, and forgets all but its place in the orders.
-func (a *Agenda) clear(t *attempt) {
+func (a *Planner) clear(t *attempt) {
 	a.stop(&t.fetch)
 	a.stop(&t.run)
 	if t.onDisk() {
@@ -171,14 +171,14 @@ func (a *Agenda) clear(t *attempt) {
 }
 
 // attempt returns the attempt with an id, or nil.
-func (a *Agenda) attempt(id uint64) *attempt {
+func (a *Planner) attempt(id uint64) *attempt {
 	if i, ok := a.search(id); ok {
 		return a.attempts[i]
 	}
 	return nil
 }
 
-func (a *Agenda) attemptOrNew(id uint64) *attempt {
+func (a *Planner) attemptOrNew(id uint64) *attempt {
 	i, ok := a.search(id)
 	if !ok {
 		a.attempts = slices.Insert(a.attempts, i, &attempt{id: id})
@@ -186,6 +186,6 @@ func (a *Agenda) attemptOrNew(id uint64) *attempt {
 	return a.attempts[i]
 }
 
-func (a *Agenda) search(id uint64) (int, bool) {
+func (a *Planner) search(id uint64) (int, bool) {
 	return slices.BinarySearchFunc(a.attempts, id, func(t *attempt, id uint64) int { return cmp.Compare(t.id, id) })
 }

@@ -14,8 +14,8 @@ const (
 	maxTimeout   = 3 * time.Second
 
 	// A node is given up on after this much silence.
-	minPatience = 2 * time.Second
-	maxPatience = 30 * time.Second
+	minSilence = 2 * time.Second
+	maxSilence = 30 * time.Second
 
 	// A stream that is still acknowledged at these ages ends an outage, and
 	// shows that moving helped.
@@ -65,7 +65,7 @@ type sent struct {
 const maxTimed = 64
 
 // Connected begins a stream to a node.
-func (a *Agenda) Connected(now time.Time) {
+func (a *Planner) Connected(now time.Time) {
 	a.allowForPause(now)
 	a.link.stream = stream{up: true, since: now, changed: true}
 	for _, t := range a.wanted {
@@ -83,7 +83,7 @@ func (a *Agenda) Connected(now time.Time) {
 // Disconnected says that a stream has ended or a dial has failed, and returns
 // how long to wait before dialling the next node. The wait is a share of the
 // outage so far: a short one costs little more, and a long one few dials.
-func (a *Agenda) Disconnected(now time.Time) time.Duration {
+func (a *Planner) Disconnected(now time.Time) time.Duration {
 	l := &a.link
 	if l.downSince.IsZero() || l.acked > 0 && now.Sub(l.since) >= workingAge {
 		l.downSince = now
@@ -97,7 +97,7 @@ func (l *link) waiting() bool { return l.awaited > l.acked }
 
 // allowForPause keeps the time that the worker itself slept through from
 // counting against its node or its network.
-func (a *Agenda) allowForPause(now time.Time) {
+func (a *Planner) allowForPause(now time.Time) {
 	if late := now.Sub(a.wake); !a.wake.IsZero() && late >= overslept {
 		a.link.silentSince, a.link.sent = a.link.silentSince.Add(late), nil
 		a.wake = now
@@ -105,7 +105,7 @@ func (a *Agenda) allowForPause(now time.Time) {
 }
 
 // hear takes in what orders say about the stream itself.
-func (a *Agenda) hear(now time.Time, o *pb.Orders) {
+func (a *Planner) hear(now time.Time, o *pb.Orders) {
 	a.allowForPause(now)
 	l := &a.link
 	l.heard = o.Seq
@@ -141,7 +141,7 @@ func (l *link) measure(sample time.Duration) {
 }
 
 // await notes that the report just made needs an acknowledgement.
-func (a *Agenda) await(now time.Time) {
+func (a *Planner) await(now time.Time) {
 	l := &a.link
 	if !l.waiting() {
 		l.silentSince = now
@@ -149,7 +149,7 @@ func (a *Agenda) await(now time.Time) {
 	// Counting time, not reports, keeps a busy worker from backing off sooner.
 	wait := l.timeout() + now.Sub(l.silentSince)/8
 	if len(a.questions) > 0 {
-		wait = min(wait, minBeat) // the referee's patience must hold many tries
+		wait = min(wait, minBeat) // the referee's timeout must hold many tries
 	}
 	l.awaited, l.lastAt, l.repeatAt = l.seq, now, now.Add(a.jitter(min(wait, maxTimeout)))
 	l.beatSkew = a.jitter(minBeat) - minBeat
@@ -165,16 +165,16 @@ func (l *link) timeout() time.Duration {
 	return min(max(l.roundTrip+4*l.deviation, minTimeout), maxTimeout)
 }
 
-// patience grows when moving has not helped twice over: then the trouble is
+// silenceLimit grows when moving has not helped twice over: then the trouble is
 // probably load, and handshakes would add to it.
-func (l *link) patience() time.Duration {
-	return min(max(minPatience, 6*l.timeout())<<min(l.moves/2, 4), maxPatience)
+func (l *link) silenceLimit() time.Duration {
+	return min(max(minSilence, 6*l.timeout())<<min(l.moves/2, 4), maxSilence)
 }
 
 // planMove gives up on a silent node, and reports whether it did.
-func (a *Agenda) planMove(now time.Time) bool {
+func (a *Planner) planMove(now time.Time) bool {
 	l := &a.link
-	if !l.waiting() || !a.due(now, l.silentSince.Add(l.patience())) {
+	if !l.waiting() || !a.due(now, l.silentSince.Add(l.silenceLimit())) {
 		return false
 	}
 	l.up = false

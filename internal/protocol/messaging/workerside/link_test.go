@@ -132,7 +132,7 @@ func TestTimeoutsFollowTheRoundTrip(t *testing.T) {
 	}
 }
 
-func TestPatienceGrowsWhileMovingDoesNotHelp(t *testing.T) {
+func TestTimeoutGrowsWhileMovingDoesNotHelp(t *testing.T) {
 	s := connected(t, 1)
 	within(t, "the first move", s.untilMove(), 2*time.Second, 2*time.Second)
 	var last time.Duration

@@ -53,7 +53,7 @@ func (q *question) largeStateBytes() uint64 {
 
 // Replied ends a [Reply] with its signed answer. states[i] is what
 // answer.States[i] names.
-func (a *Agenda) Replied(id ID, answer *pb.Answer, states [][]byte) {
+func (a *Planner) Replied(id ID, answer *pb.Answer, states [][]byte) {
 	a.end(id)
 	if q := find(a.questions, func(q *question) bool { return q.reply == id }); q != nil {
 		q.reply, q.answer = None, answer
@@ -64,14 +64,14 @@ func (a *Agenda) Replied(id ID, answer *pb.Answer, states [][]byte) {
 }
 
 // Uploaded ends an [Upload], and says whether the node took all of it.
-func (a *Agenda) Uploaded(now time.Time, id ID, ok bool) {
+func (a *Planner) Uploaded(now time.Time, id ID, ok bool) {
 	a.end(id)
 	if q := find(a.questions, func(q *question) bool { return q.upload == id }); q != nil {
 		q.upload, q.uploaded, q.retryAt = None, ok, now.Add(a.jitter(uploadRetry))
 	}
 }
 
-func (a *Agenda) matchQuestions(asks []*pb.Ask, tasks map[uint64]*pb.Task) {
+func (a *Planner) matchQuestions(asks []*pb.Ask, tasks map[uint64]*pb.Task) {
 	before := a.questions
 	a.questions = nil
 	index := make(map[uint64]int, len(before))
@@ -103,7 +103,7 @@ func (q *question) is(ask *pb.Ask, task *pb.Task) bool {
 	return proto.Equal(q.ask, ask) && (task == nil || proto.Equal(q.task, task))
 }
 
-func (a *Agenda) planReplies(now time.Time) {
+func (a *Planner) planReplies(now time.Time) {
 	var answers int
 	var largeBytes uint64
 	var huge bool
@@ -138,14 +138,14 @@ func (a *Agenda) planReplies(now time.Time) {
 
 // traceFor returns the trace that an ask is about. After a crash the worker may
 // have run the attempt again, and a trace with another root must not answer.
-func (a *Agenda) traceFor(ask *pb.Ask) ID {
+func (a *Planner) traceFor(ask *pb.Ask) ID {
 	if t := a.attempt(ask.Attempt); t != nil && bytes.Equal(t.commitment.GetRoot(), ask.Root) {
 		return t.trace
 	}
 	return None
 }
 
-func (a *Agenda) planUpload(now time.Time, q *question) {
+func (a *Planner) planUpload(now time.Time, q *question) {
 	if q.states != nil && !q.uploaded && q.upload == None && a.link.up && a.count(uploading) < maxUploads && a.due(now, q.retryAt) {
 		q.upload = a.begin(uploading, None)
 		a.do(Upload{q.upload, q.answer.States, q.states})

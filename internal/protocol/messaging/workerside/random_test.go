@@ -12,10 +12,10 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A world drives an agenda at random, with nodes that lag behind a growing log,
+// A world drives an planner at random, with nodes that lag behind a growing log,
 // and holds it to what it promises its driver.
 type world struct {
-	*workerside.Agenda
+	*workerside.Planner
 	t      *testing.T
 	random *rand.Rand
 	now    time.Time
@@ -44,7 +44,7 @@ func TestRandomEventsBreakNoPromiseAndReplayExactly(t *testing.T) {
 
 func live(t *testing.T, seed uint64) uint64 {
 	w := &world{
-		Agenda: workerside.New(workerside.Config{Slots: worldSlots, Seed: seed}), t: t, random: rand.New(rand.NewPCG(seed, 0)),
+		Planner: workerside.New(workerside.Config{Slots: worldSlots, Seed: seed}), t: t, random: rand.New(rand.NewPCG(seed, 0)),
 		now: time.Unix(1e9, 0), log: []*pb.Orders{{Horizon: 1}}, traces: map[workerside.ID]uint64{},
 	}
 	w.record.SetSeed(recordSeed)

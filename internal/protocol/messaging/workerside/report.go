@@ -44,7 +44,7 @@ func (n *news) acknowledge(now time.Time, acked uint64) {
 
 // allNews yields what the orders still call for, most pressing first: a slow
 // answer earns suspicion.
-func (a *Agenda) allNews(yield func(*news, proto.Message) bool) {
+func (a *Planner) allNews(yield func(*news, proto.Message) bool) {
 	for _, q := range a.questions {
 		if q.sendable() && !yield(&q.news, q.answer) {
 			return
@@ -62,7 +62,7 @@ func (a *Agenda) allNews(yield func(*news, proto.Message) bool) {
 	}
 }
 
-func (a *Agenda) planReport(now time.Time) {
+func (a *Planner) planReport(now time.Time) {
 	l := &a.link
 	if !l.up || a.planMove(now) {
 		return
@@ -78,7 +78,7 @@ func (a *Agenda) planReport(now time.Time) {
 }
 
 // reportDue reports whether it is time for more than a receipt.
-func (a *Agenda) reportDue(now time.Time) bool {
+func (a *Planner) reportDue(now time.Time) bool {
 	l := &a.link
 	if l.changed {
 		return true
@@ -104,7 +104,7 @@ func (a *Agenda) reportDue(now time.Time) bool {
 // beat is the longest that the node goes without a report. The younger a run,
 // the sooner its lease needs a sign of progress, and an open question has less
 // time still.
-func (a *Agenda) beat() time.Duration {
+func (a *Planner) beat() time.Duration {
 	if len(a.questions) > 0 {
 		return minBeat
 	}
@@ -117,7 +117,7 @@ func (a *Agenda) beat() time.Duration {
 	return beat
 }
 
-func (a *Agenda) report(now time.Time) {
+func (a *Planner) report(now time.Time) {
 	l := &a.link
 	receipt := !a.reportDue(now)
 	l.seq++
@@ -131,7 +131,7 @@ func (a *Agenda) report(now time.Time) {
 	a.do(Send{r})
 }
 
-func (a *Agenda) held(now time.Time) []*pb.Progress {
+func (a *Planner) held(now time.Time) []*pb.Progress {
 	var held []*pb.Progress
 	for _, t := range a.wanted[:min(len(a.wanted), maxHeld)] {
 		if !t.held {
@@ -149,7 +149,7 @@ func (a *Agenda) held(now time.Time) []*pb.Progress {
 }
 
 // addNews puts in r as much of the news as fits, and returns how much that is.
-func (a *Agenda) addNews(now time.Time, r *pb.Report) (carried int) {
+func (a *Planner) addNews(now time.Time, r *pb.Report) (carried int) {
 	a.link.full = false
 	sizeBytes := 0
 	for n, item := range a.allNews {

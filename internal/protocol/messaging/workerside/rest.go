@@ -16,7 +16,7 @@ const (
 	maxLinger = 15 * time.Second
 )
 
-// A rest follows trouble with the machine, such as a full disk. The worker
+// A rest follows trouble with the worker, such as a full disk. The worker
 // asks for no work meanwhile, or it would swallow and fail the whole batch.
 type rest struct {
 	on     bool
@@ -25,7 +25,7 @@ type rest struct {
 	last   time.Duration // zero once a run has succeeded
 }
 
-func (a *Agenda) beginRest(now time.Time, reason string) {
+func (a *Planner) beginRest(now time.Time, reason string) {
 	if !a.rest.on {
 		d := min(max(2*a.rest.last, firstRest), maxRest)
 		a.rest = rest{on: true, reason: reason, until: now.Add(a.jitter(d)), last: d}
@@ -33,14 +33,14 @@ func (a *Agenda) beginRest(now time.Time, reason string) {
 	}
 }
 
-func (a *Agenda) planRest(now time.Time) {
+func (a *Planner) planRest(now time.Time) {
 	if a.rest.on && a.due(now, a.rest.until) {
 		a.rest.on, a.link.changed = false, true
 	}
 }
 
 // giveBack fails every attempt that has not started.
-func (a *Agenda) giveBack(reason string) {
+func (a *Planner) giveBack(reason string) {
 	for _, t := range a.wanted {
 		if t.queued() {
 			a.stop(&t.fetch)
@@ -56,13 +56,13 @@ type drain struct {
 
 // Drain makes the worker give back what it has not started, finish what it has,
 // and [Leave] once its jobs have closed or it has waited long enough.
-func (a *Agenda) Drain() {
+func (a *Planner) Drain() {
 	if !a.drain.begun {
 		a.drain.begun, a.link.changed = true, true
 	}
 }
 
-func (a *Agenda) planLeaving(now time.Time) {
+func (a *Planner) planLeaving(now time.Time) {
 	d := &a.drain
 	if !d.begun || d.left || a.count(running) > 0 {
 		return

@@ -10,9 +10,9 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A script drives an agenda by hand, and reads its actions as words.
+// A script drives an planner by hand, and reads its actions as words.
 type script struct {
-	*workerside.Agenda
+	*workerside.Planner
 	t    *testing.T
 	now  time.Time
 	wake time.Time
@@ -26,7 +26,7 @@ type script struct {
 
 func offline(t *testing.T, slots int) *script {
 	return &script{
-		Agenda: workerside.New(workerside.Config{Slots: slots}), t: t, now: time.Unix(1e9, 0),
+		Planner: workerside.New(workerside.Config{Slots: slots}), t: t, now: time.Unix(1e9, 0),
 		ids: map[string]workerside.ID{}, names: map[workerside.ID]string{},
 	}
 }
@@ -101,7 +101,7 @@ func (s *script) orders(o *pb.Orders) {
 	s.next()
 }
 
-// wait lets time pass, waking the agenda only when it asks.
+// wait lets time pass, waking the planner only when it asks.
 func (s *script) wait(d time.Duration) {
 	end := s.now.Add(d)
 	for s.next(); !s.wake.IsZero() && !s.wake.After(end); s.next() {

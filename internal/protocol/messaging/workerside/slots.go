@@ -27,7 +27,7 @@ type probe struct {
 }
 
 // Fetched ends a [Fetch] that succeeded.
-func (a *Agenda) Fetched(id ID) {
+func (a *Planner) Fetched(id ID) {
 	a.end(id)
 	if t := a.doing(id); t != nil {
 		t.fetch, t.hasInput = None, true
@@ -36,14 +36,14 @@ func (a *Agenda) Fetched(id ID) {
 
 // Progressed notes how many steps a [Run] has taken. It calls for no action,
 // so the driver need not call Next after it.
-func (a *Agenda) Progressed(id ID, step uint64) {
+func (a *Planner) Progressed(id ID, step uint64) {
 	if t := a.doing(id); t != nil {
 		t.step = step
 	}
 }
 
 // Finished ends a [Run] with its signed commitment.
-func (a *Agenda) Finished(id ID, c *pb.Commitment) {
+func (a *Planner) Finished(id ID, c *pb.Commitment) {
 	a.end(id)
 	t := a.doing(id)
 	if t == nil {
@@ -55,8 +55,8 @@ func (a *Agenda) Finished(id ID, c *pb.Commitment) {
 }
 
 // Failed ends a [Fetch] or a [Run] with an error, which is either the
-// program's or the machine's.
-func (a *Agenda) Failed(now time.Time, id ID, reason string, inProgram bool) {
+// program's or the worker's.
+func (a *Planner) Failed(now time.Time, id ID, reason string, inProgram bool) {
 	a.end(id)
 	t := a.doing(id)
 	if t == nil {
@@ -72,7 +72,7 @@ func (a *Agenda) Failed(now time.Time, id ID, reason string, inProgram bool) {
 }
 
 // Probed ends a [Probe] with its root, or with none if it failed.
-func (a *Agenda) Probed(id ID, root []byte) {
+func (a *Planner) Probed(id ID, root []byte) {
 	a.end(id)
 	if p := find(a.probes, func(p *probe) bool { return p.run == id }); p != nil {
 		p.run, p.result = None, &pb.ProbeResult{Id: p.order.Id, Root: root}
@@ -80,11 +80,11 @@ func (a *Agenda) Probed(id ID, root []byte) {
 }
 
 // doing returns the attempt that some work is for, or nil if it was stopped.
-func (a *Agenda) doing(id ID) *attempt {
+func (a *Planner) doing(id ID) *attempt {
 	return find(a.wanted, func(t *attempt) bool { return t.run == id || t.fetch == id })
 }
 
-func (a *Agenda) matchProbes(orders []*pb.Probe) {
+func (a *Planner) matchProbes(orders []*pb.Probe) {
 	before := a.probes
 	a.probes = nil
 	for _, order := range orders[:min(len(orders), maxProbes)] {
@@ -100,7 +100,7 @@ func (a *Agenda) matchProbes(orders []*pb.Probe) {
 	}
 }
 
-func (a *Agenda) planRuns(now time.Time) {
+func (a *Planner) planRuns(now time.Time) {
 	a.crowded = false
 	if a.drain.begun {
 		a.giveBack("the worker is leaving")
@@ -136,7 +136,7 @@ func (a *Agenda) planRuns(now time.Time) {
 
 // believed reports whether an attempt is worth running. Once one that was over
 // has outlasted the doubt, the old horizon is evidently void.
-func (a *Agenda) believed(now time.Time, t *attempt) bool {
+func (a *Planner) believed(now time.Time, t *attempt) bool {
 	if t.doubtUntil.IsZero() {
 		return true
 	}
@@ -152,7 +152,7 @@ func (t *attempt) lacksInput() bool {
 }
 
 // planFetches gets the inputs of the attempts that the slots will take next.
-func (a *Agenda) planFetches() {
+func (a *Planner) planFetches() {
 	ahead := a.cfg.Slots + 1
 	for _, t := range a.wanted {
 		if ahead == 0 {

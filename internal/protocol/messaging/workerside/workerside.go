@@ -2,10 +2,10 @@
 // answer, what to keep, what to tell its node and when to try another.
 //
 // It reads no clock, socket, disk or random source. Its driver reports events
-// by calling methods, then calls [Agenda.Next] and carries out the actions that
+// by calling methods, then calls [Planner.Next] and carries out the actions that
 // come back. The same events always give the same actions.
 //
-// Orders say how things stand, so the agenda never follows a command. It
+// Orders say how things stand, so the planner never follows a command. It
 // compares the latest orders with what it has, and closes the gap. Nothing in
 // it waits for the network except the network's own business.
 package workerside
@@ -29,9 +29,9 @@ type Config struct {
 	Seed uint64
 }
 
-// An Agenda is one worker's mind. It is not safe for concurrent use, and never
+// An Planner is one worker's mind. It is not safe for concurrent use, and never
 // changes a message that it was given or has handed out.
-type Agenda struct {
+type Planner struct {
 	cfg    Config
 	random rand.PCG
 
@@ -54,16 +54,16 @@ type Agenda struct {
 	wake    time.Time
 }
 
-// New returns the agenda of a worker that has just started, and has no node.
-func New(cfg Config) *Agenda {
-	a := &Agenda{cfg: cfg}
+// New returns the planner of a worker that has just started, and has no node.
+func New(cfg Config) *Planner {
+	a := &Planner{cfg: cfg}
 	a.random.Seed(cfg.Seed, 0)
 	return a
 }
 
 // Next returns what to do now, in order, and when to call it again if no event
 // comes first. A zero time means that only an event can change anything.
-func (a *Agenda) Next(now time.Time) (actions []Action, wake time.Time) {
+func (a *Planner) Next(now time.Time) (actions []Action, wake time.Time) {
 	a.allowForPause(now)
 	a.wake = time.Time{}
 	a.planRest(now)
@@ -79,7 +79,7 @@ func (a *Agenda) Next(now time.Time) (actions []Action, wake time.Time) {
 
 // Ordered takes in orders from the current stream, and reports whether they
 // were newer than any before.
-func (a *Agenda) Ordered(now time.Time, o *pb.Orders) bool {
+func (a *Planner) Ordered(now time.Time, o *pb.Orders) bool {
 	if !a.link.up || o.Seq <= a.link.heard {
 		return false
 	}
@@ -95,10 +95,10 @@ func (a *Agenda) Ordered(now time.Time, o *pb.Orders) bool {
 }
 
 // Stopped ends work that was cut short by [Stop].
-func (a *Agenda) Stopped(id ID) { a.end(id) }
+func (a *Planner) Stopped(id ID) { a.end(id) }
 
 // due reports whether a time has come, and asks to be woken for it if not.
-func (a *Agenda) due(now, at time.Time) bool {
+func (a *Planner) due(now, at time.Time) bool {
 	if !now.Before(at) {
 		return true
 	}
@@ -109,11 +109,11 @@ func (a *Agenda) due(now, at time.Time) bool {
 }
 
 // jitter returns d, give or take a quarter.
-func (a *Agenda) jitter(d time.Duration) time.Duration {
+func (a *Planner) jitter(d time.Duration) time.Duration {
 	return d - d/4 + time.Duration(a.random.Uint64()%uint64(d/2+1))
 }
 
-func (a *Agenda) do(action Action) { a.actions = append(a.actions, action) }
+func (a *Planner) do(action Action) { a.actions = append(a.actions, action) }
 
 // work is something that the driver has been told to do and has not ended. It
 // counts against its bound until then, even when stopped.
@@ -134,25 +134,25 @@ const (
 	uploading
 )
 
-func (a *Agenda) begin(kind workKind, reads ID) ID {
+func (a *Planner) begin(kind workKind, reads ID) ID {
 	a.lastID++
 	a.busy = append(a.busy, work{id: a.lastID, kind: kind, reads: reads})
 	return a.lastID
 }
 
-func (a *Agenda) end(id ID) {
+func (a *Planner) end(id ID) {
 	a.busy = slices.DeleteFunc(a.busy, func(w work) bool { return w.id == id })
 }
 
 // stop stops the work in *id, if any, and disowns it.
-func (a *Agenda) stop(id *ID) {
+func (a *Planner) stop(id *ID) {
 	if *id != None {
 		a.do(Stop{*id})
 		*id = None
 	}
 }
 
-func (a *Agenda) count(kind workKind) (n int) {
+func (a *Planner) count(kind workKind) (n int) {
 	for _, w := range a.busy {
 		if w.kind == kind {
 			n++
@@ -161,7 +161,7 @@ func (a *Agenda) count(kind workKind) (n int) {
 	return n
 }
 
-func (a *Agenda) planFrees() {
+func (a *Planner) planFrees() {
 	a.freeing = slices.DeleteFunc(a.freeing, func(trace ID) bool {
 		if slices.ContainsFunc(a.busy, func(w work) bool { return w.reads == trace }) {
 			return false

@@ -25,10 +25,10 @@ const (
 	maxParts     = 10_000
 
 	// A transfer is given up if it is slower than this.
-	transferPatience      = time.Minute
+	transferTimeout       = time.Minute
 	slowestBytesPerSecond = 256 << 10
 	// A download resumes where it stopped, so it can be cut short at no cost.
-	downloadPatience = 2 * time.Minute
+	downloadTimeout = 2 * time.Minute
 )
 
 // Config says where a bucket is. Credentials come from where AWS's own tools look:
@@ -68,7 +68,7 @@ func Open(cfg Config, cluster string) (*Bucket, error) {
 
 // Put has the store check each part against its MD5 before it says yes.
 func (b *Bucket) Put(ctx context.Context, key string, size int64, data io.ReaderAt) error {
-	ctx, cancel := context.WithTimeout(ctx, transferPatience+time.Duration(size/slowestBytesPerSecond)*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout+time.Duration(size/slowestBytesPerSecond)*time.Second)
 	defer cancel()
 	_, err := b.client.PutObject(ctx, b.name, b.prefix+key, io.NewSectionReader(data, 0, size), size, minio.PutObjectOptions{
 		ContentType: "application/octet-stream", PartSize: uint64(max(minPartBytes, size/maxParts+1)),
@@ -85,7 +85,7 @@ func (b *Bucket) Get(ctx context.Context, key string, offset int64) (io.ReadClos
 			return nil, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, downloadPatience)
+	ctx, cancel := context.WithTimeout(ctx, downloadTimeout)
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+key, options)
 	if err != nil {
 		cancel()

@@ -1,5 +1,5 @@
 // Package store is a node's disk: the Raft log in one Pebble database and the
-// machine's state in another.
+// state machine's state in another.
 //
 // The log is synced before anything is acknowledged. The state has no
 // write-ahead log of its own: after a crash it falls back to its last flush,

@@ -11,9 +11,9 @@ import (
 
 // Identity says whose disk this is.
 type Identity struct {
-	Cluster     string
-	Node, Nodes int // 0 on a restored disk that no node has used yet
-	Edition     int // of the rules under which the log's entries were proposed
+	Cluster      string
+	Node, Nodes  int // 0 on a restored disk that no node has used yet
+	StateVersion int // of the rules under which the log's entries were proposed
 
 	// History is drawn at random when a cluster is founded or restored, and is
 	// empty until the node has joined one. Positions from different histories

@@ -13,12 +13,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
-// The machine's keys start with a printable byte. Ours sorts before them.
+// The state machine's keys start with a printable byte. Ours sorts before them.
 const appliedKey = "\x01applied"
 
 var machineStart, machineEnd = []byte{' '}, []byte{'~' + 1}
 
-// State is the machine's keys and the position that they stand at.
+// State is the state machine's keys and the position that they stand at.
 type State struct {
 	disk    *Disk
 	db      *pebble.DB
@@ -109,7 +109,7 @@ func Catch(f func() error) (err error) {
 	return f()
 }
 
-// Reader reads the machine's keys.
+// Reader reads the state machine's keys.
 type Reader struct {
 	disk *Disk
 	from pebble.Reader
@@ -154,7 +154,7 @@ func (r *Reader) Scan(from, to []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// clamp narrows a range to the machine's keys, and reports whether any are left.
+// clamp narrows a range to the state machine's keys, and reports whether any are left.
 func clamp(from, to []byte) (_, _ []byte, ok bool) {
 	if bytes.Compare(from, machineStart) < 0 {
 		from = machineStart

@@ -41,7 +41,7 @@ const (
 
 // FleetServiceClient is a client for the twinstep.v1.FleetService service.
 type FleetServiceClient interface {
-	// Enrol takes a join token, and certifies a key as the named machine of the
+	// Enrol takes a join token, and certifies a key as the named worker of the
 	// token's owner. Enrolling a name again replaces its key and keeps its record,
 	// but a new key needs the same token as before, while that token is good.
 	Enrol(context.Context, *v1.EnrolRequest) (*v1.EnrolResponse, error)
@@ -99,7 +99,7 @@ func (c *fleetServiceClient) Attend(ctx context.Context) (*connect.BidiStreamFor
 
 // FleetServiceHandler is an implementation of the twinstep.v1.FleetService service.
 type FleetServiceHandler interface {
-	// Enrol takes a join token, and certifies a key as the named machine of the
+	// Enrol takes a join token, and certifies a key as the named worker of the
 	// token's owner. Enrolling a name again replaces its key and keeps its record,
 	// but a new key needs the same token as before, while that token is good.
 	Enrol(context.Context, *v1.EnrolRequest) (*v1.EnrolResponse, error)

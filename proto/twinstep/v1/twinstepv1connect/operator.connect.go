@@ -52,9 +52,9 @@ const (
 	// OperatorServiceRevokeTokensProcedure is the fully-qualified name of the OperatorService's
 	// RevokeTokens RPC.
 	OperatorServiceRevokeTokensProcedure = "/twinstep.v1.OperatorService/RevokeTokens"
-	// OperatorServiceTakeMeasureProcedure is the fully-qualified name of the OperatorService's
-	// TakeMeasure RPC.
-	OperatorServiceTakeMeasureProcedure = "/twinstep.v1.OperatorService/TakeMeasure"
+	// OperatorServiceTakeActionProcedure is the fully-qualified name of the OperatorService's
+	// TakeAction RPC.
+	OperatorServiceTakeActionProcedure = "/twinstep.v1.OperatorService/TakeAction"
 	// OperatorServiceListOwnersProcedure is the fully-qualified name of the OperatorService's
 	// ListOwners RPC.
 	OperatorServiceListOwnersProcedure = "/twinstep.v1.OperatorService/ListOwners"
@@ -78,11 +78,11 @@ type OperatorServiceClient interface {
 	DropOutputs(context.Context, *v1.DropOutputsRequest) (*v1.DropOutputsResponse, error)
 	ListWorkers(context.Context, *v1.ListWorkersRequest) (*v1.ListWorkersResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
-	// RevokeTokens is for good. Machines that enrolled with a revoked token are
+	// RevokeTokens is for good. Workers that enrolled with a revoked token are
 	// cut off until they enrol with another. It is a "failed_precondition" to
 	// revoke the last operator token that never expires.
 	RevokeTokens(context.Context, *v1.RevokeTokensRequest) (*v1.RevokeTokensResponse, error)
-	TakeMeasure(context.Context, *v1.TakeMeasureRequest) (*v1.TakeMeasureResponse, error)
+	TakeAction(context.Context, *v1.TakeActionRequest) (*v1.TakeActionResponse, error)
 	ListOwners(context.Context, *v1.ListOwnersRequest) (*v1.ListOwnersResponse, error)
 	SetOwner(context.Context, *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error)
 }
@@ -140,10 +140,10 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("RevokeTokens")),
 			connect.WithClientOptions(opts...),
 		),
-		takeMeasure: connect.NewClient[v1.TakeMeasureRequest, v1.TakeMeasureResponse](
+		takeAction: connect.NewClient[v1.TakeActionRequest, v1.TakeActionResponse](
 			httpClient,
-			baseURL+OperatorServiceTakeMeasureProcedure,
-			connect.WithSchema(operatorServiceMethods.ByName("TakeMeasure")),
+			baseURL+OperatorServiceTakeActionProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("TakeAction")),
 			connect.WithClientOptions(opts...),
 		),
 		listOwners: connect.NewClient[v1.ListOwnersRequest, v1.ListOwnersResponse](
@@ -170,7 +170,7 @@ type operatorServiceClient struct {
 	listWorkers  *connect.Client[v1.ListWorkersRequest, v1.ListWorkersResponse]
 	listTokens   *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
 	revokeTokens *connect.Client[v1.RevokeTokensRequest, v1.RevokeTokensResponse]
-	takeMeasure  *connect.Client[v1.TakeMeasureRequest, v1.TakeMeasureResponse]
+	takeAction   *connect.Client[v1.TakeActionRequest, v1.TakeActionResponse]
 	listOwners   *connect.Client[v1.ListOwnersRequest, v1.ListOwnersResponse]
 	setOwner     *connect.Client[v1.SetOwnerRequest, v1.SetOwnerResponse]
 }
@@ -234,9 +234,9 @@ func (c *operatorServiceClient) RevokeTokens(ctx context.Context, req *v1.Revoke
 	return nil, err
 }
 
-// TakeMeasure calls twinstep.v1.OperatorService.TakeMeasure.
-func (c *operatorServiceClient) TakeMeasure(ctx context.Context, req *v1.TakeMeasureRequest) (*v1.TakeMeasureResponse, error) {
-	response, err := c.takeMeasure.CallUnary(ctx, connect.NewRequest(req))
+// TakeAction calls twinstep.v1.OperatorService.TakeAction.
+func (c *operatorServiceClient) TakeAction(ctx context.Context, req *v1.TakeActionRequest) (*v1.TakeActionResponse, error) {
+	response, err := c.takeAction.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -276,11 +276,11 @@ type OperatorServiceHandler interface {
 	DropOutputs(context.Context, *v1.DropOutputsRequest) (*v1.DropOutputsResponse, error)
 	ListWorkers(context.Context, *v1.ListWorkersRequest) (*v1.ListWorkersResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
-	// RevokeTokens is for good. Machines that enrolled with a revoked token are
+	// RevokeTokens is for good. Workers that enrolled with a revoked token are
 	// cut off until they enrol with another. It is a "failed_precondition" to
 	// revoke the last operator token that never expires.
 	RevokeTokens(context.Context, *v1.RevokeTokensRequest) (*v1.RevokeTokensResponse, error)
-	TakeMeasure(context.Context, *v1.TakeMeasureRequest) (*v1.TakeMeasureResponse, error)
+	TakeAction(context.Context, *v1.TakeActionRequest) (*v1.TakeActionResponse, error)
 	ListOwners(context.Context, *v1.ListOwnersRequest) (*v1.ListOwnersResponse, error)
 	SetOwner(context.Context, *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error)
 }
@@ -334,10 +334,10 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("RevokeTokens")),
 		connect.WithHandlerOptions(opts...),
 	)
-	operatorServiceTakeMeasureHandler := connect.NewUnaryHandlerSimple(
-		OperatorServiceTakeMeasureProcedure,
-		svc.TakeMeasure,
-		connect.WithSchema(operatorServiceMethods.ByName("TakeMeasure")),
+	operatorServiceTakeActionHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceTakeActionProcedure,
+		svc.TakeAction,
+		connect.WithSchema(operatorServiceMethods.ByName("TakeAction")),
 		connect.WithHandlerOptions(opts...),
 	)
 	operatorServiceListOwnersHandler := connect.NewUnaryHandlerSimple(
@@ -368,8 +368,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceListTokensHandler.ServeHTTP(w, r)
 		case OperatorServiceRevokeTokensProcedure:
 			operatorServiceRevokeTokensHandler.ServeHTTP(w, r)
-		case OperatorServiceTakeMeasureProcedure:
-			operatorServiceTakeMeasureHandler.ServeHTTP(w, r)
+		case OperatorServiceTakeActionProcedure:
+			operatorServiceTakeActionHandler.ServeHTTP(w, r)
 		case OperatorServiceListOwnersProcedure:
 			operatorServiceListOwnersHandler.ServeHTTP(w, r)
 		case OperatorServiceSetOwnerProcedure:
@@ -411,8 +411,8 @@ func (UnimplementedOperatorServiceHandler) RevokeTokens(context.Context, *v1.Rev
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.RevokeTokens is not implemented"))
 }
 
-func (UnimplementedOperatorServiceHandler) TakeMeasure(context.Context, *v1.TakeMeasureRequest) (*v1.TakeMeasureResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.TakeMeasure is not implemented"))
+func (UnimplementedOperatorServiceHandler) TakeAction(context.Context, *v1.TakeActionRequest) (*v1.TakeActionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.TakeAction is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) ListOwners(context.Context, *v1.ListOwnersRequest) (*v1.ListOwnersResponse, error) {

@@ -54,7 +54,7 @@ const (
 type OverviewServiceClient interface {
 	// ListWaits says why running batches are held up.
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
-	// FindBatches lists batches, newest first, with their pace.
+	// FindBatches lists batches, newest first, with their throughput.
 	FindBatches(context.Context, *v1.FindBatchesRequest) (*v1.FindBatchesResponse, error)
 	FindJobs(context.Context, *v1.FindJobsRequest) (*v1.FindJobsResponse, error)
 	// FindVerdicts lists verdicts, newest first.
@@ -164,7 +164,7 @@ func (c *overviewServiceClient) FindAlarms(ctx context.Context, req *v1.FindAlar
 type OverviewServiceHandler interface {
 	// ListWaits says why running batches are held up.
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
-	// FindBatches lists batches, newest first, with their pace.
+	// FindBatches lists batches, newest first, with their throughput.
 	FindBatches(context.Context, *v1.FindBatchesRequest) (*v1.FindBatchesResponse, error)
 	FindJobs(context.Context, *v1.FindJobsRequest) (*v1.FindJobsResponse, error)
 	// FindVerdicts lists verdicts, newest first.

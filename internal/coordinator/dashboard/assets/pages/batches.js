@@ -16,7 +16,7 @@ const share = (b) => `${Math.floor((100 * ended(b)) / b.jobs)}%`;
 async function find(query) {
   const [found, waits] = await Promise.all([get("batches", query), get("waits")]);
   const reasons = new Map(Object.entries(waits ?? {}));
-  return { nextPage: found.nextPage, all: found.batches.map(({ batch, pace }) => ({ ...batch, pace, wait: reasons.get(batch.name) })) };
+  return { nextPage: found.nextPage, all: found.batches.map(({ batch, throughput }) => ({ ...batch, throughput, wait: reasons.get(batch.name) })) };
 }
 
 function state(b) {
@@ -34,7 +34,7 @@ function progress(b) {
     Object.entries(parts).map(([tone, n]) => n > 0 && h("i", { tone, style: { width: percent(n / b.jobs) } })));
 }
 
-const peak = (b) => Math.max(...b.pace.rates) || 2;
+const peak = (b) => Math.max(...b.throughput.rates) || 2;
 
 function roundUp(n) {
   const power = 10 ** Math.floor(Math.log10(n));
@@ -42,8 +42,8 @@ function roundUp(n) {
 }
 
 function bars(b, top) {
-  const spanMs = (b.pace.untilMs - b.submittedMs) / b.pace.rates.length;
-  return h(".bars", b.pace.rates.map((r, i) =>
+  const spanMs = (b.throughput.untilMs - b.submittedMs) / b.throughput.rates.length;
+  return h(".bars", b.throughput.rates.map((r, i) =>
     h("i", { title: `${clock(b.submittedMs + i * spanMs)}: ${rate(r)}`, style: { "--height": percent(r / top) } })));
 }
 
@@ -51,10 +51,10 @@ function chart(b) {
   const unit = unitOf(peak(b)), top = roundUp(peak(b) * unit) / unit;
   return h(".chart",
     h(".plot", [1, 0.5].map((at) => h(".gridline", { style: { bottom: percent(at) } }, rate(top * at, unit))), bars(b, top)),
-    h(".axis", [0, 0.5, 1].map((at) => h("span", clock(b.submittedMs + at * (b.pace.untilMs - b.submittedMs))))));
+    h(".axis", [0, 0.5, 1].map((at) => h("span", clock(b.submittedMs + at * (b.throughput.untilMs - b.submittedMs))))));
 }
 
-const left = (b) => (b.pace.leftMs && !b.wait ? duration(Math.max(b.pace.leftMs, 1000)) : "");
+const left = (b) => (b.throughput.leftMs && !b.wait ? duration(Math.max(b.throughput.leftMs, 1000)) : "");
 
 function time(b) {
   if (b.endedMs) return `took ${duration(b.endedMs - b.submittedMs)}`;
@@ -73,7 +73,7 @@ export async function batches(query) {
         ["Not accepted", (b) => figure(b.bothWrong + b.unresolved, "warn"), ".number.wide"],
         ["Open disputes", (b) => figure(b.openDisputes, "busy"), ".number.wide"],
         ["Rate", (b) => h(".spark", bars(b, peak(b))), ".wide"],
-        ["Time", (b) => [time(b), h(".note", rate(b.pace.rate))], ".number.wide"],
+        ["Time", (b) => [time(b), h(".note", rate(b.throughput.rate))], ".number.wide"],
       ], ["No batches yet. ", h("code", "twinstep submit --help"), " shows how to make one."]),
       pager("batches", query, nextPage)),
     verdicts.length > 0 && card("Latest verdicts", link("verdicts", {}, "See all"), verdictTable(verdicts.slice(0, latestVerdicts))),
@@ -118,9 +118,9 @@ export async function batch(query) {
     h("", standing(b)),
     tiles(
       ["Ended", share(b), `${number(ended(b))} of ${count(b.jobs, "job")}`],
-      ["Rate", rate(b.pace.rate), b.endedMs ? "over the whole batch" : "of late"],
+      ["Rate", rate(b.throughput.rate), b.endedMs ? "over the whole batch" : "of late"],
       b.endedMs ? ["Took", duration(b.endedMs - b.submittedMs), `until ${clock(b.endedMs)}`]
-        : ["Time left", left(b) || "–", left(b) ? `until about ${clock(b.pace.untilMs + b.pace.leftMs)}` : "no telling yet"],
+        : ["Time left", left(b) || "–", left(b) ? `until about ${clock(b.throughput.untilMs + b.throughput.leftMs)}` : "no telling yet"],
       ["Open disputes", number(b.openDisputes), link("verdicts", { batch: b.name }, "See the verdicts")]),
     card("Progress", h(".keys",
       key("good", b.accepted, "accepted"), key("bad", b.bothWrong, "both wrong"), key("warn", b.unresolved, "unresolved"),

@@ -39,7 +39,7 @@ function hashes({ worker, ruling }) {
     h(".fork"),
     hash("good", `State ${number(step)}, by the referee`, "It re-ran this one step", correct),
     hash(toneOf(word(ruling.kind)), `State ${number(step)}, by ${worker}`,
-      fingerprint ? "Only its fingerprint: the machine could not reproduce the state" : "What it committed to, and signed", claimed));
+      fingerprint ? "Only its fingerprint: the worker could not reproduce the state" : "What it committed to, and signed", claimed));
 }
 
 function finding({ worker, ruling }) {

@@ -1,4 +1,4 @@
-// The fleet by owner, one owner's machines, and one machine.
+// The fleet by owner, one owner's workers, and one worker.
 
 import { get, programName, Refusal } from "../api.js";
 import { h } from "../dom.js";
@@ -18,7 +18,7 @@ const meanings = {
 };
 
 const summary = (t) => tiles(
-  ["Online", `${number(t.online)} of ${number(t.machines)}`, count(t.slots, "slot")],
+  ["Online", `${number(t.online)} of ${number(t.workers)}`, count(t.slots, "slot")],
   ["Faults", figure(t.faults, "bad"), `proved · ${number(t.convicted)} convicted`],
   ["Suspicion", figure(t.suspicionMilli / 1000, "warn"), `timeouts, no blame · ${number(t.suspect)} suspect`],
   ["Drift", figure(t.drifts, "drift"), `rounding, no blame · ${number(t.benched)} benched`]);
@@ -30,14 +30,14 @@ const record = (of) => [
   ["Drift", (row) => figure(of(row).drifts, "drift"), ".number"],
 ];
 
-const machines = (page, query, found) => [
+const workers = (page, query, found) => [
   table(found.workers, [
-    ["Machine", ({ worker }) => [link("worker", { worker: worker.id }, h("strong", worker.name)), !query.owner && h(".note", worker.owner)], ".name"],
+    ["Worker", ({ worker }) => [link("worker", { worker: worker.id }, h("strong", worker.name)), !query.owner && h(".note", worker.owner)], ".name"],
     ["State", (w) => badge(w.state)],
     ["Slots", (w) => w.slots, ".number.wide"],
     ["In hand", (w) => w.running, ".number.wide"],
     ...record((w) => w.worker),
-  ], "No machine matches."),
+  ], "No worker matches."),
   pager(page, query, found.nextPage),
 ];
 
@@ -49,14 +49,14 @@ export async function fleet(query) {
   return [
     heading([], "Fleet"),
     summary(found.total),
-    card(matches ? count(matches.total.machines, "machine") : count(found.count, "owner"), finder(query, "Find a machine…"),
-      matches ? machines("fleet", query, matches) : [
+    card(matches ? count(matches.total.workers, "worker") : count(found.count, "owner"), finder(query, "Find a worker…"),
+      matches ? workers("fleet", query, matches) : [
         table(found.owners, [
           ["Owner", (owner) => link("owner", { owner: owner.name }, h("strong", owner.name)), ".name"],
           ["", flags, ".wide.flags"],
-          ["Online", (owner) => `${number(owner.online)} of ${number(owner.machines)}`, ".number.wide"],
+          ["Online", (owner) => `${number(owner.online)} of ${number(owner.workers)}`, ".number.wide"],
           ...record((owner) => owner),
-        ], ["No machine has enrolled. ", h("code", "twinstep owner add NAME"), " prints a token for one."]),
+        ], ["No worker has enrolled. ", h("code", "twinstep owner add NAME"), " prints a token for one."]),
         pager("fleet", query, found.nextPage),
       ]),
   ];
@@ -67,27 +67,27 @@ export async function owner(query) {
   return [
     heading([link("fleet", {}, "Fleet")], query.owner),
     summary(found.total),
-    card(count(found.total.machines, "machine"), finder(query, "Find a machine…"), machines("owner", query, found)),
+    card(count(found.total.workers, "worker"), finder(query, "Find a worker…"), workers("owner", query, found)),
   ];
 }
 
 export async function worker(query) {
   const [found, verdicts] = await Promise.all([get("workers", { worker: query.worker }), get("verdicts", query)]);
-  if (found.workers.length !== 1) throw new Refusal(404, "there is no such machine");
+  if (found.workers.length !== 1) throw new Refusal(404, "there is no such worker");
   const [{ worker, state, slots, running }] = found.workers;
   const admissions = await Promise.all(worker.admissions.map(async (a) => h("",
     await programName(a.program), " ", h("code.note", hex(a.program).slice(0, 12)), " ",
     a.passesNeeded ? `must pass ${count(a.passesNeeded, "test")}` : "admitted")));
   return [
     heading([link("fleet", {}, "Fleet"), link("owner", { owner: worker.owner }, worker.owner)], worker.name, badge(state)),
-    h("", meanings[state] && notice(toneOf(state), `This machine is ${state === "probation" ? "on probation" : state}.`, meanings[state])),
+    h("", meanings[state] && notice(toneOf(state), `This worker is ${state === "probation" ? "on probation" : state}.`, meanings[state])),
     tiles(
       ["Vouched for", number(worker.vouched), "accepted jobs"],
       ["Faults", figure(worker.faults, "bad"), "proved"],
       ["Suspicion", figure(worker.suspicionMilli / 1000, "warn"), "timeouts, no blame"],
       ["Drift", figure(worker.drifts, "drift"), "rounding, no blame"]),
     card("Verdicts", "", verdictTable(verdicts.verdicts), pager("worker", query, verdicts.nextPage)),
-    card("The machine", "", facts(
+    card("The worker", "", facts(
       ["Now", slots ? `${count(slots, "slot")}, with ${count(running, "attempt")} in hand` : "offline"],
       ["Enrolled", clock(worker.enrolledMs), worker.trusted && ", and trusted for replays"],
       ["Programs", admissions.length > 0 ? admissions : "none tested yet"])),

@@ -62,7 +62,7 @@ function disputeLane(story, query, d, index, nowMs) {
 
 function timeline(story, query) {
   const { job } = story, nowMs = Date.now();
-  if (job.attempts.length === 0) return h("p.none", "No machine has been given this job.");
+  if (job.attempts.length === 0) return h("p.none", "No worker has been given this job.");
   const lanes = [...job.attempts.map((a) => attemptLane(story, a, nowMs)), ...job.disputes.map((d, i) => disputeLane(story, query, d, i, nowMs))];
   lanes.sort((a, b) => a.fromMs - b.fromMs);
   const fromMs = lanes[0].fromMs, spanMs = Math.max(1, (job.result?.endedMs ?? 0) - fromMs, ...lanes.map((lane) => lane.toMs - fromMs));
@@ -93,7 +93,7 @@ export async function job(query) {
     heading([link("batches", {}, "Batches"), link("batch", { batch: query.batch }, query.batch)], job.name, badge(jobState(job))),
     h("", outcome(job)),
     card(job.drawn ? "Attempts (drawn for a trusted replay)" : "Attempts",
-      h(".keys", h("span.key.plain.queued", "queued on the machine"), h("span.key.plain", "running")), timeline(story, query)),
+      h(".keys", h("span.key.plain.queued", "queued on the worker"), h("span.key.plain", "running")), timeline(story, query)),
     story.verdicts.length > 0 && card("Verdicts", "", verdictTable(story.verdicts)),
     card("The run", "", facts(
       ["Program", await programName(job.spec.program), h(".note", h("code", hex(job.spec.program)))],

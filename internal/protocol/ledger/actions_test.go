@@ -15,20 +15,20 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func TestADrainedMachineFinishesWhatItHasAndGetsNoMore(t *testing.T) {
+func TestADrainedWorkerFinishesWhatItHasAndGetsNoMore(t *testing.T) {
 	y := newYard(t)
 	w := y.join("north", "n", truthful)
 	job := y.start(w, y.join("south", "s", truthful))
-	y.measure(w, pb.Measure_MEASURE_DRAIN)
+	y.measure(w, pb.Action_ACTION_DRAIN)
 	if y.finish(job); job.Result == nil || len(y.start(w).Attempts) > 0 {
 		t.Fatalf("want a result and no new attempt: %v", job)
 	}
 }
 
-func TestQuarantineAndSuspensionSilenceAMachinesWordUntilLifted(t *testing.T) {
+func TestQuarantineAndSuspensionSilenceAWorkersWordUntilLifted(t *testing.T) {
 	for standing, hold := range map[string]func(*yard, *ledger.Worker, bool){
 		"quarantined": func(y *yard, w *ledger.Worker, on bool) {
-			y.measure(w, map[bool]pb.Measure{true: pb.Measure_MEASURE_QUARANTINE, false: pb.Measure_MEASURE_REINSTATE}[on])
+			y.measure(w, map[bool]pb.Action{true: pb.Action_ACTION_QUARANTINE, false: pb.Action_ACTION_REINSTATE}[on])
 		},
 		"suspended": func(y *yard, w *ledger.Worker, on bool) { y.do(&ledgerpb.SetOwner{Name: w.Owner, Suspended: &on}) },
 	} {
@@ -50,14 +50,14 @@ func TestQuarantineAndSuspensionSilenceAMachinesWordUntilLifted(t *testing.T) {
 func TestOnlyATimelyReinstatementLiftsAConviction(t *testing.T) {
 	y := newYard(t)
 	w := y.convict("rogue", "r")
-	y.measure(w, pb.Measure_MEASURE_DRAIN)
-	y.measure(w, pb.Measure_MEASURE_QUARANTINE)
-	y.measure(w, pb.Measure_MEASURE_TRUST)
+	y.measure(w, pb.Action_ACTION_DRAIN)
+	y.measure(w, pb.Action_ACTION_QUARANTINE)
+	y.measure(w, pb.Action_ACTION_TRUST)
 	y.do(&ledgerpb.SetOwner{Name: "rogue", Suspended: new(false)})
-	y.do(&ledgerpb.TakeMeasure{Worker: w.Id, Measure: pb.Measure_MEASURE_REINSTATE}) // decided before the verdict
+	y.do(&ledgerpb.TakeAction{Worker: w.Id, Action: pb.Action_ACTION_REINSTATE}) // decided before the verdict
 	y.want(w, "convicted")
 
-	y.measure(w, pb.Measure_MEASURE_REINSTATE)
+	y.measure(w, pb.Action_ACTION_REINSTATE)
 	y.want(w, "")
 	y.want(y.join("rogue", "new", truthful), "")
 	if w.Faults != 1 || w.Trusted {
@@ -65,19 +65,19 @@ func TestOnlyATimelyReinstatementLiftsAConviction(t *testing.T) {
 	}
 }
 
-func TestAnUntrustedMachinesReplayNoLongerOverrulesAnyone(t *testing.T) {
+func TestAnUntrustedWorkersReplayNoLongerOverrulesAnyone(t *testing.T) {
 	y := newYard(t)
 	bad := y.join("lab", "bad", liar)
-	y.measure(bad, pb.Measure_MEASURE_TRUST)
+	y.measure(bad, pb.Action_ACTION_TRUST)
 	job := y.commit(y.start(bad, y.join("north", "n", truthful)))
 	y.do(&ledgerpb.Silence{Attempt: job.Attempts[0].Id, Serial: job.Attempts[0].Serial})
-	y.measure(bad, pb.Measure_MEASURE_UNTRUST)
+	y.measure(bad, pb.Action_ACTION_UNTRUST)
 	if y.finish(job, y.join("rogue", "accomplice", liar)); job.Result != nil || !y.Needs(job).Replay {
 		t.Fatalf("want a real replay to settle %v", job)
 	}
 }
 
-func TestSilenceMakesAMachineSuspectAndGoodWorkClearsIt(t *testing.T) {
+func TestSilenceMakesAWorkerSuspectAndGoodWorkClearsIt(t *testing.T) {
 	y := newYard(t)
 	w, partner, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful)
 	for y.Standing(w) == "" {
@@ -141,16 +141,16 @@ func TestBenchingGoesByDriftRate(t *testing.T) {
 	}
 }
 
-func TestAnAuditNeverRestsOnMachinesThatHaveLostTheirTrust(t *testing.T) {
+func TestAnAuditNeverRestsOnWorkersThatHaveLostTheirTrust(t *testing.T) {
 	y := newYard(t)
 	stage := Stage("audit", nil, Spec(Lasting, 1, 50))
 	stage.Batch.Audit, stage.Jobs[0].Audited = true, &ledgerpb.Audited{}
 	y.do(stage)
 	for _, owner := range []string{"north", "south"} {
 		w := y.join(owner, "w", truthful)
-		y.measure(w, pb.Measure_MEASURE_TRUST)
+		y.measure(w, pb.Action_ACTION_TRUST)
 		runOn(y.Table, theJob, w.Id)
-		y.measure(w, pb.Measure_MEASURE_UNTRUST)
+		y.measure(w, pb.Action_ACTION_UNTRUST)
 	}
 	if job := y.finish(y.Job(theJob)); job.Result != nil || !y.Needs(job).Replay {
 		t.Errorf("got %s", Describe(job))
@@ -186,7 +186,7 @@ func TestAnAuditRaisesOneAlarmForAWrongResultAndRewritesNothing(t *testing.T) {
 			id := ledger.JobID{Batch: uint32(2 + n), Index: uint32(i)}
 			y.Do(y.Grant(id, north.Id))
 			if job := y.Job(id); len(job.Attempts) > 0 || y.Needs(job) != (ledger.Need{Replay: true}) {
-				t.Fatalf("an audit wants only a trusted machine: %v", job)
+				t.Fatalf("an audit wants only a trusted worker: %v", job)
 			}
 			y.finish(y.Job(id), pool)
 		}

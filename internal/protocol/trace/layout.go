@@ -9,8 +9,8 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A Grain is how one job's states fall into stretches, and how they are marked.
-type Grain struct {
+// A Layout is how one job's states fall into stretches, and how they are marked.
+type Layout struct {
 	steps, stateBytes uint64
 	stretchStates     uint64
 	fingerprintBytes  int
@@ -30,13 +30,13 @@ const (
 	maxFingerprintBytes     = 8
 )
 
-// GrainOf returns the grain of a job's traces, or false if it can have none.
-func GrainOf(spec *pb.Spec) (Grain, bool) {
+// LayoutOf returns the layout of a job's traces, or false if it can have none.
+func LayoutOf(spec *pb.Spec) (Layout, bool) {
 	if spec == nil || spec.Steps > MaxSteps || spec.StateBytes > MaxStateBytes {
-		return Grain{}, false
+		return Layout{}, false
 	}
-	g := Grain{steps: spec.Steps, stateBytes: spec.StateBytes, fingerprintBytes: defaultFingerprintBytes}
-	if given := spec.Grain; given != nil {
+	g := Layout{steps: spec.Steps, stateBytes: spec.StateBytes, fingerprintBytes: defaultFingerprintBytes}
+	if given := spec.Layout; given != nil {
 		g.stretchStates, g.fingerprintBytes = uint64(given.StretchStates), int(given.FingerprintBytes)
 		return g, g.stretchStates >= 2 && g.stretchStates <= maxStretchStates && given.FingerprintBytes <= maxFingerprintBytes
 	}
@@ -48,11 +48,11 @@ func GrainOf(spec *pb.Spec) (Grain, bool) {
 }
 
 // Stretch returns the states of the stretch that holds state s.
-func (g Grain) Stretch(s uint64) Span { return g.states(g.stretchOf(s)) }
+func (g Layout) Stretch(s uint64) Span { return g.states(g.stretchOf(s)) }
 
 // Ending returns the states that the referee re-runs to get a job's output: the
 // last stretch, and the one before if the last is short.
-func (g Grain) Ending() Span {
+func (g Layout) Ending() Span {
 	last := g.Stretch(g.steps)
 	if last.First > 0 && last.Len() < min(checkedSteps, g.stretchStates) {
 		last.First -= g.stretchStates
@@ -61,28 +61,28 @@ func (g Grain) Ending() Span {
 }
 
 // Draw returns one of the stretches that hold these states.
-func (g Grain) Draw(states Span, draw uint64) Span {
+func (g Layout) Draw(states Span, draw uint64) Span {
 	among := g.leavesOf(states)
 	return g.states(among.First + draw%among.Len())
 }
 
 // Stretches are numbered from 0, and stretch i is leaf i of the tree.
 
-func (g Grain) stretches() uint64         { return g.stretchOf(g.steps) + 1 }
-func (g Grain) stretchOf(s uint64) uint64 { return s / g.stretchStates }
+func (g Layout) stretches() uint64         { return g.stretchOf(g.steps) + 1 }
+func (g Layout) stretchOf(s uint64) uint64 { return s / g.stretchStates }
 
-func (g Grain) states(stretch uint64) Span { return g.statesOf(Span{stretch, stretch}) }
+func (g Layout) states(stretch uint64) Span { return g.statesOf(Span{stretch, stretch}) }
 
-func (g Grain) statesOf(leaves Span) Span {
+func (g Layout) statesOf(leaves Span) Span {
 	return Span{leaves.First * g.stretchStates, min((leaves.Last+1)*g.stretchStates-1, g.steps)}
 }
 
-func (g Grain) leavesOf(states Span) Span {
+func (g Layout) leavesOf(states Span) Span {
 	return Span{g.stretchOf(states.First), g.stretchOf(states.Last)}
 }
 
 // AppendFingerprint appends the fingerprint of state to b: the low bytes of its XXH3.
-func (g Grain) AppendFingerprint(b, state []byte) []byte {
+func (g Layout) AppendFingerprint(b, state []byte) []byte {
 	return binary.LittleEndian.AppendUint64(b, xxh3.Hash(state))[:len(b)+g.fingerprintBytes]
 }
 
@@ -95,7 +95,7 @@ type Marks struct {
 
 // parseMarks takes the size of a mark from that of data, since only a running
 // program knows how many sums it declares.
-func (g Grain) parseMarks(stretch uint64, data []byte) (Marks, bool) {
+func (g Layout) parseMarks(stretch uint64, data []byte) (Marks, bool) {
 	m := Marks{data, g.states(stretch), g.fingerprintBytes}
 	n := int(m.states.Len())
 	sumsBytes := len(data)/n - g.fingerprintBytes

@@ -14,22 +14,22 @@ const bufferBytes = 64 << 10
 
 var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
 
-var errSealed = errors.New("the tape is sealed")
+var errSealed = errors.New("the trace file is sealed")
 
-// A Tape is the append-only storage of one trace, for one goroutine at a time.
-type Tape struct {
-	shelf *Shelf
+// A File is the append-only storage of one trace, for one goroutine at a time.
+type File struct {
+	traceStore *Store
 	file
-	f         *os.File // nil while the tape may yet end in a pack
+	f         *os.File // nil while the trace file may yet end in a pack
 	flushed   int64    // bytes in the file, counting its head
 	buffer    []byte   // the bytes after those; nil if sealed
 	writeFail error
 }
 
-// Blank returns an empty tape. The caller must Seal or Discard it, or Save
+// Blank returns an empty trace file. The caller must Seal or Discard it, or Save
 // and Close it.
-func (s *Shelf) Blank() (*Tape, error) {
-	t := &Tape{shelf: s}
+func (s *Store) Blank() (*File, error) {
+	t := &File{traceStore: s}
 	if !s.wantsPack() {
 		if t.needFile(); t.writeFail != nil {
 			return nil, t.writeFail
@@ -41,16 +41,16 @@ func (s *Shelf) Blank() (*Tape, error) {
 	return t, nil
 }
 
-// needFile gives the tape a file of its own, if it has none.
-func (t *Tape) needFile() {
+// needFile gives the trace file a file of its own, if it has none.
+func (t *File) needFile() {
 	if t.f != nil || t.writeFail != nil {
 		return
 	}
-	t.file = t.shelf.take()
-	t.f, t.writeFail = t.shelf.create(t.shelf.path(t.name))
+	t.file = t.traceStore.take()
+	t.f, t.writeFail = t.traceStore.create(t.traceStore.path(t.name))
 }
 
-func (s *Shelf) create(path string) (*os.File, error) {
+func (s *Store) create(path string) (*os.File, error) {
 	const flags = os.O_RDWR | os.O_CREATE
 	f, err := os.OpenFile(path, flags, 0o600)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -61,8 +61,8 @@ func (s *Shelf) create(path string) (*os.File, error) {
 	return f, err
 }
 
-// Read returns a trace's tape. The caller must Close it before freeing the trace.
-func (s *Shelf) Read(trace *Trace) (*Tape, error) {
+// Read returns a trace's trace file. The caller must Close it before freeing the trace.
+func (s *Store) Read(trace *Trace) (*File, error) {
 	path := s.path(trace.name)
 	if trace.pack != nil {
 		path = trace.pack.path
@@ -71,14 +71,14 @@ func (s *Shelf) Read(trace *Trace) (*Tape, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Tape{file: trace.file, f: f, flushed: headBytes + trace.tapeBytes, writeFail: errSealed}, nil
+	return &File{file: trace.file, f: f, flushed: headBytes + trace.traceFileBytes, writeFail: errSealed}, nil
 }
 
 // Size returns how many bytes have been written.
-func (t *Tape) Size() int64 { return t.flushed + int64(len(t.buffer)) - headBytes }
+func (t *File) Size() int64 { return t.flushed + int64(len(t.buffer)) - headBytes }
 
 // Write appends p.
-func (t *Tape) Write(p []byte) (n int, err error) {
+func (t *File) Write(p []byte) (n int, err error) {
 	for n < len(p) && t.writeFail == nil {
 		end := len(t.buffer)
 		copied := copy(t.buffer[end:bufferBytes], p[n:])
@@ -91,7 +91,7 @@ func (t *Tape) Write(p []byte) (n int, err error) {
 	return n, t.writeFail
 }
 
-func (t *Tape) flush() {
+func (t *File) flush() {
 	if t.needFile(); t.writeFail == nil {
 		_, t.writeFail = t.f.WriteAt(t.buffer, t.flushed)
 		t.flushed += int64(len(t.buffer))
@@ -101,7 +101,7 @@ func (t *Tape) flush() {
 }
 
 // Truncate drops all but the first size bytes.
-func (t *Tape) Truncate(size int64) error {
+func (t *File) Truncate(size int64) error {
 	if t.writeFail != nil {
 		return t.writeFail
 	}
@@ -116,7 +116,7 @@ func (t *Tape) Truncate(size int64) error {
 }
 
 // ReadAt reads what has been written, and nothing of the file's earlier life.
-func (t *Tape) ReadAt(p []byte, offset int64) (n int, err error) {
+func (t *File) ReadAt(p []byte, offset int64) (n int, err error) {
 	if offset < 0 || offset > t.Size() {
 		return 0, io.EOF
 	}
@@ -135,17 +135,17 @@ func (t *Tape) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, nil
 }
 
-// Discard gives up a blank tape that will not be sealed.
-func (t *Tape) Discard() {
+// Discard gives up a blank trace file that will not be sealed.
+func (t *File) Discard() {
 	t.Close()
-	t.shelf.release(t.file)
+	t.traceStore.release(t.file)
 	if t.writeFail != nil {
-		t.shelf.sweep(0) // the disk may be full
+		t.traceStore.sweep(0) // the disk may be full
 	}
 }
 
-// Close ends a [Shelf.Read], or leaves a saved tape for the next [Open].
-func (t *Tape) Close() error {
+// Close ends a [Store.Read], or leaves a saved trace file for the next [Open].
+func (t *File) Close() error {
 	if t.buffer != nil {
 		buffers.Put((*[bufferBytes]byte)(t.buffer[:bufferBytes]))
 		t.buffer = nil

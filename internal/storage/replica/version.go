@@ -8,28 +8,28 @@ import (
 )
 
 // Nodes stay alike only if each entry is applied by the same rules everywhere. So
-// nodes of two editions never talk, and no entry outlives its edition: an upgraded
+// nodes of two state versions never talk, and no entry outlives its state version: an upgraded
 // node keeps its state and cuts its log, and one that lags is sent a snapshot.
 
-// withEdition returns a TLS configuration whose handshake fails with other editions.
-func withEdition(config *tls.Config, edition int) *tls.Config {
+// withStateVersion returns a TLS configuration whose handshake fails with other state versions.
+func withStateVersion(config *tls.Config, stateVersion int) *tls.Config {
 	if config == nil {
 		return nil
 	}
 	config = config.Clone()
-	config.NextProtos = []string{fmt.Sprint("replica/edition-", edition)}
+	config.NextProtos = []string{fmt.Sprint("replica/edition-", stateVersion)}
 	return config
 }
 
-// adoptEdition takes over a disk from an earlier edition, if that left nothing to apply.
-func (r *Replica) adoptEdition() error {
+// adoptStateVersion takes over a disk from an earlier state version, if that left nothing to apply.
+func (r *Replica) adoptStateVersion() error {
 	log, applied := r.disk.Log, r.disk.State.Applied().Index
 	id := log.Identity()
-	if id.Edition == r.cfg.Edition {
+	if id.StateVersion == r.cfg.StateVersion {
 		return nil
 	}
-	if id.Edition > r.cfg.Edition {
-		return fmt.Errorf("%s has edition %d of the rules, and this twinstep has edition %d: upgrade it", r.cfg.Dir, id.Edition, r.cfg.Edition)
+	if id.StateVersion > r.cfg.StateVersion {
+		return fmt.Errorf("%s has state version %d of the rules, and this twinstep has state version %d: upgrade it", r.cfg.Dir, id.StateVersion, r.cfg.StateVersion)
 	}
 	for index := applied + 1; index <= log.Last().Index; index++ {
 		var entry raft.Log
@@ -46,7 +46,7 @@ func (r *Replica) adoptEdition() error {
 	if applied > 0 {
 		log.DropBefore(applied)
 	}
-	id.Edition = r.cfg.Edition
+	id.StateVersion = r.cfg.StateVersion
 	log.SetIdentity(id)
 	return nil
 }

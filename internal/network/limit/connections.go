@@ -10,14 +10,14 @@ import (
 	"time"
 )
 
-// A Door is a listener that bounds connections by who holds them.
+// A ConnLimiter is a listener that bounds connections by who holds them.
 //
 // A connection is a stranger's until a request on it is [Recognised], and a
 // stranger may not stay long. Over a bound, it is the holder's oldest that is
 // closed: refusing the newest would let idle connections lock everyone out.
 //
 // It also bounds the memory that they take together: see memory.go.
-type Door struct {
+type ConnLimiter struct {
 	net.Listener
 	MaxStrangers int
 	StrangerStay time.Duration
@@ -43,22 +43,22 @@ const stranger = ""
 
 type visit struct {
 	net.Conn
-	door  *Door
-	evict *time.Timer
+	limiter *ConnLimiter
+	evict   *time.Timer
 	tab
 
-	// Guarded by the door. place is nil once the connection is closed.
+	// Guarded by the limiter. place is nil once the connection is closed.
 	holder Holder
 	place  *list.Element
 }
 
 // Accept implements [net.Listener].
-func (d *Door) Accept() (net.Conn, error) {
+func (d *ConnLimiter) Accept() (net.Conn, error) {
 	conn, err := d.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	v := &visit{Conn: conn, door: d}
+	v := &visit{Conn: conn, limiter: d}
 	d.arrive(connectionBytes)
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -67,7 +67,7 @@ func (d *Door) Accept() (net.Conn, error) {
 	return v, nil
 }
 
-func (d *Door) seat(v *visit, holder Holder) {
+func (d *ConnLimiter) seat(v *visit, holder Holder) {
 	if d.held == nil {
 		d.held = map[string]*list.List{}
 	}
@@ -83,7 +83,7 @@ func (d *Door) seat(v *visit, holder Holder) {
 	}
 }
 
-func (d *Door) unseat(v *visit) {
+func (d *ConnLimiter) unseat(v *visit) {
 	if v.place == nil {
 		return
 	}
@@ -96,9 +96,9 @@ func (d *Door) unseat(v *visit) {
 }
 
 func (v *visit) Close() error {
-	v.door.mu.Lock()
-	v.door.unseat(v)
-	v.door.mu.Unlock()
+	v.limiter.mu.Lock()
+	v.limiter.unseat(v)
+	v.limiter.mu.Unlock()
 	return v.Conn.Close()
 }
 
@@ -116,12 +116,12 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 func Recognised(ctx context.Context, holder Holder) {
 	v, ok := ctx.Value(visitKey{}).(*visit)
 	if !ok {
-		return // it came through no door
+		return // it came through no limiter
 	}
-	v.door.mu.Lock()
-	defer v.door.mu.Unlock()
+	v.limiter.mu.Lock()
+	defer v.limiter.mu.Unlock()
 	if v.place != nil && v.holder.Name == stranger {
-		v.door.unseat(v)
-		v.door.seat(v, holder)
+		v.limiter.unseat(v)
+		v.limiter.seat(v, holder)
 	}
 }

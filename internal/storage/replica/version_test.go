@@ -5,8 +5,8 @@ import (
 	"testing"
 )
 
-func (c *testCluster) startEdition(edition, number int) error {
-	return c.open(number, func(cfg *Config) { cfg.Edition = edition })
+func (c *testCluster) startStateVersion(stateVersion, number int) error {
+	return c.open(number, func(cfg *Config) { cfg.StateVersion = stateVersion })
 }
 
 func (c *testCluster) stopCleanly(numbers ...int) {
@@ -20,7 +20,7 @@ func (c *testCluster) stopCleanly(numbers ...int) {
 	}
 }
 
-func TestAfterAnUpgradeNoNodeAppliesAnEntryOfTheEditionBefore(t *testing.T) {
+func TestAfterAnUpgradeNoNodeAppliesAnEntryOfTheStateVersionBefore(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.put(1, "early", "v")
@@ -28,7 +28,7 @@ func TestAfterAnUpgradeNoNodeAppliesAnEntryOfTheEditionBefore(t *testing.T) {
 	c.stopCleanly(c.all()...)
 	c.wipe(3)
 	for _, number := range c.all() {
-		if err := c.startEdition(1, number); err != nil {
+		if err := c.startStateVersion(1, number); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -38,8 +38,8 @@ func TestAfterAnUpgradeNoNodeAppliesAnEntryOfTheEditionBefore(t *testing.T) {
 	c.expectSnapshotOn(3)
 
 	c.stopCleanly(1)
-	if err := c.startEdition(0, 1); err == nil || !strings.Contains(err.Error(), "upgrade it") {
-		t.Errorf("going back an edition: %v", err)
+	if err := c.startStateVersion(0, 1); err == nil || !strings.Contains(err.Error(), "upgrade it") {
+		t.Errorf("going back a state version: %v", err)
 	}
 }
 
@@ -48,24 +48,24 @@ func TestAnUpgradeIsRefusedWhileEntriesWaitToBeApplied(t *testing.T) {
 	c := startCluster(t, 1)
 	c.put(1, "key", "v")
 	c.crash(1)
-	if err := c.startEdition(1, 1); err == nil || !strings.Contains(err.Error(), "only the version before") {
+	if err := c.startStateVersion(1, 1); err == nil || !strings.Contains(err.Error(), "only the version before") {
 		t.Fatalf("after a crash: %v", err)
 	}
 	c.start(1)
 	c.settle()
 	c.stopCleanly(1)
-	if err := c.startEdition(1, 1); err != nil {
+	if err := c.startStateVersion(1, 1); err != nil {
 		t.Fatal(err)
 	}
 	c.settle()
 	c.expect("key", "v")
 }
 
-func TestNodesOfTwoEditionsDoNotTalk(t *testing.T) {
+func TestNodesOfTwoStateVersionsDoNotTalk(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.stopCleanly(3)
-	if err := c.startEdition(1, 3); err != nil {
+	if err := c.startStateVersion(1, 3); err != nil {
 		t.Fatal(err)
 	}
 	for _, l := range c.nodes[3].links {

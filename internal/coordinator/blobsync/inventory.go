@@ -16,26 +16,26 @@ const (
 
 	// Blobs are counted this often, and sooner after a drop, but never so that
 	// it takes more than a tenth of the time.
-	stocktakeGap    = 15 * time.Minute
-	minStocktakeGap = time.Second
+	inventoryGap    = 15 * time.Minute
+	minInventoryGap = time.Second
 )
 
-// TakeStock deletes the blobs that the ledger does not name, and has those that
+// TakeInventory deletes the blobs that the ledger does not name, and has those that
 // it names fetched if they have gone missing.
-func (d *Depot) TakeStock(ctx context.Context) {
-	for d.freed.Wait(ctx, stocktakeGap) {
+func (d *Syncer) TakeInventory(ctx context.Context) {
+	for d.freed.Wait(ctx, inventoryGap) {
 		began := time.Now()
 		if d.ledger.CatchUp(ctx) != nil {
-			d.freed.Ring()
+			d.freed.Notify()
 		} else if err := d.countBlobs(ctx, began); err != nil && ctx.Err() == nil {
 			d.log.Warn("cannot sweep unused blobs", "error", err)
 		}
-		notify.Sleep(ctx, max(minStocktakeGap, 10*time.Since(began)))
+		notify.Sleep(ctx, max(minInventoryGap, 10*time.Since(began)))
 	}
 }
 
 // countBlobs needs a ledger that has every entry from before caughtUp.
-func (d *Depot) countBlobs(ctx context.Context, caughtUp time.Time) error {
+func (d *Syncer) countBlobs(ctx context.Context, caughtUp time.Time) error {
 	if err := d.cluster.Sweep(ctx, d.Names, caughtUp.Add(-OrphanAge)); err != nil {
 		return err
 	}

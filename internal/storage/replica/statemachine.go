@@ -21,16 +21,16 @@ type Entry struct {
 	Data  []byte    // may be kept, but not changed
 }
 
-// Machine is the state that the nodes keep alike. It must be deterministic.
-type Machine interface {
-	// Load drops whatever the machine holds in memory and reads it afresh. It is
+// StateMachine is the state that the nodes keep alike. It must be deterministic.
+type StateMachine interface {
+	// Load drops whatever the state machine holds in memory and reads it afresh. It is
 	// called at the start, and after a snapshot has replaced the state.
 	Load(r Reader) error
 	// Apply is called once for each entry, in order. The result goes to the proposer.
 	Apply(w Writer, e Entry) []byte
 }
 
-// Reader reads the machine's keys. If the disk fails under it, it stops the
+// Reader reads the state machine's keys. If the disk fails under it, it stops the
 // node and panics, so that a failure never looks like an absent key.
 type Reader interface {
 	// Get returns a value that belongs to the caller.
@@ -40,7 +40,7 @@ type Reader interface {
 	Scan(from, to []byte) iter.Seq2[[]byte, []byte]
 }
 
-// Writer changes the machine's keys, which start with a printable ASCII byte.
+// Writer changes the state machine's keys, which start with a printable ASCII byte.
 // It copies its arguments and reads its own writes.
 type Writer interface {
 	Reader
@@ -49,7 +49,7 @@ type Writer interface {
 	DeleteRange(from, to []byte)
 }
 
-// View runs f while no entry is being applied, so that the machine's memory and
+// View runs f while no entry is being applied, so that the state machine's memory and
 // its keys agree. f should be brief, and must not call View, Browse, Propose or
 // Sync. View panics after Close, or if a disk failure tore an entry in half.
 func (r *Replica) View(f func(Reader)) {
@@ -86,7 +86,7 @@ func (r *Replica) load() error {
 	return store.Catch(func() error { return r.machine.Load(r.reader) })
 }
 
-// apply runs committed entries through the machine. An entry without a seed is
+// apply runs committed entries through the state machine. An entry without a seed is
 // a barrier, which only moves the applied position.
 func (r *Replica) apply(entries []*raft.Log) []any {
 	results := make([]any, len(entries))
@@ -131,7 +131,7 @@ func (r *Replica) awaitApplied(ctx context.Context, p store.Position) error {
 	}
 }
 
-// fsm is the machine as Raft wants it.
+// fsm is the state machine as Raft wants it.
 type fsm struct{ *Replica }
 
 func (f fsm) ApplyBatch(entries []*raft.Log) []any { return f.apply(entries) }

@@ -31,7 +31,7 @@ func crowd(inView func(view int32)) (looks, views, panics int32) {
 				}
 			}()
 			var mine int32
-			l.glance(view, func(*ledger.Ledger) { mine++ })
+			l.sharedRead(view, func(*ledger.Ledger) { mine++ })
 			looked.Add(mine)
 		})
 	}
@@ -66,7 +66,7 @@ func TestALateGlanceDoesNotJoinAViewThatHasBegun(t *testing.T) {
 	var l lane
 	views := 0
 	view := func(f func(*ledger.Ledger, ledger.Reader)) { views++; f(nil, nil) }
-	l.glance(view, func(*ledger.Ledger) { l.glance(view, func(*ledger.Ledger) {}) })
+	l.sharedRead(view, func(*ledger.Ledger) { l.sharedRead(view, func(*ledger.Ledger) {}) })
 	if views != 2 {
 		t.Errorf("it took %d views, want 2", views)
 	}

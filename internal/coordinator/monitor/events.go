@@ -23,10 +23,10 @@ const (
 	countEvery       = time.Minute
 )
 
-// A chronicle tells the operator what has happened in the ledger. It looks once a
+// A event log tells the operator what has happened in the ledger. It looks once a
 // second, rather than hear from Apply, so that a blocked standard error cannot hold
 // up the log, and a restart does not tell old news again.
-type chronicle struct {
+type eventLog struct {
 	log         *slog.Logger
 	lastBatch   uint32
 	lastVerdict uint64
@@ -37,15 +37,15 @@ type chronicle struct {
 	countedAt      time.Time
 }
 
-// KeepChronicle logs batches and verdicts as they come, until ctx ends.
-func (m *Monitor) KeepChronicle(ctx context.Context) {
+// LogEvents logs batches and verdicts as they come, until ctx ends.
+func (m *Monitor) LogEvents(ctx context.Context) {
 	for !m.Ledger.Ready() {
 		if !notify.Sleep(ctx, 10*time.Millisecond) {
 			return
 		}
 	}
-	var c *chronicle
-	m.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) { c = newChronicle(m.Log, l, r) })
+	var c *eventLog
+	m.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) { c = newEventLog(m.Log, l, r) })
 	for running := true; running; {
 		running = notify.Sleep(ctx, time.Second)
 		m.Ledger.Browse(func(r ledger.Reader) error { // fails only if the disk has, which is told elsewhere
@@ -59,8 +59,8 @@ func (m *Monitor) KeepChronicle(ctx context.Context) {
 	}
 }
 
-func newChronicle(log *slog.Logger, l *ledger.Ledger, r ledger.Reader) *chronicle {
-	c := &chronicle{log: log, unended: map[uint32]bool{}, faultLines: rate.NewLimiter(rate.Every(faultLineEvery), faultLinesAtOnce)}
+func newEventLog(log *slog.Logger, l *ledger.Ledger, r ledger.Reader) *eventLog {
+	c := &eventLog{log: log, unended: map[uint32]bool{}, faultLines: rate.NewLimiter(rate.Every(faultLineEvery), faultLinesAtOnce)}
 	for _, b := range l.Batches() {
 		if b.EndedMs == 0 {
 			c.unended[b.Id] = ledger.Whole(b.Batch)
@@ -82,7 +82,7 @@ func newestBatch(r ledger.Reader) uint32 {
 }
 
 // tellSubmissions also returns the batches that have ended since the last look.
-func (c *chronicle) tellSubmissions(r ledger.Reader) (ended []*ledgerpb.Batch) {
+func (c *eventLog) tellSubmissions(r ledger.Reader) (ended []*ledgerpb.Batch) {
 	for newest := newestBatch(r); c.lastBatch < newest; {
 		c.lastBatch++
 		c.unended[c.lastBatch] = false
@@ -105,7 +105,7 @@ func (c *chronicle) tellSubmissions(r ledger.Reader) (ended []*ledgerpb.Batch) {
 	return ended
 }
 
-func (c *chronicle) tellEnd(b *ledgerpb.Batch) {
+func (c *eventLog) tellEnd(b *ledgerpb.Batch) {
 	level, facts := slog.LevelInfo, []any{"batch", b.Name, "accepted", b.Accepted, "both_wrong", b.BothWrong, "unresolved", b.Unresolved,
 		"seconds", float64(b.EndedMs-b.SubmittedMs) / 1000}
 	if b.Accepted < b.Jobs {
@@ -120,7 +120,7 @@ func (c *chronicle) tellEnd(b *ledgerpb.Batch) {
 	}
 }
 
-func (c *chronicle) tellVerdicts(r ledger.Reader, now time.Time) {
+func (c *eventLog) tellVerdicts(r ledger.Reader, now time.Time) {
 	var told []*pb.Verdict
 	since := c.lastVerdict
 	for _, v := range ledger.FindVerdicts(r, 0, 0, nil) {

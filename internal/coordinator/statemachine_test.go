@@ -13,9 +13,9 @@ import (
 )
 
 func TestANodeStopsAtAnEntryFromOtherRules(t *testing.T) {
-	for _, edition := range []uint32{ledger.Edition - 1, ledger.Edition + 1} {
-		t.Run(fmt.Sprint(edition), func(t *testing.T) {
-			data, err := proto.Marshal(&ledgerpb.Proposal{Edition: edition})
+	for _, stateVersion := range []uint32{ledger.StateVersion - 1, ledger.StateVersion + 1} {
+		t.Run(fmt.Sprint(stateVersion), func(t *testing.T) {
+			data, err := proto.Marshal(&ledgerpb.Proposal{StateVersion: stateVersion})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -24,7 +24,7 @@ func TestANodeStopsAtAnEntryFromOtherRules(t *testing.T) {
 					t.Errorf("the node's reason to stop is %s", reason)
 				}
 			}()
-			new(machine).Apply(nil, replica.Entry{Data: data})
+			new(stateMachine).Apply(nil, replica.Entry{Data: data})
 		})
 	}
 }

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// A pacer looks up from the work every few milliseconds, be a step a
+// A ticker looks up from the work every few milliseconds, be a step a
 // microsecond or a minute. The clock decides only when; no result depends on it.
-type pacer struct {
+type ticker struct {
 	ctx      context.Context
 	progress func(step uint64) // may be nil
 
@@ -16,23 +16,23 @@ type pacer struct {
 }
 
 const (
-	paceInterval = 4 * time.Millisecond
+	tickInterval = 4 * time.Millisecond
 	maxStride    = 1 << 20
 )
 
 // before is called before state s is made. It returns an error once ctx has ended.
-func (p *pacer) before(s uint64) error {
+func (p *ticker) before(s uint64) error {
 	if s < p.next {
 		return nil
 	}
 	return p.lookUp(s)
 }
 
-func (p *pacer) lookUp(s uint64) error {
-	if elapsed := time.Since(p.resumed); elapsed < paceInterval/2 {
+func (p *ticker) lookUp(s uint64) error {
+	if elapsed := time.Since(p.resumed); elapsed < tickInterval/2 {
 		p.stride = min(2*p.stride, maxStride)
 	} else {
-		p.stride = max(p.stride*uint64(paceInterval)/uint64(elapsed), 1)
+		p.stride = max(p.stride*uint64(tickInterval)/uint64(elapsed), 1)
 		if p.progress != nil && s > 0 {
 			p.progress(s - 1)
 		}

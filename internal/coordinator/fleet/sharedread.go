@@ -26,11 +26,11 @@ type party struct {
 
 // glance runs look inside a view that is no older than the call, perhaps on
 // another goroutine. look must not block.
-func (l *lane) glance(view func(func(*ledger.Ledger, ledger.Reader)), look func(*ledger.Ledger)) {
+func (l *lane) sharedRead(view func(func(*ledger.Ledger, ledger.Reader)), look func(*ledger.Ledger)) {
 	p, place := l.join(look)
 	if place > 0 {
 		if <-p.done; place >= p.taken {
-			l.glance(view, look) // the first has panicked, as views do on a failed disk
+			l.sharedRead(view, look) // the first has panicked, as views do on a failed disk
 		}
 		return
 	}
@@ -62,6 +62,6 @@ func (l *lane) shut(p *party) {
 	}
 }
 
-func (a *attendee) glance(look func(*ledger.Ledger)) {
-	a.fleet.lanes[a.worker%lanes].glance(a.fleet.ledger.View, look)
+func (a *attendee) sharedRead(look func(*ledger.Ledger)) {
+	a.fleet.lanes[a.worker%lanes].sharedRead(a.fleet.ledger.View, look)
 }

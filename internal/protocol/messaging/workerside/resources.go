@@ -10,7 +10,7 @@ import (
 // hasRoom reports whether an attempt can start within the worker's limits. The
 // leader grants only what can, unless it has yet to hear of a lower limit. One
 // that must wait for a run to end does; one that would wait for longer is failed.
-func (a *Agenda) hasRoom(t *attempt) bool {
+func (a *Planner) hasRoom(t *attempt) bool {
 	limits := a.limits()
 	if !resources.Limited(limits) {
 		return true
@@ -31,34 +31,34 @@ func (a *Agenda) hasRoom(t *attempt) bool {
 
 // hasMemory reports whether a run can start beside those in the slots. If not,
 // it keeps later ones from starting, or small ones could hold it off for ever.
-func (a *Agenda) hasMemory(need resources.Room) bool {
+func (a *Planner) hasMemory(need resources.Usage) bool {
 	var running uint64
 	for _, w := range a.busy {
 		running += w.memoryBytes
 	}
-	a.crowded = a.crowded || running > 0 && !need.Plus(resources.Room{RunBytes: running}).Within(a.limits())
+	a.crowded = a.crowded || running > 0 && !need.Plus(resources.Usage{RunBytes: running}).Within(a.limits())
 	return !a.crowded
 }
 
 // beginRun takes a slot, and the memory for a job.
-func (a *Agenda) beginRun(spec *pb.Spec) ID {
+func (a *Planner) beginRun(spec *pb.Spec) ID {
 	id := a.begin(running, None)
 	a.busy[len(a.busy)-1].memoryBytes = resources.ToRun(spec).RunBytes
 	return id
 }
 
 // preparing reports whether attempts may be waiting for more than a slot.
-func (a *Agenda) preparing() bool {
+func (a *Planner) preparing() bool {
 	return a.crowded || a.count(fetching) > 0 ||
 		slices.ContainsFunc(a.probes, func(p *probe) bool { return p.run != None }) ||
 		slices.ContainsFunc(a.attempts, func(t *attempt) bool { return t.unfinished != None })
 }
 
-func (a *Agenda) limits() *pb.Capacity {
+func (a *Planner) limits() *pb.Capacity {
 	return &pb.Capacity{Platforms: a.cfg.Platforms, Slots: uint32(a.cfg.Slots), MemoryBytes: a.cfg.MemoryBytes, DiskBytes: a.cfg.DiskBytes}
 }
 
-func (a *Agenda) capacity() *pb.Capacity {
+func (a *Planner) capacity() *pb.Capacity {
 	c := a.limits()
 	c.Draining, c.Preparing = a.drain.begun || a.rest.on, a.preparing()
 	return c

@@ -10,42 +10,42 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// machine is a node as its replica sees it. Everything else that the node does
+// state machine is a node as its replica sees it. Everything else that the node does
 // is set going from here, so nothing is shown to anyone before it is committed.
-type machine node
+type stateMachine node
 
-func (m *machine) Load(r replica.Reader) error {
+func (m *stateMachine) Load(r replica.Reader) error {
 	m.record.ledger = ledger.Load(r)
-	m.lead.Resign()
+	m.leader.Resign()
 	for c := range ledger.ReadBlobs(r) {
-		m.depot.Want(c)
+		m.blobSync.Want(c)
 	}
 	m.fleet.WakeAll()
-	m.bench.Restock()
+	m.verifier.Restock()
 	return nil
 }
 
-func (m *machine) Apply(w replica.Writer, e replica.Entry) []byte {
+func (m *stateMachine) Apply(w replica.Writer, e replica.Entry) []byte {
 	var proposal ledgerpb.Proposal
 	if err := proto.Unmarshal(e.Data, &proposal); err != nil {
 		panic(fmt.Sprintf("entry %d of the log is damaged: %v", e.Index, err))
 	}
-	if proposal.Edition != ledger.Edition { // the replica keeps editions apart, so this is the last guard
-		panic(fmt.Sprintf("entry %d of the log needs edition %d of the rules, and this twinstep has edition %d: run one version on every node",
-			e.Index, proposal.Edition, ledger.Edition))
+	if proposal.StateVersion != ledger.StateVersion { // the replica keeps state versions apart, so this is the last guard
+		panic(fmt.Sprintf("entry %d of the log needs state version %d of the rules, and this twinstep has state version %d: run one version on every node",
+			e.Index, proposal.StateVersion, ledger.StateVersion))
 	}
 	changes := m.record.ledger.Apply(w, ledger.Entry{Term: e.Term, NowMs: e.Time.UnixMilli(), Seed: e.Seed, Proposal: &proposal})
 	for _, c := range changes.Blobs {
 		if c.Named {
-			m.depot.Want(c.Content)
+			m.blobSync.Want(c.Content)
 		} else {
-			m.depot.Forget(c.Content)
+			m.blobSync.Forget(c.Content)
 		}
 	}
 	m.fleet.Wake(changes.Workers)
-	m.lead.Notice(changes)
+	m.leader.Notice(changes)
 	if len(proposal.Commands) > 0 && proposal.Commands[0].GetStage() != nil {
-		m.bench.Restock()
+		m.verifier.Restock()
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 
 func limited(t *testing.T, cfg workerside.Config) *script {
 	s := offline(t, 0)
-	s.Agenda = workerside.New(cfg)
+	s.Planner = workerside.New(cfg)
 	s.connect()
 	return s
 }

@@ -1,0 +1,121 @@
+package trace
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"io"
+	"math"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A File is the append-only storage of one trace. Nothing read from it is
+// trusted, so it needs no checksums and no fsync. It gets a write for each
+// stretch, so one on a disk should buffer them.
+type File interface {
+	io.Writer
+	io.ReaderAt
+	Size() int64
+	// Truncate drops all but the first size bytes. Writing goes on from there.
+	Truncate(size int64) error
+}
+
+// A MemoryFile is a [File] for short runs. Its zero value is empty.
+type MemoryFile struct{ data []byte }
+
+func (t *MemoryFile) Write(p []byte) (int, error) {
+	t.data = append(t.data, p...)
+	return len(p), nil
+}
+
+func (t *MemoryFile) ReadAt(p []byte, offset int64) (int, error) {
+	return bytes.NewReader(t.data).ReadAt(p, offset)
+}
+
+// Size returns the number of bytes written.
+func (t *MemoryFile) Size() int64 { return int64(len(t.data)) }
+
+// Truncate implements [File].
+func (t *MemoryFile) Truncate(size int64) error {
+	t.data = t.data[:min(size, t.Size())]
+	return nil
+}
+
+// MaxFileBytes bounds the trace file of a run, whatever sums its program declares.
+func MaxFileBytes(spec *pb.Spec) int64 {
+	g, ok := LayoutOf(spec)
+	if !ok {
+		return math.MaxInt64
+	}
+	return newFileLayout(g, MaxSumsBytes).stretchAt(g.stretches())
+}
+
+// Checkpoints are as many as fit the budget, within these limits. Rebuilding a
+// state then costs at most a 32nd of the run, or an 8th for the largest states.
+const (
+	checkpointBudgetBytes = 2 << 30
+	minCheckpoints        = 8
+	maxCheckpoints        = 32
+)
+
+// A fileLayout says where things are on a trace file. That follows from the job, so a
+// trace file has no index. After one byte that gives the size of the sums, it holds
+// for each stretch:
+//
+//	its marks
+//	the digest of its last state
+//	its leaf's hash, and those of the subtrees that the leaf completes
+//	if it is a checkpoint: a seal on the trace file so far, and its last state
+type fileLayout struct {
+	Layout
+	sumsBytes int
+
+	// The stretches first, first+every, ... are checkpoints, but never the last.
+	first, every uint64
+}
+
+const traceFileHeaderBytes = 1
+
+func newFileLayout(g Layout, sumsBytes int) fileLayout {
+	l := fileLayout{Layout: g, sumsBytes: sumsBytes}
+	checkpoints := min(max(checkpointBudgetBytes/max(g.stateBytes, 1), minCheckpoints), maxCheckpoints)
+	l.every = (g.stretches() + checkpoints - 1) / checkpoints
+	// Every job is asked for the state before its ending, so one checkpoint is there.
+	if ending := g.stretchOf(g.Ending().First); ending > 0 {
+		l.first = (ending - 1) % l.every
+	}
+	return l
+}
+
+func (l fileLayout) markBytes() uint64 { return uint64(l.fingerprintBytes + l.sumsBytes) }
+
+func (l fileLayout) marksBytes(stretch uint64) uint64 { return l.states(stretch).Len() * l.markBytes() }
+
+// checkpointsBefore counts the checkpoints among all earlier stretches.
+func (l fileLayout) checkpointsBefore(stretch uint64) uint64 {
+	return (min(stretch, l.stretches()-1) + l.every - 1 - l.first) / l.every
+}
+
+func (l fileLayout) isCheckpoint(stretch uint64) bool {
+	return l.checkpointsBefore(stretch+1) > l.checkpointsBefore(stretch)
+}
+
+func (l fileLayout) stretchAt(stretch uint64) int64 {
+	marks := min(stretch*l.stretchStates, l.steps+1)
+	checkpoints := l.checkpointsBefore(stretch)
+	hashes := stretch + subtreesBefore(stretch) + checkpoints
+	return int64(traceFileHeaderBytes + marks*l.markBytes() + hashes*sha256.Size + checkpoints*l.stateBytes)
+}
+
+func (l fileLayout) lastDigestAt(stretch uint64) int64 {
+	return l.stretchAt(stretch) + int64(l.marksBytes(stretch))
+}
+
+// subtreeAt locates the subtree over the 2^height stretches that end with this one.
+func (l fileLayout) subtreeAt(stretch uint64, height int) int64 {
+	return l.lastDigestAt(stretch) + int64(1+height)*sha256.Size
+}
+
+func (l fileLayout) checkpointAt(stretch uint64) int64 {
+	return l.stretchAt(stretch+1) - int64(l.stateBytes)
+}
