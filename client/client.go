@@ -24,8 +24,8 @@ import (
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
 
-// DefaultTimeouts outlasts a restart of every coordinator.
-const DefaultTimeouts = time.Minute
+// DefaultTimeout outlasts a restart of every coordinator.
+const DefaultTimeout = time.Minute
 
 const (
 	connectTimeout  = 3 * time.Second
@@ -37,8 +37,8 @@ const (
 // A Client talks to one cluster. It is safe for concurrent use, but its fields
 // must not change during a call.
 type Client struct {
-	// Timeouts is how long a call goes on trying while no node can serve it.
-	Timeouts time.Duration
+	// Timeout is how long a call goes on trying while no node can serve it.
+	Timeout time.Duration
 
 	// Delayed, if set, is told once by each call that has been trying for a
 	// couple of seconds.
@@ -56,7 +56,7 @@ func New(token string) (*Client, error) {
 	if err != nil {
 		return nil, &failure{ErrInvalid, err.Error()}
 	}
-	c := &Client{Timeouts: DefaultTimeouts, token: t}
+	c := &Client{Timeout: DefaultTimeout, token: t}
 	c.transport = &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,

@@ -115,8 +115,8 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 				continue
 			}
 			started := failures > 0 || anyTry(tries, func(t *try) bool { return t.running })
-			if waited := time.Since(since); started && waited > c.Timeouts {
-				return none, c.unavailable(fmt.Sprintf("no coordinator could serve this for %v", c.Timeouts), tries)
+			if waited := time.Since(since); started && waited > c.Timeout {
+				return none, c.unavailable(fmt.Sprintf("no coordinator could serve this for %v", c.Timeout), tries)
 			} else if waited > delayedAfter && !told && c.Delayed != nil {
 				told = true
 				c.Delayed(c.unavailable("no coordinator can serve this yet", tries))

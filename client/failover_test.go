@@ -119,7 +119,7 @@ func TestGivingUpSaysWhatEachNodeSaid(t *testing.T) {
 	nodes[0].refuse = always(connect.CodeUnavailable, "no leader")
 	nodes[1].server.Close()
 	nodes[2].paused.Store(true)
-	c.Timeouts = delayedAfter + time.Second
+	c.Timeout = delayedAfter + time.Second
 	err := readOnce(t.Context(), c)
 	if !errors.Is(err, ErrUnavailable) {
 		t.Fatalf("got %v", err)
@@ -153,7 +153,7 @@ func TestAnotherClustersNodeNeverSeesTheSecret(t *testing.T) {
 		t.Errorf("beside a node of its own: %v", err)
 	}
 	alone := clientOf(t, ca, stranger)
-	alone.Timeouts = time.Hour // it must not wait that out
+	alone.Timeout = time.Hour // it must not wait that out
 	if err := readOnce(t.Context(), alone); !errors.Is(err, identity.ErrWrongCluster) || stranger.calls.Load() != 0 {
 		t.Errorf("got %v, and the stranger %d calls", err, stranger.calls.Load())
 	}

@@ -178,7 +178,7 @@ Once it has found the batch, it sits out an outage of half an hour, unless
 
 func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch) (err error) {
 	if !command.Flags().Changed("timeout") {
-		c.Timeouts = waitTimeout
+		c.Timeout = waitTimeout
 	}
 	var bar show.Progress
 	for b, err = range c.Watch(ctx, b.Name) {

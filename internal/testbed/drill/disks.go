@@ -127,7 +127,7 @@ func (d Disks) tempt(ctx context.Context, r *rehearsal, b *promise.Batch, absent
 		return err
 	}
 	defer impatient.Close()
-	impatient.Timeouts = d.Wait / 2
+	impatient.Timeout = d.Wait / 2
 	readErr := r.witness.Look(ctx, impatient, b)
 	_, writeErr := impatient.CreateToken(ctx, pb.Role_ROLE_READER, "temptation", 0)
 	if !errors.Is(readErr, client.ErrUnavailable) || !errors.Is(writeErr, client.ErrUnavailable) {

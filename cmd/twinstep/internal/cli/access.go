@@ -51,14 +51,14 @@ func (a *App) connect() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.Timeouts = a.timeout
+	c.Timeout = a.timeout
 	return c, nil
 }
 
 // Remote makes command run against the cluster, and gives it the flags for that.
 func (a *App) Remote(command *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
 	a.AddTokenFlags(command)
-	command.Flags().DurationVar(&a.timeout, "timeout", client.DefaultTimeouts, "keep trying this long while no coordinator can serve")
+	command.Flags().DurationVar(&a.timeout, "timeout", client.DefaultTimeout, "keep trying this long while no coordinator can serve")
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := a.connect()
 		if err != nil {
