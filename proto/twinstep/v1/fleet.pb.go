@@ -262,7 +262,10 @@ type Capacity struct {
 	// test or memory, and not only for a slot.
 	Preparing bool `protobuf:"varint,5,opt,name=preparing,proto3" json:"preparing,omitempty"`
 	// The kinds of build that it runs, beside the built-in programs.
-	Platforms     []string `protobuf:"bytes,10,rep,name=platforms,proto3" json:"platforms,omitempty"`
+	Platforms []string `protobuf:"bytes,10,rep,name=platforms,proto3" json:"platforms,omitempty"`
+	// The time until the worker must stop, such as at the end of its allocation. It
+	// wants no run that would take longer. Zero means no limit.
+	SecondsLeft   uint32 `protobuf:"varint,20,opt,name=seconds_left,json=secondsLeft,proto3" json:"seconds_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +340,13 @@ func (x *Capacity) GetPlatforms() []string {
 		return x.Platforms
 	}
 	return nil
+}
+
+func (x *Capacity) GetSecondsLeft() uint32 {
+	if x != nil {
+		return x.SecondsLeft
+	}
+	return 0
 }
 
 type Progress struct {
@@ -726,7 +736,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\vcommitments\x18\x06 \x03(\v2\x17.twinstep.v1.CommitmentR\vcommitments\x12-\n" +
 	"\aanswers\x18\a \x03(\v2\x13.twinstep.v1.AnswerR\aanswers\x120\n" +
 	"\bfailures\x18\b \x03(\v2\x14.twinstep.v1.FailureR\bfailures\x12=\n" +
-	"\rprobe_results\x18\t \x03(\v2\x18.twinstep.v1.ProbeResultR\fprobeResults\"\xba\x01\n" +
+	"\rprobe_results\x18\t \x03(\v2\x18.twinstep.v1.ProbeResultR\fprobeResults\"\xdd\x01\n" +
 	"\bCapacity\x12\x14\n" +
 	"\x05slots\x18\x01 \x01(\rR\x05slots\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12\x1d\n" +
@@ -735,7 +745,8 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1c\n" +
 	"\tpreparing\x18\x05 \x01(\bR\tpreparing\x12\x1c\n" +
 	"\tplatforms\x18\n" +
-	" \x03(\tR\tplatforms\"i\n" +
+	" \x03(\tR\tplatforms\x12!\n" +
+	"\fseconds_left\x18\x14 \x01(\rR\vsecondsLeft\"i\n" +
 	"\bProgress\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\bR\astarted\x12\x12\n" +
