@@ -148,7 +148,11 @@ type Heartbeat struct {
 	Progress []*v1.Progress `protobuf:"bytes,4,rep,name=progress,proto3" json:"progress,omitempty"`
 	// Attempts whose answer the node is receiving, examining or logging: that
 	// wait is not the worker's doing.
-	Answering     []uint64 `protobuf:"varint,5,rep,packed,name=answering,proto3" json:"answering,omitempty"`
+	Answering []uint64 `protobuf:"varint,5,rep,packed,name=answering,proto3" json:"answering,omitempty"`
+	// Attempts, running or asked a question, that a failure of the cluster's own
+	// holds up, such as a bucket that is down. The node has seen that failure
+	// itself, so their leases and timeouts stand still for as long as it lasts.
+	HeldUp        []uint64 `protobuf:"varint,6,rep,packed,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +218,13 @@ func (x *Heartbeat) GetProgress() []*v1.Progress {
 func (x *Heartbeat) GetAnswering() []uint64 {
 	if x != nil {
 		return x.Answering
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetHeldUp() []uint64 {
+	if x != nil {
+		return x.HeldUp
 	}
 	return nil
 }
@@ -315,13 +326,14 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\rRelayResponse\x12\x1d\n" +
 	"\n" +
 	"fair_share\x18\x01 \x01(\rR\tfairShare\x12\"\n" +
-	"\rcommit_gap_ms\x18\x02 \x01(\rR\vcommitGapMs\"\xbb\x01\n" +
+	"\rcommit_gap_ms\x18\x02 \x01(\rR\vcommitGapMs\"\xd4\x01\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\bR\x04gone\x121\n" +
 	"\bcapacity\x18\x03 \x01(\v2\x15.twinstep.v1.CapacityR\bcapacity\x121\n" +
 	"\bprogress\x18\x04 \x03(\v2\x15.twinstep.v1.ProgressR\bprogress\x12\x1c\n" +
-	"\tanswering\x18\x05 \x03(\x04R\tanswering\"\x14\n" +
+	"\tanswering\x18\x05 \x03(\x04R\tanswering\x12\x17\n" +
+	"\aheld_up\x18\x06 \x03(\x04R\x06heldUp\"\x14\n" +
 	"\x12ListPresentRequest\"\x96\x01\n" +
 	"\x13ListPresentResponse\x12E\n" +
 	"\x05slots\x18\x01 \x03(\v2/.twinstep.ledger.ListPresentResponse.SlotsEntryR\x05slots\x1a8\n" +
