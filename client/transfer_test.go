@@ -108,10 +108,11 @@ func TestEveryAcceptedOutputOfEveryPageArrives(t *testing.T) {
 	for name, output := range want {
 		nodes[0].accept(t, name, []byte(output))
 	}
-	if got, err := download(t, c, filepath.Join(t.TempDir(), "new", "dir")); err != nil || !maps.Equal(got, want) {
+	got, err := download(t, c, filepath.Join(t.TempDir(), "new", "dir"))
+	if missing, ok := errors.AsType[*IncompleteError](err); !ok || *missing != (IncompleteError{Jobs: 6, NotAccepted: 1}) || !maps.Equal(got, want) {
 		t.Errorf("saved %d files of %d: %v", len(got), len(want), err)
 	}
-	got := map[string]string{}
+	got = map[string]string{}
 	for output, err := range c.Outputs(t.Context(), "b") {
 		if err != nil {
 			t.Fatal(err)

@@ -4,7 +4,7 @@
 //
 // Data goes to standard output; logs and progress go to standard error. The exit
 // status is 0 when done, 1 on failure, 2 for bad usage or input, and 3 when a
-// batch that was waited for ended with a job not accepted.
+// batch that was waited for, or downloaded, lacks a job's output.
 //
 // Each file here holds a few commands: their help, their flags, and the calls that
 // they make. Under internal/, package cli has what they share, show and terminal

@@ -2,12 +2,19 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func resultsCommand(a *cli.App) *cobra.Command {
@@ -18,7 +25,10 @@ func resultsCommand(a *cli.App) *cobra.Command {
 		Long: `Lists the jobs that have ended so far. A job's line never changes.
 
 With --out, it saves each accepted output as DIR/NAME, checked against its digest.
-People then see only the jobs that were not accepted; --json still lists all.`,
+People then see only the jobs that were not accepted; --json still lists all.
+It exits 3 if a job has no output, because it has not ended or was not accepted.
+An older file with such a job's name is moved into a hidden folder in DIR, so that
+it cannot pass for this batch's output.`,
 		Example: `  twinstep results mon --out outputs
   twinstep results mon --json | jq -r 'select(.outcome != "accepted") | .name'`,
 		Args: cli.Arguments("BATCH"),
@@ -29,10 +39,48 @@ People then see only the jobs that were not accepted; --json still lists all.`,
 		if dir == "" {
 			return show.Results.Print(a.Out, c.Results(ctx, args[0]))
 		}
-		ctx, stop := cli.Interruptible(ctx) // to leave no partial file
-		defer stop()
-		return show.Downloads(a.Out, c.Download(ctx, args[0], dir), dir)
+		return download(ctx, a, c, args[0], dir)
 	})
+}
+
+func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir string) error {
+	ctx, stop := cli.Interruptible(ctx) // to leave no partial file
+	defer stop()
+	var missing *client.IncompleteError
+	ours := map[string]bool{}
+	results := func(yield func(*pb.JobResult, error) bool) {
+		for r, err := range c.Download(ctx, batch, dir) {
+			if errors.As(err, &missing) || !yield(r, err) {
+				return
+			}
+			ours[r.GetName()] = true
+		}
+	}
+	if err := show.Downloads(a.Out, results, dir); err != nil {
+		return err
+	}
+	warnOfOtherFiles(dir, batch, ours)
+	if missing == nil {
+		return nil
+	}
+	if missing.Stale > 0 {
+		terminal.Note("Moved %s into %s, since %s has no output of the same name.", terminal.Count(missing.Stale, "older file"), missing.StaleDir, batch)
+	}
+	hint := fmt.Sprintf("`twinstep retry %s` runs those jobs again.", batch)
+	if missing.Unended > 0 {
+		hint = fmt.Sprintf("Run `twinstep wait %s`, and then this command again.", batch)
+	}
+	return cli.Exit(missing, cli.ExitNotAccepted, hint)
+}
+
+// warnOfOtherFiles points out what may be left from another night. It is no error,
+// because the outputs of a retry belong beside those of its batch.
+func warnOfOtherFiles(dir, batch string, ours map[string]bool) {
+	entries, _ := os.ReadDir(dir)
+	others := slices.DeleteFunc(entries, func(e os.DirEntry) bool { return ours[e.Name()] || strings.HasPrefix(e.Name(), ".") })
+	if len(others) > 0 {
+		terminal.Note("Warning: %s also holds %s that %s did not produce, such as %s.", dir, terminal.Count(len(others), "file"), batch, others[0].Name())
+	}
 }
 
 func jobCommand(a *cli.App) *cobra.Command {

@@ -90,6 +90,24 @@ class Batches(Case):
         self.assertEqual({(r.outcome, r.reason, r.sha256) for r in results}, {("unresolved", "the batch was cancelled", None)})
         self.assertEqual(list(client.outputs("unwanted")), [])
 
+    def test_last_nights_files_never_pass_for_missing_outputs(self):
+        client, folder = self.connect(), rig.dir / "yesterday"
+        folder.mkdir()
+        (folder / "m0").write_text("last night")
+        client.submit("unended", ocean(2, steps=4_000_000_000))
+        self.addCleanup(client.cancel, "unended")
+        with self.assertWarnsRegex(UserWarning, "moved"):
+            self.assertRaisesRegex(twinstep.Incomplete, "2 of 2", client.download, "unended", folder)
+        self.assertFalse((folder / "m0").exists())
+        self.assertEqual([p.read_text() for p in folder.glob(".stale-*/m0")], ["last night"])
+        self.assertEqual(client.download("unended", folder, partial=True), [])
+
+    def test_steps_are_never_rounded(self):
+        client = self.connect()
+        for steps in (0.3 / 0.1, float("nan"), float("inf"), True, "0200"):
+            self.assertRaisesRegex(twinstep.Invalid, "whole number", client.submit, "fraction", ocean(1, steps=steps))
+        self.run_batch(client, "float", ocean(1, steps=5e2))
+
     def test_each_refusal_has_its_own_error(self):
         client = self.connect()
         self.assertRaises(twinstep.NotFound, client.wait, "unknown")

@@ -6,9 +6,9 @@ a failover by itself. Every output is checked against its digest before you see 
 """
 
 from .client import Batch, Client, Job, Result
-from .errors import Damaged, Denied, Error, Exists, Invalid, NotFound, Unavailable
+from .errors import Damaged, Denied, Error, Exists, Incomplete, Invalid, NotFound, Unavailable
 
 __all__ = [
     "Batch", "Client", "Job", "Result",
-    "Damaged", "Denied", "Error", "Exists", "Invalid", "NotFound", "Unavailable",
+    "Damaged", "Denied", "Error", "Exists", "Incomplete", "Invalid", "NotFound", "Unavailable",
 ]

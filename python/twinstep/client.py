@@ -4,6 +4,7 @@ import base64
 import functools
 import hashlib
 import io
+import numbers
 import os
 import secrets
 import time
@@ -13,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path, PureWindowsPath
 
 from .cluster import Cluster, Unmet
-from .errors import Damaged, Invalid, NotFound, Unavailable
+from .errors import Damaged, Incomplete, Invalid, NotFound, Unavailable
 from .identity import Token
 from .inputs import MAX_INLINE_BYTES, Input
 from .progress import Progress
@@ -110,10 +111,10 @@ class Client:
             if not isinstance(job.input, (str, bytes, Path)):
                 raise Invalid(f"the input of {job.name} must be text, bytes or a Path, not {type(job.input).__name__}")
             source = read(job.input)
-            messages.append({"name": job.name, "program": job.program, "steps": int(job.steps), **source.fields})
+            messages.append({"name": job.name, "program": job.program, "steps": _steps(job), **source.fields})
             if source.is_blob:
                 blobs[source.sha256] = source
-        options = {"priority": priority, "deadlineAfterMs": int(1000 * (deadline_s or 0)), "trustedShare": trusted_share}
+        options = {"priority": priority, "deadlineAfterMs": round(1000 * (deadline_s or 0)), "trustedShare": trusted_share}
 
         def send(node):
             for blob in blobs.values():
@@ -161,23 +162,36 @@ class Client:
                 self._fetch(result, inline, file)
                 yield result.name, file.getvalue()
 
-    def download(self, batch: str, directory: str | os.PathLike) -> list[Path]:
-        """Streams each accepted output to directory/NAME, which appears only once it is checked."""
-        directory, paths = Path(directory), []
+    def download(self, batch: str, directory: str | os.PathLike, *, partial: bool = False) -> list[Path]:
+        """Streams each accepted output to directory/NAME, which appears only once it is checked.
+
+        If a job has no output, this saves the others and raises Incomplete, unless partial
+        is true. An older file with that job's name is moved into a hidden folder.
+        """
+        directory, paths, missing = Path(directory), [], 0
         directory.mkdir(parents=True, exist_ok=True)
-        partial = directory / f".partial-{secrets.token_hex(8)}"
+        draft, stale = (directory / f".{kind}-{secrets.token_hex(8)}" for kind in ("partial", "stale"))
         try:
-            for result, inline in self._results(batch, outputs=True):
-                if result.outcome != "accepted":
-                    continue
+            for record in self._records(batch, outputs=True, unended=True):
                 # The coordinators check names too, but this disk is not theirs.
-                if PureWindowsPath(result.name).name != result.name or result.name in ("", ".."):
-                    raise Invalid(f"the job name {result.name!r} is unsafe as a file name")
-                with partial.open("wb") as file:
-                    self._fetch(result, inline, file)
-                paths.append(partial.replace(directory / result.name))
+                name = record["name"]
+                if PureWindowsPath(name).name != name or name in ("", ".."):
+                    raise Invalid(f"the job name {name!r} is unsafe as a file name")
+                result, inline = _result(record) if "result" in record else (None, None)
+                if result and result.outcome == "accepted":
+                    with draft.open("wb") as file:
+                        self._fetch(result, inline, file)
+                    paths.append(draft.replace(directory / name))
+                    continue
+                missing += 1
+                if os.path.lexists(directory / name):
+                    stale.mkdir(exist_ok=True)
+                    (directory / name).rename(stale / name)
+                    warnings.warn(f"older files with the names of missing outputs were moved into {stale}", stacklevel=2)
         finally:
-            partial.unlink(missing_ok=True)
+            draft.unlink(missing_ok=True)
+        if missing and not partial:
+            raise Incomplete(f"{missing} of {missing + len(paths)} jobs of {batch} have not ended, or were not accepted")
         return paths
 
     def _call(self, method, request):
@@ -190,10 +204,13 @@ class Client:
         return _batch(answer["batches"][0])
 
     def _results(self, batch, outputs):
-        request = {"batch": batch, "outputs": outputs}
+        return map(_result, self._records(batch, outputs=outputs))
+
+    def _records(self, batch, **options):
+        request = {"batch": batch, **options}
         while True:
             answer = self._call("ListResults", request)
-            yield from map(_result, answer.get("results", []))
+            yield from answer.get("results", [])
             if "nextPage" not in answer:
                 return
             request["page"] = answer["nextPage"]
@@ -205,6 +222,13 @@ class Client:
             file.write(inline)
         else:
             raise Damaged(f"the output of {result.name} does not match its digest")
+
+
+def _steps(job):
+    """Allows 2e5, but rounds nothing: 0.3 / 0.1 is a little under 3, and only the caller knows what was meant."""
+    if isinstance(job.steps, bool) or not isinstance(job.steps, numbers.Real) or job.steps % 1 != 0:
+        raise Invalid(f"the steps of {job.name} must be a whole number, not {job.steps!r}; round() it if that is what you mean")
+    return int(job.steps)
 
 
 # Protobuf's JSON leaves out whatever is zero, and writes 64-bit numbers as text.

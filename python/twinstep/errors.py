@@ -25,5 +25,9 @@ class Unavailable(Error):
     """No node could serve. A write may still have happened, and is safe to repeat."""
 
 
+class Incomplete(Error):
+    """Some jobs have no output, because they have not ended or were not accepted."""
+
+
 class Damaged(Error):
     """Bytes do not match their digest."""

@@ -62,10 +62,10 @@ func (s Lab) ListResults(_ context.Context, req *pb.ListResultsRequest) (*pb.Lis
 			return errDropped("outputs", b)
 		}
 		resp.NextPage = fillPage(ledger.ReadJobs(r, b, req.Page), func(job *ledgerpb.Job) int {
-			if job.Result == nil {
+			if job.Result == nil && !req.Unended {
 				return 0
 			}
-			if req.Outputs && job.Result.Output != nil {
+			if req.Outputs && job.Result.GetOutput() != nil {
 				job.Result.Output.Inline = ledger.ReadOutput(r, job)
 			}
 			result := &pb.JobResult{Name: job.Name, Result: job.Result}

@@ -584,8 +584,10 @@ type ListResultsRequest struct {
 	Batch string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	// Include the outputs that are small enough to be inline. That is a
 	// "failed_precondition" once they have been dropped.
-	Outputs       bool   `protobuf:"varint,2,opt,name=outputs,proto3" json:"outputs,omitempty"`
-	Page          []byte `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	Outputs bool   `protobuf:"varint,2,opt,name=outputs,proto3" json:"outputs,omitempty"`
+	Page    []byte `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	// Also list the jobs that have not ended, which have no result.
+	Unended       bool `protobuf:"varint,4,opt,name=unended,proto3" json:"unended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -639,6 +641,13 @@ func (x *ListResultsRequest) GetPage() []byte {
 		return x.Page
 	}
 	return nil
+}
+
+func (x *ListResultsRequest) GetUnended() bool {
+	if x != nil {
+		return x.Unended
+	}
+	return false
 }
 
 type ListResultsResponse struct {
@@ -1540,11 +1549,12 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x04page\x18\x02 \x01(\fR\x04page\"`\n" +
 	"\x13ListBatchesResponse\x12,\n" +
 	"\abatches\x18\x01 \x03(\v2\x12.twinstep.v1.BatchR\abatches\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"X\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"r\n" +
 	"\x12ListResultsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x18\n" +
 	"\aoutputs\x18\x02 \x01(\bR\aoutputs\x12\x12\n" +
-	"\x04page\x18\x03 \x01(\fR\x04page\"d\n" +
+	"\x04page\x18\x03 \x01(\fR\x04page\x12\x18\n" +
+	"\aunended\x18\x04 \x01(\bR\aunended\"d\n" +
 	"\x13ListResultsResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.twinstep.v1.JobResultR\aresults\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"k\n" +

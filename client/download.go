@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const parallelSaves = 4
+
+// An IncompleteError ends a download in which some jobs had no output to save.
+// All the other outputs have been saved.
+type IncompleteError struct {
+	Jobs        int // in the batch
+	Unended     int
+	NotAccepted int
+
+	// Stale counts the files that already had the name of one of those jobs.
+	// They were moved into StaleDir.
+	Stale    int
+	StaleDir string
+}
+
+func (e *IncompleteError) Error() string {
+	return fmt.Sprintf("%d of %d outputs are missing: %d not ended, %d not accepted", e.Unended+e.NotAccepted, e.Jobs, e.Unended, e.NotAccepted)
+}
+
+// Download is [Client.Results] that also saves each accepted output as dir/NAME,
+// checked against its digest, before it yields the job. It creates dir if need be.
+//
+// If a job has no output, the last thing that Download yields is an
+// [*IncompleteError]. A file that already has such a job's name, perhaps from last
+// night, would pass for its output, so it is moved into a hidden folder in dir.
+func (c *Client) Download(ctx context.Context, batch, dir string) iter.Seq2[*pb.JobResult, error] {
+	return each(func(yield func([]*pb.JobResult, error) bool) {
+		var missing IncompleteError
+		for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true, Unended: true}) {
+			var ended []*pb.JobResult
+			if err == nil {
+				ended, err = missing.note(jobs, dir)
+			}
+			if err == nil {
+				err = c.saveAll(ctx, ended, dir)
+			}
+			if !yield(ended, err) || err != nil {
+				return
+			}
+		}
+		if missing.Unended+missing.NotAccepted > 0 {
+			yield(nil, &missing)
+		}
+	})
+}
+
+// note counts the jobs that have no output, and clears their names in dir. It
+// returns the jobs that have ended.
+func (e *IncompleteError) note(jobs []*pb.JobResult, dir string) (ended []*pb.JobResult, err error) {
+	for _, job := range jobs {
+		// The coordinators check names too, but this disk is not theirs.
+		if err := batchfile.CheckJobName(job.Name); err != nil {
+			return nil, err
+		}
+		e.Jobs++
+		if job.Result != nil {
+			ended = append(ended, job)
+		}
+		switch {
+		case accepted(job):
+			continue
+		case job.Result == nil:
+			e.Unended++
+		default:
+			e.NotAccepted++
+		}
+		if err := e.moveAside(dir, job.Name); err != nil {
+			return nil, err
+		}
+	}
+	return ended, nil
+}
+
+func (e *IncompleteError) moveAside(dir, name string) (err error) {
+	path := filepath.Join(dir, name)
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if e.StaleDir == "" {
+		if e.StaleDir, err = os.MkdirTemp(dir, ".stale-"); err != nil {
+			return err
+		}
+	}
+	e.Stale++
+	return os.Rename(path, filepath.Join(e.StaleDir, name))
+}
+
+func (c *Client) saveAll(ctx context.Context, results []*pb.JobResult, dir string) error {
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	var taken atomic.Int64
+	for range parallelSaves {
+		group.Go(func() error {
+			for i := taken.Add(1) - 1; i < int64(len(results)) && ctx.Err() == nil; i = taken.Add(1) - 1 {
+				r := results[i]
+				if !accepted(r) {
+					continue
+				}
+				if err := c.save(ctx, r.Result.Output, filepath.Join(dir, r.Name)); err != nil {
+					return fmt.Errorf("the output of %s: %w", r.Name, err)
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}
