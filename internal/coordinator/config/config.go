@@ -152,6 +152,9 @@ func checkNodes(nodes []string) error {
 		if host == "" || port < 1 || port > 65536-portsPerNode {
 			return fmt.Errorf("%w: %q is not HOST:PORT", ErrBad, node)
 		}
+		if ip := net.ParseIP(host); ip.IsUnspecified() || ip.IsMulticast() {
+			return fmt.Errorf("%w: %s is not an address that workers and other nodes can dial; give the machine's own name or address, and the node will listen on every interface", ErrBad, node)
+		}
 		for _, other := range nodes[:i] {
 			if otherHost, otherPort := splitAddress(other); otherHost == host && max(port-otherPort, otherPort-port) < portsPerNode {
 				return fmt.Errorf("%w: %s and %s are too close; a node uses its port and the nine after it", ErrBad, other, node)

@@ -39,6 +39,7 @@ func (a *App) Run(root *cobra.Command) int {
 		a.addCompletions(root)
 	}
 	root.SilenceErrors, root.SilenceUsage = true, true
+	readDecimal(root)
 	running := false
 	noteRunning(root, &running)
 	command, err := root.ExecuteC()

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"log/slog"
+	"math/big"
 	"os"
 	"strconv"
 	"strings"
@@ -10,9 +11,36 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/twinstep/twinstep/internal/sandbox"
 )
+
+// readDecimal makes every whole-number flag of a command and its children decimal.
+// The flag library follows Go's syntax, in which 0200 is octal and means 128.
+func readDecimal(command *cobra.Command) {
+	wrap := func(flag *pflag.Flag) {
+		switch flag.Value.Type() {
+		case "int", "int32", "int64", "uint", "uint32", "uint64":
+			flag.Value = decimal{flag.Value}
+		}
+	}
+	command.Flags().VisitAll(wrap)
+	command.PersistentFlags().VisitAll(wrap)
+	for _, child := range command.Commands() {
+		readDecimal(child)
+	}
+}
+
+type decimal struct{ pflag.Value }
+
+func (d decimal) Set(text string) error {
+	n, ok := new(big.Int).SetString(strings.ReplaceAll(text, "_", ""), 10)
+	if !ok {
+		return errors.New("want a whole decimal number")
+	}
+	return d.Value.Set(n.String())
+}
 
 // Days is a flag's duration that also takes a whole number of days, as in 90d.
 type Days time.Duration
