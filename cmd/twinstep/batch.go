@@ -17,8 +17,12 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// waitTimeout lets a night's wait outlast a reboot of the coordinators.
-const waitTimeout = 30 * time.Minute
+const (
+	// waitTimeout lets a night's wait outlast a reboot of the coordinators.
+	waitTimeout = 30 * time.Minute
+	// A wait asks what holds its batch up whenever no job has ended for this long.
+	stuckAfter = 2 * time.Second
+)
 
 func submitCommand(a *cli.App) *cobra.Command {
 	var (
@@ -162,6 +166,7 @@ func waitCommand(a *cli.App) *cobra.Command {
 		Use:   "wait BATCH",
 		Short: "Wait until every job of a batch has its outcome",
 		Long: `Waits until every job has its outcome, and exits 3 unless all were accepted.
+If the batch is stuck, it says why.
 Once it has found the batch, it sits out an outage of half an hour, unless
 --timeout says otherwise.`,
 		Example: `  twinstep wait mon && twinstep results mon --out outputs`,
@@ -181,10 +186,17 @@ func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Cl
 		c.Timeout = waitTimeout
 	}
 	var bar show.Progress
+	waiting, askedAt, ended := "", time.Now(), client.Ended(b)
 	for b, err = range c.Watch(ctx, b.Name) {
-		if err == nil {
-			bar.Update(b)
+		switch {
+		case err != nil:
+			continue
+		case client.Ended(b) > ended:
+			waiting, askedAt, ended = "", time.Now(), client.Ended(b)
+		case time.Since(askedAt) > stuckAfter:
+			waiting, askedAt = whyWaiting(ctx, c, b.Name), time.Now()
 		}
+		bar.Update(b, waiting)
 	}
 	terminal.EraseProgress()
 	if err != nil {
@@ -206,6 +218,14 @@ func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Cl
 			fmt.Sprintf("`twinstep results %s` gives the reason for each, and `twinstep retry %[1]s` runs them again.", b.Name))
 	}
 	return err
+}
+
+// whyWaiting returns what holds a batch up, or "". The wait goes on even if no node can say.
+func whyWaiting(ctx context.Context, c *client.Client, batch string) string {
+	ctx, cancel := context.WithTimeout(ctx, stuckAfter)
+	defer cancel()
+	waits, _ := c.Waits(ctx)
+	return waits[batch]
 }
 
 func cancelCommand(a *cli.App) *cobra.Command {

@@ -2,7 +2,9 @@ package show
 
 import (
 	"fmt"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
@@ -21,6 +23,7 @@ type Progress struct {
 	samples  []sample
 	began    time.Time
 	nextLine time.Time
+	said     map[string]bool // the kinds of wait that have had a line of their own
 }
 
 type sample struct {
@@ -28,10 +31,21 @@ type sample struct {
 	ended uint32
 }
 
-// Update shows how the batch stands now.
-func (p *Progress) Update(b *pb.Batch) {
+// Update shows how the batch stands now, and what it is waiting for, if anything.
+func (p *Progress) Update(b *pb.Batch, waiting string) {
 	now := time.Now()
+	if waiting != "" && !p.said[withoutDigits(waiting)] {
+		terminal.EraseProgress()
+		terminal.Note("%s is waiting: %s.", b.Name, waiting)
+		if p.said == nil {
+			p.said = map[string]bool{}
+		}
+		p.said[withoutDigits(waiting)] = true
+	}
 	text := p.describe(b, now)
+	if waiting != "" {
+		text += "  waiting: " + terminal.Printable(waiting)
+	}
 	if terminal.Animated() {
 		terminal.DrawProgress(client.Ended(b), b.Jobs, text)
 		return
@@ -43,6 +57,11 @@ func (p *Progress) Update(b *pb.Batch) {
 		terminal.Note("%s: %s", b.Name, text)
 		p.nextLine = now.Add(min(max(now.Sub(p.began)/4, minLineInterval), maxLineInterval))
 	}
+}
+
+// withoutDigits makes reasons equal that differ only in a count.
+func withoutDigits(text string) string {
+	return strings.Join(strings.FieldsFunc(text, unicode.IsDigit), "")
 }
 
 // describe takes a sample, and says how far the batch is and how fast it goes.
