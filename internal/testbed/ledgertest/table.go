@@ -9,6 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -23,10 +24,13 @@ type Table struct {
 	NowMs int64
 	// Applied, if set, is called after each entry.
 	Applied func(ledger.Entry, ledger.Changes)
+	// Program is the referee's copy of the toy, which a test may wrap.
+	Program program.Program
 
 	broken     func(error)
 	entries    uint64
 	provers    map[uint32]trace.Prover // by worker
+	cast       map[uint64]trace.Prover // by attempt, in place of its worker's
 	traceFiles map[uint64]*trace.MemoryFile
 }
 
@@ -34,8 +38,8 @@ type Table struct {
 func NewTable(broken func(error)) *Table {
 	store := Store{}
 	return &Table{
-		Ledger: ledger.Load(store), Store: store, Auditor: NewAuditor(), Term: 1, NowMs: 1_000_000,
-		broken: broken, provers: map[uint32]trace.Prover{}, traceFiles: map[uint64]*trace.MemoryFile{},
+		Ledger: ledger.Load(store), Store: store, Auditor: NewAuditor(), Term: 1, NowMs: 1_000_000, Program: Toy{},
+		broken: broken, provers: map[uint32]trace.Prover{}, cast: map[uint64]trace.Prover{}, traceFiles: map[uint64]*trace.MemoryFile{},
 	}
 }
 
@@ -80,7 +84,7 @@ func (t *Table) Grant(job ledger.JobID, worker uint32) *ledgerpb.Command {
 // that, which for a run that never ends is the leader's.
 func (t *Table) Run(h ledger.Held) *ledgerpb.Command {
 	t.traceFiles[h.Id] = &trace.MemoryFile{}
-	root, err := t.provers[h.Worker].Run(context.Background(), JobOf(h.Task()), t.traceFiles[h.Id], nil)
+	root, err := t.prover(h).Run(context.Background(), JobOf(h.Task()), t.traceFiles[h.Id], nil)
 	switch {
 	case errors.Is(err, ErrNever):
 		return Command(&ledgerpb.Revoke{Attempt: h.Id})
@@ -90,6 +94,22 @@ func (t *Table) Run(h ledger.Held) *ledgerpb.Command {
 	return Command(&ledgerpb.Commit{Attempt: h.Id, Root: root})
 }
 
+// Cast has p play one attempt, whoever its worker was seated as.
+func (t *Table) Cast(attempt uint64, p Player) { t.cast[attempt] = p.Prover(t.Auditor.Confess) }
+
+func (t *Table) prover(h ledger.Held) trace.Prover {
+	if p := t.cast[h.Id]; p != nil {
+		return p
+	}
+	return t.provers[h.Worker]
+}
+
+// Forget frees what the table keeps for an attempt that will be asked no more.
+func (t *Table) Forget(attempt uint64) {
+	delete(t.cast, attempt)
+	delete(t.traceFiles, attempt)
+}
+
 // LoseTrace empties an attempt's trace file.
 func (t *Table) LoseTrace(attempt uint64) { t.traceFiles[attempt] = &trace.MemoryFile{} }
 
@@ -97,10 +117,10 @@ func (t *Table) LoseTrace(attempt uint64) { t.traceFiles[attempt] = &trace.Memor
 // that. It returns the command that comes of it, or of waiting in vain.
 func (t *Table) Answer(h ledger.Held) *ledgerpb.Command {
 	ctx, job, ask := context.Background(), JobOf(h.Task()), h.Ask()
-	answer, _, err := t.provers[h.Worker].Reply(ctx, job, ask, t.traceFiles[h.Id])
+	answer, _, err := t.prover(h).Reply(ctx, job, ask, t.traceFiles[h.Id])
 	var finding *pb.Finding
 	if err == nil {
-		finding, _, err = referee.Examine(ctx, Toy{}, referee.Case{Job: job, Ask: ask, Answer: answer})
+		finding, _, err = referee.Examine(ctx, t.Program, referee.Case{Job: job, Ask: ask, Answer: answer})
 	}
 	if err != nil {
 		return Command(&ledgerpb.Silence{Attempt: h.Id, Serial: h.Serial})

@@ -889,10 +889,12 @@ func (x *TakeAction) GetKey() []byte {
 
 // SetOwner changes the fields that are set.
 type SetOwner struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Suspended     *bool                  `protobuf:"varint,2,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
-	MaxWorkers    *uint32                `protobuf:"varint,3,opt,name=max_workers,json=maxWorkers,proto3,oneof" json:"max_workers,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Suspended  *bool                  `protobuf:"varint,2,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
+	MaxWorkers *uint32                `protobuf:"varint,3,opt,name=max_workers,json=maxWorkers,proto3,oneof" json:"max_workers,omitempty"`
+	// How many slots the operator declares it to have.
+	Slots         *uint32 `protobuf:"varint,4,opt,name=slots,proto3,oneof" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +946,13 @@ func (x *SetOwner) GetSuspended() bool {
 func (x *SetOwner) GetMaxWorkers() uint32 {
 	if x != nil && x.MaxWorkers != nil {
 		return *x.MaxWorkers
+	}
+	return 0
+}
+
+func (x *SetOwner) GetSlots() uint32 {
+	if x != nil && x.Slots != nil {
+		return *x.Slots
 	}
 	return 0
 }
@@ -1731,15 +1740,17 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12+\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x13.twinstep.v1.ActionR\x06action\x12\x16\n" +
 	"\x06faults\x18\x03 \x01(\rR\x06faults\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\fR\x03key\"\x85\x01\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\"\xaa\x01\n" +
 	"\bSetOwner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\tsuspended\x18\x02 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12$\n" +
 	"\vmax_workers\x18\x03 \x01(\rH\x01R\n" +
-	"maxWorkers\x88\x01\x01B\f\n" +
+	"maxWorkers\x88\x01\x01\x12\x19\n" +
+	"\x05slots\x18\x04 \x01(\rH\x02R\x05slots\x88\x01\x01B\f\n" +
 	"\n" +
 	"_suspendedB\x0e\n" +
-	"\f_max_workers\"w\n" +
+	"\f_max_workersB\b\n" +
+	"\x06_slots\"w\n" +
 	"\x05Enrol\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
