@@ -19,9 +19,6 @@ const (
 
 	// One delivery in this many also has a stretch drawn at random re-run.
 	sampleOneIn = 16
-
-	// A batch stops once this many jobs have failed and none is accepted.
-	hopelessFailures = 10
 )
 
 // settle takes every step that a job's attempts allow. It looks only at how
@@ -219,9 +216,7 @@ func (t *tx) end(job *ledgerpb.Job, result *pb.Result) {
 	}
 	t.tally(b)
 	t.indexOutcome(b.Batch, job)
-	if b.Failed >= hopelessFailures && b.Accepted == 0 {
-		t.stop(b, fmt.Sprintf("the batch was stopped because its first %d jobs all failed", b.Failed))
-	}
+	t.stopIfHopeless(b)
 }
 
 func trusted(a *ledgerpb.Attempt) bool { return a.Owner == Referee }

@@ -101,7 +101,9 @@ type Batch struct {
 	Unresolved   uint32 `protobuf:"varint,11,opt,name=unresolved,proto3" json:"unresolved,omitempty"`
 	OpenDisputes uint32 `protobuf:"varint,12,opt,name=open_disputes,json=openDisputes,proto3" json:"open_disputes,omitempty"`
 	// Unresolved jobs whose program failed.
-	Failed      uint32 `protobuf:"varint,13,opt,name=failed,proto3" json:"failed,omitempty"`
+	Failed uint32 `protobuf:"varint,13,opt,name=failed,proto3" json:"failed,omitempty"`
+	// The jobs that had started when the tenth failed, if none was accepted by then.
+	FirstWave   uint32 `protobuf:"varint,30,opt,name=first_wave,json=firstWave,proto3" json:"first_wave,omitempty"`
 	SubmittedMs int64  `protobuf:"varint,14,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
 	EndedMs     int64  `protobuf:"varint,15,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	// Why it was stopped early, if it was.
@@ -240,6 +242,13 @@ func (x *Batch) GetOpenDisputes() uint32 {
 func (x *Batch) GetFailed() uint32 {
 	if x != nil {
 		return x.Failed
+	}
+	return 0
+}
+
+func (x *Batch) GetFirstWave() uint32 {
+	if x != nil {
+		return x.FirstWave
 	}
 	return 0
 }
@@ -1000,7 +1009,7 @@ var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xe1\x04\n" +
+	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x80\x05\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1018,7 +1027,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"unresolved\x18\v \x01(\rR\n" +
 	"unresolved\x12#\n" +
 	"\ropen_disputes\x18\f \x01(\rR\fopenDisputes\x12\x16\n" +
-	"\x06failed\x18\r \x01(\rR\x06failed\x12!\n" +
+	"\x06failed\x18\r \x01(\rR\x06failed\x12\x1d\n" +
+	"\n" +
+	"first_wave\x18\x1e \x01(\rR\tfirstWave\x12!\n" +
 	"\fsubmitted_ms\x18\x0e \x01(\x03R\vsubmittedMs\x12\x19\n" +
 	"\bended_ms\x18\x0f \x01(\x03R\aendedMs\x12\x18\n" +
 	"\astopped\x18\x10 \x01(\tR\astopped\x12\x1d\n" +
