@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
@@ -14,17 +13,20 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/internal/network/retry"
 )
 
 const (
 	hedgeAfter     = 300 * time.Millisecond
-	firstBackoff   = 20 * time.Millisecond
-	maxBackoff     = 500 * time.Millisecond
 	delayedAfter   = 2 * time.Second
 	minTryTimeout  = 30 * time.Second
 	minBytesPerSec = 32 << 10
 	pageBytes      = 4 << 20 // a guess, which only sets a timeout
 )
+
+// betweenPasses is the pause after every node has been tried in vain.
+var betweenPasses = retry.Backoff{First: 15 * time.Millisecond, Max: 375 * time.Millisecond}
 
 var (
 	errNoAnswer  = errors.New("no answer")
@@ -107,7 +109,7 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 			if !anyTry(tries, func(t *try) bool { return !t.hopeless }) {
 				return none, c.unavailable("no coordinator can serve this", tries)
 			}
-			timer.Reset(backoff(failures / len(tries)))
+			timer.Reset(betweenPasses.Pause(failures / len(tries)))
 
 		case <-timer.C:
 			timer.Reset(hedgeAfter)
@@ -168,15 +170,6 @@ func anyTry(tries []try, is func(*try) bool) bool {
 		}
 	}
 	return false
-}
-
-// backoff returns the pause after so many fruitless passes over the nodes.
-func backoff(passes int) time.Duration {
-	if passes == 0 {
-		return 0
-	}
-	limit := min(firstBackoff<<min(passes-1, 8), maxBackoff)
-	return limit/2 + rand.N(limit/2)
 }
 
 // unavailable says what each node last said. It wraps that too, so that the

@@ -7,13 +7,13 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/network/retry"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -22,10 +22,9 @@ const (
 	// The inputs used longest ago make way beyond these bounds.
 	maxCachedBytes  = 4 << 30
 	maxCachedInputs = 1024
-
-	firstDownloadRetry = 50 * time.Millisecond
-	maxDownloadRetry   = 5 * time.Second
 )
+
+var downloading = retry.Backoff{First: 50 * time.Millisecond, Max: 5 * time.Second}
 
 var errBadInput = errors.New("the input does not match its digest")
 
@@ -89,15 +88,14 @@ func (in *inputs) blob(ctx context.Context, c *pb.Content) ([]byte, error) {
 	if data := cached(path, c); data != nil {
 		return data, nil
 	}
-	for wait := firstDownloadRetry; ctx.Err() == nil; wait = min(2*wait, maxDownloadRetry) {
+	for failures := range downloading.Tries(ctx) {
 		data, err := in.up.Download(ctx, c)
 		if err == nil && content.Names(c, data) {
 			return data, in.store(path, data)
 		}
-		if wait == firstDownloadRetry && ctx.Err() == nil {
+		if failures == 0 && ctx.Err() == nil {
 			in.log.Warn("cannot download an input; will keep trying", "error", cmp.Or(err, errBadInput))
 		}
-		sleep(ctx, wait/2+rand.N(wait))
 	}
 	return nil, ctx.Err()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/notify"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -45,7 +46,7 @@ func (w *worker) stayConnected() error {
 		var pause time.Duration
 		w.tell(func(now time.Time) { w.stream, pause = nil, w.planner.Disconnected(now) })
 		d.lost(err)
-		sleep(w.ctx, pause)
+		notify.Sleep(w.ctx, pause)
 	}
 }
 
@@ -121,13 +122,5 @@ func (d *diary) lost(err error) {
 	if d.connected || time.Since(d.complained) >= complaintPeriod {
 		d.connected, d.complained = false, time.Now()
 		d.cfg.Log.Warn("no coordinator for now; working on, and trying the others", "error", err)
-	}
-}
-
-// sleep waits for d, or until ctx ends.
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }

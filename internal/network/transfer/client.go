@@ -6,23 +6,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/network/retry"
 )
 
 // UnknownSize may be given for the size of a blob to read: the digest alone
 // then says when it is whole. Only a trusted server should be asked that way.
 const UnknownSize = -1
 
-const (
-	MaxFruitlessTries = 3 // in a row; a transfer that advances is never given up
-	ResumeDelay       = 100 * time.Millisecond
-)
+// MaxFruitlessTries are in a row; a transfer that advances is never given up.
+const MaxFruitlessTries = 3
+
+var resuming = retry.Backoff{First: 100 * time.Millisecond, Max: 300 * time.Millisecond}
 
 // Upload sends the blob in src to the node at baseURL, and returns nil once it
 // is durable there. It sends only what the node lacks, even if an earlier call
@@ -79,7 +78,8 @@ func NewRemote(client *http.Client, baseURL string, d Digest) Remote {
 
 // Persist repeats try for as long as that promises to help.
 func (r Remote) Persist(ctx context.Context, try func() (advanced bool, err error)) error {
-	for fruitless := 0; ; {
+	fruitless := 0
+	for range resuming.Tries(ctx) {
 		advanced, err := try()
 		if err == nil {
 			return nil
@@ -93,10 +93,8 @@ func (r Remote) Persist(ctx context.Context, try func() (advanced bool, err erro
 		if isFinal(err) || fruitless == MaxFruitlessTries || errors.Is(err, ErrStalled) && !advanced {
 			return fmt.Errorf("%s: %w", r.url, err)
 		}
-		if !notify.Sleep(ctx, Jitter(ResumeDelay<<fruitless)) {
-			return fmt.Errorf("%s: %w", r.url, ctx.Err())
-		}
 	}
+	return fmt.Errorf("%s: %w", r.url, ctx.Err())
 }
 
 // A localError comes from the caller's reader or writer, not from the network.
@@ -183,6 +181,3 @@ func responseError(response *http.Response) error {
 	text, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
 	return fmt.Errorf("%w (%s: %s)", kind, response.Status, strings.TrimSpace(string(text)))
 }
-
-// Jitter returns a random time from half of d to one and a half times d.
-func Jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }

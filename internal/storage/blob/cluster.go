@@ -10,16 +10,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/network/retry"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/notify"
 )
 
-const (
-	// stragglerGrace lets a peer that is only a little behind the majority
-	// finish, which spares it a fetch. A paused peer holds nothing for longer.
-	stragglerGrace = time.Second
-	maxSpreadDelay = 2 * time.Second // between tries at one peer
-)
+// stragglerGrace lets a peer that is only a little behind the majority
+// finish, which spares it a fetch. A paused peer holds nothing for longer.
+const stragglerGrace = time.Second
+
+// spreading is the pause between tries at one peer.
+var spreading = retry.Backoff{First: 100 * time.Millisecond, Max: 2 * time.Second}
 
 // A Cluster keeps the blobs of one node in step with those of its peers.
 type Cluster struct {
@@ -93,14 +94,14 @@ func (c *Cluster) Spread(ctx context.Context, d Digest, size int64) error {
 	var pushes sync.WaitGroup
 	for i, peer := range c.peers {
 		pushes.Go(func() {
-			for delay := transfer.ResumeDelay; ; delay = min(2*delay, maxSpreadDelay) {
+			for range spreading.Tries(pushing) {
 				err := transfer.Upload(pushing, c.client, peer, d, info.Size(), f)
 				select {
 				case answers <- answer{i, err}:
 				case <-returned:
 					return
 				}
-				if err == nil || !notify.Sleep(pushing, transfer.Jitter(delay)) {
+				if err == nil {
 					return
 				}
 			}

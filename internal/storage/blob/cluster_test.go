@@ -239,7 +239,7 @@ func TestAWipedNodeGetsBackAllItWants(t *testing.T) {
 		}
 		m[0].Forget(samples[0].digest)
 		m[1].down.Store(false)
-		time.Sleep(2 * maxRepairDelay)
+		time.Sleep(2 * repairing.Max)
 		for i, b := range samples {
 			if holds(m[0].store, b) != (i > 0) || m[0].Missing() != 0 {
 				t.Errorf("blob %d: held %v, with %d missing", i, holds(m[0].store, b), m[0].Missing())
@@ -260,7 +260,7 @@ func TestABlobIsWorthWaitingForUntilEveryPeerHasSaidThatItLacksIt(t *testing.T) 
 			t.Error("it gave up on a peer that has not spoken")
 		}
 		m[1].down.Store(false)
-		if time.Sleep(2 * maxRepairDelay); m[0].Fetching() || m[0].Missing() != 1 {
+		if time.Sleep(2 * repairing.Max); m[0].Fetching() || m[0].Missing() != 1 {
 			t.Errorf("fetching is %v, with %d missing", m[0].Fetching(), m[0].Missing())
 		}
 	})

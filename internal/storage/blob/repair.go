@@ -9,25 +9,29 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/twinstep/twinstep/internal/network/retry"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
 const (
-	repairers      = 8 // fetches at once
-	minRepairDelay = 200 * time.Millisecond
-	maxRepairDelay = 30 * time.Second
-	// A disk may be full only of an upload that is about to be dropped.
-	fullTimeout = time.Second
+	repairers = 8 // fetches at once
+	// A disk may be full only of an upload that is about to be dropped, so it is
+	// tried for a second or so.
+	failuresUntilFull = 3
+	// These take nearly a minute.
+	failuresUntilWarning = 8
 )
+
+var repairing = retry.Backoff{First: 200 * time.Millisecond, Max: 30 * time.Second}
 
 // A want is a blob to be fetched in the background. Cluster.mu guards it.
 type want struct {
-	digest Digest
-	size   int64
-	named  bool // by the log; otherwise only a corrupt copy suggests that it matters
-	lost   bool // at the latest try, every peer said that it has none
-	delay  time.Duration
-	cancel context.CancelFunc // of the latest fetch, if any
+	digest   Digest
+	size     int64
+	named    bool // by the log; otherwise only a corrupt copy suggests that it matters
+	lost     bool // at the latest try, every peer said that it has none
+	failures int
+	cancel   context.CancelFunc // of the latest fetch, if any
 }
 
 // Want makes [Cluster.Run] fetch d, and keep trying, unless it is here already
@@ -50,7 +54,7 @@ func (c *Cluster) add(d Digest, size int64, named bool) {
 	defer c.mu.Unlock()
 	w := c.wants[d]
 	if w == nil {
-		w = &want{digest: d, size: size, delay: minRepairDelay}
+		w = &want{digest: d, size: size}
 		c.wants[d] = w
 		c.enqueue(w)
 	}
@@ -137,19 +141,19 @@ func (c *Cluster) repairNext(ctx context.Context) (tried bool, fatal error) {
 	case c.wants[w.digest] != w || ctx.Err() != nil:
 	case err == nil || !w.named && errors.Is(err, transfer.ErrMissing):
 		delete(c.wants, w.digest)
-	case w.named && errors.Is(err, ErrFull) && w.delay > fullTimeout:
+	case w.named && errors.Is(err, ErrFull) && w.failures >= failuresUntilFull:
 		return true, err
 	default:
 		w.lost = errors.Is(err, transfer.ErrMissing)
-		time.AfterFunc(transfer.Jitter(w.delay), func() {
+		w.failures++
+		time.AfterFunc(repairing.Pause(w.failures), func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.enqueue(w)
 		})
-		if w.delay < maxRepairDelay && 2*w.delay >= maxRepairDelay {
+		if w.failures == failuresUntilWarning {
 			c.log.Warn("cannot fetch a blob; still trying", "error", err)
 		}
-		w.delay = min(2*w.delay, maxRepairDelay)
 	}
 	return true, nil
 }

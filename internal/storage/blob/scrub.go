@@ -5,7 +5,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/network/transfer"
+	"github.com/twinstep/twinstep/internal/network/retry"
 	"github.com/twinstep/twinstep/internal/notify"
 )
 
@@ -21,7 +21,7 @@ const (
 // scrub reads every copy now and then, until ctx ends. An output may lie unread
 // for years, and its copies would otherwise rot one by one with nobody noticing.
 func (c *Cluster) scrub(ctx context.Context) {
-	for wait := firstScrub; notify.Sleep(ctx, transfer.Jitter(wait)); wait = scrubGap {
+	for wait := firstScrub; notify.Sleep(ctx, retry.Jitter(wait)); wait = scrubGap {
 		for i := range c.store.names {
 			entries, _ := os.ReadDir(c.store.traceStore(Digest{byte(i)}))
 			for _, entry := range entries {
