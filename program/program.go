@@ -1,16 +1,26 @@
 // Package program defines what twinstep runs: a deterministic function from one
 // state to the next.
 //
-// State 0 comes from a job's input, and step s makes state s from state s-1.
-// A state is plain bytes, of one size throughout a job, and holds everything
-// that the next step depends on. That is what lets a referee take one state
-// from a stranger and re-run one step.
+// State 0 comes from a job, and step s makes state s from state s-1. A state is
+// plain bytes, of one size throughout a job, and decides everything that the next
+// step does. That is what lets a referee take one state from a stranger and re-run
+// one step.
 //
-// twinstep.h is the same interface in C. Packages wasm and native load programs
-// that are written to it.
+// There are two kinds of program. A step function declares one array, which is its
+// state ([Declared]). twinstep.h is that interface in C. An executable's state is
+// its whole memory and its files, so the bytes of its state are only a digest that
+// names those, and the rest is in chunks (package chunk).
 package program
 
-import "errors"
+import (
+	"errors"
+	"io"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/twinstep/twinstep/program/chunk"
+	"github.com/twinstep/twinstep/program/folder"
+)
 
 // ErrRefused marks an input that a program will never accept.
 var ErrRefused = errors.New("input refused")
@@ -24,17 +34,32 @@ type Program interface {
 	// StateSize checks an input cheaply, and returns the size of its states.
 	StateSize(input []byte) (int, error)
 
-	// Start returns an instance at state 0.
-	Start(input []byte) (Instance, error)
+	// Start returns an instance at state 0. It must not read any of the job's
+	// files, or every dispute would have to.
+	Start(Job) (Instance, error)
 }
 
-// A Instance holds one state and steps it in place.
-type Instance interface {
-	// State returns the instance's own memory: the same bytes for its whole
-	// life. Writing to them sets the state, to anything at all, so Step must
-	// survive hostile bytes.
-	State() []byte
+// A Job is what a program is given. A step function has only the input.
+type Job struct {
+	// Input is an executable's standard input.
+	Input []byte
+	Args  []string
 
+	// An executable ends in the last of its steps, unless they are Partial: only the
+	// beginning of a longer run.
+	Steps   uint64
+	Partial bool
+
+	// Files are part of the instance's state, so it saves and restores them with its own.
+	Files *folder.Folder
+	// Chunks holds whatever the instance's states name. An error from it must end
+	// the step: the program may never learn whether a chunk was at hand.
+	Chunks chunk.Store
+}
+
+// An Instance holds one state and steps it in place. It must be used and closed by
+// the goroutine that started it.
+type Instance interface {
 	// Step takes one step.
 	Step() error
 
@@ -47,6 +72,47 @@ type Instance interface {
 	// reports whether some order of summation could have given them.
 	StepWith(sums []byte) (plausible bool, err error)
 
+	// Fingerprint returns a hash of the state that is cheap enough to take after
+	// every step. It has to catch accidents, and need not withstand forgery.
+	Fingerprint() uint64
+
+	// Save returns the bytes of the state, which are valid until it changes. If
+	// keep is set, the job's store will hold every chunk that they name.
+	Save(keep bool) ([]byte, error)
+
+	// Restore sets the state to the bytes that it reads. They may be anything at
+	// all, and so may their chunks, so it must return an error or else leave a
+	// state that Step survives.
+	Restore(io.Reader) error
+
+	// Files returns the job's files, or nil if the program has none.
+	Files() *folder.Folder
+
+	// Memory returns the model's variables in place, so that a rehearsal of bad
+	// hardware can damage them.
+	Memory() []byte
+
 	// Close frees the instance.
 	Close()
 }
+
+// Declared is a state that is one array. An [Instance] can embed it.
+type Declared []byte
+
+// Fingerprint returns the XXH3 of the array.
+func (d Declared) Fingerprint() uint64 { return xxh3.Hash(d) }
+
+// Save returns the array itself.
+func (d Declared) Save(bool) ([]byte, error) { return d, nil }
+
+// Restore fills the array.
+func (d Declared) Restore(from io.Reader) error {
+	_, err := io.ReadFull(from, d)
+	return err
+}
+
+// Files returns nil.
+func (Declared) Files() *folder.Folder { return nil }
+
+// Memory returns the array itself.
+func (d Declared) Memory() []byte { return d }

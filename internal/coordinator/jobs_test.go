@@ -14,17 +14,18 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
+	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func trueOutput(input string, steps int) []byte {
-	m := must(ocean.Program{}.Start([]byte(input)))
+	m := must(ocean.Program{}.Start(program.Job{Input: []byte(input)}))
 	defer m.Close()
 	for range steps {
 		must(0, m.Step())
 	}
-	return bytes.Clone(m.State())
+	return bytes.Clone(m.Memory())
 }
 
 func (r *rig) outputs(batch string) map[string][]byte {

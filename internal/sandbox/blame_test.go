@@ -136,8 +136,8 @@ type poisoner struct {
 	poison byte
 }
 
-func (p poisoner) Start(input []byte) (program.Instance, error) {
-	m, err := p.Program.Start(input)
+func (p poisoner) Start(job program.Job) (program.Instance, error) {
+	m, err := p.Program.Start(job)
 	return poisoned{m, p.poison}, err
 }
 
@@ -148,8 +148,8 @@ type poisoned struct {
 
 func (m poisoned) Step() error {
 	const poisonAt = 8
-	m.State()[0]++
-	m.State()[poisonAt] = m.poison
+	m.Memory()[0]++
+	m.Memory()[poisonAt] = m.poison
 	return nil
 }
 

@@ -111,10 +111,10 @@ func (p guardedProgram) StateSize(input []byte) (int, error) {
 	return p.Program.StateSize(input)
 }
 
-func (p guardedProgram) Start(input []byte) (program.Instance, error) {
+func (p guardedProgram) Start(job program.Job) (program.Instance, error) {
 	p.guard.enter()
 	defer p.guard.leave()
-	m, err := p.Program.Start(input)
+	m, err := p.Program.Start(job)
 	if err != nil {
 		return nil, err
 	}

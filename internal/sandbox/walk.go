@@ -38,17 +38,20 @@ func (l local) Walk(ctx context.Context, w Walk) ([]byte, error) {
 	var scratch []byte
 	hash := func(sums []byte) (err error) {
 		if w.Hashes != nil {
-			scratch = binary.LittleEndian.AppendUint64(scratch[:0], xxh3.HashSeed(m.State(), xxh3.Hash(sums)))
+			scratch = binary.LittleEndian.AppendUint64(scratch[:0], xxh3.HashSeed(sums, m.Fingerprint()))
 			_, err = w.Hashes.Write(scratch)
 		}
 		return err
 	}
 	if len(w.From) > 0 {
-		copy(m.State(), w.From)
-	} else if err := hash(nil); err != nil {
+		err = m.Restore(bytes.NewReader(w.From))
+	} else {
+		err = hash(nil)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if w.WithSums {
+	if w.WithSums && !trace.Chunked(w.Job.Task.Spec) {
 		m = &twice{Instance: m}
 	}
 	for s := w.FromStep + 1; s <= w.Job.Task.Spec.Steps; s++ {
@@ -59,7 +62,8 @@ func (l local) Walk(ctx context.Context, w Walk) ([]byte, error) {
 			return nil, err
 		}
 	}
-	return bytes.Clone(m.State()), nil
+	last, err := m.Save(true)
+	return bytes.Clone(last), err
 }
 
 // twice is an instance that steps as a worker's does when it rebuilds a state.
@@ -69,12 +73,12 @@ type twice struct {
 }
 
 func (m *twice) Step() error {
-	m.before = append(m.before[:0], m.State()...)
+	m.before = append(m.before[:0], m.Memory()...)
 	if err := m.Instance.Step(); err != nil {
 		return err
 	}
 	m.sums = append(m.sums[:0], m.Instance.Sums()...)
-	copy(m.State(), m.before)
+	copy(m.Memory(), m.before)
 	plausible, err := m.StepWith(m.sums)
 	if err == nil && !plausible {
 		return errors.New("twinstep_step_with finds the program's own sums implausible")

@@ -30,8 +30,8 @@ func watch(step func()) func(program.Program) trace.Prover {
 	return func(p program.Program) trace.Prover { return trace.Honest(watched{p, step}) }
 }
 
-func (w watched) Start(input []byte) (program.Instance, error) {
-	m, err := w.Program.Start(input)
+func (w watched) Start(job program.Job) (program.Instance, error) {
+	m, err := w.Program.Start(job)
 	return watchedInstance{m, w.step}, err
 }
 

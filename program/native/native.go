@@ -52,14 +52,14 @@ func (l *library) StateSize(input []byte) (int, error) {
 	return abi.SizeOf(&instance{funcs: l.copies[0]}, input)
 }
 
-func (l *library) Start(input []byte) (program.Instance, error) {
+func (l *library) Start(job program.Job) (program.Instance, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.started == maxInstances {
 		return nil, errSpent
 	}
 	l.started++
-	return abi.NewInstance(&instance{funcs: l.copies[maxInstances-l.started]}, input)
+	return abi.NewInstance(&instance{funcs: l.copies[maxInstances-l.started]}, job.Input)
 }
 
 var errSpent = fmt.Errorf("%w: this process has no fresh copy of the library left", program.ErrUnfit)

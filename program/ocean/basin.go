@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+
+	"github.com/twinstep/twinstep/program"
 )
 
 // Every product below that feeds a sum is wrapped in float32(), which forbids
@@ -31,7 +33,7 @@ const headerWords = 8
 // A basin is a [program.Instance].
 type basin struct {
 	// Views of the same memory.
-	state  []byte
+	program.Declared
 	header *header
 	h      []float32
 	rows   []row // and then the northern shore, where v is always zero
@@ -43,9 +45,8 @@ type basin struct {
 // A row is the three fields along one latitude.
 type row struct{ h, u, v []float32 }
 
-func (b *basin) State() []byte { return b.state }
-func (b *basin) Sums() []byte  { return b.sums[:] }
-func (b *basin) Close()        {}
+func (b *basin) Sums() []byte { return b.sums[:] }
+func (b *basin) Close()       {}
 
 func (b *basin) Step() error {
 	b.moveWater()

@@ -38,8 +38,8 @@ func (Program) StateSize(input []byte) (int, error) {
 }
 
 // Start implements [program.Program].
-func (Program) Start(input []byte) (program.Instance, error) {
-	c, err := parse(input)
+func (Program) Start(job program.Job) (program.Instance, error) {
+	c, err := parse(job.Input)
 	if err != nil {
 		return nil, err
 	}
@@ -50,10 +50,10 @@ func (Program) Start(input []byte) (program.Instance, error) {
 	nx, cells := int(c.nx), int(c.nx*c.ny)
 	h, u, v := words[headerWords:], words[headerWords+cells:], words[headerWords+2*cells:]
 	b := &basin{
-		state:  unsafe.Slice((*byte)(unsafe.Pointer(&words[0])), 4*len(words)),
-		header: (*header)(unsafe.Pointer(&words[0])),
-		h:      h[:cells],
-		ny:     int(c.ny),
+		Declared: unsafe.Slice((*byte)(unsafe.Pointer(&words[0])), 4*len(words)),
+		header:   (*header)(unsafe.Pointer(&words[0])),
+		h:        h[:cells],
+		ny:       int(c.ny),
 	}
 	for west := 0; west < cells; west += nx {
 		b.rows = append(b.rows, row{h[west:][:nx], u[west:][:nx], v[west:][:nx]})

@@ -15,7 +15,7 @@ import (
 
 func start(t testing.TB, input string) program.Instance {
 	t.Helper()
-	m, err := Program{}.Start([]byte(input))
+	m, err := Program{}.Start(program.Job{Input: []byte(input)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -41,11 +41,11 @@ func TestMatchesTheReferenceBitForBit(t *testing.T) {
 		for range steps {
 			m.Step()
 		}
-		if got := fmt.Sprintf("%x", sha256.Sum256(m.State())); got != field[2] {
+		if got := fmt.Sprintf("%x", sha256.Sum256(m.Memory())); got != field[2] {
 			t.Errorf("%s, %d steps: got %s, want %s", field[0], steps, got, field[2])
 		}
-		if size, err := (Program{}).StateSize([]byte(field[0])); err != nil || size != len(m.State()) {
-			t.Errorf("%s: StateSize is %d, %v, but the state has %d bytes", field[0], size, err, len(m.State()))
+		if size, err := (Program{}).StateSize([]byte(field[0])); err != nil || size != len(m.Memory()) {
+			t.Errorf("%s: StateSize is %d, %v, but the state has %d bytes", field[0], size, err, len(m.Memory()))
 		}
 	}
 }
@@ -59,7 +59,7 @@ func TestRefusesAnyOtherInput(t *testing.T) {
 		if _, err := (Program{}).StateSize([]byte(input)); !errors.Is(err, program.ErrRefused) {
 			t.Errorf("StateSize(%q): %v", input, err)
 		}
-		if _, err := (Program{}).Start([]byte(input)); !errors.Is(err, program.ErrRefused) {
+		if _, err := (Program{}).Start(program.Job{Input: []byte(input)}); !errors.Is(err, program.ErrRefused) {
 			t.Errorf("Start(%q): %v", input, err)
 		}
 	}
@@ -68,9 +68,9 @@ func TestRefusesAnyOtherInput(t *testing.T) {
 func TestAStateHoldsAllThatTheNextStepNeeds(t *testing.T) {
 	a, b := start(t, "nx=5 ny=7 seed=1 wind=100"), start(t, "nx=5 ny=7 seed=2 wind=0")
 	for range 50 {
-		copy(b.State(), a.State())
+		copy(b.Memory(), a.Memory())
 		a.Step()
-		if plausible, err := b.StepWith(a.Sums()); !plausible || err != nil || string(a.State()) != string(b.State()) {
+		if plausible, err := b.StepWith(a.Sums()); !plausible || err != nil || string(a.Memory()) != string(b.Memory()) {
 			t.Fatalf("a copy went its own way: plausible %v, %v", plausible, err)
 		}
 	}
@@ -79,11 +79,11 @@ func TestAStateHoldsAllThatTheNextStepNeeds(t *testing.T) {
 func TestSurvivesHostileStates(t *testing.T) {
 	m, random := start(t, "nx=3 ny=4 seed=1 wind=100"), rand.NewChaCha8([32]byte{})
 	for range 1000 {
-		random.Read(m.State())
-		before := string(m.State())
+		random.Read(m.Memory())
+		before := string(m.Memory())
 		m.Step()
 		sums := []byte(string(m.Sums()))
-		copy(m.State(), before)
+		copy(m.Memory(), before)
 		if plausible, err := m.StepWith(sums); !plausible || err != nil {
 			t.Fatalf("its own sum %x is not plausible for %x: %v", sums, before, err)
 		}

@@ -98,12 +98,12 @@ func (p *Program) StateSize(input []byte) (int, error) {
 }
 
 // Start implements [program.Program].
-func (p *Program) Start(input []byte) (program.Instance, error) {
+func (p *Program) Start(job program.Job) (program.Instance, error) {
 	in, err := p.instantiate()
 	if err != nil {
 		return nil, err
 	}
-	return abi.NewInstance(in, input)
+	return abi.NewInstance(in, job.Input)
 }
 
 type instance struct {

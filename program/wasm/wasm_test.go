@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/twinstep/twinstep/program"
 )
 
 const memoryBytes = 16 << 20
@@ -32,14 +34,14 @@ func TestEveryNaNThatCanBeSeenIsTheSameOne(t *testing.T) {
 	one := binary.LittleEndian.AppendUint32(nil, math.Float32bits(1))
 	want := slices.Concat(bytes.Repeat(nan32, 16), bytes.Repeat(nan64, 10), one, one)
 	for name, fill := range map[string]byte{"zeros": 0, "NaNs with every bit set": 0xff} {
-		m, err := p.Start(nil)
+		m, err := p.Start(program.Job{})
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer m.Close()
-		copy(m.State(), bytes.Repeat([]byte{fill}, operandBytes))
-		if err := m.Step(); err != nil || !bytes.Equal(m.State()[operandBytes:], want) {
-			t.Errorf("dividing %s gives %x, %v", name, m.State()[operandBytes:], err)
+		copy(m.Memory(), bytes.Repeat([]byte{fill}, operandBytes))
+		if err := m.Step(); err != nil || !bytes.Equal(m.Memory()[operandBytes:], want) {
+			t.Errorf("dividing %s gives %x, %v", name, m.Memory()[operandBytes:], err)
 		}
 	}
 }
@@ -80,12 +82,12 @@ func TestAStateStaysPutWhileMemoryGrows(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer p.Close()
-	m, err := p.Start([]byte("bomb"))
+	m, err := p.Start(program.Job{Input: []byte("bomb")})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer m.Close()
-	state := m.State()
+	state := m.Memory()
 	for err == nil {
 		err = m.Step()
 	}

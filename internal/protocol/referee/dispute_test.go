@@ -62,7 +62,7 @@ func TestATraceThatRejoinsTheTruthIsStillCaught(t *testing.T) {
 	job := oceanJob(4, 3000)
 	for _, s := range []uint64{1, 255, 1500, 2999} {
 		// The next step overwrites the energy without reading it.
-		rejoiner := commit(suffering(model, s, func(m program.Instance) { m.State()[28] ^= 1 }), job)
+		rejoiner := commit(suffering(model, s, func(m program.Instance) { m.Memory()[28] ^= 1 }), job)
 		expect(t, commit(honest, job), rejoiner, "none, wrong-step at %d", s)
 	}
 }
@@ -95,7 +95,7 @@ func TestRulingsWaitUntilBothSidesStandOnTheSameState(t *testing.T) {
 
 type broken struct{ program.Program }
 
-func (broken) Start([]byte) (program.Instance, error) { return nil, errors.New("out of memory") }
+func (broken) Start(program.Job) (program.Instance, error) { return nil, errors.New("out of memory") }
 
 func TestTheRefereesOwnFailureIsNeverAVerdict(t *testing.T) {
 	job := oceanJob(2, 100)
@@ -103,7 +103,7 @@ func TestTheRefereesOwnFailureIsNeverAVerdict(t *testing.T) {
 	flips := 0
 	flaky := tampered{model, func(_ uint64, m program.Instance) {
 		flips++
-		m.State()[40+flips] ^= 1
+		m.Memory()[40+flips] ^= 1
 	}}
 	for _, p := range []program.Program{broken{model}, flaky} {
 		if f, _, err := Examine(t.Context(), p, truthful); err != nil || !f.Unavailable || f.Ruling != nil {
@@ -130,8 +130,8 @@ func TestBytesThatWereNotSignedCountAsLost(t *testing.T) {
 type wordy struct{ program.Program }
 type wordyInstance struct{ program.Instance }
 
-func (p wordy) Start(input []byte) (program.Instance, error) {
-	m, err := p.Program.Start(input)
+func (p wordy) Start(job program.Job) (program.Instance, error) {
+	m, err := p.Program.Start(job)
 	return wordyInstance{m}, err
 }
 

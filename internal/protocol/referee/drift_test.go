@@ -73,7 +73,7 @@ func TestTheLowestBitOfAFieldIsAFault(t *testing.T) {
 		for field := range 3 {
 			s := 1 + (grid.steps-1)*uint64(field)/2
 			lastCell := 32 + 4*((field+1)*grid.n*grid.n-1)
-			expect(t, truth, commit(suffering(model, s, func(m program.Instance) { m.State()[lastCell] ^= 1 }), job), "none, wrong-step at %d", s)
+			expect(t, truth, commit(suffering(model, s, func(m program.Instance) { m.Memory()[lastCell] ^= 1 }), job), "none, wrong-step at %d", s)
 		}
 	}
 }
@@ -82,7 +82,7 @@ func TestAFlipCannotHideInADriftOfTheSameStep(t *testing.T) {
 	job := oceanJob(16, 50)
 	truth, drifter := commit(honest, job), cheat.Reordered(model, pairwise)
 	s := play(t, truth, commit(trace.Honest(drifter), job)).rulings[1].Step
-	expect(t, truth, commit(suffering(drifter, s, func(m program.Instance) { m.State()[100] ^= 1 }), job), "none, wrong-step at %d", s)
+	expect(t, truth, commit(suffering(drifter, s, func(m program.Instance) { m.Memory()[100] ^= 1 }), job), "none, wrong-step at %d", s)
 }
 
 // nudged returns a prover that is off by so many last places in the sum of step s.
@@ -91,10 +91,10 @@ func nudged(s uint64, places uint32) trace.Prover {
 	return trace.Honest(tampered{model, func(step uint64, m program.Instance) {
 		if step == s {
 			sums := binary.LittleEndian.AppendUint32(nil, binary.LittleEndian.Uint32(m.Sums())+places)
-			copy(m.State(), before)
+			copy(m.Memory(), before)
 			m.StepWith(sums)
 		}
-		before = append(before[:0], m.State()...)
+		before = append(before[:0], m.Memory()...)
 	}})
 }
 
@@ -121,7 +121,7 @@ func TestASpotCheckFindsGarbageBehindADrift(t *testing.T) {
 	job := oceanJob(8, 3000)
 	garbage := tampered{cheat.Reordered(model, pairwise), func(s uint64, m program.Instance) {
 		if s > 5 {
-			m.State()[200] ^= 1
+			m.Memory()[200] ^= 1
 		}
 	}}
 	s := commit(trace.Honest(garbage), job)
@@ -155,7 +155,7 @@ func TestAFlipInTheRefereeFailsNoDelivery(t *testing.T) {
 	job, flipped := oceanJob(4, 500), false
 	unlucky := tampered{model, func(_ uint64, m program.Instance) {
 		if !flipped {
-			flipped, m.State()[50] = true, m.State()[50]^1
+			flipped, m.Memory()[50] = true, m.Memory()[50]^1
 		}
 	}}
 	if f := examineWith(unlucky, commit(honest, job).answer(Delivery(job.Task.Spec, false, 0))); f.Output == nil {
@@ -172,14 +172,14 @@ func deliver(t *testing.T, s *side, sample bool, draw uint64) (*pb.Finding, []by
 }
 
 func TestDeliveryGivesTheTrueOutput(t *testing.T) {
-	m := must(model.Start(oceanJob(2, 0).Input))
+	m := must(model.Start(program.Job{Input: oceanJob(2, 0).Input}))
 	for steps := uint64(1); steps < 1400; steps++ {
 		m.Step()
 		if steps > 140 && !slices.Contains([]uint64{0, 1, 62, 63, 64}, steps%65) {
 			continue
 		}
 		s := commit(honest, oceanJob(2, steps))
-		if f, output := deliver(t, s, steps%2 == 0, steps); !bytes.Equal(output, m.State()) || !bytes.Equal(f.Output.GetInline(), output) {
+		if f, output := deliver(t, s, steps%2 == 0, steps); !bytes.Equal(output, m.Memory()) || !bytes.Equal(f.Output.GetInline(), output) {
 			t.Fatalf("%d steps: %v", steps, f)
 		}
 	}

@@ -129,8 +129,8 @@ func TestTheLongestDisputeOfTheNightTakesSixRounds(t *testing.T) {
 type sumless struct{ program.Program }
 type sumlessInstance struct{ program.Instance }
 
-func (p sumless) Start(input []byte) (program.Instance, error) {
-	m, err := p.Program.Start(input)
+func (p sumless) Start(job program.Job) (program.Instance, error) {
+	m, err := p.Program.Start(job)
 	return sumlessInstance{m}, err
 }
 

@@ -85,8 +85,8 @@ type tamperedInstance struct {
 	steps uint64
 }
 
-func (p tampered) Start(input []byte) (program.Instance, error) {
-	m, err := p.Program.Start(input)
+func (p tampered) Start(job program.Job) (program.Instance, error) {
+	m, err := p.Program.Start(job)
 	return &tamperedInstance{Instance: m, after: p.after}, err
 }
 

@@ -45,7 +45,9 @@ func (h *hearing) rerun(ctx context.Context, q *pb.Question) (last []byte, ok bo
 	}
 	for _, r := range q.Reruns {
 		if r.FirstState > 0 {
-			copy(m.State(), h.disclosed.States[r.FirstState-1])
+			if err := h.restore(m, r.FirstState-1); err != nil {
+				return nil, false, err
+			}
 		}
 		for s := r.FirstState; s <= r.LastState; {
 			stretch := h.disclosed.Layout.Stretch(s)
@@ -56,7 +58,13 @@ func (h *hearing) rerun(ctx context.Context, q *pb.Question) (last []byte, ok bo
 			s = stretch.Last + 1
 		}
 	}
-	return bytes.Clone(m.State()), true, nil
+	last, err = m.Save(false)
+	return bytes.Clone(last), true, err
+}
+
+// restore brings m to a state that the answer has opened.
+func (h *hearing) restore(m program.Instance, s uint64) error {
+	return m.Restore(bytes.NewReader(h.disclosed.States[s]))
 }
 
 // declared is an instance that adds as the worker's did, by using its sums.

@@ -2,7 +2,6 @@ package referee
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 
 	"google.golang.org/protobuf/proto"
@@ -50,18 +49,23 @@ func (h *hearing) retakeStep(s uint64) (*pb.Ruling, error) {
 	defer m.Close()
 	sums := make([]byte, len(m.Sums()))
 	if s > 0 {
-		copy(m.State(), h.disclosed.States[s-1])
+		if err := h.restore(m, s-1); err != nil {
+			return nil, err
+		}
 		if err := m.Step(); err != nil {
 			return nil, err
 		}
 		sums = m.Sums()
 	}
+	correct, err := trace.Digest(m)
+	if err != nil {
+		return nil, err
+	}
 	claim := h.claimAbout(s)
 	sameSums := bytes.Equal(claim.sums, sums)
-	if sameSums && claim.fits(m.State()) {
+	if sameSums && claim.fits(m.Fingerprint(), correct) {
 		return nil, nil
 	}
-	correct := sha256.Sum256(m.State())
 	ruling := &pb.Ruling{Kind: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Step: s, Claimed: claim.digest, Correct: correct[:]}
 	if claim.digest == nil {
 		ruling.Claimed = claim.fingerprint
@@ -71,12 +75,18 @@ func (h *hearing) retakeStep(s uint64) (*pb.Ruling, error) {
 	}
 
 	// It is drift only if the sums are possible and explain every bit of the state.
-	copy(m.State(), h.disclosed.States[s-1])
+	if err := h.restore(m, s-1); err != nil {
+		return nil, err
+	}
 	plausible, err := m.StepWith(claim.sums)
 	if err != nil {
 		return nil, err
 	}
-	if plausible && claim.fits(m.State()) {
+	drifted, err := trace.Digest(m)
+	if err != nil {
+		return nil, err
+	}
+	if plausible && claim.fits(m.Fingerprint(), drifted) {
 		ruling.Kind = pb.VerdictKind_VERDICT_KIND_DRIFT
 	}
 	return ruling, nil
@@ -98,9 +108,9 @@ func (h *hearing) claimAbout(s uint64) claim {
 	return c
 }
 
-// fits reports whether the claim could be about this state. A fingerprint that
+// fits reports whether the claim could be about a state. A fingerprint that
 // fits proves little, but one that does not is conclusive.
-func (c claim) fits(state []byte) bool {
-	return bytes.Equal(c.fingerprint, c.layout.AppendFingerprint(nil, state)) &&
-		(c.digest == nil || trace.Hash(c.digest) == sha256.Sum256(state))
+func (c claim) fits(fingerprint uint64, digest trace.Hash) bool {
+	return bytes.Equal(c.fingerprint, c.layout.AppendFingerprint(nil, fingerprint)) &&
+		(c.digest == nil || trace.Hash(c.digest) == digest)
 }

@@ -175,13 +175,13 @@ func TestAWorkerNoticesDamageThatItsReplayWouldForget(t *testing.T) {
 type shaky struct{ ocean.Program }
 type shakyInstance struct{ program.Instance }
 
-func (p shaky) Start(input []byte) (program.Instance, error) {
-	m, err := p.Program.Start(input)
+func (p shaky) Start(job program.Job) (program.Instance, error) {
+	m, err := p.Program.Start(job)
 	return shakyInstance{m}, err
 }
 
 func (m shakyInstance) StepWith(sums []byte) (bool, error) {
-	m.State()[34] ^= 1
+	m.Memory()[34] ^= 1
 	return m.Instance.StepWith(sums)
 }
 

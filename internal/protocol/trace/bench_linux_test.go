@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/ocean"
 )
 
@@ -51,7 +52,7 @@ func raceTheBareModel(b *testing.B, job Job, dir string) (ratio float64, err err
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	began := threadTime()
-	m, err := ocean.Program{}.Start(job.Input)
+	m, err := ocean.Program{}.Start(program.Job{Input: job.Input})
 	if err != nil {
 		return 0, err
 	}

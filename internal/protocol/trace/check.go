@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -144,8 +145,9 @@ func (c *checker) statesFit(names []*pb.Content, states [][]byte) bool {
 		if uint64(len(states[i])) != c.shape.stateBytes || !c.learnDigest(s, names[i].GetSha256()) {
 			return false
 		}
-		if c.shape.marks && c.Marks.states.contains(Span{s, s}) {
-			if fingerprint, _ := c.Marks.Of(s); !bytes.Equal(fingerprint, c.shape.AppendFingerprint(nil, states[i])) {
+		// Only a running program can take the fingerprint of a state that names chunks.
+		if !c.shape.chunked && c.shape.marks && c.Marks.states.contains(Span{s, s}) {
+			if fingerprint, _ := c.Marks.Of(s); !bytes.Equal(fingerprint, c.shape.AppendFingerprint(nil, program.Declared(states[i]).Fingerprint())) {
 				return false
 			}
 		}

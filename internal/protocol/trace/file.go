@@ -119,3 +119,8 @@ func (l fileLayout) subtreeAt(stretch uint64, height int) int64 {
 func (l fileLayout) checkpointAt(stretch uint64) int64 {
 	return l.stretchAt(stretch+1) - int64(l.stateBytes)
 }
+
+// checkpoint returns the bytes of the last state of a stretch that is a checkpoint.
+func (l fileLayout) checkpoint(traceFile File, stretch uint64) io.Reader {
+	return io.NewSectionReader(traceFile, l.checkpointAt(stretch), int64(l.stateBytes))
+}

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/zeebo/xxh3"
-
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -14,6 +12,7 @@ type Layout struct {
 	steps, stateBytes uint64
 	stretchStates     uint64
 	fingerprintBytes  int
+	chunked           bool
 }
 
 const (
@@ -35,7 +34,7 @@ func LayoutOf(spec *pb.Spec) (Layout, bool) {
 	if spec == nil || spec.Steps > MaxSteps || spec.StateBytes > MaxStateBytes {
 		return Layout{}, false
 	}
-	g := Layout{steps: spec.Steps, stateBytes: spec.StateBytes, fingerprintBytes: defaultFingerprintBytes}
+	g := Layout{steps: spec.Steps, stateBytes: spec.StateBytes, fingerprintBytes: defaultFingerprintBytes, chunked: Chunked(spec)}
 	if given := spec.Layout; given != nil {
 		g.stretchStates, g.fingerprintBytes = uint64(given.StretchStates), int(given.FingerprintBytes)
 		return g, g.stretchStates >= 2 && g.stretchStates <= maxStretchStates && given.FingerprintBytes <= maxFingerprintBytes
@@ -81,9 +80,9 @@ func (g Layout) leavesOf(states Span) Span {
 	return Span{g.stretchOf(states.First), g.stretchOf(states.Last)}
 }
 
-// AppendFingerprint appends the fingerprint of state to b: the low bytes of its XXH3.
-func (g Layout) AppendFingerprint(b, state []byte) []byte {
-	return binary.LittleEndian.AppendUint64(b, xxh3.Hash(state))[:len(b)+g.fingerprintBytes]
+// AppendFingerprint appends to b the low bytes of a state's fingerprint.
+func (g Layout) AppendFingerprint(b []byte, fingerprint uint64) []byte {
+	return binary.LittleEndian.AppendUint64(b, fingerprint)[:len(b)+g.fingerprintBytes]
 }
 
 // Marks are what a trace says of each state of one stretch.

@@ -2,7 +2,6 @@ package trace
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 
 	"github.com/twinstep/twinstep/program"
@@ -33,9 +32,16 @@ func (p *replay) rebuild(sh *shape) (states, digests [][]byte, err error) {
 		if err := p.seekEnd(p.stretchOf(s)); err != nil {
 			return nil, nil, err
 		}
-		states = append(states, bytes.Clone(p.instance.State()))
+		if states, err = p.appendState(states); err != nil {
+			return nil, nil, err
+		}
 	}
 	return states, nil, nil
+}
+
+func (p *replay) appendState(states [][]byte) ([][]byte, error) {
+	state, err := p.instance.Save(true)
+	return append(states, bytes.Clone(state)), err
 }
 
 // seekEnd brings the instance to the last state of a stretch, by way of the last
@@ -43,7 +49,9 @@ func (p *replay) rebuild(sh *shape) (states, digests [][]byte, err error) {
 func (p *replay) seekEnd(target uint64) error {
 	if n := p.checkpointsBefore(target + 1); n > 0 {
 		if checkpoint := p.first + (n-1)*p.every; p.states(checkpoint).Last > p.at {
-			p.readInto(p.instance.State(), p.checkpointAt(checkpoint))
+			if err := p.instance.Restore(p.checkpoint(p.traceFile, checkpoint)); err != nil {
+				return err
+			}
 			p.at = p.states(checkpoint).Last
 		}
 	}
@@ -70,7 +78,8 @@ func (p *replay) step(marks Marks) error {
 
 // isAtEndOf reports whether the instance holds the state that ends this stretch.
 func (p *replay) isAtEndOf(stretch uint64) bool {
-	return sha256.Sum256(p.instance.State()) == p.leaves[stretch].Last
+	digest, err := Digest(p.instance)
+	return err == nil && digest == p.leaves[stretch].Last
 }
 
 // testify returns states and digests from inside the question's stretch. No
@@ -78,7 +87,7 @@ func (p *replay) isAtEndOf(stretch uint64) bool {
 // that they are its trace's before it signs them: it replays the whole stretch,
 // from the digest at one end to the digest at the other.
 func (p *replay) testify(sh *shape) (states, digests [][]byte, err error) {
-	stretch, state := sh.stretch(), p.instance.State()
+	stretch := sh.stretch()
 	if stretch > 0 {
 		if err := p.seekEnd(stretch - 1); err != nil {
 			return nil, nil, err
@@ -90,13 +99,15 @@ func (p *replay) testify(sh *shape) (states, digests [][]byte, err error) {
 	for s := p.marks.states.First; s <= p.marks.states.Last; s++ {
 		if s > 0 {
 			if len(sh.opened) > 0 && sh.opened[0] == s-1 {
-				states = append(states, bytes.Clone(state))
+				if states, err = p.appendState(states); err != nil {
+					return nil, nil, err
+				}
 			}
 			if err := p.step(p.marks); err != nil {
 				return nil, nil, err
 			}
 		}
-		if fingerprint, _ := p.marks.Of(s); !bytes.Equal(fingerprint, p.AppendFingerprint(nil, state)) {
+		if fingerprint, _ := p.marks.Of(s); !bytes.Equal(fingerprint, p.AppendFingerprint(nil, p.instance.Fingerprint())) {
 			// A flip, and this is its step. What came before it still stands.
 			if sh.kind == pb.QuestionKind_QUESTION_KIND_STEP && s >= sh.about.First {
 				return states, digests, nil
@@ -104,7 +115,10 @@ func (p *replay) testify(sh *shape) (states, digests [][]byte, err error) {
 			return nil, nil, errCannotReproduce
 		}
 		if sh.about.contains(Span{s, s}) {
-			digest := sha256.Sum256(state)
+			digest, err := Digest(p.instance)
+			if err != nil {
+				return nil, nil, err
+			}
 			digests = append(digests, digest[:])
 		}
 	}

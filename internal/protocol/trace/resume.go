@@ -26,10 +26,10 @@ func (r *recording) resume(traceFile File, m program.Instance, tick *ticker) err
 	if tree.size == 0 {
 		return traceFile.Truncate(0)
 	}
-	if n, err := traceFile.ReadAt(m.State(), r.checkpointAt(tree.size-1)); n < len(m.State()) {
+	if err := m.Restore(r.checkpoint(traceFile, tree.size-1)); err != nil {
 		return err
 	}
-	if sha256.Sum256(m.State()) != last {
+	if digest, err := Digest(m); err != nil || digest != last {
 		return errors.New("a checkpoint read differently the second time")
 	}
 	r.tree = tree

@@ -20,8 +20,8 @@ type countingInstance struct {
 	steps *uint64
 }
 
-func (p counting) Start(input []byte) (program.Instance, error) {
-	m, err := p.Program.Start(input)
+func (p counting) Start(job program.Job) (program.Instance, error) {
+	m, err := p.Program.Start(job)
 	return countingInstance{m, p.steps}, err
 }
 

@@ -32,9 +32,13 @@ func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(
 		if record, err = g.appendMarks(record[:0], m, g.states(stretch), r.sumsBytes, tick); err != nil {
 			return nil, err
 		}
-		record = r.finishStretch(record, sha256.Sum256(m.State()))
+		state, err := m.Save(r.isCheckpoint(stretch))
+		if err != nil {
+			return nil, fmt.Errorf("saving state %d: %w", g.states(stretch).Last, err)
+		}
+		record = r.finishStretch(record, sha256.Sum256(state))
 		if _, err = traceFile.Write(record); err == nil && r.isCheckpoint(stretch) {
-			_, err = traceFile.Write(m.State())
+			_, err = traceFile.Write(state)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("writing the trace file: %w", err)
@@ -69,9 +73,8 @@ func (r *recording) finishStretch(marks []byte, last Hash) []byte {
 // appendMarks takes m through these states, and appends their marks. Nearly all
 // of a fleet's time is spent in this loop.
 func (g Layout) appendMarks(marks []byte, m program.Instance, states Span, sumsBytes int, tick *ticker) ([]byte, error) {
-	state := m.State()
 	if states.First == 0 {
-		marks = append(g.AppendFingerprint(marks, state), make([]byte, sumsBytes)...)
+		marks = append(g.AppendFingerprint(marks, m.Fingerprint()), make([]byte, sumsBytes)...)
 	}
 	for s := max(states.First, 1); s <= states.Last; s++ {
 		if err := tick.before(s); err != nil {
@@ -84,7 +87,7 @@ func (g Layout) appendMarks(marks []byte, m program.Instance, states Span, sumsB
 		if len(sums) != sumsBytes {
 			return nil, fmt.Errorf("%w at step %d: its sums went from %d bytes to %d", ErrProgram, s, sumsBytes, len(sums))
 		}
-		marks = append(g.AppendFingerprint(marks, state), sums...)
+		marks = append(g.AppendFingerprint(marks, m.Fingerprint()), sums...)
 	}
 	return marks, nil
 }
@@ -96,5 +99,6 @@ func (g Layout) Rerun(ctx context.Context, m program.Instance, stretch Span) (Le
 	if err != nil {
 		return Leaf{}, err
 	}
-	return Leaf{sha256.Sum256(marks), sha256.Sum256(m.State())}, nil
+	last, err := Digest(m)
+	return Leaf{sha256.Sum256(marks), last}, err
 }

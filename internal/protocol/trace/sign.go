@@ -49,7 +49,7 @@ func answerMessage(task *pb.Task, ask *pb.Ask, a *pb.Answer) message {
 	for _, state := range a.GetStates() {
 		m = m.content(state)
 	}
-	return m
+	return m.flag(a.GetChunks() != nil).content(a.GetChunks())
 }
 
 // A message is what gets signed. It is spelled out here because protobuf
@@ -83,11 +83,18 @@ func (m message) spec(s *pb.Spec) message {
 	m = m.bytes(s.GetProgram()).content(s.GetInput()).numbers(s.GetSteps(), s.GetStateBytes())
 	layout := s.GetLayout()
 	m = m.flag(layout != nil).numbers(uint64(layout.GetStretchStates()), uint64(layout.GetFingerprintBytes()))
+	m = m.flag(s.GetPartial()).numbers(uint64(len(s.GetArgs())), uint64(len(s.GetFiles())))
+	for _, arg := range s.GetArgs() {
+		m = m.bytes([]byte(arg))
+	}
+	for _, mount := range s.GetFiles() {
+		m = m.bytes([]byte(mount.Name)).content(mount.Pack).bytes(mount.Root).bytes([]byte(mount.From))
+	}
 	return m.bundle(s.GetBundle())
 }
 
 func (m message) bundle(b *pb.Bundle) message {
-	m = m.flag(b != nil).numbers(b.GetSize(), b.GetMemoryBytes(), uint64(b.GetStepMs()), uint64(len(b.GetPlatforms())))
+	m = m.flag(b != nil).numbers(b.GetSize(), b.GetMemoryBytes(), b.GetDiskBytes(), uint64(b.GetStepMs()), uint64(len(b.GetPlatforms())))
 	for _, platform := range b.GetPlatforms() {
 		m = m.bytes([]byte(platform))
 	}

@@ -32,10 +32,13 @@ package trace
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
 	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/chunk"
+	"github.com/twinstep/twinstep/program/folder"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -53,7 +56,12 @@ var ErrProgram = errors.New("the program failed")
 type Job struct {
 	Task  *pb.Task
 	Input []byte
+	// Chunks is for the instances of a job that is [Chunked].
+	Chunks chunk.Store
 }
+
+// Chunked reports whether a job's states name chunks, as those of an executable do.
+func Chunked(spec *pb.Spec) bool { return spec.GetBundle().GetDiskBytes() > 0 }
 
 // A Prover is a worker's side of the game. It is safe for concurrent use.
 type Prover interface {
@@ -83,11 +91,11 @@ func Start(p program.Program, job Job) (program.Instance, error) {
 	if _, ok := LayoutOf(spec); !ok {
 		return nil, fmt.Errorf("cannot trace %d steps on states of %d bytes, with layout {%v}", spec.GetSteps(), spec.GetStateBytes(), spec.GetLayout())
 	}
-	m, err := p.Start(job.Input)
+	m, err := p.Start(job.forProgram())
 	if err != nil {
 		return nil, fmt.Errorf("%w at its start: %w", ErrProgram, err)
 	}
-	if size := len(m.State()); uint64(size) != spec.GetStateBytes() {
+	if size := len(m.Memory()); !Chunked(spec) && uint64(size) != spec.GetStateBytes() {
 		m.Close()
 		return nil, fmt.Errorf("%w: its state has %d bytes, not the job's %d", ErrProgram, size, spec.GetStateBytes())
 	}
@@ -96,4 +104,24 @@ func Start(p program.Program, job Job) (program.Instance, error) {
 		return nil, fmt.Errorf("%w: it declares %d bytes of sums, and the limit is %d", ErrProgram, size, MaxSumsBytes)
 	}
 	return m, nil
+}
+
+func (job Job) forProgram() program.Job {
+	spec := job.Task.Spec
+	given := program.Job{Input: job.Input, Args: spec.Args, Steps: spec.Steps, Partial: spec.Partial, Chunks: job.Chunks}
+	if Chunked(spec) {
+		mounts := make([]folder.Mount, len(spec.Files))
+		for i, m := range spec.Files {
+			mounts[i] = folder.Mount{Name: m.Name, From: m.From}
+			copy(mounts[i].Root[:], m.Root)
+		}
+		given.Files = folder.New(job.Chunks, mounts, spec.Bundle.DiskBytes)
+	}
+	return given
+}
+
+// Digest returns the digest of m's state.
+func Digest(m program.Instance) (Hash, error) {
+	state, err := m.Save(false)
+	return sha256.Sum256(state), err
 }

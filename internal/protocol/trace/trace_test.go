@@ -66,12 +66,12 @@ func (r run) reply(t testing.TB, q *pb.Question) (*pb.Ask, *pb.Answer, [][]byte)
 
 // allStates runs the job without a trace, and returns its states and sums.
 func allStates(t testing.TB, job Job) (states, sums [][]byte) {
-	m, err := ocean.Program{}.Start(job.Input)
+	m, err := ocean.Program{}.Start(program.Job{Input: job.Input})
 	if err != nil {
 		t.Fatal(err)
 	}
 	for range job.Task.Spec.Steps + 1 {
-		states, sums = append(states, bytes.Clone(m.State())), append(sums, bytes.Clone(m.Sums()))
+		states, sums = append(states, bytes.Clone(m.Memory())), append(sums, bytes.Clone(m.Sums()))
 		m.Step()
 	}
 	return states, sums
@@ -173,8 +173,8 @@ func TestARunReportsProgressAndStopsWhenAsked(t *testing.T) {
 type crashing struct{ ocean.Program }
 type crashingInstance struct{ program.Instance }
 
-func (p crashing) Start(input []byte) (program.Instance, error) {
-	m, err := p.Program.Start(input)
+func (p crashing) Start(job program.Job) (program.Instance, error) {
+	m, err := p.Program.Start(job)
 	return crashingInstance{m}, err
 }
 

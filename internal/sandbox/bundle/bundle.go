@@ -39,6 +39,8 @@ type Limits struct {
 	MemoryBytes uint64 `json:"memory_bytes"`
 	// The processor time that one step may take.
 	StepMs int64 `json:"step_ms"`
+	// The size of all the files that an executable may write. It is zero for a step function.
+	DiskBytes uint64 `json:"disk_bytes,omitzero"`
 }
 
 // DefaultLimits end an endless loop before the leader's timeout does, so that it
@@ -128,7 +130,7 @@ func Unpack(file []byte) (*Bundle, error) {
 
 // Describe returns what the ledger keeps of a bundle that packs to this size.
 func (b *Bundle) Describe(size uint64) *pb.Bundle {
-	return &pb.Bundle{Size: size, Platforms: b.Platforms(), MemoryBytes: b.MemoryBytes, StepMs: b.StepMs}
+	return &pb.Bundle{Size: size, Platforms: b.Platforms(), MemoryBytes: b.MemoryBytes, StepMs: b.StepMs, DiskBytes: b.DiskBytes}
 }
 
 // Of names the bundle of a job's program, or returns nil if that is built in.

@@ -18,13 +18,13 @@ type forgery struct {
 	cue       [sha256.Size]byte // the digest of the state before the step
 }
 
-func (f *forgery) Start(input []byte) (program.Instance, error) {
-	m, err := f.Program.Start(input)
+func (f *forgery) Start(job program.Job) (program.Instance, error) {
+	m, err := f.Program.Start(job)
 	if err != nil {
 		return nil, err
 	}
 	if f.step == 0 {
-		flipBit(m.State(), f.bit)
+		flipBit(m.Memory(), f.bit)
 	}
 	return &forger{Instance: m, forgery: f}, nil
 }
@@ -52,7 +52,7 @@ func (m *forger) step(honestly func() error) error {
 	}
 	err := honestly()
 	if due {
-		flipBit(m.State(), m.forgery.bit)
+		flipBit(m.Memory(), m.forgery.bit)
 	}
 	return err
 }
@@ -61,10 +61,10 @@ func (m *forger) step(honestly func() error) error {
 func (m *forger) due() bool {
 	f := m.forgery
 	if f.replaying {
-		return sha256.Sum256(m.State()) == f.cue
+		return sha256.Sum256(m.Memory()) == f.cue
 	}
 	if m.taken++; m.taken == f.step {
-		f.cue = sha256.Sum256(m.State())
+		f.cue = sha256.Sum256(m.Memory())
 	}
 	return m.taken == f.step || f.lazy && m.taken > f.step
 }

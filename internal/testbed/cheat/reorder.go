@@ -30,12 +30,12 @@ type reordered struct {
 // An ocean's state starts with nx and ny, and its sea levels follow this header.
 const oceanHeaderBytes = 32
 
-func (p reordered) Start(input []byte) (program.Instance, error) {
-	m, err := p.Program.Start(input)
+func (p reordered) Start(job program.Job) (program.Instance, error) {
+	m, err := p.Program.Start(job)
 	if err != nil {
 		return nil, err
 	}
-	state := m.State()
+	state := m.Memory()
 	if len(state) < oceanHeaderBytes || len(m.Sums()) != 4 {
 		return m, nil
 	}
@@ -55,7 +55,7 @@ type drifter struct {
 
 // Step takes the step once to learn the terms, and again with their other sum.
 func (m *drifter) Step() error {
-	state := m.State()
+	state := m.Memory()
 	copy(m.before, state)
 	if err := m.Instance.Step(); err != nil {
 		return err

@@ -52,8 +52,8 @@ type sleeper struct {
 	steps uint64
 }
 
-func (s *sleeper) Start(input []byte) (program.Instance, error) {
-	m, err := s.Program.Start(input)
+func (s *sleeper) Start(job program.Job) (program.Instance, error) {
+	m, err := s.Program.Start(job)
 	return sleepingInstance{m, s}, err
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
+	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -28,12 +29,12 @@ func TestAVerdictWithoutItsConfessionFailsTheDemo(t *testing.T) {
 
 func TestAWrongOrMissingOutputFailsTheDemo(t *testing.T) {
 	jobs := []client.Job{{Name: "a", Steps: 1, Input: []byte("nx=2 ny=2 seed=1 wind=1")}}
-	m, err := ocean.Program{}.Start(jobs[0].Input)
+	m, err := ocean.Program{}.Start(program.Job{Input: jobs[0].Input})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer m.Close()
-	outputs := map[string][]byte{"a": m.State()}
+	outputs := map[string][]byte{"a": m.Memory()}
 	if compare(t.Context(), jobs, outputs) == nil || compare(t.Context(), jobs, nil) == nil {
 		t.Error("it passed")
 	}

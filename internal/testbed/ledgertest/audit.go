@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -242,9 +243,9 @@ func Replay(spec *pb.Spec) (root, output []byte) {
 	if err != nil {
 		return nil, nil
 	}
-	m, _ := Toy{}.Start(spec.Input.Inline)
+	m, _ := Toy{}.Start(program.Job{Input: spec.Input.Inline})
 	for range spec.Steps {
 		m.Step()
 	}
-	return root, m.State()
+	return root, m.Memory()
 }

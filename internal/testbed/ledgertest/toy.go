@@ -44,22 +44,23 @@ type Toy struct {
 func (Toy) StateSize([]byte) (int, error) { return stateBytes, nil }
 
 // Start returns a machine at state 0.
-func (t Toy) Start(input []byte) (program.Instance, error) {
+func (t Toy) Start(job program.Job) (program.Instance, error) {
 	m := &toyInstance{Toy: t}
-	copy(m.state[:valueAt], input)
+	m.Declared = m.state[:]
+	copy(m.state[:valueAt], job.Input)
 	return m, nil
 }
 
 type toyInstance struct {
 	Toy
+	program.Declared
 	state [stateBytes]byte
 	sums  [1]byte
 	taken uint64
 }
 
-func (m *toyInstance) State() []byte { return m.state[:] }
-func (m *toyInstance) Sums() []byte  { return m.sums[:] }
-func (m *toyInstance) Close()        {}
+func (m *toyInstance) Sums() []byte { return m.sums[:] }
+func (m *toyInstance) Close()       {}
 
 func (m *toyInstance) noise() uint32 {
 	return uint32(binary.BigEndian.Uint64(m.state[:valueAt]) * 0x9e3779b97f4a7c15 >> 32)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
+	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/ocean"
 )
 
@@ -206,7 +207,7 @@ func (c *checker) outputs(ctx context.Context) error {
 
 // Replay runs the bare model, and returns its output.
 func (job Job) Replay(ctx context.Context) ([]byte, error) {
-	m, err := ocean.Program{}.Start([]byte(job.Input))
+	m, err := ocean.Program{}.Start(program.Job{Input: []byte(job.Input)})
 	if err != nil {
 		return nil, err
 	}
@@ -219,5 +220,5 @@ func (job Job) Replay(ctx context.Context) ([]byte, error) {
 			return nil, err
 		}
 	}
-	return slices.Clone(m.State()), nil
+	return slices.Clone(m.Memory()), nil
 }

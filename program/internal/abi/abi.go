@@ -103,8 +103,9 @@ func why(in Instance, otherwise string) string {
 }
 
 type instance struct {
+	program.Declared
 	in              Instance
-	state, sums     []byte
+	sums            []byte
 	stateAt, sumsAt uint64
 }
 
@@ -123,7 +124,7 @@ func (m *instance) start(input []byte) error {
 	if err != nil {
 		return err
 	}
-	if m.state, m.stateAt, err = m.in.Alloc(stateBytes); err != nil {
+	if m.Declared, m.stateAt, err = m.in.Alloc(stateBytes); err != nil {
 		return err
 	}
 	if m.sums, m.sumsAt, err = m.in.Alloc(maxSumsBytes); err != nil {
@@ -153,9 +154,8 @@ func (m *instance) check(status uint64, err error) error {
 	return errors.New(why(m.in, fmt.Sprint("it returned ", int32(status))))
 }
 
-func (m *instance) State() []byte { return m.state }
-func (m *instance) Sums() []byte  { return m.sums }
-func (m *instance) Close()        { m.in.Close() }
+func (m *instance) Sums() []byte { return m.sums }
+func (m *instance) Close()       { m.in.Close() }
 
 func (m *instance) Step() error {
 	clear(m.sums) // or bytes that a step leaves alone would be hidden state

@@ -94,6 +94,12 @@ type Spec struct {
 	StateBytes uint64 `protobuf:"varint,4,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	// If absent, it follows from the job's size.
 	Layout *Layout `protobuf:"bytes,5,opt,name=layout,proto3" json:"layout,omitempty"`
+	// For an executable: its arguments, and its input files. Where mounts overlap,
+	// the last one counts. The input above is its standard input.
+	Args  []string `protobuf:"bytes,6,rep,name=args,proto3" json:"args,omitempty"`
+	Files []*Mount `protobuf:"bytes,7,rep,name=files,proto3" json:"files,omitempty"`
+	// These steps are only the beginning of a run, so an executable does not end in the last.
+	Partial bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
 	// Absent for a built-in program. Otherwise the program's digest is this bundle's.
 	Bundle        *Bundle `protobuf:"bytes,10,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -165,11 +171,177 @@ func (x *Spec) GetLayout() *Layout {
 	return nil
 }
 
+func (x *Spec) GetArgs() []string {
+	if x != nil {
+		return x.Args
+	}
+	return nil
+}
+
+func (x *Spec) GetFiles() []*Mount {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *Spec) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 func (x *Spec) GetBundle() *Bundle {
 	if x != nil {
 		return x.Bundle
 	}
 	return nil
+}
+
+// Mount gives a job a file or a directory out of a pack. A pack holds files as
+// chunks. It is made by a client from the lab's files, or by the referee from an
+// accepted job's output.
+type Mount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the job calls it. "." merges a directory into the top of the job's folder.
+	Name string   `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Pack *Content `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
+	// The digest of the chunk that lists the pack's files.
+	Root []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	// What the pack calls it. "." is all of its files.
+	From          string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mount) Reset() {
+	*x = Mount{}
+	mi := &file_twinstep_v1_content_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mount) ProtoMessage() {}
+
+func (x *Mount) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_content_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mount.ProtoReflect.Descriptor instead.
+func (*Mount) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Mount) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Mount) GetPack() *Content {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *Mount) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Mount) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+// Files describes an output that is a pack of files.
+type Files struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a Mount.
+	Root []byte `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	// The SHA-256 of what sha256sum prints for the files, sorted by name.
+	Sha256        []byte `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Count         uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Size          uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Files) Reset() {
+	*x = Files{}
+	mi := &file_twinstep_v1_content_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Files) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Files) ProtoMessage() {}
+
+func (x *Files) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_content_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Files.ProtoReflect.Descriptor instead.
+func (*Files) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Files) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *Files) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *Files) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Files) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 // Layout is how finely a job's traces are committed. It trades cost against how
@@ -187,7 +359,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_twinstep_v1_content_proto_msgTypes[2]
+	mi := &file_twinstep_v1_content_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +371,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_content_proto_msgTypes[2]
+	mi := &file_twinstep_v1_content_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +384,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{2}
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Layout) GetStretchStates() uint32 {
@@ -241,7 +413,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_twinstep_v1_content_proto_msgTypes[3]
+	mi := &file_twinstep_v1_content_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +425,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_content_proto_msgTypes[3]
+	mi := &file_twinstep_v1_content_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +438,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{3}
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Task) GetAttempt() uint64 {
@@ -293,14 +465,17 @@ type Bundle struct {
 	// What the program may use beyond its input and its state.
 	MemoryBytes uint64 `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// The processor time that one step may take.
-	StepMs        int64 `protobuf:"varint,4,opt,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`
+	StepMs int64 `protobuf:"varint,4,opt,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`
+	// The size of all the files that the program may write. It is zero for a step
+	// function, which has no files and no chunks.
+	DiskBytes     uint64 `protobuf:"varint,5,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bundle) Reset() {
 	*x = Bundle{}
-	mi := &file_twinstep_v1_content_proto_msgTypes[4]
+	mi := &file_twinstep_v1_content_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +487,7 @@ func (x *Bundle) String() string {
 func (*Bundle) ProtoMessage() {}
 
 func (x *Bundle) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_content_proto_msgTypes[4]
+	mi := &file_twinstep_v1_content_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +500,7 @@ func (x *Bundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bundle.ProtoReflect.Descriptor instead.
 func (*Bundle) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_v1_content_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Bundle) GetSize() uint64 {
@@ -356,6 +531,13 @@ func (x *Bundle) GetStepMs() int64 {
 	return 0
 }
 
+func (x *Bundle) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
 var File_twinstep_v1_content_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_content_proto_rawDesc = "" +
@@ -364,27 +546,42 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\aContent\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06inline\x18\x03 \x01(\fR\x06inline\"\xdd\x01\n" +
+	"\x06inline\x18\x03 \x01(\fR\x06inline\"\xb5\x02\n" +
 	"\x04Spec\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\fR\aprogram\x12*\n" +
 	"\x05input\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x05input\x12\x14\n" +
 	"\x05steps\x18\x03 \x01(\x04R\x05steps\x12\x1f\n" +
 	"\vstate_bytes\x18\x04 \x01(\x04R\n" +
 	"stateBytes\x12+\n" +
-	"\x06layout\x18\x05 \x01(\v2\x13.twinstep.v1.LayoutR\x06layout\x12+\n" +
+	"\x06layout\x18\x05 \x01(\v2\x13.twinstep.v1.LayoutR\x06layout\x12\x12\n" +
+	"\x04args\x18\x06 \x03(\tR\x04args\x12(\n" +
+	"\x05files\x18\a \x03(\v2\x12.twinstep.v1.MountR\x05files\x12\x18\n" +
+	"\apartial\x18\b \x01(\bR\apartial\x12+\n" +
 	"\x06bundle\x18\n" +
-	" \x01(\v2\x13.twinstep.v1.BundleR\x06bundle\"\\\n" +
+	" \x01(\v2\x13.twinstep.v1.BundleR\x06bundle\"m\n" +
+	"\x05Mount\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
+	"\x04pack\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x04pack\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\tR\x04from\"]\n" +
+	"\x05Files\x12\x12\n" +
+	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
+	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\x04R\x04size\"\\\n" +
 	"\x06Layout\x12%\n" +
 	"\x0estretch_states\x18\x01 \x01(\rR\rstretchStates\x12+\n" +
 	"\x11fingerprint_bytes\x18\x02 \x01(\rR\x10fingerprintBytes\"G\n" +
 	"\x04Task\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12%\n" +
-	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"v\n" +
+	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"\x95\x01\n" +
 	"\x06Bundle\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1c\n" +
 	"\tplatforms\x18\x02 \x03(\tR\tplatforms\x12!\n" +
 	"\fmemory_bytes\x18\x03 \x01(\x04R\vmemoryBytes\x12\x17\n" +
-	"\astep_ms\x18\x04 \x01(\x03R\x06stepMsB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
+	"\astep_ms\x18\x04 \x01(\x03R\x06stepMs\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x05 \x01(\x04R\tdiskBytesB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
 
 var (
 	file_twinstep_v1_content_proto_rawDescOnce sync.Once
@@ -398,24 +595,28 @@ func file_twinstep_v1_content_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_content_proto_rawDescData
 }
 
-var file_twinstep_v1_content_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_twinstep_v1_content_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_twinstep_v1_content_proto_goTypes = []any{
 	(*Content)(nil), // 0: twinstep.v1.Content
 	(*Spec)(nil),    // 1: twinstep.v1.Spec
-	(*Layout)(nil),  // 2: twinstep.v1.Layout
-	(*Task)(nil),    // 3: twinstep.v1.Task
-	(*Bundle)(nil),  // 4: twinstep.v1.Bundle
+	(*Mount)(nil),   // 2: twinstep.v1.Mount
+	(*Files)(nil),   // 3: twinstep.v1.Files
+	(*Layout)(nil),  // 4: twinstep.v1.Layout
+	(*Task)(nil),    // 5: twinstep.v1.Task
+	(*Bundle)(nil),  // 6: twinstep.v1.Bundle
 }
 var file_twinstep_v1_content_proto_depIdxs = []int32{
 	0, // 0: twinstep.v1.Spec.input:type_name -> twinstep.v1.Content
-	2, // 1: twinstep.v1.Spec.layout:type_name -> twinstep.v1.Layout
-	4, // 2: twinstep.v1.Spec.bundle:type_name -> twinstep.v1.Bundle
-	1, // 3: twinstep.v1.Task.spec:type_name -> twinstep.v1.Spec
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 1: twinstep.v1.Spec.layout:type_name -> twinstep.v1.Layout
+	2, // 2: twinstep.v1.Spec.files:type_name -> twinstep.v1.Mount
+	6, // 3: twinstep.v1.Spec.bundle:type_name -> twinstep.v1.Bundle
+	0, // 4: twinstep.v1.Mount.pack:type_name -> twinstep.v1.Content
+	1, // 5: twinstep.v1.Task.spec:type_name -> twinstep.v1.Spec
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_content_proto_init() }
@@ -429,7 +630,7 @@ func file_twinstep_v1_content_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_content_proto_rawDesc), len(file_twinstep_v1_content_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

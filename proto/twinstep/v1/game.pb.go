@@ -428,7 +428,10 @@ type Answer struct {
 	Signature []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The states that the statement opens. The worker uploads those that are
 	// blobs before it sends the answer.
-	States        []*Content `protobuf:"bytes,6,rep,name=states,proto3" json:"states,omitempty"`
+	States []*Content `protobuf:"bytes,6,rep,name=states,proto3" json:"states,omitempty"`
+	// A pack of the chunks that the referee will need to go on from those states,
+	// uploaded like them.
+	Chunks        *Content `protobuf:"bytes,7,opt,name=chunks,proto3" json:"chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +504,13 @@ func (x *Answer) GetSignature() []byte {
 func (x *Answer) GetStates() []*Content {
 	if x != nil {
 		return x.States
+	}
+	return nil
+}
+
+func (x *Answer) GetChunks() *Content {
+	if x != nil {
+		return x.Chunks
 	}
 	return nil
 }
@@ -657,8 +667,10 @@ type Finding struct {
 	Summary []byte `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
 	// A stretch that the referee re-ran differs from the trace.
 	CheckFailed bool `protobuf:"varint,4,opt,name=check_failed,json=checkFailed,proto3" json:"check_failed,omitempty"`
-	// The last state, proved against the root.
+	// The last state or, if files is set, a pack of the files in it. Either is
+	// proved against the root.
 	Output        *Content `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
+	Files         *Files   `protobuf:"bytes,15,opt,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +736,13 @@ func (x *Finding) GetCheckFailed() bool {
 func (x *Finding) GetOutput() *Content {
 	if x != nil {
 		return x.Output
+	}
+	return nil
+}
+
+func (x *Finding) GetFiles() *Files {
+	if x != nil {
+		return x.Files
 	}
 	return nil
 }
@@ -826,8 +845,11 @@ type Evidence struct {
 	Answer *Answer                `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
 	// Binds the signing key to the worker's name and owner.
 	WorkerCertificate []byte `protobuf:"bytes,4,opt,name=worker_certificate,json=workerCertificate,proto3" json:"worker_certificate,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A pack of the chunks that the referee used, whether they came with the answer
+	// or from the job's files. The evidence needs neither of those.
+	Chunks        *Content `protobuf:"bytes,5,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Evidence) Reset() {
@@ -888,6 +910,13 @@ func (x *Evidence) GetWorkerCertificate() []byte {
 	return nil
 }
 
+func (x *Evidence) GetChunks() *Content {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
 var File_twinstep_v1_game_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_game_proto_rawDesc = "" +
@@ -916,14 +945,15 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x121\n" +
-	"\bquestion\x18\x04 \x01(\v2\x15.twinstep.v1.QuestionR\bquestion\"\xc6\x01\n" +
+	"\bquestion\x18\x04 \x01(\v2\x15.twinstep.v1.QuestionR\bquestion\"\xf4\x01\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12 \n" +
 	"\vunavailable\x18\x03 \x01(\bR\vunavailable\x12\x1c\n" +
 	"\tstatement\x18\x04 \x01(\fR\tstatement\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12,\n" +
-	"\x06states\x18\x06 \x03(\v2\x14.twinstep.v1.ContentR\x06states\"\x9a\x01\n" +
+	"\x06states\x18\x06 \x03(\v2\x14.twinstep.v1.ContentR\x06states\x12,\n" +
+	"\x06chunks\x18\a \x01(\v2\x14.twinstep.v1.ContentR\x06chunks\"\x9a\x01\n" +
 	"\tStatement\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12)\n" +
 	"\x06leaves\x18\x02 \x03(\v2\x11.twinstep.v1.LeafR\x06leaves\x12\x14\n" +
@@ -934,25 +964,27 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x04Leaf\x12!\n" +
 	"\fmarks_digest\x18\x01 \x01(\fR\vmarksDigest\x12\x1f\n" +
 	"\vlast_digest\x18\x02 \x01(\fR\n" +
-	"lastDigest\"\xc3\x01\n" +
+	"lastDigest\"\xed\x01\n" +
 	"\aFinding\x12 \n" +
 	"\vunavailable\x18\x01 \x01(\bR\vunavailable\x12+\n" +
 	"\x06ruling\x18\x02 \x01(\v2\x13.twinstep.v1.RulingR\x06ruling\x12\x18\n" +
 	"\asummary\x18\x03 \x01(\fR\asummary\x12!\n" +
 	"\fcheck_failed\x18\x04 \x01(\bR\vcheckFailed\x12,\n" +
-	"\x06output\x18\x05 \x01(\v2\x14.twinstep.v1.ContentR\x06output\"\xc9\x01\n" +
+	"\x06output\x18\x05 \x01(\v2\x14.twinstep.v1.ContentR\x06output\x12(\n" +
+	"\x05files\x18\x0f \x01(\v2\x12.twinstep.v1.FilesR\x05files\"\xc9\x01\n" +
 	"\x06Ruling\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\x04kind\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\fR\x06before\x12\x18\n" +
 	"\aclaimed\x18\x04 \x01(\fR\aclaimed\x12\x18\n" +
 	"\acorrect\x18\x05 \x01(\fR\acorrect\x121\n" +
-	"\bevidence\x18\x06 \x01(\v2\x15.twinstep.v1.EvidenceR\bevidence\"\xb1\x01\n" +
+	"\bevidence\x18\x06 \x01(\v2\x15.twinstep.v1.EvidenceR\bevidence\"\xdf\x01\n" +
 	"\bEvidence\x12%\n" +
 	"\x04task\x18\x01 \x01(\v2\x11.twinstep.v1.TaskR\x04task\x12\"\n" +
 	"\x03ask\x18\x02 \x01(\v2\x10.twinstep.v1.AskR\x03ask\x12+\n" +
 	"\x06answer\x18\x03 \x01(\v2\x13.twinstep.v1.AnswerR\x06answer\x12-\n" +
-	"\x12worker_certificate\x18\x04 \x01(\fR\x11workerCertificate*\xcc\x01\n" +
+	"\x12worker_certificate\x18\x04 \x01(\fR\x11workerCertificate\x12,\n" +
+	"\x06chunks\x18\x05 \x01(\v2\x14.twinstep.v1.ContentR\x06chunks*\xcc\x01\n" +
 	"\fQuestionKind\x12\x1d\n" +
 	"\x19QUESTION_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13QUESTION_KIND_SPLIT\x10\x01\x12\x16\n" +
@@ -995,26 +1027,30 @@ var file_twinstep_v1_game_proto_goTypes = []any{
 	(*Ruling)(nil),     // 10: twinstep.v1.Ruling
 	(*Evidence)(nil),   // 11: twinstep.v1.Evidence
 	(*Content)(nil),    // 12: twinstep.v1.Content
-	(*Task)(nil),       // 13: twinstep.v1.Task
+	(*Files)(nil),      // 13: twinstep.v1.Files
+	(*Task)(nil),       // 14: twinstep.v1.Task
 }
 var file_twinstep_v1_game_proto_depIdxs = []int32{
 	0,  // 0: twinstep.v1.Question.kind:type_name -> twinstep.v1.QuestionKind
 	4,  // 1: twinstep.v1.Question.reruns:type_name -> twinstep.v1.Rerun
 	3,  // 2: twinstep.v1.Ask.question:type_name -> twinstep.v1.Question
 	12, // 3: twinstep.v1.Answer.states:type_name -> twinstep.v1.Content
-	8,  // 4: twinstep.v1.Statement.leaves:type_name -> twinstep.v1.Leaf
-	10, // 5: twinstep.v1.Finding.ruling:type_name -> twinstep.v1.Ruling
-	12, // 6: twinstep.v1.Finding.output:type_name -> twinstep.v1.Content
-	1,  // 7: twinstep.v1.Ruling.kind:type_name -> twinstep.v1.VerdictKind
-	11, // 8: twinstep.v1.Ruling.evidence:type_name -> twinstep.v1.Evidence
-	13, // 9: twinstep.v1.Evidence.task:type_name -> twinstep.v1.Task
-	5,  // 10: twinstep.v1.Evidence.ask:type_name -> twinstep.v1.Ask
-	6,  // 11: twinstep.v1.Evidence.answer:type_name -> twinstep.v1.Answer
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 4: twinstep.v1.Answer.chunks:type_name -> twinstep.v1.Content
+	8,  // 5: twinstep.v1.Statement.leaves:type_name -> twinstep.v1.Leaf
+	10, // 6: twinstep.v1.Finding.ruling:type_name -> twinstep.v1.Ruling
+	12, // 7: twinstep.v1.Finding.output:type_name -> twinstep.v1.Content
+	13, // 8: twinstep.v1.Finding.files:type_name -> twinstep.v1.Files
+	1,  // 9: twinstep.v1.Ruling.kind:type_name -> twinstep.v1.VerdictKind
+	11, // 10: twinstep.v1.Ruling.evidence:type_name -> twinstep.v1.Evidence
+	14, // 11: twinstep.v1.Evidence.task:type_name -> twinstep.v1.Task
+	5,  // 12: twinstep.v1.Evidence.ask:type_name -> twinstep.v1.Ask
+	6,  // 13: twinstep.v1.Evidence.answer:type_name -> twinstep.v1.Answer
+	12, // 14: twinstep.v1.Evidence.chunks:type_name -> twinstep.v1.Content
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_game_proto_init() }
