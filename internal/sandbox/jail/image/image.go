@@ -1,0 +1,196 @@
+// Package image lays out an x86-64 Linux executable, and its shared libraries, in
+// an address space that is the same on every machine.
+//
+// The layout is fixed before the program starts and never changes. Each file has
+// its own range of addresses, where its code is already waiting when the dynamic
+// linker asks for it. So a jailed process needs no real mmap, and its code, which
+// it cannot write to, is no part of its state.
+//
+// The files come from a submitter. Nothing here trusts them, and the host's kernel
+// never sees them as executables.
+package image
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+)
+
+// PageBytes is the size of a page.
+const PageBytes = 4096
+
+const (
+	lowestAddr    = 0x10_0000 // the jail keeps what is below
+	movableAddr   = 0x1000_0000_0000
+	heapAddr      = 0x3000_0000_0000
+	stackTop      = 0x4000_0000_0000
+	objectSpacing = 1 << 21
+
+	maxMemoryBytes = 1 << 40
+	maxStackBytes  = 1 << 30
+	maxLibraries   = 512
+)
+
+// A Span is a range of addresses.
+type Span struct{ Addr, Size uint64 }
+
+// End returns the first address past s.
+func (s Span) End() uint64 { return s.Addr + s.Size }
+
+// Holds reports whether the n bytes at addr lie within s.
+func (s Span) Holds(addr, n uint64) bool {
+	return addr >= s.Addr && n <= s.Size && addr-s.Addr <= s.Size-n
+}
+
+// RoundUp rounds n up to whole pages.
+func RoundUp(n uint64) uint64 { return (n + PageBytes - 1) &^ (PageBytes - 1) }
+
+// A Segment is whole pages. They start as Data, which begins at DataAddr, with
+// zeros around it.
+type Segment struct {
+	Span
+	DataAddr uint64
+	Data     []byte
+	// Executable says whether a writable segment may also hold code.
+	Executable bool
+}
+
+// Files are what an image is made from. The image shares their bytes.
+type Files struct {
+	Executable []byte
+	// Libraries are by absolute path, and include the dynamic linker.
+	Libraries map[string][]byte
+}
+
+// An Image is an address space. It is not changed after [Load].
+type Image struct {
+	Executable *Object
+	// Linker is the dynamic linker, or nil for a static executable.
+	Linker    *Object
+	Libraries map[string]*Object
+
+	// Entry is the address of the first instruction.
+	Entry uint64
+	// Code is what can be read and run, and Writable is all the rest, including the
+	// heap and the stack. Both are in order of address.
+	Code, Writable []Segment
+	Heap, Stack    Span
+
+	// Unpinned lists, in order of address, the instructions whose results can differ
+	// between machines or between runs. Most libraries hold some that never run.
+	Unpinned []Instruction
+}
+
+// Load lays out a program that may write to memoryBytes in all. An eighth of that
+// is its stack, and what its static data leaves of the rest is its heap.
+func Load(files Files, memoryBytes uint64) (*Image, error) {
+	if memoryBytes > maxMemoryBytes || len(files.Libraries) > maxLibraries {
+		return nil, fmt.Errorf("a program has at most 1 TiB of memory and %d libraries", maxLibraries)
+	}
+	img := &Image{Libraries: map[string]*Object{}}
+	next := uint64(movableAddr)
+	add := func(name string, file []byte) (*Object, error) {
+		o, err := parse(name, file, next)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		if next = max(next, o.End()&^(objectSpacing-1)+2*objectSpacing); next > heapAddr {
+			return nil, errors.New("the program's files take too many addresses")
+		}
+		img.Unpinned = append(img.Unpinned, o.pin()...)
+		img.Code = append(img.Code, o.code...)
+		img.Writable = append(img.Writable, o.Writable...)
+		return o, nil
+	}
+	var err error
+	if img.Executable, err = add("the executable", files.Executable); err != nil {
+		return nil, err
+	}
+	for _, path := range slices.Sorted(maps.Keys(files.Libraries)) {
+		if img.Libraries[path], err = add(path, files.Libraries[path]); err != nil {
+			return nil, err
+		}
+		if img.Libraries[path].Base == 0 {
+			return nil, fmt.Errorf("%s is not a shared library", path)
+		}
+	}
+	img.Entry = img.Executable.Entry
+	if path := img.Executable.Interpreter; path != "" {
+		if img.Linker = img.Libraries[path]; img.Linker == nil {
+			return nil, fmt.Errorf("the executable needs the dynamic linker %.200q, which is not among its libraries", path)
+		}
+		img.Entry = img.Linker.Entry
+	}
+	return img, img.addHeapAndStack(memoryBytes &^ (PageBytes - 1))
+}
+
+func (img *Image) addHeapAndStack(memoryBytes uint64) error {
+	stackBytes := min(RoundUp(memoryBytes/8), maxStackBytes)
+	var staticBytes uint64
+	for _, s := range img.Writable {
+		staticBytes += s.Size
+	}
+	if staticBytes+stackBytes >= memoryBytes {
+		return fmt.Errorf("its static data takes %d MiB, which is too much for its %d MiB of memory", staticBytes>>20, memoryBytes>>20)
+	}
+	img.Heap = Span{heapAddr, memoryBytes - staticBytes - stackBytes}
+	img.Stack = Span{stackTop - stackBytes, stackBytes}
+	// gfortran builds code on the stack when an internal procedure is passed as an argument.
+	codeOnStack := img.Executable.codeOnStack
+	for _, o := range img.Libraries {
+		codeOnStack = codeOnStack || o.codeOnStack
+	}
+	img.Writable = append(img.Writable, Segment{Span: img.Heap}, Segment{Span: img.Stack, Executable: codeOnStack})
+	slices.SortFunc(img.Code, func(a, b Segment) int { return cmp.Compare(a.Addr, b.Addr) })
+	return nil
+}
+
+// Find returns the index of the segment that holds addr, or -1. The segments are
+// in order of address.
+func Find(segments []Segment, addr uint64) int {
+	i := sort.Search(len(segments), func(i int) bool { return segments[i].End() > addr })
+	if i == len(segments) || segments[i].Addr > addr {
+		return -1
+	}
+	return i
+}
+
+// Constant returns the read-only bytes from addr to the end of their segment's data.
+func (img *Image) Constant(addr uint64) []byte { return dataAt(img.Code, addr) }
+
+func dataAt(segments []Segment, addr uint64) []byte {
+	i := Find(segments, addr)
+	if i < 0 || addr-segments[i].DataAddr >= uint64(len(segments[i].Data)) {
+		return nil
+	}
+	return segments[i].Data[addr-segments[i].DataAddr:]
+}
+
+// Symbol returns the address of one of the executable's symbols.
+func (img *Image) Symbol(name string) (addr uint64, ok bool) {
+	for s := range img.Executable.Symbols() {
+		if string(s.Name) == name {
+			return s.Addr, true
+		}
+	}
+	return 0, false
+}
+
+// Locate names an address of code for a person: by its function, if that is known.
+func (img *Image) Locate(addr uint64) string {
+	for _, o := range append(slices.Collect(maps.Values(img.Libraries)), img.Executable) {
+		if !o.Holds(addr, 1) {
+			continue
+		}
+		for s := range o.Symbols() {
+			if s.Function && s.Holds(addr, 1) {
+				return fmt.Sprintf("%.100s+%#x in %s", s.Name, addr-s.Addr, o.Name)
+			}
+		}
+		return fmt.Sprintf("%#x in %s", addr-o.Base, o.Name)
+	}
+	return fmt.Sprintf("%#x", addr)
+}

@@ -1,0 +1,71 @@
+// Package jail runs hostile x86-64 code at native speed on Linux, with no root.
+//
+// A jailed process is this same binary, stopped by ptrace before its first
+// instruction and emptied. It is then given an [image.Image], in memory that it
+// shares with its parent, and nothing else: no file descriptor, no vDSO, none of
+// the kernel's random bytes. From then on:
+//
+//   - No system call runs. Each one stops the process (PTRACE_SYSEMU), and the parent
+//     makes up an answer. If a call ever got past that, a seccomp filter would kill
+//     the process, whatever the call was.
+//   - So its memory cannot grow beyond what it was given, and it can write to no disk.
+//   - The kernel interrupts it as it uses processor time, and the parent ends it at
+//     its limit. It dies if the parent does.
+//   - cpuid and rdtsc fault, and give the same answers on every machine.
+//
+// The packages below this one do the rest: image lays out an executable, kernel
+// answers its system calls, and whole makes a program of an unmodified executable.
+package jail
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/twinstep/twinstep/program"
+)
+
+// A Stop is why a process has stopped.
+type Stop int
+
+const (
+	// SystemCall is a call that has not run. Its number is in Orig_rax, and its
+	// result belongs in Rax.
+	SystemCall Stop = iota + 1
+	// Trap follows an int3 instruction.
+	Trap
+	// Breakpoint comes before the instruction that was given to [Process.Break].
+	Breakpoint
+)
+
+// Registers are laid out as Linux's user_regs_struct, whose names they have.
+type Registers struct {
+	R15, R14, R13, R12, Rbp, Rbx, R11, R10, R9, R8, Rax, Rcx, Rdx, Rsi, Rdi uint64
+	Orig_rax, Rip, Cs, Eflags, Rsp, Ss, Fs_base, Gs_base, Ds, Es, Fs, Gs    uint64
+}
+
+// FloatRegisters are those that can hold something across a function call. The x87
+// stack is empty then.
+type FloatRegisters struct {
+	X87Control, X87Exceptions uint16
+	MXCSR                     uint32
+	// The lower and upper halves of ymm0 to ymm15.
+	Lower, Upper [256]byte
+}
+
+// A Failure is the program's own: it crashed, or ran out of time. Every other error
+// of a process is the machine's, and wraps [program.ErrUnfit].
+type Failure struct {
+	Reason string
+	// Addr is that of the instruction at which it crashed, or else 0.
+	Addr uint64
+}
+
+func (f *Failure) Error() string { return f.Reason }
+
+func outOfTime(limit time.Duration) *Failure {
+	return &Failure{Reason: fmt.Sprintf("one step took more than its %v, and may never end", limit)}
+}
+
+func unfit(doing string, err error) error {
+	return fmt.Errorf("%w: %s: %w", program.ErrUnfit, doing, err)
+}

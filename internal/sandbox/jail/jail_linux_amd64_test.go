@@ -1,0 +1,284 @@
+package jail
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/program"
+)
+
+const (
+	syscallInstruction = "\x0f\x05"
+	trap               = "\xcc"
+	spin               = "\xeb\xfe"
+)
+
+func prepare(t testing.TB, code string) *Program {
+	t.Helper()
+	jailtest.Require(t, Probe())
+	img, err := image.Load(image.Files{Executable: jailtest.Executable(code)}, 8<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	prog, err := New(img)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return prog
+}
+
+// start runs machine code. Subtests have goroutines of their own, and so must start their own.
+func start(t testing.TB, code string) *Process {
+	t.Helper()
+	p, err := prepare(t, code).Start()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(p.Close)
+	return p
+}
+
+func expect(t testing.TB, p *Process, want Stop) {
+	t.Helper()
+	if stop, err := p.Resume(); stop != want {
+		t.Fatalf("it stopped with %d, %v, and not %d", stop, err, want)
+	}
+}
+
+func expectFailure(t *testing.T, p *Process, want string) {
+	t.Helper()
+	_, err := p.Resume()
+	if failure, ok := errors.AsType[*Failure](err); !ok || !strings.Contains(failure.Reason, want) {
+		t.Fatalf("got %v, want a failure with %q", err, want)
+	}
+}
+
+// aim sets the registers for mkdir, which leaves a trace if it runs.
+func aim(t *testing.T, p *Process) {
+	path := filepath.Join(t.TempDir(), "escaped")
+	memory, _ := p.Memory(jailtest.DataAddr, image.PageBytes)
+	copy(memory, path)
+	p.Regs.Rax, p.Regs.Rdi, p.Regs.Rsi = unix.SYS_MKDIR, jailtest.DataAddr, 0o700
+	t.Cleanup(func() {
+		if _, err := os.Stat(path); err == nil {
+			t.Error("the call ran")
+		}
+	})
+}
+
+func TestNoSystemCallRuns(t *testing.T) {
+	p := start(t, syscallInstruction+trap)
+	aim(t, p)
+	expect(t, p, SystemCall)
+	if p.Regs.Orig_rax != unix.SYS_MKDIR {
+		t.Errorf("the call is number %d", p.Regs.Orig_rax)
+	}
+	const restart = ^uint64(512) + 1 // -ERESTARTSYS, which the kernel must not act on
+	p.Regs.Rax = restart
+	expect(t, p, Trap)
+	if p.Regs.Rax != restart {
+		t.Errorf("the answer arrived as %#x", p.Regs.Rax)
+	}
+}
+
+func TestNoCallRunsThroughThe32BitGate(t *testing.T) {
+	p := start(t, "\xcd\x80"+trap)
+	aim(t, p)
+	const mkdir32 = 39
+	p.Regs.Rax, p.Regs.Rbx, p.Regs.Rcx = mkdir32, jailtest.DataAddr, 0o700
+	if stop, _ := p.Resume(); stop == Trap {
+		t.Error("it went past the call")
+	}
+}
+
+func TestSeccompKillsACallThatPtraceLetsThrough(t *testing.T) {
+	p := start(t, syscallInstruction+trap)
+	aim(t, p)
+	if err := errors.Join(p.storeRegisters(), unix.PtraceCont(p.pid, 0)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := p.wait(); err == nil || !strings.Contains(err.Error(), "forbids") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheOldClockPageGivesNoTime(t *testing.T) {
+	p := start(t, "\xff\xd0"+trap) // call *%rax
+	p.Regs.Rax = 0xffff_ffff_ff60_0400
+	expectFailure(t, p, "")
+}
+
+func TestAProcessHasOnlyItsImage(t *testing.T) {
+	p := start(t, trap)
+	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", p.pid))
+	if errors.Is(err, os.ErrPermission) {
+		t.Skip("only root can look into a jailed process")
+	}
+	for line := range strings.Lines(string(maps)) {
+		if !strings.Contains(line, "twinstep-jail") && !strings.Contains(line, "[vsyscall]") {
+			t.Errorf("it has mapped %s", line)
+		}
+	}
+	if files, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", p.pid)); len(maps) == 0 || err != nil || len(files) > 0 {
+		t.Errorf("it has the descriptors %v, %v", files, err)
+	}
+}
+
+func TestCrashesAreTheProgramsAndSayWhy(t *testing.T) {
+	for reason, code := range map[string]string{
+		"segmentation fault on address 0x0": "\x48\x8b\x00",                 // mov (%rax), %rax
+		"segmentation fault on address 0x4": "\x88\x05\x00\x00\x00\x00",     // a write to its own code
+		"illegal instruction":               "\x0f\x0b",                     // ud2
+		"arithmetic exception":              "\xf7\xf1",                     // div %ecx
+		"overflow of its stack":             "\xe8\xfb\xff\xff\xff",         // a call to itself
+		"processor forbids":                 "\xf4",                         // hlt
+		"a trap":                            "\x68\x02\x03\x00\x00\x9d\x90", // it sets the trap flag
+	} {
+		t.Run(reason, func(t *testing.T) { expectFailure(t, start(t, code+spin), reason) })
+	}
+}
+
+func TestMemoryEndsAtItsLimit(t *testing.T) {
+	p := start(t, "\xf3\xaa"+trap) // rep stosb
+	heap := p.program.image.Heap
+	p.Regs.Rax, p.Regs.Rdi, p.Regs.Rcx = 1, heap.Addr, 1<<40
+	expectFailure(t, p, fmt.Sprintf("%#x", heap.End()))
+}
+
+func TestAnEndlessLoopRunsOutOfTime(t *testing.T) {
+	p := start(t, spin)
+	p.Allow(time.Millisecond)
+	expectFailure(t, p, "may never end")
+}
+
+func TestEndlessSystemCallsRunOutOfTime(t *testing.T) {
+	p := start(t, syscallInstruction+"\xeb\xfc")
+	p.Allow(10 * time.Millisecond)
+	var err error
+	for err == nil {
+		_, err = p.Resume()
+	}
+	if _, ok := errors.AsType[*Failure](err); !ok {
+		t.Error(err)
+	}
+}
+
+func TestAKilledProcessIsTheMachinesTrouble(t *testing.T) {
+	p := start(t, spin)
+	time.AfterFunc(10*time.Millisecond, p.Kill)
+	if _, err := p.Resume(); !errors.Is(err, program.ErrUnfit) {
+		t.Error(err)
+	}
+}
+
+func TestSignalsFromOthersChangeNothing(t *testing.T) {
+	p := start(t, trap)
+	for _, signal := range []unix.Signal{unix.SIGSEGV, unix.SIGTRAP, unix.SIGSTOP, unix.SIGTERM} {
+		unix.Kill(p.pid, signal)
+	}
+	expect(t, p, Trap)
+	if p.Regs.Rip != p.program.image.Entry+1 {
+		t.Errorf("it stopped at %#x", p.Regs.Rip)
+	}
+}
+
+func TestTheProcessorIsAlwaysTheSame(t *testing.T) {
+	p := start(t, "\x0f\xa2"+trap+"\x0f\x31"+trap+"\x31\xc9\x0f\x01\xd0"+trap)
+	p.Regs.Rax = 1
+	for _, want := range []uint64{0x306c0, 0, 7} { // from cpuid, rdtsc and xgetbv
+		if expect(t, p, Trap); p.Regs.Rax != want {
+			t.Errorf("got %#x, want %#x", p.Regs.Rax, want)
+		}
+	}
+}
+
+func TestClocksAreReadWithoutAStop(t *testing.T) {
+	for number, call := range image.ClockCalls {
+		p := start(t, "\xb8"+string([]byte{byte(number), 0, 0, 0})+syscallInstruction+trap)
+		memory, _ := p.Memory(jailtest.DataAddr, 200)
+		copy(memory, strings.Repeat("x", 200))
+		*[]*uint64{&p.Regs.Rdi, &p.Regs.Rsi}[call.Argument] = jailtest.DataAddr + 1
+		expect(t, p, Trap)
+		if want := "x" + string(make([]byte, call.Bytes)) + "x"; !strings.HasPrefix(string(memory), want) || p.Regs.Rax != 0 {
+			t.Errorf("call %d gave %d and %q", number, p.Regs.Rax, memory)
+		}
+	}
+}
+
+func TestABreakpointFiresOncePerPass(t *testing.T) {
+	p := start(t, "\x90\xff\xc0\xeb\xfc") // nop; again: inc %eax; jmp again
+	if err := p.Break(p.Regs.Rip + 1); err != nil {
+		t.Fatal(err)
+	}
+	for pass := range uint64(5) {
+		if expect(t, p, Breakpoint); p.Regs.Rax != pass {
+			t.Fatalf("stop %d came after %d passes", pass, p.Regs.Rax)
+		}
+		p.Regs.Eflags = 0
+	}
+}
+
+func TestFloatRegistersCanBeSetAndRead(t *testing.T) {
+	p := start(t, "\xc5\xfd\xd4\xc8"+trap) // vpaddq %ymm0, %ymm0, %ymm1
+	f := FloatRegisters{X87Control: 0x27f, X87Exceptions: 1, MXCSR: 0x9fc0}
+	f.Lower[0], f.Upper[0] = 3, 4
+	if err := p.SetFloats(f); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, p, Trap)
+	f.Lower[16], f.Upper[16] = 6, 8
+	if got, err := p.Floats(); got != f {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
+
+func TestTouchedFindsWhatWasWrittenAndNotCleared(t *testing.T) {
+	p := start(t, "\x50\x48\x89\x07"+trap) // push %rax; mov %rax, (%rdi)
+	img := p.program.image
+	p.Regs.Rax, p.Regs.Rdi = 7, img.Heap.End()-8
+	expect(t, p, Trap)
+	sevens := func() (found []uint64) {
+		for addr, run := range p.Touched() {
+			for i := 0; i < len(run); i += 8 {
+				if binary.LittleEndian.Uint64(run[i:]) == 7 {
+					found = append(found, addr+uint64(i))
+				}
+			}
+		}
+		return found
+	}
+	if got := sevens(); len(got) != 2 || got[0] != img.Heap.End()-8 || got[1] != img.Stack.End()-8 {
+		t.Errorf("found %#x", got)
+	}
+	if p.Clear(img.Heap); len(sevens()) != 1 {
+		t.Errorf("found %#x after clearing the heap", sevens())
+	}
+}
+
+func BenchmarkStart(b *testing.B) {
+	prog := prepare(b, trap)
+	for b.Loop() {
+		p, err := prog.Start()
+		if err != nil {
+			b.Fatal(err)
+		}
+		p.Close()
+	}
+}
+
+func BenchmarkStop(b *testing.B) {
+	p := start(b, syscallInstruction+"\xeb\xfc")
+	for b.Loop() {
+		expect(b, p, SystemCall)
+	}
+}

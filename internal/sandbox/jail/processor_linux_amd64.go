@@ -1,0 +1,78 @@
+package jail
+
+import (
+	"bytes"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+)
+
+const longestEmulated = 3
+
+// emulate runs an instruction that asks about the processor, if code starts with one.
+func emulate(code []byte, r *Registers) bool {
+	is := func(instruction string) bool {
+		if !bytes.HasPrefix(code, []byte(instruction)) {
+			return false
+		}
+		r.Rip += uint64(len(instruction))
+		return true
+	}
+	switch {
+	case is("\x0f\xa2") || is(image.PinnedCPUID):
+		answer := cpuid(uint32(r.Rax), uint32(r.Rcx))
+		r.Rax, r.Rbx, r.Rcx, r.Rdx = answer[0], answer[1], answer[2], answer[3]
+	case is(image.PinnedXGETBV):
+		r.Rax, r.Rdx = x87Part|lowerPart|upperPart, 0
+	case is("\x0f\x31"): // rdtsc
+		r.Rax, r.Rdx = 0, 0
+	case is("\x0f\x01\xf9"): // rdtscp
+		r.Rax, r.Rcx, r.Rdx = 0, 0, 0
+	default:
+		return false
+	}
+	return true
+}
+
+// cpuid describes one core with the features of x86-64-v3 and no others. That makes
+// glibc choose the same exp, pow and memcpy everywhere, and the same exp and pow
+// as it does outside the jail on any recent machine. The vendor is Intel, because
+// glibc ignores the features of one that it does not know.
+func cpuid(leaf, subleaf uint32) [4]uint64 {
+	type question struct{ leaf, subleaf uint32 }
+	if leaf != 4 && leaf != 7 && leaf != 0xd {
+		subleaf = 0
+	}
+	const lineBytes, ways = 64, 8
+	cache := func(level, kind, size uint64) [4]uint64 {
+		return [4]uint64{1<<8 | level<<5 | kind, (ways-1)<<22 | (lineBytes - 1), size/ways/lineBytes - 1}
+	}
+	const data, instructions, unified = 1, 2, 3
+	switch (question{leaf, subleaf}) {
+	case question{0, 0}:
+		return [4]uint64{0xd, 0x756e6547, 0x6c65746e, 0x49656e69} // the last leaf, and "GenuineIntel"
+	case question{1, 0}:
+		// Haswell. SSE3 to SSE4.2, FMA, CX16, MOVBE, POPCNT, XSAVE, AVX and F16C; x87, CX8, CMOV, MMX, FXSR, SSE and SSE2.
+		return [4]uint64{0x306c0, 0x10800, 0x3cd83201, 0x07808101}
+	case question{2, 0}:
+		return [4]uint64{0xff01} // see leaf 4
+	case question{4, 0}:
+		return cache(1, data, 32<<10)
+	case question{4, 1}:
+		return cache(1, instructions, 32<<10)
+	case question{4, 2}:
+		return cache(2, unified, 1<<20)
+	case question{4, 3}:
+		return cache(3, unified, 32<<20)
+	case question{7, 0}:
+		return [4]uint64{0, 0x128} // BMI1, AVX2 and BMI2
+	case question{0xd, 0}:
+		return [4]uint64{x87Part | lowerPart | upperPart, upperOffset + 256, upperOffset + 256}
+	case question{0xd, 2}:
+		return [4]uint64{256, upperOffset}
+	case question{0x8000_0000, 0}:
+		return [4]uint64{0x8000_0001}
+	case question{0x8000_0001, 0}:
+		return [4]uint64{0, 0, 0x21, 0x2010_0800} // LAHF and LZCNT; SYSCALL, NX and 64-bit mode
+	}
+	return [4]uint64{}
+}

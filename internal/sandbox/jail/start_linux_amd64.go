@@ -1,0 +1,280 @@
+package jail
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/cpu"
+	"golang.org/x/sys/unix"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+)
+
+const (
+	// The lowest address that Linux lets a process map, and the end of all of them.
+	setupAddr, endAddr = 0x1_0000, 0x7fff_ffff_f000
+	setupBytes         = 0xe_0000
+
+	// The descriptors of a new process, from which it maps its image.
+	memoryFD, codeFD = 0, 1
+
+	archSetCPUID = 0x1012
+)
+
+// A Program starts processes from one image. It is safe for concurrent use.
+type Program struct {
+	image *image.Image
+	code  *os.File // shared by its processes
+	// Where each writable segment lies in a process's memory file. The setup code
+	// comes first, and the last offset is the file's size.
+	offsets []uint64
+	setup   []call
+}
+
+// A call is one that a process makes to confine itself.
+type call struct {
+	purpose string
+	number  uint64
+	args    [6]uint64
+}
+
+// Probe returns nil if this machine can set the jail up, or else says why not.
+func Probe() error { return probe() }
+
+var probe = sync.OnceValue(func() error {
+	if x := cpu.X86; !x.HasAVX2 || !x.HasFMA || !x.HasBMI1 || !x.HasBMI2 {
+		return unfit("the jail", errors.New("it needs a processor with AVX2, FMA and BMI2 (x86-64-v3)"))
+	}
+	const addr = 0x40_0000
+	prog, err := New(&image.Image{Entry: addr, Code: []image.Segment{{
+		Span: image.Span{Addr: addr, Size: image.PageBytes}, DataAddr: addr, Data: []byte("\x90\x0f\x05"), // nop; syscall
+	}}})
+	if err != nil {
+		return err
+	}
+	p, err := prog.Start()
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	if err := p.Break(addr + 1); err != nil {
+		return err
+	}
+	for _, want := range []Stop{Breakpoint, SystemCall} {
+		if stop, err := p.Resume(); stop != want {
+			return unfit("trying the jail", fmt.Errorf("a process did not stop where it should have (%v)", err))
+		}
+	}
+	return nil
+})
+
+// canFaultOnCPUID is false on most of AMD's processors. The image's rewriting pins
+// cpuid there, and faulting only adds the instructions that it could not find.
+var canFaultOnCPUID = sync.OnceValue(func() bool {
+	const allowed = 1 // as it is already
+	_, _, errno := unix.RawSyscall(unix.SYS_ARCH_PRCTL, archSetCPUID, allowed, 0)
+	return errno == 0
+})
+
+// New prepares an image to be run.
+func New(img *image.Image) (*Program, error) {
+	code, err := newMemoryFile()
+	if err != nil {
+		return nil, err
+	}
+	prog := &Program{image: img, code: code, offsets: []uint64{setupBytes}}
+	add := func(purpose string, number uint64, args ...uint64) {
+		c := call{purpose: purpose, number: number}
+		copy(c.args[:], args)
+		prog.setup = append(prog.setup, c)
+	}
+	const shared = unix.MAP_SHARED | unix.MAP_FIXED
+	add("emptying its address space", unix.SYS_MUNMAP, setupAddr+setupBytes, endAddr-setupAddr-setupBytes)
+	var codeBytes uint64
+	for _, s := range img.Code {
+		if _, err := code.WriteAt(s.Data, int64(codeBytes+s.DataAddr-s.Addr)); err != nil {
+			return nil, unfit("copying the program's code", err)
+		}
+		add("mapping its code", unix.SYS_MMAP, s.Addr, s.Size, unix.PROT_READ|unix.PROT_EXEC, shared, codeFD, codeBytes)
+		codeBytes += s.Size
+	}
+	if err := code.Truncate(int64(codeBytes)); err != nil {
+		return nil, unfit("copying the program's code", err)
+	}
+	for i, s := range img.Writable {
+		protection := uint64(unix.PROT_READ | unix.PROT_WRITE)
+		if s.Executable {
+			protection |= unix.PROT_EXEC
+		}
+		add("mapping its memory", unix.SYS_MMAP, s.Addr, s.Size, protection, shared, memoryFD, prog.offsets[i])
+		prog.offsets = append(prog.offsets, prog.offsets[i]+s.Size)
+	}
+	// Before Linux 5.9 it keeps descriptors that we inherited, but it can never use them.
+	if unix.CloseRange(math.MaxInt32, math.MaxInt32, 0) == nil {
+		add("closing its files", unix.SYS_CLOSE_RANGE, 0, math.MaxInt32)
+	}
+	add("turning core dumps off", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
+	add("making rdtsc fault", unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)
+	if canFaultOnCPUID() {
+		add("making cpuid fault", unix.SYS_ARCH_PRCTL, archSetCPUID, 0)
+	}
+	add("unblocking its signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, setupAddr+noSignalsOffset, 0, 8)
+	add("starting its timer", unix.SYS_SETITIMER, unix.ITIMER_PROF, setupAddr+timerOffset)
+	add("giving up privileges", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
+	// The process holds no secret, so it need not pay to stop speculation within itself.
+	add("forbidding system calls with seccomp", unix.SYS_SECCOMP,
+		unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, setupAddr+filterOffset)
+	if callsOffset+callBytes*(len(prog.setup)+1) > setupBytes {
+		return nil, &Failure{Reason: "it has too many segments"}
+	}
+	return prog, nil
+}
+
+func newMemoryFile() (*os.File, error) {
+	fd, err := unix.MemfdCreate("twinstep-jail", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, unfit("creating shared memory with memfd_create", err)
+	}
+	return os.NewFile(uintptr(fd), "the jail's memory"), nil
+}
+
+// The setup code makes a list of system calls, and traps when one fails or the
+// list ends. Making them all in one go saves a stop for each.
+const setupCode = "" +
+	"\x58" + // next: pop %rax
+	"\x85\xc0" + // test %eax, %eax
+	"\x78\x13" + // js done
+	"\x5f\x5e\x5a\x41\x5a\x41\x58\x41\x59" + // pop %rdi, %rsi, %rdx, %r10, %r8, %r9
+	"\x0f\x05" + // syscall
+	"\x48\x3d\x01\xf0\xff\xff" + // cmp $-4095, %rax
+	"\x72\xe8" + // jb next
+	"\xcc" // done: int3
+
+// What follows the setup code.
+const (
+	noSignalsOffset = 56
+	timerOffset     = 64
+	filterOffset    = 96
+	callsOffset     = 128
+	callBytes       = 7 * 8
+)
+
+// writeSetup returns how many bytes it wrote.
+func (prog *Program) writeSetup(to []byte) int {
+	copy(to, setupCode)
+	tickUs := uint64(tick.Microseconds())
+	words := []uint64{
+		0, tickUs, 0, tickUs, // struct itimerval
+		1, setupAddr + filterOffset + 16, // struct sock_fprog, and its one instruction
+		unix.BPF_RET | unix.SECCOMP_RET_KILL_PROCESS<<32, 0,
+	}
+	for _, c := range prog.setup {
+		words = append(append(words, c.number), c.args[:]...)
+	}
+	n, _ := binary.Encode(to[timerOffset:], binary.LittleEndian, append(words, ^uint64(0)))
+	return timerOffset + n
+}
+
+// Start returns a process that is stopped before the image's first instruction,
+// with an empty stack. It belongs to the calling goroutine, which must close it.
+func (prog *Program) Start() (*Process, error) {
+	runtime.LockOSThread() // Linux takes a thread, and not a process, to be the tracer
+	p := &Process{program: prog, thread: unix.Gettid(), limit: defaultLimit}
+	if err := p.start(); err != nil {
+		p.Close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *Process) start() (err error) {
+	prog := p.program
+	if p.file, err = newMemoryFile(); err != nil {
+		return err
+	}
+	size := int(prog.offsets[len(prog.offsets)-1])
+	if err := p.file.Truncate(int64(size)); err != nil {
+		return unfit("sizing the program's memory", err)
+	}
+	if p.memory, err = unix.Mmap(int(p.file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+		return unfit("mapping the program's memory", err)
+	}
+	setup := p.memory[:prog.writeSetup(p.memory)]
+	for i, s := range prog.image.Writable {
+		if len(s.Data) > 0 {
+			copy(p.memory[prog.offsets[i]+s.DataAddr-s.Addr:], s.Data)
+		}
+	}
+	p.pid, err = syscall.ForkExec("/proc/self/exe", []string{"twinstep-jail"}, &syscall.ProcAttr{
+		Files: []uintptr{memoryFD: p.file.Fd(), codeFD: prog.code.Fd()},
+		Sys:   &syscall.SysProcAttr{Ptrace: true, Setsid: true, Pdeathsig: unix.SIGKILL},
+	})
+	if err != nil {
+		return unfit("starting a process under ptrace, which a seccomp profile, a debugger or kernel.yama.ptrace_scope can forbid", err)
+	}
+	if err := p.confine(); err != nil {
+		return err
+	}
+	clear(setup) // it differs between machines, and the program can read it
+	p.Regs = Registers{Rip: prog.image.Entry, Rsp: prog.image.Stack.End(), Eflags: initialFlags}
+	p.Allow(defaultLimit)
+	return nil
+}
+
+// confine has the new process run the setup code.
+func (p *Process) confine() error {
+	if err := p.awaitTrap(); err != nil {
+		return err
+	}
+	if err := unix.PtraceSetOptions(p.pid, unix.PTRACE_O_EXITKILL|unix.PTRACE_O_TRACESYSGOOD); err != nil {
+		return unfit("setting ptrace's options", err)
+	}
+	if _, err := unix.PtracePokeText(p.pid, uintptr(p.Regs.Rip), []byte("\x0f\x05\xcc")); err != nil { // syscall; int3
+		return unfit("writing to a process with ptrace", err)
+	}
+	run := func(regs Registers) error {
+		p.Regs = regs
+		if err := errors.Join(p.storeRegisters(), unix.PtraceCont(p.pid, 0)); err != nil {
+			return unfit("running a process with ptrace", err)
+		}
+		return p.awaitTrap()
+	}
+	if err := run(Registers{
+		Rip: p.Regs.Rip, Rax: unix.SYS_MMAP,
+		Rdi: setupAddr, Rsi: setupBytes, Rdx: unix.PROT_READ | unix.PROT_EXEC, R10: unix.MAP_SHARED | unix.MAP_FIXED, R8: memoryFD,
+	}); err != nil {
+		return err
+	}
+	if p.Regs.Rax != setupAddr {
+		return unfit("mapping shared memory as code", unix.Errno(-p.Regs.Rax))
+	}
+	if err := run(Registers{Rip: setupAddr, Rsp: setupAddr + callsOffset}); err != nil {
+		return err
+	}
+	if made := p.Regs.Rsp - (setupAddr + callsOffset); made%callBytes == 0 { // it never took the list's end
+		return unfit("setting up the jail: "+p.program.setup[made/callBytes-1].purpose, unix.Errno(-p.Regs.Rax))
+	}
+	return nil
+}
+
+// awaitTrap waits for the next trap of a process that runs our own code.
+func (p *Process) awaitTrap() error {
+	for {
+		signal, err := p.wait()
+		switch {
+		case err != nil || signal == unix.SIGTRAP:
+			return err
+		case signal == unix.SIGSEGV || signal == unix.SIGBUS || signal == unix.SIGILL:
+			return unfit("setting up the jail", errors.New(signal.String()))
+		}
+		if err := unix.PtraceCont(p.pid, 0); err != nil {
+			return unfit("running a process with ptrace", err)
+		}
+	}
+}

@@ -1,0 +1,37 @@
+//go:build !linux || !amd64
+
+package jail
+
+import (
+	"fmt"
+	"iter"
+	"runtime"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/program"
+)
+
+// Probe says that this kind of machine has no jail.
+func Probe() error {
+	return fmt.Errorf("%w: the jail needs Linux on x86-64, and this is %s on %s", program.ErrUnfit, runtime.GOOS, runtime.GOARCH)
+}
+
+// New always fails here, so nothing below is ever called.
+func New(*image.Image) (*Program, error) { return nil, Probe() }
+
+type Program struct{}
+
+type Process struct{ Regs Registers }
+
+func (*Program) Start() (*Process, error)           { return nil, Probe() }
+func (*Process) Resume() (Stop, error)              { return 0, Probe() }
+func (*Process) Break(uint64) error                 { return Probe() }
+func (*Process) Floats() (FloatRegisters, error)    { return FloatRegisters{}, Probe() }
+func (*Process) SetFloats(FloatRegisters) error     { return Probe() }
+func (*Process) Memory(_, _ uint64) ([]byte, bool)  { return nil, false }
+func (*Process) Touched() iter.Seq2[uint64, []byte] { return nil }
+func (*Process) Clear(image.Span)                   {}
+func (*Process) Allow(time.Duration)                {}
+func (*Process) Kill()                              {}
+func (*Process) Close()                             {}
