@@ -43,12 +43,12 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 		"t.reconsider(h.Job)\n\t\tt.fallSilent(h)\n\t\tt.convict(t.Worker(h.Worker))",
 	},
 	{
-		"free a trace early, on the node", "desk/orders.go",
+		"free a trace early, on the node", "messaging/nodeside/orders.go",
 		"orders.Keep = append(orders.Keep, h.Id)",
 		"if h.Job.Result == nil {\n\t\t\torders.Keep = append(orders.Keep, h.Id)\n\t\t}",
 	},
 	{
-		"free a trace early, on the worker", "worker/agenda/attempts.go",
+		"free a trace early, on the worker", "messaging/workerside/attempts.go",
 		"over := !t.mentioned && t.id < o.Horizon", "over := !t.mentioned",
 	},
 	{
@@ -82,7 +82,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 // overlay returns a file for the go command's -overlay flag that makes one replacement.
 func overlay(t *testing.T, file, right, wrong string) string {
-	original, _ := filepath.Abs(filepath.Join("..", file))
+	original, _ := filepath.Abs(filepath.Join("../../protocol", file))
 	source, err := os.ReadFile(original)
 	if err != nil || strings.Count(string(source), right) != 1 {
 		t.Fatalf("%s no longer has %q just once (%v)", file, right, err)
