@@ -88,9 +88,9 @@ func alterWhatIsSigned(t *testing.T, layout *pb.Layout, bundle *pb.Bundle) {
 	task := r.job.Task
 	ask, answer, _ := r.reply(t, question(delivery, 0, 5000, layoutOf(r.job).Ending()))
 	commitment := &pb.Commitment{Root: bytes.Clone(r.root)}
-	task.Spec.Layout, task.Spec.Bundle = layout, bundle
+	task.Spec.Layout, task.Spec.Bundle, answer.Chunks = layout, bundle, &pb.Content{}
 	if bundle != nil {
-		task.Spec.Args, task.Spec.Files, answer.Chunks = []string{"-v"}, []*pb.Mount{{Pack: &pb.Content{}}}, &pb.Content{}
+		task.Spec.Args, task.Spec.Files = []string{"-v"}, []*pb.Mount{{Pack: &pb.Content{}}}
 	}
 	SignAnswer(key, task, ask, answer)
 	SignCommitment(key, task, commitment)
