@@ -95,9 +95,6 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	}
 	defer listener.Close()
 
-	cfg.Programs.Flawed = func(program []byte, flaw *sandbox.Flaw) {
-		log.Error("a program is not deterministic, so nobody is blamed for this step", "program", fmt.Sprintf("%x", program), "flaw", flaw, "cause", flaw.Cause)
-	}
 	programs := sandbox.New(cfg.Programs, trace.Honest)
 	defer programs.Close()
 	peerClient := newPeerClient(peerClientTLS)

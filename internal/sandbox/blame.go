@@ -2,49 +2,102 @@ package sandbox
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"debug/elf"
 	"debug/macho"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Examine blames a worker only for a step that is wrong by its own build. Builds
-// that disagree are the lab's doing, so that is drift. So is a step by a build
-// that cannot be run here, or that leans on the system's mathematics: nothing
-// could prove it a fault.
+// Examine blames a worker only for a step that is wrong by the build that it was
+// granted. Builds that disagree are the lab's doing, so that is drift.
 func (g *guest) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byte, error) {
-	f, output, err := g.build.Examine(ctx, c)
+	ours, err := g.buildFor(&pb.Task{Spec: c.Job.Task.Spec})
+	if err != nil {
+		return nil, nil, err
+	}
+	f, output, err := ours.Examine(ctx, c)
 	if err != nil || !wrongStep(f) {
 		return f, output, err
 	}
-	theirs := g.builds[cmp.Or(g.statedIn(c.Answer), g.Platform)]
+	theirs, err := g.buildFor(c.Job.Task)
+	if err != nil {
+		return nil, nil, err
+	}
 	own := f
-	if theirs != nil && theirs != g.build {
+	if theirs != ours {
 		if own, _, err = theirs.Examine(ctx, c); err != nil || own.Unavailable {
 			return own, nil, err
 		}
 	}
-	if theirs == nil || !wrongStep(own) || importsInexactMath(theirs.code) {
-		f.Ruling.Kind, f.Ruling.Evidence = pb.VerdictKind_VERDICT_KIND_DRIFT, nil
+	if !wrongStep(own) || importsInexactMath(theirs.code) {
+		f.Ruling.Kind, f.Ruling.Evidence, f.Ruling.BuildsDiffer = pb.VerdictKind_VERDICT_KIND_DRIFT, nil, true
 		return f, nil, nil
 	}
-	err = theirs.seekHiddenState(ctx, c)
-	if flaw, ok := errors.AsType[*Flaw](err); ok {
-		if flawed := g.sandbox.cfg.Flawed; flawed != nil {
-			flawed(c.Job.Task.Spec.Program, flaw)
-		}
-		return &pb.Finding{Unavailable: true}, nil, nil
+	switch flaw, err := theirs.checkOnce(ctx, c.Job); {
+	case err != nil:
+		return nil, nil, err
+	case flaw != nil:
+		return referee.Failed(fmt.Errorf("the program is not deterministic: %w. %s", flaw, flaw.Cause)), nil, nil
 	}
-	return own, nil, err
+	return own, nil, nil
+}
+
+const (
+	// Enough to take in what a model does only now and then, such as its radiation.
+	searchSteps = 1024
+	// A search for hidden state that takes longer is given up, and shows nothing.
+	searchTime = 3 * time.Second
+)
+
+// checkOnce looks for hidden state in the first steps of a job, the first time that
+// the build is about to convict anyone. It uses nothing from the accused, who could
+// otherwise make the program look flawed and so excuse all later cheats.
+func (b *build) checkOnce(ctx context.Context, job trace.Job) (*Flaw, error) {
+	b.checking.Lock()
+	defer b.checking.Unlock()
+	if b.checked {
+		return b.flaw, nil
+	}
+	err := briefly(ctx, func(ctx context.Context) error {
+		return Check(ctx, map[string]Runner{b.Platform: b}, job.Input, min(searchSteps, job.Task.Spec.Steps))
+	})
+	if flaw, ok := errors.AsType[*Flaw](err); ok {
+		b.flaw, err = flaw, nil
+	}
+	b.checked = err == nil
+	return b.flaw, err
+}
+
+// Reply refuses to give an answer that would convict this worker of the program's
+// flaw. The search for such a flaw can cost as much as the run, so it is made here,
+// at the cost of the accused. A cheat gains nothing: it can always refuse to answer.
+func (g *guest) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile trace.File) (*pb.Answer, [][]byte, error) {
+	b, err := g.buildFor(job.Task)
+	if err != nil {
+		return nil, nil, err
+	}
+	answer, states, err := b.Reply(ctx, job, ask, traceFile)
+	if err != nil || ask.Question.GetKind() != pb.QuestionKind_QUESTION_KIND_STEP {
+		return answer, states, err
+	}
+	// The answer opens at most one state: the one before the step.
+	before := func(*pb.Content) ([]byte, error) { return states[0], nil }
+	f, _, err := b.Examine(ctx, referee.Case{Job: job, Ask: ask, Answer: answer, Load: before})
+	if err == nil && wrongStep(f) {
+		err = b.seekHiddenState(ctx, job, ask.Question.FirstState, states)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return answer, states, nil
 }
 
 func wrongStep(f *pb.Finding) bool {
@@ -53,53 +106,40 @@ func wrongStep(f *pb.Finding) bool {
 
 // seekHiddenState returns a [*Flaw] if a run that is restored from a state goes
 // differently from one that never stopped. The worker took the disputed step in
-// the middle of a run and the referee on a fresh machine, so state that is hidden
+// the middle of a run and the referee on a fresh instance, so state that is hidden
 // in a SAVE would make an honest step look wrong.
-func (b *build) seekHiddenState(ctx context.Context, c referee.Case) error {
-	const (
-		firstSteps = 4
-		// Enough to take in what a model does only now and then, such as its radiation.
-		laterSteps = 1024
-		// For each of the long walks. One that takes longer shows nothing.
-		longEnough = 10 * time.Second
-	)
-	err := Check(ctx, map[string]Runner{b.Platform: b}, c.Job.Input, min(firstSteps, c.Job.Task.Spec.Steps))
-	s := c.Ask.Question.FirstState
-	if err = unlessFailed(err); err != nil || s == 0 || len(c.Answer.States) == 0 {
-		return err
-	}
-	disputed := Walk{From: c.Answer.States[0].Inline, FromStep: s - 1}
-	if content.IsBlob(c.Answer.States[0]) {
-		if disputed.From, err = c.Load(c.Answer.States[0]); err != nil {
-			return err
-		}
-	}
+func (b *build) seekHiddenState(ctx context.Context, job trace.Job, s uint64, opened [][]byte) error {
 	compare := func(ctx context.Context, origin Walk, restoreAt, last uint64) error {
-		check := &checker{ctx: ctx, runner: b, platform: b.Platform, input: c.Job.Input, origin: origin, steps: last}
+		check := &checker{ctx: ctx, runner: b, platform: b.Platform, input: job.Input, origin: origin, steps: last}
 		if err := check.record(); err != nil {
 			return unlessFailed(err)
 		}
 		return unlessFailed(check.restore(restoreAt))
 	}
-	briefly := func(origin Walk, restoreAt, last uint64) error {
-		brief, cancel := context.WithTimeout(ctx, longEnough)
-		defer cancel()
-		err := compare(brief, origin, restoreAt, last)
-		if _, flawed := errors.AsType[*Flaw](err); !flawed && brief.Err() != nil {
-			return ctx.Err()
-		}
-		return err
+	if s == 0 {
+		return unlessFailed(Check(ctx, map[string]Runner{b.Platform: b}, job.Input, 0))
 	}
+	disputed := Walk{From: opened[0], FromStep: s - 1}
 	if err := compare(ctx, disputed, s, s+1); err != nil {
 		return err
 	}
-	if s <= MaxCheckedSteps {
-		if err := briefly(Walk{}, s-1, s); err != nil {
-			return err
-		}
+	later := min(searchSteps, job.Task.Spec.Steps-s)
+	err := briefly(ctx, func(ctx context.Context) error { return compare(ctx, disputed, s+later/2, s+later) })
+	if err != nil || s > MaxCheckedSteps {
+		return err
 	}
-	later := min(laterSteps, c.Job.Task.Spec.Steps-s)
-	return briefly(disputed, s+later/2, s+later)
+	return briefly(ctx, func(ctx context.Context) error { return compare(ctx, Walk{}, s-1, s) })
+}
+
+// briefly makes a search for hidden state, and finds none if that takes too long.
+func briefly(ctx context.Context, search func(context.Context) error) error {
+	brief, cancel := context.WithTimeout(ctx, searchTime)
+	defer cancel()
+	err := search(brief)
+	if _, flawed := errors.AsType[*Flaw](err); !flawed && brief.Err() != nil {
+		return ctx.Err()
+	}
+	return unlessFailed(err)
 }
 
 // unlessFailed drops a failure of the program, which shows no hidden state. A

@@ -3,13 +3,15 @@ package sandbox
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/native"
 	"github.com/twinstep/twinstep/program/wasm"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -30,12 +32,13 @@ func TestBuildsThatDisagreeBlameNobody(t *testing.T) {
 	job := l.job(native, "nothing", 100)
 	byModule, byLibrary := l.run(sandboxed, job), l.run(native, job)
 
-	// The first referee can run the worker's build, and the second cannot.
-	if onLibrary, onModule := dispute(native, byLibrary, byModule); onLibrary != nil || onModule.GetKind() != drift || onModule.Evidence != nil {
-		t.Errorf("a native referee rules %v and %v", onLibrary, onModule)
+	onLibrary, onModule := dispute(native, byLibrary, byModule)
+	if onLibrary != nil || onModule.GetKind() != drift || !onModule.BuildsDiffer || onModule.Evidence != nil {
+		t.Errorf("the rulings are %v and %v", onLibrary, onModule)
 	}
-	if onLibrary, onModule := dispute(sandboxed, byLibrary, byModule); onModule != nil || onLibrary.GetKind() != drift || onLibrary.Evidence != nil {
-		t.Errorf("a sandboxed referee rules %v and %v", onLibrary, onModule)
+	// A referee that cannot run the worker's build rules nothing.
+	if f, _, err := sandboxed.Examine(t.Context(), byLibrary.answer(stepQuestion(1))); !errors.Is(err, ErrNoBuild) {
+		t.Errorf("without the build, it finds %v, %v", f, err)
 	}
 	// Nor can anyone make evidence of an honest answer, by judging it with the other build.
 	if f, _, err := l.sandbox(Config{Native: true}).Retry(t.Context(), byModule.answer(stepQuestion(1))); err != nil || f.Ruling != nil {
@@ -65,30 +68,56 @@ func TestNativeEvidenceIsRunOnlyWithLeave(t *testing.T) {
 	}
 }
 
-func TestAWorkerThatChangesBuildDisownsItsTraceFiles(t *testing.T) {
+func TestALiarCannotPickItsBuildAfterTheFact(t *testing.T) {
+	l := discordant(t)
+	judge, liar := l.on(Config{}), l.on(Config{ChildArgs: []string{"lie:step=40"}})
+	c := l.run(liar, l.job(judge, "nothing", 100)).answer(stepQuestion(40))
+	const formerPlatformField = 10
+	c.Answer.Statement = protowire.AppendString(protowire.AppendTag(c.Answer.Statement, formerPlatformField, protowire.BytesType), here)
+	if f, _, err := judge.Examine(t.Context(), c); err != nil || f.Ruling.GetKind() != fault {
+		t.Errorf("the finding is %v, %v", f, err)
+	}
+}
+
+func TestAWorkerKeepsToTheBuildThatItWasGranted(t *testing.T) {
 	l := discordant(t)
 	before, after := l.on(Config{}), l.machine()
 	a := l.run(before, l.job(before, "nothing", 1000))
-	ask := &pb.Ask{Attempt: 1, Serial: 1, Root: a.root, Question: stepQuestion(1)}
-	if answer, _, err := after.Reply(t.Context(), a.job, ask, a.traceFile); err == nil {
-		t.Errorf("it answers %v", answer)
+	if root := must(after.Run(t.Context(), a.job, new(trace.MemoryFile), nil)); !bytes.Equal(root, a.root) {
+		t.Error("it ran the build that it now prefers")
 	}
-	if root := must(after.Run(t.Context(), a.job, a.traceFile, nil)); !bytes.Equal(root, l.run(after, a.job).root) {
-		t.Error("it carried on from the other build's checkpoint")
+	a = l.run(after, a.job)
+	if _, err := before.Run(t.Context(), a.job, a.traceFile, nil); !errors.Is(err, ErrNoBuild) {
+		t.Errorf("without the build, the error is %v", err)
 	}
 }
 
 func TestHiddenStateBlamesNobody(t *testing.T) {
 	bothWays(t, "rogue", rogueSource, func(t *testing.T, l *lab) {
-		instance := l.machine()
-		honest := l.run(instance, l.job(instance, "saved", 20))
+		machine := l.machine().(*guest)
+		honest := l.run(machine, l.job(machine, "saved", 20))
+		honest.by = machine.build // which signs without looking for hidden state
 		if c := honest.answer(stepQuestion(10)); c.Answer.Unavailable {
 			t.Fatal("the worker has no answer to be blamed for")
 		}
-		if f := honest.finding(instance, stepQuestion(10)); f.Ruling != nil || !f.Unavailable {
+		if f := honest.finding(machine, stepQuestion(10)); f.Ruling != nil || !strings.Contains(f.Failure, "not deterministic") {
 			t.Errorf("the finding is %v", f)
 		}
 	})
+}
+
+func TestTheRefereeLooksForHiddenStateOnceForAProgram(t *testing.T) {
+	l := newLab(t, map[string][]byte{bundle.Wasm: module("rogue")})
+	judge, liar := l.machine().(*guest), l.machine("lie:step=40")
+	if f := l.run(liar, l.job(judge, "nothing", 100)).finding(judge, stepQuestion(40)); f.Ruling.GetKind() != fault {
+		t.Fatalf("the first finding is %v", f)
+	}
+	// Any further search would find this input's hidden state, and withhold the ruling.
+	second := l.run(judge, l.job(judge, "saved", 20))
+	second.by = judge.build
+	if f := second.finding(judge, stepQuestion(10)); f.Ruling.GetKind() != fault {
+		t.Errorf("the second finding is %v", f)
+	}
 }
 
 func TestHiddenStateThatShowsLateBlamesNobody(t *testing.T) {
@@ -102,14 +131,13 @@ func TestHiddenStateThatShowsLateBlamesNobody(t *testing.T) {
 		"a sum used now and then": {func(t *testing.T) *lab { return late(t, "-DPERIODIC") }, "", 600},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l, flaws := c.lab(t), 0
-			judge := l.on(Config{Native: native.Supported, Flawed: func([]byte, *Flaw) { flaws++ }})
-			honest := l.run(judge, l.job(judge, c.input, c.step+1))
-			if honest.answer(stepQuestion(c.step)).Answer.Unavailable {
-				t.Fatal("the worker has no answer to be blamed for")
-			}
-			if f := honest.finding(judge, stepQuestion(c.step)); f.Ruling != nil || flaws != 1 {
-				t.Errorf("the finding is %v, with %d flaws", f, flaws)
+			l := c.lab(t)
+			worker := l.machine()
+			honest := l.run(worker, l.job(worker, c.input, c.step+1))
+			ask := &pb.Ask{Attempt: 1, Serial: 1, Root: honest.root, Question: stepQuestion(c.step)}
+			answer, _, err := worker.Reply(t.Context(), honest.job, ask, honest.traceFile)
+			if _, flawed := errors.AsType[*Flaw](err); !flawed || answer != nil {
+				t.Errorf("the worker answers %v, %v", answer, err)
 			}
 		})
 	}
@@ -163,7 +191,7 @@ func TestAHostileStateBringsNoVerdictAndNoFailure(t *testing.T) {
 		job := l.job(judge, "nothing", 20)
 		for poison, effect := range map[byte]string{1: "loop", 2: "bomb", 3: "trap"} {
 			p := poisoner{real, poison}
-			if f := l.run(local{trace.Honest(p), p}, job).finding(judge, stepQuestion(10)); !f.Unavailable || f.Ruling != nil {
+			if f := l.run(local{trace.Honest(p), p}, job).finding(judge, stepQuestion(10)); !f.Unavailable || f.Ruling != nil || f.Failure == "" {
 				t.Errorf("%s: the finding is %v", effect, f)
 			}
 		}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +22,10 @@ type build struct {
 
 	sandbox *Sandbox
 	code    []byte
+
+	checking sync.Mutex
+	checked  bool  // for hidden state
+	flaw     *Flaw // what that found
 }
 
 // A child that has held more than this is not kept, so that its memory is freed.
@@ -83,35 +87,21 @@ func (b *build) StateSize(ctx context.Context, input []byte) (int, error) {
 }
 
 func (b *build) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(step uint64)) ([]byte, error) {
-	own, ok := b.ownPart(traceFile)
-	if !ok {
-		if err := own.begin(); err != nil {
-			return nil, fmt.Errorf("writing the trace file: %w", err)
-		}
-	}
-	results, err := b.call(ctx, runOp, job, services{traceFile: own, progress: progress})
+	results, err := b.call(ctx, runOp, job, services{traceFile: traceFile, progress: progress})
 	if err != nil {
 		return nil, err
 	}
 	return results[0], nil
 }
 
-// Reply adds to the statement which build it comes from, to be signed with the rest.
 func (b *build) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile trace.File) (*pb.Answer, [][]byte, error) {
-	own, ok := b.ownPart(traceFile)
-	if !ok {
-		return nil, nil, errors.New("its trace was not made by the build that this machine now runs")
-	}
-	results, err := b.call(ctx, replyOp, job, services{traceFile: own}, encode(ask))
+	results, err := b.call(ctx, replyOp, job, services{traceFile: traceFile}, encode(ask))
 	if err != nil {
 		return nil, nil, err
 	}
 	answer := new(pb.Answer)
 	if err := proto.Unmarshal(results[0], answer); err != nil || len(answer.States) != len(results)-1 {
 		return nil, nil, errGarbled
-	}
-	if !answer.Unavailable {
-		answer.Statement = append(answer.Statement, encode(&pb.Statement{Platform: b.Platform})...)
 	}
 	return answer, results[1:], nil
 }
@@ -126,7 +116,7 @@ func (b *build) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byt
 	f := new(pb.Finding)
 	switch {
 	case errors.Is(err, trace.ErrProgram):
-		return &pb.Finding{Unavailable: true}, nil, nil
+		return referee.Failed(err), nil, nil
 	case err != nil:
 		return nil, nil, err
 	case len(results) != 2 || proto.Unmarshal(results[0], f) != nil:

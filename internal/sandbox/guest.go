@@ -4,26 +4,26 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A guest is a program that is not built in. It runs as the build that this
-// machine prefers, but judges a worker by the build that the worker ran.
+// A guest is a program that is not built in. An attempt is run, defended and judged
+// with the build that it was granted.
 type guest struct {
-	*build // nil if none may run here
+	*build // the one that this machine prefers, or nil if none may run here
 
+	host *Sandbox
 	digest    string
 	platforms []string          // of all its builds
 	builds    map[string]*build // those that may run here
 }
 
 func (h *Sandbox) newGuest(digest string, b *bundle.Bundle) *guest {
-	g := &guest{digest: digest, platforms: b.Platforms(), builds: map[string]*build{}}
+	g := &guest{host: h, digest: digest, platforms: b.Platforms(), builds: map[string]*build{}}
 	for _, platform := range slices.Backward(h.cfg.Platforms()) {
 		if code := b.Builds[platform]; code != nil {
 			g.build = &build{sandbox: h, Platform: platform, Limits: b.Limits, code: code}
@@ -33,18 +33,30 @@ func (h *Sandbox) newGuest(digest string, b *bundle.Bundle) *guest {
 	return g
 }
 
-// statedIn returns the build that an answer says it came from, if there is such
-// a build. An honest worker always says.
-func (g *guest) statedIn(a *pb.Answer) string {
-	var statement pb.Statement
-	if proto.Unmarshal(a.GetStatement(), &statement) != nil || !slices.Contains(g.platforms, statement.Platform) {
-		return ""
+// buildFor returns the build that a task was granted. If the task names none, it
+// returns the build that this machine would be granted.
+func (g *guest) buildFor(task *pb.Task) (*build, error) {
+	needed := task.GetSpec().GetBundle().GetPlatforms()
+	if task.GetPlatform() != "" {
+		needed = []string{task.Platform}
 	}
-	return statement.Platform
+	for _, platform := range g.host.cfg.Platforms() {
+		if b := g.builds[platform]; b != nil && slices.Contains(needed, platform) {
+			return b, nil
+		}
+	}
+	return nil, g.host.noBuild(needed)
 }
 
-// Retry examines evidence, whose case can load the program. Where a referee
-// would give the worker the benefit of the doubt, it says which build it lacks.
+func (g *guest) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(step uint64)) ([]byte, error) {
+	b, err := g.buildFor(job.Task)
+	if err != nil {
+		return nil, err
+	}
+	return b.Run(ctx, job, traceFile, progress)
+}
+
+// Retry examines evidence, whose case can load the program, with the accused's own build.
 func (h *Sandbox) Retry(ctx context.Context, c referee.Case) (*pb.Finding, []byte, error) {
 	spec := c.Job.Task.GetSpec()
 	if p, ok := builtin.ByDigest(spec.GetProgram()); ok {
@@ -57,12 +69,9 @@ func (h *Sandbox) Retry(ctx context.Context, c referee.Case) (*pb.Finding, []byt
 	if err != nil {
 		return nil, nil, err
 	}
-	judge, needed := g.build, g.platforms
-	if stated := g.statedIn(c.Answer); stated != "" {
-		judge, needed = g.builds[stated], []string{stated}
-	}
-	if judge == nil {
-		return nil, nil, h.noBuild(needed)
+	judge, err := g.buildFor(c.Job.Task)
+	if err != nil {
+		return nil, nil, err
 	}
 	return judge.Examine(ctx, c)
 }

@@ -127,6 +127,9 @@ type attempt struct {
 }
 
 func (l *lab) run(by Runner, job trace.Job) *attempt {
+	if g, ok := by.(*guest); ok {
+		job.Task = &pb.Task{Attempt: job.Task.Attempt, Spec: job.Task.Spec, Platform: g.Platform} // as a grant does
+	}
 	traceFile := new(trace.MemoryFile)
 	return &attempt{l, by, job, traceFile, must(by.Run(l.t.Context(), job, traceFile, nil))}
 }

@@ -56,9 +56,6 @@ type Config struct {
 	// ChildArgs tell a child which prover to use, and Said gets what that says.
 	ChildArgs []string
 	Said      func([]byte)
-
-	// Flawed, if set, hears of a program that a referee finds not to repeat itself.
-	Flawed func(program []byte, flaw *Flaw)
 }
 
 // Check returns an error if this binary cannot do what c allows.

@@ -89,7 +89,7 @@ type countingTraceFile struct {
 }
 
 func (t *countingTraceFile) Write(p []byte) (int, error) {
-	if t.written += int64(len(p)); t.err != nil && t.written > stampBytes {
+	if t.written += int64(len(p)); t.err != nil {
 		return 0, t.err
 	}
 	return t.File.Write(p)
@@ -168,9 +168,7 @@ type cancellingTraceFile struct {
 }
 
 func (t *cancellingTraceFile) Write(p []byte) (int, error) {
-	if t.Size() >= stampBytes {
-		t.cancel()
-	}
+	t.cancel()
 	return t.MemoryFile.Write(p)
 }
 

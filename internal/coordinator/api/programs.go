@@ -19,7 +19,6 @@ import (
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
@@ -127,34 +126,41 @@ func (s Lab) resolve(ctx context.Context, reference string, known programsNamed)
 	if i < 0 {
 		return nil, fmt.Errorf("unknown program %.200q", reference)
 	}
-	spec := &pb.Spec{Program: versions[i].Digest, Bundle: versions[i].Bundle}
-	if node := s.unableToReferee(spec); node != "" {
-		return nil, fmt.Errorf("%q is built only for %s, which coordinator %s cannot referee: add a WebAssembly build, or start every coordinator with --allow-native on such a worker",
-			name, strings.Join(spec.Bundle.Platforms, " and "), node)
+	chosen := proto.CloneOf(versions[i])
+	if err := s.keepRefereedBuilds(chosen); err != nil {
+		return nil, err
 	}
+	spec := &pb.Spec{Program: chosen.Digest, Bundle: chosen.Bundle}
 	runner, err := s.Referee.Program(ctx, spec)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %v", errProgramLost, err)
 	}
-	known[reference] = &pinned{versions[i], runner}
+	known[reference] = &pinned{chosen, runner}
 	return known[reference], nil
 }
 
-// unableToReferee names a node that cannot run a program, as it last said. One
-// is too many, since each node referees the workers that happen to dial it.
-func (s Lab) unableToReferee(spec *pb.Spec) (name string) {
+// keepRefereedBuilds drops the builds that some node cannot run, as it last said.
+// Each node referees the workers that happen to dial it, so a cheat that was granted
+// such a build could not be convicted.
+func (s Lab) keepRefereedBuilds(p *pb.Program) (err error) {
+	if p.Bundle == nil {
+		return nil
+	}
+	all := strings.Join(p.Bundle.Platforms, " and ")
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
-		for node := 1; node <= len(s.Config.Nodes) && name == ""; node++ {
+		for node := 1; node <= len(s.Config.Nodes) && err == nil; node++ {
 			platforms := []string{bundle.Wasm}
 			if node == s.Config.Node {
 				platforms = s.Config.Programs.Platforms()
 			} else if pool := l.WorkerNamed(ledger.Referee, config.PoolName(node)); pool != nil {
 				platforms = append(platforms, pool.Platforms...)
 			}
-			if !platform.Runs(platforms, spec) {
-				name = config.PoolName(node)
+			p.Bundle.Platforms = slices.DeleteFunc(p.Bundle.Platforms, func(build string) bool { return !slices.Contains(platforms, build) })
+			if len(p.Bundle.Platforms) == 0 {
+				err = fmt.Errorf("%q is built only for %s, which coordinator %s cannot referee: its log says why, and a WebAssembly build would run there",
+					p.Name, all, config.PoolName(node))
 			}
 		}
 	})
-	return name
+	return err
 }

@@ -8,6 +8,7 @@ package verifier
 
 import (
 	"context"
+	"encoding/hex"
 	"log/slog"
 	"sync/atomic"
 
@@ -101,6 +102,10 @@ func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, certificat
 	})
 	if err != nil {
 		return nil, err
+	}
+	if finding.Failure != "" {
+		b.log.Error("cannot judge an answer, so nobody is blamed; try `twinstep program check`",
+			"attempt", answer.Task.Attempt, "program", hex.EncodeToString(answer.Task.Spec.Program), "reason", finding.Failure)
 	}
 
 	if content.IsBlob(finding.Output) {

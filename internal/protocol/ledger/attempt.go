@@ -40,6 +40,7 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	t.counters.Attempt++
 	a := &ledgerpb.Attempt{
 		Id: t.counters.Attempt, Worker: w.Id, Owner: w.Party(), State: Granted, Urgent: c.Urgent, GrantedMs: t.nowMs,
+		Platform: c.Platform,
 	}
 	job.Attempts = append(job.Attempts, a)
 	t.hold(Held{a, job})

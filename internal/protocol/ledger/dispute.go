@@ -86,6 +86,10 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 	switch f := c.Finding; {
 	case f.GetRuling().GetKind() == pb.VerdictKind_VERDICT_KIND_BAD_PROOF:
 		t.badProof(h, f.Ruling)
+	case f.GetFailure() != "":
+		// The worker did answer, so it earns no suspicion.
+		h.Silent, h.Error = true, "the referee could not judge its answer: "+f.Failure
+		t.breakOff(h, pb.DisputeState_DISPUTE_STATE_ABANDONED)
 	case f == nil || f.Unavailable:
 		t.fallSilent(h)
 	case h.Purpose == disputing:

@@ -48,7 +48,7 @@ type Held struct {
 }
 
 // Task returns what the attempt's worker may know of it.
-func (h Held) Task() *pb.Task { return &pb.Task{Attempt: h.Id, Spec: h.Job.Spec} }
+func (h Held) Task() *pb.Task { return &pb.Task{Attempt: h.Id, Spec: h.Job.Spec, Platform: h.Platform} }
 
 // Ask returns the question that the attempt has yet to answer, or nil.
 func (h Held) Ask() *pb.Ask {

@@ -9,8 +9,18 @@ import (
 
 // Runs reports whether a worker with these platforms can run a job's program.
 func Runs(platforms []string, spec *pb.Spec) bool {
-	b := spec.GetBundle()
-	return b == nil || slices.ContainsFunc(b.Platforms, func(p string) bool { return slices.Contains(platforms, p) })
+	return spec.GetBundle() == nil || Choose(platforms, spec) != ""
+}
+
+// Choose returns the first of a worker's platforms that a job has a build for. It
+// returns "" if there is none, or if the program is built in.
+func Choose(platforms []string, spec *pb.Spec) string {
+	for _, p := range platforms {
+		if slices.Contains(spec.GetBundle().GetPlatforms(), p) {
+			return p
+		}
+	}
+	return ""
 }
 
 // Plausible reports whether a worker could have so many platforms, with such long names.

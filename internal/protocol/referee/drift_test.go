@@ -143,7 +143,7 @@ func TestASpotCheckFindsGarbageBehindADrift(t *testing.T) {
 }
 
 func TestASpotCheckHoldsSumsToTheBound(t *testing.T) {
-	job := oceanJob(16, 50)
+	job := laidOut(oceanJob(16, 50), 65, 4) // one stretch, so that every draw finds the step
 	for places, fails := range map[uint32]bool{1: false, 160: true} {
 		if f := examine(commit(nudged(20, places), job).answer(SpotCheck(job.Task.Spec, 5, 0))); f.CheckFailed != fails {
 			t.Errorf("a sum that is off by %d places gave %v", places, f)
@@ -181,6 +181,17 @@ func TestDeliveryGivesTheTrueOutput(t *testing.T) {
 		s := commit(honest, oceanJob(2, steps))
 		if f, output := deliver(t, s, steps%2 == 0, steps); !bytes.Equal(output, m.Memory()) || !bytes.Equal(f.Output.GetInline(), output) {
 			t.Fatalf("%d steps: %v", steps, f)
+		}
+	}
+}
+
+func TestADeliveryCostsTheRefereeASmallShareOfTheRun(t *testing.T) {
+	for _, steps := range []uint64{100, 200, 1000, 5000} {
+		taken := uint64(0)
+		counting := tampered{model, func(uint64, program.Instance) { taken++ }}
+		s := commit(honest, oceanJob(2, steps))
+		if f := examineWith(counting, s.answer(Delivery(s.job.Task.Spec, false, 0))); f.Output == nil || taken > 3*steps/100 {
+			t.Errorf("the referee took %d of %d steps, and found %v", taken, steps, f)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,7 +30,8 @@ type Case struct {
 // it also returns the bytes of the finding's output.
 //
 // An error means that the answer counts as lost: what arrived is not what was
-// signed, or ctx ended. If the referee itself fails, the finding is unavailable.
+// signed, ctx ended, or this machine cannot run the program just now. If the
+// program fails, the finding is unavailable and says why.
 func Examine(ctx context.Context, p program.Program, c Case) (f *pb.Finding, output []byte, err error) {
 	if c.Answer.GetUnavailable() {
 		return &pb.Finding{Unavailable: true}, nil, nil
@@ -46,16 +48,24 @@ func Examine(ctx context.Context, p program.Program, c Case) (f *pb.Finding, out
 	case errors.Is(err, trace.ErrBadProof):
 		ruling := &pb.Ruling{Kind: pb.VerdictKind_VERDICT_KIND_BAD_PROOF, Step: c.Ask.Question.FirstState, Evidence: c.evidence()}
 		return &pb.Finding{Ruling: ruling}, nil, nil
-	case err == nil:
-		f, output, err = h.hear(ctx)
-	}
-	switch {
-	case ctx.Err() != nil:
-		return nil, nil, ctx.Err()
 	case err != nil:
 		return &pb.Finding{Unavailable: true}, nil, nil
 	}
+	switch f, output, err = h.hear(ctx); {
+	case ctx.Err() != nil:
+		return nil, nil, ctx.Err()
+	case errors.Is(err, program.ErrUnfit):
+		return nil, nil, err
+	case err != nil:
+		return Failed(err), nil, nil
+	}
 	return f, output, nil
+}
+
+// Failed returns the finding on an answer that the referee could not judge, because
+// the program failed. A cheat's state can cause that, but so can the program alone.
+func Failed(err error) *pb.Finding {
+	return &pb.Finding{Unavailable: true, Failure: strings.ToValidUTF8(fmt.Sprintf("%.400s", err), "?")}
 }
 
 // An Examiner is [Examine] with its program, wherever that runs.

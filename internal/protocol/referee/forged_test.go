@@ -109,8 +109,8 @@ func checkDeserts(t *testing.T, d *dispute, left, right rival) {
 
 func TestTheLongestDisputeOfTheNightTakesSixRounds(t *testing.T) {
 	job := laidOut(oceanJob(2, 200_000), 447, 0)
-	if g, _ := trace.LayoutOf(oceanJob(16, 200_000).Task.Spec); g.Stretch(0).Len() != 447 {
-		t.Fatalf("the night's first stretch is %v", g.Stretch(0))
+	if g, _ := trace.LayoutOf(oceanJob(16, 200_000).Task.Spec); g.Stretch(1000).Len() != 447 {
+		t.Fatalf("a stretch of the night is %v", g.Stretch(1000))
 	}
 	truth, most := commit(honest, job), 0
 	for seed := range 6 {

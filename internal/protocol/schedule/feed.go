@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -225,6 +226,7 @@ func (d *Scheduler) grant(o offer, m *machine) time.Duration {
 	job := o.job
 	d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{
 		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Attempts)), Worker: m.id, Urgent: o.urgent,
+		Platform: platform.Choose(m.capacity.GetPlatforms(), job.Spec),
 	}}})
 	if d.ledger.Job(ledger.IDOf(job)) != nil {
 		d.staleJobs = append(d.staleJobs, job)

@@ -122,7 +122,7 @@ func replaying(spec *pb.Spec, run time.Duration) time.Duration {
 	if !ok {
 		return 0
 	}
-	return duration(slowdown * float64(run) * float64(g.Stretch(0).Len()) / float64(spec.Steps+1))
+	return duration(slowdown * float64(run) * float64(g.Stretch(spec.Steps/2).Len()) / float64(spec.Steps+1))
 }
 
 // mayRun reports whether a worker has a build of a job's program, and has passed its test.

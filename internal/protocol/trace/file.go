@@ -101,7 +101,7 @@ func (l fileLayout) isCheckpoint(stretch uint64) bool {
 }
 
 func (l fileLayout) stretchAt(stretch uint64) int64 {
-	marks := min(stretch*l.stretchStates, l.steps+1)
+	marks := l.statesBefore(stretch)
 	checkpoints := l.checkpointsBefore(stretch)
 	hashes := stretch + subtreesBefore(stretch) + checkpoints
 	return int64(traceFileHeaderBytes + marks*l.markBytes() + hashes*sha256.Size + checkpoints*l.stateBytes)

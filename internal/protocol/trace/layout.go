@@ -8,16 +8,25 @@ import (
 )
 
 // A Layout is how one job's states fall into stretches, and how they are marked.
+//
+// The referee re-runs the first and the last stretch of every job, so those two are
+// short. The others have one length, except that the last of them may be shorter.
 type Layout struct {
 	steps, stateBytes uint64
-	stretchStates     uint64
-	fingerprintBytes  int
-	chunked           bool
+	// The states in the first stretch, in a full one, and in the last.
+	headStates, stretchStates, tailStates uint64
+	fingerprintBytes                      int
+	chunked                               bool
 }
 
 const (
-	// The referee re-runs at least this much at each end of a trace.
+	// At each end of a trace the referee re-runs one step in 75: at
+	// least one, and at most this many.
 	checkedSteps = 64
+	checkedShare = 75
+	// A stretch between them is no longer than this part of the run, unless the
+	// run is so short that the square root of its steps is longer.
+	stretchShare = 16
 
 	maxStretchStates = 512
 	// The referee re-runs whole stretches, so those of large states are short.
@@ -37,27 +46,27 @@ func LayoutOf(spec *pb.Spec) (Layout, bool) {
 	g := Layout{steps: spec.Steps, stateBytes: spec.StateBytes, fingerprintBytes: defaultFingerprintBytes, chunked: Chunked(spec)}
 	if given := spec.Layout; given != nil {
 		g.stretchStates, g.fingerprintBytes = uint64(given.StretchStates), int(given.FingerprintBytes)
-		return g, g.stretchStates >= 2 && g.stretchStates <= maxStretchStates && given.FingerprintBytes <= maxFingerprintBytes
+		if g.stretchStates < 2 || g.stretchStates > maxStretchStates || given.FingerprintBytes > maxFingerprintBytes {
+			return Layout{}, false
+		}
+		g.headStates, g.tailStates = g.stretchStates, g.steps%g.stretchStates+1
+		return g, true
 	}
 	// Workers pay for the number of stretches, and the referee for their length.
 	// (Square roots, unlike most of package math, are the same on all machines.)
 	balanced := uint64(math.Sqrt(float64(g.steps)))
-	g.stretchStates = max(min(balanced, maxStretchStates, maxStretchBytes/max(g.stateBytes, 1)), checkedSteps+1)
+	longest := min(maxStretchStates, max(maxStretchBytes/max(g.stateBytes, 1), checkedSteps))
+	g.stretchStates = min(max(balanced, min(g.steps/stretchShare, checkedSteps), 2), longest)
+	checked := min(max(g.steps/checkedShare, 1), checkedSteps)
+	g.headStates, g.tailStates = 1+checked, checked
 	return g, true
 }
 
 // Stretch returns the states of the stretch that holds state s.
 func (g Layout) Stretch(s uint64) Span { return g.states(g.stretchOf(s)) }
 
-// Ending returns the states that the referee re-runs to get a job's output: the
-// last stretch, and the one before if the last is short.
-func (g Layout) Ending() Span {
-	last := g.Stretch(g.steps)
-	if last.First > 0 && last.Len() < min(checkedSteps, g.stretchStates) {
-		last.First -= g.stretchStates
-	}
-	return last
-}
+// Ending returns the states that the referee re-runs to get a job's output.
+func (g Layout) Ending() Span { return g.Stretch(g.steps) }
 
 // Draw returns one of the stretches that hold these states.
 func (g Layout) Draw(states Span, draw uint64) Span {
@@ -67,13 +76,36 @@ func (g Layout) Draw(states Span, draw uint64) Span {
 
 // Stretches are numbered from 0, and stretch i is leaf i of the tree.
 
-func (g Layout) stretches() uint64         { return g.stretchOf(g.steps) + 1 }
-func (g Layout) stretchOf(s uint64) uint64 { return s / g.stretchStates }
+func (g Layout) stretches() uint64 { return g.stretchOf(g.steps) + 1 }
+
+func (g Layout) stretchOf(s uint64) uint64 {
+	switch tail := g.tailStart(); {
+	case s < g.headStates:
+		return 0
+	case s >= tail:
+		return g.stretchOf(tail-1) + 1
+	}
+	return 1 + (s-g.headStates)/g.stretchStates
+}
+
+// tailStart returns the first state of the last stretch, if there are several.
+func (g Layout) tailStart() uint64 { return max(g.steps+1-g.tailStates, g.headStates) }
+
+// statesBefore counts the states of all earlier stretches.
+func (g Layout) statesBefore(stretch uint64) uint64 {
+	switch {
+	case stretch == 0:
+		return 0
+	case stretch >= g.stretches():
+		return g.steps + 1
+	}
+	return min(g.headStates+(stretch-1)*g.stretchStates, g.tailStart())
+}
 
 func (g Layout) states(stretch uint64) Span { return g.statesOf(Span{stretch, stretch}) }
 
 func (g Layout) statesOf(leaves Span) Span {
-	return Span{leaves.First * g.stretchStates, min((leaves.Last+1)*g.stretchStates-1, g.steps)}
+	return Span{g.statesBefore(leaves.First), g.statesBefore(leaves.Last+1) - 1}
 }
 
 func (g Layout) leavesOf(states Span) Span {

@@ -76,7 +76,7 @@ func (m message) bytes(b []byte) message { return append(m.numbers(uint64(len(b)
 func (m message) content(c *pb.Content) message { return m.bytes(c.GetSha256()).numbers(c.GetSize()) }
 
 func (m message) task(t *pb.Task) message {
-	return m.spec(t.GetSpec()).numbers(t.GetAttempt())
+	return m.spec(t.GetSpec()).numbers(t.GetAttempt()).bytes([]byte(t.GetPlatform()))
 }
 
 func (m message) spec(s *pb.Spec) message {

@@ -122,7 +122,7 @@ func TestRootsAreThoseOfRFC6962(t *testing.T) {
 
 // Workers of every version and processor must agree on a root.
 func TestRootsNeverChange(t *testing.T) {
-	const want = "34a57822862cd9b80b3f2bab143ed00f3e8bb817a3beddfd4d28f108a5c8f110"
+	const want = "cd7f64b6bbbbe68fc49a7487c6c98d3d6dbbbd16470d2493ba1650b08154fb0d"
 	if got := fmt.Sprintf("%x", newRun(t, oceanJob(16, 10_000)).root); got != want {
 		t.Errorf("the root is %s", got)
 	}
@@ -149,7 +149,7 @@ func TestEveryJobHasFewCheckpointsAndShortEnds(t *testing.T) {
 			if !l.isCheckpoint(g.stretchOf(ending.First - 1)) {
 				t.Fatalf("%+v has no checkpoint before its ending", g)
 			}
-			if g.Stretch(0).Last < 64 || ending.Len() < 64 || ending.Len() > 576 || stateBytes > 100<<20 && ending.Len() > 128 {
+			if want := min(steps/75, 64); g.Stretch(0).Last != want || ending.Len() != want || g.states(1).Len() > steps/14 {
 				t.Fatalf("%+v begins with %v and ends with %v", g, g.Stretch(0), ending)
 			}
 		}

@@ -1291,8 +1291,10 @@ type Grant struct {
 	// How many attempts the job had when the leader decided.
 	After uint32 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
 	// Zero only starts the job, so that those behind it can.
-	Worker        uint32 `protobuf:"varint,4,opt,name=worker,proto3" json:"worker,omitempty"`
-	Urgent        bool   `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Worker uint32 `protobuf:"varint,4,opt,name=worker,proto3" json:"worker,omitempty"`
+	Urgent bool   `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// The build that the worker is to run. Empty for a built-in program.
+	Platform      string `protobuf:"bytes,30,opt,name=platform,proto3" json:"platform,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1360,6 +1362,13 @@ func (x *Grant) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *Grant) GetPlatform() string {
+	if x != nil {
+		return x.Platform
+	}
+	return ""
 }
 
 // Revoke takes back an attempt that has made no progress.
@@ -1775,13 +1784,14 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bAnswered\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12.\n" +
-	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"\x85\x01\n" +
+	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"\xa1\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\rR\x05after\x12\x16\n" +
 	"\x06worker\x18\x04 \x01(\rR\x06worker\x12\x16\n" +
-	"\x06urgent\x18\x05 \x01(\bR\x06urgentJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\"\n" +
+	"\x06urgent\x18\x05 \x01(\bR\x06urgent\x12\x1a\n" +
+	"\bplatform\x18\x1e \x01(\tR\bplatformJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\"\n" +
 	"\x06Revoke\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\";\n" +
 	"\aSilence\x12\x18\n" +

@@ -510,7 +510,9 @@ type Attempt struct {
 	Verdict     uint64         `protobuf:"varint,16,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	VerdictKind v1.VerdictKind `protobuf:"varint,17,opt,name=verdict_kind,json=verdictKind,proto3,enum=twinstep.v1.VerdictKind" json:"verdict_kind,omitempty"`
 	// How long the run took, by the worker's word.
-	RunUs         uint64 `protobuf:"varint,18,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	RunUs uint64 `protobuf:"varint,18,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	// The build that it was granted.
+	Platform      string `protobuf:"bytes,40,opt,name=platform,proto3" json:"platform,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +678,13 @@ func (x *Attempt) GetRunUs() uint64 {
 		return x.RunUs
 	}
 	return 0
+}
+
+func (x *Attempt) GetPlatform() string {
+	if x != nil {
+		return x.Platform
+	}
+	return ""
 }
 
 type Worker struct {
@@ -1052,7 +1061,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\aaudited\x18\f \x01(\v2\x18.twinstep.ledger.AuditedR\aaudited\"5\n" +
 	"\aAudited\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\xee\x04\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\x8a\x05\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -1074,7 +1083,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\fcheck_failed\x18\x0f \x01(\bR\vcheckFailed\x12\x18\n" +
 	"\averdict\x18\x10 \x01(\x04R\averdict\x12;\n" +
 	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\x12\x15\n" +
-	"\x06run_us\x18\x12 \x01(\x04R\x05runUsJ\x04\b\x13\x10\x14\"\xf9\x03\n" +
+	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x1a\n" +
+	"\bplatform\x18( \x01(\tR\bplatformJ\x04\b\x13\x10\x14\"\xf9\x03\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

@@ -405,8 +405,12 @@ func (x *Layout) GetFingerprintBytes() uint32 {
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique in the cluster, and larger than that of any earlier attempt.
-	Attempt       uint64 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Spec          *Spec  `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	Attempt uint64 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Spec    *Spec  `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	// The build to run, unless the program is built in. The worker signs it with
+	// its root and with every answer, and is judged by that build. An admission
+	// test leaves it empty, for the build that the worker would be granted.
+	Platform      string `protobuf:"bytes,3,opt,name=platform,proto3" json:"platform,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +457,13 @@ func (x *Task) GetSpec() *Spec {
 		return x.Spec
 	}
 	return nil
+}
+
+func (x *Task) GetPlatform() string {
+	if x != nil {
+		return x.Platform
+	}
+	return ""
 }
 
 // Bundle describes the blob that holds a program's builds, for those who only
@@ -571,10 +582,11 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\"\\\n" +
 	"\x06Layout\x12%\n" +
 	"\x0estretch_states\x18\x01 \x01(\rR\rstretchStates\x12+\n" +
-	"\x11fingerprint_bytes\x18\x02 \x01(\rR\x10fingerprintBytes\"G\n" +
+	"\x11fingerprint_bytes\x18\x02 \x01(\rR\x10fingerprintBytes\"c\n" +
 	"\x04Task\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12%\n" +
-	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"\x95\x01\n" +
+	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x12\x1a\n" +
+	"\bplatform\x18\x03 \x01(\tR\bplatform\"\x95\x01\n" +
 	"\x06Bundle\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1c\n" +
 	"\tplatforms\x18\x02 \x03(\tR\tplatforms\x12!\n" +

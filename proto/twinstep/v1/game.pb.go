@@ -527,10 +527,7 @@ type Statement struct {
 	Marks []byte `protobuf:"bytes,3,opt,name=marks,proto3" json:"marks,omitempty"`
 	// SHA-256 digests of states, which are signed but not under the root: every
 	// one of the stretch, or that of the state after the step if it is known.
-	Digests [][]byte `protobuf:"bytes,4,rep,name=digests,proto3" json:"digests,omitempty"`
-	// The build that made the trace, unless the program is built in. The worker is
-	// blamed only for what is wrong by that build.
-	Platform      string `protobuf:"bytes,10,opt,name=platform,proto3" json:"platform,omitempty"`
+	Digests       [][]byte `protobuf:"bytes,4,rep,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,13 +588,6 @@ func (x *Statement) GetDigests() [][]byte {
 		return x.Digests
 	}
 	return nil
-}
-
-func (x *Statement) GetPlatform() string {
-	if x != nil {
-		return x.Platform
-	}
-	return ""
 }
 
 // Leaf is what a trace says of one stretch of states.
@@ -669,8 +659,10 @@ type Finding struct {
 	CheckFailed bool `protobuf:"varint,4,opt,name=check_failed,json=checkFailed,proto3" json:"check_failed,omitempty"`
 	// The last state or, if files is set, a pack of the files in it. Either is
 	// proved against the root.
-	Output        *Content `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
-	Files         *Files   `protobuf:"bytes,15,opt,name=files,proto3" json:"files,omitempty"`
+	Output *Content `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
+	Files  *Files   `protobuf:"bytes,15,opt,name=files,proto3" json:"files,omitempty"`
+	// Why the referee could not judge, if the program failed when the referee ran it.
+	Failure       string `protobuf:"bytes,20,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +739,13 @@ func (x *Finding) GetFiles() *Files {
 	return nil
 }
 
+func (x *Finding) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 // Ruling is the referee's judgement of one attempt.
 type Ruling struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -760,7 +759,9 @@ type Ruling struct {
 	Claimed []byte `protobuf:"bytes,4,opt,name=claimed,proto3" json:"claimed,omitempty"`
 	Correct []byte `protobuf:"bytes,5,opt,name=correct,proto3" json:"correct,omitempty"`
 	// Set for faults only.
-	Evidence      *Evidence `protobuf:"bytes,6,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	Evidence *Evidence `protobuf:"bytes,6,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	// For drift: the step is right by the worker's build, which differs from the referee's.
+	BuildsDiffer  bool `protobuf:"varint,20,opt,name=builds_differ,json=buildsDiffer,proto3" json:"builds_differ,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +836,13 @@ func (x *Ruling) GetEvidence() *Evidence {
 		return x.Evidence
 	}
 	return nil
+}
+
+func (x *Ruling) GetBuildsDiffer() bool {
+	if x != nil {
+		return x.BuildsDiffer
+	}
+	return false
 }
 
 // Evidence proves a fault to anyone who has the program.
@@ -953,32 +961,32 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\tstatement\x18\x04 \x01(\fR\tstatement\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12,\n" +
 	"\x06states\x18\x06 \x03(\v2\x14.twinstep.v1.ContentR\x06states\x12,\n" +
-	"\x06chunks\x18\a \x01(\v2\x14.twinstep.v1.ContentR\x06chunks\"\x9a\x01\n" +
+	"\x06chunks\x18\a \x01(\v2\x14.twinstep.v1.ContentR\x06chunks\"~\n" +
 	"\tStatement\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12)\n" +
 	"\x06leaves\x18\x02 \x03(\v2\x11.twinstep.v1.LeafR\x06leaves\x12\x14\n" +
 	"\x05marks\x18\x03 \x01(\fR\x05marks\x12\x18\n" +
-	"\adigests\x18\x04 \x03(\fR\adigests\x12\x1a\n" +
-	"\bplatform\x18\n" +
-	" \x01(\tR\bplatform\"J\n" +
+	"\adigests\x18\x04 \x03(\fR\adigests\"J\n" +
 	"\x04Leaf\x12!\n" +
 	"\fmarks_digest\x18\x01 \x01(\fR\vmarksDigest\x12\x1f\n" +
 	"\vlast_digest\x18\x02 \x01(\fR\n" +
-	"lastDigest\"\xed\x01\n" +
+	"lastDigest\"\x87\x02\n" +
 	"\aFinding\x12 \n" +
 	"\vunavailable\x18\x01 \x01(\bR\vunavailable\x12+\n" +
 	"\x06ruling\x18\x02 \x01(\v2\x13.twinstep.v1.RulingR\x06ruling\x12\x18\n" +
 	"\asummary\x18\x03 \x01(\fR\asummary\x12!\n" +
 	"\fcheck_failed\x18\x04 \x01(\bR\vcheckFailed\x12,\n" +
 	"\x06output\x18\x05 \x01(\v2\x14.twinstep.v1.ContentR\x06output\x12(\n" +
-	"\x05files\x18\x0f \x01(\v2\x12.twinstep.v1.FilesR\x05files\"\xc9\x01\n" +
+	"\x05files\x18\x0f \x01(\v2\x12.twinstep.v1.FilesR\x05files\x12\x18\n" +
+	"\afailure\x18\x14 \x01(\tR\afailure\"\xee\x01\n" +
 	"\x06Ruling\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\x04kind\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
 	"\x06before\x18\x03 \x01(\fR\x06before\x12\x18\n" +
 	"\aclaimed\x18\x04 \x01(\fR\aclaimed\x12\x18\n" +
 	"\acorrect\x18\x05 \x01(\fR\acorrect\x121\n" +
-	"\bevidence\x18\x06 \x01(\v2\x15.twinstep.v1.EvidenceR\bevidence\"\xdf\x01\n" +
+	"\bevidence\x18\x06 \x01(\v2\x15.twinstep.v1.EvidenceR\bevidence\x12#\n" +
+	"\rbuilds_differ\x18\x14 \x01(\bR\fbuildsDiffer\"\xdf\x01\n" +
 	"\bEvidence\x12%\n" +
 	"\x04task\x18\x01 \x01(\v2\x11.twinstep.v1.TaskR\x04task\x12\"\n" +
 	"\x03ask\x18\x02 \x01(\v2\x10.twinstep.v1.AskR\x03ask\x12+\n" +

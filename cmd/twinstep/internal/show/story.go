@@ -85,7 +85,7 @@ func attemptNote(at *pb.Attempt) terminal.Cell {
 		return coloured(verdictKind(at.VerdictKind))
 	case at.CheckFailed:
 		return terminal.Cell{Text: "a stretch that the referee re-ran differs", Colour: terminal.Yellow}
-	case at.Silent:
+	case at.Silent && at.Error == "":
 		return terminal.Cell{Text: "left a question unanswered", Colour: terminal.Yellow}
 	}
 	return terminal.Cell{Text: at.Error}

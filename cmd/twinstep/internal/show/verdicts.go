@@ -43,6 +43,9 @@ func sentence(worker, owner string, r *pb.Ruling) string {
 	case pb.VerdictKind_VERDICT_KIND_WRONG_STEP:
 		return fmt.Sprintf("%s got step %d wrong.", who, r.Step)
 	case pb.VerdictKind_VERDICT_KIND_DRIFT:
+		if r.BuildsDiffer {
+			return fmt.Sprintf("%s ran a build of the program that differs from the referee's at step %d. That is drift, and no fault.", who, r.Step)
+		}
 		return fmt.Sprintf("%s summed in another order at step %d. That is drift, and no fault.", who, r.Step)
 	}
 	return who + " signed an answer that does not fit its own root."

@@ -36,8 +36,9 @@ type Test struct {
 // NewTest sets a test on the first steps of a real job, which is the one source
 // of valid inputs that every program has.
 func NewTest(ctx context.Context, prover trace.Prover, job *pb.Spec, input []byte, r *rand.Rand) (Test, error) {
-	const fewestSteps, mostSteps, budgetBytes = 8, 512, 256 << 20
-	steps := min(job.Steps, mostSteps, max(fewestSteps, budgetBytes/max(job.StateBytes, 1)))
+	// A test takes at most a sixteenth of the job's steps, unless that is too few to tell anything.
+	const fewestSteps, mostSteps, share, budgetBytes = 8, 512, 16, 256 << 20
+	steps := min(job.Steps, max(fewestSteps, min(mostSteps, job.Steps/share, budgetBytes/max(job.StateBytes, 1))))
 	spec := proto.CloneOf(job)
 	spec.Steps = steps - r.Uint64N(steps/2+1)
 	run := func() ([]byte, error) {

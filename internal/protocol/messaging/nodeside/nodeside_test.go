@@ -199,6 +199,14 @@ func (v *visit) sit(t *testing.T, pass bool) (sat int) {
 	return sat
 }
 
+func TestAnAdmissionTestIsASmallShareOfItsJob(t *testing.T) {
+	job := &pb.Spec{Input: visitSpec.Input, StateBytes: visitSpec.StateBytes, Steps: 200}
+	test, err := nodeside.NewTest(t.Context(), trace.Honest(ledgertest.Toy{}), job, job.Input.Inline, rand.New(rand.NewPCG(1, 1)))
+	if steps := test.Probe.GetSpec().GetSteps(); err != nil || steps < 2 || steps > job.Steps/16 {
+		t.Errorf("it has %d steps, and the error is %v", steps, err)
+	}
+}
+
 func TestAWorkerThatPassesIsNotTestedOverAndOverWhateverTheClocksSay(t *testing.T) {
 	for _, skew := range []time.Duration{0, -5 * time.Second, -24 * time.Hour, 24 * time.Hour} {
 		v := newVisit(t)

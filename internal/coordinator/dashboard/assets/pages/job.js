@@ -40,7 +40,7 @@ function attemptLane(story, a, nowMs) {
   const notes = [
     a.root && ["root ", h("code", hex(a.root).slice(0, 12))],
     a.checkFailed && "a stretch that the referee re-ran differs",
-    a.silent && "left a question unanswered",
+    a.silent && !a.error && "left a question unanswered",
     a.error,
   ];
   const toMs = a.endedMs || nowMs;
