@@ -16,7 +16,7 @@ import (
 type guest struct {
 	*build // the one that this machine prefers, or nil if none may run here
 
-	host *Sandbox
+	host      *Sandbox
 	digest    string
 	platforms []string          // of all its builds
 	builds    map[string]*build // those that may run here
