@@ -70,19 +70,8 @@ func New(token string) (*Client, error) {
 		// A paused node's kernel keeps its connections open. Only pings tell.
 		HTTP2: &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout, WriteByteTimeout: pingTimeout},
 	}
-	web := &http.Client{Transport: bearer{c.transport, "Bearer " + t.Secret.String()}}
-	options := connect.WithClientOptions(
-		connect.WithAcceptCompression("gzip", nil, nil), // states and digests do not shrink
-		connect.WithReadMaxBytes(maxMessageBytes),
-	)
 	for _, address := range t.Nodes {
-		url := "https://" + address
-		c.nodes = append(c.nodes, &node{
-			address: address, url: url, web: web,
-			LabServiceClient:      twinstepv1connect.NewLabServiceClient(web, url, options),
-			OperatorServiceClient: twinstepv1connect.NewOperatorServiceClient(web, url, options),
-			OverviewServiceClient: twinstepv1connect.NewOverviewServiceClient(web, url, options),
-		})
+		c.nodes = append(c.nodes, c.nodeAt(address))
 	}
 	// Otherwise node 1 would serve everyone, and its silence delay everyone.
 	c.preferred.Store(rand.Int32N(int32(len(c.nodes))))
@@ -100,6 +89,21 @@ type node struct {
 	twinstepv1connect.LabServiceClient
 	twinstepv1connect.OperatorServiceClient
 	twinstepv1connect.OverviewServiceClient
+}
+
+func (c *Client) nodeAt(address string) *node {
+	web := &http.Client{Transport: bearer{c.transport, "Bearer " + c.token.Secret.String()}}
+	options := connect.WithClientOptions(
+		connect.WithAcceptCompression("gzip", nil, nil), // states and digests do not shrink
+		connect.WithReadMaxBytes(maxMessageBytes),
+	)
+	url := "https://" + address
+	return &node{
+		address: address, url: url, web: web,
+		LabServiceClient:      twinstepv1connect.NewLabServiceClient(web, url, options),
+		OperatorServiceClient: twinstepv1connect.NewOperatorServiceClient(web, url, options),
+		OverviewServiceClient: twinstepv1connect.NewOverviewServiceClient(web, url, options),
+	}
 }
 
 // bearer sends requests with the token's secret.

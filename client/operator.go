@@ -2,9 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"iter"
+	"net/http"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -20,25 +24,67 @@ type Node struct {
 	Err     error               // why not
 }
 
-// Nodes asks every coordinator at once, once, and waits only a moment.
+// Nodes asks every coordinator at once, once, and waits only a moment. If the cluster
+// has grown since the token was made, it then asks the new ones too.
 func (c *Client) Nodes(ctx context.Context) []Node {
+	nodes, listed := askNodes(ctx, c.nodes, 1)
+	var added []*node
+	for _, address := range listed[min(len(nodes), len(listed)):] {
+		added = append(added, c.nodeAt(address))
+	}
+	more, _ := askNodes(ctx, added, len(nodes)+1)
+	return append(nodes, more...)
+}
+
+// askNodes also returns the longest list of addresses that any of them gave.
+func askNodes(ctx context.Context, asked []*node, firstNumber int) (nodes []Node, listed []string) {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	nodes := make([]Node, len(c.nodes))
+	nodes = make([]Node, len(asked))
+	lists := make([][]string, len(asked))
 	var asking sync.WaitGroup
-	for i, n := range c.nodes {
+	for i, n := range asked {
 		asking.Go(func() {
+			ctx, info := connect.NewClientContext(ctx)
 			status, err := n.GetNode(ctx, &pb.GetNodeRequest{})
 			if refused := final(err); refused != nil {
 				err = refused
 			} else if err != nil && ctx.Err() != nil {
 				err = errNoAnswer
 			}
-			nodes[i] = Node{Number: i + 1, Address: n.address, Status: status, Err: cause(err)}
+			nodes[i] = Node{Number: firstNumber + i, Address: n.address, Status: status, Err: cause(err)}
+			lists[i] = identity.ParseNodes(info.ResponseHeader().Get(identity.NodesHeader))
 		})
 	}
 	asking.Wait()
-	return nodes
+	for _, list := range lists {
+		if len(list) > len(listed) {
+			listed = list
+		}
+	}
+	return nodes, listed
+}
+
+// RefreshToken returns the client's own token, with the addresses that the cluster has now.
+func (c *Client) RefreshToken(ctx context.Context) (string, error) {
+	return call(ctx, c, shape{}, func(ctx context.Context, n *node) (string, error) {
+		// A node that is not ready may be one with an old configuration.
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.url+"/readyz", nil)
+		if err != nil {
+			return "", err
+		}
+		response, err := n.web.Do(request)
+		if err != nil {
+			return "", err
+		}
+		response.Body.Close()
+		token := c.token
+		token.Nodes = identity.ParseNodes(response.Header.Get(identity.NodesHeader))
+		if response.StatusCode != http.StatusOK || token.Nodes == nil {
+			return "", errors.New("it is not ready")
+		}
+		return token.String(), nil
+	})
 }
 
 // CreateToken returns a new token for this cluster, which never expires if

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +16,7 @@ import (
 )
 
 func clusterCommand(a *cli.App) *cobra.Command {
-	return cli.Parent("cluster", "Look after the coordinators", clusterStatusCommand(a), clusterMoveCommand(a))
+	return cli.Parent("cluster", "Look after the coordinators", clusterStatusCommand(a), clusterGrowCommand(a), clusterMoveCommand(a))
 }
 
 func clusterStatusCommand(a *cli.App) *cobra.Command {
@@ -36,12 +37,41 @@ whatever they say. A node is one of:
 	})
 }
 
+func clusterGrowCommand(a *cli.App) *cobra.Command {
+	return &cobra.Command{
+		Use:   "grow DIR HOST:PORT,...",
+		Short: "Add nodes, to make three or five",
+		Long: `Rewrites the files that init wrote in DIR, and writes one for each new node. The cluster
+grows when every node runs on its new file. It pauses while the old nodes restart,
+and loses nothing, whatever the order and whatever crashes meanwhile.
+
+Every token stays valid, and workers learn the new addresses by themselves. A cluster
+cannot shrink again, so make a backup first.`,
+		Example: `  twinstep cluster grow config b.lab.example:7400,c.lab.example:7400`,
+		Args:    cli.Arguments("DIR", "HOST:PORT,..."),
+		RunE: func(_ *cobra.Command, args []string) error {
+			added := strings.Split(args[1], ",")
+			nodes, err := config.Grow(args[0], added)
+			if errors.Is(err, config.ErrBad) {
+				return cli.BadInput(err)
+			} else if err != nil {
+				return err
+			}
+			a.Out.Line("Wrote the configuration of %d nodes in %s, and admin.token. Copy each to its machine.", len(nodes), args[0])
+			a.Out.Line("Start the nodes at %s, on empty directories.", strings.Join(added, " and "))
+			a.Out.Line("When `twinstep cluster status` shows them waiting, restart every old node on its new file.")
+			return nil
+		},
+	}
+}
+
 func clusterMoveCommand(a *cli.App) *cobra.Command {
 	return &cobra.Command{
 		Use:   "move DIR NODE HOST:PORT",
 		Short: "Give a node a new address",
 		Long: `Rewrites the files that init wrote in DIR, for a machine that replaces a node at another
-address. Other tokens go on working through the addresses that they still have right.`,
+address. Other tokens go on working through the addresses that they still have right,
+and ` + "`twinstep token refresh`" + ` brings one up to date.`,
 		Example: `  twinstep cluster move config 3 d.lab.example:7400`,
 		Args:    cli.Arguments("DIR", "NODE", "HOST:PORT"),
 		RunE: func(_ *cobra.Command, args []string) error {

@@ -14,7 +14,7 @@ import (
 )
 
 func tokenCommand(a *cli.App) *cobra.Command {
-	return cli.Parent("token", "Create, list and revoke tokens", tokenCreateCommand(a), tokenListCommand(a), tokenRevokeCommand(a))
+	return cli.Parent("token", "Create, list, revoke and refresh tokens", tokenCreateCommand(a), tokenListCommand(a), tokenRevokeCommand(a), tokenRefreshCommand(a))
 }
 
 func tokenCreateCommand(a *cli.App) *cobra.Command {
@@ -85,5 +85,23 @@ but one operator token that never expires must remain.`,
 		}
 		a.Out.Line("Token %s is revoked.", args[0])
 		return nil
+	})
+}
+
+func tokenRefreshCommand(a *cli.App) *cobra.Command {
+	return a.Remote(&cobra.Command{
+		Use:   "refresh",
+		Short: "Print your token with the addresses that the cluster has now",
+		Long: `A token lists the nodes that the cluster had when it was made. After the cluster has
+grown or a node has moved, this prints the same token with every node in it, so that
+it works whichever is down. It takes a token of any role.`,
+		Example: `  twinstep token refresh --token-file lab.token > new.token && mv new.token lab.token`,
+		Args:    cli.Arguments(),
+	}, func(ctx context.Context, c *client.Client, _ []string) error {
+		token, err := c.RefreshToken(ctx)
+		if err == nil {
+			a.Out.Line("%s", token)
+		}
+		return err
 	})
 }

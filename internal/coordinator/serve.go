@@ -53,7 +53,11 @@ func (n *node) routes() http.Handler {
 	mux.Handle(monitor.ProfilePrefix, n.guard.Page(auth.MayOperate, monitor.Profiles()))
 	mux.Handle("GET /metrics", slowest.Responses(n.guard.Page(auth.MayMonitor, n.monitor.Metrics(n.record.logWrites))))
 	n.monitor.HandleHealth(mux)
-	return mux
+	nodes := identity.FormatNodes(n.cfg.Nodes)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(identity.NodesHeader, nodes)
+		mux.ServeHTTP(w, r)
+	})
 }
 
 func (n *node) procedures() http.Handler {

@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -40,8 +38,7 @@ type dialer struct {
 	cfg         Config
 	credentials *credentials
 
-	// Each worker has its own order, so a dead node's workers spread over the rest.
-	nodes     []string
+	*addressBook
 	dials     int
 	timeouts  int // dials that ran out of time since one succeeded
 	strangers int // nodes in a row that were of another cluster
@@ -57,9 +54,7 @@ type blobRoute struct {
 }
 
 func newDialer(cfg Config) *dialer {
-	nodes := slices.Clone(cfg.Token.Nodes)
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	return &dialer{cfg: cfg, credentials: loadCredentials(cfg), nodes: nodes}
+	return &dialer{cfg: cfg, credentials: loadCredentials(cfg), addressBook: loadAddressBook(cfg)}
 }
 
 func (d *dialer) Dial(ctx context.Context) (Link, error) {
@@ -195,6 +190,7 @@ func (l *nodeLink) Send(r *pb.Report) error { return l.stream.Send(r) }
 func (l *nodeLink) Receive() (*pb.Orders, error) {
 	orders, err := l.stream.Receive()
 	if err == nil {
+		l.dialer.learn(l.stream.ResponseHeader().Get(identity.NodesHeader))
 		return orders, nil
 	}
 	switch connect.CodeOf(err) {

@@ -9,6 +9,7 @@
 //
 //	lock          keeps a second worker out
 //	identity.pem  its key and certificate, which the join token can replace
+//	nodes         the cluster's addresses, as it last heard them
 //	traces/       one file for each attempt whose job is still open, finished or not; small ones share
 //	inputs/       a cache of large inputs, and of programs
 //

@@ -78,12 +78,12 @@ func TestAFollowerVotesOnceItsLeaderIsSilent(t *testing.T) {
 	voter, candidate := c.nodes[c.others(leader)[0]], c.nodes[c.others(leader)[1]]
 	own := voter.report()
 	grants := func(last store.Position, term uint64) (preVote, vote bool) {
-		a := voter.handle(&request{To: voter.number, History: own.History, PreVote: &raft.RequestPreVoteRequest{
+		a := voter.handle(&request{Nodes: 3, To: voter.number, History: own.History, PreVote: &raft.RequestPreVoteRequest{
 			RPCHeader: candidate.raftHeader(), Term: term, LastLogTerm: last.Term, LastLogIndex: last.Index}}, nil)
 		if !a.PreVote.Granted {
 			return false, false
 		}
-		b := voter.handle(&request{To: voter.number, History: own.History, Vote: &raft.RequestVoteRequest{
+		b := voter.handle(&request{Nodes: 3, To: voter.number, History: own.History, Vote: &raft.RequestVoteRequest{
 			RPCHeader: candidate.raftHeader(), Term: term, LastLogTerm: last.Term, LastLogIndex: last.Index}}, nil)
 		return true, b.Vote.Granted
 	}
@@ -202,7 +202,7 @@ func TestAHeartbeatFromANewLeaderCannotPutEntriesInItsTerm(t *testing.T) {
 	answered := make(chan struct{})
 	go func() {
 		defer close(answered)
-		old.handle(&request{To: number, History: old.report().History,
+		old.handle(&request{Nodes: 3, To: number, History: old.report().History,
 			Append: &raft.AppendEntriesRequest{RPCHeader: successor.raftHeader(), Term: term + 100}}, nil)
 	}()
 	if await(c.within(aWhile/5), old.Replica, answered) == nil || e.State() != raft.Leader {

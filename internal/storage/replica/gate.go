@@ -35,6 +35,7 @@ func (f *floor) admitsVote(term uint64, candidate store.Position) bool {
 
 // overrideTerms is how far an override lifts the term. The lost nodes may have
 // used terms that the others never saw, and no term may ever have two leaders.
+// Growth lifts it too, past the terms that an old copy of a lone node might use.
 const overrideTerms = 1 << 20
 
 const (
@@ -57,7 +58,7 @@ type ruling struct {
 func judge(self, nodes int, reports map[int]report, override []int) ruling {
 	var r ruling
 	var silent, strangers, empty []int
-	used := false
+	members := 0 // the size of the cluster at the latest write that any report knows of
 	r.history = reports[self].History
 	for node := 1; node <= nodes; node++ {
 		report, ok := reports[node]
@@ -69,7 +70,9 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 		case r.history != "" && report.History != r.history:
 			strangers = append(strangers, node)
 		default:
-			r.history, used = report.History, used || report.Used
+			if r.history = report.History; report.Used {
+				members = max(members, report.WrittenBy)
+			}
 			r.floor.Term = max(r.floor.Term, report.Term)
 			if report.Last.Reaches(r.floor.Last) {
 				r.floor.Last = report.Last
@@ -79,12 +82,14 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 	unexcused := func(nodes []int) []int {
 		return slices.DeleteFunc(slices.Clone(nodes), func(node int) bool { return slices.Contains(override, node) })
 	}
-	majorityLost := used && len(empty) > nodes/2
+	// The nodes that a cluster is growing by have had nothing to lose.
+	empty = slices.DeleteFunc(empty, func(node int) bool { return node > members })
+	majorityLost := len(empty) > members/2
 	switch {
 	case len(strangers) > 0:
 		return ruling{waitingFor: strangers, why: whyStrangers(nodes, reports)}
 	case len(unexcused(silent)) > 0:
-		return ruling{waitingFor: unexcused(silent), why: "they may hold writes that this node lacks; start them with this version of twinstep, on an empty disk if need be, or declare them lost"}
+		return ruling{waitingFor: unexcused(silent), why: "they may hold writes that this node lacks; start them with this version of twinstep and this list of nodes, on an empty disk if need be, or declare them lost"}
 	case len(silent) > nodes/2 || len(silent) > 0 && r.history == "":
 		return ruling{waitingFor: silent, why: "even an override needs a majority to be running, and some node to have data"}
 	case majorityLost && len(unexcused(empty)) > 0:
@@ -92,7 +97,8 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 	case r.history == "" && self != 1:
 		return ruling{waitingFor: []int{1}, why: "it founds a new cluster"}
 	}
-	if r.overridden = majorityLost || len(silent) > 0; r.overridden {
+	growing := 0 < members && members < nodes
+	if r.overridden = majorityLost || len(silent) > 0; r.overridden || growing {
 		r.floor.Term += overrideTerms
 	}
 	return r

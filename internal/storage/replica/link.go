@@ -23,6 +23,7 @@ const (
 // request is what one node asks of another. One field after the first group is set.
 type request struct {
 	From, To int
+	Nodes    int // in the caller's configuration
 	History  string
 	Urgent   bool // a proposal that does not wait for the commit gap
 
@@ -58,11 +59,12 @@ var errNotLeader = fmt.Errorf("%w: this node does not lead", errRefused)
 
 // report is what a node says of itself. It answers even from behind the gate.
 type report struct {
-	History  string // empty for an empty disk
-	Used     bool   // its log has grown since the cluster was founded or restored
-	Restored bool   // from a backup, and not used since
-	Term     uint64
-	Last     store.Position
+	History   string // empty for an empty disk
+	Used      bool   // its log has grown since the cluster was founded or restored
+	Restored  bool   // from a backup, and not used since
+	Term      uint64
+	Last      store.Position
+	WrittenBy int // the size of the cluster that wrote Last
 
 	Voting     bool // it is past the gate, and Raft is running
 	Leading    bool
@@ -77,6 +79,7 @@ func (r *Replica) report() report {
 	own := report{Voting: e != nil, Leaderless: r.leaderless(), SlowDisk: r.slowDisk.Load()}
 	id := r.disk.Log.Identity()
 	own.History, own.Last, own.Term = id.History, r.disk.Log.Last(), r.disk.Log.Term()
+	own.WrittenBy = writtenBy(id, own.Last)
 	own.Used = own.Last.Index > id.Origin
 	own.Restored = id.Origin > 0 && !own.Used
 	if e != nil {
@@ -128,7 +131,7 @@ func (r *Replica) hangUp() {
 }
 
 func (l *link) call(ctx context.Context, q *request, body func(io.Writer) error) (*reply, error) {
-	q.From, q.To = l.replica.cfg.Node, l.node
+	q.From, q.To, q.Nodes = l.replica.cfg.Node, l.node, len(l.replica.cfg.Peers)
 	if q.History == "" {
 		q.History = l.replica.disk.Log.Identity().History
 	}

@@ -14,7 +14,8 @@
 //     receives. They steer around the library's traps.
 //   - progress.go tells the followers of each commit at once.
 //   - snapshot.go treats the state itself as the snapshot, and bounds the log.
-//   - edition.go keeps nodes with different rules apart, and upgrades a disk.
+//   - version.go keeps nodes with different rules apart, and upgrades a disk.
+//   - grow.go takes a cluster from 1 node to 3 or 5, or from 3 to 5.
 package replica
 
 import (
@@ -40,7 +41,7 @@ import (
 type Config struct {
 	Cluster      string   // names the cluster, such as by its CA's pin; a disk with another name is refused
 	Node         int      // counts from 1
-	Peers        []string // host:port of every node, this one included; their number never changes
+	Peers        []string // host:port of every node, this one included; their number may grow
 	Dir          string
 	StateVersion int // of the state machine's rules; it rises with any change to what Apply does
 
@@ -181,9 +182,12 @@ func (r *Replica) claimDisk() error {
 		r.disk.Log.SetIdentity(id)
 	case id.Cluster != cfg.Cluster:
 		return fmt.Errorf("%s belongs to another cluster: give this node its own directory, or an empty one", cfg.Dir)
-	case id.Node != cfg.Node || id.Nodes != len(cfg.Peers):
-		return fmt.Errorf("%s belongs to node %d of %d, not node %d of %d: give this node its own directory, or an empty one",
-			cfg.Dir, id.Node, id.Nodes, cfg.Node, len(cfg.Peers))
+	case id.Node != cfg.Node:
+		return fmt.Errorf("%s belongs to node %d, not node %d: give this node its own directory, or an empty one", cfg.Dir, id.Node, cfg.Node)
+	case id.Nodes > len(cfg.Peers):
+		return fmt.Errorf("%s belongs to a cluster of %d nodes, and the configuration lists %d: a cluster cannot shrink, so use its latest configuration", cfg.Dir, id.Nodes, len(cfg.Peers))
+	case id.Nodes < len(cfg.Peers):
+		r.grow(id)
 	}
 	return r.adoptStateVersion()
 }

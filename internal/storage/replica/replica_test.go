@@ -86,9 +86,9 @@ func TestAnotherNodesDiskIsRefused(t *testing.T) {
 	c := startCluster(t, 3)
 	c.crash(c.all()...)
 	for want, adjust := range map[string]func(*Config){
-		"belongs to node 1 of 3, not node 2 of 3": func(cfg *Config) { cfg.Node = 2 },
-		"belongs to node 1 of 3, not node 1 of 1": func(cfg *Config) { cfg.Peers = cfg.Peers[:1] },
-		"belongs to another cluster":              func(cfg *Config) { cfg.Cluster = "other" },
+		"belongs to node 1, not node 2": func(cfg *Config) { cfg.Node = 2 },
+		"cannot shrink":                 func(cfg *Config) { cfg.Peers = cfg.Peers[:1] },
+		"belongs to another cluster":    func(cfg *Config) { cfg.Cluster = "other" },
 	} {
 		if err := c.open(1, adjust); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

@@ -76,11 +76,9 @@ func Start(ctx context.Context, binary, dir string, nodes int, edits ...func(*co
 			c.Stop()
 		}
 	}()
-	for i := range nodes {
-		name := "node-" + strconv.Itoa(i+1)
-		p := c.process(name, "", "coordinator", "--config", filepath.Join(config, name+".conf"))
-		c.Coordinators = append(c.Coordinators, p)
-		if err := editConfig(filepath.Join(config, name+".conf"), edits); err != nil {
+	for range nodes {
+		p := c.AddCoordinator()
+		if err := editConfig(filepath.Join(config, p.Name+".conf"), edits); err != nil {
 			return nil, err
 		}
 		if err := p.Start(); err != nil {
@@ -91,6 +89,15 @@ func Start(ctx context.Context, binary, dir string, nodes int, edits ...func(*co
 		return nil, err
 	}
 	return c, nil
+}
+
+// AddCoordinator describes the next node, whose configuration must be in config/
+// by the time that it is started.
+func (c *Cluster) AddCoordinator() *Process {
+	name := "node-" + strconv.Itoa(len(c.Coordinators)+1)
+	p := c.process(name, "", "coordinator", "--config", filepath.Join(c.dir, "config", name+".conf"))
+	c.Coordinators = append(c.Coordinators, p)
+	return p
 }
 
 func editConfig(path string, edits []func(*config.Config)) error {

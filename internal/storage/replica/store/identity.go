@@ -21,6 +21,10 @@ type Identity struct {
 	History string
 	// Origin is the index that this disk was restored at, or 0.
 	Origin uint64
+
+	// If the cluster has grown: where this log ended then, and how many nodes had written it.
+	GrewAt   Position
+	GrewFrom int
 }
 
 // vote is Raft's record of its last vote. It need not survive the process: the

@@ -1,0 +1,24 @@
+package identity
+
+import (
+	"net"
+	"strings"
+)
+
+// NodesHeader is on every response of a node, and lists the addresses that the
+// cluster has now. A token lists those that it had when the token was made.
+const NodesHeader = "Twinstep-Nodes"
+
+// FormatNodes returns the value of a [NodesHeader].
+func FormatNodes(nodes []string) string { return strings.Join(nodes, ",") }
+
+// ParseNodes is the inverse of [FormatNodes]. It returns nil for what it cannot read.
+func ParseNodes(text string) []string {
+	nodes := strings.Split(text, ",")
+	for _, node := range nodes {
+		if _, _, err := net.SplitHostPort(node); err != nil {
+			return nil
+		}
+	}
+	return nodes
+}
