@@ -103,10 +103,19 @@ func (c *Client) CreateToken(ctx context.Context, role pb.Role, holder string, l
 	return token.String(), nil
 }
 
-// Workers yields every enrolled worker.
+// Workers yields every enrolled worker that has not been removed.
 func (c *Client) Workers(ctx context.Context) iter.Seq2[*pb.WorkerStatus, error] {
+	return c.workers(ctx, false)
+}
+
+// AllWorkers yields the removed ones too.
+func (c *Client) AllWorkers(ctx context.Context) iter.Seq2[*pb.WorkerStatus, error] {
+	return c.workers(ctx, true)
+}
+
+func (c *Client) workers(ctx context.Context, includeRemoved bool) iter.Seq2[*pb.WorkerStatus, error] {
 	return each(pages(ctx, func(ctx context.Context, page []byte) ([]*pb.WorkerStatus, []byte, error) {
-		r, err := read(ctx, c, (*node).ListWorkers, &pb.ListWorkersRequest{Page: page})
+		r, err := read(ctx, c, (*node).ListWorkers, &pb.ListWorkersRequest{Page: page, IncludeRemoved: includeRemoved})
 		return r.GetWorkers(), r.GetNextPage(), err
 	}))
 }

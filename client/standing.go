@@ -14,6 +14,18 @@ func (c *Client) TakeAction(ctx context.Context, worker string, action pb.Action
 	return r.GetWorker(), err
 }
 
+// RemoveWorker frees the place of a worker that is offline. It keeps its record.
+func (c *Client) RemoveWorker(ctx context.Context, worker string) error {
+	_, err := write(ctx, c, (*node).RemoveWorkers, &pb.RemoveWorkersRequest{Which: &pb.RemoveWorkersRequest_Worker{Worker: worker}})
+	return err
+}
+
+// RemoveOffline removes the workers of an owner that would expire anyway, and counts them.
+func (c *Client) RemoveOffline(ctx context.Context, owner string) (int, error) {
+	r, err := write(ctx, c, (*node).RemoveWorkers, &pb.RemoveWorkersRequest{Which: &pb.RemoveWorkersRequest_Owner{Owner: owner}})
+	return int(r.GetRemoved()), err
+}
+
 // Owners yields the standing of every owner.
 func (c *Client) Owners(ctx context.Context) iter.Seq2[*pb.OwnerStatus, error] {
 	return each(pages(ctx, func(ctx context.Context, page []byte) ([]*pb.OwnerStatus, []byte, error) {

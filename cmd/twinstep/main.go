@@ -14,12 +14,12 @@ package main
 import (
 	"os"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/drills"
+	"github.com/twinstep/twinstep/internal/network/identity"
 )
 
 func main() {
@@ -37,7 +37,7 @@ worker at fault, with evidence that anyone can check.`,
 		Example: `  twinstep demo                                     # see it all happen, on this machine
   twinstep submit night.jsonl --batch mon --wait
   twinstep results mon --out outputs`,
-		Version: version(),
+		Version: identity.Version(),
 	}
 	heading := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title})
@@ -70,15 +70,7 @@ func versionCommand(a *cli.App) *cobra.Command {
 		Short: "Print the version of this binary",
 		Args:  cli.Arguments(),
 		Run: func(*cobra.Command, []string) {
-			a.Out.Line("twinstep %s (%s, %s/%s)", version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			a.Out.Line("twinstep %s (%s, %s/%s)", identity.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},
 	}
-}
-
-// version is the tag or the commit that the go command stamped on the binary.
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
-	}
-	return "(devel)"
 }

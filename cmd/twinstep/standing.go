@@ -92,7 +92,7 @@ func ownerActions(a *cli.App) []*cobra.Command {
 				return c.RevokeOwnerTokens(ctx, args[0])
 			}),
 		action("limit", "Bound the workers that an owner may enrol",
-			"Those that are enrolled stay. 0 restores the default of 50,000.", "The limit of %s is set.",
+			"Those that are enrolled stay, and removed ones do not count. 0 restores the default of 50,000.", "The limit of %s is set.",
 			func(ctx context.Context, c *client.Client, args []string) error {
 				machines, err := strconv.ParseUint(args[1], 10, 32)
 				if err != nil {

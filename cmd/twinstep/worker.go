@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,42 +28,64 @@ func workerCommand(a *cli.App) *cobra.Command {
 		logs      cli.Logging
 		drop      float64
 		misbehave string
+		nice      int
+		timeLimit time.Duration
 	)
 	command := &cobra.Command{
-		Use:   "worker --name NAME --data DIR",
+		Use:   "worker --data DIR",
 		Short: "Lend this machine to a cluster",
 		Long: `Runs jobs until it is stopped. It needs a join token, and only dials out. The same
-token and name enrol again after the disk is lost. SIGTERM lets it finish the runs
+token and --name enrol again after the disk is lost. SIGTERM lets it finish the runs
 in hand; Ctrl-C, or a second SIGTERM, stops it at once. Started again on the same
 directory, it resumes each run from its last checkpoint.
+
+The machine's own work comes first: unless told otherwise, the worker runs at a low
+priority, within half of the memory and half of the free disk. It logs what it has done
+every hour.
+
+Under a batch scheduler, give it --time-limit and --idle-exit. It then takes no run
+that it could not finish, and exits with status 0 when it is no longer needed. It is
+not idle while it keeps the trace of a job that is still open.
 
 To rehearse faults, --misbehave takes KIND[:key=value,...]. The kinds are lie, flip,
 lazy, badproof, badoutput, mute, stall, slow and reorder; the keys are rate, step,
 seed and factor. The worker then confesses each misdeed on standard output.`,
-		Example: `  twinstep worker --name "$(hostname)" --data ~/.twinstep --token-file join.token
+		Example: `  twinstep worker --data ~/.twinstep --token-file join.token
+  twinstep worker --data "$TMPDIR/twinstep" --time-limit 8h --idle-exit 10m --nice 0
   twinstep worker --name liar --data /tmp/liar --misbehave lie:rate=0.1,seed=7`,
 		Args: cli.Arguments(),
 	}
 	flags := command.Flags()
-	flags.StringVar(&config.Name, "name", "", "this machine's `NAME` (required)")
+	flags.StringVar(&config.Name, "name", "", "this worker's `NAME` (default: the host's, and digits that make it unique)")
 	flags.StringVar(&config.Dir, "data", "", "keep the key and the traces in `DIR` (required)")
 	flags.IntVar(&config.Slots, "slots", runtime.GOMAXPROCS(0), "run this many jobs at once")
-	flags.Var((*cli.Size)(&config.MemoryBytes), "memory", "take only jobs that keep it within this much memory, such as 8GB")
-	flags.Var((*cli.Size)(&config.DiskBytes), "disk", "take only jobs that keep it within this much disk, such as 100GB")
+	flags.Var((*cli.Size)(&config.MemoryBytes), "memory", "take only jobs that keep it within this much memory, such as 8GB; 0 for no limit (default: half)")
+	flags.Var((*cli.Size)(&config.DiskBytes), "disk", "take only jobs that keep it within this much disk, such as 100GB; 0 for no limit (default: half of what is free)")
+	flags.IntVar(&nice, "nice", defaultNice, "lower its priority to `N`, from 0 (not at all) to 19")
+	flags.DurationVar(&timeLimit, "time-limit", 0, "exit after this long, and take no run that would outlast that")
+	flags.DurationVar(&config.IdleExit, "idle-exit", 0, "exit after this long without work")
 	flags.Float64Var(&drop, "drop", 0, "rehearse: lose each request, and each reply, with probability `P`")
 	flags.StringVar(&misbehave, "misbehave", "", "rehearse: cheat or fail in the way of `KIND`")
-	command.MarkFlagRequired("name")
 	command.MarkFlagRequired("data")
 	cli.AddNativeFlags(command, &config.Programs)
 	a.AddTokenFlags(command)
 	logs.AddFlags(command)
 
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := identity.CheckName("worker", config.Name); err != nil {
+		if err := identity.CheckName("worker", config.Name); config.Name != "" && err != nil {
 			return cli.BadInput(err)
 		}
 		if config.Slots < 1 {
 			return cli.BadInput(errors.New("--slots must be at least 1"))
+		}
+		if nice < 0 || nice > 19 {
+			return cli.BadInput(errors.New("--nice must be from 0 to 19"))
+		}
+		if timeLimit < 0 || config.IdleExit < 0 {
+			return cli.BadInput(errors.New("--time-limit and --idle-exit cannot be negative"))
+		}
+		if timeLimit > 0 {
+			config.Deadline = time.Now().Add(timeLimit)
 		}
 		if config.MemoryBytes != 0 && config.MemoryBytes <= worker.OwnBytes {
 			return cli.BadInput(fmt.Errorf("--memory must be over the %v that the worker itself needs", cli.Size(worker.OwnBytes)))
@@ -81,7 +104,15 @@ seed and factor. The worker then confesses each misdeed on standard output.`,
 			return cli.BadInput(err)
 		}
 		config.Log = logs.Logger()
-		err = work(cmd.Context(), config)
+		leaveRoom(&config, flags)
+		if nice > 0 {
+			if err := lowerPriority(nice); err != nil {
+				config.Log.Warn("cannot lower the worker's priority", "error", err)
+			}
+		}
+		if err = work(cmd.Context(), config); errors.Is(err, worker.ErrReplaced) {
+			return cli.Exit(err, cli.ExitBadInput, "Two workers cannot share a name. Give each its own --name, or leave that flag out.")
+		}
 		return cli.WithHint(err, worker.ErrRefused, "Ask the operator for a join token from `twinstep owner add`. A name that has enrolled before needs the token that it used then.")
 	}
 	return command

@@ -118,7 +118,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	group.Go(func() error { return n.fleet.RunReplays(ctx, filepath.Join(dataDir, replaysDir), n.blobSync) })
 	group.Go(func() error { return n.watch(ctx) })
 	for _, loop := range []func(context.Context){
-		n.fleet.DrainOutbox, n.leader.Dispatch, n.blobSync.TakeInventory, n.monitor.LogEvents, n.monitor.TellReadiness,
+		n.fleet.DrainOutbox, n.leader.Dispatch, n.leader.ExpireWorkers, n.blobSync.TakeInventory, n.monitor.LogEvents, n.monitor.TellReadiness,
 		func(ctx context.Context) { n.leader.RelayHeartbeats(ctx, n.fleet) },
 		func(ctx context.Context) { n.verifier.SetTests(ctx, n.fleet.WakeAll) },
 	} {

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/tls"
@@ -9,14 +10,18 @@ import (
 	"encoding/hex"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+
+	"github.com/twinstep/twinstep/internal/network/identity"
 )
 
 // credentials are a worker's key and, once it has enrolled, its certificate.
 type credentials struct {
-	path string
+	path, name string
 	// enrolment tells one token and name from another: a certificate from
 	// before either changed would speak for the wrong owner, name or cluster.
 	enrolment   string
@@ -28,32 +33,33 @@ const enrolmentHeader = "Enrolment"
 
 // loadCredentials returns what is on disk, or a new key if that is not whole.
 func loadCredentials(cfg Config) *credentials {
-	secret := cfg.Token.Secret.Digest()
-	enrolment := sha256.Sum256(slices.Concat(cfg.Token.Pin[:], secret[:], []byte(cfg.Name)))
-	c := &credentials{path: filepath.Join(cfg.Dir, "identity.pem"), enrolment: hex.EncodeToString(enrolment[:])}
-	if !c.read() {
+	c := &credentials{path: filepath.Join(cfg.Dir, "identity.pem")}
+	data, _ := os.ReadFile(c.path)
+	pair, _ := tls.X509KeyPair(data, data)
+	var saved bool
+	if c.key, saved = pair.PrivateKey.(ed25519.PrivateKey); !saved {
 		_, c.key, _ = ed25519.GenerateKey(nil) // never fails
+	}
+	host, _ := os.Hostname()
+	c.name = cmp.Or(cfg.Name, defaultName(host, c.key))
+	secret := cfg.Token.Secret.Digest()
+	enrolment := sha256.Sum256(slices.Concat(cfg.Token.Pin[:], secret[:], []byte(c.name)))
+	c.enrolment = hex.EncodeToString(enrolment[:])
+	// The header covers the certificate too. A node answers a damaged one by
+	// breaking off the handshake, which looks like any other outage.
+	if block, _ := pem.Decode(data); saved && block.Headers[enrolmentHeader] == c.stamp(pair.Certificate[0]) {
+		c.certificate = pair.Certificate[0]
 	}
 	return c
 }
 
-func (c *credentials) read() bool {
-	data, _ := os.ReadFile(c.path)
-	pair, err := tls.X509KeyPair(data, data)
-	if err != nil {
-		return false
+// defaultName stays the same for as long as the worker's directory and its host do.
+func defaultName(host string, key ed25519.PrivateKey) string {
+	host, _, _ = strings.Cut(host, ".")
+	if identity.CheckName("worker", host) != nil {
+		host = "worker"
 	}
-	key, ok := pair.PrivateKey.(ed25519.PrivateKey)
-	if !ok {
-		return false
-	}
-	c.key = key
-	// The header covers the certificate too. A node answers a damaged one by
-	// breaking off the handshake, which looks like any other outage.
-	if block, _ := pem.Decode(data); block.Headers[enrolmentHeader] == c.stamp(pair.Certificate[0]) {
-		c.certificate = pair.Certificate[0]
-	}
-	return true
+	return fmt.Sprintf("%.64s-%.4x", host, key.Public())
 }
 
 func (c *credentials) stamp(certificate []byte) string {

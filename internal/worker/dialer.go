@@ -53,8 +53,8 @@ type blobRoute struct {
 	client *http.Client
 }
 
-func newDialer(cfg Config) *dialer {
-	return &dialer{cfg: cfg, credentials: loadCredentials(cfg), addressBook: loadAddressBook(cfg)}
+func newDialer(cfg Config, credentials *credentials) *dialer {
+	return &dialer{cfg: cfg, credentials: credentials, addressBook: loadAddressBook(cfg)}
 }
 
 func (d *dialer) Dial(ctx context.Context) (Link, error) {
@@ -91,6 +91,8 @@ func (d *dialer) dial(ctx context.Context, node string) (Link, error) {
 	d.close()
 	d.blobs.Store(&blobRoute{"https://" + node, &http.Client{Transport: transport}})
 
+	ctx, call := connect.NewClientContext(ctx)
+	call.RequestHeader().Set(identity.VersionHeader, identity.Version())
 	stream, err := fleetAt(node, wholeMessages{conn}).Attend(ctx)
 	if err != nil {
 		conn.Close()
@@ -109,8 +111,8 @@ func (d *dialer) enrol(ctx context.Context, node string) error {
 	defer cancel()
 	ctx, call := connect.NewClientContext(ctx)
 	call.RequestHeader().Set("Authorization", "Bearer "+d.cfg.Token.Secret.String())
-	key, signature := identity.SignEnrolment(d.credentials.key, d.cfg.Token.Secret, d.cfg.Name)
-	response, err := fleetAt(node, conn).Enrol(ctx, &pb.EnrolRequest{Name: d.cfg.Name, Key: key, Signature: signature})
+	key, signature := identity.SignEnrolment(d.credentials.key, d.cfg.Token.Secret, d.credentials.name)
+	response, err := fleetAt(node, conn).Enrol(ctx, &pb.EnrolRequest{Name: d.credentials.name, Key: key, Signature: signature})
 	if err != nil {
 		switch connect.CodeOf(err) {
 		case connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeInvalidArgument, connect.CodeAlreadyExists:
@@ -119,7 +121,7 @@ func (d *dialer) enrol(ctx context.Context, node string) error {
 		return err
 	}
 	d.credentials.certificate = response.Certificate
-	d.cfg.Log.Info("enrolled", "name", d.cfg.Name, "owner", response.Owner)
+	d.cfg.Log.Info("enrolled", "name", d.credentials.name, "owner", response.Owner)
 	if err := d.credentials.save(); err != nil {
 		d.cfg.Log.Warn("cannot save the worker's key, so it will enrol again at its next start", "error", err)
 	}
@@ -196,6 +198,8 @@ func (l *nodeLink) Receive() (*pb.Orders, error) {
 	switch connect.CodeOf(err) {
 	case connect.CodeUnauthenticated:
 		l.dialer.credentials.certificate = nil // the log has another key, or none
+	case connect.CodeAlreadyExists:
+		return nil, ErrReplaced
 	case connect.CodePermissionDenied:
 		return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 	}

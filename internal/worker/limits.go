@@ -4,6 +4,8 @@ import (
 	"encoding/hex"
 	"runtime/debug"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -54,4 +56,11 @@ func makeRoom(spec *pb.Spec) {
 	if resources.DataBytes(spec) >= largeJobBytes {
 		debug.FreeOSMemory()
 	}
+}
+
+func describeLimit(bytes uint64) string {
+	if bytes == 0 {
+		return "unlimited"
+	}
+	return humanize.Bytes(bytes)
 }

@@ -26,6 +26,8 @@ func (w *worker) run(ctx context.Context, a workerside.Run, from *tracestore.Tra
 	}
 	return func(time.Time) {
 		w.traces[a.ID] = t
+		w.tally.runs++
+		w.tally.computed += time.Duration(t.Commitment.RunUs) * time.Microsecond
 		w.planner.Finished(a.ID, t.Commitment)
 	}
 }
@@ -99,7 +101,10 @@ func (w *worker) reply(ctx context.Context, a workerside.Reply, from *tracestore
 	}
 	answer.Attempt, answer.Serial = a.Ask.Attempt, a.Ask.Serial
 	trace.SignAnswer(w.key, a.Task, a.Ask, answer)
-	return func(time.Time) { w.planner.Replied(a.ID, answer, states) }
+	return func(time.Time) {
+		w.tally.answers++
+		w.planner.Replied(a.ID, answer, states)
+	}
 }
 
 func (w *worker) prove(ctx context.Context, a workerside.Reply, from *tracestore.Trace) (*pb.Answer, [][]byte, error) {

@@ -45,14 +45,25 @@ import (
 // again will not help.
 var ErrRefused = errors.New("the cluster refused this worker")
 
+// ErrReplaced is the [ErrRefused] of a worker whose name another has enrolled under.
+// If it enrolled again, the two would evict each other for ever.
+var ErrReplaced = fmt.Errorf("%w: another worker has just enrolled under its name", ErrRefused)
+
 // Config describes a worker.
 type Config struct {
-	Token     identity.Token
+	Token identity.Token
+	// Without a Name, it takes its host's, and adds some digits that its key makes unique.
 	Name, Dir string
 	// Slots is how many attempts it runs at once. Zero means one for each core.
 	Slots int
 	// It takes only the jobs that keep it within these limits. Zero means none.
 	MemoryBytes, DiskBytes uint64
+	// DiskIsAmple says that there is room beyond DiskBytes, for files that wait to be reused.
+	DiskIsAmple bool
+	// It returns by the Deadline, and asks for no run that would outlast that. It also
+	// returns once it has held no attempt for IdleExit. Zero means never.
+	Deadline time.Time
+	IdleExit time.Duration
 	// Programs says which builds it runs of the programs that are not built in.
 	Programs sandbox.Config
 	// Closing Drain makes it give back what it has not started, finish the
@@ -87,9 +98,6 @@ type Uplink interface {
 // returns nil. It outlasts any outage of the cluster.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.setDefaults()
-	if err := identity.CheckName("worker", cfg.Name); err != nil {
-		return err
-	}
 	if len(cfg.Token.Nodes) == 0 {
 		return errors.New("the token names no coordinator")
 	}
@@ -98,9 +106,15 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer unlock()
-	up := newDialer(cfg)
+	credentials := loadCredentials(cfg)
+	if err := identity.CheckName("worker", credentials.name); err != nil {
+		return err
+	}
+	cfg.Log.Info("worker started", "name", credentials.name, "version", identity.Version(), "slots", cfg.Slots,
+		"memory", describeLimit(cfg.MemoryBytes), "disk", describeLimit(cfg.DiskBytes))
+	up := newDialer(cfg, credentials)
 	defer up.close()
-	return work(ctx, cfg, up.credentials.key, up)
+	return work(ctx, cfg, credentials.key, up)
 }
 
 // RunOn is [Run] for a worker that the cluster already knows by key, and that
@@ -163,6 +177,8 @@ type worker struct {
 	stops   map[workerside.ID]context.CancelFunc
 	traces  map[workerside.ID]*tracestore.Trace
 	stream  *stream // nil between nodes
+	tally   tally
+	left    workerside.Reason // empty unless it has drained
 }
 
 func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) error {
@@ -170,7 +186,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 		cfg: cfg, key: key, up: up,
 		planner: workerside.New(workerside.Config{
 			Slots: cfg.Slots, MemoryBytes: cfg.memoryForJobs(), DiskBytes: cfg.diskForJobs(),
-			Platforms: cfg.Programs.Platforms(), Seed: rand.Uint64(),
+			Platforms: cfg.Programs.Platforms(), Deadline: cfg.Deadline, IdleExit: cfg.IdleExit, Seed: rand.Uint64(),
 		}),
 		host:   sandbox.New(cfg.Programs, cfg.Prover),
 		stops:  make(map[workerside.ID]context.CancelFunc),
@@ -182,7 +198,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 
 	var found []*tracestore.Trace
 	w.traceStore, found = tracestore.Open(filepath.Join(cfg.Dir, "traces"))
-	w.traceStore.Frugal = cfg.DiskBytes != 0
+	w.traceStore.Frugal = cfg.DiskBytes != 0 && !cfg.DiskIsAmple
 	for _, t := range found {
 		if t.Commitment == nil {
 			w.traces[w.planner.Interrupted(t.Task, t.Progress)] = t
@@ -194,6 +210,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 	if cfg.Drain != nil {
 		w.goroutines.Go(w.awaitDrain)
 	}
+	w.goroutines.Go(w.logTallies)
 
 	err := w.stayConnected()
 
@@ -204,6 +221,12 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 	w.goroutines.Wait()
 	w.host.Close()
 	w.traceStore.Close()
+	if w.left != "" {
+		cfg.Log.Info("the worker stops", "reason", w.left)
+	}
+	if w.tally != (tally{}) {
+		w.tally.log(cfg.Log, "work done in all")
+	}
 	return err
 }
 
@@ -261,6 +284,7 @@ func (w *worker) do(action workerside.Action) {
 	case workerside.Move:
 		w.stream.end(errSilent)
 	case workerside.Leave:
+		w.left = a.Reason
 		w.quit()
 	}
 }

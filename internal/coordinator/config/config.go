@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/sandbox"
@@ -44,6 +45,9 @@ type Config struct {
 	// question. Unset, they are 10 s and 30 s.
 	ProgressTimeoutMs int64 `json:"progress_timeout_ms,omitempty"`
 	AnswerTimeoutMs   int64 `json:"answer_timeout_ms,omitempty"`
+
+	// A worker that has been offline for this long is removed until it returns. Unset, it is an hour.
+	WorkerExpiryMs int64 `json:"worker_expiry_ms,omitempty"`
 
 	// Bucket, if set, keeps the blobs, in place of a majority of the nodes' disks.
 	Bucket *s3.Config `json:"bucket,omitempty"`
@@ -200,6 +204,14 @@ func (c *Config) PoolSlots() int {
 		return c.ReplaySlots
 	}
 	return max(1, runtime.NumCPU()/8)
+}
+
+// WorkerExpiry is WorkerExpiryMs, or its default.
+func (c *Config) WorkerExpiry() time.Duration {
+	if c.WorkerExpiryMs > 0 {
+		return time.Duration(c.WorkerExpiryMs) * time.Millisecond
+	}
+	return time.Hour
 }
 
 // PoolName is that of a node's worker for trusted replays.

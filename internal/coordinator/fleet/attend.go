@@ -26,11 +26,15 @@ import (
 // A worker reports every few seconds even when idle.
 const quietFor = 30 * time.Second
 
-var errEnrolAgain = connect.NewError(connect.CodeUnauthenticated, errors.New("this key is not enrolled; enrol again"))
+var (
+	errEnrolAgain = connect.NewError(connect.CodeUnauthenticated, errors.New("this key is not enrolled; enrol again"))
+	errReplaced   = connect.NewError(connect.CodeAlreadyExists, errors.New("another key has enrolled under this name"))
+	errTwin       = errors.New("another connection has this worker's key; does a copy of its directory run elsewhere?")
+)
 
 // Attend implements the procedure of that name.
 func (f *Fleet) Attend(ctx context.Context, stream *connect.BidiStream[pb.Report, pb.Orders]) error {
-	return f.attend(ctx, auth.CallerOf(ctx).Peer, stream)
+	return f.attend(ctx, auth.CallerOf(ctx).Peer, identity.CleanVersion(stream.RequestHeader().Get(identity.VersionHeader)), stream)
 }
 
 // A link is the node's end of a worker's stream.
@@ -45,7 +49,7 @@ type attendee struct {
 	peer     identity.Peer
 	worker   uint32
 	notifier notify.Notifier // its orders may have changed
-	dismiss  func()
+	end      context.CancelCauseFunc
 
 	conversation *nodeside.Conversation // belongs to the attending goroutine
 	dropped      chan nodeside.Answer
@@ -56,7 +60,7 @@ type attendee struct {
 }
 
 // attend carries one worker's stream until either side ends it.
-func (f *Fleet) attend(ctx context.Context, peer identity.Peer, stream link) error {
+func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, stream link) error {
 	if !f.ledger.Ready() || !f.ledger.Status().InTouch {
 		return apierror.Unavailable("node %d is not in touch with the log", f.cfg.Node)
 	}
@@ -70,12 +74,15 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, stream link) err
 		return apierror.Unavailable("this worker is asking too much of node %d", f.cfg.Node)
 	}
 	defer f.streams.Return(id)
+	if err := f.arrive(ctx, id, version); err != nil {
+		return err
+	}
 	var examinations sync.WaitGroup
 	defer examinations.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	a := &attendee{
-		fleet: f, peer: peer, worker: id, notifier: notify.New(), dismiss: cancel,
+		fleet: f, peer: peer, worker: id, notifier: notify.New(), end: cancel,
 		conversation: nodeside.New(id, peer.Key), dropped: make(chan nodeside.Answer), account: account,
 	}
 	f.attendees.join(a)
@@ -103,6 +110,9 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, stream link) err
 			}
 		case <-alarm.C:
 		case <-ctx.Done():
+			if context.Cause(ctx) == errTwin {
+				return apierror.Unavailable("%w", errTwin)
+			}
 			return apierror.Unavailable("node %d has ended the stream", f.cfg.Node)
 		}
 		orders, next, err := a.orders()
@@ -200,8 +210,7 @@ func (a *attendee) examine(ctx context.Context, answer nodeside.Answer) {
 
 func (a *attendee) orders() (orders *pb.Orders, next time.Time, err error) {
 	a.sharedRead(func(l *ledger.Ledger) {
-		if !enrolled(l, l.Worker(a.worker), a.peer.Key) {
-			err = errEnrolAgain
+		if err = a.stillWelcome(l); err != nil {
 			return
 		}
 		orders, next = a.conversation.Orders(l, a.fleet.referee.Tests(), time.Now())
@@ -210,11 +219,26 @@ func (a *attendee) orders() (orders *pb.Orders, next time.Time, err error) {
 	return orders, next, err
 }
 
+// stillWelcome returns why the worker's stream must end, or nil.
+func (a *attendee) stillWelcome(l *ledger.Ledger) error {
+	switch w := l.Worker(a.worker); {
+	case !bytes.Equal(w.Key, a.peer.Key):
+		return errReplaced
+	case l.CutOff(w):
+		return errEnrolAgain
+	case w.Removed:
+		return apierror.Unavailable("this worker was taken for gone; connect again")
+	}
+	return nil
+}
+
 func (a *attendee) beat(uploading bool) {
 	a.heartbeat.Store(a.conversation.Heartbeat(uploading))
 	a.repeatHeartbeat()
 }
 
 func (a *attendee) repeatHeartbeat() { a.fleet.heartbeats.add(a.heartbeat.Load()) }
+
+func (a *attendee) dismiss() { a.end(nil) }
 
 func (a *attendee) wake() { a.notifier.Notify() }

@@ -55,3 +55,23 @@ func (f *Fleet) mayEnrol(e *ledgerpb.Enrol) (err error) {
 	}
 	return connect.NewError(connect.CodePermissionDenied, err)
 }
+
+// arrive brings the record of a worker that has connected up to date. One that was
+// removed needs no token to return, only a place under its owner's limit.
+func (f *Fleet) arrive(ctx context.Context, id uint32, version string) error {
+	var removed, fits, upgraded bool
+	f.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		w := l.Worker(id)
+		removed, fits, upgraded = w.Removed, l.Fits(w.Owner, w), w.Version != version
+	})
+	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Arrive{Arrive: &ledgerpb.Arrive{Worker: id, Version: version}}}
+	switch {
+	case !fits:
+		return connect.NewError(connect.CodePermissionDenied, ledger.ErrOwnerFull)
+	case removed:
+		return f.ledger.Propose(ctx, command)
+	case upgraded:
+		f.outbox.add(command)
+	}
+	return nil
+}

@@ -61,7 +61,7 @@ func (u *inProcess) Dial(ctx context.Context) (worker.Link, error) {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	reports, orders := make(chan *pb.Report, 16), make(chan *pb.Orders, 16)
 	u.streams.Go(func() {
-		cancel(u.fleet.attend(ctx, u.peer, pipeEnd[pb.Orders, pb.Report]{ctx, cancel, orders, reports}))
+		cancel(u.fleet.attend(ctx, u.peer, identity.Version(), pipeEnd[pb.Orders, pb.Report]{ctx, cancel, orders, reports}))
 	})
 	return pipeEnd[pb.Report, pb.Orders]{ctx, cancel, reports, orders}, nil
 }

@@ -20,7 +20,7 @@ func (r *roster) join(a *attendee) {
 		r.byID = map[uint32]*attendee{}
 	}
 	if earlier := r.byID[a.worker]; earlier != nil {
-		earlier.dismiss()
+		earlier.end(errTwin)
 	}
 	r.byID[a.worker] = a
 	if a.peer.Owner == ledger.Referee {

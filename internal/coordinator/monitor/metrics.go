@@ -91,7 +91,7 @@ func (g gauges) collectFleet(s series) {
 		var faults, drifts float64
 		for _, w := range l.Workers() {
 			faults, drifts = faults+float64(w.Faults), drifts+float64(w.Drifts)
-			if standing := l.Standing(w); standing != "" || w.Owner != ledger.Referee {
+			if standing := l.Standing(w); !w.Removed && (standing != "" || w.Owner != ledger.Referee) {
 				standings[cmp.Or(standing, "good")]++
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -43,6 +44,7 @@ func (m *Monitor) Describe() *pb.GetNodeResponse {
 		Node: uint32(m.Config.Node), State: pb.NodeState_NODE_STATE_RECOVERING, Term: status.Term, Applied: status.Applied,
 		MissingBlobs: uint32(m.Blobs.Missing()), Workers: uint32(m.Fleet.Size()),
 		CpuMs: uint64(cpuTime().Milliseconds()), MemoryBytes: memoryBytes(), WaitingBecause: status.Because,
+		Version: identity.Version(),
 	}
 	for _, node := range status.WaitingFor {
 		resp.WaitingFor = append(resp.WaitingFor, uint32(node))

@@ -98,7 +98,7 @@ func (l *Ledger) MayEnrol(c *ledgerpb.Enrol, nowMs int64) error {
 		return ErrRevoked
 	case w == nil && owner.GetSuspended():
 		return ErrSuspended
-	case w == nil && owner.GetWorkers() >= cmp.Or(owner.GetMaxWorkers(), DefaultMaxWorkers):
+	case !l.Fits(c.Owner, w):
 		return ErrOwnerFull
 	case w == nil, w.Token == c.Token, bytes.Equal(w.Key, c.Key):
 		return nil
@@ -126,6 +126,7 @@ func (t *tx) enrol(c *ledgerpb.Enrol) {
 			Trusted: c.Owner == Referee, Newcomer: c.Owner != Referee && t.recentlyConvicted(owner),
 		})
 	}
+	t.readmit(w)
 	// The coordinators' own pool has a new key at each start, and no token to steal.
 	rekeyed := !bytes.Equal(w.Key, c.Key) && c.Owner != Referee
 	w.Key, w.Token, w.Platforms = c.Key, c.Token, c.Platforms

@@ -45,7 +45,7 @@ func (l *Ledger) WorkerNamed(owner, name string) *Worker { return l.byName[worke
 
 // MayWork reports whether a worker may be given new attempts.
 func (l *Ledger) MayWork(w *Worker) bool {
-	return w.Hold == pb.Hold_HOLD_UNSPECIFIED && l.believed(w)
+	return w.Hold == pb.Hold_HOLD_UNSPECIFIED && !w.Removed && l.believed(w)
 }
 
 // believed reports whether a worker's commitments count in favour of a root.
@@ -61,6 +61,8 @@ func (l *Ledger) Standing(w *Worker) string {
 		return "convicted"
 	case w.Hold == pb.Hold_HOLD_QUARANTINED:
 		return "quarantined"
+	case w.Removed:
+		return "removed"
 	case w.owner.Suspended:
 		return "suspended"
 	case l.CutOff(w):

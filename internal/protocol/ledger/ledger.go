@@ -175,6 +175,10 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.addProgram(c.AddProgram)
 	case *ledgerpb.Command_Enrol:
 		t.enrol(c.Enrol)
+	case *ledgerpb.Command_Arrive:
+		t.arrive(c.Arrive)
+	case *ledgerpb.Command_Remove:
+		t.remove(c.Remove)
 	case *ledgerpb.Command_Tested:
 		t.tested(c.Tested)
 	case *ledgerpb.Command_Grant:

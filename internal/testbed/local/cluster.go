@@ -140,7 +140,7 @@ func (c *Cluster) AddWorker(ctx context.Context, w Worker) (*Process, error) {
 		}
 	}
 	p := c.process(w.Name, token, "worker", "--name", w.Name, "--slots", strconv.Itoa(max(w.Slots, 1)),
-		"--misbehave", w.Misbehave, "--memory", fmt.Sprint(w.MemoryBytes))
+		"--nice", "0", "--misbehave", w.Misbehave, "--memory", fmt.Sprint(w.MemoryBytes))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.joins[w.Owner] = token

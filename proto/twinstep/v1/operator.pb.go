@@ -125,8 +125,10 @@ type GetNodeResponse struct {
 	MemoryBytes uint64 `protobuf:"varint,9,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// Why it waits for the nodes in waiting_for.
 	WaitingBecause string `protobuf:"bytes,10,opt,name=waiting_because,json=waitingBecause,proto3" json:"waiting_because,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of its binary.
+	Version       string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeResponse) Reset() {
@@ -225,6 +227,13 @@ func (x *GetNodeResponse) GetMemoryBytes() uint64 {
 func (x *GetNodeResponse) GetWaitingBecause() string {
 	if x != nil {
 		return x.WaitingBecause
+	}
+	return ""
+}
+
+func (x *GetNodeResponse) GetVersion() string {
+	if x != nil {
+		return x.Version
 	}
 	return ""
 }
@@ -511,10 +520,11 @@ func (x *DropOutputsResponse) GetBatch() *Batch {
 }
 
 type ListWorkersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Page          []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Page           []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	IncludeRemoved bool                   `protobuf:"varint,2,opt,name=include_removed,json=includeRemoved,proto3" json:"include_removed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListWorkersRequest) Reset() {
@@ -552,6 +562,13 @@ func (x *ListWorkersRequest) GetPage() []byte {
 		return x.Page
 	}
 	return nil
+}
+
+func (x *ListWorkersRequest) GetIncludeRemoved() bool {
+	if x != nil {
+		return x.IncludeRemoved
+	}
+	return false
 }
 
 type ListWorkersResponse struct {
@@ -610,7 +627,7 @@ type WorkerStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Worker *Worker                `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
 	// One word: active, offline, probation, suspect, benched, convicted, drained,
-	// quarantined, suspended or revoked.
+	// quarantined, suspended, revoked or removed.
 	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Slots uint32 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	// Attempts that it has not committed yet.
@@ -989,6 +1006,135 @@ func (x *TakeActionResponse) GetWorker() *Worker {
 	return nil
 }
 
+type RemoveWorkersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Which:
+	//
+	//	*RemoveWorkersRequest_Worker
+	//	*RemoveWorkersRequest_Owner
+	Which         isRemoveWorkersRequest_Which `protobuf_oneof:"which"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveWorkersRequest) Reset() {
+	*x = RemoveWorkersRequest{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveWorkersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveWorkersRequest) ProtoMessage() {}
+
+func (x *RemoveWorkersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveWorkersRequest.ProtoReflect.Descriptor instead.
+func (*RemoveWorkersRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *RemoveWorkersRequest) GetWhich() isRemoveWorkersRequest_Which {
+	if x != nil {
+		return x.Which
+	}
+	return nil
+}
+
+func (x *RemoveWorkersRequest) GetWorker() string {
+	if x != nil {
+		if x, ok := x.Which.(*RemoveWorkersRequest_Worker); ok {
+			return x.Worker
+		}
+	}
+	return ""
+}
+
+func (x *RemoveWorkersRequest) GetOwner() string {
+	if x != nil {
+		if x, ok := x.Which.(*RemoveWorkersRequest_Owner); ok {
+			return x.Owner
+		}
+	}
+	return ""
+}
+
+type isRemoveWorkersRequest_Which interface {
+	isRemoveWorkersRequest_Which()
+}
+
+type RemoveWorkersRequest_Worker struct {
+	// As in TakeActionRequest. It is a "failed_precondition" if it is online.
+	Worker string `protobuf:"bytes,1,opt,name=worker,proto3,oneof"`
+}
+
+type RemoveWorkersRequest_Owner struct {
+	// All of this owner's that are offline, except those that are trusted,
+	// convicted or quarantined.
+	Owner string `protobuf:"bytes,2,opt,name=owner,proto3,oneof"`
+}
+
+func (*RemoveWorkersRequest_Worker) isRemoveWorkersRequest_Which() {}
+
+func (*RemoveWorkersRequest_Owner) isRemoveWorkersRequest_Which() {}
+
+type RemoveWorkersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Removed       uint32                 `protobuf:"varint,1,opt,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveWorkersResponse) Reset() {
+	*x = RemoveWorkersResponse{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveWorkersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveWorkersResponse) ProtoMessage() {}
+
+func (x *RemoveWorkersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveWorkersResponse.ProtoReflect.Descriptor instead.
+func (*RemoveWorkersResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RemoveWorkersResponse) GetRemoved() uint32 {
+	if x != nil {
+		return x.Removed
+	}
+	return 0
+}
+
 type ListOwnersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Page          []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
@@ -998,7 +1144,7 @@ type ListOwnersRequest struct {
 
 func (x *ListOwnersRequest) Reset() {
 	*x = ListOwnersRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1156,7 @@ func (x *ListOwnersRequest) String() string {
 func (*ListOwnersRequest) ProtoMessage() {}
 
 func (x *ListOwnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[17]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1169,7 @@ func (x *ListOwnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwnersRequest.ProtoReflect.Descriptor instead.
 func (*ListOwnersRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListOwnersRequest) GetPage() []byte {
@@ -1043,7 +1189,7 @@ type ListOwnersResponse struct {
 
 func (x *ListOwnersResponse) Reset() {
 	*x = ListOwnersResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[18]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1201,7 @@ func (x *ListOwnersResponse) String() string {
 func (*ListOwnersResponse) ProtoMessage() {}
 
 func (x *ListOwnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[18]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1214,7 @@ func (x *ListOwnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwnersResponse.ProtoReflect.Descriptor instead.
 func (*ListOwnersResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{18}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListOwnersResponse) GetOwners() []*OwnerStatus {
@@ -1105,7 +1251,7 @@ type OwnerStatus struct {
 
 func (x *OwnerStatus) Reset() {
 	*x = OwnerStatus{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[19]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1263,7 @@ func (x *OwnerStatus) String() string {
 func (*OwnerStatus) ProtoMessage() {}
 
 func (x *OwnerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[19]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1276,7 @@ func (x *OwnerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwnerStatus.ProtoReflect.Descriptor instead.
 func (*OwnerStatus) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OwnerStatus) GetOwner() *Owner {
@@ -1203,7 +1349,7 @@ type SetOwnerRequest struct {
 
 func (x *SetOwnerRequest) Reset() {
 	*x = SetOwnerRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[20]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1361,7 @@ func (x *SetOwnerRequest) String() string {
 func (*SetOwnerRequest) ProtoMessage() {}
 
 func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[20]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1374,7 @@ func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*SetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{20}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetOwnerRequest) GetName() string {
@@ -1260,7 +1406,7 @@ type SetOwnerResponse struct {
 
 func (x *SetOwnerResponse) Reset() {
 	*x = SetOwnerResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[21]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1418,7 @@ func (x *SetOwnerResponse) String() string {
 func (*SetOwnerResponse) ProtoMessage() {}
 
 func (x *SetOwnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[21]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1431,7 @@ func (x *SetOwnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerResponse.ProtoReflect.Descriptor instead.
 func (*SetOwnerResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{21}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{23}
 }
 
 var File_twinstep_v1_operator_proto protoreflect.FileDescriptor
@@ -1293,7 +1439,7 @@ var File_twinstep_v1_operator_proto protoreflect.FileDescriptor
 const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x1atwinstep/v1/operator.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/records.proto\"\x10\n" +
-	"\x0eGetNodeRequest\"\xc4\x02\n" +
+	"\x0eGetNodeRequest\"\xde\x02\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.twinstep.v1.NodeStateR\x05state\x12\x12\n" +
@@ -1306,7 +1452,8 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x06cpu_ms\x18\b \x01(\x04R\x05cpuMs\x12!\n" +
 	"\fmemory_bytes\x18\t \x01(\x04R\vmemoryBytes\x12'\n" +
 	"\x0fwaiting_because\x18\n" +
-	" \x01(\tR\x0ewaitingBecause\"\x0f\n" +
+	" \x01(\tR\x0ewaitingBecause\x12\x18\n" +
+	"\aversion\x18\x14 \x01(\tR\aversion\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\xa2\x01\n" +
@@ -1320,9 +1467,10 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x12DropOutputsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\"?\n" +
 	"\x13DropOutputsResponse\x12(\n" +
-	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\"(\n" +
+	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\"Q\n" +
 	"\x12ListWorkersRequest\x12\x12\n" +
-	"\x04page\x18\x01 \x01(\fR\x04page\"g\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\x12'\n" +
+	"\x0finclude_removed\x18\x02 \x01(\bR\x0eincludeRemoved\"g\n" +
 	"\x13ListWorkersResponse\x123\n" +
 	"\aworkers\x18\x01 \x03(\v2\x19.twinstep.v1.WorkerStatusR\aworkers\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x81\x01\n" +
@@ -1345,7 +1493,13 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12+\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x13.twinstep.v1.ActionR\x06action\"A\n" +
 	"\x12TakeActionResponse\x12+\n" +
-	"\x06worker\x18\x01 \x01(\v2\x13.twinstep.v1.WorkerR\x06worker\"'\n" +
+	"\x06worker\x18\x01 \x01(\v2\x13.twinstep.v1.WorkerR\x06worker\"Q\n" +
+	"\x14RemoveWorkersRequest\x12\x18\n" +
+	"\x06worker\x18\x01 \x01(\tH\x00R\x06worker\x12\x16\n" +
+	"\x05owner\x18\x02 \x01(\tH\x00R\x05ownerB\a\n" +
+	"\x05which\"1\n" +
+	"\x15RemoveWorkersResponse\x12\x18\n" +
+	"\aremoved\x18\x01 \x01(\rR\aremoved\"'\n" +
 	"\x11ListOwnersRequest\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\"c\n" +
 	"\x12ListOwnersResponse\x120\n" +
@@ -1373,7 +1527,7 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NODE_STATE_RECOVERING\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_FOLLOWER\x10\x02\x12\x15\n" +
-	"\x11NODE_STATE_LEADER\x10\x032\x9d\x06\n" +
+	"\x11NODE_STATE_LEADER\x10\x032\xf5\x06\n" +
 	"\x0fOperatorService\x12D\n" +
 	"\aGetNode\x12\x1b.twinstep.v1.GetNodeRequest\x1a\x1c.twinstep.v1.GetNodeResponse\x12P\n" +
 	"\vCreateToken\x12\x1f.twinstep.v1.CreateTokenRequest\x1a .twinstep.v1.CreateTokenResponse\x12C\n" +
@@ -1384,7 +1538,8 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"ListTokens\x12\x1e.twinstep.v1.ListTokensRequest\x1a\x1f.twinstep.v1.ListTokensResponse\x12S\n" +
 	"\fRevokeTokens\x12 .twinstep.v1.RevokeTokensRequest\x1a!.twinstep.v1.RevokeTokensResponse\x12M\n" +
 	"\n" +
-	"TakeAction\x12\x1e.twinstep.v1.TakeActionRequest\x1a\x1f.twinstep.v1.TakeActionResponse\x12M\n" +
+	"TakeAction\x12\x1e.twinstep.v1.TakeActionRequest\x1a\x1f.twinstep.v1.TakeActionResponse\x12V\n" +
+	"\rRemoveWorkers\x12!.twinstep.v1.RemoveWorkersRequest\x1a\".twinstep.v1.RemoveWorkersResponse\x12M\n" +
 	"\n" +
 	"ListOwners\x12\x1e.twinstep.v1.ListOwnersRequest\x1a\x1f.twinstep.v1.ListOwnersResponse\x12G\n" +
 	"\bSetOwner\x12\x1c.twinstep.v1.SetOwnerRequest\x1a\x1d.twinstep.v1.SetOwnerResponseB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
@@ -1402,50 +1557,52 @@ func file_twinstep_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_twinstep_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_twinstep_v1_operator_proto_goTypes = []any{
-	(NodeState)(0),               // 0: twinstep.v1.NodeState
-	(*GetNodeRequest)(nil),       // 1: twinstep.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),      // 2: twinstep.v1.GetNodeResponse
-	(*BackupRequest)(nil),        // 3: twinstep.v1.BackupRequest
-	(*BackupResponse)(nil),       // 4: twinstep.v1.BackupResponse
-	(*CreateTokenRequest)(nil),   // 5: twinstep.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),  // 6: twinstep.v1.CreateTokenResponse
-	(*DropOutputsRequest)(nil),   // 7: twinstep.v1.DropOutputsRequest
-	(*DropOutputsResponse)(nil),  // 8: twinstep.v1.DropOutputsResponse
-	(*ListWorkersRequest)(nil),   // 9: twinstep.v1.ListWorkersRequest
-	(*ListWorkersResponse)(nil),  // 10: twinstep.v1.ListWorkersResponse
-	(*WorkerStatus)(nil),         // 11: twinstep.v1.WorkerStatus
-	(*ListTokensRequest)(nil),    // 12: twinstep.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),   // 13: twinstep.v1.ListTokensResponse
-	(*RevokeTokensRequest)(nil),  // 14: twinstep.v1.RevokeTokensRequest
-	(*RevokeTokensResponse)(nil), // 15: twinstep.v1.RevokeTokensResponse
-	(*TakeActionRequest)(nil),    // 16: twinstep.v1.TakeActionRequest
-	(*TakeActionResponse)(nil),   // 17: twinstep.v1.TakeActionResponse
-	(*ListOwnersRequest)(nil),    // 18: twinstep.v1.ListOwnersRequest
-	(*ListOwnersResponse)(nil),   // 19: twinstep.v1.ListOwnersResponse
-	(*OwnerStatus)(nil),          // 20: twinstep.v1.OwnerStatus
-	(*SetOwnerRequest)(nil),      // 21: twinstep.v1.SetOwnerRequest
-	(*SetOwnerResponse)(nil),     // 22: twinstep.v1.SetOwnerResponse
-	(Role)(0),                    // 23: twinstep.v1.Role
-	(*Token)(nil),                // 24: twinstep.v1.Token
-	(*Batch)(nil),                // 25: twinstep.v1.Batch
-	(*Worker)(nil),               // 26: twinstep.v1.Worker
-	(Action)(0),                  // 27: twinstep.v1.Action
-	(*Owner)(nil),                // 28: twinstep.v1.Owner
+	(NodeState)(0),                // 0: twinstep.v1.NodeState
+	(*GetNodeRequest)(nil),        // 1: twinstep.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),       // 2: twinstep.v1.GetNodeResponse
+	(*BackupRequest)(nil),         // 3: twinstep.v1.BackupRequest
+	(*BackupResponse)(nil),        // 4: twinstep.v1.BackupResponse
+	(*CreateTokenRequest)(nil),    // 5: twinstep.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),   // 6: twinstep.v1.CreateTokenResponse
+	(*DropOutputsRequest)(nil),    // 7: twinstep.v1.DropOutputsRequest
+	(*DropOutputsResponse)(nil),   // 8: twinstep.v1.DropOutputsResponse
+	(*ListWorkersRequest)(nil),    // 9: twinstep.v1.ListWorkersRequest
+	(*ListWorkersResponse)(nil),   // 10: twinstep.v1.ListWorkersResponse
+	(*WorkerStatus)(nil),          // 11: twinstep.v1.WorkerStatus
+	(*ListTokensRequest)(nil),     // 12: twinstep.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 13: twinstep.v1.ListTokensResponse
+	(*RevokeTokensRequest)(nil),   // 14: twinstep.v1.RevokeTokensRequest
+	(*RevokeTokensResponse)(nil),  // 15: twinstep.v1.RevokeTokensResponse
+	(*TakeActionRequest)(nil),     // 16: twinstep.v1.TakeActionRequest
+	(*TakeActionResponse)(nil),    // 17: twinstep.v1.TakeActionResponse
+	(*RemoveWorkersRequest)(nil),  // 18: twinstep.v1.RemoveWorkersRequest
+	(*RemoveWorkersResponse)(nil), // 19: twinstep.v1.RemoveWorkersResponse
+	(*ListOwnersRequest)(nil),     // 20: twinstep.v1.ListOwnersRequest
+	(*ListOwnersResponse)(nil),    // 21: twinstep.v1.ListOwnersResponse
+	(*OwnerStatus)(nil),           // 22: twinstep.v1.OwnerStatus
+	(*SetOwnerRequest)(nil),       // 23: twinstep.v1.SetOwnerRequest
+	(*SetOwnerResponse)(nil),      // 24: twinstep.v1.SetOwnerResponse
+	(Role)(0),                     // 25: twinstep.v1.Role
+	(*Token)(nil),                 // 26: twinstep.v1.Token
+	(*Batch)(nil),                 // 27: twinstep.v1.Batch
+	(*Worker)(nil),                // 28: twinstep.v1.Worker
+	(Action)(0),                   // 29: twinstep.v1.Action
+	(*Owner)(nil),                 // 30: twinstep.v1.Owner
 }
 var file_twinstep_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: twinstep.v1.GetNodeResponse.state:type_name -> twinstep.v1.NodeState
-	23, // 1: twinstep.v1.CreateTokenRequest.role:type_name -> twinstep.v1.Role
-	24, // 2: twinstep.v1.CreateTokenResponse.token:type_name -> twinstep.v1.Token
-	25, // 3: twinstep.v1.DropOutputsResponse.batch:type_name -> twinstep.v1.Batch
+	25, // 1: twinstep.v1.CreateTokenRequest.role:type_name -> twinstep.v1.Role
+	26, // 2: twinstep.v1.CreateTokenResponse.token:type_name -> twinstep.v1.Token
+	27, // 3: twinstep.v1.DropOutputsResponse.batch:type_name -> twinstep.v1.Batch
 	11, // 4: twinstep.v1.ListWorkersResponse.workers:type_name -> twinstep.v1.WorkerStatus
-	26, // 5: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
-	24, // 6: twinstep.v1.ListTokensResponse.tokens:type_name -> twinstep.v1.Token
-	27, // 7: twinstep.v1.TakeActionRequest.action:type_name -> twinstep.v1.Action
-	26, // 8: twinstep.v1.TakeActionResponse.worker:type_name -> twinstep.v1.Worker
-	20, // 9: twinstep.v1.ListOwnersResponse.owners:type_name -> twinstep.v1.OwnerStatus
-	28, // 10: twinstep.v1.OwnerStatus.owner:type_name -> twinstep.v1.Owner
+	28, // 5: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
+	26, // 6: twinstep.v1.ListTokensResponse.tokens:type_name -> twinstep.v1.Token
+	29, // 7: twinstep.v1.TakeActionRequest.action:type_name -> twinstep.v1.Action
+	28, // 8: twinstep.v1.TakeActionResponse.worker:type_name -> twinstep.v1.Worker
+	22, // 9: twinstep.v1.ListOwnersResponse.owners:type_name -> twinstep.v1.OwnerStatus
+	30, // 10: twinstep.v1.OwnerStatus.owner:type_name -> twinstep.v1.Owner
 	1,  // 11: twinstep.v1.OperatorService.GetNode:input_type -> twinstep.v1.GetNodeRequest
 	5,  // 12: twinstep.v1.OperatorService.CreateToken:input_type -> twinstep.v1.CreateTokenRequest
 	3,  // 13: twinstep.v1.OperatorService.Backup:input_type -> twinstep.v1.BackupRequest
@@ -1454,20 +1611,22 @@ var file_twinstep_v1_operator_proto_depIdxs = []int32{
 	12, // 16: twinstep.v1.OperatorService.ListTokens:input_type -> twinstep.v1.ListTokensRequest
 	14, // 17: twinstep.v1.OperatorService.RevokeTokens:input_type -> twinstep.v1.RevokeTokensRequest
 	16, // 18: twinstep.v1.OperatorService.TakeAction:input_type -> twinstep.v1.TakeActionRequest
-	18, // 19: twinstep.v1.OperatorService.ListOwners:input_type -> twinstep.v1.ListOwnersRequest
-	21, // 20: twinstep.v1.OperatorService.SetOwner:input_type -> twinstep.v1.SetOwnerRequest
-	2,  // 21: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
-	6,  // 22: twinstep.v1.OperatorService.CreateToken:output_type -> twinstep.v1.CreateTokenResponse
-	4,  // 23: twinstep.v1.OperatorService.Backup:output_type -> twinstep.v1.BackupResponse
-	8,  // 24: twinstep.v1.OperatorService.DropOutputs:output_type -> twinstep.v1.DropOutputsResponse
-	10, // 25: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
-	13, // 26: twinstep.v1.OperatorService.ListTokens:output_type -> twinstep.v1.ListTokensResponse
-	15, // 27: twinstep.v1.OperatorService.RevokeTokens:output_type -> twinstep.v1.RevokeTokensResponse
-	17, // 28: twinstep.v1.OperatorService.TakeAction:output_type -> twinstep.v1.TakeActionResponse
-	19, // 29: twinstep.v1.OperatorService.ListOwners:output_type -> twinstep.v1.ListOwnersResponse
-	22, // 30: twinstep.v1.OperatorService.SetOwner:output_type -> twinstep.v1.SetOwnerResponse
-	21, // [21:31] is the sub-list for method output_type
-	11, // [11:21] is the sub-list for method input_type
+	18, // 19: twinstep.v1.OperatorService.RemoveWorkers:input_type -> twinstep.v1.RemoveWorkersRequest
+	20, // 20: twinstep.v1.OperatorService.ListOwners:input_type -> twinstep.v1.ListOwnersRequest
+	23, // 21: twinstep.v1.OperatorService.SetOwner:input_type -> twinstep.v1.SetOwnerRequest
+	2,  // 22: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
+	6,  // 23: twinstep.v1.OperatorService.CreateToken:output_type -> twinstep.v1.CreateTokenResponse
+	4,  // 24: twinstep.v1.OperatorService.Backup:output_type -> twinstep.v1.BackupResponse
+	8,  // 25: twinstep.v1.OperatorService.DropOutputs:output_type -> twinstep.v1.DropOutputsResponse
+	10, // 26: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
+	13, // 27: twinstep.v1.OperatorService.ListTokens:output_type -> twinstep.v1.ListTokensResponse
+	15, // 28: twinstep.v1.OperatorService.RevokeTokens:output_type -> twinstep.v1.RevokeTokensResponse
+	17, // 29: twinstep.v1.OperatorService.TakeAction:output_type -> twinstep.v1.TakeActionResponse
+	19, // 30: twinstep.v1.OperatorService.RemoveWorkers:output_type -> twinstep.v1.RemoveWorkersResponse
+	21, // 31: twinstep.v1.OperatorService.ListOwners:output_type -> twinstep.v1.ListOwnersResponse
+	24, // 32: twinstep.v1.OperatorService.SetOwner:output_type -> twinstep.v1.SetOwnerResponse
+	22, // [22:33] is the sub-list for method output_type
+	11, // [11:22] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1483,14 +1642,18 @@ func file_twinstep_v1_operator_proto_init() {
 		(*RevokeTokensRequest_Id)(nil),
 		(*RevokeTokensRequest_Owner)(nil),
 	}
-	file_twinstep_v1_operator_proto_msgTypes[20].OneofWrappers = []any{}
+	file_twinstep_v1_operator_proto_msgTypes[17].OneofWrappers = []any{
+		(*RemoveWorkersRequest_Worker)(nil),
+		(*RemoveWorkersRequest_Owner)(nil),
+	}
+	file_twinstep_v1_operator_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_operator_proto_rawDesc), len(file_twinstep_v1_operator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

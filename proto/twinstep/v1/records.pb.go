@@ -1304,8 +1304,12 @@ type Worker struct {
 	// In thousandths of a timeout. It fades with good work, and is never blame.
 	SuspicionMilli uint32       `protobuf:"varint,12,opt,name=suspicion_milli,json=suspicionMilli,proto3" json:"suspicion_milli,omitempty"`
 	Admissions     []*Admission `protobuf:"bytes,14,rep,name=admissions,proto3" json:"admissions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of its binary, by its own word.
+	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
+	// It was removed, or expired, and has not been back.
+	Removed       bool `protobuf:"varint,41,opt,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Worker) Reset() {
@@ -1427,6 +1431,20 @@ func (x *Worker) GetAdmissions() []*Admission {
 		return x.Admissions
 	}
 	return nil
+}
+
+func (x *Worker) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Worker) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 // Admission is a worker's fitness to run one program.
@@ -1837,7 +1855,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x05owner\x18\x06 \x01(\tR\x05owner\x12+\n" +
 	"\x06ruling\x18\a \x01(\v2\x13.twinstep.v1.RulingR\x06ruling\x12\x16\n" +
 	"\x06rounds\x18\b \x01(\rR\x06rounds\x12\x1b\n" +
-	"\tissued_ms\x18\t \x01(\x03R\bissuedMs\"\xf7\x02\n" +
+	"\tissued_ms\x18\t \x01(\x03R\bissuedMs\"\xab\x03\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1855,7 +1873,9 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x0fsuspicion_milli\x18\f \x01(\rR\x0esuspicionMilli\x126\n" +
 	"\n" +
 	"admissions\x18\x0e \x03(\v2\x16.twinstep.v1.AdmissionR\n" +
-	"admissions\"\xa4\x01\n" +
+	"admissions\x12\x18\n" +
+	"\aversion\x18( \x01(\tR\aversion\x12\x18\n" +
+	"\aremoved\x18) \x01(\bR\aremoved\"\xa4\x01\n" +
 	"\tAdmission\x12\x18\n" +
 	"\aprogram\x18\x01 \x01(\fR\aprogram\x12#\n" +
 	"\rpasses_needed\x18\x02 \x01(\rR\fpassesNeeded\x12\x1a\n" +

@@ -39,12 +39,12 @@ func nodeNote(n client.Node) string {
 
 // Nodes shows coordinators.
 var Nodes = View[client.Node]{
-	headers: []string{"NODE", "ADDRESS", "STATE", "TERM", "APPLIED", "WORKERS", "NOTE"},
+	headers: []string{"NODE", "ADDRESS", "STATE", "TERM", "APPLIED", "WORKERS", "VERSION", "NOTE"},
 	cells: func(n client.Node) []any {
 		if s := n.Status; s != nil {
-			return []any{n.Number, n.Address, coloured(nodeState(n)), s.Term, s.Applied, s.Workers, nodeNote(n)}
+			return []any{n.Number, n.Address, coloured(nodeState(n)), s.Term, s.Applied, s.Workers, s.Version, nodeNote(n)}
 		}
-		return []any{n.Number, n.Address, coloured(nodeState(n)), "", "", "", nodeNote(n)}
+		return []any{n.Number, n.Address, coloured(nodeState(n)), "", "", "", "", nodeNote(n)}
 	},
 	json: func(n client.Node) any {
 		s := n.Status
@@ -56,9 +56,10 @@ var Nodes = View[client.Node]{
 			Applied      uint64   `json:"applied"`
 			Workers      uint32   `json:"workers"`
 			MissingBlobs uint32   `json:"missing_blobs"`
+			Version      string   `json:"version,omitempty"`
 			WaitingFor   []uint32 `json:"waiting_for,omitempty"`
 			Note         string   `json:"note,omitempty"`
-		}{n.Number, nodeState(n), n.Address, s.GetTerm(), s.GetApplied(), s.GetWorkers(), s.GetMissingBlobs(), s.GetWaitingFor(), nodeNote(n)}
+		}{n.Number, nodeState(n), n.Address, s.GetTerm(), s.GetApplied(), s.GetWorkers(), s.GetMissingBlobs(), s.GetVersion(), s.GetWaitingFor(), nodeNote(n)}
 	},
 }
 

@@ -12,11 +12,11 @@ func suspicion(w *pb.Worker) float64 { return float64(w.GetSuspicionMilli()) / 1
 // Workers shows workers and their standing.
 var Workers = View[*pb.WorkerStatus]{
 	none:    "No worker has enrolled yet. `twinstep owner add NAME` prints a token to enrol with.",
-	headers: []string{"WORKER", "OWNER", "STATE", "TRUSTED", "SLOTS", "RUNNING", "VOUCHED", "FAULTS", "DRIFTS", "SUSPICION"},
+	headers: []string{"WORKER", "OWNER", "STATE", "TRUSTED", "SLOTS", "RUNNING", "VOUCHED", "FAULTS", "DRIFTS", "SUSPICION", "VERSION"},
 	cells: func(s *pb.WorkerStatus) []any {
 		w := s.Worker
 		return []any{w.GetName(), w.GetOwner(), coloured(s.State), map[bool]string{true: "yes"}[w.GetTrusted()], s.Slots, s.Running, w.GetVouched(), w.GetFaults(), w.GetDrifts(),
-			terminal.Cell{Text: fmt.Sprintf("%.1f", suspicion(w)), Right: true}}
+			terminal.Cell{Text: fmt.Sprintf("%.1f", suspicion(w)), Right: true}, w.GetVersion()}
 	},
 	json: func(s *pb.WorkerStatus) any {
 		w := s.Worker
@@ -31,7 +31,9 @@ var Workers = View[*pb.WorkerStatus]{
 			Faults    uint32  `json:"faults"`
 			Drifts    uint32  `json:"drifts"`
 			Suspicion float64 `json:"suspicion"`
-		}{w.GetName(), w.GetOwner(), s.State, w.GetTrusted(), s.Slots, s.Running, w.GetVouched(), w.GetFaults(), w.GetDrifts(), suspicion(w)}
+			Version   string  `json:"version"`
+			Removed   bool    `json:"removed,omitempty"`
+		}{w.GetName(), w.GetOwner(), s.State, w.GetTrusted(), s.Slots, s.Running, w.GetVouched(), w.GetFaults(), w.GetDrifts(), suspicion(w), w.GetVersion(), w.GetRemoved()}
 	},
 }
 

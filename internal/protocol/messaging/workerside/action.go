@@ -70,7 +70,7 @@ type Send struct{ Report *pb.Report }
 type Move struct{}
 
 // Leave says that a draining worker may exit.
-type Leave struct{}
+type Leave struct{ Reason Reason }
 
 func (Fetch) action()  {}
 func (Run) action()    {}

@@ -2,6 +2,7 @@ package workerside
 
 import (
 	"slices"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -58,8 +59,9 @@ func (a *Planner) limits() *pb.Capacity {
 	return &pb.Capacity{Platforms: a.cfg.Platforms, Slots: uint32(a.cfg.Slots), MemoryBytes: a.cfg.MemoryBytes, DiskBytes: a.cfg.DiskBytes}
 }
 
-func (a *Planner) capacity() *pb.Capacity {
+func (a *Planner) capacity(now time.Time) *pb.Capacity {
 	c := a.limits()
-	c.Draining, c.Preparing = a.drain.begun || a.rest.on, a.preparing()
+	c.Draining, c.Preparing = a.leaving.draining() || a.rest.on, a.preparing()
+	c.SecondsLeft = a.secondsLeft(now)
 	return c
 }

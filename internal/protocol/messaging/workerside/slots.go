@@ -102,7 +102,7 @@ func (a *Planner) matchProbes(orders []*pb.Probe) {
 
 func (a *Planner) planRuns(now time.Time) {
 	a.crowded = false
-	if a.drain.begun {
+	if a.leaving.draining() {
 		a.giveBack("the worker is leaving")
 		return
 	}

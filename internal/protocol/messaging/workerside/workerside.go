@@ -25,6 +25,9 @@ type Config struct {
 	MemoryBytes, DiskBytes uint64
 	// Platforms are the kinds of build that it runs.
 	Platforms []string
+	// It leaves by the Deadline, or once it has held no attempt for IdleExit. Zero means never.
+	Deadline time.Time
+	IdleExit time.Duration
 	// Seed spreads its timers from those of other workers.
 	Seed uint64
 }
@@ -46,9 +49,9 @@ type Planner struct {
 	freeing []ID // traces to free once no reply reads them
 	crowded bool // a run waits for memory
 
-	rest  rest
-	drain drain
-	link  link
+	rest    rest
+	leaving leaving
+	link    link
 
 	actions []Action
 	wake    time.Time
@@ -67,6 +70,7 @@ func (a *Planner) Next(now time.Time) (actions []Action, wake time.Time) {
 	a.allowForPause(now)
 	a.wake = time.Time{}
 	a.planRest(now)
+	a.planDrain(now)
 	a.planReplies(now)
 	a.planRuns(now)
 	a.planFetches()

@@ -55,6 +55,9 @@ const (
 	// OperatorServiceTakeActionProcedure is the fully-qualified name of the OperatorService's
 	// TakeAction RPC.
 	OperatorServiceTakeActionProcedure = "/twinstep.v1.OperatorService/TakeAction"
+	// OperatorServiceRemoveWorkersProcedure is the fully-qualified name of the OperatorService's
+	// RemoveWorkers RPC.
+	OperatorServiceRemoveWorkersProcedure = "/twinstep.v1.OperatorService/RemoveWorkers"
 	// OperatorServiceListOwnersProcedure is the fully-qualified name of the OperatorService's
 	// ListOwners RPC.
 	OperatorServiceListOwnersProcedure = "/twinstep.v1.OperatorService/ListOwners"
@@ -83,6 +86,9 @@ type OperatorServiceClient interface {
 	// revoke the last operator token that never expires.
 	RevokeTokens(context.Context, *v1.RevokeTokensRequest) (*v1.RevokeTokensResponse, error)
 	TakeAction(context.Context, *v1.TakeActionRequest) (*v1.TakeActionResponse, error)
+	// RemoveWorkers takes workers that are offline off the list, and frees their places
+	// under their owner's limit. Each keeps its record, and has it again if it returns.
+	RemoveWorkers(context.Context, *v1.RemoveWorkersRequest) (*v1.RemoveWorkersResponse, error)
 	ListOwners(context.Context, *v1.ListOwnersRequest) (*v1.ListOwnersResponse, error)
 	SetOwner(context.Context, *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error)
 }
@@ -146,6 +152,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("TakeAction")),
 			connect.WithClientOptions(opts...),
 		),
+		removeWorkers: connect.NewClient[v1.RemoveWorkersRequest, v1.RemoveWorkersResponse](
+			httpClient,
+			baseURL+OperatorServiceRemoveWorkersProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("RemoveWorkers")),
+			connect.WithClientOptions(opts...),
+		),
 		listOwners: connect.NewClient[v1.ListOwnersRequest, v1.ListOwnersResponse](
 			httpClient,
 			baseURL+OperatorServiceListOwnersProcedure,
@@ -163,16 +175,17 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 
 // operatorServiceClient implements OperatorServiceClient.
 type operatorServiceClient struct {
-	getNode      *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
-	createToken  *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
-	backup       *connect.Client[v1.BackupRequest, v1.BackupResponse]
-	dropOutputs  *connect.Client[v1.DropOutputsRequest, v1.DropOutputsResponse]
-	listWorkers  *connect.Client[v1.ListWorkersRequest, v1.ListWorkersResponse]
-	listTokens   *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
-	revokeTokens *connect.Client[v1.RevokeTokensRequest, v1.RevokeTokensResponse]
-	takeAction   *connect.Client[v1.TakeActionRequest, v1.TakeActionResponse]
-	listOwners   *connect.Client[v1.ListOwnersRequest, v1.ListOwnersResponse]
-	setOwner     *connect.Client[v1.SetOwnerRequest, v1.SetOwnerResponse]
+	getNode       *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
+	createToken   *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
+	backup        *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	dropOutputs   *connect.Client[v1.DropOutputsRequest, v1.DropOutputsResponse]
+	listWorkers   *connect.Client[v1.ListWorkersRequest, v1.ListWorkersResponse]
+	listTokens    *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
+	revokeTokens  *connect.Client[v1.RevokeTokensRequest, v1.RevokeTokensResponse]
+	takeAction    *connect.Client[v1.TakeActionRequest, v1.TakeActionResponse]
+	removeWorkers *connect.Client[v1.RemoveWorkersRequest, v1.RemoveWorkersResponse]
+	listOwners    *connect.Client[v1.ListOwnersRequest, v1.ListOwnersResponse]
+	setOwner      *connect.Client[v1.SetOwnerRequest, v1.SetOwnerResponse]
 }
 
 // GetNode calls twinstep.v1.OperatorService.GetNode.
@@ -243,6 +256,15 @@ func (c *operatorServiceClient) TakeAction(ctx context.Context, req *v1.TakeActi
 	return nil, err
 }
 
+// RemoveWorkers calls twinstep.v1.OperatorService.RemoveWorkers.
+func (c *operatorServiceClient) RemoveWorkers(ctx context.Context, req *v1.RemoveWorkersRequest) (*v1.RemoveWorkersResponse, error) {
+	response, err := c.removeWorkers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListOwners calls twinstep.v1.OperatorService.ListOwners.
 func (c *operatorServiceClient) ListOwners(ctx context.Context, req *v1.ListOwnersRequest) (*v1.ListOwnersResponse, error) {
 	response, err := c.listOwners.CallUnary(ctx, connect.NewRequest(req))
@@ -281,6 +303,9 @@ type OperatorServiceHandler interface {
 	// revoke the last operator token that never expires.
 	RevokeTokens(context.Context, *v1.RevokeTokensRequest) (*v1.RevokeTokensResponse, error)
 	TakeAction(context.Context, *v1.TakeActionRequest) (*v1.TakeActionResponse, error)
+	// RemoveWorkers takes workers that are offline off the list, and frees their places
+	// under their owner's limit. Each keeps its record, and has it again if it returns.
+	RemoveWorkers(context.Context, *v1.RemoveWorkersRequest) (*v1.RemoveWorkersResponse, error)
 	ListOwners(context.Context, *v1.ListOwnersRequest) (*v1.ListOwnersResponse, error)
 	SetOwner(context.Context, *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error)
 }
@@ -340,6 +365,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("TakeAction")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceRemoveWorkersHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceRemoveWorkersProcedure,
+		svc.RemoveWorkers,
+		connect.WithSchema(operatorServiceMethods.ByName("RemoveWorkers")),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServiceListOwnersHandler := connect.NewUnaryHandlerSimple(
 		OperatorServiceListOwnersProcedure,
 		svc.ListOwners,
@@ -370,6 +401,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceRevokeTokensHandler.ServeHTTP(w, r)
 		case OperatorServiceTakeActionProcedure:
 			operatorServiceTakeActionHandler.ServeHTTP(w, r)
+		case OperatorServiceRemoveWorkersProcedure:
+			operatorServiceRemoveWorkersHandler.ServeHTTP(w, r)
 		case OperatorServiceListOwnersProcedure:
 			operatorServiceListOwnersHandler.ServeHTTP(w, r)
 		case OperatorServiceSetOwnerProcedure:
@@ -413,6 +446,10 @@ func (UnimplementedOperatorServiceHandler) RevokeTokens(context.Context, *v1.Rev
 
 func (UnimplementedOperatorServiceHandler) TakeAction(context.Context, *v1.TakeActionRequest) (*v1.TakeActionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.TakeAction is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) RemoveWorkers(context.Context, *v1.RemoveWorkersRequest) (*v1.RemoveWorkersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.RemoveWorkers is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) ListOwners(context.Context, *v1.ListOwnersRequest) (*v1.ListOwnersResponse, error) {

@@ -1,0 +1,31 @@
+package main
+
+import (
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/pbnjay/memory"
+	"github.com/spf13/pflag"
+
+	"github.com/twinstep/twinstep/internal/worker"
+)
+
+const (
+	defaultNice = 10
+
+	// A disk that is full now may have room later, and a limit of zero is none at all.
+	leastDefaultDiskBytes = 1e9
+)
+
+// leaveRoom bounds a worker to half of the machine's memory and half of its free
+// disk, unless the flags set those limits.
+func leaveRoom(config *worker.Config, flags *pflag.FlagSet) {
+	if !flags.Changed("memory") {
+		config.MemoryBytes = memory.TotalMemory() / 2 // zero if it is unknown
+	}
+	if !flags.Changed("disk") {
+		os.MkdirAll(config.Dir, 0o700)                   // the worker reports a directory that it cannot use
+		usage, _ := vfs.Default.GetDiskUsage(config.Dir) // likewise
+		config.DiskBytes, config.DiskIsAmple = max(usage.AvailBytes/2, leastDefaultDiskBytes), true
+	}
+}
