@@ -100,7 +100,9 @@ type Command struct {
 	//	*Command_SetOwner
 	//	*Command_Drop
 	//	*Command_AddProgram
+	//	*Command_Remove
 	//	*Command_Enrol
+	//	*Command_Arrive
 	//	*Command_Tested
 	//	*Command_Commit
 	//	*Command_Fail
@@ -225,10 +227,28 @@ func (x *Command) GetAddProgram() *v1.Program {
 	return nil
 }
 
+func (x *Command) GetRemove() *Remove {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Remove); ok {
+			return x.Remove
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetEnrol() *Enrol {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Enrol); ok {
 			return x.Enrol
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetArrive() *Arrive {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Arrive); ok {
+			return x.Arrive
 		}
 	}
 	return nil
@@ -361,9 +381,18 @@ type Command_AddProgram struct {
 	AddProgram *v1.Program `protobuf:"bytes,30,opt,name=add_program,json=addProgram,proto3,oneof"`
 }
 
+type Command_Remove struct {
+	// Also from the leader.
+	Remove *Remove `protobuf:"bytes,40,opt,name=remove,proto3,oneof"`
+}
+
 type Command_Enrol struct {
 	// From a node, on a worker's word that it has checked.
 	Enrol *Enrol `protobuf:"bytes,10,opt,name=enrol,proto3,oneof"`
+}
+
+type Command_Arrive struct {
+	Arrive *Arrive `protobuf:"bytes,41,opt,name=arrive,proto3,oneof"`
 }
 
 type Command_Tested struct {
@@ -423,7 +452,11 @@ func (*Command_Drop) isCommand_Kind() {}
 
 func (*Command_AddProgram) isCommand_Kind() {}
 
+func (*Command_Remove) isCommand_Kind() {}
+
 func (*Command_Enrol) isCommand_Kind() {}
+
+func (*Command_Arrive) isCommand_Kind() {}
 
 func (*Command_Tested) isCommand_Kind() {}
 
@@ -1034,6 +1067,104 @@ func (x *Enrol) GetPlatforms() []string {
 	return nil
 }
 
+// Arrive records that a worker has connected with another version, or after its removal.
+type Arrive struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Version       string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Arrive) Reset() {
+	*x = Arrive{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Arrive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Arrive) ProtoMessage() {}
+
+func (x *Arrive) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Arrive.ProtoReflect.Descriptor instead.
+func (*Arrive) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Arrive) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *Arrive) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+// Remove is for workers that are gone.
+type Remove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workers       []uint32               `protobuf:"varint,1,rep,packed,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remove) Reset() {
+	*x = Remove{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remove) ProtoMessage() {}
+
+func (x *Remove) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remove.ProtoReflect.Descriptor instead.
+func (*Remove) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Remove) GetWorkers() []uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return nil
+}
+
 // Tested records an admission test.
 type Tested struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1048,7 +1179,7 @@ type Tested struct {
 
 func (x *Tested) Reset() {
 	*x = Tested{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1191,7 @@ func (x *Tested) String() string {
 func (*Tested) ProtoMessage() {}
 
 func (x *Tested) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1204,7 @@ func (x *Tested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tested.ProtoReflect.Descriptor instead.
 func (*Tested) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Tested) GetWorker() uint32 {
@@ -1115,7 +1246,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1258,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1271,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Commit) GetAttempt() uint64 {
@@ -1175,7 +1306,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1318,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1331,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fail) GetAttempt() uint64 {
@@ -1235,7 +1366,7 @@ type Answered struct {
 
 func (x *Answered) Reset() {
 	*x = Answered{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1378,7 @@ func (x *Answered) String() string {
 func (*Answered) ProtoMessage() {}
 
 func (x *Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1391,7 @@ func (x *Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answered.ProtoReflect.Descriptor instead.
 func (*Answered) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Answered) GetAttempt() uint64 {
@@ -1301,7 +1432,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1444,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1457,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Grant) GetBatch() uint32 {
@@ -1381,7 +1512,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1524,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1537,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Revoke) GetAttempt() uint64 {
@@ -1427,7 +1558,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1570,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1583,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Silence) GetAttempt() uint64 {
@@ -1481,7 +1612,7 @@ type Bypass struct {
 
 func (x *Bypass) Reset() {
 	*x = Bypass{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1624,7 @@ func (x *Bypass) String() string {
 func (*Bypass) ProtoMessage() {}
 
 func (x *Bypass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1637,7 @@ func (x *Bypass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
 func (*Bypass) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Bypass) GetAttempt() uint64 {
@@ -1536,7 +1667,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1679,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1692,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -1603,7 +1734,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1746,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1759,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -1655,7 +1786,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1798,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1811,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -1698,7 +1829,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
 	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\x12#\n" +
-	"\rstate_version\x18\x03 \x01(\rR\fstateVersion\"\xef\a\n" +
+	"\rstate_version\x18\x03 \x01(\rR\fstateVersion\"\xd5\b\n" +
 	"\aCommand\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
 	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x121\n" +
@@ -1709,9 +1840,11 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\tset_owner\x18\x06 \x01(\v2\x19.twinstep.ledger.SetOwnerH\x00R\bsetOwner\x12+\n" +
 	"\x04drop\x18\t \x01(\v2\x15.twinstep.ledger.DropH\x00R\x04drop\x127\n" +
 	"\vadd_program\x18\x1e \x01(\v2\x14.twinstep.v1.ProgramH\x00R\n" +
-	"addProgram\x12.\n" +
+	"addProgram\x121\n" +
+	"\x06remove\x18( \x01(\v2\x17.twinstep.ledger.RemoveH\x00R\x06remove\x12.\n" +
 	"\x05enrol\x18\n" +
 	" \x01(\v2\x16.twinstep.ledger.EnrolH\x00R\x05enrol\x121\n" +
+	"\x06arrive\x18) \x01(\v2\x17.twinstep.ledger.ArriveH\x00R\x06arrive\x121\n" +
 	"\x06tested\x18\v \x01(\v2\x17.twinstep.ledger.TestedH\x00R\x06tested\x121\n" +
 	"\x06commit\x18\f \x01(\v2\x17.twinstep.ledger.CommitH\x00R\x06commit\x12+\n" +
 	"\x04fail\x18\r \x01(\v2\x15.twinstep.ledger.FailH\x00R\x04fail\x127\n" +
@@ -1766,7 +1899,12 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1c\n" +
 	"\tplatforms\x18\n" +
-	" \x03(\tR\tplatforms\"m\n" +
+	" \x03(\tR\tplatforms\":\n" +
+	"\x06Arrive\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\"\"\n" +
+	"\x06Remove\x12\x18\n" +
+	"\aworkers\x18\x01 \x03(\rR\aworkers\"m\n" +
 	"\x06Tested\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x16\n" +
@@ -1823,7 +1961,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_commands_proto_rawDescData
 }
 
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Proposal)(nil),     // 0: twinstep.ledger.Proposal
 	(*Command)(nil),      // 1: twinstep.ledger.Command
@@ -1837,58 +1975,62 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*TakeAction)(nil),   // 9: twinstep.ledger.TakeAction
 	(*SetOwner)(nil),     // 10: twinstep.ledger.SetOwner
 	(*Enrol)(nil),        // 11: twinstep.ledger.Enrol
-	(*Tested)(nil),       // 12: twinstep.ledger.Tested
-	(*Commit)(nil),       // 13: twinstep.ledger.Commit
-	(*Fail)(nil),         // 14: twinstep.ledger.Fail
-	(*Answered)(nil),     // 15: twinstep.ledger.Answered
-	(*Grant)(nil),        // 16: twinstep.ledger.Grant
-	(*Revoke)(nil),       // 17: twinstep.ledger.Revoke
-	(*Silence)(nil),      // 18: twinstep.ledger.Silence
-	(*Bypass)(nil),       // 19: twinstep.ledger.Bypass
-	(*Counters)(nil),     // 20: twinstep.ledger.Counters
-	(*BlobUse)(nil),      // 21: twinstep.ledger.BlobUse
-	(*Versions)(nil),     // 22: twinstep.ledger.Versions
-	(*v1.Token)(nil),     // 23: twinstep.v1.Token
-	(*v1.Program)(nil),   // 24: twinstep.v1.Program
-	(*Batch)(nil),        // 25: twinstep.ledger.Batch
-	(*v1.Spec)(nil),      // 26: twinstep.v1.Spec
-	(*Audited)(nil),      // 27: twinstep.ledger.Audited
-	(v1.Action)(0),       // 28: twinstep.v1.Action
-	(*v1.Finding)(nil),   // 29: twinstep.v1.Finding
+	(*Arrive)(nil),       // 12: twinstep.ledger.Arrive
+	(*Remove)(nil),       // 13: twinstep.ledger.Remove
+	(*Tested)(nil),       // 14: twinstep.ledger.Tested
+	(*Commit)(nil),       // 15: twinstep.ledger.Commit
+	(*Fail)(nil),         // 16: twinstep.ledger.Fail
+	(*Answered)(nil),     // 17: twinstep.ledger.Answered
+	(*Grant)(nil),        // 18: twinstep.ledger.Grant
+	(*Revoke)(nil),       // 19: twinstep.ledger.Revoke
+	(*Silence)(nil),      // 20: twinstep.ledger.Silence
+	(*Bypass)(nil),       // 21: twinstep.ledger.Bypass
+	(*Counters)(nil),     // 22: twinstep.ledger.Counters
+	(*BlobUse)(nil),      // 23: twinstep.ledger.BlobUse
+	(*Versions)(nil),     // 24: twinstep.ledger.Versions
+	(*v1.Token)(nil),     // 25: twinstep.v1.Token
+	(*v1.Program)(nil),   // 26: twinstep.v1.Program
+	(*Batch)(nil),        // 27: twinstep.ledger.Batch
+	(*v1.Spec)(nil),      // 28: twinstep.v1.Spec
+	(*Audited)(nil),      // 29: twinstep.ledger.Audited
+	(v1.Action)(0),       // 30: twinstep.v1.Action
+	(*v1.Finding)(nil),   // 31: twinstep.v1.Finding
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	1,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	2,  // 1: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	4,  // 2: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
-	23, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	25, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
 	8,  // 4: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
 	9,  // 5: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
 	10, // 6: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
 	5,  // 7: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
-	24, // 8: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
-	11, // 9: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
-	12, // 10: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
-	13, // 11: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
-	14, // 12: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
-	15, // 13: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
-	16, // 14: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	17, // 15: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
-	18, // 16: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
-	7,  // 17: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
-	6,  // 18: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	19, // 19: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	25, // 20: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
-	3,  // 21: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	26, // 22: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	27, // 23: twinstep.ledger.StagedJob.audited:type_name -> twinstep.ledger.Audited
-	28, // 24: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	29, // 25: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	24, // 26: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	26, // 8: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	13, // 9: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
+	11, // 10: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
+	12, // 11: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
+	14, // 12: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
+	15, // 13: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
+	16, // 14: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
+	17, // 15: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
+	18, // 16: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
+	19, // 17: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
+	20, // 18: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	7,  // 19: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
+	6,  // 20: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
+	21, // 21: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	27, // 22: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	3,  // 23: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	28, // 24: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	29, // 25: twinstep.ledger.StagedJob.audited:type_name -> twinstep.ledger.Audited
+	30, // 26: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	31, // 27: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	26, // 28: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -1906,7 +2048,9 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_SetOwner)(nil),
 		(*Command_Drop)(nil),
 		(*Command_AddProgram)(nil),
+		(*Command_Remove)(nil),
 		(*Command_Enrol)(nil),
+		(*Command_Arrive)(nil),
 		(*Command_Tested)(nil),
 		(*Command_Commit)(nil),
 		(*Command_Fail)(nil),
@@ -1925,7 +2069,7 @@ func file_twinstep_ledger_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

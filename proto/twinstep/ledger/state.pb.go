@@ -712,7 +712,11 @@ type Worker struct {
 	// The batch that it last vouched in.
 	VouchedBatch uint32 `protobuf:"varint,16,opt,name=vouched_batch,json=vouchedBatch,proto3" json:"vouched_batch,omitempty"`
 	// For a coordinator's own pool: the kinds of build that its node can referee.
-	Platforms     []string `protobuf:"bytes,30,rep,name=platforms,proto3" json:"platforms,omitempty"`
+	Platforms []string `protobuf:"bytes,30,rep,name=platforms,proto3" json:"platforms,omitempty"`
+	// Of its binary, by its own word.
+	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
+	// It does not count among its owner's workers, and gets no work, until it returns.
+	Removed       bool `protobuf:"varint,41,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,6 +868,20 @@ func (x *Worker) GetPlatforms() []string {
 		return x.Platforms
 	}
 	return nil
+}
+
+func (x *Worker) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Worker) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 type Owner struct {
@@ -1084,7 +1102,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\averdict\x18\x10 \x01(\x04R\averdict\x12;\n" +
 	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\x12\x15\n" +
 	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x1a\n" +
-	"\bplatform\x18( \x01(\tR\bplatformJ\x04\b\x13\x10\x14\"\xf9\x03\n" +
+	"\bplatform\x18( \x01(\tR\bplatformJ\x04\b\x13\x10\x14\"\xad\x04\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1106,7 +1124,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"admissions\x12\x1a\n" +
 	"\bnewcomer\x18\x0f \x01(\bR\bnewcomer\x12#\n" +
 	"\rvouched_batch\x18\x10 \x01(\rR\fvouchedBatch\x12\x1c\n" +
-	"\tplatforms\x18\x1e \x03(\tR\tplatforms\"\xd1\x01\n" +
+	"\tplatforms\x18\x1e \x03(\tR\tplatforms\x12\x18\n" +
+	"\aversion\x18( \x01(\tR\aversion\x12\x18\n" +
+	"\aremoved\x18) \x01(\bR\aremoved\"\xd1\x01\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x18\n" +
