@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
+	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/blob/s3"
+	"github.com/twinstep/twinstep/internal/storage/replica"
 )
 
 func initCommand(a *cli.App) *cobra.Command {
@@ -104,7 +108,15 @@ a service file.`,
 			defer stop()
 			context.AfterFunc(ctx, stop) // so that a second signal kills at once
 			defer runtime.KeepAlive(make([]byte, ballastBytes))
-			if err := coordinator.Run(ctx, cfg, dataDir, logs.Logger()); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+			log := logs.Logger()
+			if len(lost) == 0 { // which is an order for one start only
+				cfg.OnDamage = func(damage error) { startAgain(log, damage) }
+			}
+			switch err := coordinator.Run(ctx, cfg, dataDir, log); {
+			case errors.Is(err, replica.ErrBeyondRepair):
+				// With this status, a service manager does not keep starting the node.
+				return cli.Exit(err, cli.ExitBadInput, `See "A damaged ledger" in docs/recovery.md.`)
+			case ctx.Err() == nil || !errors.Is(err, context.Canceled):
 				return err
 			}
 			return nil
@@ -118,4 +130,16 @@ a service file.`,
 	cli.AddNativeFlags(command, &programs)
 	logs.AddFlags(command)
 	return command
+}
+
+// startAgain replaces this process with a new one, as if it had crashed and been
+// started again. Nothing that was read from a damaged disk survives that. Where it
+// cannot, as on Windows, it returns and the node stops.
+func startAgain(log *slog.Logger, damage error) {
+	log.Error("the ledger is damaged: starting again", "error", damage)
+	binary, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(binary, os.Args, os.Environ())
+	}
+	log.Error("cannot start again: the node stops, and its next start deals with the damage", "error", err)
 }

@@ -32,6 +32,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is not serving. Do not restart another node."}
 
+      - alert: LedgerRebuilt
+        expr: twinstep_node_rebuilt == 1 and time() - process_start_time_seconds < 86400
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} found its ledger damaged, and rebuilt it from the others. Check its hardware."}
+
       - alert: BlobsMissing
         expr: twinstep_node_missing_blobs > 0
         for: 1h

@@ -106,6 +106,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	n.record.replica, err = replica.Open(replica.Config{
 		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.ReplicaAddresses(), Dir: filepath.Join(dataDir, ledgerDir),
 		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost, StateVersion: ledger.StateVersion,
+		OnDamage: cfg.OnDamage,
 	}, (*stateMachine)(n))
 	if err != nil {
 		return err

@@ -58,6 +58,10 @@ type Config struct {
 	// order for one start, and so never part of the file.
 	Lost []int `json:"-"`
 
+	// OnDamage, if set, is called when the node has found its ledger damaged. The next
+	// start rebuilds it, so OnDamage may start the process again.
+	OnDamage func(error) `json:"-"`
+
 	// Programs says whether this node referees native code. It comes from flags.
 	Programs sandbox.Config `json:"-"`
 }

@@ -47,7 +47,7 @@ func restore(fs vfs.FS, dir string, from io.Reader) error {
 	if names, _ := fs.List(dir); len(names) > 0 {
 		return fmt.Errorf("%s is not empty: restore into a new directory", dir)
 	}
-	disk, err := store.Open(fs, dir, slog.New(slog.DiscardHandler))
+	disk, err := store.Open(fs, dir, slog.New(slog.DiscardHandler), nil)
 	if err != nil {
 		return err
 	}

@@ -126,6 +126,9 @@ func (r *Replica) passGate() error {
 			return err
 		}
 		verdict := judge(r.cfg.Node, len(r.cfg.Peers), reports, r.cfg.Override)
+		if verdict.waitingFor == nil && r.rebuilding && !slices.Contains(r.cfg.Override, r.cfg.Node) {
+			verdict = r.awaitLeader()
+		}
 		if verdict.waitingFor != nil || verdict.overridden {
 			if vouched, ok := r.askLeaderForFloor(fresh); ok {
 				verdict = vouched
@@ -203,6 +206,7 @@ func (r *Replica) enter(verdict ruling) {
 func (r *Replica) catchUp() {
 	for r.Sync(r.ctx) == nil {
 		if r.disk.Log.Last().Reaches(r.floor.Load().Last) {
+			r.finishRebuilding()
 			r.caughtUp.Store(true)
 			r.cfg.Log.Info("caught up", "applied", r.disk.State.Applied().Index)
 			return

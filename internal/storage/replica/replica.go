@@ -16,6 +16,7 @@
 //   - snapshot.go treats the state itself as the snapshot, and bounds the log.
 //   - version.go keeps nodes with different rules apart, and upgrades a disk.
 //   - grow.go takes a cluster from 1 node to 3 or 5, or from 3 to 5.
+//   - damage.go looks for damage to the disk, and rebuilds a damaged one from the others.
 package replica
 
 import (
@@ -52,6 +53,11 @@ type Config struct {
 	// This start does not wait for their word, and accepts that writes which
 	// only they held are lost. Never leave it in a configuration.
 	Override []int
+
+	// OnDamage, if set, is called once when the node finds its disk damaged, before
+	// anything else fails of it. The process should then end, or start again: the next
+	// Open rebuilds the disk from the other nodes.
+	OnDamage func(error)
 }
 
 // tuning is the state machine that a node runs on, and the times and sizes that suit it.
@@ -63,9 +69,14 @@ type tuning struct {
 	silence time.Duration
 	// The log is cut back each time this much has been applied.
 	windowBytes, windowEntries int
+	// The disk is first scrubbed this long after a start.
+	firstScrub time.Duration
 }
 
-var standard = tuning{fs: vfs.Default, listen: peer.Listen, silence: time.Second, windowBytes: 64 << 20, windowEntries: 32 << 10}
+var standard = tuning{
+	fs: vfs.Default, listen: peer.Listen, silence: time.Second,
+	windowBytes: 64 << 20, windowEntries: 32 << 10, firstScrub: 10 * time.Minute,
+}
 
 // ErrClosed is what calls fail with after Close.
 var ErrClosed = errors.New("the node is shutting down")
@@ -76,6 +87,8 @@ type Replica struct {
 	tuning tuning
 	disk   *store.Disk
 	links  []*link // to the other nodes
+
+	rebuilding bool // this start began on an empty disk, in place of a damaged one
 
 	ctx        context.Context // ends when the node stops
 	stop       context.CancelCauseFunc
@@ -121,12 +134,12 @@ func open(cfg Config, m StateMachine, tuning tuning) (*Replica, error) {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	cfg.ServerTLS, cfg.ClientTLS = withStateVersion(cfg.ServerTLS, cfg.StateVersion), withStateVersion(cfg.ClientTLS, cfg.StateVersion)
-	disk, err := store.Open(tuning.fs, cfg.Dir, cfg.Log)
+	disk, rebuilding, err := openDisk(cfg, tuning.fs)
 	if err != nil {
 		return nil, err
 	}
 	r := &Replica{
-		cfg: cfg, tuning: tuning, disk: disk, machine: m, reader: disk.State.Reader(),
+		cfg: cfg, tuning: tuning, disk: disk, rebuilding: rebuilding, machine: m, reader: disk.State.Reader(),
 		windowFull: notify.New(), observed: notify.New(), bereaved: notify.New(),
 		proposals:  make(chan *proposal, maxBatchProposals),
 		committing: make(chan struct{}, forwarders*len(cfg.Peers)),
@@ -175,8 +188,6 @@ func (r *Replica) majority() int { return len(r.cfg.Peers)/2 + 1 }
 func (r *Replica) claimDisk() error {
 	id, cfg := r.disk.Log.Identity(), r.cfg
 	switch {
-	case id.History == "" && r.disk.State.Applied().Index > 0:
-		return fmt.Errorf("%s holds a state without its log, as after an interrupted restore: empty it and start again", cfg.Dir)
 	case id.Node == 0:
 		id.Cluster, id.Node, id.Nodes = cfg.Cluster, cfg.Node, len(cfg.Peers)
 		r.disk.Log.SetIdentity(id)
@@ -205,6 +216,7 @@ func (r *Replica) join() {
 	r.background.Go(r.followLeaders)
 	r.background.Go(r.replaceDeadLeaders)
 	r.background.Go(r.watchDisk)
+	r.background.Go(r.scrub)
 	r.background.Go(func() { r.compact(flushed) })
 	for range forwarders {
 		r.background.Go(r.forward)

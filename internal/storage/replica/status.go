@@ -31,6 +31,8 @@ type Status struct {
 	InTouch bool
 	// SlowDisk is set while a majority of the nodes write much faster than this one.
 	SlowDisk bool
+	// Rebuilt is set if this start found the disk damaged, and began on an empty one.
+	Rebuilt bool
 	// WaitingFor lists the nodes that keep this one at the vote gate. They do not
 	// answer, or hold another cluster's data, or are a majority that lost their disks.
 	WaitingFor []int
@@ -50,7 +52,7 @@ type contact struct {
 // Status is cheap enough to call for every request.
 func (r *Replica) Status() Status {
 	leadership, applied := r.leadership.Load(), r.disk.State.Applied()
-	s := Status{Leader: leadership.leader, Term: leadership.term, Applied: applied.Index, SlowDisk: r.slowDisk.Load()}
+	s := Status{Leader: leadership.leader, Term: leadership.term, Applied: applied.Index, SlowDisk: r.slowDisk.Load(), Rebuilt: r.rebuilding}
 	if ruling := r.ruling.Load(); ruling != nil {
 		s.WaitingFor, s.Because = ruling.waitingFor, ruling.why
 	}

@@ -12,12 +12,16 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// The folders of the two databases.
+const logDir, stateDir = "log", "state"
 
 // Position names a log entry.
 type Position struct{ Term, Index uint64 }
@@ -35,22 +39,55 @@ type Disk struct {
 	Log   *Log
 	State *State
 
-	fs     vfs.FS
-	dir    string
-	logger *slog.Logger
+	fs       vfs.FS
+	dir      string
+	lock     io.Closer
+	logger   *slog.Logger
+	onDamage func(error)
 
 	failOnce sync.Once
 	failed   chan struct{}
 	err      error
 }
 
-// Open opens the disk in dir, creating it if need be.
-func Open(fs vfs.FS, dir string, logger *slog.Logger) (*Disk, error) {
-	d := &Disk{fs: fs, dir: dir, logger: logger, failed: make(chan struct{})}
-	if err := d.Guard(d.open); err != nil {
+// Open opens the disk in dir, creating it if need be. When the disk is found to be
+// damaged, now or later, it is marked as such, and then onDamage is called before any
+// reader learns of it. onDamage may be nil.
+func Open(fs vfs.FS, dir string, logger *slog.Logger, onDamage func(error)) (*Disk, error) {
+	d := &Disk{fs: fs, dir: dir, logger: logger, onDamage: onDamage, failed: make(chan struct{})}
+	err := makeDir(fs, dir)
+	if err == nil {
+		// Pebble has locks too, but a refusal from there could not be told from damage.
+		d.lock, err = fs.Lock(fs.PathJoin(dir, "LOCK"))
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
+	if err := d.refuseIfMarked(); err != nil {
+		return nil, errors.Join(err, d.lock.Close())
+	}
+	if err := d.Guard(d.open); err != nil {
+		if err = readFailure(err); errors.Is(err, ErrDamaged) {
+			return nil, errors.Join(d.fail(err), d.lock.Close())
+		}
+		return nil, errors.Join(fmt.Errorf("open %s: %w", dir, err), d.lock.Close())
+	}
 	return d, nil
+}
+
+// makeDir creates dir and its parents, so that they survive a loss of power.
+func makeDir(fs vfs.FS, dir string) error {
+	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(dir); err == nil || parent == dir {
+		return nil
+	}
+	if err := makeDir(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return syncDir(fs, parent)
 }
 
 func (d *Disk) open() (err error) {
@@ -58,17 +95,23 @@ func (d *Disk) open() (err error) {
 		return err
 	}
 	if d.State, err = openState(d); err != nil {
-		return errors.Join(err, d.Log.db.Close())
+		return errors.Join(err, d.Log.close())
 	}
-	applied := d.State.Applied()
-	if first, _ := d.Log.FirstIndex(); first > max(applied.Index, 1) {
-		err = fmt.Errorf("the state ends at entry %d but the log begins at %d: part of the directory is missing; empty it, and the node will catch up", applied.Index, first)
-	} else {
+	applied, last := d.State.Applied(), d.Log.Last()
+	first, _ := d.Log.FirstIndex()
+	switch highWater := d.readHighWater(); {
+	case first > max(applied.Index, 1):
+		err = damaged("the state ends at entry %d but the log begins at %d", applied.Index, first)
+	case highWater > max(applied.Index, last.Index):
+		err = damaged("the log had reached entry %d, but now ends at %d", highWater, last.Index)
+	case d.Log.Identity().History == "" && max(applied.Index, last.Index) > 0:
+		err = damaged("it has entries but does not say whose they are, as after an interrupted restore")
+	default:
 		// A crash may have come between installing a snapshot and aligning the log.
 		err = d.Log.Align(applied)
 	}
 	if err != nil {
-		return errors.Join(err, d.State.db.Close(), d.Log.db.Close())
+		return errors.Join(err, d.State.db.Close(), d.Log.close())
 	}
 	return nil
 }
@@ -89,9 +132,18 @@ func (d *Disk) Err() error {
 
 func (d *Disk) fail(err error) error {
 	d.failOnce.Do(func() {
-		if errors.Is(err, errDiverged) {
+		if pebble.IsCorruptionError(err) {
+			err = readFailure(err)
+		}
+		switch {
+		case errors.Is(err, errDiverged):
 			d.err = fmt.Errorf("%s %w", d.dir, err)
-		} else {
+		case errors.Is(err, ErrDamaged):
+			d.err = fmt.Errorf("%s is %w", d.dir, err)
+			if d.markDamaged(err) && d.onDamage != nil {
+				d.onDamage(d.err)
+			}
+		default:
 			d.err = fmt.Errorf("storage in %s failed (is the disk full or broken?): %w", d.dir, err)
 		}
 		close(d.failed)
@@ -126,7 +178,7 @@ func (d *Disk) Guard(f func() error) error {
 // failed disk is left as it is.
 func (d *Disk) Close() error {
 	return d.Guard(func() error {
-		return errors.Join(d.State.close(), d.Log.db.Close())
+		return errors.Join(d.State.close(), d.Log.close(), d.lock.Close())
 	})
 }
 
@@ -142,7 +194,7 @@ func (d *Disk) options() *pebble.Options {
 		// Left alone, Pebble retries a flush to a full disk for ever.
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { d.fail(err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(info.Details) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(damaged("%w, in %s", info.Details, info.Path)) },
 		},
 	}
 }

@@ -127,11 +127,11 @@ func (g *Staged) read(r io.Reader) error {
 			return err
 		}
 		if bytes.Compare(key, previous) <= 0 || key[0] == 0 || key[0] >= machineEnd[0] {
-			return errDamaged
+			return errBadImage
 		}
 		if string(key) == appliedKey {
 			if _, err := binary.Decode(value, binary.BigEndian, &g.Applied); err != nil {
-				return errDamaged
+				return errBadImage
 			}
 		}
 		if err := g.add(key, value); err != nil {
@@ -143,7 +143,7 @@ func (g *Staged) read(r io.Reader) error {
 	if _, err := io.ReadFull(r, want); err != nil {
 		return errCutShort(err)
 	} else if !bytes.Equal(want, sum.Sum(nil)) || g.table == nil {
-		return errDamaged
+		return errBadImage
 	}
 	if err := g.finishTable(machineEnd); err != nil {
 		return g.state.disk.fail(err)
@@ -151,7 +151,7 @@ func (g *Staged) read(r io.Reader) error {
 	return nil
 }
 
-var errDamaged = errors.New("it is damaged")
+var errBadImage = errors.New("it is damaged")
 
 func errCutShort(err error) error { return fmt.Errorf("it is cut short: %w", err) }
 
@@ -162,7 +162,7 @@ func readField(r io.Reader, buffer []byte) ([]byte, error) {
 	}
 	size := binary.BigEndian.Uint32(buffer)
 	if size > maxFieldBytes {
-		return nil, errDamaged
+		return nil, errBadImage
 	}
 	buffer = slices.Grow(buffer[:0], int(size))[:size]
 	if _, err := io.ReadFull(r, buffer); err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/raft"
 )
 
@@ -38,6 +39,8 @@ type Log struct {
 	term     atomic.Uint64
 	identity atomic.Pointer[Identity]
 	vote     vote
+
+	highWater vfs.File // nil until it is first written
 }
 
 func openLog(d *Disk) (*Log, error) {
@@ -45,7 +48,7 @@ func openLog(d *Disk) (*Log, error) {
 	// Entries are short-lived and rarely read back from a table.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.CacheSize = 64 << 20 // the memtables count against it
-	db, err := pebble.Open(d.fs.PathJoin(d.dir, "log"), options)
+	db, err := pebble.Open(d.fs.PathJoin(d.dir, logDir), options)
 	if err != nil {
 		return nil, err
 	}
@@ -54,6 +57,13 @@ func openLog(d *Disk) (*Log, error) {
 		return nil, errors.Join(err, db.Close())
 	}
 	return l, nil
+}
+
+func (l *Log) close() error {
+	if l.highWater != nil {
+		_ = l.highWater.Close() // as with its writes, a failure only leaves the note behind
+	}
+	return l.db.Close()
 }
 
 func (l *Log) loadBounds() error {
@@ -136,6 +146,7 @@ func (l *Log) StoreLogs(entries []*raft.Log) error {
 	last := entries[len(entries)-1]
 	l.first.CompareAndSwap(0, entries[0].Index)
 	l.last.Store(&Position{last.Term, last.Index})
+	l.noteHighWater(last.Index)
 	return nil
 }
 

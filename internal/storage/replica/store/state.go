@@ -35,7 +35,7 @@ func openState(d *Disk) (*State, error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].BlockSize = 16 << 10
 	options.EnsureDefaults()
-	db, err := pebble.Open(d.fs.PathJoin(d.dir, "state"), options)
+	db, err := pebble.Open(d.fs.PathJoin(d.dir, stateDir), options)
 	if err != nil {
 		return nil, err
 	}

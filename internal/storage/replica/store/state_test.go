@@ -20,7 +20,7 @@ import (
 
 func openDisk(t *testing.T, fs vfs.FS) *Disk {
 	t.Helper()
-	d, err := Open(fs, "data", slog.New(slog.DiscardHandler))
+	d, err := Open(fs, "data", slog.New(slog.DiscardHandler), nil)
 	check(t, err)
 	t.Cleanup(func() { _ = d.Close() })
 	return d
@@ -98,6 +98,7 @@ func TestAnImageOfSeveralTablesReplacesEverythingAndSurvivesLosingPower(t *testi
 	defer image.Close()
 	in, out := io.Pipe()
 	go func() { out.CloseWithError(image.Stream(t.Context(), out)) }()
+	to.Log.SetIdentity(Identity{History: "joined"})
 	staged, err := to.State.Stage(in)
 	check(t, err)
 	if len(staged.paths) < 2 {
