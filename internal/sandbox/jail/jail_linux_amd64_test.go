@@ -248,7 +248,7 @@ func TestTouchedFindsWhatWasWrittenAndNotCleared(t *testing.T) {
 	p.Regs.Rax, p.Regs.Rdi = 7, img.Heap.End()-8
 	expect(t, p, Trap)
 	sevens := func() (found []uint64) {
-		for addr, run := range p.Touched() {
+		for addr, run := range p.Touched(image.Span{Size: img.Stack.End()}) {
 			for i := 0; i < len(run); i += 8 {
 				if binary.LittleEndian.Uint64(run[i:]) == 7 {
 					found = append(found, addr+uint64(i))

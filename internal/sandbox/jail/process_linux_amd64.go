@@ -97,6 +97,8 @@ func (p *Process) Resume() (Stop, error) {
 			return 0, err
 		case p.Regs.Cs != codeSelector:
 			return 0, &Failure{Reason: "it left 64-bit mode"}
+		case max(p.Regs.Fs_base, p.Regs.Gs_base) >= endAddr: // ptrace could not set them again
+			return 0, &Failure{Reason: "it set a segment's base beyond its addresses"}
 		case signal == unix.SIGTRAP|0x80:
 			p.Regs.R11 = 0 // a copy of the flags, some of which differ between processors
 			return SystemCall, nil
@@ -284,21 +286,22 @@ func (p *Process) offsetOf(span image.Span) (uint64, bool) {
 	return p.program.offsets[i] + span.Addr - segments[i].Addr, true
 }
 
-// Touched yields, in order of address, runs of whole pages outside of which all
-// writable memory is zero. To read the rest would make the kernel allocate it.
-func (p *Process) Touched() iter.Seq2[uint64, []byte] {
+// Touched yields, in order of address, runs of pages outside of which the writable
+// memory within a span is zero. To read the rest would make the kernel allocate it.
+func (p *Process) Touched(within image.Span) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
-		var from, to uint64 // a run in the file
+		var from, to uint64 // a run in the file, which may cover several segments
 		for i, s := range p.program.image.Writable {
-			start, end := p.program.offsets[i], p.program.offsets[i+1]
-			for at := start; at < end; at = to {
+			if s.End() <= within.Addr || within.End() <= s.Addr {
+				continue
+			}
+			shift := s.Addr - p.program.offsets[i]
+			end := min(s.End(), within.End()) - shift
+			for at := max(s.Addr, within.Addr) - shift; at < end; at = to {
 				if at >= to {
 					from, to = p.nextRun(at)
 				}
-				if at = max(at, from); at >= end {
-					break
-				}
-				if !yield(s.Addr+at-start, p.memory[at:min(to, end)]) {
+				if at = max(at, from); at < end && !yield(at+shift, p.memory[at:min(to, end)]) {
 					return
 				}
 			}

@@ -24,14 +24,14 @@ type Program struct{}
 
 type Process struct{ Regs Registers }
 
-func (*Program) Start() (*Process, error)           { return nil, Probe() }
-func (*Process) Resume() (Stop, error)              { return 0, Probe() }
-func (*Process) Break(uint64) error                 { return Probe() }
-func (*Process) Floats() (FloatRegisters, error)    { return FloatRegisters{}, Probe() }
-func (*Process) SetFloats(FloatRegisters) error     { return Probe() }
-func (*Process) Memory(_, _ uint64) ([]byte, bool)  { return nil, false }
-func (*Process) Touched() iter.Seq2[uint64, []byte] { return nil }
-func (*Process) Clear(image.Span)                   {}
-func (*Process) Allow(time.Duration)                {}
-func (*Process) Kill()                              {}
-func (*Process) Close()                             {}
+func (*Program) Start() (*Process, error)                     { return nil, Probe() }
+func (*Process) Resume() (Stop, error)                        { return 0, Probe() }
+func (*Process) Break(uint64) error                           { return Probe() }
+func (*Process) Floats() (FloatRegisters, error)              { return FloatRegisters{}, Probe() }
+func (*Process) SetFloats(FloatRegisters) error               { return Probe() }
+func (*Process) Memory(_, _ uint64) ([]byte, bool)            { return nil, false }
+func (*Process) Touched(image.Span) iter.Seq2[uint64, []byte] { return nil }
+func (*Process) Clear(image.Span)                             {}
+func (*Process) Allow(time.Duration)                          {}
+func (*Process) Kill()                                        {}
+func (*Process) Close()                                       {}

@@ -22,9 +22,10 @@ type Object struct {
 	Interpreter string
 	Writable    []Segment
 
-	code        []Segment
-	sections    []elf.Section64
-	codeOnStack bool
+	code          []Segment
+	headersOffset uint64
+	sections      []elf.Section64
+	codeOnStack   bool
 }
 
 const (
@@ -54,7 +55,7 @@ func parse(name string, file []byte, base uint64) (*Object, error) {
 		return nil, errMalformed
 	}
 	o := &Object{
-		Name: name, File: file, Base: base, Entry: base + h.Entry, HeaderCount: uint64(h.Phnum),
+		Name: name, File: file, Base: base, Entry: base + h.Entry, HeaderCount: uint64(h.Phnum), headersOffset: h.Phoff,
 		sections: table[elf.Section64](file, h.Shoff, uint64(h.Shnum)),
 	}
 	var loadedBytes uint64
@@ -107,6 +108,22 @@ func (o *Object) addSegment(p elf.Prog64, data []byte) error {
 	return nil
 }
 
+// Read copies from the file as the dynamic linker must see it, which is with no
+// segment aligned to more than a page. Otherwise the linker would choose an address
+// for the library itself.
+func (o *Object) Read(to []byte, offset uint64) int {
+	const headerBytes, alignmentOffset = 56, 48
+	n := copy(to, o.File[min(offset, uint64(len(o.File))):])
+	for i := range o.HeaderCount {
+		header := o.headersOffset + i*headerBytes
+		field := slice(to[:n], header+alignmentOffset-offset, 8)
+		if field != nil && elf.ProgType(binary.LittleEndian.Uint32(o.File[header:])) == elf.PT_LOAD {
+			binary.LittleEndian.PutUint64(field, PageBytes)
+		}
+	}
+	return n
+}
+
 // A Symbol is a named function or variable.
 type Symbol struct {
 	Span
@@ -156,4 +173,10 @@ func table[T any](file []byte, offset, count uint64) []T {
 	records := make([]T, count)
 	binary.Decode(data, binary.LittleEndian, records)
 	return records
+}
+
+// IsDynamic reports whether an executable needs the dynamic linker.
+func IsDynamic(executable []byte) (bool, error) {
+	o, err := parse("", executable, movableAddr)
+	return err == nil && o.Interpreter != "", err
 }

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"sort"
 )
@@ -61,7 +62,7 @@ type Segment struct {
 // Files are what an image is made from. The image shares their bytes.
 type Files struct {
 	Executable []byte
-	// Libraries are by absolute path, and include the dynamic linker.
+	// Libraries are by file name, with no directory, and include the dynamic linker.
 	Libraries map[string][]byte
 }
 
@@ -78,6 +79,8 @@ type Image struct {
 	// heap and the stack. Both are in order of address.
 	Code, Writable []Segment
 	Heap, Stack    Span
+	// MemoryBytes is the size of all that is writable.
+	MemoryBytes uint64
 
 	// Unpinned lists, in order of address, the instructions whose results can differ
 	// between machines or between runs. Most libraries hold some that never run.
@@ -90,7 +93,7 @@ func Load(files Files, memoryBytes uint64) (*Image, error) {
 	if memoryBytes > maxMemoryBytes || len(files.Libraries) > maxLibraries {
 		return nil, fmt.Errorf("a program has at most 1 TiB of memory and %d libraries", maxLibraries)
 	}
-	img := &Image{Libraries: map[string]*Object{}}
+	img := &Image{Libraries: map[string]*Object{}, MemoryBytes: memoryBytes &^ (PageBytes - 1)}
 	next := uint64(movableAddr)
 	add := func(name string, file []byte) (*Object, error) {
 		o, err := parse(name, file, next)
@@ -109,25 +112,26 @@ func Load(files Files, memoryBytes uint64) (*Image, error) {
 	if img.Executable, err = add("the executable", files.Executable); err != nil {
 		return nil, err
 	}
-	for _, path := range slices.Sorted(maps.Keys(files.Libraries)) {
-		if img.Libraries[path], err = add(path, files.Libraries[path]); err != nil {
+	for _, name := range slices.Sorted(maps.Keys(files.Libraries)) {
+		if img.Libraries[name], err = add(name, files.Libraries[name]); err != nil {
 			return nil, err
 		}
-		if img.Libraries[path].Base == 0 {
-			return nil, fmt.Errorf("%s is not a shared library", path)
+		if img.Libraries[name].Base == 0 {
+			return nil, fmt.Errorf("%s is not a shared library", name)
 		}
 	}
 	img.Entry = img.Executable.Entry
-	if path := img.Executable.Interpreter; path != "" {
-		if img.Linker = img.Libraries[path]; img.Linker == nil {
-			return nil, fmt.Errorf("the executable needs the dynamic linker %.200q, which is not among its libraries", path)
+	if linker := img.Executable.Interpreter; linker != "" {
+		if img.Linker = img.Libraries[path.Base(linker)]; img.Linker == nil {
+			return nil, fmt.Errorf("the executable needs the dynamic linker %.200q, which is not among its libraries", linker)
 		}
 		img.Entry = img.Linker.Entry
 	}
-	return img, img.addHeapAndStack(memoryBytes &^ (PageBytes - 1))
+	return img, img.addHeapAndStack()
 }
 
-func (img *Image) addHeapAndStack(memoryBytes uint64) error {
+func (img *Image) addHeapAndStack() error {
+	memoryBytes := img.MemoryBytes
 	stackBytes := min(RoundUp(memoryBytes/8), maxStackBytes)
 	var staticBytes uint64
 	for _, s := range img.Writable {

@@ -97,7 +97,7 @@ func FuzzLoad(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, file []byte) {
 		const memoryBytes = 16 << 20
-		for _, libraries := range []map[string][]byte{nil, {"/lib64/ld-linux-x86-64.so.2": file}} {
+		for _, libraries := range []map[string][]byte{nil, {"ld-linux-x86-64.so.2": file}} {
 			img, err := Load(Files{file, libraries}, memoryBytes)
 			if err != nil {
 				continue

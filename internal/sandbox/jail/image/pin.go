@@ -168,10 +168,11 @@ func inlineClock(code []byte, addr uint64, stubs *Segment) {
 	binary.LittleEndian.PutUint32(code[1:], uint32(stubAddr-(addr+jumpBytes)))
 }
 
+const hlt = 0xf4
+
 // Strict returns the same image, except that every unpinned instruction faults. A
 // step that runs to its end in that image gives the same state on every machine.
 func (img *Image) Strict() *Image {
-	const hlt = 0xf4
 	strict := *img
 	strict.Code = slices.Clone(img.Code)
 	for i, s := range strict.Code {
@@ -183,4 +184,13 @@ func (img *Image) Strict() *Image {
 		strict.Constant(instruction.Addr)[0] = hlt
 	}
 	return &strict
+}
+
+// Forbidden names the instruction at addr, if this is a strict image that faults on it.
+func (img *Image) Forbidden(addr uint64) string {
+	i := slices.IndexFunc(img.Unpinned, func(u Instruction) bool { return u.Addr == addr })
+	if i < 0 || img.Constant(addr)[0] != hlt {
+		return ""
+	}
+	return img.Unpinned[i].Name
 }

@@ -1,10 +1,12 @@
-// Package jailtest makes executables for tests of the jail, with no compiler.
+// Package jailtest makes executables for tests of the jail.
 package jailtest
 
 import (
 	"debug/elf"
 	"encoding/binary"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"testing"
 )
 
@@ -15,18 +17,18 @@ const (
 	DataBytes = 0x4000
 )
 
-// Require skips a test on a machine whose probe of the jail failed. In CI, where
-// the jail must work, it fails the test.
-func Require(t testing.TB, probe error) {
+// Require skips a test on a machine that lacks what it needs, such as the jail. In CI, where
+// nothing may be lacking, it fails the test.
+func Require(t testing.TB, lack error) {
 	t.Helper()
-	if probe != nil && os.Getenv("CI") != "" {
-		t.Fatal(probe)
-	} else if probe != nil {
-		t.Skip(probe)
+	if lack != nil && os.Getenv("CI") != "" {
+		t.Fatal(lack)
+	} else if lack != nil {
+		t.Skip(lack)
 	}
 }
 
-// Executable returns a static executable that starts with this machine code.
+// Executable returns a static executable that starts with this machine code. It needs no compiler.
 func Executable(code string) []byte {
 	const headerBytes, segmentBytes, codeOffset = 64, 56, 0x1000
 	header := elf.Header64{
@@ -42,4 +44,17 @@ func Executable(code string) []byte {
 		{Type: uint32(elf.PT_LOAD), Flags: uint32(elf.PF_R | elf.PF_W), Vaddr: DataAddr, Memsz: DataBytes},
 	})
 	return append(file, code...)
+}
+
+// Compile builds a C file with the machine's compiler, and returns the executable's
+// path. It skips the test if there is no compiler, except in CI.
+func Compile(t testing.TB, source string, flags ...string) string {
+	t.Helper()
+	_, err := exec.LookPath("cc")
+	Require(t, err)
+	executable := filepath.Join(t.TempDir(), "model")
+	if said, err := exec.Command("cc", append([]string{"-O2", "-o", executable, source}, flags...)...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+	return executable
 }

@@ -1,0 +1,337 @@
+package kernel
+
+import (
+	"encoding/binary"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+)
+
+const (
+	maxDescriptors = 1024
+	closed         = -1
+	maxOffset      = 1 << 60
+
+	stdoutName, stderrName = "stdout", "stderr"
+)
+
+type kind uint8
+
+const (
+	regular   kind = iota // its name is the folder's
+	directory             // its name is an absolute path
+	library               // its name is the image's
+	standardInput
+	null
+	randomDevice
+)
+
+// An openFile is what open returns a descriptor for.
+type openFile struct {
+	Kind   kind
+	Name   []byte // not a string, which JSON would change unless it is UTF-8
+	Flags  uint64
+	Offset uint64
+}
+
+func (k *Kernel) soundFiles(t *tables) bool {
+	sound := func(f *openFile) bool {
+		return f.Kind <= randomDevice && len(f.Name) <= maxPathBytes && f.Offset <= maxOffset &&
+			(f.Kind != library || k.image.Libraries[string(f.Name)] != nil) && (f.Kind != regular || k.Files != nil)
+	}
+	return len(t.Descriptors) <= maxDescriptors && len(t.Open) <= maxDescriptors && len(t.Directory) <= maxPathBytes &&
+		!slices.ContainsFunc(t.Open, func(f *openFile) bool { return f != nil && !sound(f) }) &&
+		!slices.ContainsFunc(t.Descriptors, func(i int) bool { return i != closed && (uint(i) >= uint(len(t.Open)) || t.Open[i] == nil) })
+}
+
+// createOutputs waits for the first call, because state 0 may not touch the files.
+func (k *Kernel) createOutputs() error {
+	if k.HasOutputs || k.Files == nil {
+		return nil
+	}
+	k.HasOutputs = true
+	if err := k.Files.Create(stdoutName); err != nil {
+		return err
+	}
+	return k.Files.Create(stderrName)
+}
+
+func (k *Kernel) file(descriptor uint64) (*openFile, error) {
+	if n := uint32(descriptor); uint64(n) < uint64(len(k.Descriptors)) && k.Descriptors[n] != closed {
+		return k.Open[k.Descriptors[n]], nil
+	}
+	return nil, badDescriptor
+}
+
+// freeDescriptor returns the first that is closed, from the one given.
+func (k *Kernel) freeDescriptor(from uint32) (uint32, error) {
+	for n := from; n < maxDescriptors; n++ {
+		if _, err := k.file(uint64(n)); err != nil {
+			return n, nil
+		}
+	}
+	return 0, tooManyFiles
+}
+
+// assign makes a descriptor stand for f, or for nothing if that is nil.
+func (k *Kernel) assign(descriptor uint32, f *openFile) error {
+	for len(k.Descriptors) <= int(descriptor) {
+		k.Descriptors = append(k.Descriptors, closed)
+	}
+	old, index := k.Descriptors[descriptor], closed
+	if f != nil {
+		if index = slices.Index(k.Open, f); index < 0 {
+			index = slices.Index(k.Open, nil)
+		}
+		if index < 0 {
+			index, k.Open = len(k.Open), append(k.Open, nil)
+		}
+		k.Open[index] = f
+	}
+	if k.Descriptors[descriptor] = index; old == closed || slices.Contains(k.Descriptors, old) {
+		return nil
+	}
+	last := k.Open[old]
+	k.Open[old] = nil
+	if name := string(last.Name); last.Kind == regular && strings.HasPrefix(name, unlinkedPrefix) && !k.isOpen(name) {
+		return k.Files.Remove(name)
+	}
+	return nil
+}
+
+func (k *Kernel) onDescriptor(number uint64, a arguments) (uint64, error) {
+	f, err := k.file(a[0])
+	if err != nil {
+		return 0, err
+	}
+	switch number {
+	case sysRead, sysWrite:
+		return k.transfer(f, number == sysWrite, a[1], a[2], &f.Offset)
+	case sysPread, sysPwrite:
+		return k.transfer(f, number == sysPwrite, a[1], a[2], &a[3])
+	case sysReadv, sysWritev:
+		return k.transferEach(f, number == sysWritev, a[1], a[2])
+	case sysLseek:
+		return k.seek(f, a[1], uint32(a[2]))
+	case sysFtruncate:
+		if f.Kind != regular || f.Flags&accessModes == readOnly || a[1] > maxOffset {
+			return 0, invalid
+		}
+		return 0, k.Files.Truncate(string(f.Name), a[1])
+	case sysFstat:
+		return 0, k.describe(f, a[1])
+	case sysGetdents:
+		return k.list(f, a[1], uint64(uint32(a[2])))
+	case sysClose:
+		return 0, k.assign(uint32(a[0]), nil)
+	case sysDup:
+		return k.addDescriptor(f, 0)
+	case sysDup2, sysDup3:
+		if uint32(a[1]) >= maxDescriptors {
+			return 0, badDescriptor
+		}
+		return uint64(uint32(a[1])), k.assign(uint32(a[1]), f)
+	case sysFcntl:
+		return k.control(f, uint32(a[1]), a[2])
+	case sysIoctl:
+		return 0, notTerminal
+	}
+	return 0, nil // syncing, locking, modes and advice change nothing here
+}
+
+func (k *Kernel) addDescriptor(f *openFile, from uint32) (uint64, error) {
+	n, err := k.freeDescriptor(from)
+	if err != nil {
+		return 0, err
+	}
+	return uint64(n), k.assign(n, f)
+}
+
+func (k *Kernel) control(f *openFile, command uint32, argument uint64) (uint64, error) {
+	const duplicate, getFlags, setFlags, getLock, duplicateCloseOnExec = 0, 3, 4, 5, 1030
+	switch command {
+	case duplicate, duplicateCloseOnExec:
+		return k.addDescriptor(f, uint32(argument))
+	case getFlags:
+		return f.Flags, nil
+	case setFlags:
+		f.Flags = f.Flags&accessModes | argument&appendOnly
+	case getLock:
+		const unlocked uint16 = 2
+		return 0, k.put(argument, unlocked)
+	}
+	return 0, nil
+}
+
+// transfer reads or writes at an offset, and moves that on.
+func (k *Kernel) transfer(f *openFile, write bool, addr, n uint64, offset *uint64) (done uint64, err error) {
+	const maxBytes = 0x7fff_f000 // as in Linux
+	n = min(n, maxBytes)
+	var view []byte
+	switch mode := f.Flags & accessModes; {
+	case *offset > maxOffset-n:
+		return 0, invalid
+	case write && mode == readOnly || !write && mode == writeOnly:
+		return 0, badDescriptor
+	case write:
+		if view, err = k.readable(addr, n); err == nil {
+			done, err = n, k.writeAt(f, view, offset)
+		}
+	default:
+		if view, err = k.writable(addr, n); err == nil {
+			done, err = k.readAt(f, view, *offset)
+		}
+	}
+	if err == nil {
+		*offset = min(*offset+done, maxOffset)
+	}
+	return done, err
+}
+
+func (k *Kernel) transferEach(f *openFile, write bool, vector, count uint64) (total uint64, err error) {
+	// One call may move only so much, so that the limit on a step's time is soon checked again.
+	const maxCount, pieceBytes, enoughBytes = 1024, 16, 1 << 30
+	if count > maxCount {
+		return 0, invalid
+	}
+	pieces, err := k.readable(vector, count*pieceBytes)
+	for piece := range slices.Chunk(slices.Clone(pieces), pieceBytes) {
+		wanted := binary.LittleEndian.Uint64(piece[8:])
+		done, err := k.transfer(f, write, binary.LittleEndian.Uint64(piece), wanted, &f.Offset)
+		if total += done; err != nil || done < wanted || total > enoughBytes {
+			return total, err
+		}
+	}
+	return total, err
+}
+
+func (k *Kernel) readAt(f *openFile, to []byte, offset uint64) (uint64, error) {
+	switch f.Kind {
+	case regular:
+		n, err := k.Files.ReadAt(string(f.Name), to, offset)
+		return uint64(n), err
+	case directory:
+		return 0, isDirectory
+	case library:
+		return uint64(k.image.Libraries[string(f.Name)].Read(to, offset)), nil
+	case standardInput:
+		return uint64(copy(to, k.Stdin[min(offset, uint64(len(k.Stdin))):])), nil
+	case randomDevice:
+		return k.random(to), nil
+	}
+	return 0, nil
+}
+
+func (k *Kernel) writeAt(f *openFile, data []byte, offset *uint64) (err error) {
+	switch string(f.Name) {
+	case stdoutName:
+		k.lastOutput = keepEnd(k.lastOutput, data)
+	case stderrName:
+		k.lastError = keepEnd(k.lastError, data)
+	}
+	if f.Kind != regular || len(data) == 0 {
+		return nil
+	}
+	if f.Flags&appendOnly != 0 {
+		if *offset, err = k.size(f); err != nil {
+			return err
+		}
+	}
+	return k.Files.WriteAt(string(f.Name), data, *offset)
+}
+
+func (k *Kernel) size(f *openFile) (uint64, error) {
+	switch f.Kind {
+	case regular:
+		info, err := k.Files.Stat(string(f.Name))
+		return min(info.Size, maxOffset), err
+	case library:
+		return uint64(len(k.image.Libraries[string(f.Name)].File)), nil
+	case standardInput:
+		return uint64(len(k.Stdin)), nil
+	}
+	return 0, nil
+}
+
+func (k *Kernel) seek(f *openFile, offset uint64, whence uint32) (uint64, error) {
+	const fromStart, fromHere, fromEnd = 0, 1, 2
+	switch whence {
+	case fromStart:
+	case fromHere:
+		offset += f.Offset
+	case fromEnd:
+		size, err := k.size(f)
+		if err != nil {
+			return 0, err
+		}
+		offset += size
+	default:
+		return 0, invalid
+	}
+	if offset > maxOffset {
+		return 0, invalid
+	}
+	f.Offset = offset
+	return offset, nil
+}
+
+func (k *Kernel) describe(f *openFile, to uint64) error {
+	// Libraries size their buffers by the block size, and every call costs a stop.
+	const blockBytes, sectorBytes = 16 * image.PageBytes, 512
+	size, err := k.size(f)
+	if err != nil {
+		return err
+	}
+	s := stat{
+		Device: uint64(f.Kind) + 1, Inode: inodeOf(f.Name), Links: 1, Mode: regularMode | 0o644, User: user, Group: user,
+		Size: size, BlockSize: blockBytes, Blocks: (size + sectorBytes - 1) / sectorBytes,
+	}
+	switch f.Kind {
+	case directory:
+		s.Mode = directoryMode | 0o755
+	case null, randomDevice:
+		s.Mode = characterMode | 0o666
+	}
+	return k.put(to, s)
+}
+
+// inodeOf is how Fortran and HDF5 tell whether two open files are the same.
+func inodeOf(name []byte) uint64 { return xxh3.Hash(name)>>1 | 1 }
+
+// list is getdents64. The offset of a directory counts entries.
+func (k *Kernel) list(f *openFile, addr, size uint64) (uint64, error) {
+	if f.Kind != directory {
+		return 0, notDirectory
+	}
+	view, err := k.writable(addr, size)
+	if err != nil {
+		return 0, err
+	}
+	names := []string{".", ".."}
+	if name, ok := k.folderName(string(f.Name)); ok && !path.IsAbs(name) {
+		inside, err := k.Files.List(name)
+		if err != nil {
+			return 0, err
+		}
+		names = append(names, inside...)
+	}
+	var entries []byte
+	for ; f.Offset < uint64(len(names)); f.Offset++ {
+		const headerBytes = 19 // an inode, the next offset, a length, and a type that we leave unknown
+		name := names[f.Offset]
+		entry := make([]byte, (headerBytes+len(name)+8)&^7)
+		if len(entries)+len(entry) > len(view) {
+			break
+		}
+		binary.LittleEndian.PutUint64(entry, inodeOf([]byte(name)))
+		binary.LittleEndian.PutUint64(entry[8:], f.Offset+1)
+		binary.LittleEndian.PutUint16(entry[16:], uint16(len(entry)))
+		copy(entry[headerBytes:], name)
+		entries = append(entries, entry...)
+	}
+	return uint64(copy(view, entries)), nil
+}

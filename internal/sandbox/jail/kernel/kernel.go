@@ -1,0 +1,231 @@
+// Package kernel answers a jailed program's system calls, as a small Linux would
+// that has one process, one thread, a stopped clock and no network.
+//
+// It makes no system call of its own. Every answer follows from the program's
+// memory, its job's files and the few tables that [Kernel.Save] returns, so the
+// same state always gets the same answers. The calls and the saved tables may both
+// be hostile.
+package kernel
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/program/folder"
+)
+
+// Memory is the program's writable memory, as a [jail.Process] has it.
+type Memory interface {
+	Memory(addr, n uint64) ([]byte, bool)
+	Clear(image.Span)
+}
+
+// Config is what a run is given.
+type Config struct {
+	// Args do not include the program's name.
+	Args  []string
+	Stdin []byte
+	// Files are the program's working directory, where what it prints becomes the files
+	// "stdout" and "stderr". With none, it can open nothing but its libraries.
+	Files *folder.Folder
+}
+
+// A Kernel serves one process.
+type Kernel struct {
+	Config
+	image  *image.Image
+	memory Memory
+	tables
+
+	// The ends of what it has printed. They serve only to explain a failure.
+	lastOutput, lastError []byte
+}
+
+// The tables are the kernel's part of a state.
+type tables struct {
+	Break  uint64       // the end of the memory that brk has given
+	Mapped []image.Span // by mmap, in order of address, none touching another
+
+	// Descriptors holds indexes into Open, or closed. Duplicates share an index.
+	Descriptors []int
+	Open        []*openFile
+	Directory   []byte // the working directory
+	HasOutputs  bool   // whether "stdout" and "stderr" have been created
+
+	Unlinked, RandomCalls uint64 // how many there have been
+}
+
+// An Exit is the end of the program.
+type Exit struct{ Status uint8 }
+
+func (e *Exit) Error() string { return fmt.Sprint("it exited with status ", e.Status) }
+
+// New returns the kernel of a process that has not started.
+func New(img *image.Image, memory Memory, cfg Config) *Kernel {
+	k := &Kernel{Config: cfg, image: img, memory: memory}
+	k.tables = tables{
+		Break: img.Heap.Addr, Directory: []byte(jobDirectory), Descriptors: []int{0, 1, 2},
+		Open: []*openFile{
+			{Kind: standardInput},
+			{Kind: regular, Name: []byte(stdoutName), Flags: writeOnly},
+			{Kind: regular, Name: []byte(stderrName), Flags: writeOnly},
+		},
+	}
+	if cfg.Files == nil {
+		k.Open[1].Kind, k.Open[2].Kind = null, null
+	}
+	return k
+}
+
+var environment = []string{
+	// Binding a function at its first call saves registers in a layout that differs
+	// between processors, and would leave that on the stack.
+	"LD_BIND_NOW=1",
+	"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "MKL_NUM_THREADS=1",
+	"GFORTRAN_ERROR_BACKTRACE=0", // it would push the error itself out of the last words
+	"HOME=" + jobDirectory, "TZ=UTC0",
+}
+
+// Boot puts on the stack what Linux would: arguments, environment and auxiliary vector.
+func (k *Kernel) Boot(r *jail.Registers) error {
+	args := append([]string{"model"}, k.Args...)
+	text := "the same 16 byte" + strings.Join(append(args, environment...), "\x00") + "\x00"
+	textAddr := k.image.Stack.End() - uint64(len(text))
+	const randomBytes = 16
+	words, next := []uint64{uint64(len(args))}, textAddr+randomBytes
+	for _, list := range [][]string{args, environment} {
+		for _, s := range list {
+			words, next = append(words, next), next+uint64(len(s))+1
+		}
+		words = append(words, 0)
+	}
+	const (
+		atPhdr, atPhent, atPhnum, atPagesz, atBase, atEntry = 3, 4, 5, 6, 7, 9
+		atUID, atEUID, atGID, atEGID                        = 11, 12, 13, 14
+		atClktck, atSecure, atRandom                        = 17, 23, 25
+	)
+	exe := k.image.Executable
+	if k.image.Linker != nil {
+		words = append(words, atBase, k.image.Linker.Base)
+	}
+	words = append(words, atPhdr, exe.Headers, atPhent, 56, atPhnum, exe.HeaderCount, atPagesz, image.PageBytes, atEntry, exe.Entry,
+		atUID, user, atEUID, user, atGID, user, atEGID, user, atClktck, 100, atSecure, 0, atRandom, textAddr, 0, 0)
+	r.Rsp = (textAddr - uint64(8*len(words))) &^ 15
+	if k.put(textAddr, []byte(text)) != nil || k.put(r.Rsp, words) != nil {
+		return &jail.Failure{Reason: "its arguments do not fit on its stack"}
+	}
+	return nil
+}
+
+// Call answers the system call at which the process has stopped. It returns an
+// [*Exit] if the program has ended, a [*jail.Failure] if it has asked for what it
+// can never have, and any error of the files that is more than a refusal.
+func (k *Kernel) Call(r *jail.Registers) error {
+	if err := k.createOutputs(); err != nil {
+		return err
+	}
+	result, err := k.answer(r, arguments{r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9})
+	if refusal, ok := errors.AsType[folder.Error](err); ok {
+		err = errnoOf(refusal)
+	}
+	if number, ok := err.(errno); ok {
+		result, err = -uint64(number), nil
+	}
+	r.Rax = result
+	return err
+}
+
+// MaxSavedBytes bounds what [Kernel.Save] returns.
+const MaxSavedBytes = 16 << 20
+
+// Save returns the kernel's tables. It does not save the files.
+func (k *Kernel) Save() []byte {
+	saved, _ := json.Marshal(k.tables)
+	return saved
+}
+
+// Restore sets the tables. After an error, the kernel is as it was.
+func (k *Kernel) Restore(saved []byte) error {
+	var t tables
+	if len(saved) > MaxSavedBytes || json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image.Heap) || !k.soundFiles(&t) {
+		return errors.New("the state's tables of memory and files make no sense")
+	}
+	k.tables, k.lastOutput, k.lastError = t, nil, nil
+	return nil
+}
+
+// LastWords returns, as one line, the end of what the program has printed as errors,
+// or else as output.
+func (k *Kernel) LastWords() string {
+	text := k.lastError
+	if len(bytes.TrimSpace(text)) == 0 {
+		text = k.lastOutput
+	}
+	printable := strings.Map(func(r rune) rune {
+		if r < ' ' || r > '~' {
+			return ' '
+		}
+		return r
+	}, strings.ReplaceAll(strings.TrimSpace(string(text)), "\n", "; "))
+	return strings.Join(strings.Fields(printable), " ")
+}
+
+func keepEnd(end, more []byte) []byte {
+	const keptBytes = 240
+	end = append(end, more[max(0, len(more)-keptBytes):]...)
+	return end[max(0, len(end)-keptBytes):]
+}
+
+// writable returns n bytes of the program's memory, to be changed.
+func (k *Kernel) writable(addr, n uint64) ([]byte, error) {
+	if view, ok := k.memory.Memory(addr, n); ok || n == 0 {
+		return view, nil
+	}
+	return nil, badAddress
+}
+
+// readable returns n bytes of the program's memory or of its constants.
+func (k *Kernel) readable(addr, n uint64) ([]byte, error) {
+	if constant := k.image.Constant(addr); uint64(len(constant)) >= n {
+		return constant[:n], nil
+	}
+	return k.writable(addr, n)
+}
+
+// put writes a value of fixed size to the program's memory.
+func (k *Kernel) put(addr uint64, value any) error {
+	view, err := k.writable(addr, uint64(binary.Size(value)))
+	if err == nil {
+		binary.Encode(view, binary.LittleEndian, value)
+	}
+	return err
+}
+
+// putZeros clears n bytes, unless the program gave no address for them.
+func (k *Kernel) putZeros(addr, n uint64) error {
+	if addr == 0 {
+		return nil
+	}
+	view, err := k.writable(addr, n)
+	clear(view)
+	return err
+}
+
+// text reads a string that ends in a zero byte.
+func (k *Kernel) text(addr uint64) (string, error) {
+	var text []byte
+	for ; len(text) < maxPathBytes; addr++ {
+		next, err := k.readable(addr, 1)
+		if err != nil || next[0] == 0 {
+			return string(text), err
+		}
+		text = append(text, next[0])
+	}
+	return "", nameTooLong
+}

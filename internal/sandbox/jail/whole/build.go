@@ -1,0 +1,96 @@
+package whole
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+)
+
+// The number changes whenever the jail would give a build different states, because
+// two versions of twinstep must never run the same build and disagree.
+const (
+	magic   = "twinstep-process "
+	version = "1\n"
+)
+
+const maxEvery = 1 << 32
+
+// A Build is an executable with all that it takes to run it in steps.
+type Build struct {
+	image.Files
+	// Function is the symbol of the function that makes one of the model's time steps,
+	// and Every is how many calls of it make one of our steps.
+	Function string
+	Every    uint64
+}
+
+// The manifest is the second line of a build's file. The executable follows it, and
+// then the libraries in order of name.
+type manifest struct {
+	Function   string            `json:"function"`
+	Every      uint64            `json:"every"`
+	Executable uint64            `json:"executable_bytes"`
+	Libraries  map[string]uint64 `json:"library_bytes"`
+}
+
+// IsBuild reports whether a file claims to come from [Build.Pack].
+func IsBuild(file []byte) bool { return bytes.HasPrefix(file, []byte(magic)) }
+
+// Pack returns the build as one file.
+func (b *Build) Pack() []byte {
+	m := manifest{b.Function, b.Every, uint64(len(b.Executable)), map[string]uint64{}}
+	parts := [][]byte{[]byte(magic + version), nil, {'\n'}, b.Executable}
+	for _, name := range slices.Sorted(maps.Keys(b.Libraries)) {
+		m.Libraries[name] = uint64(len(b.Libraries[name]))
+		parts = append(parts, b.Libraries[name])
+	}
+	parts[1], _ = json.Marshal(m)
+	return slices.Concat(parts...)
+}
+
+// Unpack reads a build's file. The build shares its bytes.
+func Unpack(file []byte) (*Build, error) {
+	rest, ok := bytes.CutPrefix(file, []byte(magic+version))
+	if !ok {
+		return nil, errors.New("the executable was added by another version of twinstep")
+	}
+	line, rest, _ := bytes.Cut(rest, []byte{'\n'})
+	var m manifest
+	ok = len(line) < 1<<20 && json.Unmarshal(line, &m) == nil
+	take := func(n uint64) (part []byte) {
+		if ok = ok && n <= uint64(len(rest)); ok {
+			part, rest = rest[:n:n], rest[n:]
+		}
+		return part
+	}
+	b := &Build{image.Files{Executable: take(m.Executable), Libraries: map[string][]byte{}}, m.Function, m.Every}
+	for _, name := range slices.Sorted(maps.Keys(m.Libraries)) {
+		b.Libraries[name] = take(m.Libraries[name])
+	}
+	if !ok || len(rest) > 0 {
+		return nil, errors.New("the executable's build is malformed")
+	}
+	return b, nil
+}
+
+// layOut returns the build's image, and the address of its function there.
+func (b *Build) layOut(memoryBytes uint64) (*image.Image, uint64, error) {
+	if b.Every < 1 || b.Every > maxEvery {
+		return nil, 0, fmt.Errorf("one step is from 1 to %d calls of the function", uint64(maxEvery))
+	}
+	img, err := image.Load(b.Files, memoryBytes)
+	if err != nil {
+		return nil, 0, err
+	}
+	for s := range functions(img) {
+		if string(s.Name) == b.Function && image.Find(img.Code, s.Addr) >= 0 {
+			return img, s.Addr, nil
+		}
+	}
+	return nil, 0, fmt.Errorf("it has no function %.100q", b.Function)
+}

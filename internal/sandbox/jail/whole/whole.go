@@ -1,0 +1,235 @@
+// Package whole makes a [program.Program] of an ordinary executable, which knows
+// nothing of twinstep. Its state is the whole process: memory, registers and files.
+// So no variable can be forgotten, and a restored run cannot differ from the first.
+//
+// The lab names the function that makes one of the model's time steps, and how many
+// calls of it, n, make one of our steps:
+//
+//	state 0      before the first instruction
+//	state s      about to enter the function for call number s*n + 1
+//	last state   after the exit, when only the files are left
+//
+// Between two steps, whatever the calling convention says is dead gets cleared: the
+// flags, the x87 stack, and the stack below its pointer. Those are where processors
+// leave things that differ between Intel and AMD.
+package whole
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
+	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/chunk"
+	"github.com/twinstep/twinstep/program/folder"
+)
+
+// A Program is a build that is ready to run.
+type Program struct {
+	build     *Build
+	image     *image.Image
+	jail      *jail.Program
+	function  uint64
+	stepLimit time.Duration
+}
+
+// Load prepares a build. A step may take stepLimit of processor time.
+func Load(b *Build, memoryBytes uint64, stepLimit time.Duration) (*Program, error) {
+	img, function, err := b.layOut(memoryBytes)
+	if err != nil {
+		return nil, err
+	}
+	p := &Program{build: b, image: img, function: function, stepLimit: stepLimit}
+	p.jail, err = jail.New(img)
+	return p, err
+}
+
+// Strict returns the same program, except that a step fails with an [*Unpinned] if
+// it runs an instruction whose result can differ between machines.
+func (p *Program) Strict() (_ *Program, err error) {
+	strict := *p
+	strict.image = p.image.Strict()
+	strict.jail, err = jail.New(strict.image)
+	return &strict, err
+}
+
+// An Unpinned is an instruction that a strict program has reached.
+type Unpinned struct{ Instruction, Place string }
+
+func (u *Unpinned) Error() string { return fmt.Sprintf("it runs %s, at %s", u.Instruction, u.Place) }
+
+// StateSize returns the size of the reference that stands for a state.
+func (p *Program) StateSize([]byte) (int, error) { return chunk.RefBytes, nil }
+
+// Start implements [program.Program].
+func (p *Program) Start(job program.Job) (program.Instance, error) {
+	m, err := p.start(job)
+	if err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+func (p *Program) start(job program.Job) (*instance, error) {
+	if job.Files == nil {
+		return nil, errors.New("an executable needs a job with files")
+	}
+	process, err := p.jail.Start()
+	if err != nil {
+		return nil, err
+	}
+	m := &instance{Program: p, job: job, process: process}
+	m.kernel = kernel.New(p.image, process, kernel.Config{Args: job.Args, Stdin: job.Input, Files: job.Files})
+	if err = process.Break(p.function); err == nil {
+		err = m.kernel.Boot(&process.Regs)
+	}
+	if err == nil {
+		err = m.settle()
+	}
+	if err != nil {
+		process.Close()
+		return nil, err
+	}
+	return m, nil
+}
+
+type instance struct {
+	*Program
+	job     program.Job
+	process *jail.Process
+	kernel  *kernel.Kernel
+	header
+	calls uint64 // of the function, that have begun in the last step
+}
+
+// The header is the part of a state that has a fixed size.
+type header struct {
+	Steps  uint64 // taken so far
+	Exited bool
+	Regs   jail.Registers
+	Floats jail.FloatRegisters
+}
+
+func (m *instance) Step() error {
+	if m.Exited {
+		return errors.New("it has already exited")
+	}
+	// What runs is rebuilt from the header, so that nothing outside the state can last.
+	m.process.Regs = m.Regs
+	if err := m.process.SetFloats(m.Floats); err != nil {
+		return err
+	}
+	m.calls = min(m.Steps, 1)
+	m.Steps++
+	last := m.Steps == m.job.Steps
+	err := m.run()
+	exit, exited := errors.AsType[*kernel.Exit](err)
+	switch {
+	case err == nil && last && !m.job.Partial:
+		return fmt.Errorf("it was still running after its last step, having called %s %d times: the job needs more steps",
+			m.build.Function, m.Steps*m.build.Every)
+	case err == nil:
+		return m.settle()
+	case !exited || exit.Status != 0:
+		return m.explain(err)
+	case !last:
+		return m.explain(&earlyExit{m.build.Function, (m.Steps-1)*m.build.Every + m.calls, m.Steps, m.job.Steps})
+	}
+	m.header = header{Steps: m.Steps, Exited: true}
+	m.clearMemory()
+	return nil
+}
+
+// run returns nil when the function is about to be called once more than a step has room for.
+func (m *instance) run() error {
+	m.process.Allow(m.stepLimit)
+	for {
+		stop, err := m.process.Resume()
+		switch stop {
+		case jail.SystemCall:
+			err = m.kernel.Call(&m.process.Regs)
+		case jail.Trap:
+			err = &jail.Failure{Reason: "it crashed with a trap, at " + m.image.Locate(m.process.Regs.Rip)}
+		case jail.Breakpoint:
+			if m.calls == m.build.Every {
+				return nil
+			}
+			m.calls++
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+type earlyExit struct {
+	function           string
+	calls, step, steps uint64
+}
+
+func (e *earlyExit) Error() string {
+	return fmt.Sprintf("it exited early, after %d calls of %s: that makes %d steps, and the job has %d", e.calls, e.function, e.step, e.steps)
+}
+
+// explain adds to an error of the program what will help its author.
+func (m *instance) explain(err error) error {
+	if crash, ok := errors.AsType[*jail.Failure](err); ok {
+		if name := m.image.Forbidden(crash.Addr); name != "" {
+			return &Unpinned{name, m.image.Locate(crash.Addr)}
+		}
+	}
+	if words := m.kernel.LastWords(); words != "" {
+		return fmt.Errorf("%w; its last words were: %s", err, words)
+	}
+	return err
+}
+
+// settle takes the registers into the header, and clears what is dead.
+func (m *instance) settle() (err error) {
+	const plainFlags = 0x202
+	m.Regs = m.process.Regs
+	m.Regs.Eflags, m.Regs.Orig_rax = plainFlags, 0
+	m.Regs.Cs, m.Regs.Ss, m.Regs.Ds, m.Regs.Es, m.Regs.Fs, m.Regs.Gs = 0, 0, 0, 0, 0, 0
+	if stack := m.image.Stack; stack.Holds(m.Regs.Rsp, 0) {
+		// Freeing the pages instead would make every step fault them in again.
+		for addr, run := range m.process.Touched(image.Span{Addr: stack.Addr, Size: image.RoundUp(m.Regs.Rsp - stack.Addr)}) {
+			clear(run[:min(uint64(len(run)), m.Regs.Rsp-addr)])
+		}
+	}
+	m.Floats, err = m.process.Floats()
+	return err
+}
+
+func (m *instance) clearMemory() {
+	for _, s := range m.image.Writable {
+		m.process.Clear(s.Span)
+	}
+}
+
+// Memory returns the longest stretch of memory that is in use, which is where a
+// model has its fields. After the exit, it returns all that is left: some registers.
+func (m *instance) Memory() []byte {
+	var longest, current image.Span
+	for addr, piece := range m.pieces() {
+		if addr != current.End() {
+			current = image.Span{Addr: addr}
+		}
+		if current.Size += uint64(len(piece)); current.Size > longest.Size && addr < m.image.Stack.Addr {
+			if _, inOneSegment := m.process.Memory(current.Addr, current.Size); inOneSegment {
+				longest = current
+			}
+		}
+	}
+	if memory, ok := m.process.Memory(longest.Addr, longest.Size); ok {
+		return memory
+	}
+	return m.Floats.Lower[:]
+}
+
+func (m *instance) Sums() []byte                  { return nil }
+func (m *instance) StepWith([]byte) (bool, error) { return true, m.Step() }
+func (m *instance) Files() *folder.Folder         { return m.job.Files }
+func (m *instance) Close()                        { m.process.Close() }

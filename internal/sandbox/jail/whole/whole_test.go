@@ -1,0 +1,220 @@
+package whole
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/chunk"
+	"github.com/twinstep/twinstep/program/folder"
+)
+
+const (
+	memoryBytes, diskBytes = 32 << 20, 4 << 20
+	// The model has ten time steps, so the last of our steps is a short one.
+	every, steps = 3, 4
+	stdin        = "from standard input"
+)
+
+func compile(t testing.TB, flags ...string) (executable string, p *Program) {
+	t.Helper()
+	jailtest.Require(t, jail.Probe())
+	executable = jailtest.Compile(t, "testdata/model.c", append(flags, "-lm")...)
+	b, err := Gather(executable, nil, "advance", every, memoryBytes)
+	if err == nil {
+		b, err = Unpack(b.Pack())
+	}
+	if err == nil {
+		p, err = Load(b, memoryBytes, 10*time.Second)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return executable, p
+}
+
+func newJob(store chunk.Map, args ...string) program.Job {
+	return program.Job{Input: []byte(stdin), Args: args, Steps: steps, Chunks: store, Files: folder.New(store, nil, diskBytes)}
+}
+
+func start(t testing.TB, p *Program, job program.Job) *instance {
+	t.Helper()
+	m, err := p.start(job)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(m.Close)
+	return m
+}
+
+func finish(m *instance) (err error) {
+	for err == nil && m.Steps < m.job.Steps {
+		err = m.Step()
+	}
+	return err
+}
+
+func save(t testing.TB, m *instance) []byte {
+	t.Helper()
+	state, err := m.Save(true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return state
+}
+
+func read(t *testing.T, m *instance, name string) string {
+	t.Helper()
+	data := make([]byte, 1<<16)
+	n, err := m.Files().ReadAt(name, data, 0)
+	if err != nil {
+		t.Fatal(name, err)
+	}
+	return string(data[:n])
+}
+
+func TestItWritesWhatItWouldOutsideTheJail(t *testing.T) {
+	for _, flags := range [][]string{{"-static"}, {"-static-pie"}, {"-no-pie"}, {"-pie", "-Wl,-z,max-page-size=0x200000"}} {
+		executable, p := compile(t, flags...)
+		outside := exec.Command(executable, "files")
+		outside.Dir, outside.Stdin = t.TempDir(), strings.NewReader(stdin)
+		printed, err := outside.Output()
+		if err != nil {
+			t.Fatal(err)
+		}
+		m := start(t, p, newJob(chunk.Map{}, "files"))
+		if err := finish(m); err != nil {
+			t.Fatal(flags, err)
+		}
+		if got := read(t, m, "stdout"); got != string(printed) {
+			t.Errorf("with %s it printed %q, and outside %q", flags, got, printed)
+		}
+		for _, name := range []string{"series", "out/log"} {
+			if want, _ := os.ReadFile(filepath.Join(outside.Dir, name)); read(t, m, name) != string(want) {
+				t.Errorf("with %s it wrote %q, and outside %q", flags, read(t, m, name), want)
+			}
+		}
+		if names, _ := m.Files().List("."); strings.Join(names, " ") != "out series stderr stdout" {
+			t.Errorf("it left %q", names)
+		}
+	}
+}
+
+func TestARestoredRunCannotBeToldFromTheFirst(t *testing.T) {
+	_, p := compile(t)
+	store := chunk.Map{}
+	first := start(t, p, newJob(store, "files"))
+	states, fingerprints := [][]byte{save(t, first)}, []uint64{first.Fingerprint()}
+	for range steps {
+		if err := first.Step(); err != nil {
+			t.Fatal(err)
+		}
+		states, fingerprints = append(states, save(t, first)), append(fingerprints, first.Fingerprint())
+	}
+	for from := range states {
+		// One that has already run has other pages allocated, and must forget all that it did.
+		for _, m := range []*instance{start(t, p, newJob(store, "files")), first} {
+			err := m.Restore(bytes.NewReader(states[from]))
+			for s := from; s <= steps; s++ {
+				if err != nil || !bytes.Equal(save(t, m), states[s]) || m.Fingerprint() != fingerprints[s] {
+					t.Fatalf("state %d differs after restoring state %d: %v", s, from, err)
+				}
+				err = m.Step()
+			}
+			if err == nil {
+				t.Error("it stepped on after its exit")
+			}
+		}
+	}
+}
+
+func TestAFlippedBitChangesEveryState(t *testing.T) {
+	_, p := compile(t)
+	m := start(t, p, newJob(chunk.Map{}, "calm"))
+	for s := range steps + 1 {
+		state, fingerprint, memory := save(t, m), m.Fingerprint(), m.Memory()
+		if memory[len(memory)-1] ^= 1; bytes.Equal(save(t, m), state) || m.Fingerprint() == fingerprint {
+			t.Errorf("state %d is unchanged", s)
+		}
+		memory[len(memory)-1] ^= 1
+		m.Step()
+	}
+}
+
+func TestAFailureSaysWhy(t *testing.T) {
+	_, p := compile(t)
+	for deed, reason := range map[string]string{
+		"exit":   "it exited early, after 3 calls of advance: that makes 1 steps, and the job has 4",
+		"fail":   "it exited with status 3; its last words were: the grid is; unstable",
+		"crash":  "it crashed with a segmentation fault on address 0x8, at ",
+		"abort":  "Assertion `CELLS < 0' failed",
+		"hang":   "one step took more than its 200ms",
+		"fork":   "it started another process",
+		"system": "it started another process",
+		"thread": "it started a thread",
+		"grow":   "it needs more than its 32 MiB of memory",
+		"fill":   "4 MiB",
+	} {
+		limited := *p
+		if deed == "hang" {
+			limited.stepLimit = 200 * time.Millisecond
+		}
+		err := finish(start(t, &limited, newJob(chunk.Map{}, deed)))
+		if err == nil || !strings.Contains(err.Error(), reason) || errors.Is(err, program.ErrUnfit) {
+			t.Errorf("%s: got %v, want %q", deed, err, reason)
+		}
+	}
+}
+
+func TestTooFewStepsFailUnlessTheyAreOnlyTheFirst(t *testing.T) {
+	_, p := compile(t)
+	job := newJob(chunk.Map{}, "calm")
+	job.Steps--
+	if err := finish(start(t, p, job)); err == nil || !strings.Contains(err.Error(), "the job needs more steps") {
+		t.Error(err)
+	}
+	job.Partial = true
+	if err := finish(start(t, p, job)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAProgramLearnsNothingOfItsMachine(t *testing.T) {
+	t.Setenv("TWINSTEP_TOKEN", "secret")
+	key, _ := filepath.Abs("whole_test.go")
+	_, p := compile(t)
+	var printed []string
+	for range 2 {
+		m := start(t, p, newJob(chunk.Map{}, "pry", key))
+		if err := finish(m); err != nil {
+			t.Fatal(err)
+		}
+		printed = append(printed, read(t, m, "stdout"))
+	}
+	if printed[0] != printed[1] || !strings.HasPrefix(printed[0], "0 0 0 ") {
+		t.Errorf("it saw %q", printed)
+	}
+}
+
+func TestAStrictProgramStopsOnlyAtAnInstructionThatRuns(t *testing.T) {
+	_, p := compile(t)
+	strict, err := p.Strict()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(finish(start(t, strict, newJob(chunk.Map{}, "files"))), finish(start(t, p, newJob(chunk.Map{}, "approximate")))); err != nil {
+		t.Error(err)
+	}
+	err = finish(start(t, strict, newJob(chunk.Map{}, "approximate")))
+	if unpinned, ok := errors.AsType[*Unpinned](err); !ok || !strings.Contains(unpinned.Instruction, "rcpps") {
+		t.Error(err)
+	}
+}
