@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+	"connectrpc.com/grpcreflect"
 
 	"github.com/twinstep/twinstep/internal/coordinator/api"
 	"github.com/twinstep/twinstep/internal/coordinator/auth"
@@ -30,6 +32,7 @@ const (
 	maxReportBytes, maxReportNested   = 2 << 20, 8192
 	maxRelayBytes, maxRelayNested     = 64 << 20, 32 << 20
 	maxRequestBytes, maxRequestNested = 64 << 10, 16
+	maxHealthBytes                    = 256
 )
 
 // A whole fleet may be shaking hands or enrolling at the same moment, and until
@@ -53,11 +56,26 @@ func (n *node) routes() http.Handler {
 	mux.Handle(monitor.ProfilePrefix, n.guard.Page(auth.MayOperate, monitor.Profiles()))
 	mux.Handle("GET /metrics", slowest.Responses(n.guard.Page(auth.MayMonitor, n.monitor.Metrics(n.record.logWrites))))
 	n.monitor.HandleHealth(mux)
+	n.handleGRPCTools(mux)
 	nodes := identity.FormatNodes(n.cfg.Nodes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(identity.NodesHeader, nodes)
 		mux.ServeHTTP(w, r)
 	})
+}
+
+// handleGRPCTools adds the standard services that gRPC's tools look for. Health is
+// as open as /readyz. Reflection holds a stream open, so it takes a token.
+func (n *node) handleGRPCTools(mux *http.ServeMux) {
+	healthPath, health := grpchealth.NewHandler(n.monitor, limit.Messages(maxHealthBytes, 0))
+	mux.Handle(healthPath, limit.Buffered(slowest.Requests(health)))
+
+	reflector, small := grpcreflect.NewStaticReflector(monitor.Services...), limit.Messages(maxRequestBytes, maxRequestNested)
+	handle := func(path string, h http.Handler) {
+		mux.Handle(path, limit.Buffered(slowest.Responses(n.guard.Procedure(auth.MayMonitor, h))))
+	}
+	handle(grpcreflect.NewHandlerV1(reflector, small))
+	handle(grpcreflect.NewHandlerV1Alpha(reflector, small))
 }
 
 func (n *node) procedures() http.Handler {

@@ -3,6 +3,7 @@ package worker
 import (
 	"encoding/hex"
 	"runtime/debug"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -63,4 +64,11 @@ func describeLimit(bytes uint64) string {
 		return "unlimited"
 	}
 	return humanize.Bytes(bytes)
+}
+
+func describeDeadline(deadline time.Time) string {
+	if deadline.IsZero() {
+		return "none"
+	}
+	return time.Until(deadline).Round(time.Second).String()
 }

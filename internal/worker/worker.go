@@ -111,7 +111,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	cfg.Log.Info("worker started", "name", credentials.name, "version", identity.Version(), "slots", cfg.Slots,
-		"memory", describeLimit(cfg.MemoryBytes), "disk", describeLimit(cfg.DiskBytes))
+		"memory", describeLimit(cfg.MemoryBytes), "disk", describeLimit(cfg.DiskBytes), "time_limit", describeDeadline(cfg.Deadline))
 	up := newDialer(cfg, credentials)
 	defer up.close()
 	return work(ctx, cfg, credentials.key, up)

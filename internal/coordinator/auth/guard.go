@@ -54,13 +54,17 @@ func CallerOf(ctx context.Context) Caller { return ctx.Value(callerKey{}).(Calle
 
 // Procedures turns callers away before a byte of their request is read.
 func (g *Guard) Procedures(next http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	for path, rule := range rules {
+		mux.Handle(path, g.Procedure(rule, next))
+	}
+	return mux
+}
+
+// Procedure is [Guard.Procedures] for one that is not in our own schemas.
+func (g *Guard) Procedure(rule Rule, next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		rule, known := rules[r.URL.Path]
-		if !known {
-			http.NotFound(w, r)
-			return
-		}
 		c, err := g.admit(r, rule)
 		if c.Token != nil {
 			if g.takeTurn(c.Token) {
