@@ -1,0 +1,65 @@
+#!/usr/bin/env bash
+# Runs a batch on workers that a real Slurm starts, on loopback, and cancels one of them
+# in mid-run. It needs root, and Debian's slurmctld, slurmd, slurm-client, munge and jq.
+# shellcheck source=common.sh
+. "$(dirname "$0")/common.sh"
+
+mkdir -m 755 munge state tmp
+mungekey --create --keyfile munge/key
+munged --foreground --force --key-file "$work/munge/key" --socket "$work/munge/socket" \
+	--pid-file "$work/munge/pid" --seed-file "$work/munge/seed" 2>munge.log &
+
+export SLURM_CONF=$work/slurm.conf TMPDIR=$work/tmp
+cat >"$SLURM_CONF" <<END
+ClusterName=test
+SlurmctldHost=$(hostname -s)(127.0.0.1)
+SlurmctldPort=$((port + 20))
+SlurmUser=root
+AuthInfo=socket=$work/munge/socket
+StateSaveLocation=$work/state
+SlurmctldPidFile=$work/slurmctld.pid
+SlurmdPidFile=$work/%n.pid
+SlurmdSpoolDir=$work/spool-%n
+ProctrackType=proctrack/linuxproc
+SlurmdParameters=config_overrides
+SchedulerParameters=batch_sched_delay=0
+ReturnToService=2
+KillWait=1
+NodeName=n[1-4] NodeHostname=$(hostname -s) NodeAddr=127.0.0.1 Port=[$((port + 21))-$((port + 24))] CPUs=1 RealMemory=2000
+PartitionName=all Nodes=n[1-4] Default=YES
+END
+eventually test -S munge/socket
+slurmctld -D 2>slurmctld.log &
+for node in n1 n2 n3 n4; do slurmd -D -N $node 2>$node.log & done
+
+queue_is_empty() { [ -z "$(squeue --noheader)" ]; }
+before_exit() { timeout 10 scancel --user root && for _ in {1..50}; do queue_is_empty || sleep 0.2; done; }
+nodes_are_idle() { [ "$(sinfo --noheader --states idle --format %D)" = 4 ]; }
+eventually nodes_are_idle
+
+start_cluster
+for owner in north south; do twinstep owner add $owner >$owner.token; done
+allocate() { sbatch --parsable --output "job-%j.log" --time 10 "$1" "$repository/deploy/slurm/workers.sbatch" "${@:2}"; }
+north=$(allocate --nodelist=n1,n2 north.token --idle-exit 10s)
+south=$(allocate --nodelist=n3 south.token --idle-exit 10s)
+# This one is so slow that it is sure to be in mid-run when it is cancelled.
+doomed=$(allocate --nodelist=n4 south.token --misbehave slow:factor=200)
+eventually holds 'map(select(.state == "active" and .slots == 1)) | length == 4' twinstep workers
+
+twinstep sweep ocean 'nx=16 ny=16 seed={1..24} wind=100' --steps 200000 >night.jsonl
+twinstep submit night.jsonl --batch night
+eventually holds 'any(.name == "n4" and .running > 0)' twinstep workers
+sleep 1
+scancel "$doomed"
+check_outputs night night.jsonl
+holds 'any(.name == "n4" and .state != "active" and .vouched == 0)' twinstep workers || fail "n4 was not cancelled in mid-run"
+
+# The others give their nodes back by themselves.
+eventually queue_is_empty
+for job in "$north" "$south"; do
+	scontrol show job "$job" | grep -q JobState=COMPLETED || fail "job $job did not end well"
+	grep -q 'no work for its idle time' "job-$job.log" || fail "job $job did not end for want of work"
+	grep -Eq 'time_limit=9m' "job-$job.log" || fail "job $job did not know its time limit"
+done
+north_is_gone() { twinstep workers prune north && holds 'all(.owner != "north")' twinstep workers; }
+eventually north_is_gone
