@@ -25,6 +25,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -95,6 +96,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	}
 	defer listener.Close()
 
+	cfg.Programs.Steps = new(atomic.Uint64)
 	programs := sandbox.New(cfg.Programs, trace.Honest)
 	defer programs.Close()
 	peerClient := newPeerClient(peerClientTLS)

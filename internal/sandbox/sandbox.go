@@ -20,6 +20,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
@@ -56,6 +57,9 @@ type Config struct {
 	// ChildArgs tell a child which prover to use, and Said gets what that says.
 	ChildArgs []string
 	Said      func([]byte)
+
+	// Steps, if set, counts the steps that built-in programs take.
+	Steps *atomic.Uint64
 }
 
 // Check returns an error if this binary cannot do what c allows.
@@ -105,6 +109,9 @@ func (h *Sandbox) Close() { h.idle.close() }
 // Open returns the program of a job. load is called if it needs the bundle.
 func (h *Sandbox) Open(spec *pb.Spec, load func(*pb.Content) ([]byte, error)) (Runner, error) {
 	if p, ok := builtin.ByDigest(spec.GetProgram()); ok {
+		if h.cfg.Steps != nil {
+			p = builtin.Counted(p, h.cfg.Steps)
+		}
 		return local{h.prover(p), p}, nil
 	}
 	g, err := h.guest(spec, load)

@@ -45,6 +45,7 @@ func (m *Monitor) Describe() *pb.GetNodeResponse {
 		MissingBlobs: uint32(m.Blobs.Missing()), Workers: uint32(m.Fleet.Size()),
 		CpuMs: uint64(cpuTime().Milliseconds()), MemoryBytes: memoryBytes(), WaitingBecause: status.Because,
 		Version: identity.Version(),
+		BuiltInSteps: m.Config.Programs.Steps.Load(),
 	}
 	for _, node := range status.WaitingFor {
 		resp.WaitingFor = append(resp.WaitingFor, uint32(node))

@@ -19,11 +19,14 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A Member is one worker, with one slot.
+// A Member is one worker.
 type Member struct {
 	Name, Owner string
 	Misbehave   string                        // as for --misbehave
 	Wrap        func(worker.Link) worker.Link // may be nil
+	Slots       int                           // zero means one
+	// Prover, if set, takes the place of Misbehave and of the crowd's pace.
+	Prover func(program.Program) trace.Prover
 }
 
 // A Crowd is some workers, and where they live.
@@ -77,9 +80,12 @@ func (c Crowd) Run(ctx context.Context, operator *client.Client) error {
 }
 
 func (c Crowd) configure(m Member, token identity.Token) (worker.Config, error) {
-	config := worker.Config{Token: token, Name: m.Name, Dir: filepath.Join(c.Dir, m.Name), Slots: 1, Wrap: m.Wrap}
+	config := worker.Config{Token: token, Name: m.Name, Dir: filepath.Join(c.Dir, m.Name), Slots: max(m.Slots, 1), Wrap: m.Wrap, Prover: m.Prover}
 	if c.Log != nil {
 		config.Log = c.Log.With("worker", m.Name)
+	}
+	if m.Prover != nil {
+		return config, nil
 	}
 	confess := func(misdeed cheat.Misdeed) { c.Confess(m.Name, misdeed) }
 	if m.Misbehave == "" {

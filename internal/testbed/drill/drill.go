@@ -5,8 +5,8 @@
 // checks, it ends by holding what the lab saw against the five promises
 // (package promise). The honest code knows nothing of any of this.
 //
-// The scenarios are [Disputes], [Storm], [Disks], [Load] and [RealTime], each in
-// a file of its own. lab.go has the moves that they share.
+// The scenarios are [Disputes], [Storm], [Disks], [Load], [RealTime] and [Siege],
+// each in a file of its own. lab.go has the moves that they share.
 package drill
 
 import (
@@ -131,7 +131,8 @@ func (r *rehearsal) spawn(ctx context.Context, f func(context.Context) error) (s
 
 func (r *rehearsal) check(ctx context.Context) error {
 	record := r.witness.Record()
-	if err := promise.Check(ctx, record); err != nil {
+	// Colluders' outputs may be wrong with no promise broken, so their drill reports for itself.
+	if err := promise.Check(ctx, record); err != nil || len(record.Colluders) > 0 {
 		return err
 	}
 	var outputs, verdicts, looks int

@@ -25,12 +25,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
@@ -71,8 +73,10 @@ type Night struct {
 
 	batches []*submitted
 	runTime map[string]time.Duration // at speed 1, by the digest of a job's input
-	checks  checks
 	tally   tally
+
+	checkedSteps atomic.Uint64   // that the referee took over the latest answer
+	coreFreeAt   []time.Duration // when each trusted core will have done its checks
 }
 
 // New returns a cluster that has a leader, and no workers yet.
@@ -82,7 +86,7 @@ func New(seed uint64) *Night {
 		seed: seed, runTime: map[string]time.Duration{},
 	}
 	n.Table = ledgertest.NewTable(n.fail)
-	n.startMs, n.Program, n.Applied = n.NowMs, &n.checks, n.applied
+	n.startMs, n.Program, n.Applied = n.NowMs, builtin.Counted(ledgertest.Toy{}, &n.checkedSteps), n.applied
 	n.elect()
 	return n
 }

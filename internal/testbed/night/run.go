@@ -6,7 +6,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
-	"github.com/twinstep/twinstep/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -147,44 +146,17 @@ func (r *Run) answer() {
 		return
 	}
 	r.answered = r.Serial
-	n.checks.steps = 0
+	n.checkedSteps.Store(0)
 	command := n.Answer(r.Held)
 	if command.GetSilence() != nil { // which stands for a player that never answers
 		return
 	}
-	work := n.RunTime(r.Job.Spec) / labStretches * time.Duration(n.checks.steps) / stretchStates
+	work := n.RunTime(r.Job.Spec) / labStretches * time.Duration(n.checkedSteps.Load()) / stretchStates
 	w.later(w.timeFor(work)+n.Delay, func() {
 		r.examinedAt = n.examine(work)
 		w.reportWithin(0)
 		n.After(r.examinedAt-n.Now, func() { n.post(command) })
 	})
-}
-
-// checks is the referee's copy of the toy, which counts the steps that it takes.
-type checks struct {
-	ledgertest.Toy
-	steps  int
-	freeAt []time.Duration // by trusted core
-}
-
-func (c *checks) Start(job program.Job) (program.Instance, error) {
-	m, err := c.Toy.Start(job)
-	return counted{m, &c.steps}, err
-}
-
-type counted struct {
-	program.Instance
-	steps *int
-}
-
-func (m counted) Step() error {
-	*m.steps++
-	return m.Instance.Step()
-}
-
-func (m counted) StepWith(sums []byte) (bool, error) {
-	*m.steps++
-	return m.Instance.StepWith(sums)
 }
 
 // examine gives a check to the trusted core that is free first, and returns when
@@ -194,16 +166,15 @@ func (n *Night) examine(work time.Duration) time.Duration {
 	if work == 0 {
 		return n.Now
 	}
-	c := &n.checks
-	for len(c.freeAt) < max(1, n.tally.trustedCores) {
-		c.freeAt = append(c.freeAt, 0)
+	for len(n.coreFreeAt) < max(1, n.tally.trustedCores) {
+		n.coreFreeAt = append(n.coreFreeAt, 0)
 	}
 	first := 0
-	for i, at := range c.freeAt {
-		if at < c.freeAt[first] {
+	for i, at := range n.coreFreeAt {
+		if at < n.coreFreeAt[first] {
 			first = i
 		}
 	}
-	c.freeAt[first] = max(c.freeAt[first], n.Now) + time.Duration(float64(work)/max(1, n.tally.trustedSpeed))
-	return c.freeAt[first]
+	n.coreFreeAt[first] = max(n.coreFreeAt[first], n.Now) + time.Duration(float64(work)/max(1, n.tally.trustedSpeed))
+	return n.coreFreeAt[first]
 }

@@ -51,10 +51,10 @@ func (vs Violations) Error() string {
 }
 
 // Check returns [Violations] if the record breaks a promise. It expects what
-// every drill arranges: that each pair has an honest worker, and that no batch
-// is cancelled or has a deadline.
+// every drill arranges: that each pair has an honest worker unless both are of the
+// record's colluders, and that no batch is cancelled or has a deadline.
 func Check(ctx context.Context, r *Record) error {
-	c := checker{confessions: r.Confessions, judged: map[uint64]bool{}, issued: map[uint64]bool{}}
+	c := checker{confessions: r.Confessions, colluders: r.Colluders, judged: map[uint64]bool{}, issued: map[uint64]bool{}}
 	for _, b := range r.Batches {
 		c.batch, c.jobs = b, make(map[string]Job, len(b.Jobs))
 		for _, job := range b.Jobs {
@@ -78,6 +78,7 @@ func Check(ctx context.Context, r *Record) error {
 
 type checker struct {
 	confessions map[string][]cheat.Misdeed
+	colluders   []string
 	judged      map[uint64]bool // by attempt
 	issued      map[uint64]bool // by verdict
 	violations  Violations
@@ -194,6 +195,7 @@ func (c *checker) outputs(ctx context.Context) error {
 	for i, r := range results {
 		switch owners := strings.Split(r.Owners, ","); {
 		case replays[i] == "":
+		case len(owners) > 1 && !slices.ContainsFunc(owners, func(owner string) bool { return !slices.Contains(c.colluders, owner) }):
 		case r.SHA256 != replays[i]:
 			c.broken(NeverWrong, "%s was accepted as %s, but a replay gives %s", r.Job, r.SHA256, replays[i])
 		case c.batch.Downloads[r.Job] != replays[i]:
@@ -221,4 +223,10 @@ func (job Job) Replay(ctx context.Context) ([]byte, error) {
 		}
 	}
 	return slices.Clone(m.Memory()), nil
+}
+
+// IsOutputOf reports whether a result names the output that the bare model gives for job.
+func (r Result) IsOutputOf(ctx context.Context, job Job) (bool, error) {
+	output, err := job.Replay(ctx)
+	return r.SHA256 == digest(output), err
 }

@@ -13,6 +13,9 @@ type Record struct {
 	Batches []*Batch `json:"batches"`
 	// Confessions are by worker name. An honest worker has none.
 	Confessions map[string][]cheat.Misdeed `json:"confessions"`
+	// Colluders are owners that act together. Nothing is promised of a result
+	// that rests on them alone.
+	Colluders []string `json:"colluders,omitempty"`
 }
 
 // A Batch is one submission, and all that was seen of it.

@@ -22,7 +22,7 @@ import (
 // Drill returns `twinstep drill`.
 func Drill(a *cli.App) *cobra.Command {
 	command := cli.Parent("drill", "Rehearse faults and load, and check the promises",
-		disputesCommand(), stormCommand(), disksCommand(), rehearsalCommand(), loadCommand(a), hostCommand(a))
+		disputesCommand(), stormCommand(), disksCommand(), rehearsalCommand(), attackCommand(), loadCommand(a), hostCommand(a))
 	command.Long = `Each drill starts a cluster of its own on loopback, acts as a lab, and records what it
 sent and got back. It then holds the record against the five promises: outputs against
 a local replay, and verdicts against what the cheats confessed. It exits 1 on a
