@@ -44,7 +44,7 @@ func (m *Monitor) Describe() *pb.GetNodeResponse {
 		Node: uint32(m.Config.Node), State: pb.NodeState_NODE_STATE_RECOVERING, Term: status.Term, Applied: status.Applied,
 		MissingBlobs: uint32(m.Blobs.Missing()), Workers: uint32(m.Fleet.Size()),
 		CpuMs: uint64(cpuTime().Milliseconds()), MemoryBytes: memoryBytes(), WaitingBecause: status.Because,
-		Version: identity.Version(),
+		Version:      identity.Version(),
 		BuiltInSteps: m.Config.Programs.Steps.Load(),
 	}
 	for _, node := range status.WaitingFor {

@@ -123,6 +123,9 @@ type GetNodeResponse struct {
 	// The processor time that its process has used, and the memory that it holds.
 	CpuMs       uint64 `protobuf:"varint,8,opt,name=cpu_ms,json=cpuMs,proto3" json:"cpu_ms,omitempty"`
 	MemoryBytes uint64 `protobuf:"varint,9,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// The steps of built-in programs that its process has taken: in checks,
+	// admission tests and trusted replays.
+	BuiltInSteps uint64 `protobuf:"varint,40,opt,name=built_in_steps,json=builtInSteps,proto3" json:"built_in_steps,omitempty"`
 	// Why it waits for the nodes in waiting_for.
 	WaitingBecause string `protobuf:"bytes,10,opt,name=waiting_because,json=waitingBecause,proto3" json:"waiting_because,omitempty"`
 	// Of its binary.
@@ -220,6 +223,13 @@ func (x *GetNodeResponse) GetCpuMs() uint64 {
 func (x *GetNodeResponse) GetMemoryBytes() uint64 {
 	if x != nil {
 		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *GetNodeResponse) GetBuiltInSteps() uint64 {
+	if x != nil {
+		return x.BuiltInSteps
 	}
 	return 0
 }
@@ -1439,7 +1449,7 @@ var File_twinstep_v1_operator_proto protoreflect.FileDescriptor
 const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x1atwinstep/v1/operator.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/records.proto\"\x10\n" +
-	"\x0eGetNodeRequest\"\xde\x02\n" +
+	"\x0eGetNodeRequest\"\x84\x03\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.twinstep.v1.NodeStateR\x05state\x12\x12\n" +
@@ -1450,7 +1460,8 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\rmissing_blobs\x18\x06 \x01(\rR\fmissingBlobs\x12\x18\n" +
 	"\aworkers\x18\a \x01(\rR\aworkers\x12\x15\n" +
 	"\x06cpu_ms\x18\b \x01(\x04R\x05cpuMs\x12!\n" +
-	"\fmemory_bytes\x18\t \x01(\x04R\vmemoryBytes\x12'\n" +
+	"\fmemory_bytes\x18\t \x01(\x04R\vmemoryBytes\x12$\n" +
+	"\x0ebuilt_in_steps\x18( \x01(\x04R\fbuiltInSteps\x12'\n" +
 	"\x0fwaiting_because\x18\n" +
 	" \x01(\tR\x0ewaitingBecause\x12\x18\n" +
 	"\aversion\x18\x14 \x01(\tR\aversion\"\x0f\n" +
