@@ -26,6 +26,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has under a tenth of its disk left."}
 
+      - alert: Outage
+        # Workers move from node to node during one, so no single node need have it throughout.
+        expr: max(max_over_time(twinstep_node_outage[1m])) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Jobs are waiting for the bucket, the disks or the referee. `twinstep cluster status` says which."}
+
       - alert: NodeNotServing
         expr: up{job="twinstep"} == 0 or twinstep_node_ready == 0
         for: 5m

@@ -35,3 +35,16 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 45m
         exp_samples: [{labels: '{alertname="TooFewOwners"}', value: 1}]
+
+  - name: a bucket that is down pages, though the outage moves between nodes
+    interval: 1m
+    input_series:
+      - {series: twinstep_node_leader, values: 1x30}
+      - {series: 'twinstep_node_outage{instance="a"}', values: 1 0x8 1x3 0x16}
+      - {series: 'twinstep_node_outage{instance="b"}', values: 0x13 1x8 0x7}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[10m])', eval_time: 10m}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples: [{labels: '{alertname="Outage"}', value: 1}]
+      - {expr: ALERTS, eval_time: 28m}

@@ -4,15 +4,16 @@
 // the log (record.go). The parts around it are packages of their own. Each declares
 // what it needs of the others, and they meet only here.
 //
-//	access   who may call what, and how much
-//	api      what the lab and the operator ask
-//	fleet    the workers that dial this node, and its own pool for trusted replays
-//	bench    the referee: judging answers, setting admission tests
-//	blob syncer    the blobs that the ledger names
-//	leader     the scheduler, which runs only on the leader
-//	monitor  metrics, health checks and the event log
+//	auth      who may call what, and how much
+//	api       what the lab and the operator ask
+//	fleet     the workers that dial this node, and its own pool for trusted replays
+//	verifier  the referee: judging answers, setting admission tests
+//	blobsync  the blobs that the ledger names
+//	leader    the scheduler, which runs only on the leader
+//	outage    what this node cannot do just now, through no fault of a worker
+//	monitor   metrics, health checks and the event log
 //
-// Requests reach them through serve.go. They propose commands, and machine.go tells
+// Requests reach them through serve.go. They propose commands, and statemachine.go tells
 // them what each committed entry has changed.
 package coordinator
 
@@ -36,6 +37,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/fleet"
 	"github.com/twinstep/twinstep/internal/coordinator/leader"
 	"github.com/twinstep/twinstep/internal/coordinator/monitor"
+	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/coordinator/verifier"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -58,6 +60,8 @@ type node struct {
 	log    *slog.Logger
 	record *record
 
+	outages outage.Tracker
+
 	guard    *auth.Guard
 	fleet    *fleet.Fleet
 	verifier *verifier.Verifier
@@ -69,14 +73,14 @@ type node struct {
 // assemble leaves the record without its replica, which calls on the other parts as it opens.
 func assemble(cfg *config.Config, dataDir string, programs *sandbox.Sandbox, peers *http.Client, log *slog.Logger) (_ *node, err error) {
 	n := &node{cfg: cfg, log: log, record: &record{node: cfg.Node, logWrites: monitor.NewLogWrites()}}
-	if n.blobSync, err = blobsync.Open(filepath.Join(dataDir, blobsDir), cfg, n.record, peers, log); err != nil {
+	if n.blobSync, err = blobsync.Open(filepath.Join(dataDir, blobsDir), cfg, n.record, peers, &n.outages, log); err != nil {
 		return nil, err
 	}
 	n.guard = auth.NewGuard(n.record, cfg.AdminDigest)
-	n.verifier = verifier.New(programs, n.blobSync, n.record, log)
-	n.fleet = fleet.New(cfg, n.record, n.verifier, log)
+	n.verifier = verifier.New(programs, n.blobSync, n.record, &n.outages, log)
+	n.fleet = fleet.New(cfg, n.record, n.verifier, &n.outages, log)
 	n.leader = leader.New(cfg, n.record, peers, log)
-	n.monitor = &monitor.Monitor{Config: cfg, DataDir: dataDir, Log: log, Ledger: n.record, Blobs: n.blobSync, Fleet: n.fleet, Leader: n.leader}
+	n.monitor = &monitor.Monitor{Config: cfg, DataDir: dataDir, Log: log, Ledger: n.record, Blobs: n.blobSync, Fleet: n.fleet, Leader: n.leader, Outages: &n.outages}
 	return n, nil
 }
 
@@ -122,6 +126,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	group.Go(func() error { return n.watch(ctx) })
 	for _, loop := range []func(context.Context){
 		n.fleet.DrainOutbox, n.leader.Dispatch, n.leader.ExpireWorkers, n.blobSync.TakeInventory, n.monitor.LogEvents, n.monitor.TellReadiness,
+		func(ctx context.Context) { n.outages.Run(ctx, log) },
 		func(ctx context.Context) { n.leader.RelayHeartbeats(ctx, n.fleet) },
 		func(ctx context.Context) { n.verifier.SetTests(ctx, n.fleet.WakeAll) },
 	} {

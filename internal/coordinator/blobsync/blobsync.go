@@ -8,6 +8,7 @@ package blobsync
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"os"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/notify"
@@ -39,6 +41,7 @@ type Ledger interface {
 type Syncer struct {
 	ledger   Ledger
 	log      *slog.Logger
+	outages  *outage.Tracker
 	store    *blob.Store
 	cluster  *blob.Cluster
 	inBucket bool
@@ -46,7 +49,7 @@ type Syncer struct {
 }
 
 // Open opens the blobs in dir. The client is for reaching the other nodes.
-func Open(dir string, cfg *config.Config, l Ledger, client *http.Client, log *slog.Logger) (*Syncer, error) {
+func Open(dir string, cfg *config.Config, l Ledger, client *http.Client, outages *outage.Tracker, log *slog.Logger) (*Syncer, error) {
 	store, err := blob.Open(dir)
 	if err != nil {
 		return nil, err
@@ -57,7 +60,7 @@ func Open(dir string, cfg *config.Config, l Ledger, client *http.Client, log *sl
 			others = append(others, cfg.URL(i+1))
 		}
 	}
-	d := &Syncer{ledger: l, log: log, store: store, cluster: blob.NewCluster(store, others, client, log), inBucket: cfg.Bucket != nil, freed: notify.New()}
+	d := &Syncer{ledger: l, log: log, outages: outages, store: store, cluster: blob.NewCluster(store, others, client, log), inBucket: cfg.Bucket != nil, freed: notify.New()}
 	if d.inBucket {
 		bucket, err := cfg.OpenBucket()
 		if err != nil {
@@ -98,17 +101,31 @@ func (d *Syncer) ForNodes() http.Handler {
 // ForOthers serves whomever authorize lets in, and fetches what they ask for if
 // the ledger names it.
 func (d *Syncer) ForOthers(authorize func(r *http.Request, digest blob.Digest, upload bool, size int64) (uploader string, err error)) *blob.Server {
-	return blob.Handler(d.store, authorize, func(ctx context.Context, digest blob.Digest) error {
+	server := blob.Handler(d.store, authorize, func(ctx context.Context, digest blob.Digest) error {
 		named := d.named(digest)
 		if named == nil {
 			return transfer.ErrMissing
 		}
-		return d.cluster.Fetch(ctx, digest, int64(named.Size))
+		return d.fetch(ctx, named)
 	})
+	server.DiskFailed = func(err error) { d.outages.Failed(outage.Storing, err) }
+	return server
+}
+
+func (d *Syncer) fetch(ctx context.Context, c *pb.Content) error {
+	return d.outages.Watch(ctx, outage.Fetching(c.Sha256), c.Size, func() error { return d.cluster.Fetch(ctx, content.Digest(c), int64(c.Size)) })
 }
 
 // OpenBlob opens a blob that the ledger names, wherever it has to come from.
 func (d *Syncer) OpenBlob(ctx context.Context, c *pb.Content) (*os.File, error) {
+	if digest := content.Digest(c); !d.store.Has(digest) {
+		// What the ledger does not name may never have been uploaded, which is no outage.
+		if named := d.named(digest); named != nil {
+			if err := d.fetch(ctx, named); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return d.cluster.Open(ctx, content.Digest(c), int64(c.Size))
 }
 
@@ -142,7 +159,11 @@ func readAll(f *os.File, c *pb.Content, err error) ([]byte, error) {
 
 // Write stores a blob on this node only.
 func (d *Syncer) Write(c *pb.Content, data []byte) error {
-	return d.store.Put(content.Digest(c), int64(c.Size), bytes.NewReader(data))
+	err := d.store.Put(content.Digest(c), int64(c.Size), bytes.NewReader(data))
+	if errors.Is(err, blob.ErrDisk) {
+		d.outages.Failed(outage.Storing, err)
+	}
+	return err
 }
 
 // Spread returns once c, if it is a blob, is durable on a majority or in the bucket.
@@ -150,7 +171,17 @@ func (d *Syncer) Spread(ctx context.Context, c *pb.Content) error {
 	if !content.IsBlob(c) {
 		return nil
 	}
-	return d.cluster.Spread(ctx, content.Digest(c), int64(c.Size))
+	// A blob that the caller has not uploaded, or has misdescribed, is no outage.
+	var callersFault error
+	err := d.outages.Watch(ctx, outage.Storing, c.Size, func() error {
+		uploaded := d.store.Has(content.Digest(c))
+		err := d.cluster.Spread(ctx, content.Digest(c), int64(c.Size))
+		if !uploaded || errors.Is(err, transfer.ErrMismatch) {
+			callersFault, err = err, nil
+		}
+		return err
+	})
+	return cmp.Or(err, callersFault)
 }
 
 // Names reports whether any record names a blob.

@@ -56,6 +56,7 @@ type attendee struct {
 	heartbeat    atomic.Pointer[ledgerpb.Heartbeat] // the latest
 	probe        atomic.Pointer[pb.Probe]           // the test that it is sitting, if any
 	uploading    atomic.Bool
+	heldUp       atomic.Pointer[heldUp] // nil unless an outage holds up some of its attempts
 	account      *account
 }
 
@@ -182,6 +183,7 @@ func (a *attendee) hear(report *pb.Report) []nodeside.Answer {
 	a.sharedRead(func(l *ledger.Ledger) {
 		if enrolled(l, l.Worker(a.worker), a.peer.Key) {
 			news = a.conversation.Hear(l, report, time.Now())
+			a.noteOutages(l)
 		}
 	})
 	commands, answers := a.conversation.Check(news)
@@ -233,7 +235,11 @@ func (a *attendee) stillWelcome(l *ledger.Ledger) error {
 }
 
 func (a *attendee) beat(uploading bool) {
-	a.heartbeat.Store(a.conversation.Heartbeat(uploading))
+	heartbeat := a.conversation.Heartbeat(uploading)
+	if h := a.heldUp.Load(); h != nil && heartbeat != nil {
+		heartbeat.HeldUp = h.attempts
+	}
+	a.heartbeat.Store(heartbeat)
 	a.repeatHeartbeat()
 }
 

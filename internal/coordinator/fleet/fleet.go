@@ -5,7 +5,7 @@
 // tell goes to the log through the outbox, its answers by way of the referee, and
 // its signs of life go to the leader as heartbeats. Its orders are read from the ledger
 // whenever an entry may have changed them. limits.go and blobs.go bound what it can
-// cost, read and write.
+// cost, read and write, and heldup.go excuses it when the cluster itself is at fault.
 //
 // The node's own pool for trusted replays is one more worker (replay.go).
 package fleet
@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/network/limit"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
@@ -45,6 +46,7 @@ type Fleet struct {
 	cfg     *config.Config
 	ledger  Ledger
 	referee Referee
+	outages *outage.Tracker
 	log     *slog.Logger
 
 	attendees  roster
@@ -58,8 +60,8 @@ type Fleet struct {
 }
 
 // New returns a fleet that no worker has dialled yet.
-func New(cfg *config.Config, l Ledger, referee Referee, log *slog.Logger) *Fleet {
-	return &Fleet{cfg: cfg, ledger: l, referee: referee, log: log, outbox: newOutbox(), heartbeats: newHeartbeats()}
+func New(cfg *config.Config, l Ledger, referee Referee, outages *outage.Tracker, log *slog.Logger) *Fleet {
+	return &Fleet{cfg: cfg, ledger: l, referee: referee, outages: outages, log: log, outbox: newOutbox(), heartbeats: newHeartbeats()}
 }
 
 // Size counts the workers that are connected to this node, without its own pool.

@@ -46,6 +46,7 @@ type Leadership struct {
 	log      *slog.Logger
 	peers    []ledgerpbconnect.PeerServiceClient // by node, from 1
 	shares   shares
+	outages  outages
 	notifier notify.Notifier // the ledger has changed
 
 	// The scheduler reads the ledger, so mu is taken inside a view, or by Apply.
@@ -127,8 +128,9 @@ func (l *Leadership) Dispatch(ctx context.Context) {
 // Census returns the slots of each worker that is online, and how many batches are
 // held up. It fails unless this node leads.
 func (l *Leadership) Census() (present map[uint32]uint32, heldUp int, err error) {
-	_, err = l.leading(func(d *schedule.Scheduler, r ledger.Reader) { present, heldUp = d.Present(), len(d.Waits(r)) })
-	return present, heldUp, err
+	var reasons map[string]string
+	_, err = l.leading(func(d *schedule.Scheduler, r ledger.Reader) { present, reasons = d.Present(), d.Waits(r) })
+	return present, len(l.withOutages(reasons)), err
 }
 
 // timeout returns the scheduler's defaults, with what the node's file overrides.

@@ -30,6 +30,8 @@ type Workers interface {
 	RepeatHeartbeats()
 	// Shed sends so many of them to other nodes.
 	Shed(count int)
+	// Outage says what holds them up on the cluster's side, and in which batches.
+	Outage() (summary string, batches []uint32)
 }
 
 // RelayHeartbeats keeps the leader told of this node's workers, and this node of the
@@ -49,6 +51,7 @@ func (l *Leadership) RelayHeartbeats(ctx context.Context, workers Workers) {
 		if len(request.Heartbeats) == 0 && time.Since(toldAt) < relayAtLeast {
 			continue
 		}
+		request.Outage, request.HeldUpBatches = workers.Outage()
 		if l.ledger.Ready() && status.InTouch {
 			request.Workers = new(uint32(workers.Size()))
 		}
@@ -117,6 +120,7 @@ type peer struct{ *Leadership }
 
 func (p peer) Relay(_ context.Context, req *ledgerpb.RelayRequest) (*ledgerpb.RelayResponse, error) {
 	_, err := p.leading(func(d *schedule.Scheduler, _ ledger.Reader) { d.Hear(req.Node, req.Heartbeats) })
+	p.outages.note(req)
 	return &ledgerpb.RelayResponse{
 		FairShare:   p.shares.note(req.Node, req.Workers, time.Now()),
 		CommitGapMs: uint32(p.ledger.CommitGap().Milliseconds()),
@@ -138,5 +142,9 @@ func (p peer) ListPresent(context.Context, *ledgerpb.ListPresentRequest) (*ledge
 func (p peer) ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
 	var resp pb.ListWaitsResponse
 	_, err := p.leading(func(d *schedule.Scheduler, r ledger.Reader) { resp.Reasons = d.Waits(r) })
-	return &resp, err
+	if err != nil {
+		return nil, err
+	}
+	resp.Reasons = p.withOutages(resp.Reasons)
+	return &resp, nil
 }

@@ -45,6 +45,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	s.gauge("node_term", "The latest term that this node knows. It rises with each election.", float64(status.Term))
 	s.gauge("node_applied_index", "The last entry of the log that this node has applied.", float64(status.Applied))
 	s.gauge("node_rebuilt", "1 if this node found its ledger damaged when it started, and began on an empty one.", oneIf(status.Rebuilt))
+	s.gauge("node_outage", "1 while this node cannot store outputs, fetch an input or run a program. Its log says why.", oneIf(g.Outages.Summary() != ""))
 	s.gauge("node_missing_blobs", "Blobs that this node has yet to fetch.", float64(g.Blobs.Missing()))
 	s.gauge("node_workers", "Workers connected to this node.", float64(g.Fleet.Size()))
 	if disk, err := vfs.Default.GetDiskUsage(g.DataDir); err == nil {

@@ -31,6 +31,7 @@ type Monitor struct {
 	Ledger  Ledger
 	Blobs   interface{ Missing() int }
 	Fleet   interface{ Size() int }
+	Outages interface{ Summary() string }
 	Leader  interface {
 		// Census fails unless this node leads.
 		Census() (present map[uint32]uint32, heldUp int, err error)
@@ -46,6 +47,7 @@ func (m *Monitor) Describe() *pb.GetNodeResponse {
 		CpuMs: uint64(cpuTime().Milliseconds()), MemoryBytes: memoryBytes(), WaitingBecause: status.Because,
 		Version:      identity.Version(),
 		BuiltInSteps: m.Config.Programs.Steps.Load(),
+		Outage:       m.Outages.Summary(),
 	}
 	for _, node := range status.WaitingFor {
 		resp.WaitingFor = append(resp.WaitingFor, uint32(node))

@@ -12,9 +12,11 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -54,9 +56,9 @@ func (b *Verifier) SetTests(ctx context.Context, announce func()) {
 		})
 		var tests []nodeside.Test
 		news := false
-		for _, program := range slices.Sorted(maps.Keys(samples)) {
-			s, spec := cmp.Or(stocks[program], new(stock)), samples[program]
-			stocks[program] = s
+		for _, digest := range slices.Sorted(maps.Keys(samples)) {
+			s, spec := cmp.Or(stocks[digest], new(stock)), samples[digest]
+			stocks[digest] = s
 			news = s.collect() || news
 			tests = append(tests, s.tests...)
 			if !s.wants(spec) {
@@ -69,6 +71,9 @@ func (b *Verifier) SetTests(ctx context.Context, announce func()) {
 				test, err := b.newTest(ctx, spec)
 				if err != nil && ctx.Err() == nil {
 					b.log.Warn("cannot set an admission test", "error", err)
+				}
+				if errors.Is(err, program.ErrUnfit) {
+					b.outages.Failed(outage.Running(spec.Program), err)
 				}
 				set <- test
 			})

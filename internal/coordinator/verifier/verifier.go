@@ -9,9 +9,13 @@ package verifier
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -20,6 +24,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -41,6 +46,7 @@ type Verifier struct {
 	sandbox *sandbox.Sandbox
 	blobs   Blobs
 	ledger  Ledger
+	outages *outage.Tracker
 	log     *slog.Logger
 	lines   lines
 
@@ -49,8 +55,8 @@ type Verifier struct {
 }
 
 // New returns a verifier with no tests in stock.
-func New(h *sandbox.Sandbox, blobs Blobs, l Ledger, log *slog.Logger) *Verifier {
-	b := &Verifier{sandbox: h, blobs: blobs, ledger: l, log: log, lines: newLines(), restock: notify.New()}
+func New(h *sandbox.Sandbox, blobs Blobs, l Ledger, outages *outage.Tracker, log *slog.Logger) *Verifier {
+	b := &Verifier{sandbox: h, blobs: blobs, ledger: l, outages: outages, log: log, lines: newLines(), restock: notify.New()}
 	b.tests.Store(new([]nodeside.Test))
 	return b
 }
@@ -80,6 +86,8 @@ func (b *Verifier) sit(ctx context.Context, spec *pb.Spec, enter func(context.Co
 	}
 	if s.program, err = b.Program(ctx, spec); err == nil {
 		s.input, err = b.blobs.Read(ctx, spec.Input)
+	} else if ctx.Err() == nil {
+		b.outages.Failed(outage.Running(spec.Program), err)
 	}
 	if err != nil {
 		s.leave()
@@ -100,6 +108,9 @@ func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, certificat
 		Job: trace.Job{Task: answer.Task, Input: s.input}, Ask: answer.Ask, Answer: answer.Answer,
 		Certificate: certificate, Load: b.blobs.ReadUpload,
 	})
+	if errors.Is(err, program.ErrUnfit) {
+		b.findCause(ctx, s, answer, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -119,4 +130,16 @@ func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, certificat
 		}
 	}
 	return finding, nil
+}
+
+// findCause is for an answer on which the program's process failed. A hostile state can
+// do that, so it is an outage only if the program cannot even start on the job's own input.
+func (b *Verifier) findCause(ctx context.Context, s sitting, answer nodeside.Answer, failure error) {
+	task := proto.CloneOf(answer.Task)
+	task.Spec.Steps = 0
+	if _, err := s.program.Walk(ctx, sandbox.Walk{Job: trace.Job{Task: task, Input: s.input}}); errors.Is(err, program.ErrUnfit) {
+		b.outages.Failed(outage.Running(task.Spec.Program), err)
+	} else if ctx.Err() == nil {
+		b.log.Warn("the referee's process failed on an answer, though it can start the program", "attempt", task.Attempt, "error", failure)
+	}
 }

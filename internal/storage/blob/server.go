@@ -34,6 +34,8 @@ type Server struct {
 	// Progress, if set before serving, is told about once a second how much of
 	// an upload has arrived. The count falls if the uploader starts again.
 	Progress func(uploader string, d Digest, receivedBytes int64)
+	// DiskFailed, if set before serving, is told of each upload that this node's disk could not take.
+	DiskFailed func(error)
 
 	store     *Store
 	authorize func(r *http.Request, d Digest, upload bool, size int64) (uploader string, err error)
@@ -139,6 +141,9 @@ func (s *Server) put(w http.ResponseWriter, r *http.Request, d Digest) {
 		w.Header().Set(transfer.HeaderOffset, strconv.FormatInt(have, 10))
 		http.Error(w, err.Error(), http.StatusConflict)
 	default:
+		if errors.Is(err, ErrDisk) && s.DiskFailed != nil {
+			s.DiskFailed(err)
+		}
 		writeError(w, err, http.StatusServiceUnavailable)
 	}
 }

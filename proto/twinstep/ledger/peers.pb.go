@@ -28,7 +28,10 @@ type RelayRequest struct {
 	Node       uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	Heartbeats []*Heartbeat           `protobuf:"bytes,2,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
 	// How many workers it has. Absent if it is taking none.
-	Workers       *uint32 `protobuf:"varint,3,opt,name=workers,proto3,oneof" json:"workers,omitempty"`
+	Workers *uint32 `protobuf:"varint,3,opt,name=workers,proto3,oneof" json:"workers,omitempty"`
+	// What it cannot do just now, if anything, and the batches whose attempts wait for that.
+	Outage        string   `protobuf:"bytes,4,opt,name=outage,proto3" json:"outage,omitempty"`
+	HeldUpBatches []uint32 `protobuf:"varint,5,rep,packed,name=held_up_batches,json=heldUpBatches,proto3" json:"held_up_batches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +85,20 @@ func (x *RelayRequest) GetWorkers() uint32 {
 		return *x.Workers
 	}
 	return 0
+}
+
+func (x *RelayRequest) GetOutage() string {
+	if x != nil {
+		return x.Outage
+	}
+	return ""
+}
+
+func (x *RelayRequest) GetHeldUpBatches() []uint32 {
+	if x != nil {
+		return x.HeldUpBatches
+	}
+	return nil
 }
 
 type RelayResponse struct {
@@ -314,13 +331,15 @@ var File_twinstep_ledger_peers_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/peers.proto\x12\x0ftwinstep.ledger\x1a\x17twinstep/v1/fleet.proto\x1a\x1atwinstep/v1/overview.proto\"\x89\x01\n" +
+	"\x1btwinstep/ledger/peers.proto\x12\x0ftwinstep.ledger\x1a\x17twinstep/v1/fleet.proto\x1a\x1atwinstep/v1/overview.proto\"\xc9\x01\n" +
 	"\fRelayRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12:\n" +
 	"\n" +
 	"heartbeats\x18\x02 \x03(\v2\x1a.twinstep.ledger.HeartbeatR\n" +
 	"heartbeats\x12\x1d\n" +
-	"\aworkers\x18\x03 \x01(\rH\x00R\aworkers\x88\x01\x01B\n" +
+	"\aworkers\x18\x03 \x01(\rH\x00R\aworkers\x88\x01\x01\x12\x16\n" +
+	"\x06outage\x18\x04 \x01(\tR\x06outage\x12&\n" +
+	"\x0fheld_up_batches\x18\x05 \x03(\rR\rheldUpBatchesB\n" +
 	"\n" +
 	"\b_workers\"R\n" +
 	"\rRelayResponse\x12\x1d\n" +

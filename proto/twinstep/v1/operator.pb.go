@@ -128,6 +128,8 @@ type GetNodeResponse struct {
 	BuiltInSteps uint64 `protobuf:"varint,40,opt,name=built_in_steps,json=builtInSteps,proto3" json:"built_in_steps,omitempty"`
 	// Why it waits for the nodes in waiting_for.
 	WaitingBecause string `protobuf:"bytes,10,opt,name=waiting_because,json=waitingBecause,proto3" json:"waiting_because,omitempty"`
+	// What it cannot do just now through a fault of the cluster's, such as a bucket that is down.
+	Outage string `protobuf:"bytes,11,opt,name=outage,proto3" json:"outage,omitempty"`
 	// Of its binary.
 	Version       string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -237,6 +239,13 @@ func (x *GetNodeResponse) GetBuiltInSteps() uint64 {
 func (x *GetNodeResponse) GetWaitingBecause() string {
 	if x != nil {
 		return x.WaitingBecause
+	}
+	return ""
+}
+
+func (x *GetNodeResponse) GetOutage() string {
+	if x != nil {
+		return x.Outage
 	}
 	return ""
 }
@@ -1449,7 +1458,7 @@ var File_twinstep_v1_operator_proto protoreflect.FileDescriptor
 const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\n" +
 	"\x1atwinstep/v1/operator.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/records.proto\"\x10\n" +
-	"\x0eGetNodeRequest\"\x84\x03\n" +
+	"\x0eGetNodeRequest\"\x9c\x03\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.twinstep.v1.NodeStateR\x05state\x12\x12\n" +
@@ -1463,7 +1472,8 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\t \x01(\x04R\vmemoryBytes\x12$\n" +
 	"\x0ebuilt_in_steps\x18( \x01(\x04R\fbuiltInSteps\x12'\n" +
 	"\x0fwaiting_because\x18\n" +
-	" \x01(\tR\x0ewaitingBecause\x12\x18\n" +
+	" \x01(\tR\x0ewaitingBecause\x12\x16\n" +
+	"\x06outage\x18\v \x01(\tR\x06outage\x12\x18\n" +
 	"\aversion\x18\x14 \x01(\tR\aversion\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +

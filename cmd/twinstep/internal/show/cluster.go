@@ -28,6 +28,9 @@ func nodeNote(n client.Node) string {
 	if len(notes) > 0 {
 		notes = []string{"waiting for " + strings.Join(notes, " and ") + ": " + n.Status.WaitingBecause}
 	}
+	if outage := n.Status.Outage; outage != "" {
+		notes = append(notes, outage)
+	}
 	if missing := n.Status.MissingBlobs; missing > 0 {
 		notes = append(notes, "fetching "+terminal.Count(missing, "blob"))
 	}

@@ -1,0 +1,90 @@
+package coordinator_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/storage/blob/s3"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// newRigWithBucket returns one node, and a switch that makes its bucket refuse everything.
+func newRigWithBucket(t *testing.T, edits ...func(*config.Config)) (r *rig, down *atomic.Bool) {
+	backend, down := s3mem.New(), new(atomic.Bool)
+	must(0, backend.CreateBucket("lab"))
+	fake := gofakes3.New(backend).Server()
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if down.Load() {
+			w.WriteHeader(http.StatusForbidden) // which the client does not retry for seconds
+		} else {
+			fake.ServeHTTP(w, request)
+		}
+	}))
+	t.Cleanup(store.Close)
+	return newRig(t, 1, append(edits, func(c *config.Config) { c.Bucket = &s3.Config{URL: store.URL + "/lab", Region: "here"} })...), down
+}
+
+func (r *rig) awaitOutage(batch, text string) {
+	r.t.Helper()
+	r.until("status says "+text, func() bool { return strings.Contains(must(r.Waits(r.ctx))[batch], text) })
+	if _, metrics := r.get("/metrics", r.admin.String()); !strings.Contains(metrics, "\ntwinstep_node_outage 1\n") {
+		r.t.Error("the metrics show no outage")
+	}
+}
+
+// wantNobodySuspected waits for a batch of one job, which should need no more than its two runs.
+func (r *rig) wantNobodySuspected(batch string) {
+	r.t.Helper()
+	if b := must(r.Wait(r.ctx, batch)); b.Accepted != 1 {
+		r.t.Errorf("the batch is %v", b)
+	}
+	attempts := r.job(batch, "j0").Attempts
+	if len(attempts) != 2 || attempts[0].Silent || attempts[1].Silent {
+		r.t.Errorf("the attempts are %v", attempts)
+	}
+	for _, w := range collect(r.Workers(r.ctx)) {
+		if w.Worker.SuspicionMilli > 0 {
+			r.t.Errorf("suspected: %v", w)
+		}
+	}
+}
+
+func TestABucketThatCannotStoreIsReportedAndHeldAgainstNobody(t *testing.T) {
+	r, down := newRigWithBucket(t)
+	down.Store(true)
+	r.hire("north", "")
+	r.hire("south", "")
+	r.submit("night", nil, 20, "nx=64 ny=64 seed=1 wind=100")
+	r.awaitOutage("night", "node 1 cannot store large outputs")
+	down.Store(false)
+	r.wantNobodySuspected("night")
+}
+
+func TestAnInputThatCannotBeServedIsReportedAndHeldAgainstNobody(t *testing.T) {
+	r, down := newRigWithBucket(t)
+	r.hire("north", "")
+	r.hire("south", "")
+	r.submit("admission", nil, 20, "nx=4 ny=4 seed=1 wind=100")
+	must(r.Wait(r.ctx, "admission"))
+	must(r.TakeAction(r.ctx, "north", pb.Action_ACTION_DRAIN))
+	must(r.TakeAction(r.ctx, "south", pb.Action_ACTION_DRAIN))
+
+	r.submit("night", nil, 20, largeInput(1))
+	down.Store(true)
+	for _, path := range r.blobFiles("*") {
+		must(0, os.Remove(path))
+	}
+	must(r.TakeAction(r.ctx, "north", pb.Action_ACTION_REINSTATE))
+	must(r.TakeAction(r.ctx, "south", pb.Action_ACTION_REINSTATE))
+	r.awaitOutage("night", "node 1 cannot fetch blob")
+	down.Store(false)
+	r.wantNobodySuspected("night")
+}
