@@ -277,3 +277,23 @@ func LoadBytes(store Store, ref Ref, maxBytes uint64) ([]byte, error) {
 	_, err := Open(store, ref).ReadAt(data, 0)
 	return data, err
 }
+
+// Join returns the root of the array that has these leaves, and puts its branches in into.
+func Join(into Map, leaves []Digest) Digest {
+	for len(leaves) > 1 {
+		var branches []Digest
+		for children := range slices.Chunk(leaves, fanout) {
+			var list []byte
+			for _, child := range children {
+				list = append(list, child[:]...)
+			}
+			digest := Sum(list)
+			into[digest], branches = list, append(branches, digest)
+		}
+		leaves = branches
+	}
+	if len(leaves) == 0 {
+		return hole
+	}
+	return leaves[0]
+}

@@ -48,8 +48,8 @@ const (
 	maxHeldBytes = 32 << 20
 )
 
-// A Mount gives a job an input: a file or a directory out of some files that a
-// [Builder] has stored.
+// A Mount gives a job an input: a file or a directory out of some files that
+// [Build] has stored.
 type Mount struct {
 	Name string       // what the job calls it; "." merges a directory into the top
 	Root chunk.Digest // of the stored files

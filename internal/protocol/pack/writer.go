@@ -1,0 +1,87 @@
+package pack
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"maps"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/program/chunk"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Writer is a [chunk.Store] on a draft, which [Writer.Finish] makes a pack.
+type Writer struct {
+	disk   Disk
+	draft  Draft // nil until there is something to write
+	hash   hash.Hash
+	size   int64
+	places map[chunk.Digest]place
+}
+
+// NewWriter returns a writer that has no chunks yet.
+func NewWriter(disk Disk) *Writer {
+	return &Writer{disk: disk, hash: sha256.New(), places: map[chunk.Digest]place{}}
+}
+
+// Write adds bytes that are not a chunk.
+func (w *Writer) Write(p []byte) (n int, err error) {
+	if w.draft == nil {
+		draft, err := w.disk.Draft()
+		if err != nil {
+			return 0, err
+		}
+		w.draft = draft
+	}
+	n, err = w.draft.Write(p)
+	w.hash.Write(p[:n])
+	w.size += int64(n)
+	return n, err
+}
+
+// Put implements [chunk.Store].
+func (w *Writer) Put(d chunk.Digest, data []byte) error {
+	if _, ok := w.places[d]; ok {
+		return nil
+	}
+	w.places[d] = place{w.size, uint32(len(data))}
+	_, err := w.Write(data)
+	return err
+}
+
+// Get implements [chunk.Source].
+func (w *Writer) Get(d chunk.Digest) ([]byte, error) {
+	p, ok := w.places[d]
+	if !ok || w.draft == nil {
+		return nil, missing(d)
+	}
+	return p.read(w.draft, d)
+}
+
+// Finish writes the index, and names the pack. If that is a blob, the disk can open it.
+func (w *Writer) Finish() (*pb.Content, error) {
+	var index []byte
+	for _, d := range sorted(w.places) {
+		index = binary.LittleEndian.AppendUint64(append(index, d[:]...), uint64(w.places[d].offset))
+		index = binary.LittleEndian.AppendUint32(index, w.places[d].size)
+	}
+	if _, err := w.Write(binary.LittleEndian.AppendUint64(index, uint64(len(w.places)))); err != nil {
+		return nil, err
+	}
+	c := &pb.Content{Sha256: w.hash.Sum(nil), Size: uint64(w.size)}
+	if content.IsBlob(c) {
+		return c, w.draft.Keep(c)
+	}
+	c.Inline = make([]byte, c.Size)
+	if n, err := w.draft.ReadAt(c.Inline, 0); n < len(c.Inline) {
+		return nil, err
+	}
+	return c, nil
+}
+
+func sorted[V any](chunks map[chunk.Digest]V) []chunk.Digest {
+	return slices.SortedFunc(maps.Keys(chunks), func(a, b chunk.Digest) int { return bytes.Compare(a[:], b[:]) })
+}

@@ -1,0 +1,92 @@
+// Package spool gives one operation its packs as files: the blobs that it reads, and
+// temporary files for those that it writes.
+package spool
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+
+	"github.com/twinstep/twinstep/internal/protocol/pack"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Spool is a [pack.Disk]. It is safe for concurrent use.
+type Spool struct {
+	dir  string
+	find func(*pb.Content) (*os.File, error)
+
+	mu     sync.Mutex
+	blobs  map[string]*os.File // by digest
+	files  []*os.File
+	named  []string // temporary files that could not be removed while they were open
+	closed bool
+}
+
+// New returns a spool whose temporary files are in dir, or in the system's folder
+// for those if dir is empty. find opens the blobs that others wrote, and may be nil.
+func New(dir string, find func(*pb.Content) (*os.File, error)) *Spool {
+	return &Spool{dir: dir, find: find, blobs: map[string]*os.File{}}
+}
+
+// Open implements [pack.Disk].
+func (s *Spool) Open(c *pb.Content) (io.ReaderAt, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.blobs[string(c.Sha256)]; f != nil {
+		return f, nil
+	}
+	if s.find == nil || s.closed {
+		return nil, fmt.Errorf("the blob %x is not at hand", c.Sha256)
+	}
+	f, err := s.find(c)
+	if err != nil {
+		return nil, err
+	}
+	s.blobs[string(c.Sha256)], s.files = f, append(s.files, f)
+	return f, nil
+}
+
+// Draft implements [pack.Disk]. Where the system allows, the file has no name, so
+// not even a crash can leave it behind.
+func (s *Spool) Draft() (pack.Draft, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f, err := os.CreateTemp(s.dir, ".pack-")
+	if err != nil {
+		return nil, err
+	}
+	if s.files = append(s.files, f); os.Remove(f.Name()) != nil {
+		s.named = append(s.named, f.Name())
+	}
+	return draft{f, s}, nil
+}
+
+type draft struct {
+	*os.File
+	spool *Spool
+}
+
+func (d draft) Keep(c *pb.Content) error {
+	d.spool.mu.Lock()
+	defer d.spool.mu.Unlock()
+	d.spool.blobs[string(c.Sha256)] = d.File
+	return nil
+}
+
+// Close frees all its files.
+func (s *Spool) Close() (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.files {
+		err = errors.Join(err, f.Close())
+	}
+	for _, name := range s.named {
+		err = errors.Join(err, os.Remove(name))
+	}
+	s.files, s.named, s.closed = nil, nil, true
+	clear(s.blobs)
+	return err
+}
