@@ -2,10 +2,14 @@ package client
 
 import (
 	"context"
+	"encoding/hex"
 	"io"
 	"iter"
+	"os"
+	"path/filepath"
 
 	"github.com/twinstep/twinstep/internal/storage/evidence"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -24,5 +28,18 @@ func (c *Client) WriteEvidence(ctx context.Context, w io.Writer, verdict uint64)
 	if err != nil {
 		return err
 	}
-	return evidence.Write(w, r.Evidence, r.CaCertificate, func(of *pb.Content) ([]byte, error) { return c.Fetch(ctx, of) })
+	dir, err := os.MkdirTemp("", "twinstep-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	disk := spool.New(dir, func(of *pb.Content) (*os.File, error) {
+		path := filepath.Join(dir, hex.EncodeToString(of.Sha256))
+		if err := c.save(ctx, of, path); err != nil {
+			return nil, err
+		}
+		return os.Open(path)
+	})
+	defer disk.Close()
+	return evidence.Write(w, r.Evidence, r.CaCertificate, disk)
 }

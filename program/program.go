@@ -82,7 +82,9 @@ type Instance interface {
 
 	// Restore sets the state to the bytes that it reads. They may be anything at
 	// all, and so may their chunks, so it must return an error or else leave a
-	// state that Step survives.
+	// state that Step survives. Which chunks it gets, and which the steps after it
+	// get, must depend on that state alone: a worker finds out what the referee will
+	// need by doing the same.
 	Restore(io.Reader) error
 
 	// Files returns the job's files, or nil if the program has none.

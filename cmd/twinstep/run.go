@@ -122,7 +122,7 @@ differs. It needs no cluster.`,
 			return err
 		}
 		defer release()
-		err = sandbox.Check(cmd.Context(), builds, input, t.steps)
+		err = sandbox.Check(cmd.Context(), builds, trace.Job{Input: input}, t.steps)
 		if flaw, ok := errors.AsType[*sandbox.Flaw](err); ok {
 			return cli.Exit(err, cli.ExitFailed, flaw.Cause)
 		} else if err != nil {
@@ -186,7 +186,7 @@ func runOwn(ctx context.Context, a *cli.App, file string, t *trial, out string) 
 	}
 	defer release()
 	runner := slices.Collect(maps.Values(builds))[0]
-	job, err := sandbox.NewJob(ctx, runner, input, t.steps)
+	job, err := sandbox.NewJob(ctx, runner, trace.Job{Input: input}, t.steps)
 	if err == nil {
 		_, err = walk(ctx, a, runner, job, out)
 	}
@@ -231,7 +231,8 @@ func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name strin
 
 // walk runs a job, and prints and returns the digest of its last state.
 func walk(ctx context.Context, a *cli.App, runner sandbox.Runner, job trace.Job, out string) (digest string, err error) {
-	state, err := runner.Walk(ctx, sandbox.Walk{Job: job})
+	end, err := runner.Walk(ctx, sandbox.Walk{Job: job})
+	state := end.State
 	if err == nil && out != "" {
 		err = os.WriteFile(out, state, 0o666)
 	}

@@ -67,7 +67,7 @@ func (b *build) checkOnce(ctx context.Context, job trace.Job) (*Flaw, error) {
 		return b.flaw, nil
 	}
 	err := briefly(ctx, func(ctx context.Context) error {
-		return Check(ctx, map[string]Runner{b.Platform: b}, job.Input, min(searchSteps, job.Task.Spec.Steps))
+		return Check(ctx, map[string]Runner{b.Platform: b}, job, min(searchSteps, job.Task.Spec.Steps))
 	})
 	if flaw, ok := errors.AsType[*Flaw](err); ok {
 		b.flaw, err = flaw, nil
@@ -110,14 +110,19 @@ func wrongStep(f *pb.Finding) bool {
 // in a SAVE would make an honest step look wrong.
 func (b *build) seekHiddenState(ctx context.Context, job trace.Job, s uint64, opened [][]byte) error {
 	compare := func(ctx context.Context, origin Walk, restoreAt, last uint64) error {
-		check := &checker{ctx: ctx, runner: b, platform: b.Platform, input: job.Input, origin: origin, steps: last}
+		check := &checker{ctx: ctx, runner: b, platform: b.Platform, job: job, origin: origin, steps: last}
 		if err := check.record(); err != nil {
 			return unlessFailed(err)
 		}
 		return unlessFailed(check.restore(restoreAt))
 	}
 	if s == 0 {
-		return unlessFailed(Check(ctx, map[string]Runner{b.Platform: b}, job.Input, 0))
+		return unlessFailed(Check(ctx, map[string]Runner{b.Platform: b}, job, 0))
+	}
+	fromTheStart := func(ctx context.Context) error { return compare(ctx, Walk{}, s-1, s) }
+	if trace.Chunked(job.Task.Spec) {
+		// The opened state lacks the chunks for later steps.
+		return briefly(ctx, fromTheStart)
 	}
 	disputed := Walk{From: opened[0], FromStep: s - 1}
 	if err := compare(ctx, disputed, s, s+1); err != nil {
@@ -128,7 +133,7 @@ func (b *build) seekHiddenState(ctx context.Context, job trace.Job, s uint64, op
 	if err != nil || s > MaxCheckedSteps {
 		return err
 	}
-	return briefly(ctx, func(ctx context.Context) error { return compare(ctx, Walk{}, s-1, s) })
+	return briefly(ctx, fromTheStart)
 }
 
 // briefly makes a search for hidden state, and finds none if that takes too long.

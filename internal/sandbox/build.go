@@ -125,16 +125,16 @@ func (b *build) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byt
 	return f, results[1], nil
 }
 
-func (b *build) Walk(ctx context.Context, w Walk) ([]byte, error) {
+func (b *build) Walk(ctx context.Context, w Walk) (Ending, error) {
 	options, err := json.Marshal(walkOptions{w.FromStep, w.Hashes != nil, w.WithSums})
 	if err != nil {
-		return nil, err
+		return Ending{}, err
 	}
 	results, err := b.call(ctx, walkOp, w.Job, services{traceFile: w.Hashes}, options, w.From)
 	if err != nil {
-		return nil, err
+		return Ending{}, err
 	}
-	return results[0], nil
+	return Ending{State: results[0]}, nil
 }
 
 type walkOptions struct {

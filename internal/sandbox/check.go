@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -26,18 +27,21 @@ func (f *Flaw) Error() string {
 	return fmt.Sprintf("the build for %s differs at step %d %s", f.Platform, f.Step, f.When)
 }
 
-// NewJob returns the job of running r on an input.
-func NewJob(ctx context.Context, r Runner, input []byte, steps uint64) (trace.Job, error) {
-	size, err := r.StateSize(ctx, input)
-	return trace.Job{Task: &pb.Task{Spec: &pb.Spec{Steps: steps, StateBytes: uint64(size)}}, Input: input}, err
+// NewJob returns the job of running r for the first steps of another, whose task
+// may be nil or lack the size of its states.
+func NewJob(ctx context.Context, r Runner, like trace.Job, steps uint64) (trace.Job, error) {
+	size, err := r.StateSize(ctx, like.Input)
+	spec := trace.Beginning(cmp.Or(like.Task.GetSpec(), new(pb.Spec)), steps)
+	spec.StateBytes = uint64(size)
+	return trace.Job{Task: &pb.Task{Spec: spec}, Input: like.Input, Disk: like.Disk}, err
 }
 
 // Check does to each build what workers and referees will, and returns a [*Flaw]
 // unless every state is always the same.
-func Check(ctx context.Context, builds map[string]Runner, input []byte, steps uint64) error {
+func Check(ctx context.Context, builds map[string]Runner, job trace.Job, steps uint64) error {
 	var first *checker
 	for _, platform := range slices.Sorted(maps.Keys(builds)) {
-		c := &checker{ctx: ctx, runner: builds[platform], platform: platform, input: input, steps: steps}
+		c := &checker{ctx: ctx, runner: builds[platform], platform: platform, job: job, steps: steps}
 		if err := c.check(); err != nil {
 			return err
 		}
@@ -56,7 +60,7 @@ type checker struct {
 	ctx      context.Context
 	runner   Runner
 	platform string
-	input    []byte
+	job      trace.Job
 	origin   Walk // where its runs start
 	steps    uint64
 	hashes   []byte // of the first run
@@ -76,6 +80,9 @@ func (c *checker) check() error {
 			return err
 		}
 	}
+	if trace.Chunked(c.job.Task.GetSpec()) {
+		return nil // it declares no sums
+	}
 	return c.repeat(Walk{WithSums: true}, "when each step is taken again with its own sums",
 		"twinstep_step_with must do just what twinstep_step does.")
 }
@@ -88,26 +95,31 @@ func (c *checker) record() (err error) {
 
 // restore compares it with a run that moves to a fresh machine after this step.
 func (c *checker) restore(step uint64) error {
+	when := fmt.Sprint("when it is restored from state ", step)
+	if trace.Chunked(c.job.Task.GetSpec()) {
+		return c.repeat(Walk{MoveAt: step}, when, "It may use an instruction whose result cannot be pinned, such as rdrand.")
+	}
 	_, checkpoint, err := c.walk(c.origin, step)
 	if err != nil {
 		return err
 	}
-	return c.repeat(Walk{From: checkpoint, FromStep: step}, fmt.Sprint("when it is restored from state ", step),
+	return c.repeat(Walk{From: checkpoint, FromStep: step}, when,
 		"Something outside the state lasts from step to step: a static, a SAVE, or a generator's seed.")
 }
 
 func (c *checker) walk(w Walk, steps uint64) (hashes, last []byte, err error) {
 	var traceFile trace.MemoryFile
+	var end Ending
 	w.Hashes = &traceFile
-	if w.Job, err = NewJob(c.ctx, c.runner, c.input, steps); err == nil {
-		last, err = c.runner.Walk(c.ctx, w)
+	if w.Job, err = NewJob(c.ctx, c.runner, c.job, steps); err == nil {
+		end, err = c.runner.Walk(c.ctx, w)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("the build for %s: %w", c.platform, err)
 	}
 	hashes = make([]byte, traceFile.Size())
 	traceFile.ReadAt(hashes, 0)
-	return hashes, last, nil
+	return hashes, end.State, nil
 }
 
 func (c *checker) repeat(w Walk, when, cause string) error {

@@ -111,7 +111,7 @@ func (l *lab) machine(misbehave ...string) Runner {
 }
 
 func (l *lab) job(r Runner, input string, steps uint64) trace.Job {
-	job := must(NewJob(l.t.Context(), r, []byte(input), steps))
+	job := must(NewJob(l.t.Context(), r, trace.Job{Input: []byte(input)}, steps))
 	spec := job.Task.Spec
 	job.Task.Attempt, spec.Program, spec.Bundle, spec.Input = 1, l.spec.Program, l.spec.Bundle, content.Of(job.Input)
 	return job

@@ -43,8 +43,8 @@ type Runner interface {
 	StateSize(ctx context.Context, input []byte) (int, error)
 	// Examine is [referee.Examine].
 	Examine(ctx context.Context, c referee.Case) (f *pb.Finding, output []byte, err error)
-	// Walk takes plain steps, with no commitment, and returns the last state.
-	Walk(ctx context.Context, w Walk) ([]byte, error)
+	// Walk takes plain steps, with no commitment, and returns where they led.
+	Walk(ctx context.Context, w Walk) (Ending, error)
 }
 
 // Config says what a machine's owner allows.

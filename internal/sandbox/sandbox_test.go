@@ -28,7 +28,7 @@ func TestTheOceanInCGivesThePublishedVectors(t *testing.T) {
 		instance := l.machine()
 		for _, line := range lines {
 			v := strings.Split(line, "\t")
-			last := must(instance.Walk(t.Context(), Walk{Job: l.job(instance, v[0], must(strconv.ParseUint(v[1], 10, 64)))}))
+			last := must(instance.Walk(t.Context(), Walk{Job: l.job(instance, v[0], must(strconv.ParseUint(v[1], 10, 64)))})).State
 			if got := fmt.Sprintf("%x", sha256.Sum256(last)); got != v[2] {
 				t.Errorf("%s gives %s", line, got)
 			}
@@ -46,7 +46,7 @@ func TestAChildCommitsToAndDeliversWhatTheBuiltInModelDoes(t *testing.T) {
 			t.Error("the roots differ")
 		}
 		f, output, err := instance.Examine(t.Context(), theirs.answer(referee.Delivery(job.Task.Spec, true, 1)))
-		if want := must(ours.by.Walk(t.Context(), Walk{Job: job})); err != nil || !bytes.Equal(output, want) || !content.Names(f.Output, want) {
+		if want := must(ours.by.Walk(t.Context(), Walk{Job: job})).State; err != nil || !bytes.Equal(output, want) || !content.Names(f.Output, want) {
 			t.Errorf("the delivery gives %v, %v", f, err)
 		}
 	})
@@ -185,14 +185,14 @@ func TestAInstanceRunsOnlyWhatItsOwnerAllows(t *testing.T) {
 
 func TestCheckNamesTheFirstStepThatDiffers(t *testing.T) {
 	expect := func(t *testing.T, builds map[string]Runner, input string, step uint64, when string) {
-		err := Check(t.Context(), builds, []byte(input), 1000)
+		err := Check(t.Context(), builds, trace.Job{Input: []byte(input)}, 1000)
 		if flaw, ok := errors.AsType[*Flaw](err); !ok || flaw.Step != step || !strings.Contains(flaw.When, when) {
 			t.Errorf("%s: %v", input, err)
 		}
 	}
 	bothWays(t, "rogue", rogueSource, func(t *testing.T, l *lab) {
 		builds := map[string]Runner{"it": l.machine()}
-		if err := Check(t.Context(), builds, []byte("nothing"), 1000); err != nil {
+		if err := Check(t.Context(), builds, trace.Job{Input: []byte("nothing")}, 1000); err != nil {
 			t.Error(err)
 		}
 		expect(t, builds, "saved", 2, "restored")

@@ -150,7 +150,7 @@ func (s *server) do(op kind, fields [][]byte) ([][]byte, error) {
 			w.Hashes = traceFile
 		}
 		last, err := s.local.Walk(ctx, w)
-		return [][]byte{last}, err
+		return [][]byte{last.State}, err
 	}
 	return nil, errGarbled
 }

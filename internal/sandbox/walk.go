@@ -9,8 +9,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // hashBytes is what a [Walk] writes for each state.
@@ -27,12 +29,43 @@ type Walk struct {
 	Hashes trace.File
 	// WithSums takes each step a second time, with the sums that the first gave.
 	WithSums bool
+
+	// A state that names chunks cannot be carried from one walk to the next. So such
+	// a walk moves to a fresh instance after state MoveAt, unless that is 0. If Output
+	// is set, it packs the files that the job has written.
+	MoveAt uint64
+	Output bool
 }
 
-func (l local) Walk(ctx context.Context, w Walk) ([]byte, error) {
+// An Ending is where a walk led.
+type Ending struct {
+	State []byte
+	// As in a [pb.Finding], if the walk was to pack files. The job's disk has the pack.
+	Output *pb.Content
+	Files  *pb.Files
+}
+
+func (l local) Walk(ctx context.Context, w Walk) (end Ending, err error) {
+	chunked, last := trace.Chunked(w.Job.Task.Spec), w.Job.Task.Spec.Steps
+	if chunked {
+		if w.Job, err = w.Job.WithChunks(pack.NewWriter(w.Job.Disk)); err != nil {
+			return end, err
+		}
+	}
+	if w.MoveAt > 0 {
+		if end, err = l.walk(ctx, w, w.MoveAt, false); err != nil {
+			return end, err
+		}
+		w.From, w.FromStep, w.MoveAt = end.State, w.MoveAt, 0
+	}
+	return l.walk(ctx, w, last, chunked && w.Output)
+}
+
+// walk takes one instance up to state last.
+func (l local) walk(ctx context.Context, w Walk, last uint64, output bool) (end Ending, err error) {
 	m, err := trace.Start(l.program, w.Job)
 	if err != nil {
-		return nil, err
+		return end, err
 	}
 	defer m.Close()
 	var scratch []byte
@@ -49,21 +82,24 @@ func (l local) Walk(ctx context.Context, w Walk) ([]byte, error) {
 		err = hash(nil)
 	}
 	if err != nil {
-		return nil, err
+		return end, err
 	}
-	if w.WithSums && !trace.Chunked(w.Job.Task.Spec) {
+	if w.WithSums {
 		m = &twice{Instance: m}
 	}
-	for s := w.FromStep + 1; s <= w.Job.Task.Spec.Steps; s++ {
+	for s := w.FromStep + 1; s <= last; s++ {
 		if err := m.Step(); err != nil {
-			return nil, fmt.Errorf("%w at step %d: %w", trace.ErrProgram, s, err)
+			return end, fmt.Errorf("%w at step %d: %w", trace.ErrProgram, s, err)
 		}
 		if err := errors.Join(hash(m.Sums()), ctx.Err()); err != nil {
-			return nil, err
+			return end, err
 		}
 	}
-	last, err := m.Save(true)
-	return bytes.Clone(last), err
+	state, err := m.Save(w.MoveAt > 0)
+	if end.State = bytes.Clone(state); err == nil && output {
+		end.Output, end.Files, err = pack.Output(w.Job.Disk, m.Files())
+	}
+	return end, err
 }
 
 // twice is an instance that steps as a worker's does when it rebuilds a state.

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -168,16 +167,14 @@ func (d *dialer) close() {
 
 // Upload and Download follow orders, so there has been a dial before them.
 
-func (d *dialer) Upload(ctx context.Context, c *pb.Content, data []byte) error {
+func (d *dialer) Upload(ctx context.Context, c *pb.Content, data io.ReaderAt) error {
 	route := d.blobs.Load()
-	return transfer.Upload(ctx, route.client, route.url, content.Digest(c), int64(len(data)), bytes.NewReader(data))
+	return transfer.Upload(ctx, route.client, route.url, content.Digest(c), int64(c.Size), data)
 }
 
-func (d *dialer) Download(ctx context.Context, c *pb.Content) ([]byte, error) {
+func (d *dialer) Download(ctx context.Context, c *pb.Content, w io.Writer) error {
 	route := d.blobs.Load()
-	data := bytes.NewBuffer(make([]byte, 0, c.Size))
-	err := transfer.Download(ctx, route.client, route.url, content.Digest(c), int64(c.Size), data)
-	return data.Bytes(), err
+	return transfer.Download(ctx, route.client, route.url, content.Digest(c), int64(c.Size), w)
 }
 
 type nodeLink struct {

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/hex"
@@ -40,6 +41,8 @@ type inputs struct {
 
 	mu   sync.Mutex
 	busy map[string]chan struct{} // by path; closed when its holder is done
+
+	sound sync.Map // the paths of the packs that have been checked (packs.go)
 }
 
 func newInputs(dir string, maxBytes int64, needed func() map[string]bool, up Uplink, log *slog.Logger) *inputs {
@@ -89,9 +92,10 @@ func (in *inputs) blob(ctx context.Context, c *pb.Content) ([]byte, error) {
 		return data, nil
 	}
 	for failures := range downloading.Tries(ctx) {
-		data, err := in.up.Download(ctx, c)
-		if err == nil && content.Names(c, data) {
-			return data, in.store(path, data)
+		data := bytes.NewBuffer(make([]byte, 0, c.Size))
+		err := in.up.Download(ctx, c, data)
+		if err == nil && content.Names(c, data.Bytes()) {
+			return data.Bytes(), in.store(path, data.Bytes())
 		}
 		if failures == 0 && ctx.Err() == nil {
 			in.log.Warn("cannot download an input; will keep trying", "error", cmp.Or(err, errBadInput))
@@ -166,6 +170,7 @@ func (in *inputs) trim(roomBytes int64) {
 	for i, file := range files {
 		if roomBytes -= file.Size(); roomBytes < 0 || i+1 >= maxCachedInputs {
 			os.Remove(filepath.Join(in.dir, file.Name()))
+			in.sound.Delete(filepath.Join(in.dir, file.Name()))
 		}
 	}
 }

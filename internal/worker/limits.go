@@ -7,6 +7,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -45,7 +46,9 @@ func (w *worker) neededInputs() map[string]bool {
 	defer w.mu.Unlock()
 	needed := map[string]bool{}
 	for _, spec := range w.planner.Specs() {
-		needed[hex.EncodeToString(spec.GetInput().GetSha256())] = true
+		for _, c := range content.InputBlobs(spec) {
+			needed[hex.EncodeToString(c.Sha256)] = true
+		}
 		needed[hex.EncodeToString(spec.GetProgram())] = true
 	}
 	return needed

@@ -1,19 +1,29 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/worker/tracestore"
+	"github.com/twinstep/twinstep/program/chunk"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func (w *worker) fetch(ctx context.Context, a workerside.Fetch) ending {
-	if err := w.inputs.prefetch(ctx, a.Task.GetSpec().GetInput()); err != nil {
+	disk := w.spool(ctx)
+	defer disk.Close()
+	err := w.inputs.prefetch(ctx, a.Task.GetSpec().GetInput())
+	if err == nil {
+		_, err = pack.Inputs(disk, a.Task.Spec)
+	}
+	if err != nil {
 		return w.failed(ctx, a.ID, a.Task, err)
 	}
 	return func(time.Time) { w.planner.Fetched(a.ID) }
@@ -38,7 +48,9 @@ func (w *worker) compute(ctx context.Context, a workerside.Run, from *tracestore
 		return nil, err
 	}
 	var root []byte
-	prover, job, err := w.prepare(ctx, a.Task)
+	disk := w.spool(ctx)
+	defer disk.Close()
+	prover, job, err := w.prepare(ctx, a.Task, disk)
 	if err == nil {
 		root, err = prover.Run(ctx, job, traceFile, func(step uint64) {
 			traceFile.progressed(step)
@@ -64,6 +76,9 @@ func (w *worker) failed(ctx context.Context, id workerside.ID, task *pb.Task, er
 	if ctx.Err() != nil {
 		return w.stopped(id)
 	}
+	if errors.Is(err, chunk.ErrMissing) {
+		w.inputs.suspectPacks(task.GetSpec())
+	}
 	w.cfg.Log.Warn("giving an attempt back", "attempt", task.Attempt, "error", err)
 	return func(now time.Time) { w.planner.Failed(now, id, err.Error(), errors.Is(err, trace.ErrProgram)) }
 }
@@ -74,7 +89,9 @@ func (w *worker) stopped(id workerside.ID) ending {
 
 func (w *worker) probe(ctx context.Context, a workerside.Probe) ending {
 	var root []byte
-	prover, job, err := w.prepare(ctx, a.Task)
+	disk := w.spool(ctx)
+	defer disk.Close()
+	prover, job, err := w.prepare(ctx, a.Task, disk)
 	if err == nil {
 		root, err = prover.Run(ctx, job, new(trace.MemoryFile), func(uint64) {})
 	}
@@ -91,8 +108,10 @@ func (w *worker) probe(ctx context.Context, a workerside.Probe) ending {
 // reply answers from a trace, which may be nil. Whatever goes wrong, the worst
 // that it says is "unavailable".
 func (w *worker) reply(ctx context.Context, a workerside.Reply, from *tracestore.Trace) ending {
-	answer, states, err := w.prove(ctx, a, from)
+	disk := w.spool(ctx)
+	answer, states, err := w.prove(ctx, a, from, disk)
 	if ctx.Err() != nil {
+		disk.Close()
 		return w.stopped(a.ID)
 	}
 	if err != nil {
@@ -101,17 +120,25 @@ func (w *worker) reply(ctx context.Context, a workerside.Reply, from *tracestore
 	}
 	answer.Attempt, answer.Serial = a.Ask.Attempt, a.Ask.Serial
 	trace.SignAnswer(w.key, a.Task, a.Ask, answer)
+	if answer.Unavailable {
+		w.inputs.suspectPacks(a.Task.GetSpec())
+	}
 	return func(time.Time) {
 		w.tally.answers++
-		w.planner.Replied(a.ID, answer, states)
+		if w.planner.Replied(a.ID, answer, states) && content.IsBlob(answer.Chunks) {
+			w.freeSpool(a.Trace)
+			w.spools[a.Trace] = disk
+		} else {
+			disk.Close()
+		}
 	}
 }
 
-func (w *worker) prove(ctx context.Context, a workerside.Reply, from *tracestore.Trace) (*pb.Answer, [][]byte, error) {
+func (w *worker) prove(ctx context.Context, a workerside.Reply, from *tracestore.Trace, disk pack.Disk) (*pb.Answer, [][]byte, error) {
 	if from == nil {
 		return nil, nil, errors.New("its trace is gone")
 	}
-	prover, job, err := w.prepare(ctx, a.Task)
+	prover, job, err := w.prepare(ctx, a.Task, disk)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -123,12 +150,15 @@ func (w *worker) prove(ctx context.Context, a workerside.Reply, from *tracestore
 	return prover.Reply(ctx, job, a.Ask, traceFile)
 }
 
-func (w *worker) upload(ctx context.Context, a workerside.Upload) ending {
+func (w *worker) upload(ctx context.Context, a workerside.Upload, disk *spool.Spool) ending {
 	var err error
 	for i, c := range a.States {
 		if err == nil && content.IsBlob(c) {
-			err = w.up.Upload(ctx, c, a.Bytes[i])
+			err = w.up.Upload(ctx, c, bytes.NewReader(a.Bytes[i]))
 		}
+	}
+	if err == nil && content.IsBlob(a.Chunks) {
+		err = w.uploadChunks(ctx, a.Chunks, disk)
 	}
 	if err != nil && ctx.Err() == nil {
 		w.cfg.Log.Warn("cannot upload a state; will try again", "error", err)
@@ -136,8 +166,19 @@ func (w *worker) upload(ctx context.Context, a workerside.Upload) ending {
 	return func(now time.Time) { w.planner.Uploaded(now, a.ID, err == nil) }
 }
 
+func (w *worker) uploadChunks(ctx context.Context, c *pb.Content, disk *spool.Spool) error {
+	if disk == nil {
+		return errors.New("its trace is gone")
+	}
+	chunks, err := disk.Open(c)
+	if err != nil {
+		return err
+	}
+	return w.up.Upload(ctx, c, chunks)
+}
+
 // prepare finds a task's program and its input.
-func (w *worker) prepare(ctx context.Context, task *pb.Task) (trace.Prover, trace.Job, error) {
+func (w *worker) prepare(ctx context.Context, task *pb.Task, disk pack.Disk) (trace.Prover, trace.Job, error) {
 	runner, err := w.host.Open(task.GetSpec(), func(c *pb.Content) ([]byte, error) { return w.inputs.load(ctx, c) })
 	if err != nil {
 		return nil, trace.Job{}, err
@@ -147,5 +188,5 @@ func (w *worker) prepare(ctx context.Context, task *pb.Task) (trace.Prover, trac
 	if err != nil {
 		return nil, trace.Job{}, err
 	}
-	return runner, trace.Job{Task: task, Input: input}, nil
+	return runner, trace.Job{Task: task, Input: input, Disk: disk}, nil
 }

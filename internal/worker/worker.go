@@ -21,6 +21,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -36,6 +37,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/worker/tracestore"
 	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -89,9 +91,9 @@ type Uplink interface {
 	// Dial opens a stream to the next node. ctx lasts as long as the stream.
 	Dial(ctx context.Context) (Link, error)
 	// Upload gives a blob to the node that was dialled last.
-	Upload(ctx context.Context, c *pb.Content, data []byte) error
-	// Download returns a blob, which the worker checks.
-	Download(ctx context.Context, c *pb.Content) ([]byte, error)
+	Upload(ctx context.Context, c *pb.Content, data io.ReaderAt) error
+	// Download writes a blob to w. The worker checks it.
+	Download(ctx context.Context, c *pb.Content, w io.Writer) error
 }
 
 // Run enrols if need be, and works until ctx ends or it has drained, when it
@@ -176,7 +178,8 @@ type worker struct {
 	alarm   *time.Timer
 	stops   map[workerside.ID]context.CancelFunc
 	traces  map[workerside.ID]*tracestore.Trace
-	stream  *stream // nil between nodes
+	spools  map[workerside.ID]*spool.Spool // by trace: the chunks of its latest answer
+	stream  *stream                        // nil between nodes
 	tally   tally
 	left    workerside.Reason // empty unless it has drained
 }
@@ -191,6 +194,7 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 		host:   sandbox.New(cfg.Programs, cfg.Prover),
 		stops:  make(map[workerside.ID]context.CancelFunc),
 		traces: make(map[workerside.ID]*tracestore.Trace),
+		spools: make(map[workerside.ID]*spool.Spool),
 	}
 	w.inputs = newInputs(filepath.Join(cfg.Dir, "inputs"), cfg.diskForCache(), w.neededInputs, up, cfg.Log)
 	w.ctx, w.quit = context.WithCancel(ctx)
@@ -219,6 +223,9 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 	w.alarm.Stop()
 	w.mu.Unlock()
 	w.goroutines.Wait()
+	for id := range w.spools {
+		w.freeSpool(id)
+	}
 	w.host.Close()
 	w.traceStore.Close()
 	if w.left != "" {
@@ -273,12 +280,14 @@ func (w *worker) do(action workerside.Action) {
 		from := w.traces[a.Trace]
 		w.begin(a.ID, func(ctx context.Context) ending { return w.reply(ctx, a, from) })
 	case workerside.Upload:
-		w.begin(a.ID, func(ctx context.Context) ending { return w.upload(ctx, a) })
+		disk := w.spools[a.Trace]
+		w.begin(a.ID, func(ctx context.Context) ending { return w.upload(ctx, a, disk) })
 	case workerside.Stop:
 		w.stops[a.ID]()
 	case workerside.Free:
 		w.traceStore.Free(w.traces[a.Trace])
 		delete(w.traces, a.Trace)
+		w.freeSpool(a.Trace)
 	case workerside.Send:
 		w.send(a.Report)
 	case workerside.Move:
@@ -286,6 +295,13 @@ func (w *worker) do(action workerside.Action) {
 	case workerside.Leave:
 		w.left = a.Reason
 		w.quit()
+	}
+}
+
+func (w *worker) freeSpool(trace workerside.ID) {
+	if disk := w.spools[trace]; disk != nil {
+		disk.Close()
+		delete(w.spools, trace)
 	}
 }
 

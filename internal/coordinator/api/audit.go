@@ -94,7 +94,7 @@ func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*
 			workers != nil && !slices.ContainsFunc(ledger.Vouchers(job), func(id uint32) bool { return workers[id] }) {
 			return ctx.Err()
 		}
-		if b.DroppedMs != 0 && content.IsBlob(job.Spec.Input) {
+		if b.DroppedMs != 0 && len(content.InputBlobs(job.Spec)) > 0 {
 			if req.Batch == "" {
 				leftOut++
 				return nil // the rest of the worker's work can still be audited

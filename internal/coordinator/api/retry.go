@@ -30,7 +30,7 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 		}
 		options.Priority, options.TrustedShare = b.Options.GetPriority(), b.Options.GetTrustedShare()
 		for _, job := range ledger.FindJobs(r, b, pb.JobFilter_JOB_FILTER_NOT_ACCEPTED, nil) {
-			if b.DroppedMs != 0 && content.IsBlob(job.Spec.Input) {
+			if b.DroppedMs != 0 && len(content.InputBlobs(job.Spec)) > 0 {
 				return errDropped("large inputs", b)
 			}
 			jobs = append(jobs, &ledgerpb.StagedJob{Name: job.Name, Spec: job.Spec})

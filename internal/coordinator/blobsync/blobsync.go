@@ -7,7 +7,6 @@
 package blobsync
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -26,6 +25,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/replica"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -158,12 +158,24 @@ func readAll(f *os.File, c *pb.Content, err error) ([]byte, error) {
 }
 
 // Write stores a blob on this node only.
-func (d *Syncer) Write(c *pb.Content, data []byte) error {
-	err := d.store.Put(content.Digest(c), int64(c.Size), bytes.NewReader(data))
+func (d *Syncer) Write(c *pb.Content, data io.Reader) error {
+	err := d.store.Put(content.Digest(c), int64(c.Size), data)
 	if errors.Is(err, blob.ErrDisk) {
 		d.outages.Failed(outage.Storing, err)
 	}
 	return err
+}
+
+// Spool returns a disk with the packs that this node has, or that the ledger names.
+// It does not read a pack that is here to check it, because its reader checks each chunk.
+func (d *Syncer) Spool(ctx context.Context) *spool.Spool {
+	return spool.New(d.store.DraftsDir(), func(c *pb.Content) (*os.File, error) {
+		f, err := d.store.OpenUnchecked(content.Digest(c))
+		if errors.Is(err, transfer.ErrMissing) && d.Names(content.Digest(c)) {
+			return d.OpenBlob(ctx, c)
+		}
+		return f, err
+	})
 }
 
 // Spread returns once c, if it is a blob, is durable on a majority or in the bucket.

@@ -12,11 +12,13 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // AuthorizeBlob lets a worker read only the inputs and programs of its own
-// attempts and tests, and write only the states that it has been asked for.
+// attempts and tests, and write only the states and chunks that it has been asked for.
 func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Digest, upload bool, size int64) (string, error) {
 	if err := f.ledger.CatchUp(ctx); err != nil {
 		return "", err
@@ -31,15 +33,16 @@ func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Di
 		}
 		worker = w.Id
 		isInput = l.MayWork(w) && slices.ContainsFunc(f.referee.Tests(), func(t nodeside.Test) bool {
-			return bytes.Equal(t.Probe.Spec.Input.Sha256, d[:])
+			return isInputOf(t.Probe.Spec, d)
 		})
 		if a := f.attendees.find(worker); a != nil && bytes.Equal(a.probe.Load().GetSpec().GetProgram(), d[:]) {
 			isInput = true
 		}
 		for _, h := range w.Held {
-			isInput = isInput || bytes.Equal(h.Job.Spec.Input.Sha256, d[:]) || bytes.Equal(h.Job.Spec.Program, d[:])
-			if stateBytes := int64(h.Job.Spec.StateBytes); ledger.Awaited(h.Attempt) && stateBytes > content.MaxInlineBytes {
-				owed = append(owed, question{h.Id, h.Serial, stateBytes})
+			isInput = isInput || isInputOf(h.Job.Spec, d) || bytes.Equal(h.Job.Spec.Program, d[:])
+			q := question{h.Id, h.Serial, int64(h.Job.Spec.StateBytes), int64(trace.MaxPackBytes(h.Job.Spec))}
+			if ledger.Awaited(h.Attempt) && q.creditBytes() > 0 {
+				owed = append(owed, q)
 			}
 		}
 	})
@@ -58,6 +61,10 @@ func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Di
 		return "", errors.New("no such state was asked for")
 	}
 	return strconv.Itoa(int(worker)), nil
+}
+
+func isInputOf(spec *pb.Spec, d blob.Digest) bool {
+	return slices.ContainsFunc(content.InputBlobs(spec), func(c *pb.Content) bool { return bytes.Equal(c.Sha256, d[:]) })
 }
 
 // Uploading takes an upload's progress as a sign of life, if AuthorizeBlob named the uploader.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/twinstep/twinstep/internal/network/limit"
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 )
 
@@ -32,6 +33,9 @@ const (
 	streamReports, wasteReports = 10, 5
 )
 
+// An upload costs at least this much credit, or a pack's could buy millions of tiny files.
+const leastChargeBytes = content.MaxInlineBytes
+
 // An account is what a worker has used.
 type account struct {
 	effort *rate.Limiter
@@ -39,14 +43,28 @@ type account struct {
 	mu          sync.Mutex
 	credited    map[question]bool
 	creditBytes int64
-	uploads     []blob.Digest // the latest, which are paid for
+	uploads     []upload // the latest, which are paid for
 }
 
-// A question is one that a worker owes an answer to, about states that are blobs.
+type upload struct {
+	digest blob.Digest
+	size   int64
+}
+
+// A question is one that a worker owes an answer to, which may name blobs.
 type question struct {
 	attempt    uint64
 	serial     uint32
 	stateBytes int64
+	// The most that a pack of chunks may have, or zero if the job has none.
+	packBytes int64
+}
+
+func (q question) creditBytes() int64 {
+	if q.stateBytes <= content.MaxInlineBytes {
+		return q.packBytes
+	}
+	return StatesPerAnswer*q.stateBytes + q.packBytes
 }
 
 func (f *Fleet) account(id uint32) *account {
@@ -70,22 +88,22 @@ func (a *account) mayUpload(d blob.Digest, size int64, owed []question) bool {
 	credited, most := map[question]bool{}, int64(0)
 	for _, q := range owed {
 		if !a.credited[q] {
-			a.creditBytes += StatesPerAnswer * q.stateBytes
+			a.creditBytes += q.creditBytes()
 		}
 		credited[q] = true
-		most += StatesPerAnswer * q.stateBytes
+		most += q.creditBytes()
 	}
 	a.credited, a.creditBytes = credited, min(a.creditBytes, most)
 	switch {
-	case !slices.ContainsFunc(owed, func(q question) bool { return q.stateBytes == size }):
+	case !slices.ContainsFunc(owed, func(q question) bool { return q.stateBytes == size || size <= q.packBytes }):
 		return false
-	case slices.Contains(a.uploads, d):
+	case slices.Contains(a.uploads, upload{d, size}):
 		return true
 	case a.creditBytes < size:
 		return false
 	}
-	a.creditBytes -= size
-	a.uploads = append(a.uploads[max(0, len(a.uploads)-2*StatesPerAnswer*len(owed)):], d)
+	a.creditBytes -= max(size, leastChargeBytes)
+	a.uploads = append(a.uploads[max(0, len(a.uploads)-2*StatesPerAnswer*len(owed)):], upload{d, size})
 	return true
 }
 

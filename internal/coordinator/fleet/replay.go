@@ -3,6 +3,8 @@ package fleet
 import (
 	"context"
 	"crypto/ed25519"
+	"io"
+	"os"
 	"sync"
 	"time"
 
@@ -17,8 +19,8 @@ import (
 
 // Blobs are this node's, which its own worker need not ask for.
 type Blobs interface {
-	Read(context.Context, *pb.Content) ([]byte, error)
-	Write(*pb.Content, []byte) error
+	OpenBlob(context.Context, *pb.Content) (*os.File, error)
+	Write(*pb.Content, io.Reader) error
 }
 
 // RunReplays is this node's share of the pool for trusted replays. It is an
@@ -66,12 +68,18 @@ func (u *inProcess) Dial(ctx context.Context) (worker.Link, error) {
 	return pipeEnd[pb.Report, pb.Orders]{ctx, cancel, reports, orders}, nil
 }
 
-func (u *inProcess) Upload(_ context.Context, c *pb.Content, data []byte) error {
-	return u.blobs.Write(c, data)
+func (u *inProcess) Upload(_ context.Context, c *pb.Content, data io.ReaderAt) error {
+	return u.blobs.Write(c, io.NewSectionReader(data, 0, int64(c.Size)))
 }
 
-func (u *inProcess) Download(ctx context.Context, c *pb.Content) ([]byte, error) {
-	return u.blobs.Read(ctx, c)
+func (u *inProcess) Download(ctx context.Context, c *pb.Content, w io.Writer) error {
+	f, err := u.blobs.OpenBlob(ctx, c)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	_, err = io.Copy(w, f)
+	return err
 }
 
 type pipeEnd[Out, In any] struct {

@@ -10,12 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -161,11 +160,9 @@ func (b *Verifier) newTest(ctx context.Context, spec *pb.Spec) (*nodeside.Test, 
 		hurried, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	test, err := nodeside.NewTest(hurried, s.program, spec, s.input, newRand())
+	test, err := nodeside.NewTest(hurried, s.program, s.job(&pb.Task{Spec: spec}), newRand())
 	if errors.Is(err, context.DeadlineExceeded) {
-		short := proto.CloneOf(spec)
-		short.Steps = fewSteps
-		test, err = nodeside.NewTest(ctx, s.program, short, s.input, newRand())
+		test, err = nodeside.NewTest(ctx, s.program, s.job(&pb.Task{Spec: trace.Beginning(spec, fewSteps)}), newRand())
 	}
 	if err != nil {
 		return nil, err

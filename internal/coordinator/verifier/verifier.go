@@ -10,7 +10,9 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"io"
 	"log/slog"
+	"os"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -20,10 +22,12 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -32,7 +36,9 @@ import (
 type Blobs interface {
 	Read(context.Context, *pb.Content) ([]byte, error)
 	ReadUpload(*pb.Content) ([]byte, error)
-	Write(*pb.Content, []byte) error
+	OpenBlob(context.Context, *pb.Content) (*os.File, error)
+	Spool(context.Context) *spool.Spool
+	Write(*pb.Content, io.Reader) error
 	Spread(context.Context, *pb.Content) error
 }
 
@@ -76,14 +82,25 @@ func (b *Verifier) CheckBuilds(ctx context.Context, builds *bundle.Bundle) error
 type sitting struct {
 	program sandbox.Runner
 	input   []byte
-	leave   func()
+	disk    *spool.Spool
+	exit    func() // from its line
+}
+
+func (s sitting) job(task *pb.Task) trace.Job {
+	return trace.Job{Task: task, Input: s.input, Disk: s.disk}
+}
+
+func (s sitting) leave() {
+	s.disk.Close()
+	s.exit()
 }
 
 // sit waits in a line, and only then loads what the job needs.
 func (b *Verifier) sit(ctx context.Context, spec *pb.Spec, enter func(context.Context, *pb.Spec) (func(), error)) (s sitting, err error) {
-	if s.leave, err = enter(ctx, spec); err != nil {
+	if s.exit, err = enter(ctx, spec); err != nil {
 		return sitting{}, err
 	}
+	s.disk = b.blobs.Spool(ctx)
 	if s.program, err = b.Program(ctx, spec); err == nil {
 		s.input, err = b.blobs.Read(ctx, spec.Input)
 	} else if ctx.Err() == nil {
@@ -103,11 +120,19 @@ func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, certificat
 	if err != nil {
 		return nil, err
 	}
-	defer s.leave()
-	finding, output, err := s.program.Examine(ctx, referee.Case{
-		Job: trace.Job{Task: answer.Task, Input: s.input}, Ask: answer.Ask, Answer: answer.Answer,
-		Certificate: certificate, Load: b.blobs.ReadUpload,
-	})
+	defer func() { s.leave() }()
+	c := referee.Case{Job: s.job(answer.Task), Ask: answer.Ask, Answer: answer.Answer, Certificate: certificate, Load: b.blobs.ReadUpload}
+	finding, output, err := s.program.Examine(ctx, c)
+	if finding.GetUnavailable() && !answer.Unavailable && len(answer.Task.Spec.Files) > 0 {
+		// A chunk may be missing because this node's copy of an input has rotted.
+		if err := b.mendInputs(ctx, answer.Task.Spec); err != nil {
+			return nil, err
+		}
+		s.disk.Close()
+		s.disk = b.blobs.Spool(ctx)
+		c.Job = s.job(answer.Task)
+		finding, output, err = s.program.Examine(ctx, c)
+	}
 	if errors.Is(err, program.ErrUnfit) {
 		b.findCause(ctx, s, answer, err)
 	}
@@ -118,16 +143,8 @@ func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, certificat
 		b.log.Error("cannot judge an answer, so nobody is blamed; try `twinstep program check`",
 			"attempt", answer.Task.Attempt, "program", hex.EncodeToString(answer.Task.Spec.Program), "reason", finding.Failure)
 	}
-
-	if content.IsBlob(finding.Output) {
-		if err := b.blobs.Write(finding.Output, output); err != nil {
-			return nil, err
-		}
-	}
-	for _, c := range append([]*pb.Content{finding.Output}, finding.Ruling.GetEvidence().GetAnswer().GetStates()...) {
-		if err := b.blobs.Spread(ctx, c); err != nil {
-			return nil, err
-		}
+	if err := b.secure(ctx, finding, output, s.disk); err != nil {
+		return nil, err
 	}
 	return finding, nil
 }
@@ -136,10 +153,49 @@ func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, certificat
 // do that, so it is an outage only if the program cannot even start on the job's own input.
 func (b *Verifier) findCause(ctx context.Context, s sitting, answer nodeside.Answer, failure error) {
 	task := proto.CloneOf(answer.Task)
-	task.Spec.Steps = 0
-	if _, err := s.program.Walk(ctx, sandbox.Walk{Job: trace.Job{Task: task, Input: s.input}}); errors.Is(err, program.ErrUnfit) {
+	task.Spec = trace.Beginning(task.Spec, 0)
+	if _, err := s.program.Walk(ctx, sandbox.Walk{Job: s.job(task)}); errors.Is(err, program.ErrUnfit) {
 		b.outages.Failed(outage.Running(task.Spec.Program), err)
 	} else if ctx.Err() == nil {
 		b.log.Warn("the referee's process failed on an answer, though it can start the program", "attempt", task.Attempt, "error", failure)
 	}
+}
+
+// mendInputs reads a job's inputs whole, which replaces any copy that is corrupt.
+func (b *Verifier) mendInputs(ctx context.Context, spec *pb.Spec) error {
+	for _, c := range content.InputBlobs(spec) {
+		f, err := b.blobs.OpenBlob(ctx, c)
+		if err != nil {
+			return err
+		}
+		f.Close()
+	}
+	return nil
+}
+
+// secure makes the blobs that a finding names durable.
+func (b *Verifier) secure(ctx context.Context, f *pb.Finding, output []byte, disk pack.Disk) error {
+	evidence := f.Ruling.GetEvidence()
+	if len(output) > 0 {
+		disk = pack.MemoryDisk{string(f.Output.GetSha256()): output}
+	}
+	made := []*pb.Content{f.Output, evidence.GetChunks()}
+	for _, c := range made {
+		if !content.IsBlob(c) {
+			continue
+		}
+		data, err := pack.Bytes(disk, c)
+		if err != nil {
+			return err
+		}
+		if err := b.blobs.Write(c, data); err != nil {
+			return err
+		}
+	}
+	for _, c := range append(made, evidence.GetAnswer().GetStates()...) {
+		if err := b.blobs.Spread(ctx, c); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -20,7 +20,9 @@ type starts struct {
 	err error
 }
 
-func (s starts) Walk(context.Context, sandbox.Walk) ([]byte, error) { return nil, s.err }
+func (s starts) Walk(context.Context, sandbox.Walk) (sandbox.Ending, error) {
+	return sandbox.Ending{}, s.err
+}
 
 func TestAProcessThatFailsOnAnAnswerIsAnOutageOnlyIfItAlsoFailsWithoutIt(t *testing.T) {
 	died := fmt.Errorf("%w: its process ended", program.ErrUnfit)

@@ -61,3 +61,16 @@ func Bytes(c *pb.Content, load func(*pb.Content) ([]byte, error)) ([]byte, error
 
 // Digest returns the digest of a valid c.
 func Digest(c *pb.Content) [sha256.Size]byte { return [sha256.Size]byte(c.Sha256) }
+
+// InputBlobs returns the blobs that a job is given: its input, and the packs of its files.
+func InputBlobs(spec *pb.Spec) (blobs []*pb.Content) {
+	if IsBlob(spec.GetInput()) {
+		blobs = append(blobs, spec.Input)
+	}
+	for _, m := range spec.GetFiles() {
+		if IsBlob(m.Pack) {
+			blobs = append(blobs, m.Pack)
+		}
+	}
+	return blobs
+}

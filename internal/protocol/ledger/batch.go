@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -48,7 +49,9 @@ func (t *tx) stage(c *ledgerpb.Stage) {
 		job := &ledgerpb.Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec, Audited: staged.Audited}
 		put(t.store, jobs.key().job(IDOf(job)), job)
 		t.store.Set(jobNames.key().u32(b.Id).name(job.Name), encodeID(job.Index))
-		t.useBlob(job.Spec.Input)
+		for _, c := range content.InputBlobs(job.Spec) {
+			t.useBlob(c)
+		}
 		b.Staged++
 	}
 	b.SubmittedMs = t.nowMs
@@ -90,7 +93,9 @@ func (t *tx) discard(b *Batch) {
 		return
 	}
 	for index := range b.Staged {
-		t.releaseBlob(ReadJob(t.store, JobID{b.Id, index}).Spec.Input)
+		for _, c := range content.InputBlobs(ReadJob(t.store, JobID{b.Id, index}).Spec) {
+			t.releaseBlob(c)
+		}
 	}
 	for _, prefix := range []key{jobs.key().u32(b.Id), jobNames.key().u32(b.Id)} {
 		t.store.DeleteRange(prefix, prefix.end())

@@ -34,7 +34,7 @@ func (t *tx) ask(a *ledgerpb.Attempt, purpose ledgerpb.Purpose, q *pb.Question) 
 }
 
 func (t *tx) withdraw(a *ledgerpb.Attempt) {
-	for _, state := range evidenceStates(a.Finding.GetRuling()) {
+	for _, state := range evidenceContent(a.Finding.GetRuling()) {
 		t.releaseBlob(state)
 	}
 	a.Question, a.Purpose, a.Finding, a.Bypassed = nil, ledgerpb.Purpose_PURPOSE_UNSPECIFIED, nil, false
@@ -107,7 +107,7 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 		}
 	case f.Output != nil:
 		t.withdraw(h.Attempt)
-		t.delivered(h.Job, h.Attempt, f.Output)
+		t.delivered(h.Job, h.Attempt, f.Output, f.Files)
 	default:
 		t.fallSilent(h)
 	}
@@ -145,7 +145,7 @@ func (t *tx) badProof(h Held, ruling *pb.Ruling) {
 func (t *tx) weigh(h Held, f *pb.Finding) {
 	h.Finding, h.Bypassed = f, false
 	t.told.add(h.Worker)
-	for _, state := range evidenceStates(f.Ruling) {
+	for _, state := range evidenceContent(f.Ruling) {
 		t.useBlob(state)
 	}
 	d := disputeOf(h)
@@ -203,7 +203,7 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 	w := t.Worker(h.Worker)
 	if isFault(ruling) {
 		put(t.store, evidence.key().u64(h.Verdict), ruling.Evidence)
-		for _, state := range evidenceStates(ruling) {
+		for _, state := range evidenceContent(ruling) {
 			t.useBlob(state)
 		}
 		t.convict(w)
@@ -241,4 +241,7 @@ func disputeOf(h Held) *pb.Dispute {
 
 func isFault(r *pb.Ruling) bool { return r != nil && r.Kind != pb.VerdictKind_VERDICT_KIND_DRIFT }
 
-func evidenceStates(r *pb.Ruling) []*pb.Content { return r.GetEvidence().GetAnswer().GetStates() }
+// evidenceContent returns what a ruling's evidence needs, besides the job's input and program.
+func evidenceContent(r *pb.Ruling) []*pb.Content {
+	return append([]*pb.Content{r.GetEvidence().GetChunks()}, r.GetEvidence().GetAnswer().GetStates()...)
+}

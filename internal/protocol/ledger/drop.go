@@ -30,6 +30,9 @@ func (t *tx) drop(c *ledgerpb.Drop) {
 	for k, data := range t.store.Scan(jobs.key().job(JobID{b.Id, b.Pruned}), jobs.key().job(JobID{b.Id, last})) {
 		job := decode[ledgerpb.Job](k, data)
 		unneeded = append(unneeded, job.GetResult().GetOutput())
+		for _, m := range job.Spec.Files {
+			unneeded = append(unneeded, m.Pack)
+		}
 		if !slices.ContainsFunc(job.Attempts, atFault) { // or its evidence needs the input
 			unneeded = append(unneeded, job.Spec.Input)
 		}

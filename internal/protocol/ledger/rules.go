@@ -166,7 +166,7 @@ func (t *tx) askForOutput(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 }
 
 // delivered accepts a's output if a is still among those who agree.
-func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, output *pb.Content) {
+func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, output *pb.Content, files *pb.Files) {
 	vouchers := t.agreement(job)
 	if job.Result != nil || !slices.Contains(vouchers, a) {
 		return
@@ -178,6 +178,7 @@ func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, output *pb.Conten
 	t.end(job, &pb.Result{
 		Outcome: pb.Outcome_OUTCOME_ACCEPTED,
 		Output:  &pb.Content{Sha256: output.Sha256, Size: output.Size},
+		Files:   files,
 		Root:    a.Root,
 		Owners:  ownersOf(vouchers),
 	})

@@ -28,7 +28,7 @@ const (
 	countBytes = 8
 
 	// The index is read in pages of this many entries.
-	pageEntries = 256
+	pageEntries = 16
 )
 
 // A place is where a chunk lies in a file.
@@ -79,6 +79,17 @@ func Bytes(disk Disk, c *pb.Content) (*io.SectionReader, error) {
 	}
 	from, err := disk.Open(c)
 	return io.NewSectionReader(from, 0, int64(c.Size)), err
+}
+
+// ReadAll returns the bytes that c names, unchecked.
+func ReadAll(disk Disk, c *pb.Content) ([]byte, error) {
+	from, err := Bytes(disk, c)
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, from.Size())
+	_, err = io.ReadFull(from, data)
+	return data, err
 }
 
 func (r *Reader) entry(i int) []byte {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -19,7 +20,11 @@ import (
 func fileOf(c Case) []byte {
 	trace.SignAnswer(testKey, c.Job.Task, c.Ask, c.Answer)
 	var file bytes.Buffer
-	must(0, evidence.Write(&file, c.evidence(), testCA().Certificate(), c.Load))
+	disk := pack.MemoryDisk{}
+	for _, state := range c.Answer.States {
+		disk[string(state.Sha256)], _ = c.Load(state)
+	}
+	must(0, evidence.Write(&file, c.evidence(), testCA().Certificate(), disk))
 	return file.Bytes()
 }
 

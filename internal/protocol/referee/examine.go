@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -27,7 +28,8 @@ type Case struct {
 }
 
 // Examine judges one answer by itself. For a delivery that passes its checks,
-// it also returns the bytes of the finding's output.
+// it also returns the bytes of the finding's output, unless that is a pack of files.
+// The job's disk then has it, as it has the chunks of any evidence.
 //
 // An error means that the answer counts as lost: what arrived is not what was
 // signed, ctx ended, or this machine cannot run the program just now. If the
@@ -51,7 +53,12 @@ func Examine(ctx context.Context, p program.Program, c Case) (f *pb.Finding, out
 	case err != nil:
 		return &pb.Finding{Unavailable: true}, nil, nil
 	}
-	switch f, output, err = h.hear(ctx); {
+	if trace.Chunked(c.Job.Task.Spec) && RunsProgram(c.Ask.Question) {
+		f, err = h.hearWithChunks(ctx)
+	} else {
+		f, output, err = h.hear(ctx)
+	}
+	switch {
 	case ctx.Err() != nil:
 		return nil, nil, ctx.Err()
 	case errors.Is(err, program.ErrUnfit):
@@ -77,14 +84,16 @@ func By(p program.Program) Examiner {
 }
 
 // Reexamine returns the fault that a signed answer shows, or an error if it shows none.
-// load returns the bytes of the blobs that e names, the program among them.
-func (examine Examiner) Reexamine(ctx context.Context, e *pb.Evidence, load func(*pb.Content) ([]byte, error)) (*pb.Ruling, error) {
+// The disk has the blobs that e names, the program among them.
+func (examine Examiner) Reexamine(ctx context.Context, e *pb.Evidence, disk pack.Disk) (*pb.Ruling, error) {
+	load := func(c *pb.Content) ([]byte, error) { return pack.ReadAll(disk, c) }
 	input, err := content.Bytes(e.Task.GetSpec().GetInput(), load)
 	if err != nil {
 		return nil, fmt.Errorf("the job's input: %w", err)
 	}
+	task, answer := onItsOwnChunks(e)
 	f, _, err := examine(ctx, Case{
-		Job: trace.Job{Task: e.Task, Input: input}, Ask: e.Ask, Answer: e.Answer, Certificate: e.WorkerCertificate, Load: load,
+		Job: trace.Job{Task: task, Input: input, Disk: disk}, Ask: e.Ask, Answer: answer, Certificate: e.WorkerCertificate, Load: load,
 	})
 	switch {
 	case err != nil:
@@ -109,6 +118,9 @@ func (c Case) loadStates() ([][]byte, error) {
 	if proto.Size(c.Answer) > maxAnswerBytes || len(c.Answer.GetStates()) > trace.MaxReruns {
 		return nil, errors.New("the answer is too large")
 	}
+	if chunks := c.Answer.Chunks; chunks != nil && (!content.Valid(chunks) || chunks.Size > trace.MaxPackBytes(c.Job.Task.GetSpec())) {
+		return nil, errors.New("the answer's chunks are malformed, or too many")
+	}
 	var states [][]byte
 	for _, state := range c.Answer.GetStates() {
 		if state.GetSize() > c.Job.Task.GetSpec().GetStateBytes() {
@@ -124,7 +136,8 @@ func (c Case) loadStates() ([][]byte, error) {
 }
 
 func (c Case) evidence() *pb.Evidence {
-	return &pb.Evidence{Task: c.Job.Task, Ask: c.Ask, Answer: c.Answer, WorkerCertificate: c.Certificate}
+	task, answer := withoutPacks(c.Job.Task, c.Answer)
+	return &pb.Evidence{Task: task, Ask: c.Ask, Answer: answer, WorkerCertificate: c.Certificate}
 }
 
 // A hearing is the examination of an answer that fits its root.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -13,53 +12,52 @@ import (
 // checkReruns re-runs the stretches of a delivery or a spot check. A mismatch
 // blames nobody: it need not be the trace's first, so it names no step.
 func (h *hearing) checkReruns(ctx context.Context, q *pb.Question) (f *pb.Finding, output []byte, err error) {
-	output, ok, err := h.rerun(ctx, q)
-	if err == nil && !ok {
+	f, output, err = h.rerun(ctx, q)
+	if f.GetCheckFailed() {
 		// It refutes the attempt all the same, so make sure that the slip was not ours.
-		output, ok, err = h.rerun(ctx, q)
+		return h.rerun(ctx, q)
 	}
-	switch {
-	case err != nil:
-		return nil, nil, err
-	case !ok || q.Kind != delivery:
-		return &pb.Finding{CheckFailed: !ok}, nil, nil
-	}
-	return &pb.Finding{Output: content.Of(output)}, output, nil
+	return f, output, err
 }
 
-// rerun reports whether every stretch of q's reruns is as the trace has it, and
-// if so returns the last state. A spot check allows for drift. A delivery must
+// rerun finds whether every stretch of q's reruns is as the trace has it, and
+// if so delivers the output. A spot check allows for drift. A delivery must
 // not: a cheat could hide in any tolerance at every step.
-func (h *hearing) rerun(ctx context.Context, q *pb.Question) (last []byte, ok bool, err error) {
+func (h *hearing) rerun(ctx context.Context, q *pb.Question) (f *pb.Finding, output []byte, err error) {
 	m, err := trace.Start(h.program, h.Job)
 	if err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
 	defer m.Close()
 	drifting := &declared{Instance: m, marks: h.disclosed.Marks, next: max(q.FirstState, 1)}
 	if q.Kind == spotCheck {
 		if _, sums := drifting.marks.Of(q.FirstState); len(sums) != len(m.Sums()) {
-			return nil, false, nil
+			return &pb.Finding{CheckFailed: true}, nil, nil
 		}
 		m = drifting
 	}
 	for _, r := range q.Reruns {
 		if r.FirstState > 0 {
 			if err := h.restore(m, r.FirstState-1); err != nil {
-				return nil, false, err
+				return nil, nil, err
 			}
 		}
 		for s := r.FirstState; s <= r.LastState; {
 			stretch := h.disclosed.Layout.Stretch(s)
 			leaf, err := h.disclosed.Layout.Rerun(ctx, m, stretch)
-			if err != nil || leaf != h.disclosed.Leaves[stretch] || drifting.implausible {
-				return nil, false, err
+			if err != nil {
+				return nil, nil, err
+			}
+			if leaf != h.disclosed.Leaves[stretch] || drifting.implausible {
+				return &pb.Finding{CheckFailed: true}, nil, nil
 			}
 			s = stretch.Last + 1
 		}
 	}
-	last, err = m.Save(false)
-	return bytes.Clone(last), true, err
+	if q.Kind != delivery {
+		return new(pb.Finding), nil, nil
+	}
+	return h.deliver(m)
 }
 
 // restore brings m to a state that the answer has opened.

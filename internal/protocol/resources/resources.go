@@ -34,9 +34,11 @@ func ToKeep(spec *pb.Spec) Usage {
 		AnswerBytes: statesPerAnswer*stateBytes(spec) + inputBytes(spec) + programBytes(spec),
 		DiskBytes:   min(uint64(trace.MaxFileBytes(spec)), mostBytes) + min(spec.GetBundle().GetSize(), mostBytes),
 	}
-	if content.IsBlob(spec.GetInput()) {
-		r.DiskBytes += min(spec.Input.Size, mostBytes)
+	for _, c := range content.InputBlobs(spec) {
+		r.DiskBytes += min(c.Size, mostBytes)
 	}
+	// An answer's chunks wait on the disk until they are uploaded.
+	r.DiskBytes += trace.MaxPackBytes(spec)
 	return r
 }
 
@@ -49,7 +51,18 @@ func ToRun(spec *pb.Spec) Usage {
 
 // DataBytes returns the memory that a run and an answer are sure to use, which
 // tells a large job from a small one whose program is allowed a lot.
-func DataBytes(spec *pb.Spec) uint64 { return (1+statesPerAnswer)*stateBytes(spec) + inputBytes(spec) }
+func DataBytes(spec *pb.Spec) uint64 {
+	return StateBytes(spec) + statesPerAnswer*stateBytes(spec) + inputBytes(spec)
+}
+
+// StateBytes returns the memory that holds one state. An executable's state is all
+// of its memory, so this is the most that it is allowed.
+func StateBytes(spec *pb.Spec) uint64 {
+	if trace.Chunked(spec) {
+		return programBytes(spec)
+	}
+	return stateBytes(spec)
+}
 
 func stateBytes(spec *pb.Spec) uint64   { return min(spec.GetStateBytes(), mostBytes) }
 func programBytes(spec *pb.Spec) uint64 { return min(spec.GetBundle().GetMemoryBytes(), mostBytes) }

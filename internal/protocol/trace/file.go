@@ -47,7 +47,12 @@ func MaxFileBytes(spec *pb.Spec) int64 {
 	if !ok {
 		return math.MaxInt64
 	}
-	return newFileLayout(g, MaxSumsBytes).stretchAt(g.stretches())
+	return g.maxFileBytes()
+}
+
+func (g Layout) maxFileBytes() int64 {
+	l := newFileLayout(g, MaxSumsBytes)
+	return l.stretchAt(g.stretches()) + int64(g.chunkBytes(l.checkpointsBefore(g.stretches())))
 }
 
 // Checkpoints are as many as fit the budget, within these limits. Rebuilding a
@@ -78,7 +83,7 @@ const traceFileHeaderBytes = 1
 
 func newFileLayout(g Layout, sumsBytes int) fileLayout {
 	l := fileLayout{Layout: g, sumsBytes: sumsBytes}
-	checkpoints := min(max(checkpointBudgetBytes/max(g.stateBytes, 1), minCheckpoints), maxCheckpoints)
+	checkpoints := min(max(checkpointBudgetBytes/max(g.stateBytes+g.memoryBytes, 1), minCheckpoints), maxCheckpoints)
 	l.every = (g.stretches() + checkpoints - 1) / checkpoints
 	// Every job is asked for the state before its ending, so one checkpoint is there.
 	if ending := g.stretchOf(g.Ending().First); ending > 0 {

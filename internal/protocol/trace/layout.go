@@ -16,7 +16,10 @@ type Layout struct {
 	// The states in the first stretch, in a full one, and in the last.
 	headStates, stretchStates, tailStates uint64
 	fingerprintBytes                      int
-	chunked                               bool
+
+	// For a job that is [Chunked], the bounds on what one state names.
+	chunked                bool
+	memoryBytes, diskBytes uint64
 }
 
 const (
@@ -44,6 +47,9 @@ func LayoutOf(spec *pb.Spec) (Layout, bool) {
 		return Layout{}, false
 	}
 	g := Layout{steps: spec.Steps, stateBytes: spec.StateBytes, fingerprintBytes: defaultFingerprintBytes, chunked: Chunked(spec)}
+	if g.chunked {
+		g.memoryBytes, g.diskBytes = min(spec.Bundle.MemoryBytes, MaxStateBytes), min(spec.Bundle.DiskBytes, MaxStateBytes)
+	}
 	if given := spec.Layout; given != nil {
 		g.stretchStates, g.fingerprintBytes = uint64(given.StretchStates), int(given.FingerprintBytes)
 		if g.stretchStates < 2 || g.stretchStates > maxStretchStates || given.FingerprintBytes > maxFingerprintBytes {

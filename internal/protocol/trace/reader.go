@@ -11,11 +11,16 @@ import (
 type reader struct {
 	fileLayout
 	traceFile File
+	chunks    *chunkFile // nil unless the job has any
 	err       error
 }
 
 func newReader(g Layout, traceFile File) (*reader, error) {
 	r := &reader{traceFile: traceFile}
+	if g.chunked {
+		r.chunks = openChunkFile(g, traceFile, false)
+		r.traceFile = r.chunks
+	}
 	var sumsBytes [traceFileHeaderBytes]byte
 	if r.readInto(sumsBytes[:], 0); sumsBytes[0] > MaxSumsBytes {
 		return nil, errors.New("the trace file's header is damaged")

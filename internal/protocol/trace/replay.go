@@ -24,7 +24,11 @@ type replay struct {
 }
 
 // rebuild returns the states and the digests that an answer must give.
-func (p *replay) rebuild(sh *shape) (states, digests [][]byte, err error) {
+func (p *replay) rebuild(prog program.Program, job Job, sh *shape) (states, digests [][]byte, err error) {
+	if p.instance, err = Start(prog, job); err != nil {
+		return nil, nil, err
+	}
+	defer p.instance.Close()
 	if sh.wantsDigests() {
 		return p.testify(sh)
 	}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -54,11 +55,17 @@ func (h honest) compose(ctx context.Context, job Job, q *pb.Question, traceFile 
 	})
 
 	if len(sh.opened) > 0 || sh.wantsDigests() {
-		if p.instance, err = Start(h.program, job); err != nil {
+		if sh.chunked {
+			if job, err = job.WithChunks(pack.NewWriter(job.Disk), r.chunks); err != nil {
+				return nil, err
+			}
+		}
+		if states, statement.Digests, err = p.rebuild(h.program, job, sh); err != nil {
 			return nil, err
 		}
-		defer p.instance.Close()
-		if states, statement.Digests, err = p.rebuild(sh); err != nil {
+	}
+	if sh.chunked && len(states) > 0 {
+		if answer.Chunks, err = h.gather(ctx, job, q, sh.opened, states); err != nil {
 			return nil, err
 		}
 	}

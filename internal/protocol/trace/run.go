@@ -9,13 +9,25 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(step uint64)) ([]byte, error) {
+func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(step uint64)) (_ []byte, err error) {
+	g, _ := LayoutOf(job.Task.GetSpec())
+	if g.chunked {
+		chunks := openChunkFile(g, traceFile, true)
+		if traceFile = chunks; chunks.Size() == 0 {
+			err = chunks.Truncate(0)
+		}
+		if err == nil {
+			job, err = job.WithChunks(chunks)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	m, err := Start(h.program, job)
 	if err != nil {
 		return nil, err
 	}
 	defer m.Close()
-	g, _ := LayoutOf(job.Task.Spec)
 	r := &recording{fileLayout: newFileLayout(g, len(m.Sums())), spec: job.Task.Spec}
 	tick := &ticker{ctx: ctx, progress: progress}
 	if err := r.resume(traceFile, m, tick); err != nil {
@@ -32,7 +44,7 @@ func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(
 		if record, err = g.appendMarks(record[:0], m, g.states(stretch), r.sumsBytes, tick); err != nil {
 			return nil, err
 		}
-		state, err := m.Save(r.isCheckpoint(stretch))
+		state, err := m.Save(r.isCheckpoint(stretch) && !r.spec.Partial) // nobody asks about a mere beginning
 		if err != nil {
 			return nil, fmt.Errorf("saving state %d: %w", g.states(stretch).Last, err)
 		}

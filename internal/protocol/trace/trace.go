@@ -24,6 +24,10 @@
 // after a flipped bit, rebuild any other state at a small share of the run's
 // cost, and carry on after a restart.
 //
+// The state of an executable is a digest that names its memory and its files, as
+// chunks. Nothing above changes for it. Its chunks are kept on the trace file too
+// (chunkfile.go), and an answer comes with those that the referee will need (chunks.go).
+//
 // Every answer is the whole tree, pruned to what the question needs, so [Check]
 // needs only the question and the root. A [Prover] runs the same check before
 // it answers: whatever has happened to its disk, and whatever it is asked, an
@@ -36,9 +40,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/chunk"
-	"github.com/twinstep/twinstep/program/folder"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -56,12 +59,12 @@ var ErrProgram = errors.New("the program failed")
 type Job struct {
 	Task  *pb.Task
 	Input []byte
-	// Chunks is for the instances of a job that is [Chunked].
-	Chunks chunk.Store
-}
 
-// Chunked reports whether a job's states name chunks, as those of an executable do.
-func Chunked(spec *pb.Spec) bool { return spec.GetBundle().GetDiskBytes() > 0 }
+	// A job that is [Chunked] needs a Disk that has its input files. Each of its
+	// instances needs Chunks, which [Job.WithChunks] sets.
+	Disk   pack.Disk
+	Chunks *pack.Stack
+}
 
 // A Prover is a worker's side of the game. It is safe for concurrent use.
 type Prover interface {
@@ -74,8 +77,9 @@ type Prover interface {
 	Run(ctx context.Context, job Job, traceFile File, progress func(step uint64)) (root []byte, err error)
 
 	// Reply answers from a finished trace file, whatever has become of it. The answer
-	// is unsigned, and states[i] are the bytes of answer.States[i]. If it would
-	// not fit ask.Root, the answer says only that it is unavailable.
+	// is unsigned, and states[i] are the bytes of answer.States[i]. The job's
+	// disk has answer.Chunks. If it would not fit ask.Root, the answer says only
+	// that it is unavailable.
 	Reply(ctx context.Context, job Job, ask *pb.Ask, traceFile File) (answer *pb.Answer, states [][]byte, err error)
 }
 
@@ -104,20 +108,6 @@ func Start(p program.Program, job Job) (program.Instance, error) {
 		return nil, fmt.Errorf("%w: it declares %d bytes of sums, and the limit is %d", ErrProgram, size, MaxSumsBytes)
 	}
 	return m, nil
-}
-
-func (job Job) forProgram() program.Job {
-	spec := job.Task.Spec
-	given := program.Job{Input: job.Input, Args: spec.Args, Steps: spec.Steps, Partial: spec.Partial, Chunks: job.Chunks}
-	if Chunked(spec) {
-		mounts := make([]folder.Mount, len(spec.Files))
-		for i, m := range spec.Files {
-			mounts[i] = folder.Mount{Name: m.Name, From: m.From}
-			copy(mounts[i].Root[:], m.Root)
-		}
-		given.Files = folder.New(job.Chunks, mounts, spec.Bundle.DiskBytes)
-	}
-	return given
 }
 
 // Digest returns the digest of m's state.

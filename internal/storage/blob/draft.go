@@ -97,3 +97,6 @@ func (w *draft) discard() {
 		w.file = nil
 	}
 }
+
+// DraftsDir returns a directory for temporary files, which is emptied at each start.
+func (s *Store) DraftsDir() string { return filepath.Join(s.dir, draftsDir) }

@@ -90,7 +90,7 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, d Digest) {
 	}
 	open := s.store.Open
 	if r.Method == http.MethodHead || r.Header.Get("Range") != "" {
-		open = s.store.openUnchecked // a few bytes asked for must not cost a reading of them all
+		open = s.store.OpenUnchecked // a few bytes asked for must not cost a reading of them all
 	}
 	mayFetch := s.fetch != nil && r.Method == http.MethodGet && r.Header.Get(transfer.HeaderLocal) == ""
 	f, err := heartbeat(w, r, func() (*os.File, error) {

@@ -120,7 +120,7 @@ func (s *Store) Has(d Digest) bool {
 // that replayed a rotten input would blame an honest worker. A corrupt copy is
 // set aside and reported as [transfer.ErrMissing].
 func (s *Store) Open(d Digest) (*os.File, error) {
-	f, err := s.openUnchecked(d)
+	f, err := s.OpenUnchecked(d)
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +140,8 @@ func (s *Store) Open(d Digest) (*os.File, error) {
 	return f, nil
 }
 
-func (s *Store) openUnchecked(d Digest) (*os.File, error) {
+// OpenUnchecked is [Store.Open] for a caller who checks the parts that it reads.
+func (s *Store) OpenUnchecked(d Digest) (*os.File, error) {
 	f, err := os.Open(s.path(d))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%x: %w", d, transfer.ErrMissing)

@@ -16,14 +16,17 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // An evidence file is a few lines for people, and then blocks of base64: the
 // CA's certificate, the [pb.Evidence], and each blob that it names: the
-// program unless it is built in, the input, and the states.
+// program unless it is built in, the input, the states, and the chunks that the step
+// touched. An executable's input files are not among them.
 const (
 	evidenceTitle = "twinstep evidence, format 2\n"
 
@@ -44,9 +47,8 @@ type Proof struct {
 	Ruling        *pb.Ruling
 }
 
-// Write writes e as a file that needs nothing else.
-// load returns the bytes of blobs, which it holds one at a time.
-func Write(w io.Writer, e *pb.Evidence, caDER []byte, load func(*pb.Content) ([]byte, error)) error {
+// Write writes e as a file that needs nothing else. The disk has the blobs that e names.
+func Write(w io.Writer, e *pb.Evidence, caDER []byte, disk pack.Disk) error {
 	worker, pin, err := identity.CheckWorker(caDER, e.GetWorkerCertificate())
 	if err != nil {
 		return err
@@ -61,16 +63,29 @@ func Write(w io.Writer, e *pb.Evidence, caDER []byte, load func(*pb.Content) ([]
 	fmt.Fprintf(out, "cluster  %s\nowner    %s\nworker   %s\nattempt  %d\n", pin, worker.Owner, worker.Name, e.GetTask().GetAttempt())
 	fmt.Fprintf(out, "program  %x\ninput    %x\nsteps    %d\n", spec.GetProgram(), spec.GetInput().GetSha256(), spec.GetSteps())
 	fmt.Fprintf(out, "root     %x\nabout    states %d to %d\n\n", e.GetAsk().GetRoot(), q.GetFirstState(), q.GetLastState())
-	writeBlock(out, caBlock, caDER)
-	writeBlock(out, answerBlock, record)
+	writeBlock(out, caBlock, bytes.NewReader(caDER))
+	writeBlock(out, answerBlock, bytes.NewReader(record))
 	for _, c := range blobsOf(e) {
-		data, err := content.Bytes(c, load)
-		if err != nil {
+		if err := writeBlob(out, c, disk); err != nil {
 			return fmt.Errorf("blob %x: %w", c.GetSha256(), err)
 		}
-		writeBlock(out, blobBlock, data)
 	}
 	return out.Flush()
+}
+
+func writeBlob(out *bufio.Writer, c *pb.Content, disk pack.Disk) error {
+	data, err := pack.Bytes(disk, c)
+	if err != nil {
+		return err
+	}
+	digest := sha256.New()
+	if err := writeBlock(out, blobBlock, io.TeeReader(data, digest)); err != nil {
+		return err
+	}
+	if n, _ := data.Seek(0, io.SeekCurrent); !content.Valid(c) || n != data.Size() || !bytes.Equal(digest.Sum(nil), c.Sha256) {
+		return errors.New("its bytes do not match its digest")
+	}
+	return nil
 }
 
 // encodeEvidence leaves out unknown fields. A worker can send any, and no
@@ -95,24 +110,26 @@ func decodeEvidence(record []byte) (*pb.Evidence, error) {
 func blobsOf(e *pb.Evidence) []*pb.Content {
 	spec := e.GetTask().GetSpec()
 	all := append([]*pb.Content{bundle.Of(spec), spec.GetInput()}, e.GetAnswer().GetStates()...)
-	return slices.DeleteFunc(all, func(c *pb.Content) bool { return !content.IsBlob(c) })
+	return slices.DeleteFunc(append(all, e.GetChunks()), func(c *pb.Content) bool { return !content.IsBlob(c) })
 }
 
 // An Examiner judges the signed answer in a file. Package referee has them.
 type Examiner interface {
-	Reexamine(ctx context.Context, e *pb.Evidence, load func(*pb.Content) ([]byte, error)) (*pb.Ruling, error)
+	Reexamine(ctx context.Context, e *pb.Evidence, disk pack.Disk) (*pb.Ruling, error)
 }
 
 // Verify returns what an evidence file proves, or an error unless that
 // is a fault. It believes nothing in the file: it checks the signatures, and
 // examines the answer afresh.
 func Verify(ctx context.Context, r io.Reader, examiner Examiner) (*Proof, error) {
-	file, err := readEvidence(r)
+	disk := spool.New("", nil)
+	defer disk.Close()
+	file, err := readEvidence(r, disk)
 	if err != nil {
 		return nil, err
 	}
 	e := file.evidence
-	ruling, err := examiner.Reexamine(ctx, e, file.load)
+	ruling, err := examiner.Reexamine(ctx, e, disk)
 	if err != nil {
 		return nil, err
 	}
@@ -124,30 +141,28 @@ type evidenceFile struct {
 	ca       identity.Pin
 	worker   identity.Peer
 	evidence *pb.Evidence
-	blobs    map[string][]byte // by digest
 }
 
-func (f *evidenceFile) load(c *pb.Content) ([]byte, error) { return f.blobs[string(c.Sha256)], nil }
-
-func readEvidence(r io.Reader) (*evidenceFile, error) {
+// readEvidence puts the file's blobs on the disk.
+func readEvidence(r io.Reader, disk pack.Disk) (*evidenceFile, error) {
 	read := sha256.New()
 	in := bufio.NewReader(io.TeeReader(r, read))
 	if title, _ := in.Peek(len(evidenceTitle)); string(title) != evidenceTitle {
 		return nil, errors.New("this is not an evidence file")
 	}
-	caDER, err := readBlock(in, caBlock, maxRecordBytes)
-	if err != nil {
+	var ca, record bytes.Buffer
+	if err := readBlock(in, caBlock, maxRecordBytes, &ca); err != nil {
 		return nil, err
 	}
-	record, err := readBlock(in, answerBlock, maxRecordBytes)
-	if err != nil {
+	if err := readBlock(in, answerBlock, maxRecordBytes, &record); err != nil {
 		return nil, err
 	}
-	e, err := decodeEvidence(record)
+	caDER := ca.Bytes()
+	e, err := decodeEvidence(record.Bytes())
 	if err != nil {
 		return nil, fmt.Errorf("the signed answer is damaged: %w", err)
 	}
-	f := &evidenceFile{evidence: e, blobs: map[string][]byte{}}
+	f := &evidenceFile{evidence: e}
 	if f.worker, f.ca, err = identity.CheckWorker(caDER, e.WorkerCertificate); err != nil {
 		return nil, err
 	}
@@ -155,7 +170,12 @@ func readEvidence(r io.Reader) (*evidenceFile, error) {
 		return nil, errors.New("the worker did not sign this answer")
 	}
 	for _, c := range blobsOf(e) {
-		if f.blobs[string(c.Sha256)], err = readBlock(in, blobBlock, c.Size); err != nil {
+		draft, err := disk.Draft()
+		if err != nil {
+			return nil, err
+		}
+		out := bufio.NewWriterSize(draft, 1<<16)
+		if err := errors.Join(readBlock(in, blobBlock, c.Size, out), out.Flush(), draft.Keep(c)); err != nil {
 			return nil, err
 		}
 	}
@@ -166,7 +186,7 @@ func readEvidence(r io.Reader) (*evidenceFile, error) {
 	// The signatures cover what the file means, and this covers how it is
 	// spelled: the lines for people cannot be made to say something else.
 	written := sha256.New()
-	if err := Write(written, e, caDER, f.load); err != nil {
+	if err := Write(written, e, caDER, disk); err != nil {
 		return nil, err
 	}
 	if !bytes.Equal(read.Sum(nil), written.Sum(nil)) {

@@ -1,7 +1,9 @@
 package cheat
 
 import (
-	"crypto/sha256"
+	"bytes"
+	"encoding/binary"
+	"errors"
 
 	"github.com/twinstep/twinstep/program"
 )
@@ -15,7 +17,7 @@ type forgery struct {
 	deed
 	lazy      bool
 	replaying bool
-	cue       [sha256.Size]byte // the digest of the state before the step
+	cue       [8]byte // the fingerprint of the state before the step
 }
 
 func (f *forgery) Start(job program.Job) (program.Instance, error) {
@@ -33,6 +35,7 @@ type forger struct {
 	program.Instance
 	forgery *forgery
 	taken   uint64
+	touched bool
 }
 
 func (m *forger) Step() error { return m.step(m.Instance.Step) }
@@ -48,7 +51,7 @@ func (m *forger) StepWith(sums []byte) (plausible bool, err error) {
 func (m *forger) step(honestly func() error) error {
 	due := m.due()
 	if due && m.forgery.lazy {
-		return nil
+		return m.skip(honestly)
 	}
 	err := honestly()
 	if due {
@@ -57,20 +60,42 @@ func (m *forger) step(honestly func() error) error {
 	return err
 }
 
+// skip leaves the state as it is. To defend that it must still hand over the chunks
+// that the step would have touched, or the referee would only find it silent.
+func (m *forger) skip(honestly func() error) error {
+	if !m.forgery.replaying || m.Files() == nil || m.touched {
+		return nil
+	}
+	m.touched = true
+	before, err := m.Save(true)
+	if err != nil {
+		return err
+	}
+	before = bytes.Clone(before)
+	return errors.Join(honestly(), m.Restore(bytes.NewReader(before)))
+}
+
+func (m *forger) fingerprint() (cue [8]byte) {
+	binary.LittleEndian.PutUint64(cue[:], m.Fingerprint())
+	return cue
+}
+
 // due reports whether the next step is one to get wrong.
 func (m *forger) due() bool {
 	f := m.forgery
 	if f.replaying {
-		return sha256.Sum256(m.Memory()) == f.cue
+		return m.fingerprint() == f.cue
 	}
 	if m.taken++; m.taken == f.step {
-		f.cue = sha256.Sum256(m.Memory())
+		f.cue = m.fingerprint()
 	}
 	return m.taken == f.step || f.lazy && m.taken > f.step
 }
 
-func flipBit(data []byte, bit uint64) {
-	if bit/8 < uint64(len(data)) {
+// flipBit flips the bit that draw picks in the second half of data.
+func flipBit(data []byte, draw uint64) {
+	if half := 4 * uint64(len(data)); half > 0 {
+		bit := half + draw%half
 		data[bit/8] ^= 1 << (bit % 8)
 	}
 }

@@ -84,7 +84,7 @@ func Parse(spec string) (Plan, error) {
 // A deed is what a plan does to one job.
 type deed struct {
 	step uint64
-	bit  uint64 // counted from the start of the state, and in its second half
+	bit  uint64 // picks one in the second half of the state
 }
 
 // deedFor returns false if the plan leaves this task alone.
@@ -94,12 +94,17 @@ func (p Plan) deedFor(task *pb.Task) (deed, bool) {
 		return deed{}, false
 	}
 	key := slices.Concat(spec.Program, spec.Input.GetSha256())
+	for _, m := range spec.Files {
+		key = append(key, m.Root...)
+	}
+	for _, arg := range spec.Args {
+		key = append(key, arg...)
+	}
 	key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(key, spec.Steps), p.seed)
 	random := rand.NewChaCha8(sha256.Sum256(key))
 
 	affected := float64(random.Uint64()>>11)/(1<<53) < p.rate
-	half := 4 * spec.StateBytes
-	d := deed{step: 1 + random.Uint64()%spec.Steps, bit: half + random.Uint64()%max(half, 1)}
+	d := deed{step: 1 + random.Uint64()%spec.Steps, bit: random.Uint64()}
 	switch {
 	case p.kind == reorder:
 		d.step = 1

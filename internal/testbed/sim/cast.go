@@ -104,7 +104,7 @@ func (w *world) order(name string) {
 		// Short stretches let a lie hide between those that are re-run.
 		specs[i].Layout = pick(w, nil, &pb.Layout{StretchStates: 2, FingerprintBytes: 8}, &pb.Layout{StretchStates: 7}, &pb.Layout{StretchStates: 16, FingerprintBytes: 8})
 	}
-	test, err := nodeside.NewTest(context.Background(), trace.Honest(ledgertest.Toy{}), specs[0], specs[0].Input.Inline, w.rand)
+	test, err := nodeside.NewTest(context.Background(), trace.Honest(ledgertest.Toy{}), trace.Job{Task: &pb.Task{Spec: specs[0]}, Input: specs[0].Input.Inline}, w.rand)
 	w.fail(err)
 	w.tests = append(w.tests, test)
 

@@ -614,8 +614,10 @@ type Result struct {
 	Output *Content `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`
 	Root   []byte   `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
 	// Who vouched for the output.
-	Owners        []string `protobuf:"bytes,5,rep,name=owners,proto3" json:"owners,omitempty"`
-	EndedMs       int64    `protobuf:"varint,6,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	Owners  []string `protobuf:"bytes,5,rep,name=owners,proto3" json:"owners,omitempty"`
+	EndedMs int64    `protobuf:"varint,6,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	// Set if the output is a pack of files, which can be read as a tar archive.
+	Files         *Files `protobuf:"bytes,15,opt,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +692,13 @@ func (x *Result) GetEndedMs() int64 {
 		return x.EndedMs
 	}
 	return 0
+}
+
+func (x *Result) GetFiles() *Files {
+	if x != nil {
+		return x.Files
+	}
+	return nil
 }
 
 type Job struct {
@@ -1793,14 +1802,15 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\fBatchOptions\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x05R\bpriority\x12*\n" +
 	"\x11deadline_after_ms\x18\x02 \x01(\x03R\x0fdeadlineAfterMs\x12#\n" +
-	"\rtrusted_share\x18\x03 \x01(\x01R\ftrustedShare\"\xc5\x01\n" +
+	"\rtrusted_share\x18\x03 \x01(\x01R\ftrustedShare\"\xef\x01\n" +
 	"\x06Result\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.twinstep.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12,\n" +
 	"\x06output\x18\x03 \x01(\v2\x14.twinstep.v1.ContentR\x06output\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12\x16\n" +
 	"\x06owners\x18\x05 \x03(\tR\x06owners\x12\x19\n" +
-	"\bended_ms\x18\x06 \x01(\x03R\aendedMs\"\x93\x02\n" +
+	"\bended_ms\x18\x06 \x01(\x03R\aendedMs\x12(\n" +
+	"\x05files\x18\x0f \x01(\v2\x12.twinstep.v1.FilesR\x05files\"\x93\x02\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -1976,35 +1986,37 @@ var file_twinstep_v1_records_proto_goTypes = []any{
 	(*Token)(nil),        // 18: twinstep.v1.Token
 	(*Program)(nil),      // 19: twinstep.v1.Program
 	(*Content)(nil),      // 20: twinstep.v1.Content
-	(*Spec)(nil),         // 21: twinstep.v1.Spec
-	(VerdictKind)(0),     // 22: twinstep.v1.VerdictKind
-	(*Ruling)(nil),       // 23: twinstep.v1.Ruling
-	(*Bundle)(nil),       // 24: twinstep.v1.Bundle
+	(*Files)(nil),        // 21: twinstep.v1.Files
+	(*Spec)(nil),         // 22: twinstep.v1.Spec
+	(VerdictKind)(0),     // 23: twinstep.v1.VerdictKind
+	(*Ruling)(nil),       // 24: twinstep.v1.Ruling
+	(*Bundle)(nil),       // 25: twinstep.v1.Bundle
 }
 var file_twinstep_v1_records_proto_depIdxs = []int32{
 	7,  // 0: twinstep.v1.Batch.options:type_name -> twinstep.v1.BatchOptions
 	0,  // 1: twinstep.v1.Result.outcome:type_name -> twinstep.v1.Outcome
 	20, // 2: twinstep.v1.Result.output:type_name -> twinstep.v1.Content
-	21, // 3: twinstep.v1.Job.spec:type_name -> twinstep.v1.Spec
-	11, // 4: twinstep.v1.Job.attempts:type_name -> twinstep.v1.Attempt
-	12, // 5: twinstep.v1.Job.disputes:type_name -> twinstep.v1.Dispute
-	8,  // 6: twinstep.v1.Job.result:type_name -> twinstep.v1.Result
-	8,  // 7: twinstep.v1.Alarm.accepted:type_name -> twinstep.v1.Result
-	8,  // 8: twinstep.v1.Alarm.replayed:type_name -> twinstep.v1.Result
-	1,  // 9: twinstep.v1.Attempt.state:type_name -> twinstep.v1.AttemptState
-	22, // 10: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	2,  // 11: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
-	13, // 12: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
-	23, // 13: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
-	3,  // 14: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
-	16, // 15: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
-	5,  // 16: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
-	24, // 17: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	21, // 3: twinstep.v1.Result.files:type_name -> twinstep.v1.Files
+	22, // 4: twinstep.v1.Job.spec:type_name -> twinstep.v1.Spec
+	11, // 5: twinstep.v1.Job.attempts:type_name -> twinstep.v1.Attempt
+	12, // 6: twinstep.v1.Job.disputes:type_name -> twinstep.v1.Dispute
+	8,  // 7: twinstep.v1.Job.result:type_name -> twinstep.v1.Result
+	8,  // 8: twinstep.v1.Alarm.accepted:type_name -> twinstep.v1.Result
+	8,  // 9: twinstep.v1.Alarm.replayed:type_name -> twinstep.v1.Result
+	1,  // 10: twinstep.v1.Attempt.state:type_name -> twinstep.v1.AttemptState
+	23, // 11: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	2,  // 12: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
+	13, // 13: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
+	24, // 14: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
+	3,  // 15: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
+	16, // 16: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
+	5,  // 17: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
+	25, // 18: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_records_proto_init() }

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
@@ -35,20 +33,20 @@ type Test struct {
 
 // NewTest sets a test on the first steps of a real job, which is the one source
 // of valid inputs that every program has.
-func NewTest(ctx context.Context, prover trace.Prover, job *pb.Spec, input []byte, r *rand.Rand) (Test, error) {
+func NewTest(ctx context.Context, prover trace.Prover, real trace.Job, r *rand.Rand) (Test, error) {
 	// A test takes at most a sixteenth of the job's steps, unless that is too few to tell anything.
 	const fewestSteps, mostSteps, share, budgetBytes = 8, 512, 16, 256 << 20
-	steps := min(job.Steps, max(fewestSteps, min(mostSteps, job.Steps/share, budgetBytes/max(job.StateBytes, 1))))
-	spec := proto.CloneOf(job)
-	spec.Steps = steps - r.Uint64N(steps/2+1)
+	job := real.Task.Spec
+	steps := min(job.Steps, max(fewestSteps, min(mostSteps, job.Steps/share, budgetBytes/max(resources.StateBytes(job), 1))))
+	spec := trace.Beginning(job, steps-r.Uint64N(steps/2+1))
 	run := func() ([]byte, error) {
-		return prover.Run(ctx, trace.Job{Task: &pb.Task{Spec: spec}, Input: input}, &trace.MemoryFile{}, func(uint64) {})
+		return prover.Run(ctx, trace.Job{Task: &pb.Task{Spec: spec}, Input: real.Input, Disk: real.Disk}, &trace.MemoryFile{}, func(uint64) {})
 	}
 	root, err := run()
 	if errors.Is(err, trace.ErrProgram) {
 		// Workers must be admitted for such a job to end. Having each of them
 		// wait out an endless loop first would show nothing.
-		spec.Steps = 0
+		spec = trace.Beginning(job, 0)
 		root, err = run()
 	}
 	if err != nil && !errors.Is(err, trace.ErrProgram) {

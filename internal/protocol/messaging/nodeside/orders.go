@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -69,7 +71,7 @@ func (d *Conversation) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
 	room := maxTaskBytes
 	addTask := func(h ledger.Held) {
 		orders.Tasks = append(orders.Tasks, h.Task())
-		room -= len(h.Job.Spec.Input.GetInline()) + 128
+		room -= proto.Size(h.Job.Spec) + 32
 	}
 	for _, h := range w.Held {
 		if h.State != ledger.Committed {

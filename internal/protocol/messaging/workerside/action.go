@@ -15,7 +15,7 @@ const None ID = 0
 // event.
 type Action interface{ action() }
 
-// Fetch brings a task's input, which is a blob, within reach. It ends with
+// Fetch brings those of a task's inputs that are blobs within reach. It ends with
 // [Planner.Fetched] or [Planner.Failed].
 type Fetch struct {
 	ID   ID
@@ -48,11 +48,14 @@ type Reply struct {
 }
 
 // Upload gives the current node those of States that are blobs. Bytes[i] is
-// what States[i] names. It ends with [Planner.Uploaded].
+// what States[i] names. If Chunks is a blob, it comes from the latest reply from
+// Trace. It ends with [Planner.Uploaded].
 type Upload struct {
 	ID     ID
 	States []*pb.Content
 	Bytes  [][]byte
+	Chunks *pb.Content
+	Trace  ID
 }
 
 // Stop cuts work short. The work still has to end: with [Planner.Stopped], or

@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -32,7 +34,7 @@ type question struct {
 
 	reply  ID
 	answer *pb.Answer
-	states [][]byte // nil unless some are blobs
+	states [][]byte // nil unless the answer names a blob
 
 	upload   ID
 	uploaded bool // to the current node
@@ -45,22 +47,25 @@ func (q *question) begun() bool    { return q.reply != None || q.answer != nil }
 func (q *question) sendable() bool { return q.answer != nil && (q.states == nil || q.uploaded) }
 
 func (q *question) largeStateBytes() uint64 {
-	if n := q.task.GetSpec().GetStateBytes(); n > content.MaxInlineBytes {
+	if n := resources.StateBytes(q.task.GetSpec()); n > content.MaxInlineBytes {
 		return n
 	}
 	return 0
 }
 
 // Replied ends a [Reply] with its signed answer. states[i] is what
-// answer.States[i] names.
-func (a *Planner) Replied(id ID, answer *pb.Answer, states [][]byte) {
+// answer.States[i] names. It reports whether the answer is still wanted.
+func (a *Planner) Replied(id ID, answer *pb.Answer, states [][]byte) (wanted bool) {
 	a.end(id)
-	if q := find(a.questions, func(q *question) bool { return q.reply == id }); q != nil {
-		q.reply, q.answer = None, answer
-		if slices.ContainsFunc(answer.States, content.IsBlob) {
-			q.states = states
-		}
+	q := find(a.questions, func(q *question) bool { return q.reply == id })
+	if q == nil {
+		return false
 	}
+	q.reply, q.answer = None, answer
+	if slices.ContainsFunc(answer.States, content.IsBlob) || content.IsBlob(answer.Chunks) {
+		q.states = states
+	}
+	return true
 }
 
 // Uploaded ends an [Upload], and says whether the node took all of it.
@@ -106,11 +111,11 @@ func (q *question) is(ask *pb.Ask, task *pb.Task) bool {
 func (a *Planner) planReplies(now time.Time) {
 	var answers int
 	var largeBytes uint64
-	var huge bool
+	var huge int
 	count := func(q *question) {
 		answers++
 		if n := q.largeStateBytes(); n > maxLargeStateBytes {
-			huge = true
+			huge++
 		} else {
 			largeBytes += n
 		}
@@ -125,15 +130,24 @@ func (a *Planner) planReplies(now time.Time) {
 		case q.begun():
 			a.planUpload(now, q)
 		case answers >= maxAnswers || a.count(replying) >= maxReplies:
-		case n > maxLargeStateBytes && huge:
+		case n > maxLargeStateBytes && huge >= a.hugeAnswers(q):
 		case n <= maxLargeStateBytes && largeBytes+n > maxLargeStateBytes:
 		default:
 			count(q)
-			trace := a.traceFor(q.ask)
-			q.reply = a.begin(replying, trace)
-			a.do(Reply{q.reply, trace, q.task, q.ask})
+			from := a.traceFor(q.ask)
+			q.reply = a.begin(replying, from)
+			a.do(Reply{q.reply, from, q.task, q.ask})
 		}
 	}
+}
+
+// hugeAnswers returns how many answers like this one may be under way at once. An
+// executable's states wait on the disk, so its answer takes only what a run does.
+func (a *Planner) hugeAnswers(q *question) int {
+	if trace.Chunked(q.task.GetSpec()) && a.cfg.MemoryBytes == 0 {
+		return max(a.cfg.Slots/2, 1)
+	}
+	return 1
 }
 
 // traceFor returns the trace that an ask is about. After a crash the worker may
@@ -148,6 +162,6 @@ func (a *Planner) traceFor(ask *pb.Ask) ID {
 func (a *Planner) planUpload(now time.Time, q *question) {
 	if q.states != nil && !q.uploaded && q.upload == None && a.link.up && a.count(uploading) < maxUploads && a.due(now, q.retryAt) {
 		q.upload = a.begin(uploading, None)
-		a.do(Upload{q.upload, q.answer.States, q.states})
+		a.do(Upload{q.upload, q.answer.States, q.states, q.answer.Chunks, a.traceFor(q.ask)})
 	}
 }

@@ -148,7 +148,7 @@ func (a *Planner) believed(now time.Time, t *attempt) bool {
 }
 
 func (t *attempt) lacksInput() bool {
-	return !t.hasInput && t.unfinished == None && content.IsBlob(t.task.GetSpec().GetInput())
+	return !t.hasInput && t.unfinished == None && len(content.InputBlobs(t.task.GetSpec())) > 0
 }
 
 // planFetches gets the inputs of the attempts that the slots will take next.

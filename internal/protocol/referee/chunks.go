@@ -1,0 +1,90 @@
+package referee
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/chunk"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// hearWithChunks hears an answer about a job whose states name chunks.
+//
+// The states are under the root, and name their chunks by digest, so it does not
+// matter who supplies a chunk. If one is missing, the answer is as good as silence:
+// it is no ground for blame, for refuting a root, or for accepting an output.
+func (h *hearing) hearWithChunks(ctx context.Context) (*pb.Finding, error) {
+	disk := h.Job.Disk
+	given, err := pack.Open(disk, h.Answer.Chunks)
+	if err != nil {
+		return nil, fmt.Errorf("%w: the answer's chunks: %w", program.ErrUnfit, err)
+	}
+	if h.Job, err = h.Job.WithChunks(pack.NewWriter(disk), given); err != nil {
+		return nil, err
+	}
+	used := pack.NewWriter(disk)
+	if h.Ask.Question.Kind == step {
+		h.Job.Chunks = pack.NewStack(pack.NewWriter(disk), pack.Recorder{From: h.Job.Chunks, Into: used})
+	}
+
+	f, _, err := h.hear(ctx)
+	switch trouble := h.Job.Chunks.Err(); {
+	case errors.Is(trouble, chunk.ErrMissing):
+		return &pb.Finding{Unavailable: true}, nil
+	case trouble != nil:
+		return nil, fmt.Errorf("%w: %w", program.ErrUnfit, trouble)
+	case err != nil:
+		return nil, err
+	}
+	if e := f.Ruling.GetEvidence(); e != nil {
+		if e.Chunks, err = used.Finish(); err != nil {
+			return nil, fmt.Errorf("%w: %w", program.ErrUnfit, err)
+		}
+	}
+	return f, nil
+}
+
+// deliver returns the finding that gives the output of an instance at the last state.
+func (h *hearing) deliver(m program.Instance) (f *pb.Finding, output []byte, err error) {
+	f = new(pb.Finding)
+	if trace.Chunked(h.Job.Task.Spec) {
+		f.Output, f.Files, err = pack.Output(h.Job.Disk, m.Files())
+		return f, nil, err
+	}
+	last, err := m.Save(false)
+	output = bytes.Clone(last)
+	f.Output = content.Of(output)
+	return f, output, err
+}
+
+// withoutPacks drops the bytes of the small packs that an answer and its task carry.
+// Signatures cover only their digests, and evidence has its own chunks.
+func withoutPacks(task *pb.Task, answer *pb.Answer) (*pb.Task, *pb.Answer) {
+	task, answer = proto.CloneOf(task), proto.CloneOf(answer)
+	for _, m := range task.Spec.Files {
+		m.Pack.Inline = nil
+	}
+	if answer.Chunks != nil {
+		answer.Chunks.Inline = nil
+	}
+	return task, answer
+}
+
+// onItsOwnChunks returns the task and the answer of some evidence, changed so that
+// examining them takes no pack but the evidence's.
+func onItsOwnChunks(e *pb.Evidence) (*pb.Task, *pb.Answer) {
+	task, answer := proto.CloneOf(e.Task), proto.CloneOf(e.Answer)
+	for _, m := range task.GetSpec().GetFiles() {
+		m.Pack = new(pb.Content)
+	}
+	answer.Chunks = e.Chunks
+	return task, answer
+}

@@ -1,0 +1,289 @@
+package referee
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/storage/evidence"
+	"github.com/twinstep/twinstep/internal/testbed/cheat"
+	"github.com/twinstep/twinstep/internal/testbed/logbook"
+	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/chunk"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+var book = logbook.Program{}
+
+const bookSteps = 300
+
+func noise(seed byte, size int) []byte {
+	data := make([]byte, size)
+	rand.NewChaCha8([32]byte{seed}).Read(data)
+	return data
+}
+
+// bookJob returns a job of the logbook, which has these input files beside its forcing.
+func bookJob(others map[string][]byte) trace.Job {
+	disk, files := pack.MemoryDisk{}, map[string][]byte{"forcing": noise(0, bookSteps*logbook.ForcingBytes)}
+	maps.Copy(files, others)
+	archive := pack.NewArchive(disk)
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		must(0, archive.Add(name, uint64(len(files[name])), bytes.NewReader(files[name])))
+	}
+	inputs, described, err := archive.Finish()
+	spec := &pb.Spec{
+		Program: []byte("logbook"), Input: content.Of(nil), Steps: bookSteps, StateBytes: uint64(must(book.StateSize(nil))),
+		Args: []string{"2", "3"}, Files: []*pb.Mount{{Name: ".", Pack: must(inputs, err), Root: described.Root, From: "."}},
+		Bundle: &pb.Bundle{MemoryBytes: 1 << 20, DiskBytes: 1 << 30},
+	}
+	return trace.Job{Task: &pb.Task{Attempt: 1, Spec: spec}, Disk: disk}
+}
+
+func bookCheat(plan string) trace.Prover {
+	wait := func(context.Context, time.Duration) error { return errors.New("it would wait") }
+	return must(cheat.Parse(plan)).Prover(book, func(cheat.Misdeed) {}, wait)
+}
+
+// fileWithChunks writes a ruling's evidence, and checks it with nothing else at hand.
+func fileWithChunks(t *testing.T, c Case, r *pb.Ruling) []byte {
+	t.Helper()
+	trace.SignAnswer(testKey, c.Job.Task, c.Ask, r.Evidence.Answer)
+	var file bytes.Buffer
+	must(0, evidence.Write(&file, r.Evidence, testCA().Certificate(), c.Job.Disk))
+	proof, err := evidence.Verify(t.Context(), bytes.NewReader(file.Bytes()), By(book))
+	if err != nil || verdict(proof.Ruling) != verdict(r) {
+		t.Fatalf("the evidence of %s proves %v: %v", verdict(r), proof, err)
+	}
+	return file.Bytes()
+}
+
+func TestEveryCheatIsNamedAtItsStepInAJobWithFiles(t *testing.T) {
+	job := bookJob(nil)
+	truth := commit(trace.Honest(book), job)
+	for _, kind := range []string{"lie", "flip", "lazy", "badproof"} {
+		for _, s := range []int{0, 1, 2, 10, 66, 150, bookSteps - 1, bookSteps} {
+			want := fmt.Sprint("none, wrong-step at ", s)
+			switch {
+			case kind == "badproof":
+				want = "none, bad-proof"
+			case kind == "lazy" && s == 0:
+				continue
+			}
+			d := playWith(t, book, truth, commit(bookCheat(fmt.Sprintf("%s:step=%d", kind, s)), job))
+			if d.String() != want {
+				t.Fatalf("%s: want %s, after\n%s", kind, want, &d.transcript)
+			}
+			fileWithChunks(t, d.last[1], d.rulings[1])
+		}
+	}
+	delivery := commit(bookCheat("badoutput"), job).answer(Delivery(job.Task.Spec, false, 0))
+	if f := examineWith(book, delivery); f.Ruling.GetKind() != badProof {
+		t.Errorf("a damaged last state is found to be %s", describe(f))
+	}
+}
+
+func TestTheOutputIsTheFilesThatTheJobWrote(t *testing.T) {
+	job := bookJob(map[string][]byte{"notes": []byte("an input, and so no output")})
+	s := commit(trace.Honest(book), job)
+	for draw := range uint64(20) {
+		f := examineWith(book, s.answer(Delivery(job.Task.Spec, draw > 0, draw)))
+		var listing, sizes strings.Builder
+		err := pack.Unpack(must(pack.Bytes(job.Disk, f.Output)), f.Files.GetSha256(), func(name string, r io.Reader) error {
+			data := must(io.ReadAll(r))
+			fmt.Fprintf(&listing, "%x  %s\n", sha256.Sum256(data), name)
+			fmt.Fprint(&sizes, name, " ", len(data), ";")
+			return nil
+		})
+		if err != nil || sizes.String() != "out/dump 196608;out/log 7800;restart 26;" {
+			t.Fatalf("the output is %s: %v", &sizes, err)
+		}
+		if digest := sha256.Sum256([]byte(listing.String())); !bytes.Equal(digest[:], f.Files.Sha256) {
+			t.Fatal("its digest is not that of its listing")
+		}
+	}
+}
+
+// eachChunk returns the digests in a pack's index.
+func eachChunk(data []byte) (digests []chunk.Digest) {
+	const entryBytes = 44
+	count := int(data[len(data)-8])
+	for entry := range slices.Chunk(data[len(data)-8-count*entryBytes:len(data)-8], entryBytes) {
+		digests = append(digests, chunk.Digest(entry))
+	}
+	return digests
+}
+
+func TestWithholdingAnyChunkIsSilence(t *testing.T) {
+	job := bookJob(nil)
+	truth, liar := commit(trace.Honest(book), job), commit(bookCheat("lie:step=150"), job)
+	for name, c := range map[string]Case{
+		"an honest step": truth.answer(question(step, trace.Span{First: 150, Last: 150})),
+		"a wrong step":   liar.answer(question(step, trace.Span{First: 150, Last: 150})),
+		"a delivery":     truth.answer(Delivery(job.Task.Spec, true, 3)),
+	} {
+		whole, all := must(pack.Open(job.Disk, c.Answer.Chunks)), eachChunk(must(pack.ReadAll(job.Disk, c.Answer.Chunks)))
+		if len(all) < 5 || examineWith(book, c).Unavailable {
+			t.Fatalf("%s comes with %d chunks, and cannot be judged", name, len(all))
+		}
+		for _, withheld := range all {
+			for _, damaged := range []bool{false, true} {
+				less := pack.NewWriter(job.Disk)
+				for _, d := range all {
+					if data := must(whole.Get(d)); d != withheld {
+						less.Put(d, data)
+					} else if damaged {
+						less.Put(d, append([]byte{^data[0]}, data[1:]...))
+					}
+				}
+				c.Answer.Chunks = must(less.Finish())
+				if f := examineWith(book, c); !f.Unavailable || f.Ruling != nil || f.Output != nil {
+					t.Fatalf("%s without one of its chunks is found to be %v", name, f)
+				}
+			}
+		}
+	}
+}
+
+// garbled saves a state that names no chunk, in place of one of its own.
+type garbled struct {
+	program.Program
+	at int
+}
+
+type garbledInstance struct {
+	program.Instance
+	at int
+}
+
+func (p garbled) Start(job program.Job) (program.Instance, error) {
+	m, err := p.Program.Start(job)
+	return garbledInstance{m, p.at}, err
+}
+
+func (m garbledInstance) Save(keep bool) ([]byte, error) {
+	state, err := m.Instance.Save(keep)
+	if err == nil {
+		state[m.at] ^= 1
+	}
+	return state, err
+}
+
+func (m garbledInstance) Restore(from io.Reader) error {
+	state := must(io.ReadAll(from))
+	state[m.at] ^= 1
+	return m.Instance.Restore(bytes.NewReader(state))
+}
+
+// Such a cheat answers every question in good order, with states under its root.
+func TestStatesThatDoNotLoadBlameNobodyElseAndGiveNoOutput(t *testing.T) {
+	job := bookJob(nil)
+	truth := commit(trace.Honest(book), job)
+	for _, at := range []int{0, 7, 20, 60} {
+		s := commit(trace.Honest(garbled{book, at}), job)
+		if d := playWith(t, book, truth, s); d.String() != "none, wrong-step at 0" {
+			t.Errorf("byte %d:\n%s", at, &d.transcript)
+		}
+		for _, q := range []*pb.Question{Delivery(job.Task.Spec, false, 0), question(step, trace.Span{First: 99, Last: 99})} {
+			if f := examineWith(book, s.answer(q)); f.Output != nil {
+				t.Errorf("byte %d gives an output", at)
+			}
+		}
+	}
+}
+
+type countingDisk struct {
+	pack.Disk
+	read *int
+}
+
+type countingReader struct {
+	io.ReaderAt
+	read *int
+}
+
+func (d countingDisk) Open(c *pb.Content) (io.ReaderAt, error) {
+	r, err := d.Disk.Open(c)
+	return countingReader{r, d.read}, err
+}
+
+func (r countingReader) ReadAt(p []byte, offset int64) (int, error) {
+	*r.read += len(p)
+	return r.ReaderAt.ReadAt(p, offset)
+}
+
+func TestUntouchedFilesCostADisputeNextToNothing(t *testing.T) {
+	type cost struct{ read, traceFile, answer, evidence int }
+	measure := func(others map[string][]byte) (c cost) {
+		job := bookJob(others)
+		job.Disk = countingDisk{job.Disk, &c.read}
+		truth, liar := commit(trace.Honest(book), job), commit(bookCheat("lie:step=150"), job)
+		d := playWith(t, book, truth, liar)
+		c.traceFile, c.answer = int(truth.traceFile.Size()), int(d.last[1].Answer.Chunks.Size)
+		c.evidence = len(fileWithChunks(t, d.last[1], d.rulings[1]))
+		return c
+	}
+	others := map[string][]byte{"atlas": noise(1, 64<<20)}
+	for i := range 5000 {
+		others[fmt.Sprint("station", i)] = fmt.Append(nil, i)
+	}
+	bare, laden := measure(nil), measure(others)
+	t.Logf("in bytes: %+v alone, and %+v beside 64 MiB in 5,001 untouched files", bare, laden)
+	// A few more levels of the index of names, and pages of the pack's index.
+	if laden.traceFile != bare.traceFile || laden.answer != bare.answer || laden.evidence > bare.evidence+16<<10 || laden.read > 2*bare.read {
+		t.Error("they cost too much")
+	}
+}
+
+// interrupted is a trace file that takes only so many bytes.
+type interrupted struct {
+	*trace.MemoryFile
+	room int64
+}
+
+func (f interrupted) Write(p []byte) (int, error) {
+	n, _ := f.MemoryFile.Write(p[:min(int64(len(p)), f.room-f.Size())])
+	if n < len(p) {
+		return n, io.ErrShortWrite
+	}
+	return n, nil
+}
+
+func TestARunWithFilesResumesFromATornOrRottenTraceFile(t *testing.T) {
+	job := bookJob(nil)
+	whole := commit(trace.Honest(book), job)
+	want := examineWith(book, whole.answer(Delivery(job.Task.Spec, false, 0))).Output
+	r, spared := rand.New(rand.NewPCG(1, 1)), 0
+	for i := range 40 {
+		s := &side{job: job}
+		trace.Honest(book).Run(t.Context(), job, interrupted{&s.traceFile, r.Int64N(whole.traceFile.Size())}, nil)
+		if data := must(io.ReadAll(io.NewSectionReader(&s.traceFile, 0, s.traceFile.Size()))); i%2 == 1 {
+			data[r.IntN(len(data))] ^= 1
+			s.traceFile.Truncate(0)
+			s.traceFile.Write(data)
+		}
+		spared += bookSteps
+		s.prover = trace.Honest(tampered{book, func(uint64, program.Instance) { spared-- }})
+		s.root = must(s.prover.Run(t.Context(), job, &s.traceFile, nil))
+		s.prover = trace.Honest(book)
+		got := examineWith(book, s.answer(Delivery(job.Task.Spec, false, 0))).Output
+		if !bytes.Equal(s.root, whole.root) || !bytes.Equal(got.GetSha256(), want.Sha256) {
+			t.Fatal("a resumed run has another root or output")
+		}
+	}
+	if spared < 40*bookSteps/8 {
+		t.Errorf("resuming spared only %d steps", spared)
+	}
+}
