@@ -22,7 +22,7 @@ var importRules = []importRule{{
 	from: `^internal/protocol/`, to: `^(os|net|syscall|log|crypto/rand|crypto/tls|io/fs|io/ioutil|connectrpc.com|golang.org/x/sys)(/|$)`,
 }, {
 	why:  "the protocol depends on nothing else of ours but the schemas and the program interface",
-	from: `^internal/protocol/`, to: `^(internal|client|cmd|program/)`, except: `^(internal/protocol/|program/(chunk|folder)$)`, indirect: true,
+	from: `^internal/protocol/`, to: `^(internal|client|cmd|program/)`, except: `^(internal/protocol/|program/(chunk|folder|internal/fingerprint)$)`, indirect: true,
 }, {
 	why:  "only the commands that rehearse faults use the test tools",
 	from: `^(internal/(coordinator|network|notify|sandbox|storage|worker)|client|program)`, to: `^internal/testbed/`,

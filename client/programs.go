@@ -15,7 +15,7 @@ import (
 
 // A Program is a model of your own, written to twinstep.h.
 type Program struct {
-	// Builds holds the code for each platform: "wasm", OS/ARCH or OS/ARCH/VARIANT.
+	// Builds holds the code for each platform: "wasm" or "linux/amd64".
 	Builds map[string][]byte
 	// MemoryBytes is what it may use beyond its input and state. Zero means 256 MiB.
 	MemoryBytes uint64

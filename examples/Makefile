@@ -7,17 +7,19 @@ FLAGS = -O2 -ffp-contract=off
 
 BUILD = build
 
-all: $(BUILD)/ocean.wasm $(BUILD)/ocean.so $(BUILD)/lorenz96.so
+all: $(BUILD)/ocean.wasm $(BUILD)/ocean $(BUILD)/lorenz96
 
 $(BUILD)/%.wasm: c/%.c ../program/twinstep.h | $(BUILD)
 	clang --target=wasm32-wasi -mexec-model=reactor $(FLAGS) -s -I../program -o $@ $<
 
-$(BUILD)/%.so: c/%.c ../program/twinstep.h | $(BUILD)
-	$(CC) -shared -fPIC $(FLAGS) -I../program -o $@ $<
+$(BUILD)/%: c/%.c $(BUILD)/twinstep.o
+	$(CC) -static $(FLAGS) -I../program -o $@ $^
 
-# Workers need libgfortran, which Debian cannot link into a shared library.
-$(BUILD)/%.so: fortran/%.f90 | $(BUILD)
-	gfortran -shared -fPIC $(FLAGS) -J$(BUILD) -o $@ $<
+$(BUILD)/%: fortran/%.f90 $(BUILD)/twinstep.o
+	gfortran -static $(FLAGS) -J$(BUILD) -o $@ $^
+
+$(BUILD)/twinstep.o: ../program/twinstep.c ../program/twinstep.h | $(BUILD)
+	$(CC) -O2 -c -o $@ $<
 
 $(BUILD):
 	mkdir -p $(BUILD)

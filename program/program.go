@@ -16,10 +16,9 @@ import (
 	"errors"
 	"io"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/twinstep/twinstep/program/chunk"
 	"github.com/twinstep/twinstep/program/folder"
+	"github.com/twinstep/twinstep/program/internal/fingerprint"
 )
 
 // ErrRefused marks an input that a program will never accept.
@@ -98,11 +97,36 @@ type Instance interface {
 	Close()
 }
 
+// A Plan is a promise to take so many more steps, and until then to ask for nothing
+// but sums and fingerprints, except that the state may be saved where the plan says.
+type Plan struct {
+	Steps uint64
+	// The state may be saved after FirstSave steps, and after every SaveEvery more.
+	// Either both are 0, and it is not saved, or neither is.
+	FirstSave, SaveEvery uint64
+	// If Sums is not nil, the steps are taken by StepWith. It gives the sums of each,
+	// counted from 0.
+	Sums func(step uint64) []byte
+}
+
+// A Planner is an instance that is much faster if it can take steps ahead of time.
+type Planner interface {
+	// Expect replaces the last plan, and must keep what that one promised.
+	Expect(Plan)
+}
+
+// Expect gives m the plan, if it has any use for one.
+func Expect(m Instance, plan Plan) {
+	if p, ok := m.(Planner); ok {
+		p.Expect(plan)
+	}
+}
+
 // Declared is a state that is one array. An [Instance] can embed it.
 type Declared []byte
 
-// Fingerprint returns the XXH3 of the array.
-func (d Declared) Fingerprint() uint64 { return xxh3.Hash(d) }
+// Fingerprint hashes the whole array.
+func (d Declared) Fingerprint() uint64 { return fingerprint.Of(d) }
 
 // Save returns the array itself.
 func (d Declared) Save(bool) ([]byte, error) { return d, nil }

@@ -1,7 +1,7 @@
 /* twinstep.h: the interface between twinstep and your model.
  *
- * Define the first three functions, and build them as WebAssembly or as a
- * shared library. docs/port-your-model.md is the guide.
+ * Define the first three functions, and build them as WebAssembly, or link
+ * them statically with twinstep.c. docs/port-your-model.md is the guide.
  *
  * There is one rule: the next state depends only on the input and the state.
  * twinstep may load your program afresh, call twinstep_start, overwrite the

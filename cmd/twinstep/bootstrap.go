@@ -100,9 +100,6 @@ a service file.`,
 					return cli.BadInput(fmt.Errorf("--lost: there is no node %d in a cluster of %d", node, len(cfg.Nodes)))
 				}
 			}
-			if err := programs.Check(); err != nil {
-				return cli.BadInput(err)
-			}
 			cfg.Lost, cfg.Programs = lost, programs
 			ctx, stop := cli.Interruptible(cmd.Context())
 			defer stop()
@@ -127,7 +124,7 @@ a service file.`,
 	command.Flags().IntSliceVar(&lost, "lost", nil, "for this start, give up on the data of `NODE,...`")
 	command.MarkFlagRequired("config")
 	command.MarkFlagRequired("data")
-	cli.AddNativeFlags(command, &programs)
+	cli.AddSandboxFlags(command, &programs)
 	logs.AddFlags(command)
 	return command
 }

@@ -13,9 +13,9 @@ import (
 	"github.com/twinstep/twinstep/program"
 )
 
-const nativeHint = "Native code has no sandbox. If you trust it, pass --allow-native on a machine of that kind."
+const nativeHint = "Try it on Linux on x86-64, where ptrace is allowed."
 
-// childCommand is the child process in which a lab's program runs.
+// childCommand is the child process in which a WebAssembly module runs.
 func childCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:    sandbox.ChildCommand + " [MISBEHAVIOUR]",
@@ -35,11 +35,4 @@ func childCommand() *cobra.Command {
 			})
 		},
 	}
-}
-
-func newHost(config sandbox.Config) (*sandbox.Sandbox, error) {
-	if err := config.Check(); err != nil {
-		return nil, cli.BadInput(err)
-	}
-	return sandbox.New(config, trace.Honest), nil
 }

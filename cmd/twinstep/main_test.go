@@ -6,14 +6,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
-	"golang.org/x/sys/cpu"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/testbed/local"
@@ -43,7 +41,6 @@ func TestScripts(t *testing.T) {
 			root, err := filepath.Abs("../..")
 			env.Setenv("ROOT", root)
 			env.Setenv("MODULES", filepath.Join(root, "program/wasm/testdata"))
-			env.Setenv("FMA_FLAG", map[string]string{"amd64": "-mfma", "arm64": "-O2"}[runtime.GOARCH])
 			return err
 		},
 		Condition: condition,
@@ -60,7 +57,7 @@ func condition(name string) (bool, error) {
 		return os.Getenv("TWINSTEP_THOROUGH") == "1", nil
 	case "native":
 		_, err := exec.LookPath("cc")
-		return err == nil && native.Supported && (cpu.X86.HasFMA || runtime.GOARCH == "arm64"), nil
+		return err == nil && native.Probe() == nil, nil
 	}
 	return false, fmt.Errorf("unknown condition %q", name)
 }

@@ -2,10 +2,8 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,13 +24,13 @@ func programAddCommand(a *cli.App) *cobra.Command {
 		Use:   "add NAME FILE...",
 		Short: "Store a program, for jobs to name",
 		Long: `Stores the builds of a program that is written to twinstep.h: a WebAssembly module,
-shared libraries for one platform each, or both. All must give the same bits. A build
-given as FILE@VARIANT is run only by machines that ask for that variant.
+an executable for Linux on x86-64 that is linked statically with twinstep.c, or both.
+They must give the same bits. Workers run the executable in a jail if they can.
 
 The builds and the limits together have one digest. A job that says NAME is pinned,
 when it is submitted, to the version added last; one that says NAME@DIGEST chooses.`,
 		Example: `  twinstep program add ice ice.wasm
-  twinstep program add ice ice.wasm ice-amd64.so ice-arm64.so ice-avx512.so@avx512`,
+  twinstep program add ice ice ice.wasm`,
 		Args: cobra.MinimumNArgs(2),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		b, err := limits.bundle(args[1:])
@@ -71,22 +69,17 @@ func (l *programLimits) addFlags(command *cobra.Command) {
 	command.Flags().DurationVar(&l.step, "step-limit", time.Duration(bundle.DefaultLimits.StepMs)*time.Millisecond, "fail if one step takes more processor time than this")
 }
 
-// bundle reads builds, each given as FILE or FILE@VARIANT.
+// bundle reads the builds in these files.
 func (l *programLimits) bundle(files []string) (*bundle.Bundle, error) {
 	b := &bundle.Bundle{Limits: bundle.Limits{MemoryBytes: uint64(l.memoryMiB) << 20, StepMs: l.step.Milliseconds()}, Builds: map[string][]byte{}}
 	for _, file := range files {
 		code, err := os.ReadFile(file)
-		var variant string
-		if at := strings.LastIndexByte(file, '@'); at >= 0 && errors.Is(err, os.ErrNotExist) {
-			file, variant = file[:at], file[at+1:]
-			code, err = os.ReadFile(file)
-		}
 		if err != nil {
 			return nil, cli.BadInput(err)
 		}
-		platform, err := bundle.PlatformOf(code, variant)
+		platform, err := bundle.PlatformOf(code)
 		if err == nil && b.Builds[platform] != nil {
-			err = fmt.Errorf("it is the second build for %s; give one of them as FILE@VARIANT", platform)
+			err = fmt.Errorf("it is the second build for %s", platform)
 		}
 		if err != nil {
 			return nil, cli.BadInput(fmt.Errorf("%s: %w", file, err))

@@ -36,7 +36,7 @@ func (t *trial) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&t.inputFile, "input-file", "", "read the job's input from `FILE`")
 	command.MarkFlagsMutuallyExclusive("input", "input-file")
 	t.limits.addFlags(command)
-	cli.AddNativeFlags(command, &t.programs)
+	cli.AddSandboxFlags(command, &t.programs)
 }
 
 // load returns the input and the builds, which can run until they are released.
@@ -44,10 +44,7 @@ func (t *trial) load(ctx context.Context, files []string) (input []byte, builds 
 	if input, err = t.readInput(); err != nil {
 		return nil, nil, nil, err
 	}
-	h, err := newHost(t.programs)
-	if err != nil {
-		return nil, nil, nil, err
-	}
+	h := sandbox.New(t.programs, trace.Honest)
 	if builds, err = t.builds(ctx, h, files); err != nil {
 		h.Close()
 		return nil, nil, nil, err
@@ -82,11 +79,11 @@ func (t *trial) builds(ctx context.Context, h *sandbox.Sandbox, files []string) 
 		return nil, err
 	}
 	if len(builds) == 0 {
-		return nil, cli.Exit(fmt.Errorf("%w: it needs %s", sandbox.ErrNoBuild, strings.Join(b.Platforms(), " or ")), cli.ExitBadInput, nativeHint)
+		return nil, cli.Exit(fmt.Errorf("%w: %w", sandbox.ErrNoBuild, t.programs.NoJail()), cli.ExitBadInput, nativeHint)
 	}
 	for _, platform := range b.Platforms() {
 		if builds[platform] == nil {
-			terminal.Note("Leaving out the build for %s, which is not allowed here.", platform)
+			terminal.Note("Leaving out the build for %s, which cannot run here: %v.", platform, t.programs.NoJail())
 		}
 	}
 	return builds, nil
@@ -108,7 +105,7 @@ func programCheckCommand(a *cli.App) *cobra.Command {
 sums, and compares every state, between the builds too. It names the first step that
 differs. It needs no cluster.`,
 		Example: `  twinstep program check ice.wasm --input 'floes=100 seed=1'
-  twinstep program check ice.wasm ice.so --allow-native --input-file arctic.bin --steps 50`,
+  twinstep program check ice.wasm ice --input-file arctic.bin --steps 50`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	t.addFlags(command)
@@ -194,10 +191,7 @@ func runOwn(ctx context.Context, a *cli.App, file string, t *trial, out string) 
 }
 
 func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name string, t *trial, stopEarly bool, out string) error {
-	h, err := newHost(t.programs)
-	if err != nil {
-		return err
-	}
+	h := sandbox.New(t.programs, trace.Honest)
 	defer h.Close()
 	found, err := c.Job(ctx, batch, name)
 	if err != nil {

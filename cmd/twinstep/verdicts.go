@@ -16,6 +16,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
 )
@@ -75,15 +76,15 @@ if that proves the fault.
 Anyone can make a CA and certify any name with it. So compare the pin that this
 prints with that of the cluster you mean, or pass it as --ca.
 
-Evidence carries its program. WebAssembly is run in a sandbox. Native code is run
-only with --allow-native, and can then do all that you can.`,
+Evidence carries its program. WebAssembly is run in its sandbox, and native code in
+the jail, where it can make no system call. --wasm-only refuses native code.`,
 		Example: `  twinstep verify 17.evidence
   twinstep evidence 17 | twinstep verify - --ca "$PIN"`,
 		Args: cli.Arguments("FILE"),
 	}
 	command.Flags().StringVar(&ca, "ca", "", "require the CA with this `PIN` to vouch for the worker's name")
 	command.Flags().BoolVar(&a.Out.JSON, "json", false, "print one JSON object")
-	cli.AddNativeFlags(command, &programs)
+	cli.AddSandboxFlags(command, &programs)
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		pinned := cmd.Flags().Changed("ca") // an unset variable must not waive the check
 		pin, err := identity.ParsePin(ca)
@@ -95,10 +96,7 @@ only with --allow-native, and can then do all that you can.`,
 			return err
 		}
 		defer file.Close()
-		h, err := newHost(programs)
-		if err != nil {
-			return err
-		}
+		h := sandbox.New(programs, trace.Honest)
 		defer h.Close()
 		proof, err := evidence.Verify(cmd.Context(), file, referee.Examiner(h.Retry))
 		if errors.Is(err, sandbox.ErrNoBuild) {

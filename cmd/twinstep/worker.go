@@ -67,7 +67,7 @@ seed and factor. The worker then confesses each misdeed on standard output.`,
 	flags.Float64Var(&drop, "drop", 0, "rehearse: lose each request, and each reply, with probability `P`")
 	flags.StringVar(&misbehave, "misbehave", "", "rehearse: cheat or fail in the way of `KIND`")
 	command.MarkFlagRequired("data")
-	cli.AddNativeFlags(command, &config.Programs)
+	cli.AddSandboxFlags(command, &config.Programs)
 	a.AddTokenFlags(command)
 	logs.AddFlags(command)
 
@@ -90,9 +90,6 @@ seed and factor. The worker then confesses each misdeed on standard output.`,
 		if config.MemoryBytes != 0 && config.MemoryBytes <= worker.OwnBytes {
 			return cli.BadInput(fmt.Errorf("--memory must be over the %v that the worker itself needs", cli.Size(worker.OwnBytes)))
 		}
-		if err := config.Programs.Check(); err != nil {
-			return cli.BadInput(err)
-		}
 		if err := rehearse(&config, drop, misbehave); err != nil {
 			return cli.BadInput(err)
 		}
@@ -104,6 +101,7 @@ seed and factor. The worker then confesses each misdeed on standard output.`,
 			return cli.BadInput(err)
 		}
 		config.Log = logs.Logger()
+		config.Programs.Report(config.Log)
 		leaveRoom(&config, flags)
 		if nice > 0 {
 			if err := lowerPriority(nice); err != nil {

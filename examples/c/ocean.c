@@ -1,5 +1,5 @@
 /* The ocean model, wrapped in twinstep.h. It gives the same bits as the built-in
- * one, as WebAssembly and as a shared library.
+ * one, as WebAssembly and as native code.
  *
  * An input is "nx=16 ny=16 seed=7 wind=100". Every float operation is rounded on
  * its own, in the order written, so build it with -ffp-contract=off.

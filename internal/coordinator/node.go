@@ -101,6 +101,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	defer listener.Close()
 
 	cfg.Programs.Steps = new(atomic.Uint64)
+	cfg.Programs.Report(log)
 	programs := sandbox.New(cfg.Programs, trace.Honest)
 	defer programs.Close()
 	peerClient := newPeerClient(peerClientTLS)

@@ -4,9 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/native"
@@ -69,26 +68,28 @@ func TestAProgramThatHangsDelaysNoOtherBatch(t *testing.T) {
 	}
 }
 
-func TestNativeCodeNeedsAnOperatorAndEveryNodesLeave(t *testing.T) {
-	if _, err := exec.LookPath("cc"); err != nil || !native.Supported {
-		t.Skip("native code needs a C compiler, and a binary that can load it")
-	}
-	path := filepath.Join(t.TempDir(), "sea.so")
-	must(0, exec.Command("cc", "-shared", "-fPIC", "-I../../program", "-o", path, "../../examples/c/ocean.c").Run())
-	sea := client.Program{Builds: map[string][]byte{runtime.GOOS + "/" + runtime.GOARCH: must(os.ReadFile(path))}}
-	r := newRig(t, 3, func(cfg *config.Config) { cfg.Programs.Native = cfg.Node != 3 })
+func TestASubmitterAddsNativeCodeWhichRunsOnlyIfEveryNodeCanRefereeIt(t *testing.T) {
+	jailtest.Require(t, native.Probe())
+	path := jailtest.Compile(t, "../../examples/c/ocean.c", "../../program/twinstep.c", "-static", "-I../../program")
+	sea := client.Program{Builds: map[string][]byte{"linux/amd64": must(os.ReadFile(path))}}
+	r := newRig(t, 3, func(cfg *config.Config) { cfg.Programs.WasmOnly = cfg.Node == 3 })
 
 	submitter := must(client.New(r.token(pb.Role_ROLE_SUBMITTER, "lab", 0).String()))
 	defer submitter.Close()
-	if _, err := submitter.AddProgram(r.ctx, "sea", sea); !errors.Is(err, client.ErrDenied) {
-		t.Errorf("a submitter adds it: %v", err)
-	}
-	must(r.AddProgram(r.ctx, "sea", sea))
-	r.until("the other nodes have said what they allow", func() bool {
-		_, err := r.Submit(r.ctx, "night", []client.Job{{Name: "j", Program: "sea", Steps: 9, Input: []byte("nx=2 ny=2 seed=0 wind=0")}}, nil)
+	must(submitter.AddProgram(r.ctx, "sea", sea))
+	jobs := []client.Job{{Name: "j", Program: "sea", Steps: 9, Input: []byte("nx=2 ny=2 seed=0 wind=0")}}
+	r.until("the other nodes have said what they can run", func() bool {
+		_, err := r.Submit(r.ctx, "night", jobs, nil)
 		if err == nil {
 			t.Fatal("the batch was taken")
 		}
 		return strings.Contains(err.Error(), "node-3 cannot referee")
 	})
+
+	sea.Builds["wasm"] = must(os.ReadFile("../../program/wasm/testdata/ocean.wasm"))
+	must(submitter.AddProgram(r.ctx, "sea", sea))
+	must(r.Submit(r.ctx, "night", jobs, nil))
+	if builds := must(r.Job(r.ctx, "night", "j")).Job.Spec.Bundle.Platforms; !slices.Equal(builds, []string{"wasm"}) {
+		t.Errorf("workers may be granted %v", builds)
+	}
 }

@@ -1,14 +1,9 @@
 package sandbox
 
 import (
-	"bytes"
 	"context"
-	"debug/elf"
-	"debug/macho"
 	"errors"
 	"fmt"
-	"regexp"
-	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/referee"
@@ -37,7 +32,7 @@ func (g *guest) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byt
 			return own, nil, err
 		}
 	}
-	if !wrongStep(own) || importsInexactMath(theirs.code) {
+	if !wrongStep(own) {
 		f.Ruling.Kind, f.Ruling.Evidence, f.Ruling.BuildsDiffer = pb.VerdictKind_VERDICT_KIND_DRIFT, nil, true
 		return f, nil, nil
 	}
@@ -154,21 +149,4 @@ func unlessFailed(err error) error {
 		return nil
 	}
 	return err
-}
-
-// inexactMath names the functions whose last bit differs between versions of libm,
-// and between processors, with their vector forms.
-var inexactMath = regexp.MustCompile(`^(_ZGV\w+?_|_*)c?(a?(sin|cos|tan)h?|atan2|sincos|exp(2|10|m1)?|log(2|10|1p)?|pow|cbrt|hypot|erfc?|[lt]gamma|[jy][01n])[fl]?(_r|_finite|_stret)?$`)
-
-// importsInexactMath reports whether a native build calls the system for them.
-func importsInexactMath(code []byte) bool {
-	if f, err := elf.NewFile(bytes.NewReader(code)); err == nil {
-		imports, _ := f.ImportedSymbols()
-		return slices.ContainsFunc(imports, func(s elf.ImportedSymbol) bool { return inexactMath.MatchString(s.Name) })
-	}
-	if f, err := macho.NewFile(bytes.NewReader(code)); err == nil {
-		imports, _ := f.ImportedSymbols()
-		return slices.ContainsFunc(imports, inexactMath.MatchString)
-	}
-	return false
 }

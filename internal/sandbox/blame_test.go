@@ -23,25 +23,25 @@ const (
 
 // discordant has a native build that differs from its module at step 1.
 func discordant(t *testing.T) *lab {
-	return newLab(t, map[string][]byte{bundle.Wasm: module("rogue"), here: library(t, rogueSource, "-DSTRIDE=2")})
+	return newLab(t, map[string][]byte{bundle.Wasm: wasmOf("rogue"), bundle.Native: executableOf(t, rogueSource, "-DSTRIDE=2")})
 }
 
 func TestBuildsThatDisagreeBlameNobody(t *testing.T) {
 	l := discordant(t)
-	sandboxed, native := l.on(Config{}), l.machine()
+	sandboxed, native := l.on(Config{WasmOnly: true}), l.machine()
 	job := l.job(native, "nothing", 100)
-	byModule, byLibrary := l.run(sandboxed, job), l.run(native, job)
+	byModule, byNative := l.run(sandboxed, job), l.run(native, job)
 
-	onLibrary, onModule := dispute(native, byLibrary, byModule)
-	if onLibrary != nil || onModule.GetKind() != drift || !onModule.BuildsDiffer || onModule.Evidence != nil {
-		t.Errorf("the rulings are %v and %v", onLibrary, onModule)
+	onNative, onModule := dispute(native, byNative, byModule)
+	if onNative != nil || onModule.GetKind() != drift || !onModule.BuildsDiffer || onModule.Evidence != nil {
+		t.Errorf("the rulings are %v and %v", onNative, onModule)
 	}
 	// A referee that cannot run the worker's build rules nothing.
-	if f, _, err := sandboxed.Examine(t.Context(), byLibrary.answer(stepQuestion(1))); !errors.Is(err, ErrNoBuild) {
+	if f, _, err := sandboxed.Examine(t.Context(), byNative.answer(stepQuestion(1))); !errors.Is(err, ErrNoBuild) {
 		t.Errorf("without the build, it finds %v, %v", f, err)
 	}
 	// Nor can anyone make evidence of an honest answer, by judging it with the other build.
-	if f, _, err := l.sandbox(Config{Native: true}).Retry(t.Context(), byModule.answer(stepQuestion(1))); err != nil || f.Ruling != nil {
+	if f, _, err := l.sandbox(Config{}).Retry(t.Context(), byModule.answer(stepQuestion(1))); err != nil || f.Ruling != nil {
 		t.Errorf("as evidence, it gives %v, %v", f, err)
 	}
 }
@@ -50,30 +50,30 @@ func TestALiarIsJudgedByItsOwnBuild(t *testing.T) {
 	l := discordant(t)
 	judge := l.machine()
 	job := l.job(judge, "nothing", 100)
-	honest, liar := l.run(l.on(Config{}), job), l.run(l.on(Config{ChildArgs: []string{"lie:step=40"}}), job)
+	honest, liar := l.run(l.on(Config{WasmOnly: true}), job), l.run(l.on(Config{WasmOnly: true, ChildArgs: []string{"lie:step=40"}}), job)
 	if onHonest, onLiar := dispute(judge, honest, liar); onHonest.GetKind() == fault || onLiar.GetKind() != fault || onLiar.Step != 40 {
 		t.Errorf("the rulings are %v and %v", onHonest, onLiar)
 	}
 }
 
-func TestNativeEvidenceIsRunOnlyWithLeave(t *testing.T) {
+func TestNativeEvidenceNeedsTheJail(t *testing.T) {
 	l := discordant(t)
 	liar := l.machine("lie:step=40")
 	c := l.run(liar, l.job(liar, "nothing", 100)).answer(stepQuestion(40))
-	if _, _, err := l.sandbox(Config{}).Retry(t.Context(), c); !errors.Is(err, ErrNoBuild) {
-		t.Errorf("without leave: %v", err)
+	if _, _, err := l.sandbox(Config{WasmOnly: true}).Retry(t.Context(), c); !errors.Is(err, ErrNoBuild) {
+		t.Errorf("without it: %v", err)
 	}
-	if f, _, err := l.sandbox(Config{Native: true}).Retry(t.Context(), c); err != nil || f.Ruling.GetKind() != fault {
-		t.Errorf("with leave: %v, %v", f, err)
+	if f, _, err := l.sandbox(Config{}).Retry(t.Context(), c); err != nil || f.Ruling.GetKind() != fault {
+		t.Errorf("with it: %v, %v", f, err)
 	}
 }
 
 func TestALiarCannotPickItsBuildAfterTheFact(t *testing.T) {
 	l := discordant(t)
-	judge, liar := l.on(Config{}), l.on(Config{ChildArgs: []string{"lie:step=40"}})
+	judge, liar := l.on(Config{WasmOnly: true}), l.on(Config{WasmOnly: true, ChildArgs: []string{"lie:step=40"}})
 	c := l.run(liar, l.job(judge, "nothing", 100)).answer(stepQuestion(40))
 	const formerPlatformField = 10
-	c.Answer.Statement = protowire.AppendString(protowire.AppendTag(c.Answer.Statement, formerPlatformField, protowire.BytesType), here)
+	c.Answer.Statement = protowire.AppendString(protowire.AppendTag(c.Answer.Statement, formerPlatformField, protowire.BytesType), bundle.Native)
 	if f, _, err := judge.Examine(t.Context(), c); err != nil || f.Ruling.GetKind() != fault {
 		t.Errorf("the finding is %v, %v", f, err)
 	}
@@ -81,7 +81,7 @@ func TestALiarCannotPickItsBuildAfterTheFact(t *testing.T) {
 
 func TestAWorkerKeepsToTheBuildThatItWasGranted(t *testing.T) {
 	l := discordant(t)
-	before, after := l.on(Config{}), l.machine()
+	before, after := l.on(Config{WasmOnly: true}), l.machine()
 	a := l.run(before, l.job(before, "nothing", 1000))
 	if root := must(after.Run(t.Context(), a.job, new(trace.MemoryFile), nil)); !bytes.Equal(root, a.root) {
 		t.Error("it ran the build that it now prefers")
@@ -107,7 +107,7 @@ func TestHiddenStateBlamesNobody(t *testing.T) {
 }
 
 func TestTheRefereeLooksForHiddenStateOnceForAProgram(t *testing.T) {
-	l := newLab(t, map[string][]byte{bundle.Wasm: module("rogue")})
+	l := newLab(t, map[string][]byte{bundle.Wasm: wasmOf("rogue")})
 	judge, liar := l.machine().(*guest), l.machine("lie:step=40")
 	if f := l.run(liar, l.job(judge, "nothing", 100)).finding(judge, stepQuestion(40)); f.Ruling.GetKind() != fault {
 		t.Fatalf("the first finding is %v", f)
@@ -126,7 +126,7 @@ func TestHiddenStateThatShowsLateBlamesNobody(t *testing.T) {
 		input string
 		step  uint64
 	}{
-		"a count of calls":        {func(t *testing.T) *lab { return newLab(t, map[string][]byte{bundle.Wasm: module("rogue")}) }, "hidden", 700},
+		"a count of calls":        {func(t *testing.T) *lab { return newLab(t, map[string][]byte{bundle.Wasm: wasmOf("rogue")}) }, "hidden", 700},
 		"the last tendency":       {func(t *testing.T) *lab { return late(t, "-DSAVED") }, "", 501},
 		"a sum used now and then": {func(t *testing.T) *lab { return late(t, "-DPERIODIC") }, "", 600},
 	} {
@@ -144,17 +144,25 @@ func TestHiddenStateThatShowsLateBlamesNobody(t *testing.T) {
 }
 
 func late(t *testing.T, flaw string) *lab {
-	return newLab(t, map[string][]byte{here: library(t, "testdata/late.c", flaw, "-lm")})
+	return newLab(t, map[string][]byte{bundle.Native: executableOf(t, "testdata/late.c", flaw, "-lm")})
 }
 
-// A wrong step cannot be told from the work of another version of libm.
-func TestABuildThatCallsTheSystemsMathematicsConvictsNobody(t *testing.T) {
-	for flaw, want := range map[string]pb.VerdictKind{"-DLIBM": drift, "-DSOUND": fault} {
-		l := late(t, flaw)
-		judge, other := l.machine(), l.machine("lie:step=600")
-		if f := l.run(other, l.job(judge, "", 1000)).finding(judge, stepQuestion(600)); f.Ruling.GetKind() != want {
-			t.Errorf("with %s the finding is %v", flaw, f)
-		}
+// The jail gives every machine the same libm, and makes it choose the same code.
+func TestALiarIsConvictedOnABuildThatCallsTheCLibrarysMathematics(t *testing.T) {
+	l := late(t, "-DLIBM")
+	judge, liar := l.machine(), l.machine("lie:step=600")
+	if f := l.run(liar, l.job(judge, "", 1000)).finding(judge, stepQuestion(600)); f.Ruling.GetKind() != fault {
+		t.Errorf("the finding is %v", f)
+	}
+}
+
+// Many a Fortran model fails if it is started twice in one process.
+func TestALiarIsConvictedOnAProgramThatCanStartOnlyOnce(t *testing.T) {
+	l := late(t, "-DONCE")
+	judge, liar := l.machine(), l.machine("lie:step=600")
+	job := l.job(judge, "", 1000)
+	if onHonest, onLiar := dispute(judge, l.run(judge, job), l.run(liar, job)); onHonest != nil || onLiar.GetKind() != fault {
+		t.Errorf("the rulings are %v and %v", onHonest, onLiar)
 	}
 }
 
@@ -184,7 +192,7 @@ func (m poisoned) Step() error {
 func (m poisoned) StepWith([]byte) (bool, error) { return true, m.Step() }
 
 func TestAHostileStateBringsNoVerdictAndNoFailure(t *testing.T) {
-	real := must(wasm.Compile(module("rogue"), testLimits.MemoryBytes))
+	real := must(wasm.Compile(wasmOf("rogue"), testLimits.MemoryBytes))
 	defer real.Close()
 	bothWays(t, "rogue", rogueSource, func(t *testing.T, l *lab) {
 		judge := l.machine()

@@ -49,7 +49,7 @@ func Check(ctx context.Context, builds map[string]Runner, job trace.Job, steps u
 			first = c
 		}
 		if err := c.compare(first.hashes, "from the build for "+first.platform,
-			"Fused multiply-add, fast math and the system's exp, sin or pow all change bits."); err != nil {
+			"Fused multiply-add, fast math and another library's exp, sin or pow all change bits."); err != nil {
 			return err
 		}
 	}
@@ -71,7 +71,7 @@ func (c *checker) check() error {
 		return err
 	}
 	if err := c.repeat(Walk{}, "when it is run again",
-		"It may read a clock, an address, a random source or memory that it never set."); err != nil {
+		"It may use an instruction that the jail cannot pin, such as rdrand."); err != nil {
 		return err
 	}
 	// Hidden state that a step sets shows at once, and what builds up shows later.

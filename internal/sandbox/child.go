@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,28 +35,26 @@ type child struct {
 	*wire
 	cmd    *exec.Cmd
 	from   io.Closer // the pipe from it
-	native bool
 	said   func([]byte)
 	output lastWords
 	copied []byte // for copying to the trace file
 }
 
-func startChild(cfg Config, native bool) (*child, error) {
+func startChild(cfg Config) (*child, error) {
 	path := "/proc/self/exe" // which is still this binary after an upgrade has replaced the file
 	if _, err := os.Stat(path); err != nil || runtime.GOOS != "linux" {
 		if path, err = os.Executable(); err != nil {
 			return nil, fmt.Errorf("%w: %w", program.ErrUnfit, err)
 		}
 	}
-	c := &child{native: native, said: cfg.Said, copied: make([]byte, bufferBytes)}
+	c := &child{said: cfg.Said, copied: make([]byte, bufferBytes)}
 	c.cmd = &exec.Cmd{
 		Path: path, Args: append([]string{os.Args[0], ChildCommand}, cfg.ChildArgs...),
-		// One processor for the program and one for its guard. No token, and
-		// nothing else that could make one machine's results differ from another's.
-		Env:    []string{"GOMAXPROCS=2", "GOTRACEBACK=none", "OMP_NUM_THREADS=1"},
+		// One processor for the program and one for its guard. No token.
+		Env:    []string{"GOMAXPROCS=2", "GOTRACEBACK=none"},
 		Stderr: &c.output, WaitDelay: time.Second,
 	}
-	for _, name := range []string{"TMPDIR", "LD_LIBRARY_PATH", "SystemRoot"} {
+	for _, name := range []string{"TMPDIR", "SystemRoot"} {
 		if value, set := os.LookupEnv(name); set {
 			c.cmd.Env = append(c.cmd.Env, name+"="+value)
 		}
@@ -185,20 +182,12 @@ func (c *child) grant(k kind, request []byte, s services) error {
 	return nil
 }
 
-// postMortem says why a child went without a word. A module cannot do that. Native
-// code can: Go turns its faults into an exit, so any exit is the program's, unless
-// Go itself ran out of something. A signal that Go could not catch is the machine's.
+// postMortem says why a child went without a word. A module cannot end its process,
+// so that is the machine's trouble.
 func (c *child) postMortem() error {
-	// The pipe closes a moment before the exit, unless the program closed it.
-	defer time.AfterFunc(5*time.Second, func() { c.cmd.Process.Kill() }).Stop()
+	c.cmd.Process.Kill()
 	c.cmd.Wait()
-	state, words := c.cmd.ProcessState, c.output.String()
-	starved := strings.Contains(words, "fatal error: ") && (strings.Contains(words, "memory") || strings.Contains(words, "newosproc")) ||
-		strings.Contains(words, "pthread_create failed")
-	if !c.native || !state.Exited() || starved {
-		return fmt.Errorf("%w: its process ended (%v) %s", program.ErrUnfit, state, words)
-	}
-	return fmt.Errorf("%w: it crashed (%v): %s", trace.ErrProgram, state, cmp.Or(words, "it printed nothing"))
+	return fmt.Errorf("%w: its process ended (%v) %s", program.ErrUnfit, c.cmd.ProcessState, &c.output)
 }
 
 // lastWords keeps the end of what a child prints.

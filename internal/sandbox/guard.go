@@ -18,8 +18,6 @@ const (
 	ticksAHeartbeat = 50
 	ticksACleanup   = 100
 
-	// A call that uses no processor is given this many times its limit.
-	blockedFactor = 12
 	// For the child's own needs, and the stack of a module.
 	spareBytes = 128 << 20
 )
@@ -27,7 +25,7 @@ const (
 // A guard ends the child when one call into the program goes on too long, or the
 // process grows too large.
 //
-// It lives in the child and counts the child's processor time, so an instance that
+// It lives in the child and counts the child's processor time, so a machine that
 // is overloaded, suspended or stopped makes no program fail.
 type guard struct {
 	bundle.Limits
@@ -54,19 +52,50 @@ func (g *guard) leave() {
 // only between calls.
 func (g *guard) watch(extraBytes uint64) (stop func()) {
 	percent, over := debug.SetGCPercent(-1), make(chan struct{})
-	go g.patrol(over, residentBytes()+g.MemoryBytes+extraBytes+spareBytes)
+	limit := time.Duration(g.StepMs) * time.Millisecond
+	go g.patrol(over, bounds{
+		bytes: residentBytes() + g.MemoryBytes + extraBytes + spareBytes, time: limit,
+		tooLarge: fmt.Sprintf("it needs more than its %d MiB of memory", g.MemoryBytes>>20),
+		tooSlow:  fmt.Sprintf("one step took more than its %v, and may never end", limit),
+	})
 	return func() {
 		close(over)
 		debug.SetGCPercent(percent)
 	}
 }
 
-func (g *guard) patrol(over <-chan struct{}, limitBytes uint64) {
+// watchCompiler guards the compiling of a module. A small one can be written to cost
+// the compiler minutes and gigabytes, so that has the program's own limit on memory.
+func (g *guard) watchCompiler(codeBytes int) (stop func()) {
+	// Real modules take about a second for each megabyte.
+	const leastBytes, mostBytes, leastTime, timePerByte = 32 << 20, 1 << 30, 5 * time.Second, 10 * time.Microsecond
+	memory, limit := min(max(g.MemoryBytes, leastBytes), mostBytes), leastTime+time.Duration(codeBytes)*timePerByte
+	over := make(chan struct{})
+	g.enter()
+	go g.patrol(over, bounds{
+		bytes: residentBytes() + memory, time: limit,
+		tooLarge: fmt.Sprintf("compiling it needs more than %d MiB of memory", memory>>20),
+		tooSlow:  fmt.Sprintf("compiling it takes more than %v", limit.Round(time.Second)),
+	})
+	return func() {
+		g.leave()
+		close(over)
+		debug.FreeOSMemory()
+	}
+}
+
+// bounds are those of one call, with what to say if it passes them.
+type bounds struct {
+	bytes             uint64
+	time              time.Duration
+	tooLarge, tooSlow string
+}
+
+func (g *guard) patrol(over <-chan struct{}, b bounds) {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	limit := time.Duration(g.StepMs) * time.Millisecond
 	var call uint64
-	var used, waited time.Duration // when this call was first seen, and since
+	var used time.Duration // when this call was first seen
 	for ticks := 1; ; ticks++ {
 		select {
 		case <-over:
@@ -79,24 +108,21 @@ func (g *guard) patrol(over <-chan struct{}, limitBytes uint64) {
 		if ticks%ticksACleanup == 0 {
 			g.cleanup.Store(true)
 		}
-		waited += tick
 		if now := g.crossings.Load(); now != call || now%2 == 0 {
-			call, used, waited = now, processorTime(), 0
+			call, used = now, processorTime()
 		}
 		switch {
 		case call%2 == 0:
-		case residentBytes() > limitBytes:
-			g.halt("it needs more than its %d MiB of memory", g.MemoryBytes>>20)
-		case processorTime()-used > limit:
-			g.halt("one step took more than its %v, and may never end", limit)
-		case waited > max(blockedFactor*limit, time.Minute):
-			g.halt("one step has been waiting for something for %v", waited.Round(time.Second))
+		case residentBytes() > b.bytes:
+			g.halt(b.tooLarge)
+		case processorTime()-used > b.time:
+			g.halt(b.tooSlow)
 		}
 	}
 }
 
-func (g *guard) halt(format string, args ...any) {
-	g.wire.send(programFailed, fmt.Appendf(nil, "%v: %s", trace.ErrProgram, fmt.Sprintf(format, args...)))
+func (g *guard) halt(reason string) {
+	g.wire.send(programFailed, fmt.Appendf(nil, "%v: %s", trace.ErrProgram, reason))
 	os.Exit(1)
 }
 

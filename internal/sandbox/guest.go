@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -22,11 +23,32 @@ type guest struct {
 	builds    map[string]*build // those that may run here
 }
 
+// A build is a program's code for one platform.
+type build struct {
+	loadable
+	Platform string
+
+	checking sync.Mutex
+	checked  bool  // for hidden state
+	flaw     *Flaw // what that found
+}
+
+type loadable interface {
+	Runner
+	// load returns an error unless the code is a whole program.
+	load(context.Context) error
+}
+
 func (h *Sandbox) newGuest(digest string, b *bundle.Bundle) *guest {
 	g := &guest{host: h, digest: digest, platforms: b.Platforms(), builds: map[string]*build{}}
 	for _, platform := range slices.Backward(h.cfg.Platforms()) {
 		if code := b.Builds[platform]; code != nil {
-			g.build = &build{sandbox: h, Platform: platform, Limits: b.Limits, code: code}
+			g.build = &build{Platform: platform}
+			if platform == bundle.Wasm {
+				g.build.loadable = &module{h, b.Limits, code}
+			} else {
+				g.build.loadable = h.newJailed(code, b.Limits)
+			}
 			g.builds[platform] = g.build
 		}
 	}

@@ -3,9 +3,8 @@ package sandbox
 import (
 	"io"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"runtime"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/native"
@@ -23,7 +23,6 @@ const (
 	modules     = "../../program/wasm/testdata/"
 	rogueSource = modules + "rogue.c"
 	oceanSource = "../../examples/c/ocean.c"
-	here        = runtime.GOOS + "/" + runtime.GOARCH
 )
 
 // TestMain lets this binary be its own child, which misbehaves if it is told how.
@@ -31,12 +30,14 @@ func TestMain(m *testing.M) {
 	if len(os.Args) < 2 || os.Args[1] != ChildCommand {
 		os.Exit(m.Run())
 	}
-	must(0, Serve(func(p program.Program, _ io.Writer) trace.Prover {
-		if len(os.Args) == 2 {
-			return trace.Honest(p)
-		}
-		return must(cheat.Parse(os.Args[2])).Prover(p, func(cheat.Misdeed) {}, cheat.Sleep)
-	}))
+	must(0, Serve(func(p program.Program, _ io.Writer) trace.Prover { return proverOf(p, os.Args[2:]) }))
+}
+
+func proverOf(p program.Program, misbehave []string) trace.Prover {
+	if len(misbehave) == 0 {
+		return trace.Honest(p)
+	}
+	return must(cheat.Parse(misbehave[0])).Prover(p, func(cheat.Misdeed) {}, cheat.Sleep)
 }
 
 func must[T any](value T, err error) T {
@@ -46,28 +47,31 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func module(name string) []byte { return must(os.ReadFile(modules + name + ".wasm")) }
+func wasmOf(name string) []byte { return must(os.ReadFile(modules + name + ".wasm")) }
 
-// compile returns the path of what cc makes, or skips the test if there is no cc.
+// compile returns the path of a native build, or skips the test if it could not run here.
 func compile(t testing.TB, args ...string) string {
-	if _, err := exec.LookPath("cc"); err != nil || !native.Supported {
-		t.Skip("native code needs a C compiler, and a binary that can load it")
-	}
-	out := filepath.Join(t.TempDir(), "out")
-	if said, err := exec.Command("cc", append([]string{"-O2", "-ffp-contract=off", "-I../../program", "-o", out}, args...)...).CombinedOutput(); err != nil {
-		t.Fatalf("cc: %v\n%s", err, said)
-	}
-	return out
+	jailtest.Require(t, native.Probe())
+	return jailtest.Compile(t, "../../program/twinstep.c", append(args, "-static", "-ffp-contract=off", "-I../../program")...)
 }
 
-func library(t testing.TB, args ...string) []byte {
-	return must(os.ReadFile(compile(t, append(args, "-shared", "-fPIC")...)))
+// compiled holds each native build by its compiler's arguments.
+var compiled sync.Map
+
+func executableOf(t testing.TB, args ...string) []byte {
+	key := strings.Join(args, " ")
+	if code, ok := compiled.Load(key); ok {
+		return code.([]byte)
+	}
+	code := must(os.ReadFile(compile(t, args...)))
+	compiled.Store(key, code)
+	return code
 }
 
 // bothWays runs a test on a program as WebAssembly, and as native code.
 func bothWays(t *testing.T, name, source string, test func(*testing.T, *lab)) {
-	t.Run("wasm", func(t *testing.T) { test(t, newLab(t, map[string][]byte{bundle.Wasm: module(name)})) })
-	t.Run("native", func(t *testing.T) { test(t, newLab(t, map[string][]byte{here: library(t, source)})) })
+	t.Run("wasm", func(t *testing.T) { test(t, newLab(t, map[string][]byte{bundle.Wasm: wasmOf(name)})) })
+	t.Run("native", func(t *testing.T) { test(t, newLab(t, map[string][]byte{bundle.Native: executableOf(t, source)})) })
 }
 
 // A lab has one program, and machines to run it on.
@@ -98,7 +102,7 @@ func labOf(t testing.TB, b *bundle.Bundle) *lab {
 func (l *lab) load(*pb.Content) ([]byte, error) { return l.file, nil }
 
 func (l *lab) sandbox(cfg Config) *Sandbox {
-	h := New(cfg, trace.Honest)
+	h := New(cfg, func(p program.Program) trace.Prover { return proverOf(p, cfg.ChildArgs) })
 	l.t.Cleanup(h.Close)
 	return h
 }
@@ -107,7 +111,7 @@ func (l *lab) on(cfg Config) Runner { return must(l.sandbox(cfg).Open(l.spec, l.
 
 // machine allows any build, and misbehaves if it is told how.
 func (l *lab) machine(misbehave ...string) Runner {
-	return l.on(Config{Native: native.Supported, ChildArgs: misbehave})
+	return l.on(Config{ChildArgs: misbehave})
 }
 
 func (l *lab) job(r Runner, input string, steps uint64) trace.Job {

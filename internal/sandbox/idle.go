@@ -9,12 +9,6 @@ import (
 
 const maxIdleTime = 30 * time.Second
 
-// A use is what a child is good for.
-type use struct {
-	build  *build
-	sizing bool // native code that is asked only for sizes
-}
-
 // idleChildren spares starting a process, and compiling a module, for each operation.
 type idleChildren struct {
 	mu      sync.Mutex
@@ -24,14 +18,14 @@ type idleChildren struct {
 
 type idleChild struct {
 	*child
-	use    use
+	module *module
 	expiry *time.Timer
 }
 
 // take returns a child that is still alive, or nil.
-func (p *idleChildren) take(u use) *child {
+func (p *idleChildren) take(m *module) *child {
 	for {
-		c := p.remove(func(c *idleChild) bool { return c.use == u })
+		c := p.remove(func(c *idleChild) bool { return c.module == m })
 		if c == nil || c.send(heartbeat, nil) == nil {
 			return c
 		}
@@ -53,14 +47,14 @@ func (p *idleChildren) remove(matches func(*idleChild) bool) *child {
 	return nil
 }
 
-func (p *idleChildren) put(u use, c *child) {
+func (p *idleChildren) put(m *module, c *child) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
 		c.end()
 		return
 	}
-	idle := &idleChild{child: c, use: u}
+	idle := &idleChild{child: c, module: m}
 	idle.expiry = time.AfterFunc(maxIdleTime, func() {
 		if c := p.remove(func(c *idleChild) bool { return c == idle }); c != nil {
 			c.end()

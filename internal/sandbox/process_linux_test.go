@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,29 +13,45 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/program"
 )
 
 // runOn starts a run on a child of its own, which the test can then mistreat.
 func runOn(l *lab, input string, steps uint64, progress func(*child)) (root [][]byte, err error) {
 	g := l.machine().(*guest)
 	job := l.job(g, input, steps)
-	c := must(g.spawn(l.t.Context()))
+	c := must(g.loadable.(*module).spawn(l.t.Context()))
 	defer c.end()
 	return c.call(l.t.Context(), runOp, [][]byte{encode(job.Task), job.Input, number(0)},
 		services{traceFile: new(trace.MemoryFile), progress: func(uint64) { progress(c) }})
 }
 
-func TestAChildThatTheInstanceKillsIsNotTheProgramsFailure(t *testing.T) {
-	bothWays(t, "ocean", oceanSource, func(t *testing.T, l *lab) {
-		_, err := runOn(l, smallSea, 1<<30, func(c *child) { c.cmd.Process.Kill() })
-		if err == nil || errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), "killed") {
-			t.Errorf("the error is %v", err)
+func TestAChildThatTheMachineKillsIsNotTheProgramsFailure(t *testing.T) {
+	l := newLab(t, map[string][]byte{bundle.Wasm: wasmOf("ocean")})
+	_, err := runOn(l, smallSea, 1<<30, func(c *child) { c.cmd.Process.Kill() })
+	if err == nil || errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), "killed") {
+		t.Errorf("the error is %v", err)
+	}
+}
+
+func TestAJailedProcessThatTheMachineKillsIsNotTheProgramsFailure(t *testing.T) {
+	l := newLab(t, map[string][]byte{bundle.Native: executableOf(t, oceanSource)})
+	machine := l.machine()
+	_, err := machine.Run(t.Context(), l.job(machine, smallSea, 1<<30), new(trace.MemoryFile), func(uint64) {
+		// Progress is reported on the thread that started the process.
+		for _, pid := range strings.Fields(string(must(os.ReadFile("/proc/thread-self/children")))) {
+			if line, _ := os.ReadFile("/proc/" + pid + "/maps"); bytes.Contains(line, []byte("twinstep-jail")) {
+				syscall.Kill(must(strconv.Atoi(pid)), syscall.SIGKILL)
+			}
 		}
 	})
+	if !errors.Is(err, program.ErrUnfit) || errors.Is(err, trace.ErrProgram) {
+		t.Errorf("the error is %v", err)
+	}
 }
 
 func TestAChildOutlastsAPauseAndASignalToItsGroup(t *testing.T) {
-	l := newLab(t, map[string][]byte{bundle.Wasm: module("ocean")})
+	l := newLab(t, map[string][]byte{bundle.Wasm: wasmOf("ocean")})
 	const input, steps = "nx=64 ny=64 seed=1 wind=100", 3000 // nearly always inside a step
 	paused := false
 	root, err := runOn(l, input, steps, func(c *child) {
@@ -51,10 +69,10 @@ func TestAChildOutlastsAPauseAndASignalToItsGroup(t *testing.T) {
 }
 
 func TestAChildInAnEndlessStepEndsWithItsParent(t *testing.T) {
-	l := newLab(t, map[string][]byte{bundle.Wasm: module("rogue")}).patient()
+	l := newLab(t, map[string][]byte{bundle.Wasm: wasmOf("rogue")}).patient()
 	g := l.machine().(*guest)
 	job := l.job(g, "loop", 9)
-	c := must(g.spawn(t.Context()))
+	c := must(g.loadable.(*module).spawn(t.Context()))
 	defer c.end()
 	for _, f := range [][]byte{encode(job.Task), job.Input, number(0)} {
 		c.queue(field, f)
@@ -75,24 +93,38 @@ func TestAChildInAnEndlessStepEndsWithItsParent(t *testing.T) {
 }
 
 func TestAChildThatDiedWhileIdleIsPassedOver(t *testing.T) {
-	l := newLab(t, map[string][]byte{bundle.Wasm: module("rogue")})
+	l := newLab(t, map[string][]byte{bundle.Wasm: wasmOf("rogue")})
 	g := l.machine().(*guest)
 	job := l.job(g, "nothing", 9)
-	idle := g.sandbox.idle.waiting[0]
+	idle := g.host.idle.waiting[0]
 	must(0, idle.cmd.Process.Kill())
 	idle.cmd.Wait()
 	l.run(g, job)
 }
 
-func TestNativeCodeGetsNoFilesSocketsOrNeighbours(t *testing.T) {
-	if !bytes.Contains(must(os.ReadFile("/proc/self/status")), []byte("Seccomp_filters")) {
+func TestAChildIsConfinedBeforeItCompiles(t *testing.T) {
+	filters := func(process string) string {
+		return regexp.MustCompile(`Seccomp_filters:.*`).FindString(string(must(os.ReadFile("/proc/" + process + "/status"))))
+	}
+	if filters("self") == "" {
 		t.Skip("this kernel has no seccomp")
 	}
-	l := newLab(t, map[string][]byte{here: library(t, rogueSource)})
+	c := must(startChild(Config{}))
+	defer c.end()
+	if _, err := c.call(t.Context(), loadOp, [][]byte{[]byte("{}"), nil}, services{}); !errors.Is(err, trace.ErrProgram) {
+		t.Fatalf("an empty module gives %v", err)
+	}
+	if filters(strconv.Itoa(c.cmd.Process.Pid)) == filters("self") {
+		t.Error("it has no filter of its own")
+	}
+}
+
+func TestNativeCodeGetsNoFilesSocketsOrNeighbours(t *testing.T) {
+	l := newLab(t, map[string][]byte{bundle.Native: executableOf(t, rogueSource)})
 	instance := l.machine()
 	for _, deed := range []string{"files", "sockets", "murder"} {
 		_, err := instance.Run(t.Context(), l.job(instance, deed, 9), new(trace.MemoryFile), nil)
-		if !errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), "Operation not permitted") {
+		if !errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), "at step 3") {
 			t.Errorf("%s: the error is %v", deed, err)
 		}
 	}

@@ -4,7 +4,6 @@ package sandbox
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"runtime"
 	"strconv"
@@ -13,20 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 )
-
-// claimPipes moves the parent's pipes out of the way of a program that reads or
-// prints. What it prints goes to standard error.
-func claimPipes() (in, out *os.File, err error) {
-	inFD, inErr := unix.FcntlInt(0, unix.F_DUPFD_CLOEXEC, 0)
-	outFD, outErr := unix.FcntlInt(1, unix.F_DUPFD_CLOEXEC, 0)
-	nothing, err := os.Open(os.DevNull)
-	if err = errors.Join(inErr, outErr, err); err != nil {
-		return nil, nil, err
-	}
-	defer nothing.Close()
-	err = errors.Join(unix.Dup2(int(nothing.Fd()), 0), unix.Dup2(2, 1), unix.Setrlimit(unix.RLIMIT_CORE, &unix.Rlimit{}))
-	return os.NewFile(uintptr(inFD), "parent"), os.NewFile(uintptr(outFD), "parent"), err
-}
 
 func usage() (u unix.Rusage) {
 	unix.Getrusage(unix.RUSAGE_SELF, &u)

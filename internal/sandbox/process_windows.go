@@ -1,16 +1,12 @@
 package sandbox
 
 import (
-	"os"
 	"time"
 
 	"golang.org/x/sys/windows"
 )
 
-// Windows runs only modules, which cannot print, and whose memory has its own bound.
-
-func claimPipes() (in, out *os.File, err error) { return os.Stdin, os.Stdout, nil }
-
+// On Windows only a module's own memory is bounded, and not that of its compiler.
 func residentBytes() uint64 { return 0 }
 
 func processorTime() time.Duration {

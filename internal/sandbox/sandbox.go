@@ -1,22 +1,24 @@
 // Package sandbox runs programs for workers, referees and the command line, and
 // keeps them from harming the process that asked.
 //
-// A built-in program runs in this process. Any other runs in a child, which is
-// this same binary (see [Serve]). A step can take a microsecond, and a word with
-// another process takes tens, so the child does whole operations: a run, an
-// answer, an examination. Only the trace file and the progress cross the pipe.
+// A built-in program runs in this process. A native build runs in the jail, with this
+// process as its supervisor (jailed.go).
 //
-// The child never has a key, so whatever happens in it is signed, or not, by the
-// parent. When it fails, the error wraps [trace.ErrProgram] only if the program
-// did it: by a trap, a crash, or passing one of its limits (guard.go). A child
-// that the machine kills or stops is the machine's trouble.
+// A WebAssembly module runs in a child, which is this same binary (see [Serve]),
+// because Go can neither interrupt a module nor bound its compiler. A step can take a
+// microsecond, and a word with another process takes tens, so the child does whole
+// operations: a run, an answer, an examination. It never has a key.
+//
+// An error wraps [trace.ErrProgram] only if the program did it: by a trap, a crash,
+// or passing one of its limits. A process that the machine kills or stops is the
+// machine's trouble.
 package sandbox
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -49,10 +51,8 @@ type Runner interface {
 
 // Config says what a machine's owner allows.
 type Config struct {
-	// Native allows shared libraries. Variant, if set, names the builds that this
-	// machine prefers to the plain ones for its processor.
-	Native  bool
-	Variant string
+	// WasmOnly turns the jail off, and with it all native builds.
+	WasmOnly bool
 
 	// ChildArgs tell a child which prover to use, and Said gets what that says.
 	ChildArgs []string
@@ -62,27 +62,27 @@ type Config struct {
 	Steps *atomic.Uint64
 }
 
-// Check returns an error if this binary cannot do what c allows.
-func (c Config) Check() error {
-	switch {
-	case c.Native && !native.Supported:
-		return errors.New("this twinstep cannot load native code; on Linux, build it with `go build -tags native`")
-	case c.Variant != "" && !c.Native:
-		return errors.New("a variant is of use only where native code is allowed")
+// NoJail returns why this machine runs no native builds, or nil if it does.
+func (c Config) NoJail() error {
+	if c.WasmOnly {
+		return errors.New("it was started with --wasm-only")
 	}
-	return nil
+	return native.Probe()
 }
 
 // Platforms returns the builds that the machine runs, the one it prefers first.
 func (c Config) Platforms() []string {
-	if !c.Native {
+	if c.NoJail() != nil {
 		return []string{bundle.Wasm}
 	}
-	plain := runtime.GOOS + "/" + runtime.GOARCH
-	if c.Variant == "" {
-		return []string{plain, bundle.Wasm}
+	return []string{bundle.Native, bundle.Wasm}
+}
+
+// Report says in the log if the machine runs no native builds, and why.
+func (c Config) Report(log *slog.Logger) {
+	if err := c.NoJail(); err != nil {
+		log.Warn("this machine cannot use the jail, so it runs only WebAssembly and the built-in programs", "reason", err)
 	}
-	return []string{plain + "/" + c.Variant, plain, bundle.Wasm}
 }
 
 // A Sandbox keeps the programs used last, and the children that can be used again.
@@ -97,8 +97,8 @@ type Sandbox struct {
 
 const maxRecent = 8
 
-// New returns a sandbox, which has started nothing yet. prover is for the programs
-// that are built in.
+// New returns a sandbox, which has started nothing yet. prover is for all programs
+// but modules, whose child has its own.
 func New(cfg Config, prover func(program.Program) trace.Prover) *Sandbox {
 	return &Sandbox{cfg: cfg, prover: prover}
 }
@@ -125,8 +125,7 @@ func (h *Sandbox) Open(spec *pb.Spec, load func(*pb.Content) ([]byte, error)) (R
 }
 
 func (h *Sandbox) noBuild(builds []string) error {
-	return fmt.Errorf("%w: it needs %s, and this machine allows only %s",
-		ErrNoBuild, strings.Join(builds, " or "), strings.Join(h.cfg.Platforms(), " and "))
+	return fmt.Errorf("%w: it needs %s, and this machine has no jail: %v", ErrNoBuild, strings.Join(builds, " or "), h.cfg.NoJail())
 }
 
 func (h *Sandbox) guest(spec *pb.Spec, load func(*pb.Content) ([]byte, error)) (*guest, error) {
@@ -175,11 +174,9 @@ func (h *Sandbox) recall(digest string, otherwise *guest) *guest {
 func (h *Sandbox) Builds(ctx context.Context, b *bundle.Bundle) (map[string]Runner, error) {
 	runners := map[string]Runner{}
 	for platform, build := range h.newGuest("", b).builds {
-		c, err := build.spawn(ctx)
-		if err != nil {
+		if err := build.load(ctx); err != nil {
 			return nil, fmt.Errorf("the build for %s: %w", platform, err)
 		}
-		c.end()
 		runners[platform] = build
 	}
 	return runners, nil
@@ -192,7 +189,11 @@ type local struct {
 }
 
 func (l local) StateSize(_ context.Context, input []byte) (int, error) {
-	return l.program.StateSize(input)
+	size, err := l.program.StateSize(input)
+	if err != nil && !errors.Is(err, program.ErrRefused) {
+		err = fmt.Errorf("%w on its input: %w", trace.ErrProgram, err)
+	}
+	return size, err
 }
 
 func (l local) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byte, error) {

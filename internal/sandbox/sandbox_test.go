@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
@@ -71,7 +73,7 @@ func TestEachCheatIsNamedAtItsStep(t *testing.T) {
 }
 
 func TestARunResumesFromItsTraceFileAcrossThePipe(t *testing.T) {
-	l := newLab(t, map[string][]byte{bundle.Wasm: module("ocean")})
+	l := newLab(t, map[string][]byte{bundle.Wasm: wasmOf("ocean")})
 	instance := l.machine()
 	a := l.run(instance, l.job(instance, smallSea, 20_000))
 	size := a.traceFile.Size()
@@ -96,7 +98,7 @@ func (t *countingTraceFile) Write(p []byte) (int, error) {
 }
 
 func TestAFullDiskIsNotTheProgramsFailure(t *testing.T) {
-	l := newLab(t, map[string][]byte{bundle.Wasm: module("ocean")})
+	l := newLab(t, map[string][]byte{bundle.Wasm: wasmOf("ocean")})
 	instance, full := l.machine(), errors.New("full")
 	_, err := instance.Run(t.Context(), l.job(instance, smallSea, 1000), &countingTraceFile{File: new(trace.MemoryFile), err: full}, nil)
 	if !errors.Is(err, full) || errors.Is(err, trace.ErrProgram) {
@@ -110,11 +112,11 @@ func TestAHostileProgramFailsClearlyAndSpoilsNoOtherJob(t *testing.T) {
 		fine := l.run(instance, l.job(instance, "chatter", 9))
 		for deed, want := range map[string][2]string{ // as a module, and natively
 			"loop":    {"one step took more than its 500ms", "one step took more than its 500ms"},
-			"bomb":    {"at step 3: it needs more than its 16 MiB", "it needs more than its 16 MiB"},
-			"trap":    {"at step 3: it trapped: unreachable", "it crashed (exit status 2): SIG"},
-			"overrun": {"out of bounds memory access", "it crashed (exit status 2): SIG"},
-			"recurse": {"at step 3: it trapped", "it crashed"},
-			"exit":    {`exit(7), after printing "no more ice"`, "(exit status 7): no more ice"},
+			"bomb":    {"at step 3: it needs more than its 16 MiB", "at step 3: it needs more than its 16 MiB"},
+			"trap":    {"at step 3: it trapped: unreachable", "at step 3: it crashed with an illegal instruction, at twinstep_step"},
+			"overrun": {"out of bounds memory access", "at step 3: it crashed with a segmentation fault"},
+			"recurse": {"at step 3: it trapped", "at step 3: it crashed with an overflow of its stack"},
+			"exit":    {`exit(7), after printing "no more ice"`, `status 7, after printing "no more ice"`},
 			"fail":    {"at step 3: the ice has melted", "at step 3: the ice has melted"},
 		} {
 			if !strings.HasSuffix(t.Name(), "wasm") {
@@ -151,34 +153,47 @@ func TestHiddenStateDoesNotPassFromJobToJob(t *testing.T) {
 }
 
 func TestCancellingEndsAnEndlessStep(t *testing.T) {
-	l := newLab(t, map[string][]byte{bundle.Wasm: module("rogue")}).patient()
-	instance := l.machine()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	_, err := instance.Run(ctx, l.job(instance, "loop", 9), &cancellingTraceFile{cancel: cancel}, nil)
-	if !errors.Is(err, context.Canceled) {
+	bothWays(t, "rogue", rogueSource, func(t *testing.T, l *lab) {
+		l = l.patient()
+		machine := l.machine()
+		job := l.job(machine, "loop", 9)
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		defer cancel()
+		if _, err := machine.Run(ctx, job, new(trace.MemoryFile), nil); err != context.DeadlineExceeded {
+			t.Errorf("the error is %v", err)
+		}
+	})
+}
+
+// costlyModule has a function that reads n locals after n branches. The compiler's
+// work on that grows with the square of n.
+func costlyModule(n int) []byte {
+	sized := func(b []byte) []byte { return append(binary.AppendUvarint(nil, uint64(len(b))), b...) }
+	body := append(binary.AppendUvarint([]byte{1}, uint64(n)), 0x7f)
+	body = append(body, strings.Repeat("\x20\x00\x04\x40\x0b", n)...) // local.get 0; if; end
+	for i := range n {
+		body = append(binary.AppendUvarint(append(body, 0x20), uint64(i)), 0x1a) // local.get i; drop
+	}
+	const header, oneType, oneFunction, codeSection = "\x00asm\x01\x00\x00\x00", "\x01\x04\x01\x60\x00\x00", "\x03\x02\x01\x00", "\x0a"
+	return append([]byte(header+oneType+oneFunction+codeSection), sized(append([]byte{1}, sized(append(body, 0x0b))...))...)
+}
+
+func TestCompilingAModuleIsBounded(t *testing.T) {
+	h := New(Config{}, trace.Honest)
+	defer h.Close()
+	_, err := h.Builds(t.Context(), &bundle.Bundle{Limits: testLimits, Builds: map[string][]byte{bundle.Wasm: costlyModule(12_000)}})
+	if !errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), "compiling it") {
 		t.Errorf("the error is %v", err)
 	}
 }
 
-// A cancellingTraceFile cancels once the child has written to it.
-type cancellingTraceFile struct {
-	trace.MemoryFile
-	cancel func()
-}
-
-func (t *cancellingTraceFile) Write(p []byte) (int, error) {
-	t.cancel()
-	return t.MemoryFile.Write(p)
-}
-
-func TestAInstanceRunsOnlyWhatItsOwnerAllows(t *testing.T) {
-	l := newLab(t, map[string][]byte{here: library(t, rogueSource)})
-	if _, err := l.sandbox(Config{}).Open(l.spec, l.load); !errors.Is(err, ErrNoBuild) {
+func TestAMachineRunsOnlyWhatItsOwnerAllows(t *testing.T) {
+	l := newLab(t, map[string][]byte{bundle.Native: executableOf(t, rogueSource)})
+	if _, err := l.sandbox(Config{WasmOnly: true}).Open(l.spec, l.load); !errors.Is(err, ErrNoBuild) {
 		t.Errorf("without leave for native code: %v", err)
 	}
-	other := newLab(t, map[string][]byte{bundle.Wasm: module("rogue")})
-	if _, err := l.sandbox(Config{Native: true}).Open(l.spec, other.load); err == nil {
+	other := newLab(t, map[string][]byte{bundle.Wasm: wasmOf("rogue")})
+	if _, err := l.sandbox(Config{}).Open(l.spec, other.load); err == nil {
 		t.Error("it opened a bundle with another digest")
 	}
 }
@@ -199,8 +214,8 @@ func TestCheckNamesTheFirstStepThatDiffers(t *testing.T) {
 		expect(t, builds, "hidden", 700, "restored")
 	})
 	t.Run("between runs and builds", func(t *testing.T) {
-		l := newLab(t, map[string][]byte{bundle.Wasm: module("rogue"), here: library(t, rogueSource, "-DSTRIDE=2")})
-		expect(t, map[string]Runner{here: l.machine()}, "pid", 3, "run again")
-		expect(t, map[string]Runner{here: l.machine(), bundle.Wasm: l.on(Config{})}, "nothing", 1, "from the build")
+		l := newLab(t, map[string][]byte{bundle.Wasm: wasmOf("rogue"), bundle.Native: executableOf(t, rogueSource, "-DSTRIDE=2")})
+		expect(t, map[string]Runner{bundle.Native: l.machine()}, "rdrand", 3, "run again")
+		expect(t, map[string]Runner{bundle.Native: l.machine(), bundle.Wasm: l.on(Config{WasmOnly: true})}, "nothing", 1, "from the build")
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime"
 	"runtime/debug"
 	"syscall"
 	"time"
@@ -17,9 +16,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
-	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/native"
 	"github.com/twinstep/twinstep/program/wasm"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -28,15 +25,12 @@ import (
 // the parent has gone. prover is the child's counterpart of [New]'s, and
 // what it writes to say reaches [Config.Said].
 func Serve(prover func(p program.Program, say io.Writer) trace.Prover) error {
-	// These often go to a whole group of processes. The parent may want to drain.
-	signal.Ignore(os.Interrupt, syscall.SIGTERM)
-	// A thread's rounding mode and local variables are part of a native program.
-	runtime.LockOSThread()
-	in, out, err := claimPipes()
-	if err != nil {
-		return err
-	}
-	s := &server{wire: newWire(in, out), prover: prover}
+	// The first two often go to a whole group of processes. The parent may want to drain.
+	// A broken pipe is noticed where it is written to.
+	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGPIPE)
+	residentBytes() // opens its file, which the process cannot do once it is confined
+	confine()
+	s := &server{wire: newWire(os.Stdin, os.Stdout), prover: prover}
 	var fields [][]byte
 	for {
 		k, size, err := s.next()
@@ -80,30 +74,23 @@ func (s *server) finish(results [][]byte, err error) {
 	s.send(done, nil)
 }
 
-func (s *server) load(header, code []byte) (err error) {
-	var b build
-	if err := json.Unmarshal(header, &b); err != nil {
+func (s *server) load(limits, code []byte) error {
+	s.guard = &guard{wire: s.wire}
+	if err := json.Unmarshal(limits, &s.guard.Limits); err != nil {
 		return err
 	}
-	s.guard = &guard{Limits: b.Limits, wire: s.wire}
-	var p program.Program
-	if b.Platform == bundle.Wasm {
-		p, err = wasm.Compile(code, b.MemoryBytes)
-	} else {
-		defer s.guard.watch(uint64(len(code)))()
-		s.guard.enter()
-		p, err = native.Load(code)
-		s.guard.leave()
-	}
+	stop := s.guard.watchCompiler(len(code))
+	compiled, err := wasm.Compile(code, s.guard.MemoryBytes)
+	stop()
 	if err != nil {
 		return fmt.Errorf("%w to load: %w", trace.ErrProgram, err)
 	}
-	p = guardedProgram{p, s.guard}
+	p := guardedProgram{compiled, s.guard}
 	s.local = local{s.prover(p, sayer{s.wire}), p}
 	return nil
 }
 
-// do is the other end of [build.call].
+// do is the other end of [module.call].
 func (s *server) do(op kind, fields [][]byte) ([][]byte, error) {
 	if op == loadOp {
 		return nil, s.load(fields[0], fields[1])
@@ -121,9 +108,6 @@ func (s *server) do(op kind, fields [][]byte) ([][]byte, error) {
 	switch ask, answer := new(pb.Ask), new(pb.Answer); op {
 	case sizeOp:
 		size, err := s.local.StateSize(ctx, job.Input)
-		if err != nil && !errors.Is(err, program.ErrRefused) {
-			err = fmt.Errorf("%w on its input: %w", trace.ErrProgram, err)
-		}
 		return [][]byte{number(uint64(size))}, err
 	case runOp:
 		root, err := s.local.Run(ctx, job, traceFile, s.reporter())

@@ -87,6 +87,7 @@ func (l local) walk(ctx context.Context, w Walk, last uint64, output bool) (end 
 	if w.WithSums {
 		m = &twice{Instance: m}
 	}
+	program.Expect(m, program.Plan{Steps: last - w.FromStep})
 	for s := w.FromStep + 1; s <= last; s++ {
 		if err := m.Step(); err != nil {
 			return end, fmt.Errorf("%w at step %d: %w", trace.ErrProgram, s, err)

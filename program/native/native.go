@@ -1,136 +1,150 @@
-//go:build darwin || (linux && (amd64 || arm64) && (native || cgo))
-
+// Package native runs programs that are written to twinstep.h and linked with
+// twinstep.c, in the jail.
+//
+// Each instance is a process of its own (process.go). Its state lies in memory that
+// it shares with this one, so reading and setting the state cost nothing. A call
+// costs a stop of the process, so an instance that knows which steps are coming
+// takes them in batches (batch.go).
 package native
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"os"
+	"slices"
 	"sync"
-	"unsafe"
+	"time"
 
-	"github.com/ebitengine/purego"
-	"golang.org/x/sys/unix"
+	"golang.org/x/sys/cpu"
 
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/internal/abi"
 )
 
-// Supported reports whether this binary can load shared libraries.
-const Supported = true
+// Probe returns nil if this machine can run native programs, or else says why not.
+func Probe() error {
+	if err := jail.Probe(); err != nil || cpu.X86.HasAES {
+		return err
+	}
+	return fmt.Errorf("%w: native programs need a processor with AES-NI", program.ErrUnfit)
+}
 
-// A referee that finds a step wrong takes it again, on a second instance.
-const maxInstances = 2
+// An Executable is a loaded program. It is safe for concurrent use.
+type Executable struct {
+	image     *image.Image
+	stepLimit time.Duration
+	usual     func() (*layout, error) // for the inputs and states that fit usualRoom
 
-// Load gives this process over to a shared library, for at most two instances. It
-// runs the library's constructors, and then confines the process.
-func Load(code []byte) (program.Program, error) {
-	l := new(library)
-	for i := range l.copies {
-		var err error
-		if l.copies[i], err = loadCopy(code); err != nil {
+	sizing sync.Mutex
+	sizer  *sizer // nil unless sizes have just been asked
+}
+
+const howToLink = "a model that is written to twinstep.h must be linked with twinstep.c and -static"
+
+// Load checks an executable, and runs none of it. Each instance may use memoryBytes
+// beyond its input and its state, and stepLimit of processor time for each step.
+func Load(code []byte, memoryBytes uint64, stepLimit time.Duration) (*Executable, error) {
+	img, err := image.Load(image.Files{Executable: code}, memoryBytes)
+	if err != nil {
+		return nil, fmt.Errorf("%w (%s)", err, howToLink)
+	}
+	e := &Executable{image: img, stepLimit: stepLimit}
+	e.usual = keep(func() (*layout, error) { return e.layOut(usualRoom) })
+	return e, nil
+}
+
+// keep is like [sync.OnceValues], but tries again after an error.
+func keep[T any](create func() (*T, error)) func() (*T, error) {
+	var mu sync.Mutex
+	var kept *T
+	return func() (_ *T, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if kept == nil {
+			kept, err = create()
+		}
+		return kept, err
+	}
+}
+
+// Check starts the program, and returns an error unless it has all its functions.
+func (e *Executable) Check(ctx context.Context) error {
+	p, err := e.start(ctx, usualRoom)
+	if err != nil {
+		return fmt.Errorf("%w (%s)", err, howToLink)
+	}
+	p.Close()
+	return nil
+}
+
+// Until returns the program, with instances that are killed when ctx ends.
+func (e *Executable) Until(ctx context.Context) program.Program { return bound{e, ctx} }
+
+type bound struct {
+	*Executable
+	ctx context.Context
+}
+
+func (b bound) Start(job program.Job) (program.Instance, error) {
+	needed := roomFor(job.Input)
+	for range 2 { // The first try finds the size of a state that is too large for the usual room.
+		p, err := b.start(b.ctx, needed)
+		if err != nil {
 			return nil, err
 		}
+		m, err := abi.NewInstance(p, job.Input)
+		if large, ok := errors.AsType[tooLarge](err); ok {
+			needed[stateArea] = uint64(large)
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		return &batching{Instance: m, process: p}, nil
 	}
-	confine()
-	return l, nil
+	return nil, errors.New("it gives different sizes for the states of one input")
 }
 
-type library struct {
-	mu      sync.Mutex
-	copies  [maxInstances]*funcs
-	started int
+// An area is memory that twinstep gives to a process, beside the program's own.
+// They are in the order in which package abi asks for them.
+const (
+	inputArea = iota
+	stateArea
+	sumsArea
+	batchArea
+	areas
+)
+
+// A room is the least size of each area.
+type room [areas]uint64
+
+var usualRoom = room{inputArea: 64 << 10, stateArea: 1 << 20, sumsArea: image.PageBytes, batchArea: batchBytes}
+
+func roomFor(input []byte) room {
+	r := usualRoom
+	r[inputArea] = max(r[inputArea], padded(len(input)+1))
+	return r
 }
 
-// StateSize asks one copy about all inputs: a batch has too many for one each.
-func (l *library) StateSize(input []byte) (int, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.started > 0 {
-		return 0, errSpent
-	}
-	return abi.SizeOf(&instance{funcs: l.copies[0]}, input)
+// A layout is the program's image with the areas added. They lie far apart, so
+// that a program which overruns its state crashes at once.
+type layout struct {
+	*jail.Program
+	image *image.Image
+	areas [areas]image.Span
 }
 
-func (l *library) Start(job program.Job) (program.Instance, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.started == maxInstances {
-		return nil, errSpent
+func (e *Executable) layOut(r room) (l *layout, err error) {
+	const spacing = 1 << 40
+	img := *e.image
+	l = &layout{image: &img}
+	segments := make([]image.Segment, areas)
+	for i, size := range r {
+		l.areas[i] = image.Span{Addr: img.Stack.End() + uint64(i+1)*spacing, Size: image.RoundUp(size)}
+		segments[i].Span = l.areas[i]
 	}
-	l.started++
-	return abi.NewInstance(&instance{funcs: l.copies[maxInstances-l.started]}, job.Input)
-}
-
-var errSpent = fmt.Errorf("%w: this process has no fresh copy of the library left", program.ErrUnfit)
-
-type funcs [abi.Funcs]uintptr
-
-func (f *funcs) Has(which abi.Func) bool { return f[which] != 0 }
-
-// loadCopy loads the library from a file of its own, which gives it fresh
-// globals. Unloading and loading again would not, for many a Fortran or C++
-// library, so copies stay until the process ends.
-func loadCopy(code []byte) (*funcs, error) {
-	file, err := os.CreateTemp("", "twinstep-*.so")
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", program.ErrUnfit, err)
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(code)
-	var handle uintptr
-	if err = errors.Join(err, file.Close()); err == nil {
-		handle, err = purego.Dlopen(file.Name(), purego.RTLD_NOW|purego.RTLD_LOCAL)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", program.ErrUnfit, err) // most likely it needs a library that is not here
-	}
-	found := new(funcs)
-	for f, s := range abi.Signatures {
-		found[f], _ = purego.Dlsym(handle, s.Name)
-	}
-	return found, abi.CheckExports(found.Has)
-}
-
-type instance struct {
-	*funcs
-	mapped [][]byte
-}
-
-func (in *instance) Call(f abi.Func, a, b, c uint64) (uint64, error) {
-	result, _, _ := purego.SyscallN(in.funcs[f], uintptr(a), uintptr(b), uintptr(c))
-	return uint64(result), nil
-}
-
-// Alloc ends each piece with a page that faults, so that a program which overruns
-// its state crashes, and does not quietly spoil ours.
-func (in *instance) Alloc(size int) ([]byte, uint64, error) {
-	const alignment = 64
-	page := os.Getpagesize()
-	fence := (size + page - 1) / page * page
-	pages, err := unix.Mmap(-1, 0, fence+page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-	if err == nil {
-		in.mapped = append(in.mapped, pages)
-		err = unix.Mprotect(pages[fence:], unix.PROT_NONE)
-	}
-	if err != nil {
-		return nil, 0, fmt.Errorf("%w: allocating %d bytes: %w", program.ErrUnfit, size, err)
-	}
-	memory := pages[(fence-size)/alignment*alignment:][:size:size]
-	return memory, uint64(uintptr(unsafe.Pointer(&memory[0]))), nil
-}
-
-func (in *instance) Text(address uint64) string {
-	start, size := unsafe.Add(nil, address), 0
-	for size < abi.MaxErrorBytes && *(*byte)(unsafe.Add(start, size)) != 0 {
-		size++
-	}
-	return string(unsafe.Slice((*byte)(start), size))
-}
-
-func (in *instance) Close() {
-	for _, pages := range in.mapped {
-		unix.Munmap(pages)
-	}
-	in.mapped = nil
+	img.Writable = slices.Concat(img.Writable, segments)
+	l.Program, err = jail.New(&img)
+	return l, err
 }

@@ -9,11 +9,9 @@ import (
 	"slices"
 	"strings"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
-	"github.com/twinstep/twinstep/internal/coordinator/auth"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/transfer"
@@ -69,9 +67,6 @@ func (s Lab) checkProgram(ctx context.Context, req *pb.AddProgramRequest) (*bund
 	b, err := bundle.Unpack(file)
 	if err != nil {
 		return nil, apierror.Invalid("%w", err)
-	}
-	if !slices.Equal(b.Platforms(), []string{bundle.Wasm}) && auth.CallerOf(ctx).Token.Role != pb.Role_ROLE_OPERATOR {
-		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("only an operator may add native code, since coordinators run it"))
 	}
 	if err := s.Referee.CheckBuilds(ctx, b); err != nil {
 		return nil, apierror.Invalid("%w", err)

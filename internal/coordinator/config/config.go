@@ -62,7 +62,7 @@ type Config struct {
 	// start rebuilds it, so OnDamage may start the process again.
 	OnDamage func(error) `json:"-"`
 
-	// Programs says whether this node referees native code. It comes from flags.
+	// Programs says whether this node referees native builds. It comes from flags.
 	Programs sandbox.Config `json:"-"`
 }
 

@@ -61,6 +61,11 @@ func (p *replay) seekEnd(target uint64) error {
 	}
 	for p.at < p.states(target).Last && p.err == nil {
 		marks, _ := p.stretch(p.stretchOf(p.at + 1))
+		first := p.at + 1
+		program.Expect(p.instance, program.Plan{Steps: marks.states.Last - p.at, Sums: func(step uint64) []byte {
+			_, sums := marks.Of(first + step)
+			return sums
+		}})
 		for p.at < marks.states.Last {
 			if err := p.step(marks); err != nil {
 				return err

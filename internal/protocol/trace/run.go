@@ -41,6 +41,7 @@ func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(
 	}
 	var record []byte
 	for stretch := r.tree.size; stretch < g.stretches(); stretch++ {
+		program.Expect(m, g.planFrom(stretch))
 		if record, err = g.appendMarks(record[:0], m, g.states(stretch), r.sumsBytes, tick); err != nil {
 			return nil, err
 		}
@@ -82,6 +83,21 @@ func (r *recording) finishStretch(marks []byte, last Hash) []byte {
 	return record
 }
 
+// planFrom returns the plan for a run's next stretch, and for the full ones after it.
+func (g Layout) planFrom(stretch uint64) program.Plan {
+	states := g.states(stretch)
+	plan := g.planFor(states)
+	if tail := g.tailStart(); states.Last < tail {
+		plan.Steps += (tail - 1 - states.Last) / g.stretchStates * g.stretchStates
+	}
+	return plan
+}
+
+func (g Layout) planFor(stretch Span) program.Plan {
+	steps := stretch.Last + 1 - max(stretch.First, 1)
+	return program.Plan{Steps: steps, FirstSave: steps, SaveEvery: g.stretchStates}
+}
+
 // appendMarks takes m through these states, and appends their marks. Nearly all
 // of a fleet's time is spent in this loop.
 func (g Layout) appendMarks(marks []byte, m program.Instance, states Span, sumsBytes int, tick *ticker) ([]byte, error) {
@@ -107,6 +123,7 @@ func (g Layout) appendMarks(marks []byte, m program.Instance, states Span, sumsB
 // Rerun takes m through one stretch, from the state before it or from state 0,
 // and returns the leaf that a run would commit to.
 func (g Layout) Rerun(ctx context.Context, m program.Instance, stretch Span) (Leaf, error) {
+	program.Expect(m, g.planFor(stretch))
 	marks, err := g.appendMarks(nil, m, stretch, len(m.Sums()), &ticker{ctx: ctx})
 	if err != nil {
 		return Leaf{}, err

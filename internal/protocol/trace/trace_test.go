@@ -10,7 +10,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
@@ -109,7 +108,7 @@ func TestRootsAreThoseOfRFC6962(t *testing.T) {
 			var marks []byte
 			last := min(first+2, steps)
 			for s := first; s <= last; s++ {
-				marks = append(binary.LittleEndian.AppendUint32(marks, uint32(xxh3.Hash(states[s]))), sums[s]...)
+				marks = append(binary.LittleEndian.AppendUint32(marks, uint32(program.Declared(states[s]).Fingerprint())), sums[s]...)
 			}
 			marksDigest, lastDigest := sha256.Sum256(marks), sha256.Sum256(states[last])
 			leaves = append(leaves, slices.Concat(marksDigest[:], lastDigest[:]))
@@ -122,7 +121,7 @@ func TestRootsAreThoseOfRFC6962(t *testing.T) {
 
 // Workers of every version and processor must agree on a root.
 func TestRootsNeverChange(t *testing.T) {
-	const want = "cd7f64b6bbbbe68fc49a7487c6c98d3d6dbbbd16470d2493ba1650b08154fb0d"
+	const want = "d4ab10a05663778189fecb970c1ade40abb174c70380b86052dcd761db9192a7"
 	if got := fmt.Sprintf("%x", newRun(t, oceanJob(16, 10_000)).root); got != want {
 		t.Errorf("the root is %s", got)
 	}

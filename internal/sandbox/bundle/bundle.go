@@ -7,7 +7,6 @@
 //	limits.json
 //	builds/wasm
 //	builds/linux/amd64
-//	builds/linux/amd64/v3
 package bundle
 
 import (
@@ -27,8 +26,7 @@ import (
 
 const (
 	// MaxBytes bounds a packed bundle.
-	MaxBytes  = 256 << 20
-	maxBuilds = 16
+	MaxBytes = 256 << 20
 
 	limitsName, buildsPrefix = "limits.json", "builds/"
 )
@@ -58,8 +56,8 @@ type Bundle struct {
 func (b *Bundle) Check() error {
 	const maxMemoryBytes, maxStepMs = 1 << 40, 24 * 60 * 60 * 1000
 	switch {
-	case len(b.Builds) == 0 || len(b.Builds) > maxBuilds:
-		return fmt.Errorf("a program has 1 to %d builds, not %d", maxBuilds, len(b.Builds))
+	case len(b.Builds) == 0:
+		return errors.New("a program has at least one build")
 	case b.MemoryBytes < 1<<20 || b.MemoryBytes > maxMemoryBytes:
 		return errors.New("a program's memory is from 1 MiB to 1 TiB")
 	case b.StepMs < 1 || b.StepMs > maxStepMs:

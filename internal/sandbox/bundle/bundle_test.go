@@ -16,7 +16,7 @@ import (
 
 var module = []byte("\x00asm\x01\x00\x00\x00")
 
-func library(machine elf.Machine) []byte {
+func executable(machine elf.Machine) []byte {
 	header := elf.Header64{Type: uint16(elf.ET_DYN), Machine: uint16(machine), Version: 1}
 	copy(header.Ident[:], elf.ELFMAG+"\x02\x01\x01")
 	code, _ := binary.Append(nil, binary.LittleEndian, header)
@@ -24,7 +24,7 @@ func library(machine elf.Machine) []byte {
 }
 
 func sample() *Bundle {
-	return &Bundle{DefaultLimits, map[string][]byte{Wasm: module, "linux/arm64": library(elf.EM_AARCH64), "linux/amd64/v3": library(elf.EM_X86_64)}}
+	return &Bundle{DefaultLimits, map[string][]byte{Wasm: module, Native: executable(elf.EM_X86_64)}}
 }
 
 func TestABundleIsABlobThatUnpacksToItself(t *testing.T) {
@@ -40,22 +40,22 @@ func TestABundleIsABlobThatUnpacksToItself(t *testing.T) {
 // Otherwise adding a program again, after an upgrade, would make a new version.
 func TestTheSameBuildsKeepTheirDigest(t *testing.T) {
 	file, _ := sample().Pack()
-	if got := fmt.Sprintf("%x", sha256.Sum256(file)); got != "69b8c6d7b884dcb6fe91428bf6003e5c36551c8d6ee364baa1b46719f9c9e22c" {
+	if got := fmt.Sprintf("%x", sha256.Sum256(file)); got != "3be2a387a22d1c049c2a4df6038768c5ba401fc935dd02aa1c3ce1bcaccea0bf" {
 		t.Errorf("the digest is %s", got)
 	}
 }
 
 func TestNativeCodeCannotPassForAnotherPlatforms(t *testing.T) {
-	for _, platform := range []string{Wasm, "linux/amd64", "linux/arm64/../x", "linux/arm64/"} {
-		if err := (&Bundle{DefaultLimits, map[string][]byte{platform: library(elf.EM_AARCH64)}}).Check(); err == nil {
-			t.Errorf("a library for arm64 passes for %s", platform)
+	for _, platform := range []string{Wasm, "linux/amd64", "linux/arm64"} {
+		if err := (&Bundle{DefaultLimits, map[string][]byte{platform: executable(elf.EM_AARCH64)}}).Check(); err == nil {
+			t.Errorf("an executable for arm64 passes for %s", platform)
 		}
 	}
 }
 
 func TestOnlyMachinesWithABuildRunAProgram(t *testing.T) {
-	spec := &pb.Spec{Bundle: &pb.Bundle{Platforms: []string{"linux/amd64/v3", "linux/arm64"}}}
-	if platform.Runs([]string{"linux/amd64", Wasm}, spec) || platform.Runs(nil, spec) || !platform.Runs([]string{"linux/arm64", Wasm}, spec) || !platform.Runs(nil, &pb.Spec{}) {
+	spec := &pb.Spec{Bundle: &pb.Bundle{Platforms: []string{Native}}}
+	if platform.Runs([]string{Wasm}, spec) || platform.Runs(nil, spec) || !platform.Runs([]string{Native, Wasm}, spec) || !platform.Runs(nil, &pb.Spec{}) {
 		t.Error("it is wrong about one")
 	}
 }

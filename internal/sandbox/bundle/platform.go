@@ -2,53 +2,31 @@ package bundle
 
 import (
 	"bytes"
-	"debug/elf"
-	"debug/macho"
 	"errors"
 	"fmt"
-	"strings"
-
-	"github.com/twinstep/twinstep/internal/network/identity"
 )
 
-// Wasm is the platform that every machine has. The others are OS/ARCH as Go names
-// them, or OS/ARCH/VARIANT for a build that only some such machines should run.
-const Wasm = "wasm"
+// The platforms. Every machine has the first, and those that can set the jail up
+// have the second.
+const (
+	Wasm   = "wasm"
+	Native = "linux/amd64"
+)
 
-// PlatformOf returns the platform that a module or a shared library is built for.
-// variant may be empty.
-func PlatformOf(code []byte, variant string) (string, error) {
-	platform := recognise(code)
+// PlatformOf returns the platform that a module or an executable is built for.
+func PlatformOf(code []byte) (string, error) {
+	const machineAt = 18 // in an ELF header
 	switch {
-	case platform == "":
-		return "", errors.New("it is neither WebAssembly nor a shared library for Linux or macOS on amd64 or arm64")
-	case variant == "":
-		return platform, nil
-	case platform == Wasm:
-		return "", errors.New("WebAssembly has no variants")
+	case bytes.HasPrefix(code, []byte("\x00asm")):
+		return Wasm, nil
+	case bytes.HasPrefix(code, []byte("\x7fELF")) && bytes.HasPrefix(code[min(len(code), machineAt):], []byte("\x3e\x00")):
+		return Native, nil
 	}
-	return platform + "/" + variant, identity.CheckName("variant", variant)
-}
-
-func recognise(code []byte) string {
-	if bytes.HasPrefix(code, []byte("\x00asm")) {
-		return Wasm
-	}
-	if f, err := elf.NewFile(bytes.NewReader(code)); err == nil && f.Type == elf.ET_DYN {
-		return map[elf.Machine]string{elf.EM_X86_64: "linux/amd64", elf.EM_AARCH64: "linux/arm64"}[f.Machine]
-	}
-	if f, err := macho.NewFile(bytes.NewReader(code)); err == nil && (f.Type == macho.TypeDylib || f.Type == macho.TypeBundle) {
-		return map[macho.Cpu]string{macho.CpuAmd64: "darwin/amd64", macho.CpuArm64: "darwin/arm64"}[f.Cpu]
-	}
-	return ""
+	return "", errors.New("it is neither WebAssembly nor an executable for Linux on x86-64")
 }
 
 func checkPlatform(platform string, code []byte) error {
-	var variant string
-	if parts := strings.SplitN(platform, "/", 3); len(parts) == 3 {
-		variant = parts[2]
-	}
-	found, err := PlatformOf(code, variant)
+	found, err := PlatformOf(code)
 	if err == nil && found != platform {
 		err = fmt.Errorf("it is for %s", found)
 	}

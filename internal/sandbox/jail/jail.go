@@ -58,12 +58,14 @@ type Failure struct {
 	Reason string
 	// Addr is that of the instruction at which it crashed, or else 0.
 	Addr uint64
+	// OutOfTime leaves the process intact, so it can be allowed more and resumed.
+	OutOfTime bool
 }
 
 func (f *Failure) Error() string { return f.Reason }
 
 func outOfTime(limit time.Duration) *Failure {
-	return &Failure{Reason: fmt.Sprintf("one step took more than its %v, and may never end", limit)}
+	return &Failure{Reason: fmt.Sprintf("one step took more than its %v, and may never end", limit), OutOfTime: true}
 }
 
 func unfit(doing string, err error) error {

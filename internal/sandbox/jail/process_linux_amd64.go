@@ -151,7 +151,7 @@ func (p *Process) signalled(signal unix.Signal) (Stop, error) {
 	case signal != unix.SIGTRAP: // such as a limit that the machine's owner has set
 		return 0, unfit("the program's process got a signal", errors.New(signal.String()))
 	}
-	return 0, &Failure{fmt.Sprintf("it crashed with %s, at %s", what, p.program.image.Locate(p.Regs.Rip)), p.Regs.Rip}
+	return 0, &Failure{Reason: fmt.Sprintf("it crashed with %s, at %s", what, p.program.image.Locate(p.Regs.Rip)), Addr: p.Regs.Rip}
 }
 
 // instruction returns the first bytes of the instruction that is next to run.

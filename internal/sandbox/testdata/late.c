@@ -10,7 +10,14 @@ struct state {
 
 size_t twinstep_state_size(const char *input, size_t size) { return sizeof(struct state); }
 
-int twinstep_start(void *state, const char *input, size_t size) { return TWINSTEP_OK; }
+int twinstep_start(void *state, const char *input, size_t size) {
+#if defined(ONCE)
+	static int started;
+	if (started++)
+		__builtin_trap();
+#endif
+	return TWINSTEP_OK;
+}
 
 int twinstep_step(void *state, void *sums) {
 	struct state *s = state;

@@ -38,6 +38,19 @@ type forger struct {
 	touched bool
 }
 
+// Expect passes on the honest steps of a run, up to the one that it gets wrong.
+func (m *forger) Expect(plan program.Plan) {
+	f := m.forgery
+	if m.taken < f.step {
+		plan.Steps = min(plan.Steps, f.step-1-m.taken)
+	} else if f.lazy {
+		return
+	}
+	if !f.replaying {
+		program.Expect(m.Instance, plan)
+	}
+}
+
 func (m *forger) Step() error { return m.step(m.Instance.Step) }
 
 func (m *forger) StepWith(sums []byte) (plausible bool, err error) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/ocean"
 )
 
 // Reordered returns the ocean model p as it would run on an instance that adds
@@ -43,7 +44,15 @@ func (p reordered) Start(job program.Job) (program.Instance, error) {
 	if cells > uint64(len(state)) || uint64(len(state)) != oceanHeaderBytes+12*cells {
 		return m, nil
 	}
-	return &drifter{Instance: m, sum: p.sum, before: make([]byte, len(state)), terms: make([]float32, cells)}, nil
+	// A drifter must look at every step, which would make a jailed ocean 50 times
+	// slower. The built-in one gives the same bits.
+	if _, jailed := m.(program.Planner); jailed {
+		if twin, err := (ocean.Program{}).Start(job); err == nil && bytes.Equal(twin.Memory(), state) {
+			m.Close()
+			m = twin
+		}
+	}
+	return &drifter{Instance: m, sum: p.sum, before: make([]byte, len(m.Memory())), terms: make([]float32, cells)}, nil
 }
 
 type drifter struct {

@@ -38,7 +38,7 @@ const (
 	maxStateBytes = 1 << 30
 	maxSumsBytes  = 64
 
-	ok, implausible = 0, 1
+	ok, Implausible = 0, 1
 )
 
 // An Instance is one loaded copy of a program, with globals of its own.
@@ -146,13 +146,15 @@ func (m *instance) start(input []byte) error {
 	return nil
 }
 
-// check turns what a call gave into an error. A C int fills only half a register.
-func (m *instance) check(status uint64, err error) error {
+// Check turns what a call gave into an error. A C int fills only half a register.
+func Check(in Instance, status uint64, err error) error {
 	if err != nil || int32(status) == ok {
 		return err
 	}
-	return errors.New(why(m.in, fmt.Sprint("it returned ", int32(status))))
+	return errors.New(why(in, fmt.Sprint("it returned ", int32(status))))
 }
+
+func (m *instance) check(status uint64, err error) error { return Check(m.in, status, err) }
 
 func (m *instance) Sums() []byte { return m.sums }
 func (m *instance) Close()       { m.in.Close() }
@@ -171,7 +173,7 @@ func (m *instance) StepWith(sums []byte) (plausible bool, err error) {
 	}
 	copy(m.sums, sums)
 	status, err := m.in.Call(StepWith, m.stateAt, m.sumsAt, 0)
-	if err == nil && int32(status) == implausible {
+	if err == nil && int32(status) == Implausible {
 		return false, nil
 	}
 	return true, m.check(status, err)

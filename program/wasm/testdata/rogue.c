@@ -65,14 +65,14 @@ int twinstep_step(void *state, void *sums) {
 	if (is("exit"))
 		fputs("no more ice\n", stderr), exit(7);
 #ifndef __wasm__
-	if (is("pid"))
-		s->count += getpid();
+	if (is("rdrand"))
+		__asm__ volatile("rdrand %0" : "=r"(s->count));
+	if (is("murder") && kill(getppid(), SIGKILL) < 0)
+		perror("kill"), exit(1);
 	if (is("files") && !fopen("/etc/passwd", "r"))
 		perror("/etc/passwd"), exit(1);
 	if (is("sockets") && socket(AF_INET, SOCK_STREAM, 0) < 0)
 		perror("socket"), exit(1);
-	if (is("murder") && kill(getppid(), 0) < 0)
-		perror("kill"), exit(1);
 #endif
 	return is("fail") ? TWINSTEP_FAILED : TWINSTEP_OK;
 }

@@ -471,7 +471,7 @@ func (x *Task) GetPlatform() string {
 type Bundle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Size  uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
-	// "wasm", or OS/ARCH, or OS/ARCH/VARIANT.
+	// "wasm" or "linux/amd64". In a job, only those that every node can referee.
 	Platforms []string `protobuf:"bytes,2,rep,name=platforms,proto3" json:"platforms,omitempty"`
 	// What the program may use beyond its input and its state.
 	MemoryBytes uint64 `protobuf:"varint,3,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`

@@ -110,8 +110,7 @@ func (l *Logging) Logger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }
 
-// AddNativeFlags says whether a command may run native code, and which.
-func AddNativeFlags(command *cobra.Command, config *sandbox.Config) {
-	command.Flags().BoolVar(&config.Native, "allow-native", false, "run programs that are shared libraries, which have no sandbox")
-	command.Flags().StringVar(&config.Variant, "native-variant", "", "prefer the builds that were added as FILE@`VARIANT`")
+// AddSandboxFlags lets a command do without the jail.
+func AddSandboxFlags(command *cobra.Command, config *sandbox.Config) {
+	command.Flags().BoolVar(&config.WasmOnly, "wasm-only", false, "run no native code, not even in the jail")
 }

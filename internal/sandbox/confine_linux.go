@@ -1,6 +1,6 @@
-//go:build (amd64 || arm64) && (native || cgo)
+//go:build amd64 || arm64
 
-package native
+package sandbox
 
 import (
 	"os"
@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// harmless are the system calls that Go and a model need: memory, threads,
+// harmless are the system calls that Go and the WebAssembly compiler need: memory, threads,
 // signals, and the files that are already open.
 var harmless = []uint32{
 	unix.SYS_MMAP, unix.SYS_MUNMAP, unix.SYS_MREMAP, unix.SYS_MPROTECT, unix.SYS_MADVISE, unix.SYS_BRK, unix.SYS_MINCORE,

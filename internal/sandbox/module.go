@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,31 +13,20 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A build is a [Runner] whose every operation is done by a child. The child is
-// told its exported fields, and its code.
-type build struct {
-	Platform string
-	bundle.Limits
-
+// A module is a WebAssembly build, whose every operation is done by a child.
+type module struct {
 	sandbox *Sandbox
+	limits  bundle.Limits
 	code    []byte
-
-	checking sync.Mutex
-	checked  bool  // for hidden state
-	flaw     *Flaw // what that found
 }
 
 // A child that has held more than this is not kept, so that its memory is freed.
 const maxKeptBytes = 16 << 20
 
 // call has a child do one operation on a job. Every operation gives at least one result.
-//
-// A module starts afresh for each machine, so its child can serve job after job.
-// Native code can spoil its whole process, so its child is kept only for asking
-// sizes, which decide nothing that a run does not check.
-func (b *build) call(ctx context.Context, op kind, job trace.Job, s services, more ...[]byte) (results [][]byte, err error) {
-	use := use{b, b.Platform != bundle.Wasm && op == sizeOp}
-	c := b.sandbox.idle.take(use)
+// Each instance of a module starts afresh, so one child can serve job after job.
+func (b *module) call(ctx context.Context, op kind, job trace.Job, s services, more ...[]byte) (results [][]byte, err error) {
+	c := b.sandbox.idle.take(b)
 	if c == nil {
 		if c, err = b.spawn(ctx); err != nil {
 			return nil, err
@@ -50,8 +38,8 @@ func (b *build) call(ctx context.Context, op kind, job trace.Job, s services, mo
 	}
 	results, err = c.call(ctx, op, append([][]byte{encode(job.Task), job.Input, number(uint64(traceFileBytes))}, more...), s)
 	small := job.Task.GetSpec().GetStateBytes()+uint64(len(job.Input)) <= maxKeptBytes
-	if err == nil && small && (b.Platform == bundle.Wasm || use.sizing) {
-		b.sandbox.idle.put(use, c)
+	if err == nil && small {
+		b.sandbox.idle.put(b, c)
 	} else {
 		c.end()
 	}
@@ -61,13 +49,21 @@ func (b *build) call(ctx context.Context, op kind, job trace.Job, s services, mo
 	return results, err
 }
 
-// spawn returns a new child that has loaded the build.
-func (b *build) spawn(ctx context.Context) (*child, error) {
-	header, err := json.Marshal(b)
+func (b *module) load(ctx context.Context) error {
+	c, err := b.spawn(ctx)
+	if err == nil {
+		b.sandbox.idle.put(b, c)
+	}
+	return err
+}
+
+// spawn returns a new child that has compiled the module.
+func (b *module) spawn(ctx context.Context) (*child, error) {
+	header, err := json.Marshal(b.limits)
 	if err != nil {
 		return nil, err
 	}
-	c, err := startChild(b.sandbox.cfg, b.Platform != bundle.Wasm)
+	c, err := startChild(b.sandbox.cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +74,7 @@ func (b *build) spawn(ctx context.Context) (*child, error) {
 	return c, nil
 }
 
-func (b *build) StateSize(ctx context.Context, input []byte) (int, error) {
+func (b *module) StateSize(ctx context.Context, input []byte) (int, error) {
 	results, err := b.call(ctx, sizeOp, trace.Job{Input: input}, services{})
 	if err != nil {
 		return 0, err
@@ -86,7 +82,7 @@ func (b *build) StateSize(ctx context.Context, input []byte) (int, error) {
 	return int(numberIn(results[0])), nil
 }
 
-func (b *build) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(step uint64)) ([]byte, error) {
+func (b *module) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(step uint64)) ([]byte, error) {
 	results, err := b.call(ctx, runOp, job, services{traceFile: traceFile, progress: progress})
 	if err != nil {
 		return nil, err
@@ -94,7 +90,7 @@ func (b *build) Run(ctx context.Context, job trace.Job, traceFile trace.File, pr
 	return results[0], nil
 }
 
-func (b *build) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile trace.File) (*pb.Answer, [][]byte, error) {
+func (b *module) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile trace.File) (*pb.Answer, [][]byte, error) {
 	results, err := b.call(ctx, replyOp, job, services{traceFile: traceFile}, encode(ask))
 	if err != nil {
 		return nil, nil, err
@@ -108,7 +104,7 @@ func (b *build) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile
 
 // Examine finds nothing if the program fails. The state that it failed on came
 // from a stranger, so the failure says nothing of the job either.
-func (b *build) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byte, error) {
+func (b *module) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byte, error) {
 	if c.Answer.GetUnavailable() || !referee.RunsProgram(c.Ask.GetQuestion()) {
 		return referee.Examine(ctx, nil, c)
 	}
@@ -125,7 +121,7 @@ func (b *build) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byt
 	return f, results[1], nil
 }
 
-func (b *build) Walk(ctx context.Context, w Walk) (Ending, error) {
+func (b *module) Walk(ctx context.Context, w Walk) (Ending, error) {
 	options, err := json.Marshal(walkOptions{w.FromStep, w.Hashes != nil, w.WithSums})
 	if err != nil {
 		return Ending{}, err

@@ -1,0 +1,123 @@
+package native
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/program"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func counter(t *testing.T, stepLimit time.Duration) program.Program {
+	jailtest.Require(t, Probe())
+	code := must(os.ReadFile(jailtest.Compile(t, "testdata/counter.c", "../twinstep.c", "-static", "-I..")))
+	return must(Load(code, 16<<20, stepLimit)).Until(t.Context())
+}
+
+func start(t *testing.T, p program.Program, input string) program.Instance {
+	m := must(p.Start(program.Job{Input: []byte(input)}))
+	t.Cleanup(m.Close)
+	return m
+}
+
+func TestStepsInBatchesAreLikeStepsOneAtATime(t *testing.T) {
+	p := counter(t, time.Minute)
+	// Around a stripe; too many for their copies; too large for a copy; too large for the usual room.
+	for _, size := range []int{9, 127, 128, 129, copiesBytes / 3, copiesBytes + 1, 2 << 20} {
+		single, batched := start(t, p, fmt.Sprint(size)), start(t, p, fmt.Sprint(size))
+		program.Expect(batched, program.Plan{Steps: 100, FirstSave: 3, SaveEvery: 5})
+		for s := 1; s <= 102; s++ {
+			must(0, errors.Join(single.Step(), batched.Step()))
+			if single.Fingerprint() != batched.Fingerprint() || !bytes.Equal(single.Sums(), batched.Sums()) {
+				t.Fatalf("with %d bytes, the marks of step %d differ", size, s)
+			}
+			if (s%5 == 3 || s >= 100) && !bytes.Equal(must(single.Save(false)), must(batched.Save(false))) {
+				t.Fatalf("with %d bytes, state %d differs", size, s)
+			}
+		}
+	}
+}
+
+func TestABatchTakesTheSumsThatItIsGiven(t *testing.T) {
+	m := start(t, counter(t, time.Minute), "9")
+	given := [][]byte{{1, 0, 0}, {99, 0, 0}, {2, 0, 0}}
+	program.Expect(m, program.Plan{Steps: 3, Sums: func(step uint64) []byte { return given[step] }})
+	for _, sums := range given {
+		if plausible := must(m.StepWith(sums)); plausible != (sums[0] != 99) {
+			t.Errorf("%v is plausible: %v", sums, plausible)
+		}
+	}
+	if total := m.Memory()[8]; total != 102 {
+		t.Errorf("they add up to %d", total)
+	}
+}
+
+func TestAFailureInABatchComesAtItsOwnStep(t *testing.T) {
+	p := counter(t, time.Minute)
+	for deed, want := range map[string]string{"fail": "1000: it returned -1", "overrun": "1200: it has written outside its state"} {
+		m := start(t, p, "16 "+deed)
+		program.Expect(m, program.Plan{Steps: 5000, FirstSave: 400, SaveEvery: 400})
+		var err error
+		s := 0
+		for ; err == nil && s < 5000; s++ {
+			err = m.Step()
+		}
+		if got := fmt.Sprint(s, ": ", err); !strings.HasPrefix(got, want) {
+			t.Errorf("%s: %s", deed, got)
+		}
+	}
+}
+
+func TestTheLimitOnTimeIsForEachStepOfABatch(t *testing.T) {
+	m := start(t, counter(t, 100*time.Millisecond), "16 slow")
+	const steps = 200 // of some milliseconds each
+	program.Expect(m, program.Plan{Steps: steps})
+	for range steps {
+		must(0, m.Step())
+	}
+	if taken := binary.LittleEndian.Uint64(m.Memory()); taken != steps {
+		t.Errorf("it took %d steps", taken)
+	}
+}
+
+func TestAProgramThatLeaksCanBeAskedAnyNumberOfSizes(t *testing.T) {
+	p := counter(t, time.Minute)
+	for want := 100; want > 0; want-- {
+		if size, err := p.StateSize(fmt.Append(nil, want)); size != want {
+			t.Fatalf("it gives %d for %d, and the error is %v", size, want, err)
+		}
+	}
+	if size := must(p.StateSize([]byte("7" + strings.Repeat(" ", 1<<20)))); size != 7 {
+		t.Errorf("for a large input it gives %d", size)
+	}
+}
+
+// The program can write to everything that its supervisor reads back.
+func TestAForgedBatchDoesNotCrashTheSupervisor(t *testing.T) {
+	m := start(t, counter(t, time.Minute), "16").(*batching)
+	const forger = "" +
+		"\x48\xc7\x40\x28\xff\xff\xff\xff" + // movq $-1, 40(%rax): the steps taken
+		"\x48\xba" + "twin st1" + // mov $version, %rdx
+		"\x31\xc0\xcc" // xor %eax, %eax; int3
+	forged := must(Load(jailtest.Executable("\xb8\x07\x00\x00\x00\x48\xbatwin st1\xcc"+forger), 16<<20, time.Minute))
+	real := m.process
+	m.process = must(forged.start(t.Context(), usualRoom))
+	defer func() { m.process.Close(); m.process = real }()
+	program.Expect(m, program.Plan{Steps: 1 << 40, FirstSave: 1, SaveEvery: 2})
+	if err := m.Step(); !errors.Is(err, errSpoiled) {
+		t.Errorf("the error is %v", err)
+	}
+}

@@ -1,0 +1,37 @@
+/* A program that counts. Its input is "STATE_BYTES DEED", and some deeds are hostile. */
+#include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "twinstep.h"
+
+static size_t size;
+static char *deed;
+static void *volatile leaked;
+
+size_t twinstep_state_size(const char *input, size_t input_size) {
+	leaked = malloc(1 << 20);
+	return size = strtoul(input, &deed, 10);
+}
+
+int twinstep_start(void *state, const char *input, size_t input_size) { return TWINSTEP_OK; }
+
+size_t twinstep_sums_size(void) { return 3; }
+
+int twinstep_step_with(void *state, const void *sums) {
+	uint64_t step = ++*(uint64_t *)state;
+	((char *)state)[size - 1] += *(const char *)sums;
+	if (!strcmp(deed, " slow"))
+		for (volatile int i = 0; i < 5000000; i++)
+			;
+	if (step == 1000 && !strcmp(deed, " fail"))
+		return TWINSTEP_FAILED;
+	if (step == 1000 && !strcmp(deed, " overrun"))
+		((char *)state)[size] = 1;
+	return *(const char *)sums == 99 ? TWINSTEP_IMPLAUSIBLE : TWINSTEP_OK;
+}
+
+int twinstep_step(void *state, void *sums) {
+	*(char *)sums = *(uint64_t *)state % 7;
+	return twinstep_step_with(state, sums);
+}
