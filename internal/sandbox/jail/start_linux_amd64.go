@@ -218,6 +218,8 @@ func (p *Process) start() (err error) {
 	if err != nil {
 		return unfit("starting a process under ptrace, which a seccomp profile, a debugger or kernel.yama.ptrace_scope can forbid", err)
 	}
+	// Its memory counts as ours too. If the machine runs out, the program should go and not we.
+	os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", p.pid), []byte("1000"), 0)
 	if err := p.confine(); err != nil {
 		return err
 	}

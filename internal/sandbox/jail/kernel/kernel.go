@@ -153,7 +153,9 @@ func (k *Kernel) Save() []byte {
 // Restore sets the tables. After an error, the kernel is as it was.
 func (k *Kernel) Restore(saved []byte) error {
 	var t tables
-	if len(saved) > MaxSavedBytes || json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image.Heap) || !k.soundFiles(&t) {
+	// A few bytes of JSON make a much larger record, so those are counted first.
+	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*maxMapped+8*maxDescriptors ||
+		json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image.Heap) || !k.soundFiles(&t) {
 		return errors.New("the state's tables of memory and files make no sense")
 	}
 	k.tables, k.lastOutput, k.lastError = t, nil, nil

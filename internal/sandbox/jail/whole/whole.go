@@ -102,7 +102,6 @@ type instance struct {
 	process *jail.Process
 	kernel  *kernel.Kernel
 	header
-	calls uint64 // of the function, that have begun in the last step
 }
 
 // The header is the part of a state that has a fixed size.
@@ -122,10 +121,10 @@ func (m *instance) Step() error {
 	if err := m.process.SetFloats(m.Floats); err != nil {
 		return err
 	}
-	m.calls = min(m.Steps, 1)
+	begun := min(m.Steps, 1) // every state but the first is at the start of a call
 	m.Steps++
 	last := m.Steps == m.job.Steps
-	err := m.run()
+	calls, err := m.run(m.build.Every - begun)
 	exit, exited := errors.AsType[*kernel.Exit](err)
 	switch {
 	case err == nil && last && !m.job.Partial:
@@ -136,42 +135,32 @@ func (m *instance) Step() error {
 	case !exited || exit.Status != 0:
 		return m.explain(err)
 	case !last:
-		return m.explain(&earlyExit{m.build.Function, (m.Steps-1)*m.build.Every + m.calls, m.Steps, m.job.Steps})
+		return m.explain(fmt.Errorf("it exited early, after %d calls of %s, so the job's steps should be %d and not %d",
+			(m.Steps-1)*m.build.Every+begun+calls, m.build.Function, m.Steps, m.job.Steps))
 	}
 	m.header = header{Steps: m.Steps, Exited: true}
 	m.clearMemory()
 	return nil
 }
 
-// run returns nil when the function is about to be called once more than a step has room for.
-func (m *instance) run() error {
+// run lets this many calls of the function begin, and stops at the start of the next.
+func (m *instance) run(wanted uint64) (calls uint64, err error) {
 	m.process.Allow(m.stepLimit)
-	for {
-		stop, err := m.process.Resume()
-		switch stop {
+	for err == nil {
+		var stop jail.Stop
+		switch stop, err = m.process.Resume(); stop {
 		case jail.SystemCall:
 			err = m.kernel.Call(&m.process.Regs)
 		case jail.Trap:
 			err = &jail.Failure{Reason: "it crashed with a trap, at " + m.image.Locate(m.process.Regs.Rip)}
 		case jail.Breakpoint:
-			if m.calls == m.build.Every {
-				return nil
+			if calls == wanted {
+				return calls, nil
 			}
-			m.calls++
-		}
-		if err != nil {
-			return err
+			calls++
 		}
 	}
-}
-
-type earlyExit struct {
-	function           string
-	calls, step, steps uint64
-}
-
-func (e *earlyExit) Error() string {
-	return fmt.Sprintf("it exited early, after %d calls of %s: that makes %d steps, and the job has %d", e.calls, e.function, e.step, e.steps)
+	return calls, err
 }
 
 // explain adds to an error of the program what will help its author.

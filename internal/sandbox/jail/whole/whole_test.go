@@ -152,7 +152,7 @@ func TestAFlippedBitChangesEveryState(t *testing.T) {
 func TestAFailureSaysWhy(t *testing.T) {
 	_, p := compile(t)
 	for deed, reason := range map[string]string{
-		"exit":   "it exited early, after 3 calls of advance: that makes 1 steps, and the job has 4",
+		"exit":   "it exited early, after 3 calls of advance, so the job's steps should be 1 and not 4",
 		"fail":   "it exited with status 3; its last words were: the grid is; unstable",
 		"crash":  "it crashed with a segmentation fault on address 0x8, at ",
 		"abort":  "Assertion `CELLS < 0' failed",
@@ -216,5 +216,33 @@ func TestAStrictProgramStopsOnlyAtAnInstructionThatRuns(t *testing.T) {
 	err = finish(start(t, strict, newJob(chunk.Map{}, "approximate")))
 	if unpinned, ok := errors.AsType[*Unpinned](err); !ok || !strings.Contains(unpinned.Instruction, "rcpps") {
 		t.Error(err)
+	}
+}
+
+func TestATrialCountsCallsAndFindsWhatCannotBePinned(t *testing.T) {
+	_, p := compile(t)
+	for _, deed := range []string{"calm", "approximate"} {
+		trial, err := p.Try(t.Context(), func() program.Job { return newJob(chunk.Map{}, deed) }, time.Minute)
+		if err != nil || trial.Calls != 10 || !trial.Exited || trial.MemoryBytes < 8*40_000 || (trial.Unpinned != nil) != (deed == "approximate") {
+			t.Errorf("%s: %+v, %v", deed, trial, err)
+		}
+	}
+	if every := (&Trial{Call: time.Millisecond, Commitment: time.Millisecond}).Every(); every != 50 {
+		t.Errorf("it suggests %d calls to a step", every)
+	}
+}
+
+func TestAFunctionMayBeNamedAsInItsSource(t *testing.T) {
+	for symbol, name := range map[string]string{
+		"forward_step_": "FORWARD_STEP", "__ocean_MOD_step": "Step", "_Z4stepPdi": "step", "step.3.isra.0": "step",
+	} {
+		jailtest.Require(t, jail.Probe())
+		executable := jailtest.Compile(t, "testdata/named.c", `-DSYMBOL="`+symbol+`"`)
+		if b, err := Gather(executable, nil, name, 1, memoryBytes); err != nil || b.Function != symbol {
+			t.Errorf("%s: %v", symbol, err)
+		}
+		if _, err := Gather(executable, nil, "ste", 1, memoryBytes); err == nil || !strings.Contains(err.Error(), "inlined") {
+			t.Error(err)
+		}
 	}
 }

@@ -1,0 +1,163 @@
+package kernel
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/program/chunk"
+	"github.com/twinstep/twinstep/program/folder"
+)
+
+const page = image.PageBytes
+
+// plainMemory stands in for a process.
+type plainMemory map[image.Span][]byte
+
+func (m plainMemory) Memory(addr, n uint64) ([]byte, bool) {
+	for span, data := range m {
+		if span.Holds(addr, n) {
+			return data[addr-span.Addr:][:n:n], true
+		}
+	}
+	return nil, false
+}
+
+func (m plainMemory) Clear(s image.Span) {
+	data, _ := m.Memory(s.Addr, s.Size)
+	clear(data)
+}
+
+// The program's data holds these paths, each at a multiple of pathBytes.
+var paths = []string{"a", "b", "d", "d/a", ".", "..", "/tmp/a", "/dev/null", "/dev/urandom", "/dev/stdout", "/lib/libx.so", "stdout", "", "\xff", "/unlinked/1"}
+
+const pathBytes = 16
+
+func pathAddr(path string) uint64 {
+	return jailtest.DataAddr + pathBytes*uint64(slices.Index(paths, path))
+}
+
+func newKernel(t testing.TB) *Kernel {
+	library := jailtest.Executable("\x90")
+	library[16] = 3 // ET_DYN
+	img, err := image.Load(image.Files{Executable: jailtest.Executable("\x90"), Libraries: map[string][]byte{"libx.so": library}}, 32*page)
+	if err != nil {
+		t.Fatal(err)
+	}
+	memory := plainMemory{}
+	for _, s := range img.Writable {
+		memory[s.Span] = make([]byte, s.Size)
+	}
+	for _, path := range paths {
+		view, _ := memory.Memory(pathAddr(path), pathBytes)
+		copy(view, path)
+	}
+	return New(img, memory, Config{Stdin: []byte("input"), Files: folder.New(chunk.Map{}, nil, 1<<20)})
+}
+
+func call(k *Kernel, number uint64, args ...uint64) (uint64, error) {
+	var a arguments
+	copy(a[:], args)
+	r := jail.Registers{Orig_rax: number, Rdi: a[0], Rsi: a[1], Rdx: a[2], R10: a[3], R8: a[4], R9: a[5]}
+	err := k.Call(&r)
+	return r.Rax, err
+}
+
+func TestMemoryThatIsGivenBackIsClearedAndUsedAgain(t *testing.T) {
+	k := newKernel(t)
+	allocate := func(pages uint64) uint64 {
+		addr, err := call(k, sysMmap, 0, pages*page, 3, 0x22)
+		view, ok := k.memory.Memory(addr, pages*page)
+		if err != nil || !ok || slices.Max(view) != 0 {
+			t.Fatalf("got %#x, %v", addr, err)
+		}
+		copy(view, bytes.Repeat([]byte{1}, len(view)))
+		return addr
+	}
+	first := allocate(6)
+	call(k, sysMunmap, first+page, 2*page)
+	if view, _ := k.memory.Memory(first+page-1, 2*page+2); bytes.Count(view, []byte{1}) != 2 {
+		t.Error("munmap cleared the wrong bytes")
+	}
+	if large, small := allocate(3), allocate(2); large != first-3*page || small != first+page || len(k.Mapped) != 1 {
+		t.Errorf("they are at %#x and %#x, in %x", large, small, k.Mapped)
+	}
+	if end, _ := call(k, sysBrk, k.Mapped[0].Addr+1); end != k.image.Heap.Addr {
+		t.Error("brk ran into what mmap has given")
+	}
+	call(k, sysBrk, k.Mapped[0].Addr)
+	if _, err := call(k, sysMmap, 0, page, 3, 0x22); err == nil || !strings.Contains(err.Error(), "memory") {
+		t.Errorf("with a full heap, mmap gave %v", err)
+	}
+}
+
+func TestAFileThatIsReplacedWhileOpenKeepsItsContents(t *testing.T) {
+	k := newKernel(t)
+	const buffer = jailtest.DataAddr + page
+	old, _ := call(k, sysOpen, pathAddr("a"), create|2)
+	call(k, sysWrite, old, pathAddr("stdout"), 6)
+	call(k, sysCreat, pathAddr("b"))
+	call(k, sysRename, pathAddr("b"), pathAddr("a"))
+	if n, _ := call(k, sysPread, old, buffer, 100, 0); n != 6 {
+		t.Errorf("the old file has %d bytes", int64(n))
+	}
+	if info, err := k.Files.Stat("a"); err != nil || info.Size != 0 {
+		t.Errorf("the new file is %v, %v", info, err)
+	}
+	call(k, sysClose, old)
+	if _, err := k.Files.Stat(unlinkedPrefix + "1"); err != folder.ErrNotExist {
+		t.Errorf("the old file still takes room: %v", err)
+	}
+}
+
+func TestDescriptorsRunOut(t *testing.T) {
+	k := newKernel(t)
+	var result uint64
+	for range maxDescriptors {
+		result, _ = call(k, sysOpen, pathAddr("/dev/null"))
+	}
+	if errno(-result) != tooManyFiles || k.Restore(k.Save()) != nil {
+		t.Errorf("the last open gave %d", int64(result))
+	}
+}
+
+// FuzzCalls makes any calls on any tables. None may panic, and the tables must always
+// be fit to restore, or an honest worker could not defend its state.
+func FuzzCalls(f *testing.F) {
+	// A call is two bytes for its number, and two for each argument: a kind and a value.
+	const callBytes = 2 + 2*6
+	argument := func(k *Kernel, kind, value byte) uint64 {
+		v := uint64(value)
+		return [...]uint64{
+			v, jailtest.DataAddr + pathBytes*v, k.image.Heap.Addr + v*page, k.image.Heap.End() - v, v << 6, v<<6 | 2, v * page, -v,
+			1 << (v % 64), 1<<(v%64) - 1, workingDirectory, jailtest.CodeAddr + v, k.image.Libraries["libx.so"].Addr + v*page,
+		}[kind%13]
+	}
+	fresh := newKernel(f).Save()
+	for number := range uint16(sysFaccessat2 + 1) {
+		opening := []byte{sysOpen, 0, 1, 0, 5, 1, 0, 0, 0, 0, 0, 0, 0, 0}
+		f.Add(fresh, append(binary.LittleEndian.AppendUint16(opening, number), 0, 3, 1, 1, 0, 9, 0, 34, 0, 3, 0, 0))
+	}
+	f.Fuzz(func(t *testing.T, tables, calls []byte) {
+		k := newKernel(t)
+		k.Restore(tables)
+		for ; len(calls) >= callBytes; calls = calls[callBytes:] {
+			var a arguments
+			for i := range a {
+				a[i] = argument(k, calls[2+2*i], calls[3+2*i])
+			}
+			if _, err := call(k, uint64(binary.LittleEndian.Uint16(calls)%512), a[:]...); err != nil {
+				return
+			}
+		}
+		saved := k.Save()
+		if err := k.Restore(saved); err != nil || !bytes.Equal(k.Save(), saved) {
+			t.Errorf("%v: %s", err, saved)
+		}
+	})
+}

@@ -1,0 +1,113 @@
+package whole
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
+	"github.com/twinstep/twinstep/program"
+)
+
+// A Trial is what [Program.Try] saw.
+type Trial struct {
+	// Calls of the function were made. Exited says that those were all.
+	Calls  uint64
+	Exited bool
+	// Call is the mean time from one call to the next.
+	Call time.Duration
+	// MemoryBytes were not zero, at the most, and Commitment is what they cost after each step.
+	MemoryBytes uint64
+	Commitment  time.Duration
+	// Unpinned is the first such instruction that ran, or nil.
+	Unpinned *Unpinned
+}
+
+// CallCost is about what it costs to stop a process at each call of the function.
+const CallCost = 30 * time.Microsecond
+
+// Every suggests how many calls should make one step: the first of 1, 2, 5, 10, 20...
+// at which commitment adds at most 3%. More would only blur a verdict, and make the
+// referee's re-runs longer.
+func (t *Trial) Every() uint64 {
+	const share = 0.03
+	for power := uint64(1); ; power *= 10 {
+		for _, n := range []uint64{power, 2 * power, 5 * power} {
+			if t.Overhead(n) <= share || n >= t.Calls && t.Exited || n >= maxEvery/10 {
+				return n
+			}
+		}
+	}
+}
+
+// Overhead is the share that commitment adds if this many calls make one step.
+func (t *Trial) Overhead(every uint64) float64 {
+	return float64(t.Commitment) / (float64(t.Call) * float64(every))
+}
+
+// Try runs a job to its exit, or for about this long, and measures it. It does not use
+// the job's number of steps. newJob is called for each run.
+func (p *Program) Try(ctx context.Context, newJob func() program.Job, patience time.Duration) (*Trial, error) {
+	strict, err := p.Strict()
+	if err != nil {
+		return nil, err
+	}
+	t, err := strict.try(ctx, newJob(), patience)
+	if unpinned, ok := errors.AsType[*Unpinned](err); ok {
+		if t, err = p.try(ctx, newJob(), patience); err == nil {
+			t.Unpinned = unpinned
+		}
+	}
+	return t, err
+}
+
+func (p *Program) try(ctx context.Context, job program.Job, patience time.Duration) (*Trial, error) {
+	m, err := p.start(job)
+	if err != nil {
+		return nil, err
+	}
+	defer m.Close()
+	t := new(Trial)
+	var running time.Duration // between the first call and the latest
+	for ctx.Err() == nil && (running < patience || t.Calls < 2) {
+		began := time.Now()
+		_, err := m.run(0)
+		if exit, exited := errors.AsType[*kernel.Exit](err); exited && exit.Status == 0 {
+			if t.Exited = true; t.Calls < 2 {
+				return nil, m.explain(errors.New("it exited before its second call of " + p.build.Function + ", which should be called once for each time step"))
+			}
+			break
+		} else if err != nil {
+			return nil, m.explain(err)
+		}
+		if t.Calls++; t.Calls > 1 {
+			running += time.Since(began)
+			t.Call = running / time.Duration(t.Calls-1)
+		}
+		if t.Calls > 1 && t.Calls&(t.Calls-1) == 0 {
+			if err := t.measure(m); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return t, ctx.Err()
+}
+
+// measure times what a worker does to commit to a state.
+func (t *Trial) measure(m *instance) error {
+	// Every state gets a fingerprint. In a typical run, one in this many gets a digest.
+	const stepsPerDigest = 10
+	var size uint64
+	for _, piece := range m.pieces() {
+		size += uint64(len(piece))
+	}
+	began := time.Now()
+	err := m.settle()
+	m.Fingerprint()
+	marked := time.Now()
+	_, saveErr := m.Save(false)
+	if size >= t.MemoryBytes {
+		t.MemoryBytes, t.Commitment = size, marked.Sub(began)+time.Since(marked)/stepsPerDigest
+	}
+	return errors.Join(err, saveErr)
+}
