@@ -207,14 +207,19 @@ func (p *puppet) awaitAsk() *pb.Ask {
 
 // run returns the honest, signed commitment to a task.
 func (p *puppet) run(task *pb.Task) *pb.Commitment {
-	p.traceFiles[task.Attempt] = &trace.MemoryFile{}
-	prover := trace.Honest(ocean.Program{})
-	job := trace.Job{Task: task, Input: task.Spec.Input.Inline}
-	return p.sign(task, must(prover.Run(p.ctx, job, p.traceFiles[task.Attempt], func(uint64) {})))
+	return p.runWith(trace.Honest(ocean.Program{}), task)
 }
 
-func (p *puppet) sign(task *pb.Task, root []byte) *pb.Commitment {
-	c := &pb.Commitment{Root: root}
+// lie returns a signed commitment to a trace that is wrong from its first step.
+func (p *puppet) lie(task *pb.Task) *pb.Commitment {
+	return p.runWith(must(cheat.Parse("lie:step=1")).Prover(ocean.Program{}, func(cheat.Misdeed) {}, cheat.Sleep), task)
+}
+
+func (p *puppet) runWith(prover trace.Prover, task *pb.Task) *pb.Commitment {
+	traceFile := &trace.MemoryFile{}
+	p.traceFiles[task.Attempt] = traceFile
+	root := must(prover.Run(p.ctx, trace.Job{Task: task, Input: task.Spec.Input.Inline}, traceFile, func(uint64) {}))
+	c := &pb.Commitment{Root: root, Outline: must(trace.ReadOutline(task.Spec, traceFile, root))}
 	trace.SignCommitment(p.key, task, c)
 	return c
 }

@@ -41,7 +41,7 @@ func TestAWorkerCannotSpeakForItsPartnerOrCopyItsCommitment(t *testing.T) {
 	for _, report := range []*pb.Report{
 		{Commitments: []*pb.Commitment{overheard}},
 		{Commitments: []*pb.Commitment{relabelled}},
-		{Commitments: []*pb.Commitment{cheat.sign(victims, make([]byte, sha256.Size))}},
+		{Commitments: []*pb.Commitment{cheat.lie(victims)}},
 		{Failures: []*pb.Failure{{Attempt: victims.Attempt, Error: "forged"}}},
 	} {
 		must(cheat.say(report))
@@ -60,7 +60,7 @@ func TestAWorkerLearnsNothingOfItsPartnerAndCannotFrameIt(t *testing.T) {
 	honest := victim.run(victims)
 	victim.commit(honest)
 	waiting := must(cheat.say(&pb.Report{}))
-	cheat.commit(cheat.sign(cheats, make([]byte, sha256.Size)))
+	cheat.commit(cheat.lie(cheats))
 	ask := victim.awaitAsk()
 	for _, orders := range []*pb.Orders{waiting, cheat.await("it is asked", func(o *pb.Orders) bool { return len(o.Asks) > 0 })} {
 		for _, secret := range [][]byte{honest.Root, []byte("north"), []byte("night")} {
@@ -142,7 +142,7 @@ func TestAWorkerReadsNoOthersBlobsAndUploadsOnlyWhatItIsAsked(t *testing.T) {
 	refused("an upload with no question", err)
 
 	victim.commit(victim.run(victims))
-	cheat.commit(cheat.sign(cheats, make([]byte, sha256.Size)))
+	cheat.commit(cheat.lie(cheats))
 	cheat.awaitAsk()
 	_, err = upload(cheat, 0, size+1)
 	refused("an upload of another size", err)

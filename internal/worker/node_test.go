@@ -226,7 +226,7 @@ func (c *cluster) deliver(task *pb.Task, input, root []byte, serial uint32) *pb.
 			return io.ReadAll(f)
 		},
 	})
-	if err != nil || finding.Ruling != nil || finding.CheckFailed {
+	if err != nil || finding.Ruling != nil || finding.FailedCheck != nil {
 		c.t.Fatalf("the referee found %v: %v", finding, err)
 	}
 	return finding

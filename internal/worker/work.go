@@ -47,7 +47,7 @@ func (w *worker) compute(ctx context.Context, a workerside.Run, from *tracestore
 	if err != nil {
 		return nil, err
 	}
-	var root []byte
+	var root, outline []byte
 	disk := w.spool(ctx)
 	defer disk.Close()
 	prover, job, err := w.prepare(ctx, a.Task, disk)
@@ -59,6 +59,9 @@ func (w *worker) compute(ctx context.Context, a workerside.Run, from *tracestore
 			w.planner.Progressed(a.ID, step)
 		})
 	}
+	if err == nil {
+		outline, err = trace.ReadOutline(a.Task.Spec, traceFile, root)
+	}
 	if err != nil {
 		if w.ctx.Err() != nil {
 			traceFile.interrupt()
@@ -67,7 +70,7 @@ func (w *worker) compute(ctx context.Context, a workerside.Run, from *tracestore
 		}
 		return nil, err
 	}
-	c := &pb.Commitment{Attempt: a.Task.Attempt, Root: root, RunUs: uint64(traceFile.ran().Microseconds())}
+	c := &pb.Commitment{Attempt: a.Task.Attempt, Root: root, Outline: outline, RunUs: uint64(traceFile.ran().Microseconds())}
 	trace.SignCommitment(w.key, a.Task, c)
 	return traceFile.Seal(a.Task, c)
 }

@@ -34,7 +34,7 @@ func publicJob(job *ledgerpb.Job) *pb.Job {
 func publicAttempt(a *ledgerpb.Attempt) *pb.Attempt {
 	return &pb.Attempt{
 		Id: a.Id, Worker: a.Worker, Owner: a.Owner, State: a.State, GrantedMs: a.GrantedMs, EndedMs: a.EndedMs, Root: a.Root,
-		Error: a.Error, Serial: a.Serial, Silent: a.Silent, CheckFailed: a.CheckFailed, Verdict: a.Verdict,
+		Error: a.Error, Serial: a.Serial, Silent: a.Silent, Refuted: a.Refuted, Verdict: a.Verdict,
 		VerdictKind: a.VerdictKind, RunUs: a.RunUs,
 	}
 }

@@ -72,8 +72,8 @@ func TestAnUntrustedWorkersReplayNoLongerOverrulesAnyone(t *testing.T) {
 	job := y.commit(y.start(bad, y.join("north", "n", truthful)))
 	y.do(&ledgerpb.Silence{Attempt: job.Attempts[0].Id, Serial: job.Attempts[0].Serial})
 	y.measure(bad, pb.Action_ACTION_UNTRUST)
-	if y.finish(job, y.join("rogue", "accomplice", liar)); job.Result != nil || !y.Needs(job).Replay {
-		t.Fatalf("want a real replay to settle %v", job)
+	if y.finish(job, y.join("rogue", "accomplice", liar)); job.Result != nil || job.Attempts[1].Refuted != nil || job.Attempts[0].Refuted == nil {
+		t.Fatalf("want the former replay to be refuted: %s", Describe(job))
 	}
 }
 

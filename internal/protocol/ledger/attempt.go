@@ -65,11 +65,14 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 	if count(h.Job.Attempts, committed) == 1 && t.rand.Float64() < b.Options.GetTrustedShare() {
 		h.Job.Drawn = true
 	}
+	t.keepOutline(h.Job, c)
 	h.State, h.Root, h.EndedMs = Committed, c.Root, t.nowMs
 	h.RunUs = min(c.RunUs, uint64(max(0, t.nowMs-h.GrantedMs)+1)*1000) // no claim can stretch a timeout
 	for _, other := range h.Job.Attempts {
 		// The next check of a root might not look where an earlier one failed.
-		h.CheckFailed = h.CheckFailed || other.CheckFailed && !differ(other, h.Attempt)
+		if other.Refuted != nil && !differ(other, h.Attempt) && h.Refuted == nil {
+			t.refute(h, other.Refuted)
+		}
 	}
 	t.told.add(h.Worker)
 	t.reconsider(h.Job)

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	disputing = ledgerpb.Purpose_PURPOSE_DISPUTE
-	delivery  = ledgerpb.Purpose_PURPOSE_DELIVERY
-	spotCheck = ledgerpb.Purpose_PURPOSE_SPOT_CHECK
+	disputing  = ledgerpb.Purpose_PURPOSE_DISPUTE
+	delivery   = ledgerpb.Purpose_PURPOSE_DELIVERY
+	spotCheck  = ledgerpb.Purpose_PURPOSE_SPOT_CHECK
+	witnessing = ledgerpb.Purpose_PURPOSE_WITNESS
 )
 
 // An attempt faces one question at a time.
@@ -38,6 +39,7 @@ func (t *tx) withdraw(a *ledgerpb.Attempt) {
 		t.releaseBlob(state)
 	}
 	a.Question, a.Purpose, a.Finding, a.Bypassed = nil, ledgerpb.Purpose_PURPOSE_UNSPECIFIED, nil, false
+	a.PutAside = nil
 	t.told.add(a.Worker)
 }
 
@@ -48,8 +50,8 @@ func (t *tx) awaited(id uint64, serial uint32) (Held, bool) {
 	return h, ok && Awaited(h.Attempt) && h.Serial == serial
 }
 
-// openDisputes sets every root that stands against one that differs. Each
-// dispute ends with a verdict or a silence, so no two meet twice.
+// openDisputes sets every root that stands against one that differs. No two
+// attempts meet twice.
 func (t *tx) openDisputes(job *ledgerpb.Job) {
 	for _, a := range job.Attempts {
 		if !available(a) || !stands(job, a) {
@@ -59,7 +61,7 @@ func (t *tx) openDisputes(job *ledgerpb.Job) {
 		// supply of them could keep two standing roots from ever meeting.
 		contested := opposed(job, a)
 		for _, b := range job.Attempts {
-			if available(b) && differ(a, b) && (stands(job, b) || !contested || job.Result != nil) {
+			if available(b) && differ(a, b) && !haveMet(job, a, b) && (stands(job, b) || !contested || job.Result != nil) {
 				d := &pb.Dispute{Left: a.Id, Right: b.Id, State: pb.DisputeState_DISPUTE_STATE_OPEN}
 				job.Disputes = append(job.Disputes, d)
 				t.countDisputes(job, +1)
@@ -94,16 +96,20 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 		t.fallSilent(h)
 	case h.Purpose == disputing:
 		t.weigh(h, f)
+	case h.Purpose == witnessing:
+		t.witnessed(h, f.Summary)
 	case h.Purpose == spotCheck:
 		t.withdraw(h.Attempt)
-		if f.CheckFailed {
+		if f.FailedCheck != nil {
 			t.suspect(h.Worker, forGarbage)
 		}
-	case f.CheckFailed:
+	case f.FailedCheck != nil:
 		// The check shows that the root itself is wrong, whoever holds it.
 		t.withdraw(h.Attempt)
 		for _, a := range h.Job.Attempts {
-			a.CheckFailed = a.CheckFailed || committed(a) && !differ(a, h.Attempt)
+			if committed(a) && !differ(a, h.Attempt) && a.Refuted == nil {
+				t.refute(Held{a, h.Job}, f.FailedCheck)
+			}
 		}
 	case f.Output != nil:
 		t.withdraw(h.Attempt)
@@ -159,7 +165,7 @@ func (t *tx) weigh(h Held, f *pb.Finding) {
 		return
 	}
 	if onLeft == nil && onRight == nil {
-		left.Silent, right.Silent = true, true
+		// One side has evaded, and nothing says which. Their outlines will.
 		t.breakOff(h, pb.DisputeState_DISPUTE_STATE_ABANDONED)
 		return
 	}
@@ -187,8 +193,11 @@ func (t *tx) breakOff(h Held, state pb.DisputeState) {
 	}
 	d.State = state
 	t.countDisputes(h.Job, -1)
-	t.withdraw(t.attempts[d.Left].Attempt)
-	t.withdraw(t.attempts[d.Right].Attempt)
+	for _, id := range []uint64{d.Left, d.Right} {
+		if side := t.attempts[id]; id == h.Id || side.Purpose == disputing { // a witness goes on
+			t.withdraw(side.Attempt)
+		}
+	}
 }
 
 // rule issues the verdict on an attempt, if there is a ruling. It refutes that

@@ -51,7 +51,9 @@ func (t *tx) beginDrop(id uint32) *Batch {
 		return nil
 	}
 	record.DroppedMs = t.nowMs
-	t.store.DeleteRange(outputs.key().u32(id), outputs.key().u32(id).end())
+	for _, prefix := range []key{outputs.key().u32(id), outlines.key().u32(id)} {
+		t.store.DeleteRange(prefix, prefix.end())
+	}
 	t.store.Set(liveBatches.key().u32(id), nil)
 	t.batches[id] = &Batch{Batch: record}
 	return t.batches[id]

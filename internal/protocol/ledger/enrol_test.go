@@ -184,8 +184,8 @@ func TestANewKeyCannotSpeakForTheOldKeysAttempts(t *testing.T) {
 		}
 
 		// The honest root still stands in the way of the liar and an accomplice.
-		if y.finish(job, y.join("accomplice", "a", liar)); job.Result != nil || !y.Needs(job).Replay {
-			t.Fatalf("after %d answers, want a replay to settle %v", answers, job)
+		if y.finish(job, y.join("accomplice", "a", liar)); job.Result != nil {
+			t.Fatalf("after %d answers, the honest root was outvoted: %v", answers, job)
 		}
 		if y.finish(job, y.join(ledger.Referee, "pool", truthful)); !bytes.Equal(job.Result.GetRoot(), honest.Root) {
 			t.Fatalf("after %d answers, the honest root lost: %v", answers, job)

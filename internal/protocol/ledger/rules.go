@@ -40,6 +40,9 @@ func (t *tx) settle(job *ledgerpb.Job) {
 	if job.Result == nil || job.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED {
 		t.openDisputes(job)
 	}
+	if job.Result == nil {
+		t.judgeInAbsence(job)
+	}
 	if job.Result != nil && !slices.ContainsFunc(job.Attempts, questioned) {
 		t.credit(job)
 		t.close(job)
@@ -47,10 +50,10 @@ func (t *tx) settle(job *ledgerpb.Job) {
 }
 
 // stands reports whether an attempt has committed a root and is not refuted.
-// Only a ruling on it, a failed check or a trusted replay refutes it: never
-// silence, and never a majority.
+// Only a ruling on it, steps that the referee re-ran, or a trusted replay refutes it:
+// never silence, and never a majority.
 func stands(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	if !committed(a) || a.Verdict != 0 || a.CheckFailed {
+	if !committed(a) || refuted(a) {
 		return false
 	}
 	return trusted(a) || !slices.ContainsFunc(job.Attempts, func(replay *ledgerpb.Attempt) bool {
@@ -100,22 +103,14 @@ func (l *Ledger) agreement(job *ledgerpb.Job) []*ledgerpb.Attempt {
 }
 
 // awaitsReplay reports whether only a trusted replay can move a job on: it was
-// drawn for one, a worker says that its program fails, or a root that cannot
-// be disputed stands against another.
+// drawn for one, or a worker says that its program fails.
 func awaitsReplay(job *ledgerpb.Job) bool {
-	return !Replayed(job) && (job.Drawn || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
-		return a.State == failed || deadlocked(job, a)
-	}))
+	return !Replayed(job) && (job.Drawn || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.State == failed }))
 }
 
 // Replayed reports whether a trusted replay of a job stands.
 func Replayed(job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && stands(job, a) })
-}
-
-// deadlocked reports whether a stands, will not defend itself, and is opposed.
-func deadlocked(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return unresponsive(a) && stands(job, a) && opposed(job, a)
 }
 
 // opposed reports whether a root other than a's stands.
@@ -128,9 +123,6 @@ func (l *Ledger) deadEnd(job *ledgerpb.Job) string {
 	for _, a := range job.Attempts {
 		if trusted(a) && a.State == failed {
 			return "on a trusted replay, " + a.Error
-		}
-		if trusted(a) && a.Silent && deadlocked(job, a) {
-			return "two trusted replays disagree, and one has lost its trace"
 		}
 	}
 	if len(job.Attempts) < MaxAttempts || slices.ContainsFunc(job.Attempts, questioned) {
@@ -175,6 +167,7 @@ func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, output *pb.Conten
 		t.store.Set(outputs.key().job(IDOf(job)), output.Inline)
 	}
 	t.useBlob(output)
+	t.refuteOverruled(job, a)
 	t.end(job, &pb.Result{
 		Outcome: pb.Outcome_OUTCOME_ACCEPTED,
 		Output:  &pb.Content{Sha256: output.Sha256, Size: output.Size},

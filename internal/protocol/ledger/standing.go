@@ -12,7 +12,7 @@ import (
 const (
 	forGivingBack = 250
 	forTimeout    = 1000
-	forLostRoot   = 2000 // another root was accepted, and no dispute could say why
+	forLostRoot   = 2000 // the referee refuted its root, or its word that the program fails
 	forGarbage    = 4000 // what followed a drift was no drift
 
 	// SuspectMilli is the suspicion from which a worker gets less work.
@@ -164,8 +164,8 @@ func (t *tx) credit(job *ledgerpb.Job) {
 			w.SuspicionMilli -= min(w.SuspicionMilli, forGivingBack)
 			t.dirtyWorkers.add(w)
 		case !accepted:
-		case a.Verdict != 0:
-		case a.State == failed, committed(a) && !bytes.Equal(a.Root, job.Result.Root):
+		case refuted(a):
+		case a.State == failed:
 			t.suspect(a.Worker, forLostRoot)
 		case committed(a) && !a.Silent:
 			if w.Vouched++; w.Vouched == 1 {

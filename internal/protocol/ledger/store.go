@@ -44,6 +44,7 @@ const (
 	jobNames    table = 'J' // batch, name → index
 	openJobs    table = 'a' // batch, index, while it is in memory
 	outputs     table = 'o' // batch, index → an inline output
+	outlines    table = 'O' // batch, index, root → the hashes of its sections
 	verdicts    table = 'v' // batch, verdict → Verdict
 	evidence    table = 'e' // verdict → Evidence
 	workers     table = 'w' // worker → Worker

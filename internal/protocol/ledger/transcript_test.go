@@ -108,6 +108,8 @@ func (s *script) do(words []string) {
 		}
 	case "play":
 		s.play(args)
+	case "evade":
+		s.evade(args[0], args[1])
 	case "show":
 		s.show()
 	default:
@@ -159,7 +161,7 @@ func (s *script) proposal(verb string, args []string) *ledgerpb.Proposal {
 		add(s.Answer(s.held(args[0])))
 	case "fail-check":
 		h := s.held(args[0])
-		add(Command(&ledgerpb.Answered{Attempt: h.Id, Serial: h.Serial, Finding: &pb.Finding{CheckFailed: true}}))
+		add(Command(&ledgerpb.Answered{Attempt: h.Id, Serial: h.Serial, Finding: &pb.Finding{FailedCheck: &pb.Steps{First: 496, Last: 503}}}))
 	case "bypass":
 		h := s.held(args[0])
 		p.Term = s.Term
@@ -211,6 +213,16 @@ func (s *script) play(args []string) {
 				s.log(&ledgerpb.Proposal{Commands: []*ledgerpb.Command{s.Answer(h)}})
 			}
 		}
+	}
+}
+
+// evade plays a dispute in which the cheat's last word on the step is true as far as
+// it goes: it gives a fingerprint that fits, and no digest.
+func (s *script) evade(honest, cheat string) {
+	for s.held(cheat).Purpose == ledgerpb.Purpose_PURPOSE_DISPUTE {
+		theirs := s.Answer(s.held(cheat))
+		theirs.GetAnswered().Finding.Ruling = nil
+		s.log(&ledgerpb.Proposal{Commands: []*ledgerpb.Command{s.Answer(s.held(honest)), theirs}})
 	}
 }
 

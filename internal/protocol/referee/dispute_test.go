@@ -152,7 +152,7 @@ func TestMarksOfAnotherSizeAreAFault(t *testing.T) {
 	job := oceanJob(2, 200)
 	stranger := commit(trace.Honest(wordy{model}), job)
 	expect(t, commit(honest, job), stranger, "none, wrong-step at 0")
-	if f := examine(stranger.answer(SpotCheck(job.Task.Spec, 100, 0))); !f.CheckFailed {
+	if f := examine(stranger.answer(SpotCheck(job.Task.Spec, 100, 0))); f.FailedCheck == nil {
 		t.Errorf("a spot check gave %v", f)
 	}
 }

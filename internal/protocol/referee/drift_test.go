@@ -111,7 +111,7 @@ func TestADrifterRebuildsStatesThatItCannotRepeat(t *testing.T) {
 	job := oceanJob(8, 3000)
 	drifter := commit(trace.Honest(cheat.Reordered(model, shuffled())), job)
 	for draw := range uint64(20) {
-		if f := examine(drifter.answer(SpotCheck(job.Task.Spec, 1, draw))); f.Unavailable || f.CheckFailed || f.Ruling != nil || f.Output != nil {
+		if f := examine(drifter.answer(SpotCheck(job.Task.Spec, 1, draw))); f.Unavailable || f.FailedCheck != nil || f.Ruling != nil || f.Output != nil {
 			t.Fatalf("draw %d: %v", draw, f)
 		}
 	}
@@ -128,7 +128,7 @@ func TestASpotCheckFindsGarbageBehindADrift(t *testing.T) {
 	failed := 0
 	for draw := range uint64(20) {
 		f := examine(s.answer(SpotCheck(job.Task.Spec, 5, draw)))
-		if f.CheckFailed {
+		if f.FailedCheck != nil {
 			failed++
 		} else if !f.Unavailable || f.Ruling != nil {
 			t.Fatalf("draw %d: %v", draw, f)
@@ -145,7 +145,7 @@ func TestASpotCheckFindsGarbageBehindADrift(t *testing.T) {
 func TestASpotCheckHoldsSumsToTheBound(t *testing.T) {
 	job := laidOut(oceanJob(16, 50), 65, 4) // one stretch, so that every draw finds the step
 	for places, fails := range map[uint32]bool{1: false, 160: true} {
-		if f := examine(commit(nudged(20, places), job).answer(SpotCheck(job.Task.Spec, 5, 0))); f.CheckFailed != fails {
+		if f := examine(commit(nudged(20, places), job).answer(SpotCheck(job.Task.Spec, 5, 0))); (f.FailedCheck != nil) != fails {
 			t.Errorf("a sum that is off by %d places gave %v", places, f)
 		}
 	}
@@ -202,7 +202,7 @@ func TestDeliveryRefusesWhatTwoDriftersWouldAgreeOn(t *testing.T) {
 		"drift throughout": misbehaving("reorder"), "drift at step 64": nudged(64, 1), "drift 63 steps from the end": nudged(4937, 1),
 		"a wrong start": misbehaving("lie:step=0"), "a lie in the last step": misbehaving("lie:step=5000"), "laziness": misbehaving("lazy:step=2000"),
 	} {
-		if f, output := deliver(t, commit(p, job), false, 0); !f.CheckFailed || f.Output != nil || output != nil || f.Ruling != nil {
+		if f, output := deliver(t, commit(p, job), false, 0); f.FailedCheck == nil || f.Output != nil || output != nil || f.Ruling != nil {
 			t.Errorf("%s: %v", name, f)
 		}
 	}
@@ -214,7 +214,7 @@ func TestASampledDeliveryCanReachAnyStep(t *testing.T) {
 		drifter, caught := commit(nudged(s, 1), job), false
 		for draw := uint64(0); draw < 32 && !caught; draw++ {
 			f, _ := deliver(t, drifter, true, draw)
-			caught = f.CheckFailed
+			caught = f.FailedCheck != nil
 		}
 		if !caught {
 			t.Errorf("no draw checks step %d", s)

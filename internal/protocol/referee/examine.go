@@ -162,6 +162,9 @@ func (h *hearing) hear(ctx context.Context) (f *pb.Finding, output []byte, err e
 	case step:
 		f, err = h.judgeStep(q.FirstState)
 		return f, nil, err
+	case section:
+		f, err = h.hashSection(ctx, trace.Span{First: q.FirstState, Last: q.LastState})
+		return f, nil, err
 	default:
 		return h.checkReruns(ctx, q)
 	}

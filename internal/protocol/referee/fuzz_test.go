@@ -32,7 +32,7 @@ func FuzzQuestions(f *testing.F) {
 		if proto.Unmarshal(encoded, q) != nil {
 			return
 		}
-		if finding := examine(truth.answer(q)); finding.Ruling != nil || finding.CheckFailed {
+		if finding := examine(truth.answer(q)); finding.Ruling != nil || finding.FailedCheck != nil {
 			t.Fatalf("%v: %v", q, finding)
 		}
 	})

@@ -37,6 +37,7 @@ const (
 	step      = pb.QuestionKind_QUESTION_KIND_STEP
 	delivery  = pb.QuestionKind_QUESTION_KIND_DELIVERY
 	spotCheck = pb.QuestionKind_QUESTION_KIND_SPOT_CHECK
+	section   = pb.QuestionKind_QUESTION_KIND_SECTION
 )
 
 func question(kind pb.QuestionKind, states trace.Span, reruns ...trace.Span) *pb.Question {

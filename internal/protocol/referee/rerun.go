@@ -13,7 +13,7 @@ import (
 // blames nobody: it need not be the trace's first, so it names no step.
 func (h *hearing) checkReruns(ctx context.Context, q *pb.Question) (f *pb.Finding, output []byte, err error) {
 	f, output, err = h.rerun(ctx, q)
-	if f.GetCheckFailed() {
+	if f.GetFailedCheck() != nil {
 		// It refutes the attempt all the same, so make sure that the slip was not ours.
 		return h.rerun(ctx, q)
 	}
@@ -32,7 +32,7 @@ func (h *hearing) rerun(ctx context.Context, q *pb.Question) (f *pb.Finding, out
 	drifting := &declared{Instance: m, marks: h.disclosed.Marks, next: max(q.FirstState, 1)}
 	if q.Kind == spotCheck {
 		if _, sums := drifting.marks.Of(q.FirstState); len(sums) != len(m.Sums()) {
-			return &pb.Finding{CheckFailed: true}, nil, nil
+			return &pb.Finding{FailedCheck: &pb.Steps{First: q.FirstState, Last: q.LastState}}, nil, nil
 		}
 		m = drifting
 	}
@@ -49,7 +49,7 @@ func (h *hearing) rerun(ctx context.Context, q *pb.Question) (f *pb.Finding, out
 				return nil, nil, err
 			}
 			if leaf != h.disclosed.Leaves[stretch] || drifting.implausible {
-				return &pb.Finding{CheckFailed: true}, nil, nil
+				return &pb.Finding{FailedCheck: &pb.Steps{First: stretch.First, Last: stretch.Last}}, nil, nil
 			}
 			s = stretch.Last + 1
 		}

@@ -207,7 +207,7 @@ func (d *Scheduler) suits(m *machine, w *ledger.Worker) func(waiting) bool {
 func strikes(job *ledgerpb.Job, w *ledger.Worker) (n int) {
 	setbacks := 0
 	for _, a := range job.Attempts {
-		if !timedOut(a) && !a.CheckFailed && a.Verdict == 0 {
+		if !timedOut(a) && a.Refuted == nil && a.Verdict == 0 {
 			continue
 		}
 		if setbacks++; a.Worker == w.Id {

@@ -30,6 +30,7 @@ func owing(t *testing.T) (s *shift, question, run ledger.Held) {
 	s.work(s.Worker(ada))
 	s.work(s.Worker(ada))
 	s.Do(s.Run(s.Worker(eve).Held[0]))
+	s.Do(ledgertest.Command(&ledgerpb.TakeAction{Worker: eve, Action: pb.Action_ACTION_DRAIN})) // or it would get the job again
 	s.stalling[eve] = stuck
 	s.withoutReplays()
 	return s, s.Worker(eve).Held[0], s.Worker(eve).Held[1]

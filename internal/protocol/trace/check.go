@@ -22,7 +22,8 @@ const MaxStatementBytes = 64 << 10
 // A Disclosure is what an answer shows of a trace.
 type Disclosure struct {
 	Layout Layout
-	// The hashes of the [Layout.Parts] that a split question asked for.
+	// The hashes of the [Layout.Parts] that a split question asked for, or that of
+	// the one section that was asked about.
 	Parts []Hash
 	// The opened leaves.
 	Leaves map[Span]Leaf

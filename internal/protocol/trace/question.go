@@ -67,6 +67,12 @@ func shapeOf(spec *pb.Spec, q *pb.Question) (*shape, error) {
 	case pb.QuestionKind_QUESTION_KIND_SPOT_CHECK:
 		sh.marks = true
 		ok = oneStretch && len(q.Reruns) == 1 && sh.rerun(q.Reruns) == sh.about
+	case pb.QuestionKind_QUESTION_KIND_SECTION:
+		sh.parts, ok = []Span{leaves}, g.isSection(sh.about)
+		if leaves.First > 0 {
+			sh.leaves = []Span{{leaves.First - 1, leaves.First - 1}}
+		}
+		sh.openBefore(sh.about.First)
 	case pb.QuestionKind_QUESTION_KIND_DELIVERY:
 		ok = sh.rerun(q.Reruns) == g.Ending()
 	default:

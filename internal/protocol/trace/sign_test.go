@@ -95,8 +95,9 @@ func alterWhatIsSigned(t *testing.T, layout *pb.Layout, bundle *pb.Bundle) {
 	SignAnswer(key, task, ask, answer)
 	SignCommitment(key, task, commitment)
 
-	// Inline bytes are checked against their digest, and a run's time is only a hint.
-	unsigned := []protoreflect.Name{"inline", "run_us"}
+	// Inline bytes are checked against their digest, an outline against its root,
+	// and a run's time is only a hint.
+	unsigned := []protoreflect.Name{"inline", "outline", "run_us"}
 	for _, test := range []struct {
 		name     string
 		messages []proto.Message

@@ -141,6 +141,9 @@ func (au *Auditor) checkAttempts(l *ledger.Ledger, store ledger.Reader, job *led
 		if _, held := l.Attempt(a.Id); held != (live && l.Job(ledger.IDOf(job)) != nil) {
 			return fmt.Errorf("attempt %d is held for longer or shorter than its job is open", a.Id)
 		}
+		if a.Refuted != nil && au.Deed(a.Id).Honest() {
+			return fmt.Errorf("promise 2: the root of honest attempt %d was refuted", a.Id)
+		}
 		switch earlier := au.verdicts[a.Id]; {
 		case earlier == a.Verdict:
 		case earlier != 0:
@@ -185,10 +188,13 @@ func (au *Auditor) checkVerdict(store ledger.Reader, v *pb.Verdict) error {
 }
 
 func checkRounds(job *ledgerpb.Job) error {
-	if len(job.Disputes) > len(job.Attempts) {
-		return errors.New("a dispute has ended, and put neither side out of play")
-	}
+	met := map[[2]uint64]bool{}
 	for _, d := range job.Disputes {
+		pair := [2]uint64{min(d.Left, d.Right), max(d.Left, d.Right)}
+		if met[pair] {
+			return fmt.Errorf("promise 5: attempts %d and %d are in a second dispute", d.Left, d.Right)
+		}
+		met[pair] = true
 		if len(d.Rounds) > bits.Len64(job.Spec.Steps)+spareRounds {
 			return fmt.Errorf("promise 5: a dispute over %d steps is in round %d", job.Spec.Steps, len(d.Rounds))
 		}

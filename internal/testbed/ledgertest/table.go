@@ -91,7 +91,11 @@ func (t *Table) Run(h ledger.Held) *ledgerpb.Command {
 	case err != nil:
 		return Command(&ledgerpb.Fail{Attempt: h.Id, Error: err.Error(), InProgram: errors.Is(err, trace.ErrProgram)})
 	}
-	return Command(&ledgerpb.Commit{Attempt: h.Id, Root: root})
+	outline, err := trace.ReadOutline(h.Job.Spec, t.traceFiles[h.Id], root)
+	if err != nil {
+		t.broken(err)
+	}
+	return Command(&ledgerpb.Commit{Attempt: h.Id, Outline: outline, Root: root})
 }
 
 // Cast has p play one attempt, whoever its worker was seated as.

@@ -132,8 +132,8 @@ func (w *world) checkJob(b *ledgerpb.Batch, job *ledgerpb.Job) {
 		if a.Owner == ledger.Referee {
 			w.tally["trusted replays"]++
 		}
-		if a.CheckFailed {
-			w.tally["failed checks"]++
+		if a.Refuted != nil {
+			w.tally["refuted roots"]++
 		}
 	}
 }

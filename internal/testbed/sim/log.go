@@ -111,7 +111,7 @@ func (l *log) narrate(e ledger.Entry) {
 		case *ledgerpb.Command_Answered:
 			a, f := kind.Answered, kind.Answered.Finding
 			text = fmt.Sprintf("attempt %d answers question %d: unavailable %t, check failed %t, output %t, ruling %d at step %d",
-				a.Attempt, a.Serial, f.Unavailable, f.CheckFailed, f.Output != nil, f.Ruling.GetKind(), f.Ruling.GetStep())
+				a.Attempt, a.Serial, f.Unavailable, f.FailedCheck != nil, f.Output != nil, f.Ruling.GetKind(), f.Ruling.GetStep())
 		}
 		l.tell("entry %d, term %d (%d), next attempt %d: %v", len(l.entries), e.Term, e.Proposal.Term, l.ledger.Horizon(), text)
 	}

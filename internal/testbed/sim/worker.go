@@ -203,6 +203,10 @@ func (w *worker) run(a workerside.Run) {
 	if errors.Is(err, ledgertest.ErrNever) {
 		return
 	}
+	var outline []byte
+	if err == nil {
+		outline, err = trace.ReadOutline(a.Task.Spec, &r.traceFile, root)
+	}
 	r.takes = time.Duration(a.Task.Spec.Steps) * (w.stepTime + w.upTo(w.stepTime/4))
 	if err != nil {
 		w.ending(r.takes, func() {
@@ -212,7 +216,7 @@ func (w *worker) run(a workerside.Run) {
 		})
 		return
 	}
-	r.commitment = &pb.Commitment{Root: root}
+	r.commitment = &pb.Commitment{Root: root, Outline: outline}
 	w.ambush(r)
 	w.ending(r.takes, func() { w.finish(r) })
 }
@@ -227,7 +231,7 @@ func (w *worker) finish(r *run) {
 }
 
 func (w *worker) commit(r *run, root []byte) *pb.Commitment {
-	c := &pb.Commitment{Root: root, RunUs: uint64(r.takes.Microseconds())}
+	c := &pb.Commitment{Root: root, Outline: r.commitment.Outline, RunUs: uint64(r.takes.Microseconds())}
 	trace.SignCommitment(w.disk.key, r.task, c)
 	return c
 }

@@ -1236,10 +1236,12 @@ func (x *Tested) GetAfterMs() int64 {
 }
 
 type Commit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Root          []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
-	RunUs         uint64                 `protobuf:"varint,3,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Root    []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	RunUs   uint64                 `protobuf:"varint,3,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	// Checked against the root. It is left out if the job has this root already.
+	Outline       []byte `protobuf:"bytes,10,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1293,6 +1295,13 @@ func (x *Commit) GetRunUs() uint64 {
 		return x.RunUs
 	}
 	return 0
+}
+
+func (x *Commit) GetOutline() []byte {
+	if x != nil {
+		return x.Outline
+	}
+	return nil
 }
 
 type Fail struct {
@@ -1909,11 +1918,13 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x16\n" +
 	"\x06passed\x18\x03 \x01(\bR\x06passed\x12\x19\n" +
-	"\bafter_ms\x18\x04 \x01(\x03R\aafterMs\"M\n" +
+	"\bafter_ms\x18\x04 \x01(\x03R\aafterMs\"g\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x15\n" +
-	"\x06run_us\x18\x03 \x01(\x04R\x05runUs\"U\n" +
+	"\x06run_us\x18\x03 \x01(\x04R\x05runUs\x12\x18\n" +
+	"\aoutline\x18\n" +
+	" \x01(\fR\aoutline\"U\n" +
 	"\x04Fail\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1d\n" +

@@ -36,6 +36,8 @@ const (
 	Purpose_PURPOSE_DELIVERY Purpose = 2
 	// To see whether garbage follows a drift.
 	Purpose_PURPOSE_SPOT_CHECK Purpose = 3
+	// To open a state from which the referee can judge a root in its worker's absence.
+	Purpose_PURPOSE_WITNESS Purpose = 4
 )
 
 // Enum value maps for Purpose.
@@ -45,12 +47,14 @@ var (
 		1: "PURPOSE_DISPUTE",
 		2: "PURPOSE_DELIVERY",
 		3: "PURPOSE_SPOT_CHECK",
+		4: "PURPOSE_WITNESS",
 	}
 	Purpose_value = map[string]int32{
 		"PURPOSE_UNSPECIFIED": 0,
 		"PURPOSE_DISPUTE":     1,
 		"PURPOSE_DELIVERY":    2,
 		"PURPOSE_SPOT_CHECK":  3,
+		"PURPOSE_WITNESS":     4,
 	}
 )
 
@@ -500,12 +504,15 @@ type Attempt struct {
 	Question *v1.Question `protobuf:"bytes,11,opt,name=question,proto3" json:"question,omitempty"`
 	Purpose  Purpose      `protobuf:"varint,12,opt,name=purpose,proto3,enum=twinstep.ledger.Purpose" json:"purpose,omitempty"`
 	Finding  *v1.Finding  `protobuf:"bytes,13,opt,name=finding,proto3" json:"finding,omitempty"`
+	// While it is a witness: the question of its own dispute, which it goes back to.
+	PutAside *v1.Question `protobuf:"bytes,60,opt,name=put_aside,json=putAside,proto3" json:"put_aside,omitempty"`
 	// The answer is late, and the job goes on without it. It still counts if it comes.
 	Bypassed bool `protobuf:"varint,20,opt,name=bypassed,proto3" json:"bypassed,omitempty"`
 	// It left a question unanswered, and is asked no more.
 	Silent bool `protobuf:"varint,14,opt,name=silent,proto3" json:"silent,omitempty"`
-	// A stretch that the referee re-ran differs from its trace.
-	CheckFailed bool `protobuf:"varint,15,opt,name=check_failed,json=checkFailed,proto3" json:"check_failed,omitempty"`
+	// Steps that the referee computed differently from its trace. That refutes its
+	// root, but is no verdict.
+	Refuted *v1.Steps `protobuf:"bytes,15,opt,name=refuted,proto3" json:"refuted,omitempty"`
 	// The verdict on it, if any.
 	Verdict     uint64         `protobuf:"varint,16,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	VerdictKind v1.VerdictKind `protobuf:"varint,17,opt,name=verdict_kind,json=verdictKind,proto3,enum=twinstep.v1.VerdictKind" json:"verdict_kind,omitempty"`
@@ -638,6 +645,13 @@ func (x *Attempt) GetFinding() *v1.Finding {
 	return nil
 }
 
+func (x *Attempt) GetPutAside() *v1.Question {
+	if x != nil {
+		return x.PutAside
+	}
+	return nil
+}
+
 func (x *Attempt) GetBypassed() bool {
 	if x != nil {
 		return x.Bypassed
@@ -652,11 +666,11 @@ func (x *Attempt) GetSilent() bool {
 	return false
 }
 
-func (x *Attempt) GetCheckFailed() bool {
+func (x *Attempt) GetRefuted() *v1.Steps {
 	if x != nil {
-		return x.CheckFailed
+		return x.Refuted
 	}
-	return false
+	return nil
 }
 
 func (x *Attempt) GetVerdict() uint64 {
@@ -1079,7 +1093,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\aaudited\x18\f \x01(\v2\x18.twinstep.ledger.AuditedR\aaudited\"5\n" +
 	"\aAudited\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\x8a\x05\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\xc9\x05\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -1095,10 +1109,11 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	" \x01(\rR\x06serial\x121\n" +
 	"\bquestion\x18\v \x01(\v2\x15.twinstep.v1.QuestionR\bquestion\x122\n" +
 	"\apurpose\x18\f \x01(\x0e2\x18.twinstep.ledger.PurposeR\apurpose\x12.\n" +
-	"\afinding\x18\r \x01(\v2\x14.twinstep.v1.FindingR\afinding\x12\x1a\n" +
+	"\afinding\x18\r \x01(\v2\x14.twinstep.v1.FindingR\afinding\x122\n" +
+	"\tput_aside\x18< \x01(\v2\x15.twinstep.v1.QuestionR\bputAside\x12\x1a\n" +
 	"\bbypassed\x18\x14 \x01(\bR\bbypassed\x12\x16\n" +
-	"\x06silent\x18\x0e \x01(\bR\x06silent\x12!\n" +
-	"\fcheck_failed\x18\x0f \x01(\bR\vcheckFailed\x12\x18\n" +
+	"\x06silent\x18\x0e \x01(\bR\x06silent\x12,\n" +
+	"\arefuted\x18\x0f \x01(\v2\x12.twinstep.v1.StepsR\arefuted\x12\x18\n" +
 	"\averdict\x18\x10 \x01(\x04R\averdict\x12;\n" +
 	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\x12\x15\n" +
 	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x1a\n" +
@@ -1138,12 +1153,13 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\fconvicted_ms\x18\a \x01(\x03R\vconvictedMs\"6\n" +
 	"\tMilestone\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\rR\x05ended*e\n" +
+	"\x05ended\x18\x02 \x01(\rR\x05ended*z\n" +
 	"\aPurpose\x12\x17\n" +
 	"\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPURPOSE_DISPUTE\x10\x01\x12\x14\n" +
 	"\x10PURPOSE_DELIVERY\x10\x02\x12\x16\n" +
-	"\x12PURPOSE_SPOT_CHECK\x10\x03B=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
+	"\x12PURPOSE_SPOT_CHECK\x10\x03\x12\x13\n" +
+	"\x0fPURPOSE_WITNESS\x10\x04B=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
 
 var (
 	file_twinstep_ledger_state_proto_rawDescOnce sync.Once
@@ -1175,9 +1191,10 @@ var file_twinstep_ledger_state_proto_goTypes = []any{
 	(v1.AttemptState)(0),    // 12: twinstep.v1.AttemptState
 	(*v1.Question)(nil),     // 13: twinstep.v1.Question
 	(*v1.Finding)(nil),      // 14: twinstep.v1.Finding
-	(v1.VerdictKind)(0),     // 15: twinstep.v1.VerdictKind
-	(v1.Hold)(0),            // 16: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 17: twinstep.v1.Admission
+	(*v1.Steps)(nil),        // 15: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 16: twinstep.v1.VerdictKind
+	(v1.Hold)(0),            // 17: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 18: twinstep.v1.Admission
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
 	8,  // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
@@ -1190,14 +1207,16 @@ var file_twinstep_ledger_state_proto_depIdxs = []int32{
 	13, // 7: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
 	0,  // 8: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
 	14, // 9: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	15, // 10: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	16, // 11: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	17, // 12: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 10: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	15, // 11: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	16, // 12: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	17, // 13: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	18, // 14: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }

@@ -37,6 +37,9 @@ const (
 	QuestionKind_QUESTION_KIND_MARKS QuestionKind = 5
 	// The digest of every state of one stretch, whose marks have misled.
 	QuestionKind_QUESTION_KIND_DIGESTS QuestionKind = 6
+	// The state before one section, which the referee re-runs to judge a root
+	// whose own worker does not answer.
+	QuestionKind_QUESTION_KIND_SECTION QuestionKind = 7
 )
 
 // Enum value maps for QuestionKind.
@@ -49,6 +52,7 @@ var (
 		4: "QUESTION_KIND_SPOT_CHECK",
 		5: "QUESTION_KIND_MARKS",
 		6: "QUESTION_KIND_DIGESTS",
+		7: "QUESTION_KIND_SECTION",
 	}
 	QuestionKind_value = map[string]int32{
 		"QUESTION_KIND_UNSPECIFIED": 0,
@@ -58,6 +62,7 @@ var (
 		"QUESTION_KIND_SPOT_CHECK":  4,
 		"QUESTION_KIND_MARKS":       5,
 		"QUESTION_KIND_DIGESTS":     6,
+		"QUESTION_KIND_SECTION":     7,
 	}
 )
 
@@ -148,7 +153,11 @@ type Commitment struct {
 	Root      []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	Signature []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// How long the run took. Not signed: it only informs scheduling.
-	RunUs         uint64 `protobuf:"varint,4,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	RunUs uint64 `protobuf:"varint,4,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	// The SHA-256 hashes of the trace's sections, end to end. They must give the
+	// root, so they need no signature. With them the referee can refute the root
+	// even if the worker never answers.
+	Outline       []byte `protobuf:"bytes,10,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +218,13 @@ func (x *Commitment) GetRunUs() uint64 {
 		return x.RunUs
 	}
 	return 0
+}
+
+func (x *Commitment) GetOutline() []byte {
+	if x != nil {
+		return x.Outline
+	}
+	return nil
 }
 
 // Question is what the referee wants to know about one trace.
@@ -655,8 +671,8 @@ type Finding struct {
 	Ruling *Ruling `protobuf:"bytes,2,opt,name=ruling,proto3" json:"ruling,omitempty"`
 	// What a dispute compares with the other side's finding.
 	Summary []byte `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
-	// A stretch that the referee re-ran differs from the trace.
-	CheckFailed bool `protobuf:"varint,4,opt,name=check_failed,json=checkFailed,proto3" json:"check_failed,omitempty"`
+	// A stretch that the referee re-ran, and that differs from the trace.
+	FailedCheck *Steps `protobuf:"bytes,4,opt,name=failed_check,json=failedCheck,proto3" json:"failed_check,omitempty"`
 	// The last state or, if files is set, a pack of the files in it. Either is
 	// proved against the root.
 	Output *Content `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
@@ -718,11 +734,11 @@ func (x *Finding) GetSummary() []byte {
 	return nil
 }
 
-func (x *Finding) GetCheckFailed() bool {
+func (x *Finding) GetFailedCheck() *Steps {
 	if x != nil {
-		return x.CheckFailed
+		return x.FailedCheck
 	}
-	return false
+	return nil
 }
 
 func (x *Finding) GetOutput() *Content {
@@ -744,6 +760,59 @@ func (x *Finding) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+// Steps are those from first to last, both included. Step 0 is the start.
+type Steps struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Steps) Reset() {
+	*x = Steps{}
+	mi := &file_twinstep_v1_game_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Steps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Steps) ProtoMessage() {}
+
+func (x *Steps) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_game_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Steps.ProtoReflect.Descriptor instead.
+func (*Steps) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Steps) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Steps) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
 }
 
 // Ruling is the referee's judgement of one attempt.
@@ -768,7 +837,7 @@ type Ruling struct {
 
 func (x *Ruling) Reset() {
 	*x = Ruling{}
-	mi := &file_twinstep_v1_game_proto_msgTypes[8]
+	mi := &file_twinstep_v1_game_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +849,7 @@ func (x *Ruling) String() string {
 func (*Ruling) ProtoMessage() {}
 
 func (x *Ruling) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_game_proto_msgTypes[8]
+	mi := &file_twinstep_v1_game_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +862,7 @@ func (x *Ruling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
 func (*Ruling) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ruling) GetKind() VerdictKind {
@@ -862,7 +931,7 @@ type Evidence struct {
 
 func (x *Evidence) Reset() {
 	*x = Evidence{}
-	mi := &file_twinstep_v1_game_proto_msgTypes[9]
+	mi := &file_twinstep_v1_game_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +943,7 @@ func (x *Evidence) String() string {
 func (*Evidence) ProtoMessage() {}
 
 func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_game_proto_msgTypes[9]
+	mi := &file_twinstep_v1_game_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +956,7 @@ func (x *Evidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
 func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_v1_game_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Evidence) GetTask() *Task {
@@ -929,13 +998,15 @@ var File_twinstep_v1_game_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\n" +
-	"\x16twinstep/v1/game.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\"o\n" +
+	"\x16twinstep/v1/game.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\"\x89\x01\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x15\n" +
-	"\x06run_us\x18\x04 \x01(\x04R\x05runUs\"\xbb\x01\n" +
+	"\x06run_us\x18\x04 \x01(\x04R\x05runUs\x12\x18\n" +
+	"\aoutline\x18\n" +
+	" \x01(\fR\aoutline\"\xbb\x01\n" +
 	"\bQuestion\x12\x1f\n" +
 	"\vfirst_state\x18\x01 \x01(\x04R\n" +
 	"firstState\x12\x1d\n" +
@@ -970,15 +1041,18 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x04Leaf\x12!\n" +
 	"\fmarks_digest\x18\x01 \x01(\fR\vmarksDigest\x12\x1f\n" +
 	"\vlast_digest\x18\x02 \x01(\fR\n" +
-	"lastDigest\"\x87\x02\n" +
+	"lastDigest\"\x9b\x02\n" +
 	"\aFinding\x12 \n" +
 	"\vunavailable\x18\x01 \x01(\bR\vunavailable\x12+\n" +
 	"\x06ruling\x18\x02 \x01(\v2\x13.twinstep.v1.RulingR\x06ruling\x12\x18\n" +
-	"\asummary\x18\x03 \x01(\fR\asummary\x12!\n" +
-	"\fcheck_failed\x18\x04 \x01(\bR\vcheckFailed\x12,\n" +
+	"\asummary\x18\x03 \x01(\fR\asummary\x125\n" +
+	"\ffailed_check\x18\x04 \x01(\v2\x12.twinstep.v1.StepsR\vfailedCheck\x12,\n" +
 	"\x06output\x18\x05 \x01(\v2\x14.twinstep.v1.ContentR\x06output\x12(\n" +
 	"\x05files\x18\x0f \x01(\v2\x12.twinstep.v1.FilesR\x05files\x12\x18\n" +
-	"\afailure\x18\x14 \x01(\tR\afailure\"\xee\x01\n" +
+	"\afailure\x18\x14 \x01(\tR\afailure\"1\n" +
+	"\x05Steps\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xee\x01\n" +
 	"\x06Ruling\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\x04kind\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -992,7 +1066,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x03ask\x18\x02 \x01(\v2\x10.twinstep.v1.AskR\x03ask\x12+\n" +
 	"\x06answer\x18\x03 \x01(\v2\x13.twinstep.v1.AnswerR\x06answer\x12-\n" +
 	"\x12worker_certificate\x18\x04 \x01(\fR\x11workerCertificate\x12,\n" +
-	"\x06chunks\x18\x05 \x01(\v2\x14.twinstep.v1.ContentR\x06chunks*\xcc\x01\n" +
+	"\x06chunks\x18\x05 \x01(\v2\x14.twinstep.v1.ContentR\x06chunks*\xe7\x01\n" +
 	"\fQuestionKind\x12\x1d\n" +
 	"\x19QUESTION_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13QUESTION_KIND_SPLIT\x10\x01\x12\x16\n" +
@@ -1000,7 +1074,8 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x16QUESTION_KIND_DELIVERY\x10\x03\x12\x1c\n" +
 	"\x18QUESTION_KIND_SPOT_CHECK\x10\x04\x12\x17\n" +
 	"\x13QUESTION_KIND_MARKS\x10\x05\x12\x19\n" +
-	"\x15QUESTION_KIND_DIGESTS\x10\x06*|\n" +
+	"\x15QUESTION_KIND_DIGESTS\x10\x06\x12\x19\n" +
+	"\x15QUESTION_KIND_SECTION\x10\a*|\n" +
 	"\vVerdictKind\x12\x1c\n" +
 	"\x18VERDICT_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17VERDICT_KIND_WRONG_STEP\x10\x01\x12\x1a\n" +
@@ -1020,7 +1095,7 @@ func file_twinstep_v1_game_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_game_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_twinstep_v1_game_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_twinstep_v1_game_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_twinstep_v1_game_proto_goTypes = []any{
 	(QuestionKind)(0),  // 0: twinstep.v1.QuestionKind
 	(VerdictKind)(0),   // 1: twinstep.v1.VerdictKind
@@ -1032,33 +1107,35 @@ var file_twinstep_v1_game_proto_goTypes = []any{
 	(*Statement)(nil),  // 7: twinstep.v1.Statement
 	(*Leaf)(nil),       // 8: twinstep.v1.Leaf
 	(*Finding)(nil),    // 9: twinstep.v1.Finding
-	(*Ruling)(nil),     // 10: twinstep.v1.Ruling
-	(*Evidence)(nil),   // 11: twinstep.v1.Evidence
-	(*Content)(nil),    // 12: twinstep.v1.Content
-	(*Files)(nil),      // 13: twinstep.v1.Files
-	(*Task)(nil),       // 14: twinstep.v1.Task
+	(*Steps)(nil),      // 10: twinstep.v1.Steps
+	(*Ruling)(nil),     // 11: twinstep.v1.Ruling
+	(*Evidence)(nil),   // 12: twinstep.v1.Evidence
+	(*Content)(nil),    // 13: twinstep.v1.Content
+	(*Files)(nil),      // 14: twinstep.v1.Files
+	(*Task)(nil),       // 15: twinstep.v1.Task
 }
 var file_twinstep_v1_game_proto_depIdxs = []int32{
 	0,  // 0: twinstep.v1.Question.kind:type_name -> twinstep.v1.QuestionKind
 	4,  // 1: twinstep.v1.Question.reruns:type_name -> twinstep.v1.Rerun
 	3,  // 2: twinstep.v1.Ask.question:type_name -> twinstep.v1.Question
-	12, // 3: twinstep.v1.Answer.states:type_name -> twinstep.v1.Content
-	12, // 4: twinstep.v1.Answer.chunks:type_name -> twinstep.v1.Content
+	13, // 3: twinstep.v1.Answer.states:type_name -> twinstep.v1.Content
+	13, // 4: twinstep.v1.Answer.chunks:type_name -> twinstep.v1.Content
 	8,  // 5: twinstep.v1.Statement.leaves:type_name -> twinstep.v1.Leaf
-	10, // 6: twinstep.v1.Finding.ruling:type_name -> twinstep.v1.Ruling
-	12, // 7: twinstep.v1.Finding.output:type_name -> twinstep.v1.Content
-	13, // 8: twinstep.v1.Finding.files:type_name -> twinstep.v1.Files
-	1,  // 9: twinstep.v1.Ruling.kind:type_name -> twinstep.v1.VerdictKind
-	11, // 10: twinstep.v1.Ruling.evidence:type_name -> twinstep.v1.Evidence
-	14, // 11: twinstep.v1.Evidence.task:type_name -> twinstep.v1.Task
-	5,  // 12: twinstep.v1.Evidence.ask:type_name -> twinstep.v1.Ask
-	6,  // 13: twinstep.v1.Evidence.answer:type_name -> twinstep.v1.Answer
-	12, // 14: twinstep.v1.Evidence.chunks:type_name -> twinstep.v1.Content
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	11, // 6: twinstep.v1.Finding.ruling:type_name -> twinstep.v1.Ruling
+	10, // 7: twinstep.v1.Finding.failed_check:type_name -> twinstep.v1.Steps
+	13, // 8: twinstep.v1.Finding.output:type_name -> twinstep.v1.Content
+	14, // 9: twinstep.v1.Finding.files:type_name -> twinstep.v1.Files
+	1,  // 10: twinstep.v1.Ruling.kind:type_name -> twinstep.v1.VerdictKind
+	12, // 11: twinstep.v1.Ruling.evidence:type_name -> twinstep.v1.Evidence
+	15, // 12: twinstep.v1.Evidence.task:type_name -> twinstep.v1.Task
+	5,  // 13: twinstep.v1.Evidence.ask:type_name -> twinstep.v1.Ask
+	6,  // 14: twinstep.v1.Evidence.answer:type_name -> twinstep.v1.Answer
+	13, // 15: twinstep.v1.Evidence.chunks:type_name -> twinstep.v1.Content
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_game_proto_init() }
@@ -1073,7 +1150,7 @@ func file_twinstep_v1_game_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_game_proto_rawDesc), len(file_twinstep_v1_game_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

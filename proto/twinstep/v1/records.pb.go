@@ -915,8 +915,9 @@ type Attempt struct {
 	Serial uint32 `protobuf:"varint,10,opt,name=serial,proto3" json:"serial,omitempty"`
 	// It left a question unanswered, and is asked no more.
 	Silent bool `protobuf:"varint,14,opt,name=silent,proto3" json:"silent,omitempty"`
-	// A stretch that the referee re-ran differs from its trace.
-	CheckFailed bool `protobuf:"varint,15,opt,name=check_failed,json=checkFailed,proto3" json:"check_failed,omitempty"`
+	// Steps that the referee computed differently from its trace. That refutes its
+	// root, but is no verdict.
+	Refuted *Steps `protobuf:"bytes,15,opt,name=refuted,proto3" json:"refuted,omitempty"`
 	// The verdict on it, if any.
 	Verdict     uint64      `protobuf:"varint,16,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	VerdictKind VerdictKind `protobuf:"varint,17,opt,name=verdict_kind,json=verdictKind,proto3,enum=twinstep.v1.VerdictKind" json:"verdict_kind,omitempty"`
@@ -1026,11 +1027,11 @@ func (x *Attempt) GetSilent() bool {
 	return false
 }
 
-func (x *Attempt) GetCheckFailed() bool {
+func (x *Attempt) GetRefuted() *Steps {
 	if x != nil {
-		return x.CheckFailed
+		return x.Refuted
 	}
-	return false
+	return nil
 }
 
 func (x *Attempt) GetVerdict() uint64 {
@@ -1827,7 +1828,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\aworkers\x18\x04 \x03(\tR\aworkers\x12\x14\n" +
 	"\x05audit\x18\x05 \x01(\tR\x05audit\x12\x1b\n" +
 	"\taudit_job\x18\x06 \x01(\tR\bauditJob\x12/\n" +
-	"\breplayed\x18\a \x01(\v2\x13.twinstep.v1.ResultR\breplayed\"\x9d\x03\n" +
+	"\breplayed\x18\a \x01(\v2\x13.twinstep.v1.ResultR\breplayed\"\xa8\x03\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -1840,8 +1841,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x05error\x18\t \x01(\tR\x05error\x12\x16\n" +
 	"\x06serial\x18\n" +
 	" \x01(\rR\x06serial\x12\x16\n" +
-	"\x06silent\x18\x0e \x01(\bR\x06silent\x12!\n" +
-	"\fcheck_failed\x18\x0f \x01(\bR\vcheckFailed\x12\x18\n" +
+	"\x06silent\x18\x0e \x01(\bR\x06silent\x12,\n" +
+	"\arefuted\x18\x0f \x01(\v2\x12.twinstep.v1.StepsR\arefuted\x12\x18\n" +
 	"\averdict\x18\x10 \x01(\x04R\averdict\x12;\n" +
 	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\x12\x15\n" +
 	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\"\x90\x01\n" +
@@ -1988,9 +1989,10 @@ var file_twinstep_v1_records_proto_goTypes = []any{
 	(*Content)(nil),      // 20: twinstep.v1.Content
 	(*Files)(nil),        // 21: twinstep.v1.Files
 	(*Spec)(nil),         // 22: twinstep.v1.Spec
-	(VerdictKind)(0),     // 23: twinstep.v1.VerdictKind
-	(*Ruling)(nil),       // 24: twinstep.v1.Ruling
-	(*Bundle)(nil),       // 25: twinstep.v1.Bundle
+	(*Steps)(nil),        // 23: twinstep.v1.Steps
+	(VerdictKind)(0),     // 24: twinstep.v1.VerdictKind
+	(*Ruling)(nil),       // 25: twinstep.v1.Ruling
+	(*Bundle)(nil),       // 26: twinstep.v1.Bundle
 }
 var file_twinstep_v1_records_proto_depIdxs = []int32{
 	7,  // 0: twinstep.v1.Batch.options:type_name -> twinstep.v1.BatchOptions
@@ -2004,19 +2006,20 @@ var file_twinstep_v1_records_proto_depIdxs = []int32{
 	8,  // 8: twinstep.v1.Alarm.accepted:type_name -> twinstep.v1.Result
 	8,  // 9: twinstep.v1.Alarm.replayed:type_name -> twinstep.v1.Result
 	1,  // 10: twinstep.v1.Attempt.state:type_name -> twinstep.v1.AttemptState
-	23, // 11: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	2,  // 12: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
-	13, // 13: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
-	24, // 14: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
-	3,  // 15: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
-	16, // 16: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
-	5,  // 17: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
-	25, // 18: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	23, // 11: twinstep.v1.Attempt.refuted:type_name -> twinstep.v1.Steps
+	24, // 12: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	2,  // 13: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
+	13, // 14: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
+	25, // 15: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
+	3,  // 16: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
+	16, // 17: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
+	5,  // 18: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
+	26, // 19: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_records_proto_init() }

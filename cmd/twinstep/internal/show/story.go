@@ -2,6 +2,7 @@ package show
 
 import (
 	"encoding/hex"
+	"fmt"
 	"strings"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
@@ -83,8 +84,8 @@ func attemptNote(at *pb.Attempt) terminal.Cell {
 	switch {
 	case at.VerdictKind != pb.VerdictKind_VERDICT_KIND_UNSPECIFIED:
 		return coloured(verdictKind(at.VerdictKind))
-	case at.CheckFailed:
-		return terminal.Cell{Text: "a stretch that the referee re-ran differs", Colour: terminal.Yellow}
+	case at.Refuted != nil:
+		return terminal.Cell{Text: fmt.Sprintf("refuted in steps %d to %d", at.Refuted.First, at.Refuted.Last), Colour: terminal.Yellow}
 	case at.Silent && at.Error == "":
 		return terminal.Cell{Text: "left a question unanswered", Colour: terminal.Yellow}
 	}
@@ -102,14 +103,15 @@ type storyLine struct {
 }
 
 type attemptLine struct {
-	Attempt   uint64 `json:"attempt,string"`
-	Worker    string `json:"worker"`
-	Owner     string `json:"owner"`
-	State     string `json:"state"`
-	GrantedMs int64  `json:"granted_ms"`
-	EndedMs   int64  `json:"ended_ms,omitempty"`
-	Root      string `json:"root,omitempty"`
-	Note      string `json:"note,omitempty"`
+	Attempt   uint64   `json:"attempt,string"`
+	Worker    string   `json:"worker"`
+	Owner     string   `json:"owner"`
+	State     string   `json:"state"`
+	GrantedMs int64    `json:"granted_ms"`
+	EndedMs   int64    `json:"ended_ms,omitempty"`
+	Root      string   `json:"root,omitempty"`
+	Note      string   `json:"note,omitempty"`
+	Refuted   []uint64 `json:"refuted,omitempty"` // the first and the last step
 }
 
 type disputeLine struct {
@@ -128,6 +130,7 @@ func newStoryLine(batch string, r *pb.GetJobResponse) storyLine {
 	for _, at := range job.GetAttempts() {
 		s.Attempts = append(s.Attempts, attemptLine{
 			at.Id, r.Workers[at.Worker], at.Owner, attemptState(at), at.GrantedMs, at.EndedMs, hex.EncodeToString(at.Root), attemptNote(at).Text,
+			stepRange(at.Refuted),
 		})
 	}
 	for _, d := range job.GetDisputes() {
@@ -141,4 +144,11 @@ func newStoryLine(batch string, r *pb.GetJobResponse) storyLine {
 		s.Verdicts = append(s.Verdicts, Verdicts.json(v))
 	}
 	return s
+}
+
+func stepRange(steps *pb.Steps) []uint64 {
+	if steps == nil {
+		return nil
+	}
+	return []uint64{steps.First, steps.Last}
 }

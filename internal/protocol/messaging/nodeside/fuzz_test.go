@@ -55,7 +55,8 @@ func (s *saboteur) compose(h ledger.Held, how byte) *pb.Report {
 	case how%sabotages == onlyRaw:
 	case h.State == ledger.Granted:
 		root, _ := s.prover.Run(s.t.Context(), job, &s.traceFile, nil)
-		report.Commitments = append(report.Commitments, &pb.Commitment{Root: root})
+		outline, _ := trace.ReadOutline(h.Job.Spec, &s.traceFile, root)
+		report.Commitments = append(report.Commitments, &pb.Commitment{Root: root, Outline: outline})
 	default:
 		answer, _, _ := s.prover.Reply(s.t.Context(), job, h.Ask(), &s.traceFile)
 		s.spoil(answer, how)

@@ -82,7 +82,8 @@ func (n News) Len() int { return len(n.commands) + len(n.commitments) + len(n.an
 
 type commitment struct {
 	*pb.Commitment
-	task *pb.Task
+	task  *pb.Task
+	known bool // the job has this root already
 }
 
 // An Answer is to be examined, and the finding logged or the answer Dropped.
@@ -119,7 +120,7 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 	}
 	for _, c := range r.Commitments {
 		if h, ok := d.take(l, item{attempt: c.Attempt}); ok {
-			news.commitments = append(news.commitments, commitment{c, h.Task()})
+			news.commitments = append(news.commitments, commitment{c, h.Task(), ledger.HasRoot(h.Job, c.Root)})
 		}
 	}
 	for _, a := range r.Answers {
@@ -172,16 +173,19 @@ func (d *Conversation) take(l *ledger.Ledger, it item) (ledger.Held, bool) {
 	return h, true
 }
 
-// Check verifies the news's signatures. It is apart from Hear because it is slow
-// and needs no ledger. The caller must see that the commands are logged.
+// Check verifies the news's signatures and outlines. It is apart from Hear because it
+// is slow and needs no ledger. The caller must see that the commands are logged.
 func (d *Conversation) Check(news News) (commands []*ledgerpb.Command, answers []Answer) {
 	commands = news.commands
 	for _, c := range news.commitments {
-		if !trace.CommitmentSigned(d.key, c.task, c.Commitment) {
+		if !trace.CommitmentSigned(d.key, c.task, c.Commitment) || !trace.Outline(c.Outline).Fits(c.task.Spec, c.Root) {
 			delete(d.inHand, item{attempt: c.Attempt})
 			continue
 		}
 		commit := &ledgerpb.Commit{Attempt: c.Attempt, Root: c.Root, RunUs: c.RunUs}
+		if !c.known {
+			commit.Outline = c.Outline
+		}
 		commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Commit{Commit: commit}})
 	}
 	for _, a := range news.answers {

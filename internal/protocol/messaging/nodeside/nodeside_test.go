@@ -68,7 +68,8 @@ func (v *visit) held(attempt uint64) ledger.Held {
 }
 
 func (v *visit) commitment(attempt uint64) *pb.Report {
-	c := &pb.Commitment{Root: v.Run(v.held(attempt)).GetCommit().Root}
+	commit := v.Run(v.held(attempt)).GetCommit()
+	c := &pb.Commitment{Root: commit.Root, Outline: commit.Outline}
 	trace.SignCommitment(v.key, v.held(attempt).Task(), c)
 	return &pb.Report{Commitments: []*pb.Commitment{c}}
 }
@@ -76,7 +77,10 @@ func (v *visit) commitment(attempt uint64) *pb.Report {
 func TestNewsIsPassedOnOnceAndOnlyFromItsOwnWorker(t *testing.T) {
 	v := newVisit(t)
 	forged := v.commitment(1)
-	forged.Commitments[0].Root[0]++
+	forged.Commitments[0].Signature[0]++
+	misfit, bare := v.commitment(1), v.commitment(1)
+	misfit.Commitments[0].Outline[0]++
+	bare.Commitments[0].Outline = nil
 	for _, step := range []struct {
 		what   string
 		report *pb.Report
@@ -85,6 +89,8 @@ func TestNewsIsPassedOnOnceAndOnlyFromItsOwnWorker(t *testing.T) {
 		{"a commitment for the partner", v.commitment(2), 0},
 		{"a failure for the partner", &pb.Report{Failures: []*pb.Failure{{Attempt: 2}}}, 0},
 		{"a bad signature", forged, 0},
+		{"an outline that does not give the root", misfit, 0},
+		{"no outline", bare, 0},
 		{"a good one after it", v.commitment(1), 1},
 		{"the same again", v.commitment(1), 0},
 		{"a failure as well", &pb.Report{Failures: []*pb.Failure{{Attempt: 1}}}, 0},

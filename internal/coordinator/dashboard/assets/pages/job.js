@@ -17,7 +17,7 @@ export function jobState(job) {
 function attemptState(job, a) {
   if (a.verdict !== "0") return word(a.verdictKind);
   if (a.root && a.root === job.result?.root) return "accepted";
-  if (a.checkFailed || (a.root && job.result?.root)) return "refuted";
+  if (a.refuted || (a.root && job.result?.root)) return "refuted";
   return a.silent ? "silent" : word(a.state);
 }
 
@@ -39,7 +39,7 @@ function attemptLane(story, a, nowMs) {
   const state = attemptState(story.job, a);
   const notes = [
     a.root && ["root ", h("code", hex(a.root).slice(0, 12))],
-    a.checkFailed && "a stretch that the referee re-ran differs",
+    a.refuted && `refuted in steps ${number(a.refuted.first)} to ${number(a.refuted.last)}`,
     a.silent && !a.error && "left a question unanswered",
     a.error,
   ];

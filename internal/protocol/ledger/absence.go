@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A dispute needs both sides to answer. When one does not, its root is judged in
+// its absence, from the outline that came with its commitment. A worker with another
+// root, the witness, opens the state before the first section in which the two
+// outlines differ. The referee re-runs that section, and at most one of the two can
+// match it. That refutes a root but names no step, so it is never a verdict.
+
+// judgeInAbsence calls a witness, if two roots stand that no dispute can tell apart.
+// With no witness to call, the job needs another run, as it does in any dispute.
+func (t *tx) judgeInAbsence(job *ledgerpb.Job) {
+	if slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Purpose == witnessing && !a.Bypassed }) {
+		return
+	}
+	for _, witness := range job.Attempts {
+		if !stands(job, witness) || unresponsive(witness) || questioned(witness) && witness.Purpose != disputing {
+			continue
+		}
+		for _, a := range job.Attempts {
+			if !differ(a, witness) || !stands(job, a) || !unresponsive(a) && !haveMet(job, a, witness) {
+				continue
+			}
+			if section, ok := t.firstDifference(job, a, witness); ok {
+				putAside := witness.Question
+				t.ask(witness, witnessing, referee.Section(section))
+				witness.PutAside = putAside
+				return
+			}
+		}
+	}
+}
+
+// haveMet reports whether two attempts have had a dispute that is over. If both still
+// stand and answer, one of them has evaded the last question, and would do so again.
+func haveMet(job *ledgerpb.Job, a, b *ledgerpb.Attempt) bool {
+	return slices.ContainsFunc(job.Disputes, func(d *pb.Dispute) bool {
+		return d.State != pb.DisputeState_DISPUTE_STATE_OPEN && (d.Left == a.Id && d.Right == b.Id || d.Left == b.Id && d.Right == a.Id)
+	})
+}
+
+// witnessed takes the true hash of the section that a witness was asked about. It
+// refutes every root that reaches the section as the witness's does, and has another.
+func (t *tx) witnessed(h Held, hash []byte) {
+	section := trace.Span{First: h.Question.FirstState, Last: h.Question.LastState}
+	i, witness := slices.Index(sectionsOf(h.Job), section), t.outline(h.Job, h.Attempt)
+	for _, a := range h.Job.Attempts {
+		if !committed(a) || refuted(a) {
+			continue
+		}
+		outline := t.outline(h.Job, a)
+		if outline != nil && outline.Shared(witness) >= i && !bytes.Equal(outline.Section(i), hash) {
+			t.refute(Held{a, h.Job}, stepsOf(section))
+			t.suspect(a.Worker, forLostRoot)
+		}
+	}
+	// The witness goes back to its dispute, since the other side may yet answer.
+	if disputeOf(h) != nil {
+		t.ask(h.Attempt, disputing, h.PutAside)
+	} else {
+		t.withdraw(h.Attempt)
+	}
+}
+
+// refute records that the referee has computed some steps differently from an attempt.
+func (t *tx) refute(h Held, steps *pb.Steps) {
+	h.Refuted = steps
+}
+
+// refuteOverruled says where the roots that a trusted replay overruled went wrong,
+// once the replay's root is accepted. Comparing the outlines is enough for that.
+func (t *tx) refuteOverruled(job *ledgerpb.Job, accepted *ledgerpb.Attempt) {
+	for _, a := range job.Attempts {
+		if !committed(a) || refuted(a) || !differ(a, accepted) {
+			continue
+		}
+		if section, ok := t.firstDifference(job, a, accepted); ok {
+			t.refute(Held{a, job}, stepsOf(section))
+			if unresponsive(a) { // otherwise a dispute will say whether it was drift
+				t.suspect(a.Worker, forLostRoot)
+			}
+		}
+	}
+}
+
+// refuted reports whether the referee has found against this very attempt.
+func refuted(a *ledgerpb.Attempt) bool { return a.Verdict != 0 || a.Refuted != nil }
+
+// firstDifference returns the first section in which two attempts differ.
+func (t *tx) firstDifference(job *ledgerpb.Job, a, b *ledgerpb.Attempt) (trace.Span, bool) {
+	ours, theirs, sections := t.outline(job, a), t.outline(job, b), sectionsOf(job)
+	if i := ours.Shared(theirs); ours != nil && theirs != nil && i < len(sections) {
+		return sections[i], true
+	}
+	return trace.Span{}, false
+}
+
+// keepOutline stores the outline of a root that is new to a job. It is apart from the
+// job's record, which is written again at every change.
+func (t *tx) keepOutline(job *ledgerpb.Job, c *ledgerpb.Commit) {
+	if len(c.Outline) > 0 && !HasRoot(job, c.Root) {
+		t.store.Set(outlines.key().job(IDOf(job)).bytes(c.Root), c.Outline)
+	}
+}
+
+// HasRoot reports whether an attempt of the job has committed this root, in which
+// case the ledger has its outline.
+func HasRoot(job *ledgerpb.Job, root []byte) bool {
+	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return committed(a) && bytes.Equal(a.Root, root) })
+}
+
+func (t *tx) outline(job *ledgerpb.Job, a *ledgerpb.Attempt) trace.Outline {
+	outline, _ := t.store.Get(outlines.key().job(IDOf(job)).bytes(a.Root))
+	return outline
+}
+
+func sectionsOf(job *ledgerpb.Job) []trace.Span {
+	layout, _ := trace.LayoutOf(job.Spec) // a node takes no commitment to a job that has none
+	return layout.Sections()
+}
+
+func stepsOf(states trace.Span) *pb.Steps { return &pb.Steps{First: states.First, Last: states.Last} }
