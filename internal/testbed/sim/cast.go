@@ -17,15 +17,26 @@ import (
 // populate draws the night: its weather, cluster, fleet and batches.
 func (w *world) populate() {
 	w.log = newLog(w)
-	w.forecast()
+	w.forecast(pick(w, 3*time.Second, 8*time.Second, 20*time.Second))
 	stepTime := pick(w, 300*time.Microsecond, 2*time.Millisecond, 2*time.Millisecond, 15*time.Millisecond)
+	w.addNodes(stepTime)
+	w.recruit(stepTime)
+	w.startAll()
+	for i := range pick(w, 1, 1, 2) {
+		w.order(fmt.Sprintf("%c", 'a'+i))
+	}
+}
+
+func (w *world) addNodes(stepTime time.Duration) {
 	for id := range pick(w, 1, 2, 3, 3) {
 		n := &node{process: w.newProcess(fmt.Sprint("node-", id+1)), id: uint32(id + 1), disk: nodeDisk{}.clone()}
 		n.replays = w.newWorker(ledger.Referee, n.name+"-replays", ledgertest.Player{Kind: ledgertest.Honest}, stepTime)
 		n.replays.home = n
 		w.nodes = append(w.nodes, n)
 	}
-	w.recruit(stepTime)
+}
+
+func (w *world) startAll() {
 	for _, n := range w.nodes {
 		n.start()
 	}
@@ -33,9 +44,6 @@ func (w *world) populate() {
 		worker.start()
 	}
 	w.log.elect()
-	for i := range pick(w, 1, 1, 2) {
-		w.order(fmt.Sprintf("%c", 'a'+i))
-	}
 }
 
 func (w *world) newProcess(name string) process {
@@ -104,16 +112,24 @@ func (w *world) order(name string) {
 		// Short stretches let a lie hide between those that are re-run.
 		specs[i].Layout = pick(w, nil, &pb.Layout{StretchStates: 2, FingerprintBytes: 8}, &pb.Layout{StretchStates: 7}, &pb.Layout{StretchStates: 16, FingerprintBytes: 8})
 	}
-	test, err := nodeside.NewTest(context.Background(), trace.Honest(ledgertest.Toy{}), trace.Job{Task: &pb.Task{Spec: specs[0]}, Input: specs[0].Input.Inline}, w.rand)
-	w.fail(err)
-	w.tests = append(w.tests, test)
-
+	w.setTest(specs[0])
 	options := &pb.BatchOptions{Priority: pick[int32](w, 0, 0, 1), TrustedShare: pick(w, 0, 0, 0, 0.3)}
 	if w.chance(0.05) {
 		options.DeadlineAfterMs = 1 + w.rand.Int64N(10_000)
 	}
+	w.submitSoon(ledgertest.Stage(name, options, specs...))
+}
+
+// setTest adds an admission test.
+func (w *world) setTest(spec *pb.Spec) {
+	test, err := nodeside.NewTest(context.Background(), trace.Honest(ledgertest.Toy{}), ledgertest.JobOf(&pb.Task{Spec: spec}), w.rand)
+	w.fail(err)
+	w.tests = append(w.tests, test)
+}
+
+func (w *world) submitSoon(whole *ledgerpb.Stage) {
 	w.unsubmitted++
-	w.after(w.upTo(w.weather.lasts/2), func() { w.submit(ledgertest.Stage(name, options, specs...)) })
+	w.after(w.upTo(w.weather.lasts/2), func() { w.submit(whole) })
 }
 
 // submit stages a batch in two parts, and now and then cancels it.

@@ -49,10 +49,10 @@ var faults = []fault{
 	{"measures taken", false, (*world).meddle},
 }
 
-// forecast draws the weather, and schedules its faults.
-func (w *world) forecast() {
+// forecast draws the weather, and schedules its faults for as long as it lasts.
+func (w *world) forecast(lasts time.Duration) {
 	w.weather = weather{
-		lasts:          pick(w, 3*time.Second, 8*time.Second, 20*time.Second),
+		lasts:          lasts,
 		latency:        pick(w, time.Millisecond, 10*time.Millisecond, 80*time.Millisecond),
 		logLatency:     pick(w, 2*time.Millisecond, 10*time.Millisecond, 60*time.Millisecond, 200*time.Millisecond),
 		skew:           pick(w, 0, 0, 5*time.Second, 24*time.Hour),

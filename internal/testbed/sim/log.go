@@ -82,7 +82,7 @@ func (l *log) append(p *ledgerpb.Proposal) bool {
 		}
 	}
 	l.fail(l.auditor.Check(l.ledger, l.store, changes))
-	if len(l.entries) == maxEntries {
+	if len(l.entries) == l.maxEntries {
 		l.fail(errors.New("the log grows, and the night does not end"))
 	}
 	l.checkTests(p)

@@ -11,6 +11,7 @@
 // Each seed draws its own fleet, and its own few kinds of fault, since faults
 // that all strike at once hide each other. The faults stop after a while, and
 // then every job must end. [Run] with the same seed does exactly the same again.
+// [Siege] draws nights of another kind, with attacks on the scheduler.
 package sim
 
 import (
@@ -37,20 +38,27 @@ type Tally map[string]int
 
 // Run simulates one night, and returns the first thing that went wrong. If
 // story is not nil, it tells what happens as it goes.
-func Run(seed uint64, story io.Writer) (tally Tally, err error) {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), story: story, tally: Tally{}, auditor: ledgertest.NewAuditor()}
+func Run(seed uint64, story io.Writer) (Tally, error) {
+	return simulate(seed, story, (*world).populate)
+}
+
+func simulate(seed uint64, story io.Writer, populate func(*world)) (tally Tally, err error) {
+	w := &world{
+		rand: rand.New(rand.NewPCG(seed, 0)), story: story, tally: Tally{}, auditor: ledgertest.NewAuditor(),
+		grace: grace, maxEntries: maxEntries,
+	}
 	defer func() {
 		if cause := recover(); cause != nil {
 			w.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 		}
 		tally, err = w.tally, w.err
 	}()
-	w.populate()
+	populate(w)
 	for w.err == nil && !w.over() {
 		e := heap.Pop(&w.events).(event)
 		w.now = e.at
 		e.do()
-		if w.now > w.weather.lasts+grace {
+		if w.now > w.weather.lasts+w.grace {
 			w.fail(fmt.Errorf("the night outlasted its faults: %v", w.auditor.Close(w.log.ledger, w.log.store)))
 		}
 	}
@@ -71,6 +79,10 @@ type world struct {
 	tests   []nodeside.Test
 
 	unsubmitted int // batches
+
+	// The night must end within these.
+	grace      time.Duration
+	maxEntries int
 
 	auditor *ledgertest.Auditor
 	story   io.Writer

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"flag"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -17,9 +18,14 @@ var (
 	seeds = flag.Uint64("seeds", 300, "how many seeds to run; with 1, its story is told")
 )
 
-func TestThePromisesHoldThroughANightOfFaults(t *testing.T) {
+func TestThePromisesHoldThroughANightOfFaults(t *testing.T) { runSeeds(t, "Night", Run, *seeds) }
+
+// A siege takes about ten times as long to simulate.
+func TestThePromisesHoldThroughASiege(t *testing.T) { runSeeds(t, "Siege", Siege, (*seeds+9)/10) }
+
+func runSeeds(t *testing.T, name string, run func(uint64, io.Writer) (Tally, error), count uint64) {
 	if *seeds == 1 {
-		if _, err := Run(*seed, os.Stdout); err != nil {
+		if _, err := run(*seed, os.Stdout); err != nil {
 			t.Fatal(err)
 		}
 		return
@@ -33,8 +39,8 @@ func TestThePromisesHoldThroughANightOfFaults(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		group.Go(func() {
-			for n := taken.Add(1); n <= *seeds; n = taken.Add(1) {
-				tally, err := Run(*seed+n-1, nil)
+			for n := taken.Add(1); n <= count; n = taken.Add(1) {
+				tally, err := run(*seed+n-1, nil)
 				mu.Lock()
 				for name, count := range tally {
 					total[name] += count
@@ -53,7 +59,7 @@ func TestThePromisesHoldThroughANightOfFaults(t *testing.T) {
 	if len(failures) == 0 {
 		return
 	}
-	t.Errorf("%d of %d seeds failed. Replay one with: go test ./internal/testbed/sim -run Night -seeds 1 -seed N", len(failures), *seeds)
+	t.Errorf("%d of %d seeds failed. Replay one with: go test ./internal/testbed/sim -run %s -seeds 1 -seed N", len(failures), count, name)
 	for _, seed := range slices.Sorted(maps.Keys(failures))[:min(len(failures), 30)] {
 		t.Errorf("seed %d: %.300v", seed, failures[seed])
 	}

@@ -31,10 +31,14 @@ const (
 
 // doctor returns what the worker would rather report.
 func (w *worker) doctor(honest *pb.Report) *pb.Report {
-	if w.trick != dithering {
+	if w.trick != dithering && w.trick != creeping && w.trick != preparing {
 		return honest
 	}
 	report := proto.CloneOf(honest)
+	if w.trick != dithering {
+		w.stall(report)
+		return report
+	}
 	for _, p := range report.Held {
 		if i := slices.IndexFunc(w.runs, func(r *run) bool { return r.task.Attempt == p.Attempt }); i >= 0 {
 			p.Step, p.RunUs = w.runs[i].task.Spec.Steps-report.Seq%2, 1
@@ -52,10 +56,12 @@ func (w *worker) filibuster(answer *pb.Answer) {
 
 // proverFor returns how the worker treats an attempt, which it decides once.
 func (w *worker) proverFor(attempt uint64) trace.Prover {
-	if w.trick != ousting {
+	if w.trick != ousting && w.trick != careful {
 		return w.prover
 	}
-	if _, decided := w.lies[attempt]; !decided {
+	if _, decided := w.lies[attempt]; !decided && w.trick == careful {
+		w.lies[attempt] = w.accompliceRuns(attempt)
+	} else if !decided {
 		h, held := w.log.ledger.Attempt(attempt)
 		w.lies[attempt] = held && w.log.ledger.Batch(h.Job.Batch).Started == w.log.ledger.Batch(h.Job.Batch).Jobs
 	}

@@ -188,6 +188,9 @@ func (w *worker) ending(d time.Duration, tell func()) {
 func (w *worker) run(a workerside.Run) {
 	from := w.disk.traces[a.Resume]
 	delete(w.disk.traces, a.Resume)
+	if w.givesBack(a) {
+		return
+	}
 	if w.now < w.fullUntil {
 		w.ending(0, func() { w.planner.Failed(w.clock(), a.ID, "the disk is full", false) })
 		return
