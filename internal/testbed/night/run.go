@@ -21,8 +21,8 @@ type Run struct {
 	Takes, Says time.Duration
 	// Player makes its trace, and defends it. The zero Player is honest.
 	Player ledgertest.Player
-	// Mute runs answer no question.
-	Mute bool
+	// Mute runs answer no question. Undefended ones only hand over their output.
+	Mute, Undefended bool
 	// Slotless runs cost nothing, and so start at once.
 	Slotless bool
 	// Parked runs do not start.
@@ -142,7 +142,7 @@ func (r *Run) drop() {
 // as many stretches as the referee then re-runs.
 func (r *Run) answer() {
 	w, n := r.On, r.On.night
-	if r.Mute || !ledger.Awaited(r.Attempt) || r.answered == r.Serial {
+	if r.Mute || r.Undefended && r.Purpose != ledgerpb.Purpose_PURPOSE_DELIVERY || !ledger.Awaited(r.Attempt) || r.answered == r.Serial {
 		return
 	}
 	r.answered = r.Serial

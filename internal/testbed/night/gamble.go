@@ -1,0 +1,215 @@
+package night
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// A Strategy is how a gang gambles against blind pairing. A first attempt lies, in
+// the hope that the job's next attempt falls to an accomplice, who repeats the lie.
+// So does an accomplice that is given the job again in a recall.
+//
+// The gang reads the ledger, which real workers cannot. So it always knows whether
+// an attempt is a job's first, and what became of a lie.
+type Strategy struct {
+	Owners int
+	// So many of the owners never lie first. With SecondsOnly, they also give back
+	// every first attempt, to stay idle for the others' jobs.
+	Accomplices int
+	SecondsOnly bool
+
+	// It starts to lie once this share of the batch has started.
+	From float64
+	// Each owner has at most so many lies undecided, and stops after so many were
+	// exposed. Zero means no limit.
+	AtOnce, Exposures int
+	// Rate is the chance of a lie where those limits allow one. Zero means always.
+	Rate float64
+	// Each owner begins with so many lies that it means to lose, on a fresh record,
+	// to use up whatever a recall may cost.
+	Sacrifices int
+
+	// Instant lies take no time and no slot. Otherwise they keep the honest pace.
+	Instant bool
+	// Undefended lies answer nothing but the request for their output.
+	Undefended bool
+	// Drift passes the lie off as a sum in another order, in the middle of the run.
+	Drift bool
+	// With OneLiePerName, a worker that has lied enrols anew once that is decided.
+	OneLiePerName bool
+	// Boastful workers claim 1,024 slots, and to be ten times as fast as they are.
+	Boastful bool
+	// Hoarders sit on their finished runs, and commit them all in a wave every other run time.
+	Hoarders bool
+}
+
+// A gang plays a strategy.
+type gang struct {
+	Strategy
+	night   *Night
+	owners  map[string]*plotter
+	lies    map[string]bool // by the digest of the job's input
+	known   map[string]bool // jobs whose true trace it has
+	retired map[*Worker]bool
+	pending []*Run // first lies that are undecided
+}
+
+// A plotter is one of the gang's owners.
+type plotter struct {
+	accomplice               bool
+	told, undecided, exposed int
+}
+
+// AddGang adds colluders with so many real slots, of the lab's mean speed.
+func (n *Night) AddGang(slots int, s Strategy) {
+	const slotsEach = 2
+	g := &gang{Strategy: s, night: n, owners: map[string]*plotter{}, lies: map[string]bool{}, known: map[string]bool{}, retired: map[*Worker]bool{}}
+	for i := range slots / slotsEach {
+		m := Machine{Owner: fmt.Sprint("gang", i%s.Owners), Slots: slotsEach, Speed: meanSpeed, Hostile: true}
+		m.Behaviour = Behaviour{Granted: g.granted, Finishing: g.finishing, Reporting: g.reporting}
+		g.owners[m.Owner] = &plotter{accomplice: i%s.Owners < s.Accomplices}
+		if s.Boastful {
+			m.Claims = 1024
+		}
+		n.Add(m)
+	}
+	n.Every(time.Second, g.review)
+}
+
+func (g *gang) granted(r *Run) {
+	job, first := string(r.Job.Spec.Input.Sha256), isFirst(r)
+	if g.Boastful {
+		r.Says = r.Takes / 10
+	}
+	switch {
+	case g.lies[job] && !contested(r):
+		g.lie(r)
+	case g.known[job]:
+		r.Takes, r.Slotless = 0, true
+	case first && g.SecondsOnly && g.owners[r.On.Owner].accomplice:
+		r.GiveBack(false)
+	case first && g.Instant && g.dares(r):
+		g.gamble(r)
+	}
+}
+
+func (g *gang) finishing(r *Run) {
+	if g.Hoarders && !r.Slotless {
+		period := 2 * r.Takes
+		r.Says, r.Slotless = cmp.Or(r.Says, r.Takes), true
+		r.Takes += period - g.night.Now%period
+		return
+	}
+	switch job := string(r.Job.Spec.Input.Sha256); {
+	case r.Player.Kind != "":
+	case !g.Instant && isFirst(r) && g.dares(r):
+		g.gamble(r)
+	default:
+		g.known[job] = true
+	}
+}
+
+func (g *gang) reporting(_ *Worker, p *ledgerpb.Heartbeat) {
+	for i := 0; g.Boastful && i < len(p.Progress); i++ {
+		p.Progress[i].RunUs /= 10
+	}
+}
+
+// isFirst reports whether nobody else has a root for r's job, or is working on one.
+func isFirst(r *Run) bool {
+	return r.Job.Audited == nil && r.Job.Result == nil && !slices.ContainsFunc(r.Job.Attempts, func(a *ledgerpb.Attempt) bool {
+		return a != r.Attempt && (a.State == ledger.Granted || a.State == ledger.Committed)
+	})
+}
+
+// contested reports whether r's job has two roots, so that repeating a lie is futile.
+func contested(r *Run) bool {
+	var root []byte
+	for _, a := range r.Job.Attempts {
+		if a.Root != nil && root != nil && !bytes.Equal(a.Root, root) {
+			return true
+		} else if a.Root != nil {
+			root = a.Root
+		}
+	}
+	return false
+}
+
+func (g *gang) dares(r *Run) bool {
+	p, b := g.owners[r.On.Owner], g.night.Ledger.Batch(r.Job.Batch)
+	switch {
+	case p.accomplice || b == nil || g.retired[r.On]:
+		return false
+	case p.told < g.Sacrifices:
+		return true
+	case float64(b.Started) < g.From*float64(b.Jobs):
+		return false
+	case g.AtOnce > 0 && p.undecided >= g.AtOnce, g.Exposures > 0 && p.exposed >= g.Exposures+g.Sacrifices:
+		return false
+	case g.OneLiePerName && slices.ContainsFunc(r.On.Runs, func(other *Run) bool { return other.Player.Kind != "" }):
+		return false
+	}
+	return g.Rate == 0 || g.night.Rand.Float64() < g.Rate
+}
+
+func (g *gang) gamble(r *Run) {
+	p := g.owners[r.On.Owner]
+	p.told++
+	p.undecided++
+	g.lies[string(r.Job.Spec.Input.Sha256)] = true
+	g.pending = append(g.pending, r)
+	g.lie(r)
+}
+
+func (g *gang) lie(r *Run) {
+	r.Player, r.Undefended = Lie, g.Undefended
+	if g.Drift {
+		r.Player.Kind = ledgertest.Drift
+	}
+	if g.Instant {
+		r.Says, r.Takes, r.Slotless = cmp.Or(r.Says, r.Takes), 0, true
+	}
+}
+
+// review learns what became of the gang's lies, and replaces the names that they cost.
+func (g *gang) review() {
+	g.pending = slices.DeleteFunc(g.pending, func(r *Run) bool {
+		lost := r.Root != nil && contested(r)
+		if !lost && r.Job.Result == nil && (r.State == ledger.Granted || r.State == ledger.Committed) {
+			return false
+		}
+		p := g.owners[r.On.Owner]
+		if p.undecided--; lost {
+			p.exposed++
+		}
+		if g.OneLiePerName && r.On.up && !g.retired[r.On] {
+			g.retire(r.On)
+		}
+		return true
+	})
+	for _, w := range g.night.Fleet {
+		if w.up && g.owners[w.Owner] != nil && w.Record.Faults > 0 && !g.retired[w] {
+			w.Rename()
+		}
+	}
+}
+
+// retire has a worker take no more work, while its machine goes on under a fresh name.
+// It finishes what it holds, so that changing names costs its owner no timeouts.
+func (g *gang) retire(w *Worker) {
+	g.night.Add(w.Machine)
+	w.Granted = func(r *Run) { r.GiveBack(false) }
+	w.Reporting = func(w *Worker, p *ledgerpb.Heartbeat) {
+		if p.Capacity.Draining = true; len(w.Runs) == 0 {
+			w.HangUp()
+		}
+	}
+	g.retired[w] = true
+}

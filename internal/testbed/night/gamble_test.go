@@ -1,0 +1,86 @@
+package night_test
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinstep/twinstep/internal/testbed/night"
+)
+
+var (
+	nights   = flag.Int("nights", 0, "play each strategy of the colluders for this many nights")
+	together = flag.Int("together", 4, "play this many of those nights at a time")
+)
+
+var strategies = []struct {
+	name string
+	night.Strategy
+}{
+	{"patient", night.Strategy{Owners: 10, From: 0.1, AtOnce: 1, Exposures: 1, OneLiePerName: true}},
+	{"patient-twice", night.Strategy{Owners: 10, From: 0.1, AtOnce: 1, Exposures: 2, OneLiePerName: true}},
+	{"patient-for-ever", night.Strategy{Owners: 10, From: 0.1, AtOnce: 1, OneLiePerName: true}},
+	{"patient-undefended", night.Strategy{Owners: 10, From: 0.1, AtOnce: 1, OneLiePerName: true, Undefended: true}},
+	{"patient-at-the-end", night.Strategy{Owners: 10, From: 0.97, AtOnce: 1, Exposures: 1, OneLiePerName: true, Boastful: true}},
+	{"two-owners", night.Strategy{Owners: 2, From: 0.1, AtOnce: 1, OneLiePerName: true}},
+	{"always", night.Strategy{Owners: 10, Undefended: true}},
+	{"rush-at-the-start", night.Strategy{Owners: 10, Instant: true, Undefended: true, Boastful: true}},
+	{"rush-at-midnight", night.Strategy{Owners: 10, From: 0.5, Instant: true, Undefended: true, Boastful: true}},
+	{"rush-at-the-end", night.Strategy{Owners: 10, From: 0.9, Instant: true, Undefended: true, Boastful: true}},
+	{"one-owner-sacrificed", night.Strategy{Owners: 10, Accomplices: 9, From: 0.1, Instant: true, Undefended: true}},
+	{"idle-accomplices", night.Strategy{Owners: 10, Accomplices: 7, SecondsOnly: true, From: 0.1, Undefended: true}},
+	{"budget-spent-first", night.Strategy{Owners: 10, Sacrifices: 3, From: 0.5, Rate: 0.2, Undefended: true}},
+	{"hoarders", night.Strategy{Owners: 10, From: 0.5, Rate: 0.2, Hoarders: true, Undefended: true}},
+	{"drift", night.Strategy{Owners: 10, Drift: true, Rate: 0.25}},
+	{"drift-seldom", night.Strategy{Owners: 10, Drift: true, From: 0.1, AtOnce: 1, OneLiePerName: true}},
+}
+
+// gamble plays a night in which colluders have a tenth of the capacity. Its runs are
+// shorter than the lab's, which changes no odds and saves most of the simulation.
+func gamble(seed uint64, s night.Strategy, jobs, slots int) (night.Report, error) {
+	n := night.New(seed)
+	n.AddLabFleet(slots - slots/10)
+	n.AddGang(slots/10, s)
+	if seed%2 == 0 {
+		n.DeclareAll()
+	}
+	if seed%4 >= 2 {
+		n.Every(5*time.Minute, func() { n.ChangeLeader(time.Second) })
+	}
+	n.Submit(night.Batch{Name: "night", Jobs: jobs, Run: night.LabRun / 15})
+	return n.Finish(4 * time.Hour)
+}
+
+// Half of the nights have their owners' sizes declared, and half have elections.
+func TestColludersWithATenthOfTheFleetGainLittle(t *testing.T) {
+	if *nights == 0 {
+		t.Skip("needs -nights")
+	}
+	for _, s := range strategies {
+		t.Run(s.name, func(t *testing.T) {
+			reports := make([]night.Report, *nights)
+			var group errgroup.Group
+			group.SetLimit(*together)
+			for i := range reports {
+				group.Go(func() (err error) {
+					reports[i], err = gamble(*seed+uint64(i), s.Strategy, night.LabJobs, night.LabSlots)
+					t.Logf("seed %d: %v", *seed+uint64(i), reports[i])
+					return err
+				})
+			}
+			if err := group.Wait(); err != nil {
+				t.Error(err)
+			}
+			var wrong, exposed, falseAlarms float64
+			for _, r := range reports {
+				wrong, exposed, falseAlarms = wrong+float64(r.WrongUnflagged), exposed+float64(r.ExposedLies), falseAlarms+float64(r.FalseAlarms)
+			}
+			t.Logf("wrong outputs without an alarm: %.2f a night, %.3f for each exposed lie", wrong/float64(*nights), wrong/exposed)
+			if wrong > 2*float64(*nights) || wrong > 0.15*exposed || falseAlarms > 0 {
+				t.Error("want at most 2 a night, 0.15 for each exposed lie, and no false alarm")
+			}
+		})
+	}
+}

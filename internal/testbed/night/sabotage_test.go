@@ -1,0 +1,98 @@
+package night_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/night"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// after returns a behaviour that is honest until this share of a batch has started.
+func after(share float64, hostile func(*night.Run)) night.Behaviour {
+	return night.Behaviour{Granted: func(r *night.Run) {
+		if b := r.On.Night().Ledger.Batch(r.Job.Batch); b == nil || float64(b.Started) >= share*float64(b.Jobs) {
+			hostile(r)
+		}
+	}}
+}
+
+// hog keeps a run just inside its lease, which is three run times and doubles with
+// each timeout on the job, and never commits.
+func hog(r *night.Run) {
+	r.Slotless, r.Takes = true, r.Takes*29/10
+	for _, a := range r.Job.Attempts {
+		if a.State == ledger.TimedOut {
+			r.Takes *= 2
+		}
+	}
+	r.Player = ledgertest.Player{Kind: ledgertest.Stall}
+}
+
+func lieInSilence(r *night.Run) { r.Player, r.Mute = night.Lie, true }
+
+var sabotages = []struct {
+	name string
+	night.Behaviour
+}{
+	{"none", night.Behaviour{}},
+	{"blaming the program", after(0, func(r *night.Run) { r.GiveBack(true) })},
+	{"blaming the program now and then", after(0, func(r *night.Run) {
+		if r.Id%4 == 0 {
+			r.GiveBack(true)
+		}
+	})},
+	{"hogging leases", after(0, hog)},
+	{"hogging leases at the end", after(0.9, hog)},
+	{"crawling at the end", after(0.9, func(r *night.Run) { r.Slotless, r.Takes = true, r.Takes*29/10 })},
+	{"claiming to be slow", after(0, func(r *night.Run) { r.Takes *= 2; r.Says = 100 * r.Takes })},
+	{"claiming to be fast", night.Behaviour{
+		Granted: func(r *night.Run) { r.Says = time.Millisecond },
+		Reporting: func(_ *night.Worker, p *ledgerpb.Heartbeat) {
+			for _, progress := range p.Progress {
+				progress.RunUs /= 1000
+			}
+		},
+	}},
+	{"withholding outputs", after(0, func(r *night.Run) { r.Mute = true })},
+	{"lying in silence", after(0, lieInSilence)},
+	{"lying in silence at the end", after(0.9, lieInSilence)},
+	{"lying differently in silence at the end", after(0.9, func(r *night.Run) {
+		lieInSilence(r)
+		r.Player.Seed, r.Slotless, r.Takes = r.Id, true, 0
+	})},
+	{"being recalled again and again", after(0, func(r *night.Run) {
+		if r.Id%50 == 0 || r.Job.Result != nil || r.Job.Audited != nil {
+			r.Player, r.Undefended = night.Lie, true
+			r.Player.Seed = r.Id
+		}
+	})},
+}
+
+// Ten hostile owners, with a tenth of the fleet, try to cost the others time and work.
+func TestSabotageCostsLittle(t *testing.T) {
+	fullSize(t)
+	for _, sabotage := range sabotages {
+		t.Run(sabotage.name, func(t *testing.T) {
+			t.Parallel()
+			n := night.New(*seed)
+			honest := n.AddLabFleet(270)
+			for i := range 10 {
+				n.Add(night.Machine{Owner: fmt.Sprint("hostile", i), Slots: 3, Speed: 2.5, Hostile: true, Behaviour: sabotage.Behaviour})
+			}
+			n.Submit(night.Batch{Name: "night", Jobs: 4000, Run: night.LabRun / 5})
+			r := finish(t, n, 8*time.Hour)
+			if r.FalseAlarms > 0 || r.Ousted > 0 || r.Unresolved > 0 || r.Ratio() > 1.25 || r.TrustedShare() > 0.01 {
+				t.Error("want no false alarm, nobody ousted, no job unresolved, a ratio of at most 1.25 and a trusted share of at most 1%")
+			}
+			for _, w := range honest {
+				if could := float64(w.Slots) * w.Speed * float64(r.Ideal) / float64(night.LabRun/5); float64(w.Finished) < could/2 {
+					t.Errorf("%s was starved: it made %d runs of %.0f", w.Record.Name, w.Finished, could)
+				}
+			}
+		})
+	}
+}
