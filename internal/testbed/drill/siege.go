@@ -19,7 +19,7 @@ const (
 	inflatedSlots                = 1024
 
 	// The lab's jobs have five times as many steps, and checking one of those takes
-	// less than half the share of its steps. So the trusted share errs on the high side.
+	// about a quarter of the share of its steps. So the trusted share errs on the high side.
 	siegeSteps = 40_000
 
 	// A batch is given up after this many times its ideal.

@@ -10,13 +10,14 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A toy job is shorter than the lab's, which has 200,000 steps in 448 stretches.
-// The referee's checks are charged as if on the lab's job: a stretch is a 448th of
-// a run.
+// A toy job is shorter than the lab's, which has 200,000 steps in 448 stretches and
+// 56 sections. The referee's checks are charged as if on the lab's job. That errs on
+// the high side, since the lab's first and last stretches are shorter than the rest.
 const (
 	defaultSteps  = 1023
 	stretchStates = 32
 	labStretches  = 448
+	labSections   = 56 // of which each is one stretch of the toy's
 )
 
 // A Batch is a number of like jobs.

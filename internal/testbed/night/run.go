@@ -151,7 +151,11 @@ func (r *Run) answer() {
 	if command.GetSilence() != nil { // which stands for a player that never answers
 		return
 	}
-	work := n.RunTime(r.Job.Spec) / labStretches * time.Duration(n.checkedSteps.Load()) / stretchStates
+	parts := time.Duration(labStretches)
+	if r.Question.Kind == pb.QuestionKind_QUESTION_KIND_SECTION {
+		parts = labSections
+	}
+	work := n.RunTime(r.Job.Spec) / parts * time.Duration(n.checkedSteps.Load()) / stretchStates
 	w.later(w.timeFor(work)+n.Delay, func() {
 		r.examinedAt = n.examine(work)
 		w.reportWithin(0)
