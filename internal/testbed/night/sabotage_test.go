@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	"github.com/twinstep/twinstep/internal/testbed/night"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // after returns a behaviour that is honest until this share of a batch has started.
@@ -25,7 +25,7 @@ func after(share float64, hostile func(*night.Run)) night.Behaviour {
 func hog(r *night.Run) {
 	r.Slotless, r.Takes = true, r.Takes*29/10
 	for _, a := range r.Job.Attempts {
-		if a.State == ledger.TimedOut {
+		if a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT {
 			r.Takes *= 2
 		}
 	}

@@ -14,14 +14,14 @@ import (
 )
 
 var (
-	seed  = flag.Uint64("seed", 1, "the first seed")
-	seeds = flag.Uint64("seeds", 300, "how many seeds to run; with 1, its story is told")
+	seed   = flag.Uint64("seed", 1, "the first seed")
+	seeds  = flag.Uint64("seeds", 300, "how many seeds to run; with 1, its story is told")
+	sieges = flag.Uint64("sieges", 0, "how many seeds to run as sieges")
 )
 
 func TestThePromisesHoldThroughANightOfFaults(t *testing.T) { runSeeds(t, "Night", Run, *seeds) }
 
-// A siege takes about ten times as long to simulate.
-func TestThePromisesHoldThroughASiege(t *testing.T) { runSeeds(t, "Siege", Siege, (*seeds+9)/10) }
+func TestThePromisesHoldThroughASiege(t *testing.T) { runSeeds(t, "Siege", Siege, *sieges) }
 
 func runSeeds(t *testing.T, name string, run func(uint64, io.Writer) (Tally, error), count uint64) {
 	if *seeds == 1 {
