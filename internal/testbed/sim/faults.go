@@ -40,6 +40,7 @@ var faults = []fault{
 	{"nodes paused", true, (*world).pauseNode},
 	{"nodes cut off", true, (*world).cutNode},
 	{"replicas stalled", false, func(w *world) { pick(w, w.nodes...).stalledUntil = w.now + w.outage() }},
+	{"fleets sent to a stalled replica", false, (*world).sendToStalledReplica},
 	{"workers crashed", false, (*world).crashWorker},
 	{"workers crashed", false, (*world).crashWorker},
 	{"workers paused", false, func(w *world) { pick(w, w.workers...).pause(w.outage()) }},
@@ -137,6 +138,21 @@ func (w *world) cutNode() {
 	if w.log.leader == n {
 		w.log.depose()
 	}
+}
+
+// sendToStalledReplica has every worker take orders from a node that has never heard of
+// its latest attempts. By chance alone, a worker seldom moves at just that moment.
+func (w *world) sendToStalledReplica() {
+	at, behind := w.rand.IntN(len(w.nodes)), w.upTo(time.Second)
+	w.nodes[at].stalledUntil = w.now + behind + time.Second
+	w.after(behind, func() {
+		for _, worker := range w.workers {
+			if worker.home == nil && worker.stream != nil {
+				worker.dials = at + len(w.nodes) - 1 // so that the next dial is to that node
+				worker.stream.dismiss()
+			}
+		}
+	})
 }
 
 func (w *world) crashWorker() {

@@ -62,7 +62,7 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 }
 
 // A simulator that cannot fail shows nothing. This builds it again with each bug
-// laid over the source, and expects some of the first seeds to find it.
+// laid over the source, and expects the seeds of a plain `go test` to find it.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if os.Getenv("TWINSTEP_THOROUGH") != "1" {
 		t.Skip("it compiles the simulator once for each bug; set TWINSTEP_THOROUGH=1")
@@ -70,7 +70,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	findings := regexp.MustCompile(`(\d+ of \d+ seeds failed)(?s:.*?)(seed \d+: .*)`)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			out, _ := exec.Command("go", "test", "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-run", "Night", ".", "-seeds", "1500").CombinedOutput()
+			out, _ := exec.Command("go", "test", "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-run", "Night", ".").CombinedOutput()
 			found := findings.FindSubmatch(out)
 			if found == nil {
 				t.Fatalf("it was not caught:\n%s", out)
