@@ -3,10 +3,12 @@ package main
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -57,13 +59,21 @@ func peakMemory(ctx context.Context, home string) (peak int) {
 	return peak
 }
 
-// With TWINSTEP_THOROUGH=1 the states have 256 MiB, and it needs 12 GB of memory
-// and 20 GB of disk. Only then do they outweigh the runtime, and are the limits checked.
+var stateMiBFlag = flag.Int("state-mib", 1, "the size of a large job's state")
+
+// withRaceDetector reports whether this binary takes several times its usual memory.
+func withRaceDetector() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+// Small states bound only the runtime's own memory, so .ci/run repeats this with states
+// that outweigh it. With -state-mib 256 it needs 12 GB of memory and 20 GB of disk.
 func TestLargeStatesGoThroughADisputeInBoundedMemoryWhileSmallJobsFlow(t *testing.T) {
 	t.Parallel()
-	stateMiB, nodes, thorough := 1, 1, os.Getenv("TWINSTEP_THOROUGH") == "1"
-	if thorough {
-		stateMiB, nodes = 256, 3
+	stateMiB, nodes := *stateMiBFlag, 1
+	if stateMiB > 1 {
+		nodes = 3
 	}
 	const steps, wrongStep = 260, 150
 	must := func(err error) {
@@ -89,7 +99,7 @@ func TestLargeStatesGoThroughADisputeInBoundedMemoryWhileSmallJobsFlow(t *testin
 	measure := func(name string, limitBytes int) {
 		meters.Go(func() {
 			peak := peakMemory(measuring, filepath.Join(dir, name))
-			if t.Logf("%s peaked at %d MB, of %d allowed", name, peak/1e6, limitBytes/1e6); peak == 0 || thorough && peak > limitBytes {
+			if t.Logf("%s peaked at %d MB, of %d allowed", name, peak/1e6, limitBytes/1e6); peak == 0 || peak > limitBytes && !withRaceDetector() {
 				t.Fail()
 			}
 		})
