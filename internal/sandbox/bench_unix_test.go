@@ -56,15 +56,18 @@ func BenchmarkOperation(b *testing.B) {
 		l := newLab(b, builds)
 		instance := l.machine()
 		job := l.job(instance, "nx=16 ny=16 seed=1 wind=100", 1)
-		b.Run(name+"/size", func(b *testing.B) {
-			for b.Loop() {
-				must(instance.StateSize(b.Context(), job.Input))
-			}
-		})
-		b.Run(name+"/run", func(b *testing.B) {
-			for b.Loop() {
-				l.run(instance, job)
-			}
-		})
+		for operation, do := range map[string]func(){
+			"size": func() { must(instance.StateSize(b.Context(), job.Input)) },
+			"run":  func() { l.run(instance, job) },
+		} {
+			b.Run(name+"/"+operation, func(b *testing.B) {
+				used := spent(func() {
+					for b.Loop() {
+						do()
+					}
+				})
+				b.ReportMetric(float64(used.Microseconds())/float64(b.N), "cpu-us/op")
+			})
+		}
 	}
 }
