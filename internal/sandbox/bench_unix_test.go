@@ -50,7 +50,8 @@ func BenchmarkCommittedRun(b *testing.B) {
 	}
 }
 
-// BenchmarkOperation is the price of the process boundary: a size, and a run of one step.
+// BenchmarkOperation is the price of the process boundary: a size, and a run of one step. Its
+// processor time leaves out that of children that are kept for the next operation.
 func BenchmarkOperation(b *testing.B) {
 	for name, builds := range map[string]map[string][]byte{"native": {bundle.Native: executableOf(b, oceanSource)}, "wasm": {bundle.Wasm: wasmOf("ocean")}} {
 		l := newLab(b, builds)

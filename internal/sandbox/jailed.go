@@ -19,8 +19,8 @@ import (
 type executable interface {
 	// Check returns an error if it could never run.
 	Check(context.Context) error
-	// Until returns the program, with instances that are killed when ctx ends.
-	Until(ctx context.Context) program.Program
+	// Use calls work with the program, whose instances are killed if ctx ends.
+	Use(ctx context.Context, work func(program.Program))
 }
 
 // A jailed is a native build. Its instances are processes in the jail, and all the
@@ -43,8 +43,8 @@ func (j *jailed) do(ctx context.Context, operation func(local) error) error {
 	if err != nil {
 		return fmt.Errorf("%w to load: %w", trace.ErrProgram, err)
 	}
-	p := e.Until(ctx)
-	switch err = operation(local{j.prover(p), p}); {
+	e.Use(ctx, func(p program.Program) { err = operation(local{j.prover(p), p}) })
+	switch {
 	case err != nil && ctx.Err() != nil:
 		return ctx.Err()
 	case errors.Is(err, program.ErrUnfit):

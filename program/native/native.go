@@ -4,7 +4,8 @@
 // Each instance is a process of its own (process.go). Its state lies in memory that
 // it shares with this one, so reading and setting the state cost nothing. A call
 // costs a stop of the process, so an instance that knows which steps are coming
-// takes them in batches (batch.go).
+// takes them in batches (batch.go). A start costs a hundred stops, so processes are
+// reset and used again (reuse.go).
 package native
 
 import (
@@ -36,9 +37,7 @@ type Executable struct {
 	image     *image.Image
 	stepLimit time.Duration
 	usual     func() (*layout, error) // for the inputs and states that fit usualRoom
-
-	sizing sync.Mutex
-	sizer  *sizer // nil unless sizes have just been asked
+	idle      chan func(*supervisor)  // on which idle supervisors wait for work
 }
 
 const howToLink = "a model that is written to twinstep.h must be linked with twinstep.c and -static"
@@ -50,7 +49,7 @@ func Load(code []byte, memoryBytes uint64, stepLimit time.Duration) (*Executable
 	if err != nil {
 		return nil, fmt.Errorf("%w (%s)", err, howToLink)
 	}
-	e := &Executable{image: img, stepLimit: stepLimit}
+	e := &Executable{image: img, stepLimit: stepLimit, idle: make(chan func(*supervisor))}
 	e.usual = keep(func() (*layout, error) { return e.layOut(usualRoom) })
 	return e, nil
 }
@@ -71,7 +70,7 @@ func keep[T any](create func() (*T, error)) func() (*T, error) {
 
 // Check starts the program, and returns an error unless it has all its functions.
 func (e *Executable) Check(ctx context.Context) error {
-	p, err := e.start(ctx, usualRoom)
+	p, err := (&supervisor{Executable: e, ctx: ctx}).start(usualRoom)
 	if err != nil {
 		return fmt.Errorf("%w (%s)", err, howToLink)
 	}
@@ -79,18 +78,18 @@ func (e *Executable) Check(ctx context.Context) error {
 	return nil
 }
 
-// Until returns the program, with instances that are killed when ctx ends.
-func (e *Executable) Until(ctx context.Context) program.Program { return bound{e, ctx} }
-
-type bound struct {
-	*Executable
-	ctx context.Context
+func (s *supervisor) StateSize(input []byte) (int, error) {
+	p, err := s.take(roomFor(input))
+	if err != nil {
+		return 0, err
+	}
+	return abi.SizeOf(p, input)
 }
 
-func (b bound) Start(job program.Job) (program.Instance, error) {
+func (s *supervisor) Start(job program.Job) (program.Instance, error) {
 	needed := roomFor(job.Input)
 	for range 2 { // The first try finds the size of a state that is too large for the usual room.
-		p, err := b.start(b.ctx, needed)
+		p, err := s.take(needed)
 		if err != nil {
 			return nil, err
 		}

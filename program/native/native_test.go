@@ -2,6 +2,8 @@ package native
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,16 +23,49 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func counter(t *testing.T, stepLimit time.Duration) program.Program {
+// counter returns the program of a supervisor that is the test's own goroutine.
+func counter(t *testing.T, stepLimit time.Duration) *supervisor {
 	jailtest.Require(t, Probe())
-	code := must(os.ReadFile(jailtest.Compile(t, "testdata/counter.c", "../twinstep.c", "-static", "-I..")))
-	return must(Load(code, 16<<20, stepLimit)).Until(t.Context())
+	return supervise(t, must(os.ReadFile(jailtest.Compile(t, "testdata/counter.c", "../twinstep.c", "-static", "-I.."))), stepLimit)
+}
+
+func supervise(t *testing.T, code []byte, stepLimit time.Duration) *supervisor {
+	s := &supervisor{Executable: must(Load(code, 16<<20, stepLimit)), ctx: context.Background()}
+	t.Cleanup(func() {
+		if s.spare != nil {
+			s.spare.jailed.Close()
+		}
+	})
+	return s
 }
 
 func start(t *testing.T, p program.Program, input string) program.Instance {
 	m := must(p.Start(program.Job{Input: []byte(input)}))
 	t.Cleanup(m.Close)
 	return m
+}
+
+func TestNothingPassesFromOneUseOfAProcessToTheNext(t *testing.T) {
+	s := counter(t, time.Minute)
+	var first []byte
+	var used *process
+	for range 3 {
+		m := must(s.Start(program.Job{Input: []byte("64 remember")}))
+		if used = cmp.Or(used, m.(*batching).process); used != m.(*batching).process {
+			t.Fatal("the process was not used again")
+		}
+		must(0, m.Step())
+		if first == nil {
+			first = bytes.Clone(m.Memory())
+		} else if !bytes.Equal(m.Memory(), first) {
+			t.Errorf("the state is %x, and was %x the first time", m.Memory(), first)
+		}
+		m.Close()
+	}
+	used.jailed.Kill()
+	if _, err := s.StateSize([]byte("8")); err != nil {
+		t.Errorf("after the spare process was killed, the error is %v", err)
+	}
 }
 
 func TestStepsInBatchesAreLikeStepsOneAtATime(t *testing.T) {
@@ -107,15 +142,15 @@ func TestAProgramThatLeaksCanBeAskedAnyNumberOfSizes(t *testing.T) {
 
 // The program can write to everything that its supervisor reads back.
 func TestAForgedBatchDoesNotCrashTheSupervisor(t *testing.T) {
-	m := start(t, counter(t, time.Minute), "16").(*batching)
+	jailtest.Require(t, Probe())
 	const forger = "" +
-		"\x48\xc7\x40\x28\xff\xff\xff\xff" + // movq $-1, 40(%rax): the steps taken
 		"\x48\xba" + "twin st1" + // mov $version, %rdx
-		"\x31\xc0\xcc" // xor %eax, %eax; int3
-	forged := must(Load(jailtest.Executable("\xb8\x07\x00\x00\x00\x48\xbatwin st1\xcc"+forger), 16<<20, time.Minute))
-	real := m.process
-	m.process = must(forged.start(t.Context(), usualRoom))
-	defer func() { m.process.Close(); m.process = real }()
+		"\xb8\x07\x00\x00\x00\xcc" + // it has the three functions
+		"\xb8\x10\x00\x00\x00\xcc" + // its states have 16 bytes
+		"\x31\xc0\xcc" + // it has started
+		"\x48\xc7\x40\x28\xff\xff\xff\xff" + // movq $-1, 40(%rax): the steps taken
+		"\x31\xc0\xcc"
+	m := start(t, supervise(t, jailtest.Executable(forger), time.Minute), "")
 	program.Expect(m, program.Plan{Steps: 1 << 40, FirstSave: 1, SaveEvery: 2})
 	if err := m.Step(); !errors.Is(err, errSpoiled) {
 		t.Errorf("the error is %v", err)

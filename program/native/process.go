@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 	"unsafe"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
@@ -30,10 +31,12 @@ const version = 0x317473206e697774
 // A process is an [abi.Instance] in the jail.
 type process struct {
 	*layout
-	executable *Executable
+	supervisor *supervisor
 	jailed     *jail.Process
 	kernel     *kernel.Kernel
 	release    func() bool // from the context that would kill it
+	fresh      *snapshot   // nil if it is used only once
+	failed     bool
 
 	functions uint64 // a bit for each that it has
 	allocated [batchArea]uint64
@@ -43,12 +46,12 @@ type process struct {
 }
 
 // start returns a process that has reached the main function of twinstep.c.
-func (e *Executable) start(ctx context.Context, r room) (_ *process, err error) {
-	p := &process{executable: e}
+func (s *supervisor) start(r room) (_ *process, err error) {
+	p := &process{supervisor: s}
 	if r == usualRoom {
-		p.layout, err = e.usual()
+		p.layout, err = s.usual()
 	} else {
-		p.layout, err = e.layOut(r)
+		p.layout, err = s.layOut(r)
 	}
 	if err == nil {
 		p.jailed, err = p.layout.Start()
@@ -56,13 +59,13 @@ func (e *Executable) start(ctx context.Context, r room) (_ *process, err error) 
 	if err != nil {
 		return nil, err
 	}
-	p.release = context.AfterFunc(ctx, p.jailed.Kill)
+	p.release = context.AfterFunc(s.ctx, p.jailed.Kill)
 	p.batchArea, _ = p.jailed.Memory(p.areas[batchArea].Addr, batchBytes)
 	p.request = (*request)(unsafe.Pointer(&p.batchArea[0]))
 	p.kernel = kernel.New(p.image, p.jailed, kernel.Config{Args: []string{"--in-the-jail"}})
 
 	if err = p.kernel.Boot(&p.jailed.Regs); err == nil {
-		p.jailed.Allow(e.stepLimit)
+		p.jailed.Allow(max(s.stepLimit, time.Second))
 		p.functions, err = p.resume()
 	}
 	if err == nil {
@@ -84,11 +87,13 @@ func (p *process) resume() (result uint64, err error) {
 		case stop == jail.SystemCall:
 			err = p.kernel.Call(regs)
 		case regs.Rdx == version:
+			p.failed = false // a batch that ran out of time has now ended
 			return regs.Rax, nil
 		default:
 			err = fmt.Errorf("it stopped at a breakpoint at %s, or has another version's twinstep.c", p.image.Locate(regs.Rip))
 		}
 	}
+	p.failed = true
 	if words := p.kernel.LastWords(); words != "" {
 		err = fmt.Errorf("%w, after printing %q", err, words)
 	}
@@ -104,7 +109,7 @@ func (p *process) Has(f abi.Func) bool { return p.functions>>f&1 != 0 }
 
 func (p *process) Call(f abi.Func, a, b, c uint64) (uint64, error) {
 	p.post(request{function: uint64(f), a: a, b: b, c: c})
-	p.jailed.Allow(p.executable.stepLimit)
+	p.jailed.Allow(p.supervisor.stepLimit)
 	return p.resume()
 }
 
@@ -138,9 +143,4 @@ func (p *process) Text(address uint64) string {
 	}
 	text, _, _ = bytes.Cut(text[:min(len(text), abi.MaxErrorBytes)], []byte{0})
 	return string(bytes.ToValidUTF8(text, []byte("?")))
-}
-
-func (p *process) Close() {
-	p.release()
-	p.jailed.Close()
 }

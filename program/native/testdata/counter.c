@@ -18,9 +18,24 @@ int twinstep_start(void *state, const char *input, size_t input_size) { return T
 
 size_t twinstep_sums_size(void) { return 3; }
 
+/* remember copies to the state what an earlier run could have left, and leaves more. */
+static void remember(uint64_t *state) {
+	static uint64_t data = 1, zeroed;
+	static __thread uint64_t local;
+	volatile uint64_t *heap = malloc(64), *stack = (uint64_t *)__builtin_frame_address(0) - 4096;
+	state[1] = data++ + zeroed++ + local++;
+	state[2] = heap[4]++ + (*stack)++;
+	state[3] = (uintptr_t)heap + (uintptr_t)malloc(1 << 18);
+	state[4] = __builtin_ia32_stmxcsr();
+	state[5]++;
+	__builtin_ia32_ldmxcsr(state[4] ^ 1 << 13);
+}
+
 int twinstep_step_with(void *state, const void *sums) {
 	uint64_t step = ++*(uint64_t *)state;
 	((char *)state)[size - 1] += *(const char *)sums;
+	if (!strcmp(deed, " remember"))
+		remember(state);
 	if (!strcmp(deed, " slow"))
 		for (volatile int i = 0; i < 5000000; i++)
 			;
