@@ -1,1 +1,3 @@
 version: v2
+breaking:
+  use: [PACKAGE]
