@@ -33,6 +33,29 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Jobs are waiting for the bucket, the disks or the referee. `twinstep cluster status` says which."}
 
+      - alert: BucketDown
+        expr: twinstep_node_bucket_down == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot reach the bucket. Its log says why."}
+
+      - alert: ClockWrong
+        expr: abs(twinstep_node_time_seconds - timestamp(twinstep_node_time_seconds)) > 60
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The clock of {{ $labels.instance }} is over a minute from Prometheus's."}
+
+      - alert: CertificateEnding
+        expr: twinstep_node_certificate_end_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.instance }} ends within 30 days. Restart that node."}
+
+      - alert: OutOfDescriptors
+        expr: process_open_fds{job="twinstep"} / process_max_fds > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is near its limit of open files, and will refuse workers."}
+
       - alert: NodeNotServing
         expr: up{job="twinstep"} == 0 or twinstep_node_ready == 0
         for: 5m

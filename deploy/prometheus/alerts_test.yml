@@ -48,3 +48,22 @@ tests:
         eval_time: 16m
         exp_samples: [{labels: '{alertname="Outage"}', value: 1}]
       - {expr: ALERTS, eval_time: 28m}
+
+  - name: the bucket, the clock, the certificate and the limit of files each have an alert
+    interval: 1m
+    input_series:
+      - {series: twinstep_node_leader, values: 1x60}
+      - {series: twinstep_node_bucket_down, values: 0x9 1 0x19 1x30}
+      - {series: twinstep_node_time_seconds, values: 0+60x29 1900+60x30}
+      - {series: twinstep_node_certificate_end_seconds, values: 2593800x60}
+      - {series: 'process_open_fds{job="twinstep"}', values: 10x29 900x30}
+      - {series: 'process_max_fds{job="twinstep"}', values: 1024x60}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[29m])', eval_time: 29m}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="BucketDown"}', value: 1}
+          - {labels: '{alertname="ClockWrong"}', value: 1}
+          - {labels: '{alertname="CertificateEnding"}', value: 1}
+          - {labels: '{alertname="OutOfDescriptors"}', value: 1}

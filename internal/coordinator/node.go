@@ -39,6 +39,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/monitor"
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/coordinator/verifier"
+	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -110,6 +111,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	if err != nil {
 		return err
 	}
+	n.monitor.CertificateEnds = time.Now().Add(identity.NodeLifetime)
 	n.record.replica, err = replica.Open(replica.Config{
 		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.ReplicaAddresses(), Dir: filepath.Join(dataDir, ledgerDir),
 		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost, StateVersion: ledger.StateVersion,
@@ -126,7 +128,8 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	group.Go(func() error { return n.fleet.RunReplays(ctx, filepath.Join(dataDir, replaysDir), n.blobSync) })
 	group.Go(func() error { return n.watch(ctx) })
 	for _, loop := range []func(context.Context){
-		n.fleet.DrainOutbox, n.leader.Dispatch, n.leader.ExpireWorkers, n.blobSync.TakeInventory, n.monitor.LogEvents, n.monitor.TellReadiness,
+		n.fleet.DrainOutbox, n.leader.Dispatch, n.leader.ExpireWorkers, n.blobSync.TakeInventory, n.blobSync.ProbeBucket,
+		n.monitor.LogEvents, n.monitor.TellReadiness,
 		func(ctx context.Context) { n.outages.Run(ctx, log) },
 		func(ctx context.Context) { n.leader.RelayHeartbeats(ctx, n.fleet) },
 		func(ctx context.Context) { n.verifier.SetTests(ctx, n.fleet.WakeAll) },

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"sync/atomic"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
@@ -46,6 +47,8 @@ type Syncer struct {
 	cluster  *blob.Cluster
 	inBucket bool
 	freed    notify.Notifier // the ledger has ceased to name some
+
+	bucketDown atomic.Bool
 }
 
 // Open opens the blobs in dir. The client is for reaching the other nodes.

@@ -3,6 +3,7 @@ package monitor
 import (
 	"cmp"
 	"net/http"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,6 +47,9 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	s.gauge("node_applied_index", "The last entry of the log that this node has applied.", float64(status.Applied))
 	s.gauge("node_rebuilt", "1 if this node found its ledger damaged when it started, and began on an empty one.", oneIf(status.Rebuilt))
 	s.gauge("node_outage", "1 while this node cannot store outputs, fetch an input or run a program. Its log says why.", oneIf(g.Outages.Summary() != ""))
+	s.gauge("node_bucket_down", "1 if this node has a bucket, and its latest probe of that failed.", oneIf(g.Blobs.BucketDown()))
+	s.gauge("node_time_seconds", "This node's clock, by which tokens and unused blobs expire.", float64(time.Now().Unix()))
+	s.gauge("node_certificate_end_seconds", "When this node's certificate expires.", float64(g.CertificateEnds.Unix()))
 	s.gauge("node_missing_blobs", "Blobs that this node has yet to fetch.", float64(g.Blobs.Missing()))
 	s.gauge("node_workers", "Workers connected to this node.", float64(g.Fleet.Size()))
 	if disk, err := vfs.Default.GetDiskUsage(g.DataDir); err == nil {

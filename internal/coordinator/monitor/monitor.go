@@ -7,6 +7,7 @@ package monitor
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/network/identity"
@@ -28,8 +29,14 @@ type Monitor struct {
 	Config  *config.Config
 	DataDir string
 	Log     *slog.Logger
-	Ledger  Ledger
-	Blobs   interface{ Missing() int }
+	// CertificateEnds is when this node's certificate does. Each start makes a new one.
+	CertificateEnds time.Time
+
+	Ledger Ledger
+	Blobs  interface {
+		Missing() int
+		BucketDown() bool
+	}
 	Fleet   interface{ Size() int }
 	Outages interface{ Summary() string }
 	Leader  interface {

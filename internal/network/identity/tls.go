@@ -22,7 +22,8 @@ var ErrWrongCluster = errors.New("the server is not a coordinator of the cluster
 // refuse one that lasts more than 825 days.
 const (
 	nodeBackdating = 30 * 24 * time.Hour
-	nodeLifetime   = 790 * 24 * time.Hour
+	// NodeLifetime counts from the node's start.
+	NodeLifetime = 790 * 24 * time.Hour
 )
 
 // NodeTLS makes a fresh key and certificate for a node, counted from 1, and
@@ -83,7 +84,7 @@ func (ca *CA) certifyNode(node int, hosts []string) (*tls.Certificate, error) {
 	template := &x509.Certificate{
 		Subject:               pkix.Name{OrganizationalUnit: []string{roleNode}, CommonName: nodeNamePrefix + strconv.Itoa(node)},
 		NotBefore:             now.Add(-nodeBackdating),
-		NotAfter:              now.Add(nodeLifetime),
+		NotAfter:              now.Add(NodeLifetime),
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		BasicConstraintsValid: true,

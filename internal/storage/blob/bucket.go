@@ -42,6 +42,14 @@ const reusableAge = 30 * time.Minute
 // cache. Call it before anything else.
 func (c *Cluster) UseBucket(b Bucket) { c.bucket = b }
 
+// ProbeBucket returns nil if the bucket answers a listing.
+func (c *Cluster) ProbeBucket(ctx context.Context) error {
+	for _, err := range c.bucket.List(ctx, keyPrefix(Digest{})) {
+		return err
+	}
+	return nil
+}
+
 func keyPrefix(d Digest) string { return fmt.Sprintf("%x.", d) }
 
 // deposit makes sure that the bucket has a copy of d that was stored after since.
