@@ -3,7 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 
-shellcheck ./*.sh
+shellcheck --external-sources --source-path=SCRIPTDIR ./*.sh test/*.sh slurm/* ../proto/*.sh
 promtool check config --syntax-only prometheus/prometheus.yml
 promtool test rules prometheus/alerts_test.yml
 

@@ -14,8 +14,11 @@ stage=$(mktemp -d)
 trap 'rm -r "$stage"' EXIT
 for platform; do
 	name=twinstep-${platform/\//-}
-	GOOS=${platform%/*} GOARCH=${platform#*/} CGO_ENABLED=0 go build -trimpath -ldflags=-s -o "$stage/$name/" ./cmd/twinstep
-	[[ $platform != linux/* ]] || cp -R deploy/{join.sh,systemd,prometheus} "$stage/$name"
+	export GOOS=${platform%/*} GOARCH=${platform#*/} CGO_ENABLED=0
+	go build -trimpath -ldflags=-s -o "$stage/$name/" ./cmd/twinstep
+	deploy/notices.sh >"$stage/$name/THIRD-PARTY-NOTICES"
+	cp LICENSE CHANGELOG.md "$stage/$name"
+	[[ $platform != linux/* ]] || cp -R deploy/{join.sh,systemd,prometheus,slurm,kubernetes,Containerfile} "$stage/$name"
 	tar -czf "$out/$name.tar.gz" -C "$stage" "$name"
 	echo "$out/$name.tar.gz"
 done

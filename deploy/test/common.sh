@@ -10,12 +10,20 @@ cd "$work" || exit
 CGO_ENABLED=0 go build -C "$repository" -o "$work/bin/" ./cmd/twinstep
 PATH=$work/bin:$PATH
 
+descendants() {
+	local child
+	for child in $(pgrep --parent "$1"); do
+		[ "$child" = $BASHPID ] || { descendants "$child" && echo "$child"; }
+	done
+}
+
 finish() {
 	local status=$?
 	trap - EXIT
 	set +e
 	if declare -F before_exit >/dev/null; then before_exit; fi
-	jobs -p | xargs -r kill -KILL
+	mapfile -t started < <(descendants $$)
+	kill -KILL "${started[@]}" 2>/dev/null
 	wait 2>/dev/null
 	if [ $status = 0 ]; then echo "ok: $0, in $SECONDS s"; else tail -n 15 "$work"/*.log; fi
 	rm -rf "$work"
@@ -38,6 +46,7 @@ eventually() {
 holds() { "${@:2}" --json | jq --exit-status --slurp "$1" >/dev/null; }
 
 # start_cluster [FLAG...] runs one node, from `twinstep init` with those flags.
+# shellcheck disable=SC2120 # most callers have no flags
 start_cluster() {
 	twinstep init keys --nodes "127.0.0.1:$port" "$@" >/dev/null
 	twinstep coordinator --config keys/node-1.conf --data node-1 2>node-1.log &
@@ -48,7 +57,8 @@ start_cluster() {
 # start_workers runs one for each of two owners.
 start_workers() {
 	for owner in north south; do
-		twinstep worker --token "$(twinstep owner add $owner)" --data $owner --slots 2 --nice 0 2>$owner.log &
+		twinstep owner add $owner >$owner.token
+		twinstep worker --token-file $owner.token --data $owner --slots 2 --nice 0 2>$owner.log &
 	done
 }
 

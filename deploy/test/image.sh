@@ -1,0 +1,46 @@
+#!/usr/bin/env bash
+# Builds the image from a release, and runs a batch on a coordinator and two workers in it,
+# with the arguments that the Kubernetes manifests give them. They run as the image's user,
+# with no capability and the default seccomp profile, in a chroot. No cgroup bounds them.
+# It needs root, and Debian's buildah, python3-yaml, ca-certificates and jq.
+# shellcheck source=common.sh
+. "$(dirname "$0")/common.sh"
+
+buildah() { command buildah --root "$work/images" --runroot "$work/run" --storage-driver vfs "$@"; }
+export BUILDAH_ISOLATION=chroot
+
+"$repository/deploy/release.sh" dist "linux/$(go env GOARCH)" >/dev/null
+tar -xzf dist/*.tar.gz --strip-components 1
+grep -q hashicorp/raft THIRD-PARTY-NOTICES || fail "the release lacks its notices"
+mkdir context
+cp /etc/ssl/certs/ca-certificates.crt LICENSE THIRD-PARTY-NOTICES twinstep context
+buildah build --quiet --file Containerfile --tag twinstep context >/dev/null
+
+# pod NAME MANIFEST SECRET runs a manifest's container, with that file as its secret.
+pod() {
+	local args
+	# shellcheck disable=SC2016 # it is Kubernetes that expands $(NODE)
+	mapfile -t args < <(/usr/bin/python3 -c '
+import sys, yaml
+*_, workload = yaml.safe_load_all(open(sys.argv[1]))
+for arg in workload["spec"]["template"]["spec"]["containers"][0]["args"]:
+    print(arg.replace("$(NODE)", "1"))' "kubernetes/$2")
+	install -d -g 65532 -m 770 "$1/data" "$1/secret"
+	install -g 65532 -m 440 "$3" "$1/secret"
+	buildah from --quiet --name "$1" twinstep >/dev/null
+	buildah run --cap-drop all \
+		--volume "$work/$1/data:/data" --volume "$work/$1/secret:/etc/twinstep:ro" "$1" -- twinstep "${args[@]}" 2>"$1.log" &
+}
+
+twinstep init keys --nodes "127.0.0.1:$port" >/dev/null
+TWINSTEP_TOKEN=$(cat keys/admin.token)
+export TWINSTEP_TOKEN
+pod coordinator coordinators.yaml keys/node-1.conf
+for owner in north south; do
+	twinstep owner add $owner >join.token
+	pod $owner workers.yaml join.token
+done
+
+twinstep sweep ocean 'nx=16 ny=16 seed={1..8} wind=100' --steps 20000 >night.jsonl
+twinstep submit night.jsonl --batch night
+check_outputs night night.jsonl
