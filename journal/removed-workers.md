@@ -1,0 +1,34 @@
+# Workers that come and go
+
+## The problem
+
+An operator's trial found that machines which were long gone still counted against `owner limit`, and that two workers with one name
+evicted each other for ever. With 3,000 rented machines a night, both would happen on the first or second night.
+
+## Removal keeps the record
+
+Deleting a worker's record would free the most. But verdicts, results and recalls name workers by id, and a convicted machine could
+then clear its name by staying away. So removal is one flag. It frees the place under the owner's limit and hides the worker from
+lists, and nothing else changes.
+
+Because removal loses nothing, expiry can be quick, at one hour. A laptop that was shut overnight returns by its certificate, even
+if its join token has expired since. A convicted or quarantined worker never expires, or an owner with a limit of one could fill that
+place with a new name an hour later.
+
+**The price** is that every name stays in each node's memory. A fleet that takes new names every night adds a million records a year.
+The Slurm script therefore names workers after their nodes, which also keeps a bad machine's conviction from one night to the next.
+Moving removed records out of memory is the next step if that is not enough.
+
+## Two workers with one name
+
+The newcomer must win, because it may be the same machine after its disk was lost. The loser used to enrol again, and so win in its
+turn. Refusing the newcomer while the other is online would make a machine that lost power wait until the cluster noticed.
+
+So the loser stops, but only when its node sees the key change while its stream is open. That proves that another process has just
+enrolled. A key that is merely unknown at connection still leads to enrolling again, as it must after a restore from a backup.
+
+## When a worker is idle
+
+A worker that has nothing to run, but keeps the trace of an open job, is not idle. If it left, nobody could answer for that trace, and
+the job might have to run again, which costs more than the wait. The cost is that an allocation with no second owner to pair with stays
+until its time limit.
