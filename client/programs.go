@@ -21,12 +21,15 @@ type Program struct {
 	MemoryBytes uint64
 	// StepLimit is the processor time that one step may take. Zero means 5 s.
 	StepLimit time.Duration
+	// DiskBytes is the size of all the files that an unmodified executable may write.
+	DiskBytes uint64
 }
 
 // AddProgram durably stores a program, and makes it the one that name stands for
 // in later submissions. Adding the same again changes nothing.
 func (c *Client) AddProgram(ctx context.Context, name string, p Program) (*pb.Program, error) {
 	b := bundle.Bundle{Limits: bundle.DefaultLimits, Builds: p.Builds}
+	b.DiskBytes = p.DiskBytes
 	if p.MemoryBytes != 0 {
 		b.MemoryBytes = p.MemoryBytes
 	}

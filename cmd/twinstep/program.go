@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 )
 
 func programCommand(a *cli.App) *cobra.Command {
@@ -23,13 +24,18 @@ func programAddCommand(a *cli.App) *cobra.Command {
 	command := a.Listing(&cobra.Command{
 		Use:   "add NAME FILE...",
 		Short: "Store a program, for jobs to name",
-		Long: `Stores the builds of a program that is written to twinstep.h: a WebAssembly module,
-an executable for Linux on x86-64 that is linked statically with twinstep.c, or both.
-They must give the same bits. Workers run the executable in a jail if they can.
+		Long: `With --function, stores an ordinary executable for Linux on x86-64, with the shared
+libraries that it uses on this machine. Workers run it in a jail. "program check" says
+what to give as --every.
+
+Otherwise it stores the builds of a program that is written to twinstep.h: a WebAssembly
+module, an executable that is linked statically with twinstep.c, or both. They must give
+the same bits.
 
 The builds and the limits together have one digest. A job that says NAME is pinned,
 when it is submitted, to the version added last; one that says NAME@DIGEST chooses.`,
-		Example: `  twinstep program add ice ice.wasm
+		Example: `  twinstep program add gyre build/mitgcmuv --function forward_step --every 20
+  twinstep program add ice ice.wasm
   twinstep program add ice ice ice.wasm`,
 		Args: cobra.MinimumNArgs(2),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
@@ -37,7 +43,7 @@ when it is submitted, to the version added last; one that says NAME@DIGEST choos
 		if err != nil {
 			return err
 		}
-		added, err := c.AddProgram(ctx, args[0], client.Program{Builds: b.Builds, MemoryBytes: b.MemoryBytes, StepLimit: limits.step})
+		added, err := c.AddProgram(ctx, args[0], client.Program{Builds: b.Builds, MemoryBytes: b.MemoryBytes, StepLimit: limits.step, DiskBytes: b.DiskBytes})
 		if err != nil {
 			return err
 		}
@@ -62,18 +68,31 @@ func programListCommand(a *cli.App) *cobra.Command {
 type programLimits struct {
 	memoryMiB uint32
 	step      time.Duration
+
+	// These are for an unmodified executable.
+	function  string
+	every     uint64
+	libraries []string
+	diskMiB   uint32
 }
 
 func (l *programLimits) addFlags(command *cobra.Command) {
-	command.Flags().Uint32Var(&l.memoryMiB, "memory-mib", uint32(bundle.DefaultLimits.MemoryBytes>>20), "fail if the program uses over `N` MiB beyond its input and state")
+	command.Flags().Uint32Var(&l.memoryMiB, "memory-mib", uint32(bundle.DefaultLimits.MemoryBytes>>20), "fail if the program uses over `N` MiB, not counting the input and state of a step function")
 	command.Flags().DurationVar(&l.step, "step-limit", time.Duration(bundle.DefaultLimits.StepMs)*time.Millisecond, "fail if one step takes more processor time than this")
+	command.Flags().StringVar(&l.function, "function", "", "the program is an unmodified executable, whose function `NAME` makes one time step")
+	command.Flags().Uint64Var(&l.every, "every", 1, "with --function: `N` calls of it make one step")
+	command.Flags().StringArrayVar(&l.libraries, "library", nil, "with --function: also bring this `FILE`, which the executable loads with dlopen")
+	command.Flags().Uint32Var(&l.diskMiB, "disk-mib", 256, "with --function: fail if the files that a job writes take over `N` MiB")
 }
 
 // bundle reads the builds in these files.
 func (l *programLimits) bundle(files []string) (*bundle.Bundle, error) {
 	b := &bundle.Bundle{Limits: bundle.Limits{MemoryBytes: uint64(l.memoryMiB) << 20, StepMs: l.step.Milliseconds()}, Builds: map[string][]byte{}}
+	if l.function != "" {
+		b.DiskBytes = uint64(l.diskMiB) << 20
+	}
 	for _, file := range files {
-		code, err := os.ReadFile(file)
+		code, err := l.read(file)
 		if err != nil {
 			return nil, cli.BadInput(err)
 		}
@@ -90,4 +109,15 @@ func (l *programLimits) bundle(files []string) (*bundle.Bundle, error) {
 		return nil, cli.BadInput(err)
 	}
 	return b, nil
+}
+
+func (l *programLimits) read(file string) ([]byte, error) {
+	if l.function == "" {
+		return os.ReadFile(file)
+	}
+	b, err := whole.Gather(file, l.libraries, l.function, l.every, uint64(l.memoryMiB)<<20)
+	if err != nil {
+		return nil, err
+	}
+	return b.Pack(), nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
@@ -103,8 +104,12 @@ func programCheckCommand(a *cli.App) *cobra.Command {
 		Short: "Find hidden state and nondeterminism before a night does",
 		Long: `Runs each build twice, again from restored checkpoints, and again with its declared
 sums, and compares every state, between the builds too. It names the first step that
-differs. It needs no cluster.`,
-		Example: `  twinstep program check ice.wasm --input 'floes=100 seed=1'
+differs. It needs no cluster.
+
+With --function it tries an unmodified executable in the jail, says what commitment
+will cost and what to give as --every, and warns of instructions that cannot be pinned.`,
+		Example: `  twinstep program check build/ebm --function advance --file ebm.nml
+  twinstep program check ice.wasm --input 'floes=100 seed=1'
   twinstep program check ice.wasm ice --input-file arctic.bin --steps 50`,
 		Args: cobra.MinimumNArgs(1),
 	}
@@ -119,6 +124,11 @@ differs. It needs no cluster.`,
 			return err
 		}
 		defer release()
+		if t.limits.function != "" {
+			spec := &pb.Spec{Bundle: &pb.Bundle{DiskBytes: uint64(t.limits.diskMiB) << 20}}
+			job := trace.Job{Task: &pb.Task{Spec: spec}, Input: input, Disk: pack.MemoryDisk{}}
+			return tryExecutable(cmd.Context(), a, builds, job, &t.limits)
+		}
 		err = sandbox.Check(cmd.Context(), builds, trace.Job{Input: input}, t.steps)
 		if flaw, ok := errors.AsType[*sandbox.Flaw](err); ok {
 			return cli.Exit(err, cli.ExitFailed, flaw.Cause)

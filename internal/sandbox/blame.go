@@ -33,7 +33,7 @@ func (g *guest) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byt
 		}
 	}
 	if !wrongStep(own) {
-		f.Ruling.Kind, f.Ruling.Evidence, f.Ruling.BuildsDiffer = pb.VerdictKind_VERDICT_KIND_DRIFT, nil, true
+		excuse(f)
 		return f, nil, nil
 	}
 	switch flaw, err := theirs.checkOnce(ctx, c.Job); {
@@ -93,6 +93,11 @@ func (g *guest) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile
 		return nil, nil, err
 	}
 	return answer, states, nil
+}
+
+// excuse turns a wrong step into drift that is the program's doing.
+func excuse(f *pb.Finding) {
+	f.Ruling.Kind, f.Ruling.Evidence, f.Ruling.BuildsDiffer = pb.VerdictKind_VERDICT_KIND_DRIFT, nil, true
 }
 
 func wrongStep(f *pb.Finding) bool {

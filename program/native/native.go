@@ -40,7 +40,7 @@ type Executable struct {
 	idle      chan func(*supervisor)  // on which idle supervisors wait for work
 }
 
-const howToLink = "a model that is written to twinstep.h must be linked with twinstep.c and -static"
+const howToLink = "a model that is written to twinstep.h must be linked with twinstep.c and -static; any other needs --function"
 
 // Load checks an executable, and runs none of it. Each instance may use memoryBytes
 // beyond its input and its state, and stepLimit of processor time for each step.
@@ -49,10 +49,18 @@ func Load(code []byte, memoryBytes uint64, stepLimit time.Duration) (*Executable
 	if err != nil {
 		return nil, fmt.Errorf("%w (%s)", err, howToLink)
 	}
+	return newExecutable(img, stepLimit), nil
+}
+
+func newExecutable(img *image.Image, stepLimit time.Duration) *Executable {
 	e := &Executable{image: img, stepLimit: stepLimit, idle: make(chan func(*supervisor))}
 	e.usual = keep(func() (*layout, error) { return e.layOut(usualRoom) })
-	return e, nil
+	return e
 }
+
+// Strict returns the same program, except that it crashes on any instruction whose
+// result can differ between machines.
+func (e *Executable) Strict() *Executable { return newExecutable(e.image.Strict(), e.stepLimit) }
 
 // keep is like [sync.OnceValues], but tries again after an error.
 func keep[T any](create func() (*T, error)) func() (*T, error) {

@@ -54,7 +54,7 @@ type Bundle struct {
 
 // Check returns an error unless the bundle can be packed.
 func (b *Bundle) Check() error {
-	const maxMemoryBytes, maxStepMs = 1 << 40, 24 * 60 * 60 * 1000
+	const maxMemoryBytes, maxDiskBytes, maxStepMs = 1 << 40, 1 << 40, 24 * 60 * 60 * 1000
 	switch {
 	case len(b.Builds) == 0:
 		return errors.New("a program has at least one build")
@@ -62,6 +62,10 @@ func (b *Bundle) Check() error {
 		return errors.New("a program's memory is from 1 MiB to 1 TiB")
 	case b.StepMs < 1 || b.StepMs > maxStepMs:
 		return errors.New("the limit on a step is from a millisecond to a day")
+	case IsExecutable(b.Builds[Native]) && len(b.Builds) > 1:
+		return errors.New("an unmodified executable is its program's only build")
+	case IsExecutable(b.Builds[Native]) != (b.DiskBytes > 0) || b.DiskBytes > maxDiskBytes:
+		return errors.New("an unmodified executable may write up to 1 TiB of files, which must be stated, and a step function writes none")
 	}
 	for platform, code := range b.Builds {
 		if err := checkPlatform(platform, code); err != nil {

@@ -8,15 +8,13 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
 // The number changes whenever the jail would give a build different states, because
 // two versions of twinstep must never run the same build and disagree.
-const (
-	magic   = "twinstep-process "
-	version = "1\n"
-)
+const firstLine = bundle.ExecutablePrefix + "1\n"
 
 const maxEvery = 1 << 32
 
@@ -38,13 +36,10 @@ type manifest struct {
 	Libraries  map[string]uint64 `json:"library_bytes"`
 }
 
-// IsBuild reports whether a file claims to come from [Build.Pack].
-func IsBuild(file []byte) bool { return bytes.HasPrefix(file, []byte(magic)) }
-
 // Pack returns the build as one file.
 func (b *Build) Pack() []byte {
 	m := manifest{b.Function, b.Every, uint64(len(b.Executable)), map[string]uint64{}}
-	parts := [][]byte{[]byte(magic + version), nil, {'\n'}, b.Executable}
+	parts := [][]byte{[]byte(firstLine), nil, {'\n'}, b.Executable}
 	for _, name := range slices.Sorted(maps.Keys(b.Libraries)) {
 		m.Libraries[name] = uint64(len(b.Libraries[name]))
 		parts = append(parts, b.Libraries[name])
@@ -55,7 +50,7 @@ func (b *Build) Pack() []byte {
 
 // Unpack reads a build's file. The build shares its bytes.
 func Unpack(file []byte) (*Build, error) {
-	rest, ok := bytes.CutPrefix(file, []byte(magic+version))
+	rest, ok := bytes.CutPrefix(file, []byte(firstLine))
 	if !ok {
 		return nil, errors.New("the executable was added by another version of twinstep")
 	}
@@ -78,10 +73,17 @@ func Unpack(file []byte) (*Build, error) {
 	return b, nil
 }
 
+func (b *Build) checkEvery() error {
+	if b.Every < 1 || b.Every > maxEvery {
+		return fmt.Errorf("one step is from 1 to %d calls of the function", uint64(maxEvery))
+	}
+	return nil
+}
+
 // layOut returns the build's image, and the address of its function there.
 func (b *Build) layOut(memoryBytes uint64) (*image.Image, uint64, error) {
-	if b.Every < 1 || b.Every > maxEvery {
-		return nil, 0, fmt.Errorf("one step is from 1 to %d calls of the function", uint64(maxEvery))
+	if err := b.checkEvery(); err != nil {
+		return nil, 0, err
 	}
 	img, err := image.Load(b.Files, memoryBytes)
 	if err != nil {

@@ -49,6 +49,9 @@ func Gather(executable string, plugins []string, function string, every, memoryB
 	if err != nil {
 		return nil, err
 	}
+	if err := b.checkEvery(); err != nil {
+		return nil, err
+	}
 	if b.Function, err = symbolOf(img, function); err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ func tiny(t testing.TB, code string) *Program {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := &Program{build: &Build{Function: "f", Every: 1}, image: img, function: img.Entry + 1, stepLimit: 10 * time.Second}
+	p := &Program{build: &Build{Function: "f", Every: 1}, image: img, function: img.Entry + 1, stepLimit: 10 * time.Second, ctx: t.Context()}
 	if p.jail, err = jail.New(img); err != nil {
 		t.Fatal(err)
 	}

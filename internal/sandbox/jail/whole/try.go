@@ -46,30 +46,31 @@ func (t *Trial) Overhead(every uint64) float64 {
 }
 
 // Try runs a job to its exit, or for about this long, and measures it. It does not use
-// the job's number of steps. newJob is called for each run.
-func (p *Program) Try(ctx context.Context, newJob func() program.Job, patience time.Duration) (*Trial, error) {
+// the job's number of steps. start must start the job on the program that it is given.
+func (p *Program) Try(ctx context.Context, start func(program.Program) (program.Instance, error), patience time.Duration) (*Trial, error) {
 	strict, err := p.Strict()
 	if err != nil {
 		return nil, err
 	}
-	t, err := strict.try(ctx, newJob(), patience)
+	t, err := strict.try(ctx, start, patience)
 	if unpinned, ok := errors.AsType[*Unpinned](err); ok {
-		if t, err = p.try(ctx, newJob(), patience); err == nil {
+		if t, err = p.try(ctx, start, patience); err == nil {
 			t.Unpinned = unpinned
 		}
 	}
 	return t, err
 }
 
-func (p *Program) try(ctx context.Context, job program.Job, patience time.Duration) (*Trial, error) {
-	m, err := p.start(job)
+func (p *Program) try(ctx context.Context, start func(program.Program) (program.Instance, error), patience time.Duration) (*Trial, error) {
+	started, err := start(p.until(ctx))
 	if err != nil {
 		return nil, err
 	}
+	m := started.(*instance)
 	defer m.Close()
 	t := new(Trial)
 	var running time.Duration // between the first call and the latest
-	for ctx.Err() == nil && (running < patience || t.Calls < 2) {
+	for running < patience {
 		began := time.Now()
 		_, err := m.run(0)
 		if exit, exited := errors.AsType[*kernel.Exit](err); exited && exit.Status == 0 {
@@ -90,7 +91,7 @@ func (p *Program) try(ctx context.Context, job program.Job, patience time.Durati
 			}
 		}
 	}
-	return t, ctx.Err()
+	return t, nil
 }
 
 // measure times what a worker does to commit to a state.

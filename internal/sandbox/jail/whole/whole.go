@@ -15,6 +15,7 @@
 package whole
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -34,6 +35,7 @@ type Program struct {
 	jail      *jail.Program
 	function  uint64
 	stepLimit time.Duration
+	ctx       context.Context // kills its instances
 }
 
 // Load prepares a build. A step may take stepLimit of processor time.
@@ -42,9 +44,27 @@ func Load(b *Build, memoryBytes uint64, stepLimit time.Duration) (*Program, erro
 	if err != nil {
 		return nil, err
 	}
-	p := &Program{build: b, image: img, function: function, stepLimit: stepLimit}
+	p := &Program{build: b, image: img, function: function, stepLimit: stepLimit, ctx: context.Background()}
 	p.jail, err = jail.New(img)
 	return p, err
+}
+
+// Use calls work with the program, whose instances are killed if ctx ends.
+func (p *Program) Use(ctx context.Context, work func(program.Program)) { work(p.until(ctx)) }
+
+func (p *Program) until(ctx context.Context) *Program {
+	bound := *p
+	bound.ctx = ctx
+	return &bound
+}
+
+// Check returns an error if no process of the program can be started.
+func (p *Program) Check(context.Context) error {
+	process, err := p.jail.Start()
+	if err == nil {
+		process.Close()
+	}
+	return err
 }
 
 // Strict returns the same program, except that a step fails with an [*Unpinned] if
@@ -81,7 +101,7 @@ func (p *Program) start(job program.Job) (*instance, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &instance{Program: p, job: job, process: process}
+	m := &instance{Program: p, job: job, process: process, release: context.AfterFunc(p.ctx, process.Kill)}
 	m.kernel = kernel.New(p.image, process, kernel.Config{Args: job.Args, Stdin: job.Input, Files: job.Files})
 	if err = process.Break(p.function); err == nil {
 		err = m.kernel.Boot(&process.Regs)
@@ -90,7 +110,7 @@ func (p *Program) start(job program.Job) (*instance, error) {
 		err = m.settle()
 	}
 	if err != nil {
-		process.Close()
+		m.Close()
 		return nil, err
 	}
 	return m, nil
@@ -101,6 +121,7 @@ type instance struct {
 	job     program.Job
 	process *jail.Process
 	kernel  *kernel.Kernel
+	release func() bool // from ctx
 	header
 }
 
@@ -221,4 +242,8 @@ func (m *instance) Memory() []byte {
 func (m *instance) Sums() []byte                  { return nil }
 func (m *instance) StepWith([]byte) (bool, error) { return true, m.Step() }
 func (m *instance) Files() *folder.Folder         { return m.job.Files }
-func (m *instance) Close()                        { m.process.Close() }
+
+func (m *instance) Close() {
+	m.release()
+	m.process.Close()
+}

@@ -222,7 +222,7 @@ func TestAStrictProgramStopsOnlyAtAnInstructionThatRuns(t *testing.T) {
 func TestATrialCountsCallsAndFindsWhatCannotBePinned(t *testing.T) {
 	_, p := compile(t)
 	for _, deed := range []string{"calm", "approximate"} {
-		trial, err := p.Try(t.Context(), func() program.Job { return newJob(chunk.Map{}, deed) }, time.Minute)
+		trial, err := p.Try(t.Context(), func(p program.Program) (program.Instance, error) { return p.Start(newJob(chunk.Map{}, deed)) }, time.Minute)
 		if err != nil || trial.Calls != 10 || !trial.Exited || trial.MemoryBytes < 8*40_000 || (trial.Unpinned != nil) != (deed == "approximate") {
 			t.Errorf("%s: %+v, %v", deed, trial, err)
 		}
