@@ -13,6 +13,7 @@ import (
 var (
 	nights   = flag.Int("nights", 0, "play each strategy of the colluders for this many nights")
 	together = flag.Int("together", 4, "play this many of those nights at a time")
+	shrink   = flag.Int("shrink", 1, "divide their jobs and their fleet by this")
 )
 
 var strategies = []struct {
@@ -65,7 +66,7 @@ func TestColludersWithATenthOfTheFleetGainLittle(t *testing.T) {
 			group.SetLimit(*together)
 			for i := range reports {
 				group.Go(func() (err error) {
-					reports[i], err = gamble(*seed+uint64(i), s.Strategy, night.LabJobs, night.LabSlots)
+					reports[i], err = gamble(*seed+uint64(i), s.Strategy, night.LabJobs / *shrink, night.LabSlots / *shrink)
 					t.Logf("seed %d: %v", *seed+uint64(i), reports[i])
 					return err
 				})
