@@ -77,6 +77,8 @@ func (n *Night) AddGang(slots int, s Strategy) {
 		g.owners[m.Owner] = &plotter{accomplice: i%s.Owners < s.Accomplices}
 		if s.Boastful {
 			m.Claims = 1024
+		} else if s.Hoarders {
+			m.Claims = 2 * slotsEach // each holds a run for twice as long
 		}
 		n.Add(m)
 	}
@@ -87,6 +89,10 @@ func (g *gang) granted(r *Run) {
 	job, first := string(r.Job.Spec.Input.Sha256), isFirst(r)
 	if g.Boastful {
 		r.Says = r.Takes / 10
+	}
+	if period := 2 * r.Takes; g.Hoarders {
+		r.Says, r.Slotless = cmp.Or(r.Says, r.Takes), true
+		r.Takes += period - (g.night.Now+r.Takes)%period
 	}
 	switch {
 	case g.lies[job] && !contested(r):
@@ -101,12 +107,6 @@ func (g *gang) granted(r *Run) {
 }
 
 func (g *gang) finishing(r *Run) {
-	if g.Hoarders && !r.Slotless {
-		period := 2 * r.Takes
-		r.Says, r.Slotless = cmp.Or(r.Says, r.Takes), true
-		r.Takes += period - g.night.Now%period
-		return
-	}
 	switch job := string(r.Job.Spec.Input.Sha256); {
 	case r.Player.Kind != "":
 	case !g.Instant && isFirst(r) && g.dares(r):
