@@ -37,6 +37,7 @@ func (e *IncompleteError) Error() string {
 
 // Download is [Client.Results] that also saves each accepted output as dir/NAME,
 // checked against its digest, before it yields the job. It creates dir if need be.
+// An executable's output is a folder of the files that it wrote.
 //
 // If a job has no output, the last thing that Download yields is an
 // [*IncompleteError]. A file that already has such a job's name, perhaps from last
@@ -116,7 +117,7 @@ func (c *Client) saveAll(ctx context.Context, results []*pb.JobResult, dir strin
 				if !accepted(r) {
 					continue
 				}
-				if err := c.save(ctx, r.Result.Output, filepath.Join(dir, r.Name)); err != nil {
+				if err := c.saveOutput(ctx, r.Result, filepath.Join(dir, r.Name)); err != nil {
 					return fmt.Errorf("the output of %s: %w", r.Name, err)
 				}
 			}
@@ -124,4 +125,11 @@ func (c *Client) saveAll(ctx context.Context, results []*pb.JobResult, dir strin
 		})
 	}
 	return group.Wait()
+}
+
+func (c *Client) saveOutput(ctx context.Context, r *pb.Result, path string) error {
+	if r.Files != nil {
+		return c.saveFiles(ctx, r, path)
+	}
+	return c.save(ctx, r.Output, path)
 }

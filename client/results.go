@@ -16,10 +16,13 @@ func (c *Client) Results(ctx context.Context, batch string) iter.Seq2[*pb.JobRes
 	return each(c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch}))
 }
 
-// An Output is what an accepted job computed: its last state.
+// An Output is what an accepted job computed.
 type Output struct {
-	Job  string
+	Job string
+	// Data is the last state of a step function.
 	Data []byte
+	// Files are those that an executable wrote, by name.
+	Files map[string][]byte
 }
 
 // Outputs yields the outputs of a batch's accepted jobs so far, each checked
@@ -34,12 +37,16 @@ func (c *Client) Outputs(ctx context.Context, batch string) iter.Seq2[Output, er
 			if !accepted(r) {
 				continue
 			}
-			data, err := c.Fetch(ctx, r.Result.Output)
+			output := Output{Job: r.Name}
+			if output.Data, err = c.Fetch(ctx, r.Result.Output); err == nil && r.Result.Files != nil {
+				output.Files, err = filesIn(output.Data, r.Result.Files)
+				output.Data = nil
+			}
 			if err != nil {
 				yield(Output{}, fmt.Errorf("the output of %s: %w", r.Name, err))
 				return
 			}
-			if !yield(Output{r.Name, data}, nil) {
+			if !yield(output, nil) {
 				return
 			}
 		}

@@ -32,6 +32,11 @@ type Job struct {
 	// InputFile, if set, is read in place of Input. A large file is streamed,
 	// and uploaded once however many jobs use it.
 	InputFile string
+
+	// Args and Files are for an executable, whose input is its standard input. Where
+	// files overlap, the last counts. Those that jobs share are uploaded once.
+	Args  []string
+	Files []File
 }
 
 // Submit durably stores all of the jobs as a batch, or none. options may be nil.
@@ -46,12 +51,19 @@ func (c *Client) Submit(ctx context.Context, batch string, jobs []Job, options *
 	s := submission{
 		request: &pb.SubmitRequest{Batch: batch, Options: options},
 		files:   map[string]*pb.Content{},
-		blobs:   map[[sha256.Size]byte]upload{},
+		packs:   map[packKey]*packed{},
+		blobs:   map[[sha256.Size]byte]sender{},
 	}
 	s.requestBytes = proto.Size(s.request)
 	for i, job := range jobs {
 		if err := s.add(job); err != nil {
 			return nil, &JobError{i, err.Error()}
+		}
+	}
+
+	for _, p := range s.packs {
+		if content.IsBlob(p.Content) {
+			s.addBlob(p.Content, p.send)
 		}
 	}
 
@@ -86,8 +98,18 @@ type submission struct {
 	request      *pb.SubmitRequest
 	requestBytes int
 	files        map[string]*pb.Content // by path
-	blobs        map[[sha256.Size]byte]upload
+	packs        map[packKey]*packed
+	blobs        map[[sha256.Size]byte]sender
 	blobBytes    uint64
+}
+
+type sender func(context.Context, *node) error
+
+func (s *submission) addBlob(c *pb.Content, send sender) {
+	if _, known := s.blobs[content.Digest(c)]; !known {
+		s.blobs[content.Digest(c)] = send
+		s.blobBytes += c.Size
+	}
 }
 
 type upload struct {
@@ -105,13 +127,17 @@ func (s *submission) add(job Job) error {
 	if err != nil {
 		return err
 	}
-	message := &pb.NewJob{Name: job.Name, Program: job.Program, Steps: job.Steps, Source: &pb.NewJob_Input{Input: input.Inline}}
+	message := &pb.NewJob{Name: job.Name, Program: job.Program, Steps: job.Steps, Args: job.Args, Source: &pb.NewJob_Input{Input: input.Inline}}
 	if content.IsBlob(input) {
 		message.Source = &pb.NewJob_InputBlob{InputBlob: input}
-		if _, known := s.blobs[content.Digest(input)]; !known {
-			s.blobs[content.Digest(input)] = upload{input, index, job}
-			s.blobBytes += input.Size
+		s.addBlob(input, upload{input, index, job}.send)
+	}
+	for _, f := range job.Files {
+		m, err := s.mount(f, index)
+		if err != nil {
+			return err
 		}
+		message.Files = append(message.Files, m)
 	}
 	const tagBytes = 1
 	if s.requestBytes += tagBytes + protowire.SizeBytes(proto.Size(message)); s.requestBytes > batchfile.MaxRequestBytes {
@@ -158,8 +184,8 @@ func (s *submission) input(job Job) (*pb.Content, error) {
 func (s *submission) upload(ctx context.Context, n *node) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelUploads)
-	for _, u := range s.blobs {
-		group.Go(func() error { return u.send(ctx, n) })
+	for _, send := range s.blobs {
+		group.Go(func() error { return send(ctx, n) })
 	}
 	return group.Wait()
 }

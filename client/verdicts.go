@@ -2,14 +2,10 @@ package client
 
 import (
 	"context"
-	"encoding/hex"
 	"io"
 	"iter"
-	"os"
-	"path/filepath"
 
 	"github.com/twinstep/twinstep/internal/storage/evidence"
-	"github.com/twinstep/twinstep/internal/storage/spool"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -28,18 +24,10 @@ func (c *Client) WriteEvidence(ctx context.Context, w io.Writer, verdict uint64)
 	if err != nil {
 		return err
 	}
-	dir, err := os.MkdirTemp("", "twinstep-")
+	disk, release, err := c.Blobs(ctx)
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
-	disk := spool.New(dir, func(of *pb.Content) (*os.File, error) {
-		path := filepath.Join(dir, hex.EncodeToString(of.Sha256))
-		if err := c.save(ctx, of, path); err != nil {
-			return nil, err
-		}
-		return os.Open(path)
-	})
-	defer disk.Close()
+	defer release()
 	return evidence.Write(w, r.Evidence, r.CaCertificate, disk)
 }

@@ -129,7 +129,14 @@ func submitFile(ctx context.Context, c *client.Client, path, name string, option
 	}
 	jobs := make([]client.Job, len(lines))
 	for i, l := range lines {
-		jobs[i] = client.Job{Name: l.Name, Program: l.Program, Steps: l.Steps, Input: l.Input, InputFile: l.InputFile}
+		jobs[i] = client.Job{Name: l.Name, Program: l.Program, Steps: l.Steps, Input: l.Input, InputFile: l.InputFile, Args: l.Args}
+		for _, f := range l.Files {
+			file := client.File{Name: f.Name, Path: f.Path, OutputOf: f.OutputOf, From: f.From}
+			if f.Text != nil {
+				file.Data = []byte(*f.Text)
+			}
+			jobs[i].Files = append(jobs[i].Files, file)
+		}
 	}
 	b, err := c.Submit(ctx, name, jobs, options)
 	if refused, ok := errors.AsType[*client.JobError](err); ok {

@@ -25,6 +25,8 @@ func resultsCommand(a *cli.App) *cobra.Command {
 		Long: `Lists the jobs that have ended so far. A job's line never changes.
 
 With --out, it saves each accepted output as DIR/NAME, checked against its digest.
+For an executable that is a folder of the files that it wrote, and the digest is
+that of what sha256sum prints for them, sorted by name.
 People then see only the jobs that were not accepted; --json still lists all.
 It exits 3 if a job has no output, because it has not ended or was not accepted.
 An older file with such a job's name is moved into a hidden folder in DIR, so that

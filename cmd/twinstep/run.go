@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -16,10 +17,13 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	"github.com/twinstep/twinstep/internal/storage/inputfiles"
 	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -29,6 +33,7 @@ type trial struct {
 	limits           programLimits
 	programs         sandbox.Config
 	input, inputFile string
+	arguments, paths []string
 	steps            uint64
 }
 
@@ -36,21 +41,40 @@ func (t *trial) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&t.input, "input", "", "the job's input, as `TEXT`")
 	command.Flags().StringVar(&t.inputFile, "input-file", "", "read the job's input from `FILE`")
 	command.MarkFlagsMutuallyExclusive("input", "input-file")
+	addFileFlags(command, &t.arguments, &t.paths)
 	t.limits.addFlags(command)
 	cli.AddSandboxFlags(command, &t.programs)
 }
 
-// load returns the input and the builds, which can run until they are released.
-func (t *trial) load(ctx context.Context, files []string) (input []byte, builds map[string]sandbox.Runner, release func(), err error) {
-	if input, err = t.readInput(); err != nil {
-		return nil, nil, nil, err
+// load returns the job and the builds, which can run until they are released. The job
+// lacks the size of its states, which [sandbox.NewJob] adds.
+func (t *trial) load(ctx context.Context, files []string) (job trace.Job, builds map[string]sandbox.Runner, release func(), err error) {
+	spec, disk := &pb.Spec{Steps: t.steps, Args: t.arguments}, inputfiles.NewDisk()
+	job = trace.Job{Task: &pb.Task{Spec: spec}, Disk: disk}
+	if job.Input, err = t.readInput(); err != nil {
+		return job, nil, nil, err
+	}
+	for _, flag := range t.paths {
+		f := batchfile.ParseFile(flag)
+		m, err := disk.Mount(f.Name, f.Path)
+		if err != nil {
+			return job, nil, nil, cli.BadInput(err)
+		}
+		spec.Files = append(spec.Files, m)
 	}
 	h := sandbox.New(t.programs, trace.Honest)
-	if builds, err = t.builds(ctx, h, files); err != nil {
-		h.Close()
-		return nil, nil, nil, err
+	builds, err = t.builds(ctx, h, files, spec)
+	if err == nil && len(spec.Args)+len(spec.Files) > 0 && !trace.Chunked(spec) {
+		err = cli.BadInput(errors.New("a step function takes an input, but no --arg or --file"))
 	}
-	return input, builds, h.Close, nil
+	if err != nil {
+		h.Close()
+		return job, nil, nil, err
+	}
+	return job, builds, func() {
+		h.Close()
+		disk.Close()
+	}, nil
 }
 
 func (t *trial) readInput() ([]byte, error) {
@@ -65,8 +89,8 @@ func (t *trial) readInput() ([]byte, error) {
 }
 
 // builds returns, by platform, those among the files that may run here. The name
-// of a built-in program will do for a file.
-func (t *trial) builds(ctx context.Context, h *sandbox.Sandbox, files []string) (map[string]sandbox.Runner, error) {
+// of a built-in program will do for a file. It describes them in spec.
+func (t *trial) builds(ctx context.Context, h *sandbox.Sandbox, files []string, spec *pb.Spec) (map[string]sandbox.Runner, error) {
 	if digest, ok := builtin.ByName(files[0]); ok && len(files) == 1 {
 		runner, err := h.Open(&pb.Spec{Program: digest}, nil)
 		return map[string]sandbox.Runner{"this binary": runner}, err
@@ -75,6 +99,7 @@ func (t *trial) builds(ctx context.Context, h *sandbox.Sandbox, files []string) 
 	if err != nil {
 		return nil, err
 	}
+	spec.Bundle = b.Describe(0)
 	builds, err := h.Builds(ctx, b)
 	if err != nil {
 		return nil, err
@@ -119,17 +144,15 @@ will cost and what to give as --every, and warns of instructions that cannot be 
 		if t.steps < 2 || t.steps > sandbox.MaxCheckedSteps {
 			return cli.BadInput(fmt.Errorf("--steps must be from 2 to %d", sandbox.MaxCheckedSteps))
 		}
-		input, builds, release, err := t.load(cmd.Context(), files)
+		job, builds, release, err := t.load(cmd.Context(), files)
 		if err != nil {
 			return err
 		}
 		defer release()
 		if t.limits.function != "" {
-			spec := &pb.Spec{Bundle: &pb.Bundle{DiskBytes: uint64(t.limits.diskMiB) << 20}}
-			job := trace.Job{Task: &pb.Task{Spec: spec}, Input: input, Disk: pack.MemoryDisk{}}
 			return tryExecutable(cmd.Context(), a, builds, job, &t.limits)
 		}
-		err = sandbox.Check(cmd.Context(), builds, trace.Job{Input: input}, t.steps)
+		err = sandbox.Check(cmd.Context(), builds, job, t.steps)
 		if flaw, ok := errors.AsType[*sandbox.Flaw](err); ok {
 			return cli.Exit(err, cli.ExitFailed, flaw.Cause)
 		} else if err != nil {
@@ -151,7 +174,8 @@ func runCommand(a *cli.App) *cobra.Command {
 		Use:   "run BATCH JOB",
 		Short: "Replay one job on this machine",
 		Long: `Fetches a job's program and input, runs it here to its end or to --steps, and prints
-the SHA-256 of that state. It exits 1 if the cluster accepted another output.
+the SHA-256 of that state. It exits 1 if the cluster accepted another output. For an
+executable it prints the SHA-256 of its files' listing, as results does.
 
 With --program it runs a job of your own, and needs no cluster.`,
 		Example: `  twinstep run mon m00001
@@ -161,14 +185,14 @@ With --program it runs a job of your own, and needs no cluster.`,
 	t.addFlags(command)
 	command.Flags().Uint64Var(&t.steps, "steps", 0, "stop at state `N` (default the job's last)")
 	command.Flags().StringVar(&file, "program", "", "run this `FILE`, or built-in program")
-	command.Flags().StringVar(&out, "out", "", "also write the state to `FILE`")
+	command.Flags().StringVar(&out, "out", "", "also write the state, or an executable's folder of files, to `PATH`")
 	command.Args = func(cmd *cobra.Command, args []string) error {
 		switch changed := cmd.Flags().Changed; {
 		case file != "" && !changed("steps"):
 			return errors.New("--program needs --steps")
 		case file != "":
 			return cli.Arguments()(cmd, args)
-		case slices.ContainsFunc([]string{"input", "input-file", "memory-mib", "step-limit"}, changed):
+		case slices.ContainsFunc([]string{"input", "input-file", "arg", "file", "memory-mib", "step-limit"}, changed):
 			return errors.New("a job of a batch has its own input and limits; these flags go with --program")
 		}
 		return cli.Arguments("BATCH", "JOB")(cmd, args)
@@ -187,14 +211,13 @@ With --program it runs a job of your own, and needs no cluster.`,
 }
 
 func runOwn(ctx context.Context, a *cli.App, file string, t *trial, out string) error {
-	input, builds, release, err := t.load(ctx, []string{file})
+	job, builds, release, err := t.load(ctx, []string{file})
 	if err != nil {
 		return err
 	}
 	defer release()
 	runner := slices.Collect(maps.Values(builds))[0]
-	job, err := sandbox.NewJob(ctx, runner, trace.Job{Input: input}, t.steps)
-	if err == nil {
+	if job, err = sandbox.NewJob(ctx, runner, job, t.steps); err == nil {
 		_, err = walk(ctx, a, runner, job, out)
 	}
 	return refusedIsBadInput(err)
@@ -207,11 +230,12 @@ func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name strin
 	if err != nil {
 		return err
 	}
-	spec, accepted := found.Job.Spec, found.Job.Result.GetOutput()
+	spec := found.Job.Spec
+	accepted, _ := content.OfResult(found.Job.Result)
 	if stopEarly && t.steps > spec.Steps {
 		return cli.BadInput(fmt.Errorf("--steps: the job has only %s", terminal.Count(spec.Steps, "step")))
 	} else if stopEarly && t.steps < spec.Steps {
-		spec.Steps, accepted = t.steps, nil
+		spec, accepted = trace.Beginning(spec, t.steps), nil
 	}
 	runner, err := h.Open(spec, func(of *pb.Content) ([]byte, error) { return c.Fetch(ctx, of) })
 	if err != nil {
@@ -221,29 +245,35 @@ func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name strin
 	if err != nil {
 		return err
 	}
-	digest, err := walk(ctx, a, runner, trace.Job{Task: &pb.Task{Spec: spec}, Input: input}, out)
+	disk, release, err := c.Blobs(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	digest, err := walk(ctx, a, runner, trace.Job{Task: &pb.Task{Spec: spec}, Input: input, Disk: disk}, out)
 	switch {
 	case err != nil || accepted == nil:
 		return err
-	case digest != hex.EncodeToString(accepted.Sha256):
-		return cli.Exit(fmt.Errorf("the cluster accepted another output, %x", accepted.Sha256), cli.ExitFailed,
+	case digest != hex.EncodeToString(accepted):
+		return cli.Exit(fmt.Errorf("the cluster accepted another output, %x", accepted), cli.ExitFailed,
 			"Run `twinstep program check` on this machine, and then `twinstep audit` to have the cluster replay it.")
 	}
 	terminal.Note("That is the output that the cluster accepted.")
 	return nil
 }
 
-// walk runs a job, and prints and returns the digest of its last state.
+// walk runs a job, and prints and returns the digest of its output.
 func walk(ctx context.Context, a *cli.App, runner sandbox.Runner, job trace.Job, out string) (digest string, err error) {
-	end, err := runner.Walk(ctx, sandbox.Walk{Job: job})
-	state := end.State
+	end, err := runner.Walk(ctx, sandbox.Walk{Job: job, Output: true})
 	if err == nil && out != "" {
-		err = os.WriteFile(out, state, 0o666)
+		err = saveEnding(end, job.Disk, out)
 	}
 	if err != nil {
 		return "", err
 	}
-	digest = fmt.Sprintf("%x", sha256.Sum256(state))
+	if digest = fmt.Sprintf("%x", sha256.Sum256(end.State)); end.Files != nil {
+		digest = hex.EncodeToString(end.Files.Sha256)
+	}
 	if !a.Out.JSON {
 		a.Out.Line("%s", digest)
 		return digest, nil
@@ -252,4 +282,19 @@ func walk(ctx context.Context, a *cli.App, runner sandbox.Runner, job trace.Job,
 		Step   uint64 `json:"step"`
 		SHA256 string `json:"sha256"`
 	}{job.Task.Spec.Steps, digest})
+}
+
+func saveEnding(end sandbox.Ending, disk pack.Disk, path string) error {
+	if end.Files == nil {
+		return os.WriteFile(path, end.State, 0o666)
+	}
+	// A mistyped path, such as the folder of the inputs, must not be replaced.
+	if inside, _ := os.ReadDir(path); len(inside) > 0 {
+		return cli.BadInput(fmt.Errorf("--out: %s is not empty", path))
+	}
+	output, err := pack.Bytes(disk, end.Output)
+	if err != nil {
+		return err
+	}
+	return client.SaveFiles(output, end.Files, filepath.Clean(path))
 }

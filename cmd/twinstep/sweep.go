@@ -2,6 +2,9 @@ package main
 
 import (
 	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +19,15 @@ func sweepCommand(a *cli.App) *cobra.Command {
 		Program string `json:"program"`
 		Steps   uint64 `json:"steps"`
 		Input   string `json:"input"`
+
+		Args  []string         `json:"args,omitempty"`
+		Files []batchfile.File `json:"files,omitempty"`
 	}
+	var (
+		arguments, paths []string
+		asFile, after    string
+		asArgs           bool
+	)
 	command := &cobra.Command{
 		Use:   "sweep PROGRAM INPUT --steps N",
 		Short: "Print a batch file with a job for every combination of parameters",
@@ -27,9 +38,14 @@ needs no cluster. Put INPUT in quotes, or the shell will expand the braces itsel
   {1..100}         a range; {001..100} keeps the zeros
   {0.5..2..0.25}   a range with a step
 
-Each job is named after its values, such as seed=7,wind=100.`,
+Each job is named after its values, such as seed=7,wind=100.
+
+An executable gets INPUT on its standard input, unless --as-file or --as-args says
+otherwise. With --after, each job is also given the output of the job of the same
+name in an earlier batch.`,
 		Example: `  twinstep sweep ocean 'nx=16 ny=16 seed={1..50} wind={50,100}' --steps 200000 |
-    twinstep submit - --batch winds --wait`,
+    twinstep submit - --batch winds --wait
+  twinstep sweep gyre "$(cat data.template)" --as-file data --file input/ --after mon --steps 720`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 2 {
 				return errors.New("INPUT is one argument: put it in single quotes")
@@ -51,7 +67,28 @@ Each job is named after its values, such as seed=7,wind=100.`,
 				}
 			}
 			job.Program = args[0]
-			for job.Name, job.Input = range jobs {
+			var shared []batchfile.File
+			for _, path := range paths {
+				f := batchfile.ParseFile(path)
+				if f.Path, err = filepath.Abs(f.Path); err != nil { // the batch file may be kept anywhere
+					return err
+				}
+				shared = append(shared, f)
+			}
+			for name, input := range jobs {
+				job.Name, job.Args, job.Files = name, slices.Clip(arguments), slices.Clip(shared)
+				if after != "" {
+					job.Files = append(job.Files, batchfile.File{OutputOf: after + "/" + name})
+				}
+				switch {
+				case asFile != "":
+					input = strings.TrimSuffix(input, "\n") + "\n" // which a shell's $(...) has dropped
+					job.Files = append(job.Files, batchfile.File{Name: asFile, Text: &input})
+				case asArgs:
+					job.Args = append(job.Args, strings.Fields(input)...)
+				default:
+					job.Input = input
+				}
 				if err := terminal.WriteJSON(a.Out, job); err != nil {
 					return err
 				}
@@ -60,6 +97,16 @@ Each job is named after its values, such as seed=7,wind=100.`,
 		},
 	}
 	command.Flags().Uint64Var(&job.Steps, "steps", 0, "run each job for `N` steps (required)")
+	addFileFlags(command, &arguments, &paths)
+	command.Flags().StringVar(&asFile, "as-file", "", "give INPUT to each job as a file with this `NAME`")
+	command.Flags().BoolVar(&asArgs, "as-args", false, "give the words of INPUT to each job as arguments")
+	command.Flags().StringVar(&after, "after", "", "give each job the output of its namesake in this `BATCH`")
+	command.MarkFlagsMutuallyExclusive("as-file", "as-args")
 	command.MarkFlagRequired("steps")
 	return command
+}
+
+func addFileFlags(command *cobra.Command, arguments, paths *[]string) {
+	command.Flags().StringArrayVar(arguments, "arg", nil, "give an executable this `ARGUMENT` (repeatable)")
+	command.Flags().StringArrayVar(paths, "file", nil, "give an executable the file, or the files in the directory, at `[NAME=]PATH` (repeatable)")
 }

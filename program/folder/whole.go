@@ -10,15 +10,18 @@ import (
 	"github.com/twinstep/twinstep/program/chunk"
 )
 
-// Build stores the names of some files, and of their directories. It returns the
-// root for a [Mount].
-func Build(store chunk.Store, files map[string]chunk.Ref) (root chunk.Digest, err error) {
+// Build stores the names of some files and directories, and of the directories
+// above them. It returns the root for a [Mount].
+func Build(store chunk.Store, files map[string]chunk.Ref, dirs []string) (root chunk.Digest, err error) {
 	entries := map[string]*entry{}
 	for name, ref := range files {
 		entries[name] = &entry{name, file, chunk.Open(store, ref)}
-		for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
+		dirs = append(dirs, path.Dir(name))
+	}
+	for _, dir := range dirs {
+		for ; dir != "."; dir = path.Dir(dir) {
 			if _, taken := files[dir]; taken || dir == "/" {
-				return root, fmt.Errorf("%s is not in a directory", name)
+				return root, fmt.Errorf("%s cannot be a directory", dir)
 			}
 			entries[dir] = &entry{dir, directory, chunk.Open(store, chunk.Ref{})}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -20,6 +21,7 @@ type Lab struct {
 	Ledger Ledger
 	Blobs  interface {
 		ReadUpload(*pb.Content) ([]byte, error)
+		Spool(context.Context) *spool.Spool
 		Spread(context.Context, *pb.Content) error
 	}
 	Referee interface {

@@ -33,6 +33,11 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 			if b.DroppedMs != 0 && len(content.InputBlobs(job.Spec)) > 0 {
 				return errDropped("large inputs", b)
 			}
+			for _, m := range job.Spec.Files {
+				if _, source := ledger.ReadSource(r, m); source != nil && ledger.Alarmed(r, ledger.IDOf(source)) {
+					return apierror.Precondition("%s was built on the output of %s, which has an alarm; submit it again on a sound one", job.Name, m.OutputOf)
+				}
+			}
 			jobs = append(jobs, &ledgerpb.StagedJob{Name: job.Name, Spec: job.Spec})
 		}
 		return nil

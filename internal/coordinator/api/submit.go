@@ -21,6 +21,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -34,7 +35,7 @@ func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.SubmitRespo
 	if err := checkBatch(req); err != nil {
 		return nil, apierror.Invalid("%w", err)
 	}
-	jobs, err := s.checkJobs(ctx, req.Jobs)
+	jobs, err := s.checkJobs(ctx, req.Batch, req.Jobs)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +54,7 @@ func (s Lab) enter(ctx context.Context, header *ledgerpb.Batch, jobs []*ledgerpb
 	}
 	switch {
 	case batch == nil:
-		return nil, apierror.Unavailable("another submission named %q got in the way", header.Name)
+		return nil, apierror.Unavailable("another submission named %q got in the way, or an output that it uses has just been dropped or had an alarm", header.Name)
 	case batch.Audit || !bytes.Equal(batch.Digest, header.Digest):
 		return nil, apierror.Exists("batch %q already exists with other jobs", header.Name)
 	}
@@ -72,12 +73,19 @@ func checkBatch(req *pb.SubmitRequest) error {
 	return identity.CheckName("batch", req.Batch)
 }
 
-func (s Lab) checkJobs(ctx context.Context, jobs []*pb.NewJob) ([]*ledgerpb.StagedJob, error) {
+func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob) ([]*ledgerpb.StagedJob, error) {
 	staged := make([]*ledgerpb.StagedJob, len(jobs))
 	names := make(map[string]bool, len(jobs))
 	sizes, programs := stateSizes{}, programsNamed{}
+	files := &fileChecker{
+		ledger: s.Ledger, disk: func() *spool.Spool { return s.Blobs.Spool(ctx) },
+		repeat: readBatch(s.Ledger, batch) != nil, whole: map[packRoot]bool{},
+	}
 	for i, job := range jobs {
 		spec, err := s.specify(ctx, job, programs, sizes)
+		if err == nil {
+			err = files.give(spec, job)
+		}
 		folded := strings.ToLower(job.Name) // as some file systems do
 		if names[folded] {
 			err = fmt.Errorf("the name %q is used twice", job.Name)
@@ -154,6 +162,12 @@ func describe(req *pb.SubmitRequest, jobs []*ledgerpb.StagedJob) *ledgerpb.Batch
 			line = binary.BigEndian.AppendUint32(line, job.Audited.Batch)
 		}
 		line = append(append(line, job.Spec.Program...), job.Spec.Input.Sha256...)
+		for _, arg := range job.Spec.Args {
+			line = fmt.Appendf(line, "%q", arg)
+		}
+		for _, m := range job.Spec.Files {
+			line = fmt.Appendf(line, "(%q %x %q %q)", m.Name, m.Root, m.From, m.OutputOf)
+		}
 		hash.Write(binary.BigEndian.AppendUint64(line, job.Spec.Steps))
 		if !slices.ContainsFunc(batch.Programs, func(p []byte) bool { return bytes.Equal(p, job.Spec.Program) }) {
 			batch.Programs = append(batch.Programs, job.Spec.Program)
@@ -168,7 +182,16 @@ func describe(req *pb.SubmitRequest, jobs []*ledgerpb.StagedJob) *ledgerpb.Batch
 func (s Lab) stage(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.StagedJob) error {
 	durable := map[blob.Digest]bool{}
 	for _, job := range jobs {
-		if input := job.Spec.Input; content.IsBlob(input) && !durable[content.Digest(input)] {
+		// An accepted output is durable already, and the ledger checks that it is still kept.
+		for _, m := range job.Spec.Files {
+			if m.OutputOf != "" {
+				durable[content.Digest(m.Pack)] = true
+			}
+		}
+		for _, input := range content.InputBlobs(job.Spec) {
+			if durable[content.Digest(input)] {
+				continue
+			}
 			if err := s.Blobs.Spread(ctx, input); err != nil {
 				return apierror.Unavailable("cannot store the input of %q: %w", job.Name, err)
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 )
 
@@ -48,7 +49,10 @@ func (a *attendee) noteOutages(l *ledger.Ledger) {
 // dependsOn returns what the node must be able to do for an attempt to go on.
 func dependsOn(h ledger.Held) []outage.Task {
 	spec := h.Job.Spec
-	tasks := []outage.Task{outage.Fetching(spec.Input.GetSha256()), outage.Fetching(spec.Program)}
+	tasks := []outage.Task{outage.Fetching(spec.Program)}
+	for _, c := range content.InputBlobs(spec) {
+		tasks = append(tasks, outage.Fetching(c.Sha256))
+	}
 	switch {
 	case h.State == ledger.Granted:
 		return tasks

@@ -74,3 +74,12 @@ func InputBlobs(spec *pb.Spec) (blobs []*pb.Content) {
 	}
 	return blobs
 }
+
+// OfResult returns the digest and size by which people know an accepted output. For
+// files, those are the digest of their listing and their total size.
+func OfResult(r *pb.Result) (digest []byte, size uint64) {
+	if files := r.GetFiles(); files != nil {
+		return files.Sha256, files.Size
+	}
+	return r.GetOutput().GetSha256(), r.GetOutput().GetSize()
+}

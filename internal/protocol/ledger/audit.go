@@ -51,23 +51,11 @@ func (t *tx) compareWithAudited(replay *ledgerpb.Job) {
 	}
 	audit := t.batches[replay.Batch]
 	audit.Alarms++
-	if _, raised := t.store.Get(alarms.key().job(id)); raised {
-		return
-	}
-	b := ReadBatchByID(t.store, id.Batch)
-	if live := t.batches[id.Batch]; live != nil {
-		b = live.Batch
-	}
-	b.Alarms++
-	put(t.store, batches.key().u32(b.Id), b)
-
-	alarm := &pb.Alarm{
-		Batch: b.Name, Job: job.Name, Accepted: job.Result, Audit: audit.Name, AuditJob: replay.Name, Replayed: replay.Result,
-	}
+	alarm := &pb.Alarm{Audit: audit.Name, AuditJob: replay.Name, Replayed: replay.Result}
 	for _, id := range Vouchers(job) {
 		alarm.Workers = append(alarm.Workers, t.Worker(id).Owner+"/"+t.Worker(id).Name)
 	}
-	put(t.store, alarms.key().job(id), alarm)
+	t.raiseAlarm(id, alarm)
 }
 
 // ReadBatchByID returns a batch, or nil.

@@ -42,7 +42,7 @@ func (l *Ledger) OpenJobs() []JobID {
 
 func (t *tx) stage(c *ledgerpb.Stage) {
 	b := t.staging(c)
-	if b == nil || c.First != b.Staged || len(c.Jobs) > int(b.Jobs-b.Staged) {
+	if b == nil || c.First != b.Staged || len(c.Jobs) > int(b.Jobs-b.Staged) || slices.ContainsFunc(c.Jobs, t.unfounded) {
 		return
 	}
 	for _, staged := range c.Jobs {
@@ -51,6 +51,9 @@ func (t *tx) stage(c *ledgerpb.Stage) {
 		t.store.Set(jobNames.key().u32(b.Id).name(job.Name), encodeID(job.Index))
 		for _, c := range content.InputBlobs(job.Spec) {
 			t.useBlob(c)
+		}
+		for _, source := range t.sources(staged) {
+			t.store.Set(users.key().job(source).job(IDOf(job)), nil)
 		}
 		b.Staged++
 	}
@@ -97,7 +100,7 @@ func (t *tx) discard(b *Batch) {
 			t.releaseBlob(c)
 		}
 	}
-	for _, prefix := range []key{jobs.key().u32(b.Id), jobNames.key().u32(b.Id)} {
+	for _, prefix := range []key{jobs.key().u32(b.Id), jobNames.key().u32(b.Id), alarms.key().u32(b.Id)} {
 		t.store.DeleteRange(prefix, prefix.end())
 	}
 	t.store.Delete(batchNames.key().name(b.Name))

@@ -55,6 +55,7 @@ const (
 	heldKeys    table = 'k' // key → the worker that was convicted or quarantined with it
 	vouchedIn   table = 'V' // worker, batch, if it vouched for a job there
 	alarms      table = '!' // batch, index → Alarm
+	users       table = 'u' // batch, index, and those of a job that uses its output
 
 	// The indexes of index.go.
 	milestones  table = 'm' // batch, jobs ended → Milestone

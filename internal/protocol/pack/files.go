@@ -13,118 +13,145 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// An Archive writes a pack of files. The pack is a plain tar archive, so anything can
-// unpack it. After the archive's end come the chunks that make a [folder.Mount]
-// of the files, and the index points into the archive for their contents.
-type Archive struct {
-	pack    *Writer
-	tar     *tar.Writer
-	piece   []byte
-	trees   chunk.Map
-	files   map[string]chunk.Ref
-	listing *Listing
+// A Catalogue makes a pack of files out of any bytes that contain them, by adding a
+// tail. The tail has the chunks that make a [folder.Mount] of the files, and an index
+// that points back at their contents.
+type Catalogue struct {
+	places map[chunk.Digest]place
+	trees  chunk.Map
+	files  map[string]chunk.Ref
+	dirs   []string
 }
 
-// NewArchive returns an archive that has no files yet.
-func NewArchive(disk Disk) *Archive {
-	w := NewWriter(disk)
-	return &Archive{w, tar.NewWriter(w), make([]byte, chunk.MaxBytes), chunk.Map{}, map[string]chunk.Ref{}, NewListing()}
+// NewCatalogue returns a catalogue that has no files yet.
+func NewCatalogue() *Catalogue {
+	return &Catalogue{places: map[chunk.Digest]place{}, trees: chunk.Map{}, files: map[string]chunk.Ref{}}
 }
 
-// Add adds a file. Files must come in the order of their names.
-func (a *Archive) Add(name string, size uint64, from io.Reader) error {
-	if err := a.tar.WriteHeader(&tar.Header{Name: name, Size: int64(size), Mode: 0o644}); err != nil {
-		return err
-	}
+// AddFile reads a file whose contents start at this offset in the pack.
+func (c *Catalogue) AddFile(name string, size, offset uint64, contents io.Reader) error {
 	var leaves []chunk.Digest
-	whole := sha256.New()
-	for left := size; left > 0; {
-		piece := a.piece[:min(left, chunk.MaxBytes)]
-		if _, err := io.ReadFull(from, piece); err != nil {
+	piece := make([]byte, min(size, chunk.MaxBytes))
+	for at := uint64(0); at < size; at += uint64(len(piece)) {
+		piece = piece[:min(size-at, chunk.MaxBytes)]
+		if _, err := io.ReadFull(contents, piece); err != nil {
 			return fmt.Errorf("reading %s: %w", name, err)
 		}
 		d := chunk.Sum(piece)
-		a.pack.places[d] = place{a.pack.size, uint32(len(piece))}
-		if _, err := a.tar.Write(piece); err != nil {
+		c.places[d], leaves = place{int64(offset + at), uint32(len(piece))}, append(leaves, d)
+	}
+	c.files[name] = chunk.Ref{Size: size, Root: chunk.Join(c.trees, leaves)}
+	return nil
+}
+
+// AddDir adds a directory, which is needed only if it is empty.
+func (c *Catalogue) AddDir(name string) { c.dirs = append(c.dirs, name) }
+
+// Tail returns the bytes that end the pack from this offset on, and the root of its files.
+func (c *Catalogue) Tail(offset uint64) (tail, root []byte, err error) {
+	top, err := folder.Build(c.trees, c.files, c.dirs)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, d := range sorted(c.trees) {
+		c.places[d] = place{int64(offset) + int64(len(tail)), uint32(len(c.trees[d]))}
+		tail = append(tail, c.trees[d]...)
+	}
+	return appendIndex(tail, c.places), top[:], nil
+}
+
+// CheckMount returns an error unless a pack has what the mount takes from it.
+func CheckMount(disk Disk, m *pb.Mount) error {
+	r, err := Open(disk, m.Pack)
+	if err != nil {
+		return err
+	}
+	_, err = folder.New(NewStack(chunk.Map{}, r), []folder.Mount{{Name: ".", Root: chunk.Digest(m.Root), From: "."}}, 0).Stat(m.From)
+	return err
+}
+
+// CheckWhole reads all the files of a mount's pack, and returns an error unless it can.
+func CheckWhole(disk Disk, m *pb.Mount) error {
+	r, err := Open(disk, m.Pack)
+	if err != nil {
+		return err
+	}
+	return folder.EachInput(NewStack(chunk.Map{}, r), chunk.Digest(m.Root), m.Pack.Size, folder.Read)
+}
+
+// Output makes a pack of the files that a job has written. It is also a plain tar
+// archive, so anything can unpack it, and a later job can mount it as it is.
+func Output(disk Disk, f *folder.Folder) (*pb.Content, *pb.Files, error) {
+	w, catalogue, listed := NewWriter(disk), NewCatalogue(), newListing()
+	archive := tar.NewWriter(w)
+	err := f.EachOutput(func(name string, size uint64, contents io.Reader) error {
+		if err := archive.WriteHeader(&tar.Header{Name: name, Size: int64(size), Mode: 0o644}); err != nil {
 			return err
 		}
-		whole.Write(piece)
-		leaves, left = append(leaves, d), left-uint64(len(piece))
-	}
-	a.files[name] = chunk.Ref{Size: size, Root: chunk.Join(a.trees, leaves)}
-	return a.listing.Add(name, size, whole.Sum(nil))
-}
-
-// Finish names the pack, and describes its files.
-func (a *Archive) Finish() (*pb.Content, *pb.Files, error) {
-	root, err := folder.Build(a.trees, a.files)
-	if err = errors.Join(err, a.tar.Close()); err != nil {
-		return nil, nil, err
-	}
-	for _, d := range sorted(a.trees) {
-		if err := a.pack.Put(d, a.trees[d]); err != nil {
-			return nil, nil, err
+		whole := sha256.New()
+		if err := catalogue.AddFile(name, size, uint64(w.size), io.TeeReader(contents, io.MultiWriter(archive, whole))); err != nil {
+			return err
 		}
-	}
-	c, err := a.pack.Finish()
-	return c, &pb.Files{Root: root[:], Sha256: a.listing.Sum(), Count: a.listing.count, Size: a.listing.size}, err
-}
-
-// Output makes a pack of the files that a job has written.
-func Output(disk Disk, f *folder.Folder) (*pb.Content, *pb.Files, error) {
-	a := NewArchive(disk)
-	if err := f.EachOutput(a.Add); err != nil {
+		return listed.add(name, size, whole.Sum(nil))
+	})
+	if err != nil {
 		return nil, nil, err
 	}
-	return a.Finish()
+	if err := archive.Close(); err != nil {
+		return nil, nil, err
+	}
+	tail, root, err := catalogue.Tail(uint64(w.size))
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := w.endWith(tail)
+	return c, &pb.Files{Root: root, Sha256: listed.hash.Sum(nil), Count: listed.count, Size: listed.size}, err
 }
 
-// A Listing is what sha256sum prints for some files, sorted by name.
-type Listing struct {
+// A listing is what sha256sum prints for some files, sorted by name.
+type listing struct {
 	hash  hash.Hash
 	last  string
 	count uint32
 	size  uint64
 }
 
-// NewListing returns the listing of no files.
-func NewListing() *Listing { return &Listing{hash: sha256.New()} }
+func newListing() *listing { return &listing{hash: sha256.New()} }
 
-// Add adds a line. It refuses a name that is out of order, or unsafe to use.
-func (l *Listing) Add(name string, size uint64, digest []byte) error {
-	if !folder.ValidName(name) || name <= l.last {
-		return fmt.Errorf("%q is not a name that a file can have here", name)
+func (l *listing) add(name string, size uint64, digest []byte) error {
+	if name <= l.last {
+		return fmt.Errorf("the file %q is out of order", name)
 	}
 	fmt.Fprintf(l.hash, "%x  %s\n", digest, name)
 	l.last, l.count, l.size = name, l.count+1, l.size+size
 	return nil
 }
 
-// Sum returns the SHA-256 of the listing.
-func (l *Listing) Sum() []byte { return l.hash.Sum(nil) }
+// ErrOtherFiles means that an output does not hold the files that were accepted.
+var ErrOtherFiles = errors.New("the files are not those that were accepted")
 
-// Unpack calls save for each file in a pack of files, and then checks that they
-// were the files with this listing. The names that it passes on are valid.
-func Unpack(pack io.Reader, listingSum []byte, save func(name string, contents io.Reader) error) error {
-	in, listing := tar.NewReader(pack), NewListing()
+// Unpack calls save for each file in an output, and then checks that they were the
+// files described. save must read all of a file. It is given only valid names.
+func Unpack(output io.Reader, files *pb.Files, save func(name string, contents io.Reader) error) error {
+	in, listed := tar.NewReader(output), newListing()
 	for {
 		header, err := in.Next()
 		switch {
-		case err == io.EOF && string(listing.Sum()) == string(listingSum):
+		case err == io.EOF && string(listed.hash.Sum(nil)) == string(files.GetSha256()):
 			return nil
-		case err == io.EOF:
-			return errors.New("the files are not those that were accepted")
+		case err == io.EOF || errors.Is(err, tar.ErrHeader):
+			return ErrOtherFiles
 		case err != nil:
 			return err
-		case !folder.ValidName(header.Name):
-			return fmt.Errorf("%q is not a name that a file can have", header.Name)
+		case !folder.ValidName(header.Name) || uint64(header.Size) > files.GetSize()-listed.size:
+			return ErrOtherFiles
 		}
 		whole := sha256.New()
 		if err := save(header.Name, io.TeeReader(in, whole)); err != nil {
 			return err
 		}
-		if err := listing.Add(header.Name, uint64(header.Size), whole.Sum(nil)); err != nil {
-			return err
+		if listed.add(header.Name, uint64(header.Size), whole.Sum(nil)) != nil {
+			return ErrOtherFiles
 		}
 	}
 }

@@ -8,7 +8,7 @@
 // has to read the rest, or to trust whoever made the pack.
 //
 // A job's input files, its output files, and the chunks that go with an answer or
-// with evidence are all packs. Those of files begin as a tar archive (files.go).
+// with evidence are all packs. See files.go for those that hold files.
 package pack
 
 import (

@@ -63,12 +63,11 @@ func (w *Writer) Get(d chunk.Digest) ([]byte, error) {
 
 // Finish writes the index, and names the pack. If that is a blob, the disk can open it.
 func (w *Writer) Finish() (*pb.Content, error) {
-	var index []byte
-	for _, d := range sorted(w.places) {
-		index = binary.LittleEndian.AppendUint64(append(index, d[:]...), uint64(w.places[d].offset))
-		index = binary.LittleEndian.AppendUint32(index, w.places[d].size)
-	}
-	if _, err := w.Write(binary.LittleEndian.AppendUint64(index, uint64(len(w.places)))); err != nil {
+	return w.endWith(appendIndex(nil, w.places))
+}
+
+func (w *Writer) endWith(tail []byte) (*pb.Content, error) {
+	if _, err := w.Write(tail); err != nil {
 		return nil, err
 	}
 	c := &pb.Content{Sha256: w.hash.Sum(nil), Size: uint64(w.size)}
@@ -84,4 +83,18 @@ func (w *Writer) Finish() (*pb.Content, error) {
 
 func sorted[V any](chunks map[chunk.Digest]V) []chunk.Digest {
 	return slices.SortedFunc(maps.Keys(chunks), func(a, b chunk.Digest) int { return bytes.Compare(a[:], b[:]) })
+}
+
+func appendIndex(b []byte, places map[chunk.Digest]place) []byte {
+	for _, d := range sorted(places) {
+		b = binary.LittleEndian.AppendUint64(append(b, d[:]...), uint64(places[d].offset))
+		b = binary.LittleEndian.AppendUint32(b, places[d].size)
+	}
+	return binary.LittleEndian.AppendUint64(b, uint64(len(places)))
+}
+
+// Pad returns a larger pack with the same chunks as one that was made here.
+func Pad(pack []byte, size int) []byte {
+	indexAt := len(pack) - countBytes - entryBytes*int(binary.LittleEndian.Uint64(pack[len(pack)-countBytes:]))
+	return slices.Concat(pack[:indexAt], make([]byte, size-len(pack)), pack[indexAt:])
 }

@@ -39,14 +39,19 @@ func noise(seed byte, size int) []byte {
 func bookJob(others map[string][]byte) trace.Job {
 	disk, files := pack.MemoryDisk{}, map[string][]byte{"forcing": noise(0, bookSteps*logbook.ForcingBytes)}
 	maps.Copy(files, others)
-	archive := pack.NewArchive(disk)
-	for _, name := range slices.Sorted(maps.Keys(files)) {
-		must(0, archive.Add(name, uint64(len(files[name])), bytes.NewReader(files[name])))
+	var data []byte
+	catalogue := pack.NewCatalogue()
+	for name, file := range files {
+		must(0, catalogue.AddFile(name, uint64(len(file)), uint64(len(data)), bytes.NewReader(file)))
+		data = append(data, file...)
 	}
-	inputs, described, err := archive.Finish()
+	tail, root, err := catalogue.Tail(uint64(len(data)))
+	data = append(data, must(tail, err)...)
+	inputs := content.Of(data)
+	disk[string(inputs.Sha256)] = data
 	spec := &pb.Spec{
 		Program: []byte("logbook"), Input: content.Of(nil), Steps: bookSteps, StateBytes: uint64(must(book.StateSize(nil))),
-		Args: []string{"2", "3"}, Files: []*pb.Mount{{Name: ".", Pack: must(inputs, err), Root: described.Root, From: "."}},
+		Args: []string{"2", "3"}, Files: []*pb.Mount{{Name: ".", Pack: inputs, Root: root, From: "."}},
 		Bundle: &pb.Bundle{MemoryBytes: 1 << 20, DiskBytes: 1 << 30},
 	}
 	return trace.Job{Task: &pb.Task{Attempt: 1, Spec: spec}, Disk: disk}
@@ -101,7 +106,7 @@ func TestTheOutputIsTheFilesThatTheJobWrote(t *testing.T) {
 	for draw := range uint64(20) {
 		f := examineWith(book, s.answer(Delivery(job.Task.Spec, draw > 0, draw)))
 		var listing, sizes strings.Builder
-		err := pack.Unpack(must(pack.Bytes(job.Disk, f.Output)), f.Files.GetSha256(), func(name string, r io.Reader) error {
+		err := pack.Unpack(must(pack.Bytes(job.Disk, f.Output)), f.Files, func(name string, r io.Reader) error {
 			data := must(io.ReadAll(r))
 			fmt.Fprintf(&listing, "%x  %s\n", sha256.Sum256(data), name)
 			fmt.Fprint(&sizes, name, " ", len(data), ";")

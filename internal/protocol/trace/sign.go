@@ -88,7 +88,7 @@ func (m message) spec(s *pb.Spec) message {
 		m = m.bytes([]byte(arg))
 	}
 	for _, mount := range s.GetFiles() {
-		m = m.bytes([]byte(mount.Name)).content(mount.Pack).bytes(mount.Root).bytes([]byte(mount.From))
+		m = m.bytes([]byte(mount.Name)).content(mount.Pack).bytes(mount.Root).bytes([]byte(mount.From)).bytes([]byte(mount.OutputOf))
 	}
 	return m.bundle(s.GetBundle())
 }

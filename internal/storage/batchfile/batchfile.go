@@ -1,6 +1,7 @@
 // Package batchfile reads the file that a lab submits: one job per line, in JSON.
 //
 //	{"name": "m00001", "program": "ocean", "steps": 200000, "input": "nx=16 ny=16 seed=7 wind=100"}
+//	{"name": "m00002", "program": "gyre", "steps": 720, "args": ["-q"], "files": ["common", {"output_of": "mon/m00002"}]}
 //
 // It is strict, because a mistyped field that is ignored costs a night. Every
 // complaint is an [Error], with the file and the line.
@@ -39,6 +40,10 @@ type Job struct {
 	Input   []byte
 	// InputFile, if set, is a path that can be opened from the working directory.
 	InputFile string
+
+	Args []string
+	// The paths among them can be opened from the working directory too.
+	Files []File
 }
 
 // An Error is a fault in a batch file.
@@ -58,7 +63,7 @@ func (e *Error) Error() string {
 func (e *Error) Unwrap() error { return e.Err }
 
 // Read returns the jobs in r, or the first fault. path names r in errors, and
-// is what an input_file is relative to.
+// is what the paths in it are relative to.
 func Read(r io.Reader, path string) ([]Job, error) {
 	var jobs []Job
 	byName := map[string]int{}
@@ -89,8 +94,9 @@ func Read(r io.Reader, path string) ([]Job, error) {
 		}
 		byName[key] = len(jobs)
 		job.Line = line
-		if job.InputFile != "" && !filepath.IsAbs(job.InputFile) {
-			job.InputFile = filepath.Join(filepath.Dir(path), job.InputFile)
+		job.InputFile = beside(path, job.InputFile)
+		for i, f := range job.Files {
+			job.Files[i].Path = beside(path, f.Path)
 		}
 		jobs = append(jobs, job)
 	}
@@ -103,6 +109,14 @@ func Read(r io.Reader, path string) ([]Job, error) {
 		return nil, &Error{path, 0, errors.New("the file has no jobs")}
 	}
 	return jobs, nil
+}
+
+// beside resolves a path that is written in a batch file.
+func beside(batchFile, path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(batchFile), path)
 }
 
 func repeated(name string, first Job) error {
@@ -130,8 +144,18 @@ func parse(text []byte) (Job, error) {
 		return Job{}, errors.New(`the job has no "steps"`)
 	case hasInput && hasFile:
 		return Job{}, errors.New(`the job has both "input" and "input_file": keep one`)
-	case !hasInput && job.InputFile == "":
-		return Job{}, errors.New(`the job needs an "input" or an "input_file"`)
+	case !hasInput && job.InputFile == "" && fields["args"] == "" && fields["files"] == "":
+		return Job{}, errors.New(`the job needs an "input" or an "input_file", or else "args" or "files"`)
+	}
+	if list, ok := fields["args"]; ok {
+		if job.Args, err = parseArgs(list); err != nil {
+			return Job{}, err
+		}
+	}
+	if list, ok := fields["files"]; ok {
+		if job.Files, err = parseFiles(list); err != nil {
+			return Job{}, err
+		}
 	}
 	if job.Steps, err = strconv.ParseUint(fields["steps"], 10, 64); err != nil || job.Steps < 1 {
 		return Job{}, fmt.Errorf(`"steps" must be a whole number of at least 1, not %.30s`, fields["steps"])
@@ -170,6 +194,8 @@ func decode(text []byte) (map[string]string, error) {
 				return nil, fmt.Errorf("%q must be a string", key)
 			}
 			fields[key], rest = cutString(rest)
+		case "args", "files":
+			fields[key], rest = cutValue(rest)
 		case "steps":
 			after := strings.TrimLeft(rest, "+-.0123456789eE")
 			if after == rest {
@@ -177,7 +203,7 @@ func decode(text []byte) (map[string]string, error) {
 			}
 			fields[key], rest = rest[:len(rest)-len(after)], after
 		default:
-			return nil, fmt.Errorf("unknown field %.40q: a job has name, program, steps, and input or input_file", key)
+			return nil, fmt.Errorf("unknown field %.40q: a job has name, program, steps, input or input_file, args and files", key)
 		}
 	}
 }

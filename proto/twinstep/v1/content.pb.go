@@ -210,7 +210,10 @@ type Mount struct {
 	// The digest of the chunk that lists the pack's files.
 	Root []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
 	// What the pack calls it. "." is all of its files.
-	From          string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	From string `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	// The accepted job whose output the pack is, if any, as BATCH/JOB. In a submission
+	// it stands for the pack and the root, which the coordinator fills in.
+	OutputOf      string `protobuf:"bytes,5,opt,name=output_of,json=outputOf,proto3" json:"output_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +272,13 @@ func (x *Mount) GetRoot() []byte {
 func (x *Mount) GetFrom() string {
 	if x != nil {
 		return x.From
+	}
+	return ""
+}
+
+func (x *Mount) GetOutputOf() string {
+	if x != nil {
+		return x.OutputOf
 	}
 	return ""
 }
@@ -569,12 +579,13 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\x05files\x18\a \x03(\v2\x12.twinstep.v1.MountR\x05files\x12\x18\n" +
 	"\apartial\x18\b \x01(\bR\apartial\x12+\n" +
 	"\x06bundle\x18\n" +
-	" \x01(\v2\x13.twinstep.v1.BundleR\x06bundle\"m\n" +
+	" \x01(\v2\x13.twinstep.v1.BundleR\x06bundle\"\x8a\x01\n" +
 	"\x05Mount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04pack\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x04pack\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12\x12\n" +
-	"\x04from\x18\x04 \x01(\tR\x04from\"]\n" +
+	"\x04from\x18\x04 \x01(\tR\x04from\x12\x1b\n" +
+	"\toutput_of\x18\x05 \x01(\tR\boutputOf\"]\n" +
 	"\x05Files\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x14\n" +

@@ -91,7 +91,10 @@ type NewJob struct {
 	//
 	//	*NewJob_Input
 	//	*NewJob_InputBlob
-	Source        isNewJob_Source `protobuf_oneof:"source"`
+	Source isNewJob_Source `protobuf_oneof:"source"`
+	// For an executable, as in a Spec. Packs that are blobs are already uploaded to this node.
+	Args          []string `protobuf:"bytes,6,rep,name=args,proto3" json:"args,omitempty"`
+	Files         []*Mount `protobuf:"bytes,7,rep,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +171,20 @@ func (x *NewJob) GetInputBlob() *Content {
 		if x, ok := x.Source.(*NewJob_InputBlob); ok {
 			return x.InputBlob
 		}
+	}
+	return nil
+}
+
+func (x *NewJob) GetArgs() []string {
+	if x != nil {
+		return x.Args
+	}
+	return nil
+}
+
+func (x *NewJob) GetFiles() []*Mount {
+	if x != nil {
+		return x.Files
 	}
 	return nil
 }
@@ -1520,14 +1537,16 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x123\n" +
 	"\aoptions\x18\x02 \x01(\v2\x19.twinstep.v1.BatchOptionsR\aoptions\x12'\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x13.twinstep.v1.NewJobR\x04jobs\"\xa5\x01\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x13.twinstep.v1.NewJobR\x04jobs\"\xe3\x01\n" +
 	"\x06NewJob\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\tR\aprogram\x12\x14\n" +
 	"\x05steps\x18\x03 \x01(\x04R\x05steps\x12\x16\n" +
 	"\x05input\x18\x04 \x01(\fH\x00R\x05input\x125\n" +
 	"\n" +
-	"input_blob\x18\x05 \x01(\v2\x14.twinstep.v1.ContentH\x00R\tinputBlobB\b\n" +
+	"input_blob\x18\x05 \x01(\v2\x14.twinstep.v1.ContentH\x00R\tinputBlob\x12\x12\n" +
+	"\x04args\x18\x06 \x03(\tR\x04args\x12(\n" +
+	"\x05files\x18\a \x03(\v2\x12.twinstep.v1.MountR\x05filesB\b\n" +
 	"\x06source\":\n" +
 	"\n" +
 	"RefusedJob\x12\x14\n" +
@@ -1671,63 +1690,65 @@ var file_twinstep_v1_lab_proto_goTypes = []any{
 	nil,                          // 27: twinstep.v1.GetJobResponse.WorkersEntry
 	(*BatchOptions)(nil),         // 28: twinstep.v1.BatchOptions
 	(*Content)(nil),              // 29: twinstep.v1.Content
-	(*Batch)(nil),                // 30: twinstep.v1.Batch
-	(*Result)(nil),               // 31: twinstep.v1.Result
-	(*Verdict)(nil),              // 32: twinstep.v1.Verdict
-	(*Job)(nil),                  // 33: twinstep.v1.Job
-	(*Evidence)(nil),             // 34: twinstep.v1.Evidence
-	(*Alarm)(nil),                // 35: twinstep.v1.Alarm
-	(*Program)(nil),              // 36: twinstep.v1.Program
+	(*Mount)(nil),                // 30: twinstep.v1.Mount
+	(*Batch)(nil),                // 31: twinstep.v1.Batch
+	(*Result)(nil),               // 32: twinstep.v1.Result
+	(*Verdict)(nil),              // 33: twinstep.v1.Verdict
+	(*Job)(nil),                  // 34: twinstep.v1.Job
+	(*Evidence)(nil),             // 35: twinstep.v1.Evidence
+	(*Alarm)(nil),                // 36: twinstep.v1.Alarm
+	(*Program)(nil),              // 37: twinstep.v1.Program
 }
 var file_twinstep_v1_lab_proto_depIdxs = []int32{
 	28, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
 	1,  // 1: twinstep.v1.SubmitRequest.jobs:type_name -> twinstep.v1.NewJob
 	29, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
-	30, // 3: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
-	30, // 4: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
-	30, // 5: twinstep.v1.RetryResponse.batch:type_name -> twinstep.v1.Batch
-	30, // 6: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
-	12, // 7: twinstep.v1.ListResultsResponse.results:type_name -> twinstep.v1.JobResult
-	31, // 8: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
-	32, // 9: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	33, // 10: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
-	27, // 11: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
-	32, // 12: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
-	34, // 13: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
-	30, // 14: twinstep.v1.AuditResponse.audit:type_name -> twinstep.v1.Batch
-	35, // 15: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	29, // 16: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
-	36, // 17: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
-	36, // 18: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
-	0,  // 19: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
-	4,  // 20: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
-	6,  // 21: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
-	8,  // 22: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
-	10, // 23: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
-	13, // 24: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
-	15, // 25: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
-	17, // 26: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
-	19, // 27: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
-	21, // 28: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
-	23, // 29: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
-	25, // 30: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
-	3,  // 31: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
-	5,  // 32: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
-	7,  // 33: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
-	9,  // 34: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
-	11, // 35: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
-	14, // 36: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
-	16, // 37: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
-	18, // 38: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
-	20, // 39: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
-	22, // 40: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
-	24, // 41: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
-	26, // 42: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
-	31, // [31:43] is the sub-list for method output_type
-	19, // [19:31] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	30, // 3: twinstep.v1.NewJob.files:type_name -> twinstep.v1.Mount
+	31, // 4: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
+	31, // 5: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
+	31, // 6: twinstep.v1.RetryResponse.batch:type_name -> twinstep.v1.Batch
+	31, // 7: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
+	12, // 8: twinstep.v1.ListResultsResponse.results:type_name -> twinstep.v1.JobResult
+	32, // 9: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
+	33, // 10: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	34, // 11: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
+	27, // 12: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
+	33, // 13: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
+	35, // 14: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
+	31, // 15: twinstep.v1.AuditResponse.audit:type_name -> twinstep.v1.Batch
+	36, // 16: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	29, // 17: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
+	37, // 18: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
+	37, // 19: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
+	0,  // 20: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
+	4,  // 21: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
+	6,  // 22: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
+	8,  // 23: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
+	10, // 24: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
+	13, // 25: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
+	15, // 26: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
+	17, // 27: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
+	19, // 28: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
+	21, // 29: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
+	23, // 30: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
+	25, // 31: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
+	3,  // 32: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
+	5,  // 33: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
+	7,  // 34: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
+	9,  // 35: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
+	11, // 36: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
+	14, // 37: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
+	16, // 38: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
+	18, // 39: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
+	20, // 40: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
+	22, // 41: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
+	24, // 42: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
+	26, // 43: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
+	32, // [32:44] is the sub-list for method output_type
+	20, // [20:32] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_lab_proto_init() }

@@ -813,9 +813,13 @@ type Alarm struct {
 	// The workers that committed the accepted root, as owner/name.
 	Workers []string `protobuf:"bytes,4,rep,name=workers,proto3" json:"workers,omitempty"`
 	// The audit, and its job that has the replay's output.
-	Audit         string  `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
-	AuditJob      string  `protobuf:"bytes,6,opt,name=audit_job,json=auditJob,proto3" json:"audit_job,omitempty"`
-	Replayed      *Result `protobuf:"bytes,7,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Audit    string  `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
+	AuditJob string  `protobuf:"bytes,6,opt,name=audit_job,json=auditJob,proto3" json:"audit_job,omitempty"`
+	Replayed *Result `protobuf:"bytes,7,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	RaisedMs int64   `protobuf:"varint,14,opt,name=raised_ms,json=raisedMs,proto3" json:"raised_ms,omitempty"`
+	// Set if the job was given the output of another that has an alarm, as BATCH/JOB.
+	// Nothing is known against its own workers, and it may not have ended yet.
+	BuiltOn       string `protobuf:"bytes,15,opt,name=built_on,json=builtOn,proto3" json:"built_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,6 +901,20 @@ func (x *Alarm) GetReplayed() *Result {
 		return x.Replayed
 	}
 	return nil
+}
+
+func (x *Alarm) GetRaisedMs() int64 {
+	if x != nil {
+		return x.RaisedMs
+	}
+	return 0
+}
+
+func (x *Alarm) GetBuiltOn() string {
+	if x != nil {
+		return x.BuiltOn
+	}
+	return ""
 }
 
 type Attempt struct {
@@ -1820,7 +1838,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\battempts\x18\x05 \x03(\v2\x14.twinstep.v1.AttemptR\battempts\x120\n" +
 	"\bdisputes\x18\x06 \x03(\v2\x14.twinstep.v1.DisputeR\bdisputes\x12\x14\n" +
 	"\x05drawn\x18\a \x01(\bR\x05drawn\x12+\n" +
-	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\"\xde\x01\n" +
+	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\"\x96\x02\n" +
 	"\x05Alarm\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12/\n" +
@@ -1828,7 +1846,9 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\aworkers\x18\x04 \x03(\tR\aworkers\x12\x14\n" +
 	"\x05audit\x18\x05 \x01(\tR\x05audit\x12\x1b\n" +
 	"\taudit_job\x18\x06 \x01(\tR\bauditJob\x12/\n" +
-	"\breplayed\x18\a \x01(\v2\x13.twinstep.v1.ResultR\breplayed\"\xa8\x03\n" +
+	"\breplayed\x18\a \x01(\v2\x13.twinstep.v1.ResultR\breplayed\x12\x1b\n" +
+	"\traised_ms\x18\x0e \x01(\x03R\braisedMs\x12\x19\n" +
+	"\bbuilt_on\x18\x0f \x01(\tR\abuiltOn\"\xa8\x03\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +

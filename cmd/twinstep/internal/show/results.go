@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -21,7 +22,8 @@ var Results = View[*pb.JobResult]{
 	headers: []string{"JOB", "OUTCOME", "SHA-256", "VOUCHED FOR BY", "REASON"},
 	cells: func(job *pb.JobResult) []any {
 		r := job.Result
-		return []any{job.Name, coloured(outcome(r)), shortHex(r.GetOutput().GetSha256()), strings.Join(r.GetOwners(), ", "), r.GetReason()}
+		digest, _ := content.OfResult(r)
+		return []any{job.Name, coloured(outcome(r)), shortHex(digest), strings.Join(r.GetOwners(), ", "), r.GetReason()}
 	},
 	json: func(job *pb.JobResult) any { return newResultLine(job.Name, job.Result) },
 }
@@ -31,6 +33,7 @@ type resultLine struct {
 	Outcome string   `json:"outcome,omitempty"`
 	SHA256  string   `json:"sha256,omitempty"`
 	Bytes   uint64   `json:"bytes,omitempty"`
+	Files   uint32   `json:"files,omitempty"`
 	Owners  []string `json:"owners,omitempty"`
 	Reason  string   `json:"reason,omitempty"`
 }
@@ -39,7 +42,8 @@ func newResultLine(name string, r *pb.Result) resultLine {
 	if r == nil {
 		return resultLine{Name: name}
 	}
-	return resultLine{name, outcome(r), hex.EncodeToString(r.Output.GetSha256()), r.Output.GetSize(), r.Owners, r.Reason}
+	digest, size := content.OfResult(r)
+	return resultLine{name, outcome(r), hex.EncodeToString(digest), size, r.Files.GetCount(), r.Owners, r.Reason}
 }
 
 // Downloads lists only the jobs that were not accepted, and counts the outputs saved in dir.

@@ -33,13 +33,27 @@ func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 	out.Line("Program  %s, for %s", programName(spec.GetProgram()), terminal.Count(spec.GetSteps(), "step"))
 	if input := spec.GetInput(); content.IsBlob(input) || input.GetSize() > 100 {
 		out.Line("Input    %d bytes, SHA-256 %x", input.Size, input.Sha256)
-	} else {
+	} else if input.GetSize() > 0 {
 		out.Line("Input    %s", strings.TrimSpace(string(input.GetInline())))
+	}
+	if len(spec.GetArgs()) > 0 {
+		out.Line("Args     %s", strings.Join(spec.Args, " "))
+	}
+	for _, m := range spec.GetFiles() {
+		if m.OutputOf != "" {
+			out.Line("Files    %s is %s, from the output of %s", m.Name, m.From, m.OutputOf)
+		} else {
+			out.Line("Files    %s, from a pack of %d bytes with SHA-256 %s", m.Name, m.Pack.GetSize(), shortHex(m.Pack.GetSha256()))
+		}
 	}
 	switch result := job.GetResult(); {
 	case result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED:
 		out.Line("Outcome  accepted at %s, on the word of %s", terminal.Clock(result.EndedMs), strings.Join(result.Owners, " and "))
-		out.Line("Output   %d bytes, SHA-256 %x", result.Output.GetSize(), result.Output.GetSha256())
+		if digest, size := content.OfResult(result); result.Files != nil {
+			out.Line("Output   %d bytes in %s, whose listing has SHA-256 %x", size, terminal.Count(result.Files.Count, "file"), digest)
+		} else {
+			out.Line("Output   %d bytes, SHA-256 %x", size, digest)
+		}
 	case result != nil:
 		out.Line("Outcome  %s at %s: %s", outcome(result), terminal.Clock(result.EndedMs), result.Reason)
 	case len(job.GetAttempts()) == 0:

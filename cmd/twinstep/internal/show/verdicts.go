@@ -1,12 +1,12 @@
 package show
 
 import (
-	"bytes"
 	"encoding/hex"
 	"fmt"
 	"strings"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -80,19 +80,27 @@ func Proof(out *terminal.Output, p *evidence.Proof) error {
 
 // differs says what an alarm is about: a trace can go astray and still end right.
 func differs(alarm *pb.Alarm) string {
-	if bytes.Equal(alarm.Accepted.GetOutput().GetSha256(), alarm.Replayed.GetOutput().GetSha256()) {
+	switch {
+	case alarm.BuiltOn != "":
+		return "input"
+	case outputDigest(alarm.Accepted) == outputDigest(alarm.Replayed):
 		return "trace"
 	}
 	return "output"
 }
 
+func outputDigest(r *pb.Result) string {
+	digest, _ := content.OfResult(r)
+	return hex.EncodeToString(digest)
+}
+
 // Alarms shows accepted jobs that a trusted replay contradicts.
 var Alarms = View[*pb.Alarm]{
 	none:    "No audit has raised an alarm.",
-	headers: []string{"BATCH", "JOB", "DIFFERS", "VOUCHED-BY", "RAISED", "AUDIT", "AUDIT-JOB"},
+	headers: []string{"BATCH", "JOB", "DIFFERS", "VOUCHED-BY", "RAISED", "AUDIT", "AUDIT-JOB", "BUILT-ON"},
 	cells: func(m *pb.Alarm) []any {
 		return []any{m.Batch, m.Job, terminal.Cell{Text: differs(m), Colour: terminal.Red}, strings.Join(m.Workers, ", "),
-			terminal.Clock(m.Replayed.GetEndedMs()), m.Audit, m.AuditJob}
+			terminal.Clock(m.RaisedMs), m.Audit, m.AuditJob, m.BuiltOn}
 	},
 	json: func(m *pb.Alarm) any {
 		return struct {
@@ -105,7 +113,7 @@ var Alarms = View[*pb.Alarm]{
 			Audit    string   `json:"audit"`
 			AuditJob string   `json:"audit_job"`
 			RaisedMs int64    `json:"raised_ms"`
-		}{m.Batch, m.Job, differs(m), m.Workers, hex.EncodeToString(m.Accepted.GetOutput().GetSha256()),
-			hex.EncodeToString(m.Replayed.GetOutput().GetSha256()), m.Audit, m.AuditJob, m.Replayed.GetEndedMs()}
+			BuiltOn  string   `json:"built_on,omitempty"`
+		}{m.Batch, m.Job, differs(m), m.Workers, outputDigest(m.Accepted), outputDigest(m.Replayed), m.Audit, m.AuditJob, m.RaisedMs, m.BuiltOn}
 	},
 }

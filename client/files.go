@@ -1,0 +1,165 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
+	"github.com/twinstep/twinstep/internal/storage/inputfiles"
+	"github.com/twinstep/twinstep/internal/storage/spool"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A File gives an executable an input: a file, or a whole directory. It comes from
+// Path if that is set, or else from OutputOf if that is, or else from Data.
+type File struct {
+	// Name is what the job calls it. By default a file keeps its own name, and the
+	// files of a directory or of a whole output are at the top of the job's folder.
+	Name string
+
+	Path string
+	Data []byte
+	// OutputOf is an accepted job, as BATCH/JOB. Its output stays in the cluster.
+	// From picks one file or directory of that output.
+	OutputOf, From string
+}
+
+// A packed is some input files of a submission, and how many jobs use them.
+type packed struct {
+	*inputfiles.Pack
+	first int // job
+	uses  uint64
+}
+
+type packKey struct{ path, data string }
+
+// mount returns the mount for a file of the job with this index.
+func (s *submission) mount(f File, index int) (*pb.Mount, error) {
+	if f.Path == "" && f.OutputOf != "" {
+		from := cmp.Or(f.From, ".")
+		return &pb.Mount{Name: cmp.Or(f.Name, from), OutputOf: f.OutputOf, From: from}, nil
+	}
+	key := packKey{f.Path, string(f.Data)}
+	p := s.packs[key]
+	if p == nil {
+		var err error
+		if p = (&packed{first: index}); f.Path != "" {
+			p.Pack, err = inputfiles.OfPath(f.Path)
+		} else {
+			p.Pack, err = inputfiles.OfBytes(f.Data)
+		}
+		if err != nil {
+			return nil, err
+		}
+		s.packs[key] = p
+	}
+	// Small files travel with each job, until that would cost more than a blob does.
+	if p.uses++; !content.IsBlob(p.Content) && p.uses*p.Content.Size > 4*content.MaxInlineBytes {
+		s.requestBytes -= int((p.uses - 1) * p.Content.Size)
+		p.MakeBlob()
+	}
+	return p.Mount(f.Name), nil
+}
+
+func (p *packed) send(ctx context.Context, n *node) error {
+	err := n.putBlob(ctx, p.Content, p)
+	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
+		return &JobError{p.first, err.Error()}
+	}
+	if errors.Is(err, ErrDamaged) {
+		return &JobError{p.first, "its input files changed while they were being submitted"}
+	}
+	return err
+}
+
+// saveFiles makes dir the folder of an output's files, in place of whatever had
+// that name. It appears only once every file has been checked.
+func (c *Client) saveFiles(ctx context.Context, r *pb.Result, dir string) error {
+	if !content.IsBlob(r.Output) {
+		return SaveFiles(bytes.NewReader(r.Output.GetInline()), r.Files, dir)
+	}
+	_, err := call(ctx, c, shape{bytes: r.Output.Size}, func(ctx context.Context, n *node) (struct{}, error) {
+		output, download := io.Pipe()
+		defer output.Close()
+		go func() { download.CloseWithError(n.getBlob(ctx, r.Output, download)) }()
+		return struct{}{}, ownFault(SaveFiles(output, r.Files, dir))
+	})
+	return err
+}
+
+// SaveFiles unpacks the output of an executable into dir, in place of whatever had
+// that name. It changes nothing unless the files are those described.
+func SaveFiles(output io.Reader, files *pb.Files, dir string) error {
+	partial := filepath.Join(filepath.Dir(dir), ".partial-"+rand.Text())
+	fresh, old := filepath.Join(partial, "new"), filepath.Join(partial, "old")
+	if err := os.MkdirAll(fresh, 0o777); err != nil {
+		return err
+	}
+	defer os.RemoveAll(partial)
+	err := pack.Unpack(output, files, func(name string, contents io.Reader) error { return saveFile(fresh, name, contents) })
+	if errors.Is(err, pack.ErrOtherFiles) {
+		return ErrDamaged
+	} else if err != nil {
+		return err
+	}
+	if err := os.Rename(dir, old); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.Rename(fresh, dir)
+}
+
+func saveFile(dir, name string, contents io.Reader) error {
+	local, err := filepath.Localize(name)
+	if err != nil {
+		return &fs.PathError{Op: "create", Path: name, Err: err}
+	}
+	local = filepath.Join(dir, local)
+	if err := os.MkdirAll(filepath.Dir(local), 0o777); err != nil {
+		return err
+	}
+	// Where names differ only in case, one file must not replace another.
+	file, err := os.OpenFile(local, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, contents)
+	return errors.Join(err, file.Close())
+}
+
+// filesIn returns the files in the output of an executable.
+func filesIn(output []byte, files *pb.Files) (map[string][]byte, error) {
+	found := map[string][]byte{}
+	return found, pack.Unpack(bytes.NewReader(output), files, func(name string, contents io.Reader) (err error) {
+		found[name], err = io.ReadAll(contents)
+		return err
+	})
+}
+
+// Blobs returns a disk on which the cluster's blobs can be opened. Each is downloaded
+// to a temporary file when it is first needed, and release deletes them all.
+func (c *Client) Blobs(ctx context.Context) (disk pack.Disk, release func(), err error) {
+	dir, err := os.MkdirTemp("", "twinstep-")
+	if err != nil {
+		return nil, nil, err
+	}
+	s := spool.New(dir, func(of *pb.Content) (*os.File, error) {
+		path := filepath.Join(dir, hex.EncodeToString(of.Sha256))
+		if err := c.save(ctx, of, path); err != nil {
+			return nil, err
+		}
+		return os.Open(path)
+	})
+	return s, func() {
+		s.Close()
+		os.RemoveAll(dir)
+	}, nil
+}

@@ -1,0 +1,117 @@
+package api
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/storage/spool"
+	"github.com/twinstep/twinstep/program/folder"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Bounds on what goes into the record of one job, and so into each of its tasks.
+const (
+	maxMounts           = 64
+	maxArgsBytes        = 16 << 10
+	maxInlineMountBytes = 4 * content.MaxInlineBytes
+)
+
+// A fileChecker checks the arguments and input files of one submission's jobs.
+type fileChecker struct {
+	ledger Ledger
+	disk   func() *spool.Spool
+	// The batch exists, so the submission will only be compared with it. Its inputs may be gone.
+	repeat bool
+	whole  map[packRoot]bool // the packs that have been read through
+}
+
+type packRoot struct{ pack, root string }
+
+// give adds a job's arguments and files to its spec.
+func (c *fileChecker) give(spec *pb.Spec, job *pb.NewJob) error {
+	args := strings.Join(job.Args, " ")
+	switch {
+	case len(job.Args)+len(job.Files) > 0 && !trace.Chunked(spec):
+		return fmt.Errorf("%s is a step function, which takes an input but no arguments or files", job.Program)
+	case len(args) > maxArgsBytes || strings.ContainsRune(args, 0):
+		return fmt.Errorf("its arguments are over %d bytes, or have a zero byte", maxArgsBytes)
+	case len(job.Files) > maxMounts:
+		return fmt.Errorf("it lists over %d inputs: list their directory instead", maxMounts)
+	}
+	inlineBytes := 0
+	for _, m := range job.Files {
+		if err := c.check(m); err != nil {
+			return err
+		}
+		inlineBytes += len(m.Pack.Inline)
+	}
+	if inlineBytes > maxInlineMountBytes {
+		return errors.New("it lists too many small inputs: list their directory instead")
+	}
+	spec.Args, spec.Files = job.Args, job.Files
+	return nil
+}
+
+func (c *fileChecker) check(m *pb.Mount) (err error) {
+	for _, name := range []string{m.Name, m.From} {
+		if name != "." && !folder.ValidName(name) {
+			return fmt.Errorf(`%.80q cannot be the name of an input: write it like "data" or "forcing/wind.bin"`, name)
+		}
+	}
+	if m.OutputOf != "" {
+		c.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { err = c.fillFromOutput(r, m) })
+	}
+	if err != nil || c.repeat && m.Pack != nil {
+		return err
+	}
+	if !content.Valid(m.Pack) || len(m.Root) != sha256.Size {
+		return fmt.Errorf("the pack of %s is malformed", m.Name)
+	}
+	key := packRoot{string(m.Pack.Sha256), string(m.Root)}
+	if c.whole[key] && m.From == "." {
+		return nil
+	}
+	disk := c.disk()
+	defer disk.Close()
+	// A worker that found a chunk missing could not tell that from its own disk's fault.
+	if m.OutputOf == "" && !c.whole[key] {
+		if err := pack.CheckWhole(disk, m); err != nil {
+			return fmt.Errorf("the pack of %s: %w", m.Name, err)
+		}
+		c.whole[key] = true
+	}
+	if m.From == "." {
+		return nil
+	}
+	if err = pack.CheckMount(disk, m); errors.Is(err, folder.ErrNotExist) {
+		return fmt.Errorf("%s has no file %s", cmp.Or(m.OutputOf, "the pack of "+m.Name), m.From)
+	}
+	return err
+}
+
+func (c *fileChecker) fillFromOutput(r ledger.Reader, m *pb.Mount) error {
+	b, job := ledger.ReadSource(r, m)
+	switch {
+	case job == nil:
+		return fmt.Errorf("there is no job %.80q: write it as BATCH/JOB", m.OutputOf)
+	case job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED:
+		return fmt.Errorf("%s has no output, because it has not been accepted", m.OutputOf)
+	case job.Result.Files == nil:
+		return fmt.Errorf("the output of %s is a state, and has no files", m.OutputOf)
+	case c.repeat:
+	case ledger.Alarmed(r, ledger.IDOf(job)):
+		return fmt.Errorf("the output of %s has an alarm, so nothing may be built on it", m.OutputOf)
+	case b.DroppedMs != 0:
+		return fmt.Errorf("the output of %s has been dropped", m.OutputOf)
+	}
+	m.Pack, m.Root = job.Result.Output, job.Result.Files.Root
+	m.Pack.Inline = ledger.ReadOutput(r, job)
+	return nil
+}

@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A job can be given an accepted job's output as its input. If that output turns out
+// to be wrong, then so is the job, however well it was run. So an alarm goes to every
+// job that was built on the alarmed one, and no new job may be.
+
+// Alarmed reports whether a job has an alarm.
+func Alarmed(r Reader, id JobID) bool {
+	_, raised := r.Get(alarms.key().job(id))
+	return raised
+}
+
+// raiseAlarm gives a job its alarm, unless it has one, and passes that on to the
+// jobs that use its output. It fills in the names, the accepted result and the time.
+func (t *tx) raiseAlarm(id JobID, alarm *pb.Alarm) {
+	type pending struct {
+		id    JobID
+		alarm *pb.Alarm
+	}
+	for queue := []pending{{id, alarm}}; len(queue) > 0; queue = queue[1:] {
+		id, alarm := queue[0].id, queue[0].alarm
+		job := t.jobs[id]
+		if job == nil {
+			job = ReadJob(t.store, id)
+		}
+		if job == nil || Alarmed(t.store, id) {
+			continue // nil if its submission was never finished
+		}
+		b := ReadBatchByID(t.store, id.Batch)
+		if live := t.batches[id.Batch]; live != nil {
+			b = live.Batch
+		}
+		b.Alarms++
+		put(t.store, batches.key().u32(b.Id), b)
+		alarm.Batch, alarm.Job, alarm.Accepted, alarm.RaisedMs = b.Name, job.Name, job.Result, t.nowMs
+		put(t.store, alarms.key().job(id), alarm)
+
+		prefix := users.key().job(id)
+		for k := range t.store.Scan(prefix, prefix.end()) {
+			user := JobID{decodeID(k[len(prefix):][:4]), decodeID(k[len(prefix)+4:])}
+			queue = append(queue, pending{user, &pb.Alarm{BuiltOn: b.Name + "/" + job.Name}})
+		}
+	}
+}
+
+// ReadSource returns the job whose output a mount is, and its batch, or nil.
+func ReadSource(r Reader, m *pb.Mount) (*ledgerpb.Batch, *ledgerpb.Job) {
+	batch, name, _ := strings.Cut(m.OutputOf, "/")
+	b := ReadBatch(r, batch)
+	if b == nil {
+		return nil, nil
+	}
+	return b, ReadJobNamed(r, b, name)
+}
+
+// sources returns the jobs whose outputs a job uses. A replay for an audit has none:
+// it must be run whatever it was built on, and nobody takes its output for a result.
+func (t *tx) sources(job *ledgerpb.StagedJob) (ids []JobID) {
+	for _, m := range job.Spec.GetFiles() {
+		if m.OutputOf != "" && job.Audited == nil {
+			_, source := ReadSource(t.store, m)
+			ids = append(ids, JobID{source.GetBatch(), source.GetIndex()})
+		}
+	}
+	return ids
+}
+
+// unfounded reports whether a job uses an output that has an alarm, or is no longer
+// kept. The API has checked that, but it may have changed since.
+func (t *tx) unfounded(job *ledgerpb.StagedJob) bool {
+	gone := func(m *pb.Mount) bool {
+		return m.OutputOf != "" && content.IsBlob(m.Pack) && ReadBlob(t.store, m.Pack.Sha256) == nil
+	}
+	alarmed := func(id JobID) bool { return Alarmed(t.store, id) }
+	return slices.ContainsFunc(job.Spec.GetFiles(), gone) || slices.ContainsFunc(t.sources(job), alarmed)
+}

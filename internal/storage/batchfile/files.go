@@ -1,0 +1,79 @@
+package batchfile
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// A File is one item of a job's "files". It is written as a path, or as an object
+// with one of "path", "text" and "output_of".
+type File struct {
+	Name     string  `json:"name,omitempty"`
+	Path     string  `json:"path,omitempty"`
+	Text     *string `json:"text,omitempty"`
+	OutputOf string  `json:"output_of,omitempty"`
+	From     string  `json:"from,omitempty"`
+}
+
+// ParseFile reads a file as a flag gives it: PATH, or NAME=PATH.
+func ParseFile(flag string) File {
+	if name, path, named := strings.Cut(flag, "="); named {
+		return File{Name: name, Path: path}
+	}
+	return File{Path: flag}
+}
+
+// cutValue returns the valid JSON value that s starts with.
+func cutValue(s string) (value, rest string) {
+	var raw json.RawMessage
+	json.NewDecoder(strings.NewReader(s)).Decode(&raw) // valid, so it cannot fail
+	return s[:len(raw)], s[len(raw):]
+}
+
+func parseArgs(list string) (args []string, err error) {
+	if json.Unmarshal([]byte(list), &args) != nil {
+		return nil, errors.New(`"args" must be a list of strings`)
+	}
+	return args, nil
+}
+
+func parseFiles(list string) ([]File, error) {
+	var items []json.RawMessage
+	if json.Unmarshal([]byte(list), &items) != nil {
+		return nil, errors.New(`"files" must be a list, such as ["common", {"name": "data", "path": "m1/data"}]`)
+	}
+	files := make([]File, len(items))
+	for i, item := range items {
+		if err := files[i].parse(string(item)); err != nil {
+			return nil, fmt.Errorf(`item %d of "files": %w`, i+1, err)
+		}
+	}
+	return files, nil
+}
+
+func (f *File) parse(item string) error {
+	in := json.NewDecoder(strings.NewReader(item))
+	in.DisallowUnknownFields()
+	if item[0] == '"' {
+		f.Path, _ = cutString(item)
+	} else if err := in.Decode(f); err != nil {
+		return errors.New("it must be a path, or an object of strings with name, and path or text or output_of and from")
+	}
+	sources := 0
+	for _, given := range []bool{f.Path != "", f.Text != nil, f.OutputOf != ""} {
+		if given {
+			sources++
+		}
+	}
+	switch {
+	case sources != 1:
+		return errors.New(`it needs exactly one of "path", "text" and "output_of"`)
+	case f.Text != nil && f.Name == "":
+		return errors.New(`a "text" needs a "name"`)
+	case f.From != "" && f.OutputOf == "":
+		return errors.New(`"from" goes with "output_of"`)
+	}
+	return nil
+}

@@ -1,0 +1,184 @@
+// Package inputfiles turns the lab's files into packs, without copying them. A pack
+// here is the files' contents end to end, read from where they lie, and then a tail.
+package inputfiles
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"sort"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
+	"github.com/twinstep/twinstep/program/folder"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A single file is packed under this name, so that it is the same pack whatever jobs call it.
+const singleName = "file"
+
+// A Pack is one file, or all the files under one directory. It is an [io.ReaderAt].
+type Pack struct {
+	Content *pb.Content
+
+	root  []byte
+	name  string // what a job calls it, unless it says otherwise
+	from  string
+	parts []part
+	size  int64
+}
+
+// A part is a file, or else some bytes.
+type part struct {
+	end  int64
+	path string
+	data []byte
+}
+
+type packer struct {
+	Pack
+	catalogue *pack.Catalogue
+	hash      io.Writer
+	entries   int
+}
+
+func build(name, from string, addFiles func(*packer) error) (*Pack, error) {
+	hash := sha256.New()
+	p := &packer{Pack: Pack{name: name, from: from}, catalogue: pack.NewCatalogue(), hash: hash}
+	if err := addFiles(p); err != nil {
+		return nil, err
+	}
+	tail, root, err := p.catalogue.Tail(uint64(p.size))
+	if err != nil {
+		return nil, err
+	}
+	hash.Write(tail)
+	p.append(part{data: tail}, int64(len(tail)))
+	p.root, p.Content = root, &pb.Content{Sha256: hash.Sum(nil), Size: uint64(p.size)}
+	if !content.IsBlob(p.Content) {
+		p.Content.Inline = make([]byte, p.size)
+		_, err = p.ReadAt(p.Content.Inline, 0)
+	}
+	done := p.Pack // without the catalogue
+	return &done, err
+}
+
+// OfBytes returns the pack of one file with these contents.
+func OfBytes(data []byte) (*Pack, error) {
+	return build("", singleName, func(p *packer) error {
+		return p.add(singleName, part{data: data}, int64(len(data)), bytes.NewReader(data))
+	})
+}
+
+// OfPath returns the pack of a file or a directory. It follows symbolic links.
+func OfPath(local string) (*Pack, error) {
+	if info, err := os.Stat(local); err == nil && info.IsDir() {
+		return build(".", ".", func(p *packer) error { return p.addPath(".", local) })
+	}
+	return build(filepath.Base(local), singleName, func(p *packer) error { return p.addPath(singleName, local) })
+}
+
+func (p *Pack) append(next part, size int64) {
+	p.size += size
+	next.end = p.size
+	p.parts = append(p.parts, next)
+}
+
+func (p *packer) add(name string, where part, size int64, contents io.Reader) error {
+	offset := p.size
+	p.append(where, size)
+	return p.catalogue.AddFile(name, uint64(size), uint64(offset), io.TeeReader(contents, p.hash))
+}
+
+func (p *packer) addPath(name, local string) error {
+	info, err := os.Stat(local)
+	switch p.entries++; {
+	case err != nil:
+		return err
+	case name != "." && !folder.ValidName(name):
+		return fmt.Errorf("a job cannot be given %q: its name is too long, or has a backslash or a control character", local)
+	case p.entries > folder.MaxEntries:
+		return fmt.Errorf("%s is beyond the %d files that one directory can give a job", local, folder.MaxEntries)
+	case info.IsDir():
+		return p.addDir(name, local)
+	case !info.Mode().IsRegular():
+		// A pipe or a device could not be read again to upload it, or might never end.
+		return fmt.Errorf("the input %s is not a regular file", local)
+	}
+	file, err := os.Open(local)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return p.add(name, part{path: local}, info.Size(), file)
+}
+
+func (p *packer) addDir(name, local string) error {
+	inside, err := os.ReadDir(local)
+	if err != nil {
+		return err
+	}
+	p.catalogue.AddDir(name)
+	for _, entry := range inside {
+		if err := p.addPath(path.Join(name, entry.Name()), filepath.Join(local, entry.Name())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Mount returns the mount that gives a job all of the pack under a name. If that
+// is empty, a file keeps its own name, and a directory is merged into the top.
+func (p *Pack) Mount(name string) *pb.Mount {
+	if name == "" {
+		name = p.name
+	}
+	return &pb.Mount{Name: name, Pack: p.Content, Root: p.root, From: p.from}
+}
+
+// MakeBlob pads a small pack until it is a blob, which is stored once and not with
+// every job. The mounts that it has given change with it.
+func (p *Pack) MakeBlob() {
+	data := pack.Pad(p.Content.Inline, content.MaxInlineBytes+1)
+	p.Content.Sha256, p.Content.Size, p.Content.Inline = content.Of(data).Sha256, uint64(len(data)), nil
+	p.parts, p.size = []part{{end: int64(len(data)), data: data}}, int64(len(data))
+}
+
+// ReadAt implements [io.ReaderAt].
+func (p *Pack) ReadAt(into []byte, offset int64) (n int, err error) {
+	for n < len(into) && err == nil {
+		at := offset + int64(n)
+		i := sort.Search(len(p.parts), func(i int) bool { return p.parts[i].end > at })
+		if i == len(p.parts) {
+			return n, io.EOF
+		}
+		start := int64(0)
+		if i > 0 {
+			start = p.parts[i-1].end
+		}
+		var read int
+		read, err = p.parts[i].readAt(into[n:][:min(int64(len(into)-n), p.parts[i].end-at)], at-start)
+		n += read
+	}
+	return n, err
+}
+
+func (p part) readAt(into []byte, offset int64) (int, error) {
+	if p.path == "" {
+		return copy(into, p.data[offset:]), nil
+	}
+	file, err := os.Open(p.path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	n, err := file.ReadAt(into, offset)
+	if err == io.EOF {
+		err = &os.PathError{Op: "read", Path: p.path, Err: io.ErrUnexpectedEOF}
+	}
+	return n, err
+}
