@@ -49,12 +49,12 @@ func newInputs(dir string, maxBytes int64, needed func() map[string]bool, up Upl
 	return &inputs{dir: dir, maxBytes: maxBytes, needed: needed, up: up, log: log, busy: make(map[string]chan struct{})}
 }
 
-// prefetch gets a blob into the cache. It fails only if ctx ends or the disk does.
+// prefetch gets an input into the cache, if it is a blob. It fails only if ctx ends or the disk does.
 func (in *inputs) prefetch(ctx context.Context, c *pb.Content) error {
 	if !content.Valid(c) {
 		return errBadInput
 	}
-	if info, err := os.Stat(in.path(c)); err == nil && uint64(info.Size()) == c.Size {
+	if info, err := os.Stat(in.path(c)); !content.IsBlob(c) || err == nil && uint64(info.Size()) == c.Size {
 		return nil
 	}
 	_, err := in.blob(ctx, c)

@@ -37,8 +37,6 @@ func ToKeep(spec *pb.Spec) Usage {
 	for _, c := range content.InputBlobs(spec) {
 		r.DiskBytes += min(c.Size, mostBytes)
 	}
-	// An answer's chunks wait on the disk until they are uploaded.
-	r.DiskBytes += trace.MaxPackBytes(spec)
 	return r
 }
 
