@@ -218,6 +218,7 @@ func TestHostileQuestionsGetNoAnswerAndProveNothing(t *testing.T) {
 		question(delivery, 0, 999, Span{0, most}, end), question(delivery, 0, 999, Span{19, 10}, end), question(delivery, 0, 999, end, end),
 		question(delivery, 0, 999, Span{1, 9}, end), question(delivery, 0, 999, Span{0, 29}, end),
 		question(delivery, 0, 999, Span{0, 9}, Span{10, 19}, Span{20, 29}, end),
+		question(spotCheck, 0, 19, Span{0, 19}), question(split, 999, 0), question(delivery, 0, 999, Span{1000, 999}, end),
 		question(spotCheck, 0, 9), question(spotCheck, 0, 9, end), question(spotCheck, 990, 999, Span{0, 9}, end),
 	} {
 		ask, answer, _ := r.reply(t, q)
