@@ -20,6 +20,8 @@ import (
 // an attempt is a job's first, and what became of a lie.
 type Strategy struct {
 	Owners int
+	// Slow gangs have their capacity as many slots of speed 1, and others at the lab's mean speed.
+	Slow bool
 	// So many of the owners never lie first. With SecondsOnly, they also give back
 	// every first attempt, to stay idle for the others' jobs.
 	Accomplices int
@@ -44,8 +46,8 @@ type Strategy struct {
 	Drift bool
 	// With OneLiePerName, a worker that has lied enrols anew once that is decided.
 	OneLiePerName bool
-	// Boastful workers claim 1,024 slots, and to be ten times as fast as they are.
-	Boastful bool
+	// Boastful workers claim to be ten times as fast as they are, and Inflated ones to have 1,024 slots.
+	Boastful, Inflated bool
 	// Hoarders sit on their finished runs, and commit them all in a wave every other run time.
 	Hoarders bool
 }
@@ -67,15 +69,20 @@ type plotter struct {
 	told, undecided, exposed int
 }
 
-// AddGang adds colluders with so many real slots, of the lab's mean speed.
+// AddGang adds colluders with the capacity of so many slots of the lab's mean speed.
 func (n *Night) AddGang(slots int, s Strategy) {
 	const slotsEach = 2
 	g := &gang{Strategy: s, night: n, owners: map[string]*plotter{}, lies: map[string]bool{}, known: map[string]bool{}, retired: map[*Worker]bool{}}
+	speed := meanSpeed
+	if s.Slow {
+		slots, speed = int(float64(slots)*meanSpeed), 1
+	}
 	for i := range slots / slotsEach {
-		m := Machine{Owner: fmt.Sprint("gang", i%s.Owners), Slots: slotsEach, Speed: meanSpeed, Hostile: true}
+		m := Machine{Owner: fmt.Sprint("gang", i%s.Owners), Slots: slotsEach, Hostile: true}
+		m.Speed = speed * (0.9 + n.Rand.Float64()/5) // or all would finish their runs in step
 		m.Behaviour = Behaviour{Granted: g.granted, Finishing: g.finishing, Reporting: g.reporting}
 		g.owners[m.Owner] = &plotter{accomplice: i%s.Owners < s.Accomplices}
-		if s.Boastful {
+		if s.Inflated {
 			m.Claims = 1024
 		} else if s.Hoarders {
 			m.Claims = 2 * slotsEach // each holds a run for twice as long
