@@ -15,7 +15,7 @@ trap 'rm -r "$stage"' EXIT
 for platform; do
 	name=twinstep-${platform/\//-}
 	export GOOS=${platform%/*} GOARCH=${platform#*/} CGO_ENABLED=0
-	go build -trimpath -ldflags=-s -o "$stage/$name/" ./cmd/twinstep
+	go build -buildvcs=auto -trimpath -ldflags=-s -o "$stage/$name/" ./cmd/twinstep
 	deploy/notices.sh >"$stage/$name/THIRD-PARTY-NOTICES"
 	cp LICENSE CHANGELOG.md "$stage/$name"
 	[[ $platform != linux/* ]] || cp -R deploy/{join.sh,systemd,prometheus,slurm,kubernetes,Containerfile} "$stage/$name"

@@ -45,6 +45,10 @@ secret with the new list. That also mends tokens after `cluster move`, which use
 
 ## Evidence
 
+Following the runbook on three containers with systemd, with a batch running, the new cluster had a leader 2.7 s after the old node
+restarted. That trial found a dangerous message. The new nodes took the old one for silent, and advised starting it "on an empty disk
+if need be". A node of another size now says so, the advice is to restart it on its own disk, and `--lost` cannot pass over it.
+
 `grow_test.go` in `internal/storage/replica` restarts and crashes nodes in random order while writing to all, for each of the three
 ways to grow, and checks every confirmed write. It passed 25 times in a row. We then removed three guards in turn: the refusal of
 other sizes, the lift of the term, and the count of lost disks during growth. The tests failed or hung each time.

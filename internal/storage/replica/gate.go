@@ -57,7 +57,7 @@ type ruling struct {
 // judge decides from this start's reports, by node, the node's own included.
 func judge(self, nodes int, reports map[int]report, override []int) ruling {
 	var r ruling
-	var silent, strangers, empty []int
+	var silent, otherSize, strangers, empty []int
 	members := 0 // the size of the cluster at the latest write that any report knows of
 	r.history = reports[self].History
 	for node := 1; node <= nodes; node++ {
@@ -65,6 +65,8 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 		switch {
 		case !ok:
 			silent = append(silent, node)
+		case report.OtherSize:
+			otherSize = append(otherSize, node)
 		case report.History == "":
 			empty = append(empty, node)
 		case r.history != "" && report.History != r.history:
@@ -86,10 +88,12 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 	empty = slices.DeleteFunc(empty, func(node int) bool { return node > members })
 	majorityLost := len(empty) > members/2
 	switch {
+	case len(otherSize) > 0: // they may be serving, so no override passes them
+		return ruling{waitingFor: slices.Concat(otherSize, silent), why: "the cluster is growing; restart each old node on its own disk, with its new configuration"}
 	case len(strangers) > 0:
 		return ruling{waitingFor: strangers, why: whyStrangers(nodes, reports)}
 	case len(unexcused(silent)) > 0:
-		return ruling{waitingFor: unexcused(silent), why: "they may hold writes that this node lacks; start them with this version of twinstep and this list of nodes, on an empty disk if need be, or declare them lost"}
+		return ruling{waitingFor: unexcused(silent), why: "they may hold writes that this node lacks; start them with this version of twinstep, on an empty disk if need be, or declare them lost"}
 	case len(silent) > nodes/2 || len(silent) > 0 && r.history == "":
 		return ruling{waitingFor: silent, why: "even an override needs a majority to be running, and some node to have data"}
 	case majorityLost && len(unexcused(empty)) > 0:

@@ -33,12 +33,15 @@ func writtenBy(id store.Identity, last store.Position) int {
 	return id.Nodes
 }
 
-// refuseOtherSize answers a node that counts another number of peers. If that one
+// answerOtherSize refuses a node that counts another number of peers. If that one
 // leads, the cluster has grown, and this node is an old copy of a machine. Alone it
 // would pass for a whole cluster, so it stops.
-func (r *Replica) refuseOtherSize(q *request) error {
+func (r *Replica) answerOtherSize(q *request) (report, error) {
+	if q.Report {
+		return report{OtherSize: true}, nil
+	}
 	if q.Append != nil && q.Nodes > len(r.cfg.Peers) && q.History == r.disk.Log.Identity().History {
 		r.fail(fmt.Errorf("the cluster has grown to %d nodes, and this node's configuration lists %d: give it the new one", q.Nodes, len(r.cfg.Peers)))
 	}
-	return fmt.Errorf("%w: this node is one of %d, not of %d", errRefused, len(r.cfg.Peers), q.Nodes)
+	return report{}, fmt.Errorf("%w: this node is one of %d, not of %d", errRefused, len(r.cfg.Peers), q.Nodes)
 }

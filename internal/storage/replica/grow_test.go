@@ -68,7 +68,7 @@ func TestTheLargerClusterWaitsUntilTheSmallerHasStopped(t *testing.T) {
 	t.Parallel()
 	c := startSmall(t, 3, 5)
 	c.crash(3)
-	c.start(3, 4, 5) // a majority of five, beside a majority of three
+	c.startWithOverride([]int{1, 2}, 3, 4, 5) // a majority of five, beside a majority of three
 	c.expectWaiting([]int{1, 2}, 3, 4, 5)
 	c.put(1, "late", "v")
 	c.crash(1, 2)

@@ -59,6 +59,9 @@ var errNotLeader = fmt.Errorf("%w: this node does not lead", errRefused)
 
 // report is what a node says of itself. It answers even from behind the gate.
 type report struct {
+	// OtherSize is all that a node tells one that counts another number of peers.
+	OtherSize bool
+
 	History   string // empty for an empty disk
 	Used      bool   // its log has grown since the cluster was founded or restored
 	Restored  bool   // from a backup, and not used since

@@ -30,7 +30,7 @@ func (r *Replica) answer(q *request, body io.ReadCloser) (a reply, err error) {
 	case q.To != r.cfg.Node:
 		err = fmt.Errorf("%w: this is node %d, not node %d", errRefused, r.cfg.Node, q.To)
 	case q.Nodes != len(r.cfg.Peers):
-		err = r.refuseOtherSize(q)
+		a.Report, err = r.answerOtherSize(q)
 	case q.Report:
 		a.Report = r.report()
 	case e == nil:
