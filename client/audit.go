@@ -14,7 +14,8 @@ import (
 
 // Audit has accepted jobs replayed on trusted workers, and returns the batch of
 // replays, which it names unless the request does. Wait for that batch: its
-// Alarms counts the replays that differ.
+// Alarms counts the replays whose output differs, and its WrongTraces those that
+// differ only on the way there.
 func (c *Client) Audit(ctx context.Context, request *pb.AuditRequest) (*pb.Batch, error) {
 	if request.Name == "" {
 		request = proto.CloneOf(request)
@@ -27,8 +28,7 @@ func (c *Client) Audit(ctx context.Context, request *pb.AuditRequest) (*pb.Batch
 	return r.GetAudit(), err
 }
 
-// Alarms yields the alarms that audits have raised on a batch, or on every batch
-// if the name is empty.
+// Alarms yields the alarms on a batch, or on every batch if the name is empty.
 func (c *Client) Alarms(ctx context.Context, batch string) iter.Seq2[*pb.Alarm, error] {
 	return each(pages(ctx, func(ctx context.Context, page []byte) ([]*pb.Alarm, []byte, error) {
 		r, err := read(ctx, c, (*node).ListAlarms, &pb.ListAlarmsRequest{Batch: batch, Page: page})

@@ -17,6 +17,9 @@ const (
 // Ended returns how many of a batch's jobs have their outcome.
 func Ended(b *pb.Batch) uint32 { return b.Accepted + b.BothWrong + b.Unresolved }
 
+// Settled reports whether every job of a batch has its outcome, and no recall is open.
+func Settled(b *pb.Batch) bool { return Ended(b) >= b.Jobs && b.OpenRecalls == 0 }
+
 // Batches yields every batch.
 func (c *Client) Batches(ctx context.Context) iter.Seq2[*pb.Batch, error] {
 	return each(pages(ctx, func(ctx context.Context, page []byte) ([]*pb.Batch, []byte, error) {
@@ -37,12 +40,12 @@ func (c *Client) Batch(ctx context.Context, name string) (*pb.Batch, error) {
 	return r.Batches[0], nil
 }
 
-// Watch yields a batch again and again, the last time with every job ended.
+// Watch yields a batch again and again, the last time when it is [Settled].
 func (c *Client) Watch(ctx context.Context, name string) iter.Seq2[*pb.Batch, error] {
 	return func(yield func(*pb.Batch, error) bool) {
 		for began := time.Now(); ; {
 			b, err := c.Batch(ctx, name)
-			if !yield(b, err) || err != nil || Ended(b) >= b.Jobs {
+			if !yield(b, err) || err != nil || Settled(b) {
 				return
 			}
 			// The end is noticed at most about 1% late.
@@ -54,14 +57,16 @@ func (c *Client) Watch(ctx context.Context, name string) iter.Seq2[*pb.Batch, er
 	}
 }
 
-// Wait returns a batch once every job has its outcome, whatever that is.
+// Wait returns a batch once every job has its outcome, whatever that is, and no
+// recall is open.
 func (c *Client) Wait(ctx context.Context, name string) (b *pb.Batch, err error) {
 	for b, err = range c.Watch(ctx, name) {
 	}
 	return b, err
 }
 
-// Cancel ends a batch's remaining jobs as unresolved. Results so far are kept.
+// Cancel ends a batch's remaining jobs as unresolved, and gives up its open recalls.
+// Results so far are kept.
 func (c *Client) Cancel(ctx context.Context, name string) (*pb.Batch, error) {
 	r, err := write(ctx, c, (*node).Cancel, &pb.CancelRequest{Batch: name})
 	return r.GetBatch(), err

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -18,12 +19,15 @@ import (
 
 const parallelSaves = 4
 
-// An IncompleteError ends a download in which some jobs had no output to save.
-// All the other outputs have been saved.
+// An IncompleteError ends a download in which some jobs had no output to save, or
+// one that may yet get an alarm. All the other outputs have been saved.
 type IncompleteError struct {
 	Jobs        int // in the batch
 	Unended     int
 	NotAccepted int
+	// Alarmed outputs have been shown to be wrong. Recalled ones were saved, but are
+	// being checked again.
+	Alarmed, Recalled int
 
 	// Stale counts the files that already had the name of one of those jobs.
 	// They were moved into StaleDir.
@@ -32,32 +36,53 @@ type IncompleteError struct {
 }
 
 func (e *IncompleteError) Error() string {
-	return fmt.Sprintf("%d of %d outputs are missing: %d not ended, %d not accepted", e.Unended+e.NotAccepted, e.Jobs, e.Unended, e.NotAccepted)
+	var parts []string
+	if missing := e.Unended + e.NotAccepted; missing > 0 {
+		parts = append(parts, fmt.Sprintf("%d of %d outputs are missing: %d not ended, %d not accepted", missing, e.Jobs, e.Unended, e.NotAccepted))
+	}
+	if e.Alarmed > 0 {
+		parts = append(parts, fmt.Sprintf("%d of %d outputs have an alarm, and are wrong", e.Alarmed, e.Jobs))
+	}
+	if e.Recalled > 0 {
+		parts = append(parts, fmt.Sprintf("%d of %d outputs are recalled, and may yet prove wrong", e.Recalled, e.Jobs))
+	}
+	return strings.Join(parts, "; ")
 }
 
 // Download is [Client.Results] that also saves each accepted output as dir/NAME,
 // checked against its digest, before it yields the job. It creates dir if need be.
 // An executable's output is a folder of the files that it wrote.
 //
-// If a job has no output, the last thing that Download yields is an
+// An output that has an alarm counts as none. If a job has no output, the last thing that Download yields is an
 // [*IncompleteError]. A file that already has such a job's name, perhaps from last
 // night, would pass for its output, so it is moved into a hidden folder in dir.
 func (c *Client) Download(ctx context.Context, batch, dir string) iter.Seq2[*pb.JobResult, error] {
+	return c.download(ctx, batch, dir, false)
+}
+
+// DownloadWithAlarms is [Client.Download] that also saves the outputs that have been
+// shown to be wrong, for someone who wants to study them.
+func (c *Client) DownloadWithAlarms(ctx context.Context, batch, dir string) iter.Seq2[*pb.JobResult, error] {
+	return c.download(ctx, batch, dir, true)
+}
+
+func (c *Client) download(ctx context.Context, batch, dir string, alarmed bool) iter.Seq2[*pb.JobResult, error] {
+	wanted := func(r *pb.JobResult) bool { return accepted(r) && (alarmed || !r.Alarm) }
 	return each(func(yield func([]*pb.JobResult, error) bool) {
 		var missing IncompleteError
-		for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true, Unended: true}) {
+		for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true, AlarmedOutputs: alarmed, Unended: true}) {
 			var ended []*pb.JobResult
 			if err == nil {
-				ended, err = missing.note(jobs, dir)
+				ended, err = missing.note(jobs, wanted, dir)
 			}
 			if err == nil {
-				err = c.saveAll(ctx, ended, dir)
+				err = c.saveAll(ctx, ended, wanted, dir)
 			}
 			if !yield(ended, err) || err != nil {
 				return
 			}
 		}
-		if missing.Unended+missing.NotAccepted > 0 {
+		if missing.Unended+missing.NotAccepted+missing.Alarmed+missing.Recalled > 0 {
 			yield(nil, &missing)
 		}
 	})
@@ -65,7 +90,7 @@ func (c *Client) Download(ctx context.Context, batch, dir string) iter.Seq2[*pb.
 
 // note counts the jobs that have no output, and clears their names in dir. It
 // returns the jobs that have ended.
-func (e *IncompleteError) note(jobs []*pb.JobResult, dir string) (ended []*pb.JobResult, err error) {
+func (e *IncompleteError) note(jobs []*pb.JobResult, wanted func(*pb.JobResult) bool, dir string) (ended []*pb.JobResult, err error) {
 	for _, job := range jobs {
 		// The coordinators check names too, but this disk is not theirs.
 		if err := batchfile.CheckJobName(job.Name); err != nil {
@@ -76,12 +101,17 @@ func (e *IncompleteError) note(jobs []*pb.JobResult, dir string) (ended []*pb.Jo
 			ended = append(ended, job)
 		}
 		switch {
-		case accepted(job):
-			continue
 		case job.Result == nil:
 			e.Unended++
-		default:
+		case !accepted(job):
 			e.NotAccepted++
+		case job.Alarm:
+			e.Alarmed++
+		case job.Recalled:
+			e.Recalled++
+		}
+		if wanted(job) {
+			continue
 		}
 		if err := e.moveAside(dir, job.Name); err != nil {
 			return nil, err
@@ -104,7 +134,7 @@ func (e *IncompleteError) moveAside(dir, name string) (err error) {
 	return os.Rename(path, filepath.Join(e.StaleDir, name))
 }
 
-func (c *Client) saveAll(ctx context.Context, results []*pb.JobResult, dir string) error {
+func (c *Client) saveAll(ctx context.Context, results []*pb.JobResult, wanted func(*pb.JobResult) bool, dir string) error {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
 	}
@@ -114,7 +144,7 @@ func (c *Client) saveAll(ctx context.Context, results []*pb.JobResult, dir strin
 		group.Go(func() error {
 			for i := taken.Add(1) - 1; i < int64(len(results)) && ctx.Err() == nil; i = taken.Add(1) - 1 {
 				r := results[i]
-				if !accepted(r) {
+				if !wanted(r) {
 					continue
 				}
 				if err := c.saveOutput(ctx, r.Result, filepath.Join(dir, r.Name)); err != nil {

@@ -26,7 +26,7 @@ type Output struct {
 }
 
 // Outputs yields the outputs of a batch's accepted jobs so far, each checked
-// against its digest.
+// against its digest. It leaves out those that have an alarm.
 func (c *Client) Outputs(ctx context.Context, batch string) iter.Seq2[Output, error] {
 	return func(yield func(Output, error) bool) {
 		for r, err := range each(c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true})) {
@@ -34,7 +34,7 @@ func (c *Client) Outputs(ctx context.Context, batch string) iter.Seq2[Output, er
 				yield(Output{}, err)
 				return
 			}
-			if !accepted(r) {
+			if !accepted(r) || r.Alarm {
 				continue
 			}
 			output := Output{Job: r.Name}

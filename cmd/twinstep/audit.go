@@ -22,7 +22,8 @@ func auditCommand(a *cli.App) *cobra.Command {
 		Use:   "audit [BATCH [JOB]]",
 		Short: "Replay accepted jobs on trusted workers",
 		Long: `Replays the accepted jobs that meet all that you specify, and exits 1 if any replay
-differs. That raises an alarm, and rewrites nothing. It means that two owners colluded.
+differs. That means that two owners colluded, and suspends both. If the output differs
+too, the job gets an alarm. No result is rewritten.
 It also exits 1 if it ends before every replay has run, as when it is cancelled.
 
 A job whose large input has been dropped cannot be replayed. An audit of its batch is
@@ -53,25 +54,36 @@ its name.`,
 	})
 }
 
-func alarmed(n uint32) error {
-	return cli.Exit(fmt.Errorf("%s: a trusted replay differs from what was accepted", terminal.Count(n, "alarm")), cli.ExitFailed,
-		"`twinstep alarms` names the jobs and who vouched for them. `twinstep results AUDIT --out DIR` has the replays' outputs.")
+func alarmed(n uint32, status int, remedy string) error {
+	return cli.Exit(fmt.Errorf("%s: accepted outputs have been shown to be wrong", terminal.Count(n, "alarm")), status,
+		remedy)
 }
 
-func unfinishedAudit(command *cobra.Command, audit *pb.Batch) error {
+// auditError returns what is amiss with an audit that has ended, or nil.
+func auditError(command *cobra.Command, audit *pb.Batch) error {
 	status := cli.ExitFailed
 	if command.Name() == "wait" { // which has one status for every batch that falls short
 		status = cli.ExitNotAccepted
 	}
-	return cli.Exit(fmt.Errorf("%d of %s not replayed", audit.Jobs-audit.Accepted, terminal.Count(audit.Jobs, "job")), status,
-		fmt.Sprintf("`twinstep results %s` gives the reason for each. To check them, start another audit, under a new name.", audit.Name))
+	switch {
+	case audit.Alarms > 0:
+		return alarmed(audit.Alarms, status, fmt.Sprintf("`twinstep alarms` names the jobs and who vouched. `twinstep results %s --out DIR` has the true outputs.", audit.Name))
+	case audit.WrongTraces > 0:
+		return cli.Exit(fmt.Errorf("%s went wrong on the way to the right output", terminal.Count(audit.WrongTraces, "accepted run")), status,
+			"Those who vouched are suspended, and `twinstep owners` names them.")
+	case audit.Accepted < audit.Jobs:
+		return cli.Exit(fmt.Errorf("%d of %s not replayed", audit.Jobs-audit.Accepted, terminal.Count(audit.Jobs, "job")), status,
+			fmt.Sprintf("`twinstep results %s` gives the reason for each. To check them, start another audit, under a new name.", audit.Name))
+	}
+	return nil
 }
 
 func alarmsCommand(a *cli.App) *cobra.Command {
 	return a.Listing(&cobra.Command{
-		Use:     "alarms [BATCH]",
-		Short:   "List the accepted jobs that an audit contradicts",
-		Long:    "Lists the accepted jobs whose trusted replay differed, and exits 1 if there are any.",
+		Use:   "alarms [BATCH]",
+		Short: "List the accepted jobs whose output is wrong",
+		Long: "Lists the accepted jobs that a recall or an audit has shown to be wrong,\n" +
+			"and exits 1 if there are any.",
 		Example: `  twinstep alarms mon`,
 		Args:    cli.Arguments("[BATCH]"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
@@ -84,7 +96,7 @@ func alarmsCommand(a *cli.App) *cobra.Command {
 			}
 		})
 		if err == nil && n > 0 {
-			return alarmed(n)
+			return alarmed(n, cli.ExitFailed, "`twinstep retry BATCH` runs them again.")
 		}
 		return err
 	})

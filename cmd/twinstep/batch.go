@@ -172,8 +172,8 @@ func waitCommand(a *cli.App) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "wait BATCH",
 		Short: "Wait until every job of a batch has its outcome",
-		Long: `Waits until every job has its outcome, and exits 3 unless all were accepted.
-If the batch is stuck, it says why.
+		Long: `Waits until every job has its outcome and no recall of one is open. It exits 3
+unless all were accepted and none has an alarm. If the batch is stuck, it says why.
 Once it has found the batch, it sits out an outage of half an hour, unless
 --timeout says otherwise.`,
 		Example: `  twinstep wait mon && twinstep results mon --out outputs`,
@@ -214,11 +214,12 @@ func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Cl
 	} else {
 		a.Out.Line("%s ended after %s: %s.", b.Name, terminal.Between(b.SubmittedMs, b.EndedMs), show.Tally(b))
 	}
-	if err == nil && b.Alarms > 0 {
-		return alarmed(b.Alarms)
+	if err == nil && b.Audit {
+		return auditError(command, b)
 	}
-	if err == nil && b.Accepted < b.Jobs && b.Audit {
-		return unfinishedAudit(command, b)
+	if err == nil && b.Alarms > 0 {
+		return alarmed(b.Alarms, cli.ExitNotAccepted,
+			fmt.Sprintf("`twinstep alarms %s` names the jobs and who vouched, and `twinstep retry %[1]s` runs them again.", b.Name))
 	}
 	if err == nil && b.Accepted < b.Jobs {
 		return cli.Exit(fmt.Errorf("%d of %s not accepted", b.Jobs-b.Accepted, terminal.Count(b.Jobs, "job")), cli.ExitNotAccepted,
@@ -239,7 +240,7 @@ func cancelCommand(a *cli.App) *cobra.Command {
 	return a.Listing(&cobra.Command{
 		Use:     "cancel BATCH",
 		Short:   "End a batch's remaining jobs as unresolved",
-		Long:    "Ends the jobs that have no outcome yet as unresolved, for good. Results so far are kept.",
+		Long:    "Ends the jobs that have no outcome yet as unresolved, for good, and gives up the\nopen recalls. Results so far are kept.",
 		Example: `  twinstep cancel mon`,
 		Args:    cli.Arguments("BATCH"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
@@ -265,9 +266,9 @@ func retryCommand(a *cli.App) *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use:   "retry BATCH",
-		Short: "Resubmit the jobs that were not accepted, as a new batch",
-		Long: `Makes a new batch of the jobs of an ended one that are both-wrong or unresolved. They
-keep their names, inputs and version of the program. The batch keeps its priority and
+		Short: "Resubmit the jobs that were not accepted or have an alarm, as a new batch",
+		Long: `Makes a new batch of the jobs of an ended one that are both-wrong or unresolved,
+or have an alarm. They keep their names, inputs and version of the program. The batch keeps its priority and
 trusted share, and has no deadline. Repeating the command changes nothing. A batch of that
 name that has these jobs already keeps its own options, and you are warned if they differ.`,
 		Example: `  twinstep retry mon --wait
@@ -287,7 +288,7 @@ name that has these jobs already keeps its own options, and you are warned if th
 		case err != nil:
 			return cli.WithHint(err, client.ErrExists, "Choose another name with --batch.")
 		case b == nil:
-			terminal.Note("Every job of %s was accepted, so there is nothing to retry.", args[0])
+			terminal.Note("Every job of %s was accepted and none was run wrongly, so there is nothing to retry.", args[0])
 			return nil
 		}
 		inherited := &pb.BatchOptions{Priority: ended.Options.GetPriority(), TrustedShare: ended.Options.GetTrustedShare()}

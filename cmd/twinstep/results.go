@@ -19,16 +19,19 @@ import (
 
 func resultsCommand(a *cli.App) *cobra.Command {
 	var dir string
+	var alarmed bool
 	command := &cobra.Command{
 		Use:   "results BATCH",
 		Short: "List the jobs that have ended, and download their outputs",
-		Long: `Lists the jobs that have ended so far. A job's line never changes.
+		Long: `Lists the jobs that have ended so far. A job's line never changes, except that it
+gets an alarm if its accepted output is shown to be wrong.
 
-With --out, it saves each accepted output as DIR/NAME, checked against its digest.
-For an executable that is a folder of the files that it wrote, and the digest is
-that of what sha256sum prints for them, sorted by name.
-People then see only the jobs that were not accepted; --json still lists all.
-It exits 3 if a job has no output, because it has not ended or was not accepted.
+With --out, it saves each accepted output that has no alarm as DIR/NAME, checked
+against its digest. For an executable that is a folder of the files that it wrote,
+and the digest is that of what sha256sum prints for them, sorted by name.
+People then see only the jobs that fell short; --json still lists all.
+It exits 3 if a job has no output, because it has not ended, was not accepted or has
+an alarm. It also exits 3 while an output that it saved is being checked again.
 An older file with such a job's name is moved into a hidden folder in DIR, so that
 it cannot pass for this batch's output.`,
 		Example: `  twinstep results mon --out outputs
@@ -36,29 +39,34 @@ it cannot pass for this batch's output.`,
 		Args: cli.Arguments("BATCH"),
 	}
 	command.Flags().StringVar(&dir, "out", "", "save each accepted output in `DIR`")
+	command.Flags().BoolVar(&alarmed, "with-alarms", false, "with --out, also save the outputs that have been shown to be wrong")
 
 	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
 		if dir == "" {
 			return show.Results.Print(a.Out, c.Results(ctx, args[0]))
 		}
-		return download(ctx, a, c, args[0], dir)
+		return download(ctx, a, c, args[0], dir, alarmed)
 	})
 }
 
-func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir string) error {
+func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir string, alarmed bool) error {
 	ctx, stop := cli.Interruptible(ctx) // to leave no partial file
 	defer stop()
 	var missing *client.IncompleteError
 	ours := map[string]bool{}
+	save := c.Download
+	if alarmed {
+		save = c.DownloadWithAlarms
+	}
 	results := func(yield func(*pb.JobResult, error) bool) {
-		for r, err := range c.Download(ctx, batch, dir) {
+		for r, err := range save(ctx, batch, dir) {
 			if errors.As(err, &missing) || !yield(r, err) {
 				return
 			}
 			ours[r.GetName()] = true
 		}
 	}
-	if err := show.Downloads(a.Out, results, dir); err != nil {
+	if err := show.Downloads(a.Out, results, dir, alarmed); err != nil {
 		return err
 	}
 	warnOfOtherFiles(dir, batch, ours)
@@ -69,7 +77,7 @@ func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir stri
 		terminal.Note("Moved %s into %s, since %s has no output of the same name.", terminal.Count(missing.Stale, "older file"), missing.StaleDir, batch)
 	}
 	hint := fmt.Sprintf("`twinstep retry %s` runs those jobs again.", batch)
-	if missing.Unended > 0 {
+	if missing.Unended+missing.Recalled > 0 {
 		hint = fmt.Sprintf("Run `twinstep wait %s`, and then this command again.", batch)
 	}
 	return cli.Exit(missing, cli.ExitNotAccepted, hint)

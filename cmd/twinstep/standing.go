@@ -81,7 +81,7 @@ func ownerActions(a *cli.App) []*cobra.Command {
 			func(ctx context.Context, c *client.Client, args []string) error {
 				return c.SuspendOwner(ctx, args[0], true)
 			}),
-		action("resume", "Lift a suspension", "Holds on single workers stay as they are.", "%s may work again.",
+		action("resume", "Lift a suspension", "That may be one that a wrong result brought about. It also ends the recall of the owner's\nnew results. Holds on single workers stay as they are.", "%s may work again.",
 			func(ctx context.Context, c *client.Client, args []string) error {
 				return c.SuspendOwner(ctx, args[0], false)
 			}),

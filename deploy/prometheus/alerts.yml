@@ -6,7 +6,12 @@ groups:
       - alert: WrongResultAccepted
         expr: max(twinstep_alarms) > (max(max_over_time(twinstep_alarms[1d] offset 1d)) or vector(0))
         labels: {severity: page}
-        annotations: {summary: "A trusted replay differs from an accepted result. See `twinstep alarms`."}
+        annotations: {summary: "An accepted output is wrong. See `twinstep alarms`."}
+
+      - alert: OwnersShareAWrongRoot
+        expr: max(twinstep_shared_wrong_roots) > (max(max_over_time(twinstep_shared_wrong_roots[1d] offset 1d)) or vector(0))
+        labels: {severity: ticket}
+        annotations: {summary: "Two owners committed the same wrong run, so they may be colluding. See `twinstep owners`."}
 
       - alert: NoLeader
         expr: absent(twinstep_node_leader == 1)

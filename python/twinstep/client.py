@@ -45,8 +45,10 @@ class Batch:
     both_wrong: int
     unresolved: int
     open_disputes: int
-    #: Accepted results that a trusted replay has since contradicted.
+    #: Accepted outputs that have since been shown to be wrong.
     alarms: int
+    #: Accepted outputs that are being checked again.
+    open_recalls: int
 
     @property
     def ended(self) -> int:
@@ -54,12 +56,12 @@ class Batch:
 
     @property
     def done(self) -> bool:
-        return self.ended == self.jobs
+        return self.ended == self.jobs and self.open_recalls == 0
 
 
 @dataclass(frozen=True)
 class Result:
-    """How a job ended: "accepted", "both-wrong" or "unresolved". It never changes."""
+    """How a job ended: "accepted", "both-wrong" or "unresolved". It never changes, but may get an alarm."""
 
     name: str
     outcome: str
@@ -69,6 +71,8 @@ class Result:
     sha256: str | None
     size: int | None
     owners: tuple[str, ...]
+    #: The accepted output has been shown to be wrong.
+    alarm: bool
 
 
 class Client:
@@ -136,7 +140,7 @@ class Client:
         return self._status(batch, self.timeout_s)
 
     def wait(self, batch: str, *, progress: bool = True) -> Batch:
-        """Returns once every job has its outcome, whatever that is."""
+        """Returns once every job has its outcome, whatever that is, and no recall is open."""
         bar, began, status = Progress(), time.monotonic(), self.status(batch)
         while True:
             if progress:
@@ -154,10 +158,15 @@ class Client:
         """Yields the jobs that have ended so far."""
         return (result for result, _ in self._results(batch, outputs=False))
 
-    def outputs(self, batch: str) -> Iterator[tuple[str, bytes]]:
-        """Yields the name and the checked output of each job accepted so far."""
-        for result, inline in self._results(batch, outputs=True):
-            if result.outcome == "accepted":
+    def outputs(self, batch: str, *, with_alarms: bool = False) -> Iterator[tuple[str, bytes]]:
+        """Yields the name and the checked output of each job accepted so far.
+
+        An output that has an alarm is wrong. It is left out with a warning, unless with_alarms is true.
+        """
+        for result, inline in self._results(batch, outputs=True, alarmedOutputs=with_alarms):
+            if result.alarm and not with_alarms:
+                warnings.warn(f"the output of {result.name} has an alarm, and is left out", stacklevel=2)
+            elif result.outcome == "accepted":
                 file = io.BytesIO()
                 self._fetch(result, inline, file)
                 yield result.name, file.getvalue()
@@ -165,10 +174,11 @@ class Client:
     def download(self, batch: str, directory: str | os.PathLike, *, partial: bool = False) -> list[Path]:
         """Streams each accepted output to directory/NAME, which appears only once it is checked.
 
-        If a job has no output, this saves the others and raises Incomplete, unless partial
-        is true. An older file with that job's name is moved into a hidden folder.
+        If a job has no output, or one with an alarm, this saves the others and raises Incomplete,
+        unless partial is true. An older file with that job's name is moved into a hidden folder.
+        It also raises Incomplete while an output that it saved is being checked again.
         """
-        directory, paths, missing = Path(directory), [], 0
+        directory, paths, missing, recalled = Path(directory), [], 0, 0
         directory.mkdir(parents=True, exist_ok=True)
         draft, stale = (directory / f".{kind}-{secrets.token_hex(8)}" for kind in ("partial", "stale"))
         try:
@@ -178,7 +188,8 @@ class Client:
                 if PureWindowsPath(name).name != name or name in ("", ".."):
                     raise Invalid(f"the job name {name!r} is unsafe as a file name")
                 result, inline = _result(record) if "result" in record else (None, None)
-                if result and result.outcome == "accepted":
+                if result and result.outcome == "accepted" and not result.alarm:
+                    recalled += record.get("recalled", False)
                     with draft.open("wb") as file:
                         self._fetch(result, inline, file)
                     paths.append(draft.replace(directory / name))
@@ -191,7 +202,9 @@ class Client:
         finally:
             draft.unlink(missing_ok=True)
         if missing and not partial:
-            raise Incomplete(f"{missing} of {missing + len(paths)} jobs of {batch} have not ended, or were not accepted")
+            raise Incomplete(f"{missing} of {missing + len(paths)} jobs of {batch} have not ended, were not accepted, or have an alarm")
+        if recalled and not partial:
+            raise Incomplete(f"{recalled} outputs of {batch} are being checked again; wait() for it")
         return paths
 
     def _call(self, method, request):
@@ -203,8 +216,8 @@ class Client:
         answer = self._cluster.on_any(lambda node: node.call("ListBatches", {"batch": batch}), timeout_s)
         return _batch(answer["batches"][0])
 
-    def _results(self, batch, outputs):
-        return map(_result, self._records(batch, outputs=outputs))
+    def _results(self, batch, **options):
+        return map(_result, self._records(batch, **options))
 
     def _records(self, batch, **options):
         request = {"batch": batch, **options}
@@ -235,7 +248,7 @@ def _steps(job):
 
 
 def _batch(record):
-    counts = ("jobs", "accepted", "bothWrong", "unresolved", "openDisputes", "alarms")
+    counts = ("jobs", "accepted", "bothWrong", "unresolved", "openDisputes", "alarms", "openRecalls")
     return Batch(record["name"], *(record.get(count, 0) for count in counts))
 
 
@@ -248,4 +261,5 @@ def _result(record):
         sha256=base64.b64decode(output["sha256"]).hex() if output else None,
         size=int(output.get("size", 0)) if output else None,
         owners=tuple(result.get("owners", ())),
+        alarm=record.get("alarm", False),
     ), base64.b64decode(output.get("inline", ""))

@@ -35,7 +35,7 @@ func (s Lab) Cancel(ctx context.Context, req *pb.CancelRequest) (*pb.CancelRespo
 	if b == nil {
 		return nil, apierror.NotFound("there is no batch %q", req.Batch)
 	}
-	stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch was cancelled"}
+	stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch was cancelled", Recalls: true}
 	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Stop{Stop: stop}}); err != nil {
 		return nil, err
 	}
@@ -67,10 +67,10 @@ func (s Lab) ListResults(_ context.Context, req *pb.ListResultsRequest) (*pb.Lis
 			if job.Result == nil && !req.Unended {
 				return 0
 			}
-			if req.Outputs && job.Result.GetOutput() != nil {
+			if req.Outputs && job.Result.GetOutput() != nil && (!job.Alarm || req.AlarmedOutputs) {
 				job.Result.Output.Inline = ledger.ReadOutput(r, job)
 			}
-			result := &pb.JobResult{Name: job.Name, Result: job.Result}
+			result := &pb.JobResult{Name: job.Name, Result: job.Result, Alarm: job.Alarm, Recalled: ledger.Recalled(job)}
 			if len(job.Attempts) > 0 {
 				result.StartedMs = job.Attempts[0].GrantedMs
 			}

@@ -16,7 +16,7 @@ func publicBatch(b *ledgerpb.Batch) *pb.Batch {
 		Id: b.Id, Name: b.Name, Options: b.Options, Jobs: b.Jobs, Started: b.Started, Accepted: b.Accepted,
 		BothWrong: b.BothWrong, Unresolved: b.Unresolved, OpenDisputes: b.OpenDisputes, Failed: b.Failed,
 		SubmittedMs: b.SubmittedMs, EndedMs: b.EndedMs, Stopped: b.Stopped, DroppedMs: b.DroppedMs, Audit: b.Audit,
-		Alarms: b.Alarms, LeftOut: b.LeftOut,
+		Alarms: b.Alarms, LeftOut: b.LeftOut, WrongTraces: b.WrongTraces, OpenRecalls: b.OpenRecalls, Recalls: b.Recalls,
 	}
 }
 
@@ -27,7 +27,7 @@ func publicJob(job *ledgerpb.Job) *pb.Job {
 	}
 	return &pb.Job{
 		Batch: job.Batch, Index: job.Index, Name: job.Name, Spec: job.Spec, Attempts: attempts, Disputes: job.Disputes,
-		Drawn: job.Drawn, Result: job.Result,
+		Drawn: job.Drawn, Result: job.Result, Recall: job.Recall, Alarm: job.Alarm,
 	}
 }
 
@@ -50,5 +50,6 @@ func publicWorker(w *ledgerpb.Worker) *pb.Worker {
 func publicOwner(o *ledgerpb.Owner) *pb.Owner {
 	return &pb.Owner{
 		Name: o.Name, Suspended: o.Suspended, Workers: o.Workers, MaxWorkers: o.MaxWorkers,
+		WrongResults: o.WrongResults, SharedWrongRoots: o.SharedWrongRoots, RecallsDue: uint32(max(0, -o.Credit)),
 	}
 }

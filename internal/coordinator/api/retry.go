@@ -25,7 +25,7 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 			return apierror.Invalid("a retry is a new batch, and needs a name of its own")
 		case b.Audit:
 			return apierror.Invalid("%s is an audit; start another audit instead", b.Name)
-		case ledger.Running(b):
+		case ledger.Working(b):
 			return apierror.Precondition("%s is still running; wait for it or cancel it first", b.Name)
 		}
 		options.Priority, options.TrustedShare = b.Options.GetPriority(), b.Options.GetTrustedShare()

@@ -61,7 +61,7 @@ func (l *Leadership) withOutages(scheduled map[string]string) map[string]string 
 	l.ledger.View(func(state *ledger.Ledger, _ ledger.Reader) {
 		for _, o := range slices.Backward(current) {
 			for _, id := range o.batches {
-				if b := state.Batch(id); b != nil && ledger.Running(b.Batch) {
+				if b := state.Batch(id); b != nil && ledger.Working(b.Batch) {
 					reasons[b.Name] = o.reason
 				}
 			}

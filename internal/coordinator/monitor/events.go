@@ -31,13 +31,14 @@ type eventLog struct {
 	lastBatch   uint32
 	lastVerdict uint64
 	unended     map[uint32]bool // by batch: whether its start has been told
+	owners      map[string]ownerNews
 
 	faultLines     *rate.Limiter
 	faults, drifts int // that got no line, since countedAt
 	countedAt      time.Time
 }
 
-// LogEvents logs batches and verdicts as they come, until ctx ends.
+// LogEvents logs batches, verdicts and owners in doubt as they come, until ctx ends.
 func (m *Monitor) LogEvents(ctx context.Context) {
 	for !m.Ledger.Ready() {
 		if !notify.Sleep(ctx, 10*time.Millisecond) {
@@ -51,6 +52,7 @@ func (m *Monitor) LogEvents(ctx context.Context) {
 		m.Ledger.Browse(func(r ledger.Reader) error { // fails only if the disk has, which is told elsewhere
 			ended := c.tellSubmissions(r)
 			c.tellVerdicts(r, time.Now())
+			c.tellOwners(r)
 			for _, b := range ended {
 				c.tellEnd(b)
 			}
@@ -65,6 +67,10 @@ func newEventLog(log *slog.Logger, l *ledger.Ledger, r ledger.Reader) *eventLog 
 		if b.EndedMs == 0 {
 			c.unended[b.Id] = ledger.Whole(b.Batch)
 		}
+	}
+	c.owners = map[string]ownerNews{}
+	for _, owner := range ledger.ReadOwners(r, nil) {
+		c.owners[owner.Name] = newsOf(owner)
 	}
 	c.lastBatch = newestBatch(r)
 	for _, v := range ledger.FindVerdicts(r, 0, 0, nil) {
@@ -115,8 +121,29 @@ func (c *eventLog) tellEnd(b *ledgerpb.Batch) {
 		facts = append(facts, "reason", b.Stopped)
 	}
 	c.log.Log(context.Background(), level, "batch ended", facts...)
-	if b.Audit && b.Alarms > 0 {
-		c.log.Error("trusted replays differ from accepted results; see `twinstep alarms`", "audit", b.Name, "alarms", b.Alarms)
+}
+
+// ownerNews is what the log has last said of an owner.
+type ownerNews struct {
+	wrongResults, sharedWrongRoots uint32
+	inDoubt                        bool
+}
+
+func newsOf(owner *ledgerpb.Owner) ownerNews {
+	return ownerNews{owner.WrongResults, owner.SharedWrongRoots, owner.Credit < 0}
+}
+
+func (c *eventLog) tellOwners(r ledger.Reader) {
+	for _, owner := range ledger.ReadOwners(r, nil) {
+		switch now, before := newsOf(owner), c.owners[owner.Name]; {
+		case now.wrongResults > before.wrongResults:
+			c.log.Error("an owner vouched for a wrong result, and is suspended; see `twinstep alarms`", "owner", owner.Name, "times", now.wrongResults)
+		case now.sharedWrongRoots > before.sharedWrongRoots:
+			c.log.Warn("an owner committed the same wrong root as another, and may be colluding", "owner", owner.Name, "times", now.sharedWrongRoots)
+		case now.inDoubt && !before.inDoubt:
+			c.log.Warn("an owner is wrong too often for bad hardware, so its results are recalled", "owner", owner.Name)
+		}
+		c.owners[owner.Name] = newsOf(owner)
 	}
 }
 

@@ -65,7 +65,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 }
 
 func (g gauges) collectBatches(s series) {
-	var accepted, bothWrong, unresolved, alarms, running, left, disputes float64
+	var accepted, bothWrong, unresolved, alarms, running, left, disputes, recalls float64
 	err := g.Ledger.Browse(func(r ledger.Reader) error {
 		for _, b := range ledger.ReadBatches(r, nil) {
 			if b.Audit {
@@ -73,6 +73,7 @@ func (g gauges) collectBatches(s series) {
 			}
 			accepted, bothWrong, unresolved = accepted+float64(b.Accepted), bothWrong+float64(b.BothWrong), unresolved+float64(b.Unresolved)
 			alarms, disputes = alarms+float64(b.Alarms), disputes+float64(b.OpenDisputes)
+			recalls += float64(b.OpenRecalls)
 			running, left = running+oneIf(ledger.Running(b)), left+float64(b.Jobs-b.Accepted-b.BothWrong-b.Unresolved)
 		}
 		return nil
@@ -85,7 +86,8 @@ func (g gauges) collectBatches(s series) {
 	s.gauge("jobs_left", "Jobs that have no outcome yet.", left)
 	s.gauge("batches_running", "Batches that have jobs left.", running)
 	s.gauge("disputes_open", "Disputes in play.", disputes)
-	s.gauge("alarms", "Accepted results that a trusted replay has contradicted.", alarms)
+	s.gauge("recalls_open", "Accepted results that are being checked again.", recalls)
+	s.gauge("alarms", "Accepted outputs that have been shown to be wrong.", alarms)
 }
 
 func (g gauges) collectFleet(s series) {
@@ -93,7 +95,11 @@ func (g gauges) collectFleet(s series) {
 	standings := map[string]float64{
 		"good": 0, "probation": 0, "suspect": 0, "benched": 0, "convicted": 0, "drained": 0, "quarantined": 0, "suspended": 0, "revoked": 0,
 	}
-	g.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+	var shared float64
+	g.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) {
+		for _, owner := range ledger.ReadOwners(r, nil) {
+			shared += float64(owner.SharedWrongRoots + owner.WrongResults)
+		}
 		var faults, drifts float64
 		for _, w := range l.Workers() {
 			faults, drifts = faults+float64(w.Faults), drifts+float64(w.Drifts)
@@ -104,6 +110,7 @@ func (g gauges) collectFleet(s series) {
 		verdicts["fault"], verdicts["drift"] = faults, drifts
 	})
 	s.by("kind", prometheus.CounterValue, "verdicts_total", "Verdicts. Only a fault is blame.", verdicts)
+	s.gauge("shared_wrong_roots", "Wrong roots that an owner committed together with another, other than by drift.", shared)
 	s.by("standing", prometheus.GaugeValue, "workers", "Enrolled workers, online or not.", standings)
 }
 

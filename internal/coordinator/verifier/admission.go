@@ -133,7 +133,7 @@ func (b *Verifier) sampleJobs(r *rand.Rand) map[string]*pb.Spec {
 			drawn := map[string]bool{}
 			lacking := func(program []byte) bool { return !drawn[string(program)] }
 			// Nearly always the first job read will do.
-			for i, from := uint32(0), r.Uint32N(batch.Jobs); ledger.Running(batch.Batch) && i < batch.Jobs && slices.ContainsFunc(batch.Programs, lacking); i++ {
+			for i, from := uint32(0), r.Uint32N(batch.Jobs); ledger.Working(batch.Batch) && i < batch.Jobs && slices.ContainsFunc(batch.Programs, lacking); i++ {
 				spec := ledger.ReadJob(store, ledger.JobID{Batch: batch.Id, Index: (from + i) % batch.Jobs}).Spec
 				program := string(spec.Program)
 				if other := samples[program]; other == nil || resources.DataBytes(spec) < resources.DataBytes(other) {

@@ -27,10 +27,10 @@ func (t *tx) judgeInAbsence(job *ledgerpb.Job) {
 			continue
 		}
 		for _, a := range job.Attempts {
-			if !differ(a, witness) || !stands(job, a) || !unresponsive(a) && !haveMet(job, a, witness) {
+			if !differ(a, witness) || !beyondDispute(job, a, witness) {
 				continue
 			}
-			if section, ok := t.firstDifference(job, a, witness); ok {
+			if section, ok := t.firstDifference(Held{a, job}, Held{witness, job}); ok {
 				putAside := witness.Question
 				t.ask(witness, witnessing, referee.Section(section))
 				witness.PutAside = putAside
@@ -38,6 +38,15 @@ func (t *tx) judgeInAbsence(job *ledgerpb.Job) {
 			}
 		}
 	}
+}
+
+// beyondDispute reports whether a's root is in the way of the witness's, and no dispute
+// can settle that. None can for an accepted root, whatever becomes of its holders.
+func beyondDispute(job *ledgerpb.Job, a, witness *ledgerpb.Attempt) bool {
+	if holdsAccepted(job, a) {
+		return a.Refuted == nil
+	}
+	return stands(job, a) && (unresponsive(a) || haveMet(job, a, witness))
 }
 
 // haveMet reports whether two attempts have had a dispute that is over. If both still
@@ -54,7 +63,7 @@ func (t *tx) witnessed(h Held, hash []byte) {
 	section := trace.Span{First: h.Question.FirstState, Last: h.Question.LastState}
 	i, witness := slices.Index(sectionsOf(h.Job), section), t.outline(h.Job, h.Attempt)
 	for _, a := range h.Job.Attempts {
-		if !committed(a) || refuted(a) {
+		if !refutable(h.Job, a) {
 			continue
 		}
 		outline := t.outline(h.Job, a)
@@ -74,17 +83,25 @@ func (t *tx) witnessed(h Held, hash []byte) {
 // refute records that the referee has computed some steps differently from an attempt.
 func (t *tx) refute(h Held, steps *pb.Steps) {
 	h.Refuted = steps
+	if wouldPass(h.Job.Spec, steps) {
+		t.expose(h.Attempt)
+	}
+	if holdsAccepted(h.Job, h.Attempt) {
+		t.suspendVoucher(h.Attempt)
+	}
 }
 
-// refuteOverruled says where the roots that a trusted replay overruled went wrong,
-// once the replay's root is accepted. Comparing the outlines is enough for that.
-func (t *tx) refuteOverruled(job *ledgerpb.Job, accepted *ledgerpb.Attempt) {
+// refutable reports whether it would be news that a's root is wrong.
+func refutable(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
+	return committed(a) && a.Refuted == nil && (a.Verdict == 0 || holdsAccepted(job, a))
+}
+
+// refuteOverruled refutes the roots that differ from a trusted replay's, or from one
+// that is accepted because of such a replay. Their outlines say where they went wrong.
+func (t *tx) refuteOverruled(job *ledgerpb.Job, winner *ledgerpb.Attempt) {
 	for _, a := range job.Attempts {
-		if !committed(a) || refuted(a) || !differ(a, accepted) {
-			continue
-		}
-		if section, ok := t.firstDifference(job, a, accepted); ok {
-			t.refute(Held{a, job}, stepsOf(section))
+		if h := (Held{a, job}); refutable(job, a) && differ(a, winner) && !stands(job, a) {
+			t.refute(h, t.whereWrong(h, Held{winner, job}))
 			if unresponsive(a) { // otherwise a dispute will say whether it was drift
 				t.suspect(a.Worker, forLostRoot)
 			}
@@ -92,12 +109,21 @@ func (t *tx) refuteOverruled(job *ledgerpb.Job, accepted *ledgerpb.Attempt) {
 	}
 }
 
+// whereWrong returns the steps in which a trace first differs from the true one. That
+// is anywhere, if its outline has gone with a dropped batch.
+func (t *tx) whereWrong(h, truth Held) *pb.Steps {
+	if section, ok := t.firstDifference(h, truth); ok {
+		return stepsOf(section)
+	}
+	return &pb.Steps{Last: h.Job.Spec.Steps}
+}
+
 // refuted reports whether the referee has found against this very attempt.
 func refuted(a *ledgerpb.Attempt) bool { return a.Verdict != 0 || a.Refuted != nil }
 
 // firstDifference returns the first section in which two attempts differ.
-func (t *tx) firstDifference(job *ledgerpb.Job, a, b *ledgerpb.Attempt) (trace.Span, bool) {
-	ours, theirs, sections := t.outline(job, a), t.outline(job, b), sectionsOf(job)
+func (t *tx) firstDifference(a, b Held) (trace.Span, bool) {
+	ours, theirs, sections := t.outline(a.Job, a.Attempt), t.outline(b.Job, b.Attempt), sectionsOf(a.Job)
 	if i := ours.Shared(theirs); ours != nil && theirs != nil && i < len(sections) {
 		return sections[i], true
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -28,17 +29,13 @@ func (t *tx) raiseAlarm(id JobID, alarm *pb.Alarm) {
 	}
 	for queue := []pending{{id, alarm}}; len(queue) > 0; queue = queue[1:] {
 		id, alarm := queue[0].id, queue[0].alarm
-		job := t.jobs[id]
-		if job == nil {
-			job = ReadJob(t.store, id)
-		}
-		if job == nil || Alarmed(t.store, id) {
+		job := t.findJob(id)
+		if job == nil || job.Alarm {
 			continue // nil if its submission was never finished
 		}
-		b := ReadBatchByID(t.store, id.Batch)
-		if live := t.batches[id.Batch]; live != nil {
-			b = live.Batch
-		}
+		job.Alarm = true
+		put(t.store, jobs.key().job(id), job)
+		b := t.batchRecord(id.Batch)
 		b.Alarms++
 		put(t.store, batches.key().u32(b.Id), b)
 		alarm.Batch, alarm.Job, alarm.Accepted, alarm.RaisedMs = b.Name, job.Name, job.Result, t.nowMs
@@ -47,7 +44,8 @@ func (t *tx) raiseAlarm(id JobID, alarm *pb.Alarm) {
 		prefix := users.key().job(id)
 		for k := range t.store.Scan(prefix, prefix.end()) {
 			user := JobID{decodeID(k[len(prefix):][:4]), decodeID(k[len(prefix)+4:])}
-			queue = append(queue, pending{user, &pb.Alarm{BuiltOn: b.Name + "/" + job.Name}})
+			source := b.Name + "/" + job.Name
+			queue = append(queue, pending{user, &pb.Alarm{BuiltOn: source, Reason: "it was built on " + source + ", which has an alarm"}})
 		}
 	}
 }
@@ -82,4 +80,13 @@ func (t *tx) unfounded(job *ledgerpb.StagedJob) bool {
 	}
 	alarmed := func(id JobID) bool { return Alarmed(t.store, id) }
 	return slices.ContainsFunc(job.Spec.GetFiles(), gone) || slices.ContainsFunc(t.sources(job), alarmed)
+}
+
+// ReadAlarms lists the alarms on b, or on every batch if b is nil.
+func ReadAlarms(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *pb.Alarm] {
+	prefix := alarms.key()
+	if b != nil {
+		prefix = prefix.u32(b.Id)
+	}
+	return scan[pb.Alarm](r, prefix, page)
 }

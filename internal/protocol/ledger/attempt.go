@@ -21,11 +21,11 @@ const (
 // may have this job is decided here.
 func (t *tx) grant(c *ledgerpb.Grant) {
 	b := t.batches[c.Batch]
-	if b == nil || !Running(b.Batch) {
+	if b == nil || !Working(b.Batch) {
 		return
 	}
 	id := JobID{c.Batch, c.Index}
-	if c.Index == b.Started && c.Index < b.Jobs {
+	if Running(b.Batch) && c.Index == b.Started && c.Index < b.Jobs {
 		b.Started++
 		t.dirtyBatches.add(b)
 		t.store.Set(openJobs.key().job(id), nil)
@@ -33,7 +33,7 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 		t.reconsider(t.jobs[id])
 	}
 	job, w := t.jobs[id], t.Worker(c.Worker)
-	if job == nil || job.Result != nil || len(job.Attempts) != int(c.After) || len(job.Attempts) >= MaxAttempts ||
+	if job == nil || job.Result != nil && !Recalled(job) || len(job.Attempts) != int(c.After) || len(job.Attempts) >= MaxAttempts ||
 		w == nil || !t.MayWork(w) || !t.hasPlace(job, w) {
 		return
 	}
@@ -114,7 +114,7 @@ func (l *Ledger) open(job *ledgerpb.Job) {
 	l.jobs[IDOf(job)] = job
 	l.batches[job.Batch].openJobs++
 	for _, a := range job.Attempts {
-		if a.State == Granted || a.State == Committed {
+		if underWay(a) || committed(a) && !a.Released {
 			l.hold(Held{a, job})
 		}
 	}
@@ -123,10 +123,15 @@ func (l *Ledger) open(job *ledgerpb.Job) {
 // close moves a job to history, which frees its traces.
 func (t *tx) close(job *ledgerpb.Job) {
 	for _, a := range job.Attempts {
-		if committed(a) {
+		if committed(a) && !a.Released {
 			t.release(Held{a, job})
 		}
+		a.Released = true
 	}
+	if t.closed == nil {
+		t.closed = map[JobID]*ledgerpb.Job{}
+	}
+	t.closed[IDOf(job)] = job
 	b := t.batches[job.Batch]
 	b.openJobs--
 	t.dirtyBatches.add(b)

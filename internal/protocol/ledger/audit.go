@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -11,7 +10,7 @@ import (
 
 // An audit is a batch whose jobs repeat accepted ones, on trusted workers only.
 // So it is queued, bounded, watched and cancelled like any other batch, its
-// outputs are there to be fetched, and what it audits is never opened again.
+// outputs are there to be fetched.
 
 // auditNeeds is Needs for a job of an audit.
 func (l *Ledger) auditNeeds(job *ledgerpb.Job) Need {
@@ -23,7 +22,7 @@ func (l *Ledger) auditNeeds(job *ledgerpb.Job) Need {
 // Vouchers returns the workers that committed an accepted job's root.
 func Vouchers(job *ledgerpb.Job) (workers []uint32) {
 	for _, a := range job.Attempts {
-		if committed(a) && bytes.Equal(a.Root, job.GetResult().GetRoot()) && !slices.Contains(workers, a.Worker) {
+		if holdsAccepted(job, a) && !slices.Contains(workers, a.Worker) {
 			workers = append(workers, a.Worker)
 		}
 	}
@@ -42,20 +41,31 @@ func (t *tx) indexVouchers(job *ledgerpb.Job) {
 	}
 }
 
-// compareWithAudited raises an alarm if a replay's root is not the accepted one.
-func (t *tx) compareWithAudited(replay *ledgerpb.Job) {
-	id := JobID{replay.Audited.Batch, replay.Audited.Index}
-	job := ReadJob(t.store, id)
-	if job.GetResult().GetRoot() == nil || bytes.Equal(job.Result.Root, replay.Result.Root) {
+// compareWithAudited refutes the root of the job that a replay repeats, if the two
+// differ. A trace can go wrong and still end right, and then there is no alarm.
+func (t *tx) compareWithAudited(replay Held) {
+	job := t.findJob(JobID{replay.Job.Audited.Batch, replay.Job.Audited.Index})
+	if job.GetResult().GetRoot() == nil || bytes.Equal(job.Result.Root, replay.Root) {
 		return
 	}
-	audit := t.batches[replay.Batch]
-	audit.Alarms++
-	alarm := &pb.Alarm{Audit: audit.Name, AuditJob: replay.Name, Replayed: replay.Result}
-	for _, id := range Vouchers(job) {
-		alarm.Workers = append(alarm.Workers, t.Worker(id).Owner+"/"+t.Worker(id).Name)
+	t.reopen(job)
+	for _, a := range job.Attempts {
+		if h := (Held{a, job}); holdsAccepted(job, a) && a.Refuted == nil {
+			t.refute(h, t.whereWrong(h, replay))
+		}
 	}
-	t.raiseAlarm(id, alarm)
+	audit := t.batches[replay.Job.Batch]
+	if bytes.Equal(job.Result.Output.Sha256, replay.Job.Result.Output.Sha256) {
+		audit.WrongTraces++
+		if Recalled(job) {
+			t.endRecall(job, recallRefuted)
+		}
+		return
+	}
+	audit.Alarms++
+	t.condemn(job, &pb.Alarm{
+		Reason: "a trusted replay gave another output", Audit: audit.Name, AuditJob: replay.Job.Name, Replayed: replay.Job.Result,
+	})
 }
 
 // ReadBatchByID returns a batch, or nil.
@@ -70,13 +80,4 @@ func ReadVouchedBatches(r Reader, worker uint32) (ids []uint32) {
 		ids = append(ids, decodeID(k[len(prefix):]))
 	}
 	return ids
-}
-
-// ReadAlarms lists the alarms on b, or on every batch if b is nil.
-func ReadAlarms(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *pb.Alarm] {
-	prefix := alarms.key()
-	if b != nil {
-		prefix = prefix.u32(b.Id)
-	}
-	return scan[pb.Alarm](r, prefix, page)
 }

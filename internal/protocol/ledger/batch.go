@@ -12,7 +12,7 @@ import (
 )
 
 // A Batch is live from its first staged job until its last job closes, and again
-// while it is being dropped.
+// while it has recalls or is being dropped.
 type Batch struct {
 	*ledgerpb.Batch
 	openJobs int
@@ -24,6 +24,10 @@ func Whole(b *ledgerpb.Batch) bool { return b.Staged == b.Jobs }
 
 // Running reports whether a batch has jobs that still need an outcome.
 func Running(b *ledgerpb.Batch) bool { return Whole(b) && b.EndedMs == 0 }
+
+// Working reports whether a batch may have work to give out: it is running, or some of
+// its results have been recalled.
+func Working(b *ledgerpb.Batch) bool { return Running(b) || b.OpenRecalls > 0 }
 
 // Batch returns a live batch, or nil.
 func (l *Ledger) Batch(id uint32) *Batch { return l.batches[id] }

@@ -22,7 +22,7 @@ func (t *tx) bypass(c *ledgerpb.Bypass) {
 }
 
 // unresponsive reports whether a job has stopped counting on a's answers.
-func unresponsive(a *ledgerpb.Attempt) bool { return a.Silent || a.Bypassed }
+func unresponsive(a *ledgerpb.Attempt) bool { return a.Silent || a.Bypassed || a.Released }
 
 // canDeliver reports whether a can be expected to hand over its output. It cannot
 // while it waits in a dispute for a side that does not answer.

@@ -25,7 +25,7 @@ func Awaited(a *ledgerpb.Attempt) bool { return questioned(a) && a.Finding == ni
 // available reports whether an attempt can be drawn into a dispute or asked
 // to deliver. Nobody is judged twice.
 func available(a *ledgerpb.Attempt) bool {
-	return committed(a) && a.Verdict == 0 && !a.Silent && !questioned(a)
+	return committed(a) && a.Verdict == 0 && !a.Silent && !a.Released && !questioned(a)
 }
 
 func (t *tx) ask(a *ledgerpb.Attempt, purpose ledgerpb.Purpose, q *pb.Question) {
@@ -210,6 +210,9 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 	h.Verdict, h.VerdictKind = t.counters.Verdict, ruling.Kind
 	t.indexVerdict(h)
 	w := t.Worker(h.Worker)
+	if isFault(ruling) || wouldPass(h.Job.Spec, &pb.Steps{First: ruling.Step, Last: ruling.Step}) {
+		t.expose(h.Attempt)
+	}
 	if isFault(ruling) {
 		put(t.store, evidence.key().u64(h.Verdict), ruling.Evidence)
 		for _, state := range evidenceContent(ruling) {

@@ -110,7 +110,9 @@ func (t *tx) setOwner(c *ledgerpb.SetOwner) {
 	if c.Suspended == nil {
 		return
 	}
-	owner.Suspended = *c.Suspended
+	if owner.Suspended = *c.Suspended; !owner.Suspended {
+		owner.Credit = max(owner.Credit, 0) // the operator has decided
+	}
 	for _, w := range t.workers {
 		if w.owner == owner {
 			t.review(w)
@@ -164,7 +166,7 @@ func (t *tx) untrust(w *Worker) {
 	w.Trusted = false
 	for _, h := range slices.Clone(w.Held) {
 		switch {
-		case !trusted(h.Attempt) || h.Job.Result != nil:
+		case !trusted(h.Attempt) || h.Job.Result != nil && !Recalled(h.Job):
 		case h.State == Granted:
 			t.takeBack(h, cancelled)
 		default:

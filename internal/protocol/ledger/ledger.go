@@ -143,6 +143,7 @@ type tx struct {
 	rand  *rand.Rand
 
 	unsettled    []*ledgerpb.Job
+	closed       map[JobID]*ledgerpb.Job
 	dirtyJobs    orderedSet[*ledgerpb.Job]
 	dirtyBatches orderedSet[*Batch]
 	dirtyWorkers orderedSet[*Worker]
@@ -157,6 +158,9 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.stage(c.Stage)
 	case *ledgerpb.Command_Stop:
 		t.stop(t.batches[c.Stop.Batch], c.Stop.Reason)
+		if c.Stop.Recalls {
+			t.cancelRecalls(t.batches[c.Stop.Batch])
+		}
 	case *ledgerpb.Command_Age:
 		t.age(t.batches[c.Age.Batch], c.Age.AgeMs)
 	case *ledgerpb.Command_Discard:

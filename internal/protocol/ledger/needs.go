@@ -18,7 +18,7 @@ type Need struct {
 // dispute that is one more run: winning proves a step, not a result.
 func (l *Ledger) Needs(job *ledgerpb.Job) Need {
 	if job.Result != nil {
-		return Need{}
+		return l.recallNeeds(job)
 	}
 	if job.Audited != nil {
 		return l.auditNeeds(job)
@@ -60,6 +60,9 @@ const (
 
 // Kinship says whether w may run a job, and how good a choice it is.
 func (l *Ledger) Kinship(job *ledgerpb.Job, w *Worker) Kinship {
+	if l.barredFromRecall(job, w.Party()) {
+		return Barred
+	}
 	kinship := Stranger
 	for _, a := range job.Attempts {
 		switch {

@@ -36,16 +36,20 @@ func (t *tx) settle(job *ledgerpb.Job) {
 			t.askForOutput(job, vouchers)
 		}
 	}
+	if Recalled(job) {
+		t.settleRecall(job)
+	}
 	// Disputes go on after acceptance, to name those who were only refuted.
 	if job.Result == nil || job.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED {
 		t.openDisputes(job)
 	}
-	if job.Result == nil {
+	if job.Result == nil || Recalled(job) {
 		t.judgeInAbsence(job)
-	}
-	if job.Result != nil && !slices.ContainsFunc(job.Attempts, questioned) {
+	} else if !slices.ContainsFunc(job.Attempts, questioned) {
+		sharers := sharersOfWrongRoots(job)
 		t.credit(job)
 		t.close(job)
+		t.warnOf(sharers)
 	}
 }
 
@@ -159,6 +163,9 @@ func (t *tx) askForOutput(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 
 // delivered accepts a's output if a is still among those who agree.
 func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, output *pb.Content, files *pb.Files) {
+	if Recalled(job) {
+		t.redelivered(job, a, output)
+	}
 	vouchers := t.agreement(job)
 	if job.Result != nil || !slices.Contains(vouchers, a) {
 		return
@@ -176,9 +183,10 @@ func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, output *pb.Conten
 		Owners:  ownersOf(vouchers),
 	})
 	if job.Audited != nil {
-		t.compareWithAudited(job)
+		t.compareWithAudited(Held{a, job})
 	} else {
 		t.indexVouchers(job)
+		t.noteAccepted(job, vouchers)
 	}
 }
 
@@ -188,18 +196,9 @@ func (t *tx) end(job *ledgerpb.Job, result *pb.Result) {
 		return
 	}
 	job.Result, result.EndedMs = result, t.nowMs
-	t.reconsider(job)
+	t.callOff(job)
 	b := t.batches[job.Batch]
-	for _, a := range job.Attempts {
-		switch {
-		case underWay(a):
-			t.takeBack(Held{a, job}, cancelled)
-		case a.Purpose == delivery:
-			t.withdraw(a)
-		case trusted(a) && a.State == failed:
-			b.Failed++
-		}
-	}
+	b.Failed += uint32(count(job.Attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && a.State == failed }))
 	switch result.Outcome {
 	case pb.Outcome_OUTCOME_ACCEPTED:
 		b.Accepted++
@@ -211,6 +210,18 @@ func (t *tx) end(job *ledgerpb.Job, result *pb.Result) {
 	t.tally(b)
 	t.indexOutcome(b.Batch, job)
 	t.stopIfHopeless(b)
+}
+
+// callOff stops a job's runs and deliveries. Its disputes go on.
+func (t *tx) callOff(job *ledgerpb.Job) {
+	t.reconsider(job)
+	for _, a := range job.Attempts {
+		if underWay(a) {
+			t.takeBack(Held{a, job}, cancelled)
+		} else if a.Purpose == delivery {
+			t.withdraw(a)
+		}
+	}
 }
 
 func trusted(a *ledgerpb.Attempt) bool { return a.Owner == Referee }

@@ -160,6 +160,7 @@ func (t *tx) credit(job *ledgerpb.Job) {
 	accepted := job.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED
 	for _, a := range job.Attempts {
 		switch w := t.Worker(a.Worker); {
+		case a.Released:
 		case !accepted && a.State == failed: // nothing shows that the program did not
 			w.SuspicionMilli -= min(w.SuspicionMilli, forGivingBack)
 			t.dirtyWorkers.add(w)

@@ -108,6 +108,8 @@ func (s *script) do(words []string) {
 		}
 	case "play":
 		s.play(args)
+	case "finish":
+		s.finish(args[0], args[1:])
 	case "evade":
 		s.evade(args[0], args[1])
 	case "show":
@@ -140,7 +142,7 @@ func (s *script) proposal(verb string, args []string) *ledgerpb.Proposal {
 	case "submit", "stage":
 		add(Command(s.stage(args)))
 	case "cancel":
-		add(Command(&ledgerpb.Stop{Batch: ledger.ReadBatch(s.Store, args[0]).GetId(), Reason: "cancelled"}))
+		add(Command(&ledgerpb.Stop{Batch: ledger.ReadBatch(s.Store, args[0]).GetId(), Reason: "cancelled", Recalls: true}))
 	case "suspend", "restore":
 		add(Command(&ledgerpb.SetOwner{Name: args[0], Suspended: new(verb == "suspend")}))
 	case "discard":
@@ -179,11 +181,14 @@ func (s *script) proposal(verb string, args []string) *ledgerpb.Proposal {
 	return p
 }
 
-// stage reads NAME JOBS, and any of: failing, trusted, other, FIRST-LAST.
+// stage reads NAME JOBS, and any of: failing, forgetful, trusted, other, FIRST-LAST.
 func (s *script) stage(args []string) *ledgerpb.Stage {
 	nature, options := Lasting, &pb.BatchOptions{}
 	if slices.Contains(args, "failing") {
 		nature = Failing
+	}
+	if slices.Contains(args, "forgetful") {
+		nature = Forgetful
 	}
 	if slices.Contains(args, "trusted") {
 		options.TrustedShare = 1
@@ -216,6 +221,33 @@ func (s *script) play(args []string) {
 	}
 }
 
+// finish has each worker in turn run a job, and everyone answer all that is asked. It
+// tells only how that leaves the jobs.
+func (s *script) finish(job string, workers []string) {
+	var changed []*ledgerpb.Job
+	do := func(c *ledgerpb.Command) { changed = append(changed, s.Do(c).Jobs...) }
+	id := s.job(job)
+	for _, name := range workers {
+		attempt := s.Horizon()
+		do(s.Grant(id, s.machines[name]))
+		h, granted := s.Attempt(attempt)
+		if !granted {
+			s.say("%s may not run it", name)
+			continue
+		}
+		do(s.Run(h))
+		for i := 0; i < len(h.Job.Attempts); i++ {
+			if a := h.Job.Attempts[i]; ledger.Awaited(a) {
+				do(s.Answer(ledger.Held{Attempt: a, Job: h.Job}))
+				i = -1
+			}
+		}
+	}
+	for _, job := range changed {
+		s.tell(ledger.ReadJob(s.Store, ledger.IDOf(job)))
+	}
+}
+
 // evade plays a dispute in which the cheat's last word on the step is true as far as
 // it goes: it gives a fingerprint that fits, and no digest.
 func (s *script) evade(honest, cheat string) {
@@ -229,26 +261,31 @@ func (s *script) evade(honest, cheat string) {
 func (s *script) log(p *ledgerpb.Proposal) {
 	s.NowMs += 10_000
 	for _, job := range s.Log(p).Jobs {
-		for i, d := range job.Disputes {
-			r := d.Rounds[len(d.Rounds)-1]
-			s.sayIfNew(fmt.Sprint(job.Name, " dispute ", i), fmt.Sprintf("  #%d v #%d, round %d: states %d to %d", d.Left, d.Right, len(d.Rounds), r.FirstState, r.LastState))
-		}
-		for _, a := range job.Attempts {
-			if v := ledger.ReadVerdict(s.Store, job, a); v != nil {
-				s.sayIfNew(fmt.Sprint("verdict ", v.Id), fmt.Sprintf("  verdict %d on #%d: %s at step %d", v.Id, a.Id, Word(v.Ruling.Kind), v.Ruling.Step))
-			}
-		}
-		text := Describe(job)
-		switch need := s.Needs(job); {
-		case s.Job(ledger.IDOf(job)) == nil:
-			text += ", closed"
-		case need.Replay:
-			text += " needs a replay"
-		case need.Runs > 0:
-			text += fmt.Sprintf(" needs %d more", need.Runs)
-		}
-		s.sayIfNew(job.Name, text)
+		s.tell(job)
 	}
+}
+
+// tell says what is new about a job.
+func (s *script) tell(job *ledgerpb.Job) {
+	for i, d := range job.Disputes {
+		r := d.Rounds[len(d.Rounds)-1]
+		s.sayIfNew(fmt.Sprint(job.Name, " dispute ", i), fmt.Sprintf("  #%d v #%d, round %d: states %d to %d", d.Left, d.Right, len(d.Rounds), r.FirstState, r.LastState))
+	}
+	for _, a := range job.Attempts {
+		if v := ledger.ReadVerdict(s.Store, job, a); v != nil {
+			s.sayIfNew(fmt.Sprint("verdict ", v.Id), fmt.Sprintf("  verdict %d on #%d: %s at step %d", v.Id, a.Id, Word(v.Ruling.Kind), v.Ruling.Step))
+		}
+	}
+	text := Describe(job)
+	switch need := s.Needs(job); {
+	case s.Job(ledger.IDOf(job)) == nil:
+		text += ", closed"
+	case need.Replay:
+		text += " needs a replay"
+	case need.Runs > 0:
+		text += fmt.Sprintf(" needs %d more", need.Runs)
+	}
+	s.sayIfNew(job.Name, text)
 }
 
 // show says what the lab and the operator would see.
@@ -260,6 +297,11 @@ func (s *script) show() {
 			if len(job.Attempts) == 0 {
 				s.say("  %s", Describe(job))
 			}
+		}
+	}
+	for _, o := range ledger.ReadOwners(s.Store, nil) {
+		if o.WrongResults+o.SharedWrongRoots > 0 {
+			s.say("owner %s: %d wrong results, %d other shared wrong roots; suspended: %t", o.Name, o.WrongResults, o.SharedWrongRoots, o.Suspended)
 		}
 	}
 	for _, w := range s.Workers() {

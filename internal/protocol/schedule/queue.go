@@ -51,7 +51,7 @@ func (d *Scheduler) openQueues(store ledger.Reader, elapsed time.Duration, wallM
 		case ledger.Pruning(b.Batch) && !pruning:
 			pruning = true // one at a time, so that no entry is long
 			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Drop{Drop: &ledgerpb.Drop{Batch: b.Id}}})
-		case !ledger.Running(b.Batch):
+		case !ledger.Working(b.Batch):
 		case d.queues[b.Id] == nil:
 			d.queues[b.Id] = &queue{batch: b.Batch, age: time.Duration(b.AgeMs)*time.Millisecond + min(elapsed, MaxTick)}
 			d.recall(store, b.Batch)
@@ -61,7 +61,7 @@ func (d *Scheduler) openQueues(store ledger.Reader, elapsed time.Duration, wallM
 		}
 	}
 	for id, q := range d.queues {
-		if !ledger.Running(q.batch) {
+		if !ledger.Working(q.batch) {
 			delete(d.queues, id)
 		}
 	}
@@ -74,7 +74,7 @@ func (d *Scheduler) openQueues(store ledger.Reader, elapsed time.Duration, wallM
 func (d *Scheduler) inTime(q *queue, elapsed time.Duration) bool {
 	q.age += elapsed
 	switch b, ageMs := q.batch, q.age.Milliseconds(); {
-	case b.Options.GetDeadlineAfterMs() == 0:
+	case b.Options.GetDeadlineAfterMs() == 0 || !ledger.Running(b):
 	case ageMs >= b.Options.DeadlineAfterMs:
 		stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch's deadline passed"}
 		d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Stop{Stop: stop}})
@@ -135,7 +135,7 @@ func (q *queue) mayStart() bool {
 	b := q.batch
 	started := int(b.Started + q.starting)
 	underway := started - int(b.Accepted+b.BothWrong+b.Unresolved+b.OpenDisputes)
-	return started < int(b.Jobs) && (!q.brief || underway < maxBriefUnderway)
+	return ledger.Running(b) && started < int(b.Jobs) && (!q.brief || underway < maxBriefUnderway)
 }
 
 // unrun reports whether any of the batch's jobs lacks a run.

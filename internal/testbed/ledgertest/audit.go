@@ -61,7 +61,7 @@ func (au *Auditor) Deed(attempt uint64) Deed {
 func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.Changes) error {
 	for _, changed := range changes.Jobs {
 		job := ledger.ReadJob(store, ledger.IDOf(changed))
-		if err := errors.Join(au.checkResult(store, job), au.checkAttempts(l, store, job), checkRounds(job)); err != nil {
+		if err := errors.Join(au.checkResult(store, job), checkAlarm(job), au.checkAttempts(l, store, job), checkRounds(job)); err != nil {
 			return fmt.Errorf("%w, in %s", err, Describe(job))
 		}
 	}
@@ -124,6 +124,23 @@ func (au *Auditor) checkAccepted(store ledger.Reader, job *ledgerpb.Job) error {
 	return nil
 }
 
+// checkAlarm objects to an alarm on a true result, and to a recall that hides a wrong one.
+func checkAlarm(job *ledgerpb.Job) error {
+	if !job.Alarm && job.Recall != pb.Recall_RECALL_REFUTED || len(job.Spec.Files) > 0 {
+		return nil // a true run on a wrong input has an alarm too
+	}
+	root, output := Replay(job.Spec)
+	switch {
+	case bytes.Equal(root, job.Result.GetRoot()):
+		return errors.New("a true result was taken for wrong")
+	case !job.Alarm && !content.Names(job.Result.Output, output) && !slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
+		return a.State == ledger.Committed && a.Refuted == nil && !bytes.Equal(a.Root, root)
+	}):
+		return errors.New("a wrong output was refuted, and has no alarm")
+	}
+	return nil
+}
+
 func (au *Auditor) checkAttempts(l *ledger.Ledger, store ledger.Reader, job *ledgerpb.Job) error {
 	for _, a := range job.Attempts {
 		live := a.State == ledger.Granted || a.State == ledger.Committed
@@ -138,7 +155,7 @@ func (au *Auditor) checkAttempts(l *ledger.Ledger, store ledger.Reader, job *led
 		if a.State == ledger.Committed {
 			au.commits[a.Id] = now
 		}
-		if _, held := l.Attempt(a.Id); held != (live && l.Job(ledger.IDOf(job)) != nil) {
+		if _, held := l.Attempt(a.Id); held != (live && !a.Released && l.Job(ledger.IDOf(job)) != nil) {
 			return fmt.Errorf("attempt %d is held for longer or shorter than its job is open", a.Id)
 		}
 		if a.Refuted != nil && au.Deed(a.Id).Honest() {
@@ -216,7 +233,7 @@ func (au *Auditor) Close(l *ledger.Ledger, store ledger.Reader) error {
 			ended[job.Result.Outcome]++
 		}
 		if b.Accepted != ended[pb.Outcome_OUTCOME_ACCEPTED] || b.BothWrong != ended[pb.Outcome_OUTCOME_BOTH_WRONG] ||
-			b.Unresolved != ended[pb.Outcome_OUTCOME_UNRESOLVED] || b.OpenDisputes != 0 || l.Batch(b.Id) != nil {
+			b.Unresolved != ended[pb.Outcome_OUTCOME_UNRESOLVED] || b.OpenDisputes+b.OpenRecalls != 0 || l.Batch(b.Id) != nil {
 			return fmt.Errorf("promise 4: the jobs ended as %v, and their batch says {%v}", ended, b)
 		}
 	}

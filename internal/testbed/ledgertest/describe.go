@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // Describe says on one line how a job stands. Roots go by letters, in the order
@@ -40,13 +41,19 @@ func Describe(job *ledgerpb.Job) string {
 	if r := job.Result; r != nil {
 		text += fmt.Sprintf(" %s: %s%s", Word(r.Outcome), strings.Join(r.Owners, "+"), r.Reason)
 	}
+	if job.Recall != pb.Recall_RECALL_UNSPECIFIED {
+		text += ", recall " + Word(job.Recall)
+	}
+	if job.Alarm {
+		text += ", ALARM"
+	}
 	return text
 }
 
 // Word returns the value of an enum without its prefix, as in "timed-out".
 func Word(value fmt.Stringer) string {
 	text := value.String()
-	for _, prefix := range []string{"_STATE_", "_KIND_", "OUTCOME_", "PURPOSE_"} {
+	for _, prefix := range []string{"_STATE_", "_KIND_", "OUTCOME_", "PURPOSE_", "RECALL_"} {
 		if _, rest, ok := strings.Cut(text, prefix); ok {
 			text = rest
 		}

@@ -602,9 +602,11 @@ func (x *StagedJob) GetAudited() *Audited {
 
 // Stop ends a batch's remaining jobs as unresolved.
 type Stop struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Batch         uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Batch  uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// It gives up the batch's open recalls too.
+	Recalls       bool `protobuf:"varint,60,opt,name=recalls,proto3" json:"recalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +653,13 @@ func (x *Stop) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Stop) GetRecalls() bool {
+	if x != nil {
+		return x.Recalls
+	}
+	return false
 }
 
 // Drop gives up the outputs of a batch that has closed. Each one lets go of the
@@ -1872,10 +1881,11 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\tStagedJob\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x122\n" +
-	"\aaudited\x18\x03 \x01(\v2\x18.twinstep.ledger.AuditedR\aaudited\"4\n" +
+	"\aaudited\x18\x03 \x01(\v2\x18.twinstep.ledger.AuditedR\aaudited\"N\n" +
 	"\x04Stop\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x1c\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
+	"\arecalls\x18< \x01(\bR\arecalls\"\x1c\n" +
 	"\x04Drop\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\"2\n" +
 	"\x03Age\x12\x14\n" +

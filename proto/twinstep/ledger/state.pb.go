@@ -118,13 +118,18 @@ type Batch struct {
 	Pruned    uint32 `protobuf:"varint,19,opt,name=pruned,proto3" json:"pruned,omitempty"`
 	// Its jobs are trusted replays of accepted jobs of other batches.
 	Audit bool `protobuf:"varint,20,opt,name=audit,proto3" json:"audit,omitempty"`
-	// Its jobs whose replay in an audit differed; for an audit, those it found.
+	// Its accepted jobs that have an alarm; for an audit, those that it found.
 	Alarms uint32 `protobuf:"varint,21,opt,name=alarms,proto3" json:"alarms,omitempty"`
 	// If it has a deadline: how long it has run, as last logged.
 	AgeMs int64 `protobuf:"varint,22,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// For an audit of a worker or an owner: the jobs that it had to leave out,
 	// because their large inputs had been dropped.
-	LeftOut       uint32 `protobuf:"varint,23,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	LeftOut uint32 `protobuf:"varint,23,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// For an audit: the jobs whose trace was wrong, although their output is right.
+	WrongTraces uint32 `protobuf:"varint,60,opt,name=wrong_traces,json=wrongTraces,proto3" json:"wrong_traces,omitempty"`
+	// Accepted jobs that are being checked again, and the recalls there have been in all.
+	OpenRecalls   uint32 `protobuf:"varint,61,opt,name=open_recalls,json=openRecalls,proto3" json:"open_recalls,omitempty"`
+	Recalls       uint32 `protobuf:"varint,62,opt,name=recalls,proto3" json:"recalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +325,27 @@ func (x *Batch) GetLeftOut() uint32 {
 	return 0
 }
 
+func (x *Batch) GetWrongTraces() uint32 {
+	if x != nil {
+		return x.WrongTraces
+	}
+	return 0
+}
+
+func (x *Batch) GetOpenRecalls() uint32 {
+	if x != nil {
+		return x.OpenRecalls
+	}
+	return 0
+}
+
+func (x *Batch) GetRecalls() uint32 {
+	if x != nil {
+		return x.Recalls
+	}
+	return 0
+}
+
 type Job struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Batch    uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -333,7 +359,11 @@ type Job struct {
 	// Absent until the job has its outcome.
 	Result *v1.Result `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
 	// In an audit, the job that this one replays.
-	Audited       *Audited `protobuf:"bytes,12,opt,name=audited,proto3" json:"audited,omitempty"`
+	Audited *Audited `protobuf:"bytes,12,opt,name=audited,proto3" json:"audited,omitempty"`
+	// How its latest recall stands, if it has had one.
+	Recall v1.Recall `protobuf:"varint,60,opt,name=recall,proto3,enum=twinstep.v1.Recall" json:"recall,omitempty"`
+	// Its accepted output has been shown to be wrong.
+	Alarm         bool `protobuf:"varint,61,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +461,20 @@ func (x *Job) GetAudited() *Audited {
 	return nil
 }
 
+func (x *Job) GetRecall() v1.Recall {
+	if x != nil {
+		return x.Recall
+	}
+	return v1.Recall(0)
+}
+
+func (x *Job) GetAlarm() bool {
+	if x != nil {
+		return x.Alarm
+	}
+	return false
+}
+
 // Audited is an accepted job, as an audit knows it.
 type Audited struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -519,7 +563,11 @@ type Attempt struct {
 	// How long the run took, by the worker's word.
 	RunUs uint64 `protobuf:"varint,18,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
 	// The build that it was granted.
-	Platform      string `protobuf:"bytes,40,opt,name=platform,proto3" json:"platform,omitempty"`
+	Platform string `protobuf:"bytes,40,opt,name=platform,proto3" json:"platform,omitempty"`
+	// Its job has closed since, so its worker has let go of its trace.
+	Released bool `protobuf:"varint,61,opt,name=released,proto3" json:"released,omitempty"`
+	// It has been counted as a reason to recall results.
+	Exposed       bool `protobuf:"varint,62,opt,name=exposed,proto3" json:"exposed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +749,20 @@ func (x *Attempt) GetPlatform() string {
 	return ""
 }
 
+func (x *Attempt) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
+func (x *Attempt) GetExposed() bool {
+	if x != nil {
+		return x.Exposed
+	}
+	return false
+}
+
 type Worker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -730,7 +792,8 @@ type Worker struct {
 	// Of its binary, by its own word.
 	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	// It does not count among its owner's workers, and gets no work, until it returns.
-	Removed       bool `protobuf:"varint,41,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed       bool   `protobuf:"varint,41,opt,name=removed,proto3" json:"removed,omitempty"`
+	Recent        *Stack `protobuf:"bytes,60,opt,name=recent,proto3" json:"recent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +961,13 @@ func (x *Worker) GetRemoved() bool {
 	return false
 }
 
+func (x *Worker) GetRecent() *Stack {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
 type Owner struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -908,8 +978,15 @@ type Owner struct {
 	MaxWorkers uint32 `protobuf:"varint,4,opt,name=max_workers,json=maxWorkers,proto3" json:"max_workers,omitempty"`
 	Proven     uint32 `protobuf:"varint,5,opt,name=proven,proto3" json:"proven,omitempty"`
 	// Its workers convicted since it last went a month without, and when last.
-	Convictions   uint32 `protobuf:"varint,6,opt,name=convictions,proto3" json:"convictions,omitempty"`
-	ConvictedMs   int64  `protobuf:"varint,7,opt,name=convicted_ms,json=convictedMs,proto3" json:"convicted_ms,omitempty"`
+	Convictions uint32 `protobuf:"varint,6,opt,name=convictions,proto3" json:"convictions,omitempty"`
+	ConvictedMs int64  `protobuf:"varint,7,opt,name=convicted_ms,json=convictedMs,proto3" json:"convicted_ms,omitempty"`
+	// Wrong roots that it committed together with another owner: those that were
+	// accepted, each of which suspends it, and those that were refuted in time.
+	WrongResults     uint32 `protobuf:"varint,60,opt,name=wrong_results,json=wrongResults,proto3" json:"wrong_results,omitempty"`
+	SharedWrongRoots uint32 `protobuf:"varint,61,opt,name=shared_wrong_roots,json=sharedWrongRoots,proto3" json:"shared_wrong_roots,omitempty"`
+	// Its accepted results, less what its exposures have cost. Below zero it is in doubt.
+	Credit        int32  `protobuf:"zigzag32,62,opt,name=credit,proto3" json:"credit,omitempty"`
+	Recent        *Stack `protobuf:"bytes,63,opt,name=recent,proto3" json:"recent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +1070,87 @@ func (x *Owner) GetConvictedMs() int64 {
 	return 0
 }
 
+func (x *Owner) GetWrongResults() uint32 {
+	if x != nil {
+		return x.WrongResults
+	}
+	return 0
+}
+
+func (x *Owner) GetSharedWrongRoots() uint32 {
+	if x != nil {
+		return x.SharedWrongRoots
+	}
+	return 0
+}
+
+func (x *Owner) GetCredit() int32 {
+	if x != nil {
+		return x.Credit
+	}
+	return 0
+}
+
+func (x *Owner) GetRecent() *Stack {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+// Stack says where the latest results of a worker or an owner are, in a ring of keys.
+type Stack struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Top           uint32                 `protobuf:"varint,1,opt,name=top,proto3" json:"top,omitempty"`
+	Depth         uint32                 `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stack) Reset() {
+	*x = Stack{}
+	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stack) ProtoMessage() {}
+
+func (x *Stack) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stack.ProtoReflect.Descriptor instead.
+func (*Stack) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Stack) GetTop() uint32 {
+	if x != nil {
+		return x.Top
+	}
+	return 0
+}
+
+func (x *Stack) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
 // Milestone records when so many of a batch's jobs had ended.
 type Milestone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1004,7 +1162,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1174,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1187,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Milestone) GetAtMs() int64 {
@@ -1050,7 +1208,7 @@ var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x80\x05\n" +
+	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xe0\x05\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1080,7 +1238,10 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x05audit\x18\x14 \x01(\bR\x05audit\x12\x16\n" +
 	"\x06alarms\x18\x15 \x01(\rR\x06alarms\x12\x15\n" +
 	"\x06age_ms\x18\x16 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bleft_out\x18\x17 \x01(\rR\aleftOut\"\xcb\x02\n" +
+	"\bleft_out\x18\x17 \x01(\rR\aleftOut\x12!\n" +
+	"\fwrong_traces\x18< \x01(\rR\vwrongTraces\x12!\n" +
+	"\fopen_recalls\x18= \x01(\rR\vopenRecalls\x12\x18\n" +
+	"\arecalls\x18> \x01(\rR\arecalls\"\x8e\x03\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -1090,10 +1251,12 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bdisputes\x18\x06 \x03(\v2\x14.twinstep.v1.DisputeR\bdisputes\x12\x14\n" +
 	"\x05drawn\x18\a \x01(\bR\x05drawn\x12+\n" +
 	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\x122\n" +
-	"\aaudited\x18\f \x01(\v2\x18.twinstep.ledger.AuditedR\aaudited\"5\n" +
+	"\aaudited\x18\f \x01(\v2\x18.twinstep.ledger.AuditedR\aaudited\x12+\n" +
+	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x14\n" +
+	"\x05alarm\x18= \x01(\bR\x05alarm\"5\n" +
 	"\aAudited\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\xc9\x05\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\xff\x05\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -1117,7 +1280,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\averdict\x18\x10 \x01(\x04R\averdict\x12;\n" +
 	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\x12\x15\n" +
 	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x1a\n" +
-	"\bplatform\x18( \x01(\tR\bplatformJ\x04\b\x13\x10\x14\"\xad\x04\n" +
+	"\bplatform\x18( \x01(\tR\bplatform\x12\x1a\n" +
+	"\breleased\x18= \x01(\bR\breleased\x12\x18\n" +
+	"\aexposed\x18> \x01(\bR\aexposedJ\x04\b\x13\x10\x14\"\xdd\x04\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1141,7 +1306,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\rvouched_batch\x18\x10 \x01(\rR\fvouchedBatch\x12\x1c\n" +
 	"\tplatforms\x18\x1e \x03(\tR\tplatforms\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x18\n" +
-	"\aremoved\x18) \x01(\bR\aremoved\"\xd1\x01\n" +
+	"\aremoved\x18) \x01(\bR\aremoved\x12.\n" +
+	"\x06recent\x18< \x01(\v2\x16.twinstep.ledger.StackR\x06recent\"\xec\x02\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x18\n" +
@@ -1150,7 +1316,14 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"maxWorkers\x12\x16\n" +
 	"\x06proven\x18\x05 \x01(\rR\x06proven\x12 \n" +
 	"\vconvictions\x18\x06 \x01(\rR\vconvictions\x12!\n" +
-	"\fconvicted_ms\x18\a \x01(\x03R\vconvictedMs\"6\n" +
+	"\fconvicted_ms\x18\a \x01(\x03R\vconvictedMs\x12#\n" +
+	"\rwrong_results\x18< \x01(\rR\fwrongResults\x12,\n" +
+	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRoots\x12\x16\n" +
+	"\x06credit\x18> \x01(\x11R\x06credit\x12.\n" +
+	"\x06recent\x18? \x01(\v2\x16.twinstep.ledger.StackR\x06recent\"/\n" +
+	"\x05Stack\x12\x10\n" +
+	"\x03top\x18\x01 \x01(\rR\x03top\x12\x14\n" +
+	"\x05depth\x18\x02 \x01(\rR\x05depth\"6\n" +
 	"\tMilestone\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\rR\x05ended*z\n" +
@@ -1174,7 +1347,7 @@ func file_twinstep_ledger_state_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_twinstep_ledger_state_proto_goTypes = []any{
 	(Purpose)(0),            // 0: twinstep.ledger.Purpose
 	(*Batch)(nil),           // 1: twinstep.ledger.Batch
@@ -1183,40 +1356,45 @@ var file_twinstep_ledger_state_proto_goTypes = []any{
 	(*Attempt)(nil),         // 4: twinstep.ledger.Attempt
 	(*Worker)(nil),          // 5: twinstep.ledger.Worker
 	(*Owner)(nil),           // 6: twinstep.ledger.Owner
-	(*Milestone)(nil),       // 7: twinstep.ledger.Milestone
-	(*v1.BatchOptions)(nil), // 8: twinstep.v1.BatchOptions
-	(*v1.Spec)(nil),         // 9: twinstep.v1.Spec
-	(*v1.Dispute)(nil),      // 10: twinstep.v1.Dispute
-	(*v1.Result)(nil),       // 11: twinstep.v1.Result
-	(v1.AttemptState)(0),    // 12: twinstep.v1.AttemptState
-	(*v1.Question)(nil),     // 13: twinstep.v1.Question
-	(*v1.Finding)(nil),      // 14: twinstep.v1.Finding
-	(*v1.Steps)(nil),        // 15: twinstep.v1.Steps
-	(v1.VerdictKind)(0),     // 16: twinstep.v1.VerdictKind
-	(v1.Hold)(0),            // 17: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 18: twinstep.v1.Admission
+	(*Stack)(nil),           // 7: twinstep.ledger.Stack
+	(*Milestone)(nil),       // 8: twinstep.ledger.Milestone
+	(*v1.BatchOptions)(nil), // 9: twinstep.v1.BatchOptions
+	(*v1.Spec)(nil),         // 10: twinstep.v1.Spec
+	(*v1.Dispute)(nil),      // 11: twinstep.v1.Dispute
+	(*v1.Result)(nil),       // 12: twinstep.v1.Result
+	(v1.Recall)(0),          // 13: twinstep.v1.Recall
+	(v1.AttemptState)(0),    // 14: twinstep.v1.AttemptState
+	(*v1.Question)(nil),     // 15: twinstep.v1.Question
+	(*v1.Finding)(nil),      // 16: twinstep.v1.Finding
+	(*v1.Steps)(nil),        // 17: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 18: twinstep.v1.VerdictKind
+	(v1.Hold)(0),            // 19: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 20: twinstep.v1.Admission
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
-	8,  // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
-	9,  // 1: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
+	9,  // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
+	10, // 1: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
 	4,  // 2: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
-	10, // 3: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
-	11, // 4: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
+	11, // 3: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
+	12, // 4: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
 	3,  // 5: twinstep.ledger.Job.audited:type_name -> twinstep.ledger.Audited
-	12, // 6: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
-	13, // 7: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
-	0,  // 8: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
-	14, // 9: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	13, // 10: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	15, // 11: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	16, // 12: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	17, // 13: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	18, // 14: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 6: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
+	14, // 7: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
+	15, // 8: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
+	0,  // 9: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
+	16, // 10: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
+	15, // 11: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	17, // 12: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	18, // 13: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	19, // 14: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	20, // 15: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	7,  // 16: twinstep.ledger.Worker.recent:type_name -> twinstep.ledger.Stack
+	7,  // 17: twinstep.ledger.Owner.recent:type_name -> twinstep.ledger.Stack
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }
@@ -1230,7 +1408,7 @@ func file_twinstep_ledger_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_state_proto_rawDesc), len(file_twinstep_ledger_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

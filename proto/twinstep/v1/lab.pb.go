@@ -447,7 +447,7 @@ func (x *RetryRequest) GetName() string {
 
 type RetryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent if every job was accepted.
+	// Absent if every job was accepted, and none has an alarm.
 	Batch         *Batch `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -604,9 +604,11 @@ type ListResultsRequest struct {
 	Outputs bool   `protobuf:"varint,2,opt,name=outputs,proto3" json:"outputs,omitempty"`
 	Page    []byte `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
 	// Also list the jobs that have not ended, which have no result.
-	Unended       bool `protobuf:"varint,4,opt,name=unended,proto3" json:"unended,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unended bool `protobuf:"varint,4,opt,name=unended,proto3" json:"unended,omitempty"`
+	// With outputs: include those that have an alarm.
+	AlarmedOutputs bool `protobuf:"varint,60,opt,name=alarmed_outputs,json=alarmedOutputs,proto3" json:"alarmed_outputs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListResultsRequest) Reset() {
@@ -663,6 +665,13 @@ func (x *ListResultsRequest) GetPage() []byte {
 func (x *ListResultsRequest) GetUnended() bool {
 	if x != nil {
 		return x.Unended
+	}
+	return false
+}
+
+func (x *ListResultsRequest) GetAlarmedOutputs() bool {
+	if x != nil {
+		return x.AlarmedOutputs
 	}
 	return false
 }
@@ -724,7 +733,11 @@ type JobResult struct {
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Result *Result                `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	// When its first attempt was granted. Zero if it had none.
-	StartedMs     int64 `protobuf:"varint,3,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
+	StartedMs int64 `protobuf:"varint,3,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
+	// The accepted output has been shown to be wrong. This is added for good.
+	Alarm bool `protobuf:"varint,60,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	// The accepted output is being checked again, and may yet get an alarm.
+	Recalled      bool `protobuf:"varint,61,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +791,20 @@ func (x *JobResult) GetStartedMs() int64 {
 		return x.StartedMs
 	}
 	return 0
+}
+
+func (x *JobResult) GetAlarm() bool {
+	if x != nil {
+		return x.Alarm
+	}
+	return false
+}
+
+func (x *JobResult) GetRecalled() bool {
+	if x != nil {
+		return x.Recalled
+	}
+	return false
 }
 
 type ListVerdictsRequest struct {
@@ -1568,20 +1595,23 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x04page\x18\x02 \x01(\fR\x04page\"`\n" +
 	"\x13ListBatchesResponse\x12,\n" +
 	"\abatches\x18\x01 \x03(\v2\x12.twinstep.v1.BatchR\abatches\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"r\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x9b\x01\n" +
 	"\x12ListResultsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x18\n" +
 	"\aoutputs\x18\x02 \x01(\bR\aoutputs\x12\x12\n" +
 	"\x04page\x18\x03 \x01(\fR\x04page\x12\x18\n" +
-	"\aunended\x18\x04 \x01(\bR\aunended\"d\n" +
+	"\aunended\x18\x04 \x01(\bR\aunended\x12'\n" +
+	"\x0falarmed_outputs\x18< \x01(\bR\x0ealarmedOutputs\"d\n" +
 	"\x13ListResultsResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.twinstep.v1.JobResultR\aresults\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"k\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x9d\x01\n" +
 	"\tJobResult\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12\x1d\n" +
 	"\n" +
-	"started_ms\x18\x03 \x01(\x03R\tstartedMs\"?\n" +
+	"started_ms\x18\x03 \x01(\x03R\tstartedMs\x12\x14\n" +
+	"\x05alarm\x18< \x01(\bR\x05alarm\x12\x1a\n" +
+	"\brecalled\x18= \x01(\bR\brecalled\"?\n" +
 	"\x13ListVerdictsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\"e\n" +

@@ -29,7 +29,7 @@ const (
 	JobFilter_JOB_FILTER_OPEN JobFilter = 1
 	// With a dispute, now or earlier.
 	JobFilter_JOB_FILTER_DISPUTED JobFilter = 2
-	// Both-wrong or unresolved.
+	// Both-wrong, unresolved, or accepted with an alarm.
 	JobFilter_JOB_FILTER_NOT_ACCEPTED JobFilter = 3
 )
 

@@ -76,6 +76,66 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{0}
 }
 
+// Recall is a further run of an accepted job, by another owner, because a worker or
+// an owner that vouched for it has been found wrong elsewhere.
+type Recall int32
+
+const (
+	Recall_RECALL_UNSPECIFIED Recall = 0
+	Recall_RECALL_OPEN        Recall = 1
+	// Another owner came to the accepted root, and no other root stands.
+	Recall_RECALL_CONFIRMED Recall = 2
+	// The accepted root is wrong. The job has an alarm, unless its output is right all the same.
+	Recall_RECALL_REFUTED Recall = 3
+	// There was no other owner to ask, or the batch was cancelled.
+	Recall_RECALL_UNCHECKED Recall = 4
+)
+
+// Enum value maps for Recall.
+var (
+	Recall_name = map[int32]string{
+		0: "RECALL_UNSPECIFIED",
+		1: "RECALL_OPEN",
+		2: "RECALL_CONFIRMED",
+		3: "RECALL_REFUTED",
+		4: "RECALL_UNCHECKED",
+	}
+	Recall_value = map[string]int32{
+		"RECALL_UNSPECIFIED": 0,
+		"RECALL_OPEN":        1,
+		"RECALL_CONFIRMED":   2,
+		"RECALL_REFUTED":     3,
+		"RECALL_UNCHECKED":   4,
+	}
+)
+
+func (x Recall) Enum() *Recall {
+	p := new(Recall)
+	*p = x
+	return p
+}
+
+func (x Recall) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Recall) Descriptor() protoreflect.EnumDescriptor {
+	return file_twinstep_v1_records_proto_enumTypes[1].Descriptor()
+}
+
+func (Recall) Type() protoreflect.EnumType {
+	return &file_twinstep_v1_records_proto_enumTypes[1]
+}
+
+func (x Recall) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Recall.Descriptor instead.
+func (Recall) EnumDescriptor() ([]byte, []int) {
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{1}
+}
+
 type AttemptState int32
 
 const (
@@ -120,11 +180,11 @@ func (x AttemptState) String() string {
 }
 
 func (AttemptState) Descriptor() protoreflect.EnumDescriptor {
-	return file_twinstep_v1_records_proto_enumTypes[1].Descriptor()
+	return file_twinstep_v1_records_proto_enumTypes[2].Descriptor()
 }
 
 func (AttemptState) Type() protoreflect.EnumType {
-	return &file_twinstep_v1_records_proto_enumTypes[1]
+	return &file_twinstep_v1_records_proto_enumTypes[2]
 }
 
 func (x AttemptState) Number() protoreflect.EnumNumber {
@@ -133,7 +193,7 @@ func (x AttemptState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AttemptState.Descriptor instead.
 func (AttemptState) EnumDescriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{1}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{2}
 }
 
 type DisputeState int32
@@ -173,11 +233,11 @@ func (x DisputeState) String() string {
 }
 
 func (DisputeState) Descriptor() protoreflect.EnumDescriptor {
-	return file_twinstep_v1_records_proto_enumTypes[2].Descriptor()
+	return file_twinstep_v1_records_proto_enumTypes[3].Descriptor()
 }
 
 func (DisputeState) Type() protoreflect.EnumType {
-	return &file_twinstep_v1_records_proto_enumTypes[2]
+	return &file_twinstep_v1_records_proto_enumTypes[3]
 }
 
 func (x DisputeState) Number() protoreflect.EnumNumber {
@@ -186,7 +246,7 @@ func (x DisputeState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DisputeState.Descriptor instead.
 func (DisputeState) EnumDescriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{2}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{3}
 }
 
 // Hold is a reason, other than suspicion, why a worker gets no work.
@@ -229,11 +289,11 @@ func (x Hold) String() string {
 }
 
 func (Hold) Descriptor() protoreflect.EnumDescriptor {
-	return file_twinstep_v1_records_proto_enumTypes[3].Descriptor()
+	return file_twinstep_v1_records_proto_enumTypes[4].Descriptor()
 }
 
 func (Hold) Type() protoreflect.EnumType {
-	return &file_twinstep_v1_records_proto_enumTypes[3]
+	return &file_twinstep_v1_records_proto_enumTypes[4]
 }
 
 func (x Hold) Number() protoreflect.EnumNumber {
@@ -242,7 +302,7 @@ func (x Hold) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hold.Descriptor instead.
 func (Hold) EnumDescriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
 // Action is what the operator can do about a worker.
@@ -289,11 +349,11 @@ func (x Action) String() string {
 }
 
 func (Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_twinstep_v1_records_proto_enumTypes[4].Descriptor()
+	return file_twinstep_v1_records_proto_enumTypes[5].Descriptor()
 }
 
 func (Action) Type() protoreflect.EnumType {
-	return &file_twinstep_v1_records_proto_enumTypes[4]
+	return &file_twinstep_v1_records_proto_enumTypes[5]
 }
 
 func (x Action) Number() protoreflect.EnumNumber {
@@ -302,7 +362,7 @@ func (x Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Action.Descriptor instead.
 func (Action) EnumDescriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 type Role int32
@@ -345,11 +405,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_twinstep_v1_records_proto_enumTypes[5].Descriptor()
+	return file_twinstep_v1_records_proto_enumTypes[6].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_twinstep_v1_records_proto_enumTypes[5]
+	return &file_twinstep_v1_records_proto_enumTypes[6]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -358,7 +418,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 type Batch struct {
@@ -383,11 +443,16 @@ type Batch struct {
 	DroppedMs int64 `protobuf:"varint,18,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`
 	// Its jobs are trusted replays of accepted jobs of other batches.
 	Audit bool `protobuf:"varint,20,opt,name=audit,proto3" json:"audit,omitempty"`
-	// Its jobs whose replay in an audit differed; for an audit, those it found.
+	// Its accepted jobs that have an alarm; for an audit, those that it found.
 	Alarms uint32 `protobuf:"varint,21,opt,name=alarms,proto3" json:"alarms,omitempty"`
 	// For an audit of a worker or an owner: the jobs that it had to leave out,
 	// because their large inputs had been dropped.
-	LeftOut       uint32 `protobuf:"varint,23,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	LeftOut uint32 `protobuf:"varint,23,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// For an audit: the jobs whose trace was wrong, although their output is right.
+	WrongTraces uint32 `protobuf:"varint,60,opt,name=wrong_traces,json=wrongTraces,proto3" json:"wrong_traces,omitempty"`
+	// Accepted jobs that are being checked again, and the recalls there have been in all.
+	OpenRecalls   uint32 `protobuf:"varint,61,opt,name=open_recalls,json=openRecalls,proto3" json:"open_recalls,omitempty"`
+	Recalls       uint32 `protobuf:"varint,62,opt,name=recalls,proto3" json:"recalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +602,27 @@ func (x *Batch) GetAlarms() uint32 {
 func (x *Batch) GetLeftOut() uint32 {
 	if x != nil {
 		return x.LeftOut
+	}
+	return 0
+}
+
+func (x *Batch) GetWrongTraces() uint32 {
+	if x != nil {
+		return x.WrongTraces
+	}
+	return 0
+}
+
+func (x *Batch) GetOpenRecalls() uint32 {
+	if x != nil {
+		return x.OpenRecalls
+	}
+	return 0
+}
+
+func (x *Batch) GetRecalls() uint32 {
+	if x != nil {
+		return x.Recalls
 	}
 	return 0
 }
@@ -712,7 +798,11 @@ type Job struct {
 	// It was drawn for a trusted replay, and is not accepted without one.
 	Drawn bool `protobuf:"varint,7,opt,name=drawn,proto3" json:"drawn,omitempty"`
 	// Absent until the job has its outcome.
-	Result        *Result `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
+	Result *Result `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
+	// How its latest recall stands, if it has had one.
+	Recall Recall `protobuf:"varint,60,opt,name=recall,proto3,enum=twinstep.v1.Recall" json:"recall,omitempty"`
+	// Its accepted output has been shown to be wrong.
+	Alarm         bool `protobuf:"varint,61,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -803,8 +893,22 @@ func (x *Job) GetResult() *Result {
 	return nil
 }
 
-// Alarm says that a trusted replay differs from what was accepted. The accepted
-// result stays as it is, and nobody is blamed: there is no signed evidence.
+func (x *Job) GetRecall() Recall {
+	if x != nil {
+		return x.Recall
+	}
+	return Recall_RECALL_UNSPECIFIED
+}
+
+func (x *Job) GetAlarm() bool {
+	if x != nil {
+		return x.Alarm
+	}
+	return false
+}
+
+// Alarm says that an accepted output is wrong. The accepted result stays as it is,
+// and nobody is blamed: there is no signed evidence.
 type Alarm struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Batch    string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -812,11 +916,13 @@ type Alarm struct {
 	Accepted *Result                `protobuf:"bytes,3,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	// The workers that committed the accepted root, as owner/name.
 	Workers []string `protobuf:"bytes,4,rep,name=workers,proto3" json:"workers,omitempty"`
-	// The audit, and its job that has the replay's output.
+	// If an audit raised it: the audit, and its job that has the replay's output.
 	Audit    string  `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
 	AuditJob string  `protobuf:"bytes,6,opt,name=audit_job,json=auditJob,proto3" json:"audit_job,omitempty"`
 	Replayed *Result `protobuf:"bytes,7,opt,name=replayed,proto3" json:"replayed,omitempty"`
-	RaisedMs int64   `protobuf:"varint,14,opt,name=raised_ms,json=raisedMs,proto3" json:"raised_ms,omitempty"`
+	// Why the output is wrong.
+	Reason   string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
+	RaisedMs int64  `protobuf:"varint,14,opt,name=raised_ms,json=raisedMs,proto3" json:"raised_ms,omitempty"`
 	// Set if the job was given the output of another that has an alarm, as BATCH/JOB.
 	// Nothing is known against its own workers, and it may not have ended yet.
 	BuiltOn       string `protobuf:"bytes,15,opt,name=built_on,json=builtOn,proto3" json:"built_on,omitempty"`
@@ -901,6 +1007,13 @@ func (x *Alarm) GetReplayed() *Result {
 		return x.Replayed
 	}
 	return nil
+}
+
+func (x *Alarm) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 func (x *Alarm) GetRaisedMs() int64 {
@@ -1560,8 +1673,14 @@ type Owner struct {
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Suspended bool                   `protobuf:"varint,2,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	// Its workers, and the most it may have (zero for the default).
-	Workers       uint32 `protobuf:"varint,3,opt,name=workers,proto3" json:"workers,omitempty"`
-	MaxWorkers    uint32 `protobuf:"varint,4,opt,name=max_workers,json=maxWorkers,proto3" json:"max_workers,omitempty"`
+	Workers    uint32 `protobuf:"varint,3,opt,name=workers,proto3" json:"workers,omitempty"`
+	MaxWorkers uint32 `protobuf:"varint,4,opt,name=max_workers,json=maxWorkers,proto3" json:"max_workers,omitempty"`
+	// Wrong roots that it committed together with another owner: those that were
+	// accepted, each of which suspends it, and those that were refuted in time.
+	WrongResults     uint32 `protobuf:"varint,60,opt,name=wrong_results,json=wrongResults,proto3" json:"wrong_results,omitempty"`
+	SharedWrongRoots uint32 `protobuf:"varint,61,opt,name=shared_wrong_roots,json=sharedWrongRoots,proto3" json:"shared_wrong_roots,omitempty"`
+	// It is in doubt: this many more of its results will be recalled once accepted.
+	RecallsDue    uint32 `protobuf:"varint,62,opt,name=recalls_due,json=recallsDue,proto3" json:"recalls_due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1620,6 +1739,27 @@ func (x *Owner) GetWorkers() uint32 {
 func (x *Owner) GetMaxWorkers() uint32 {
 	if x != nil {
 		return x.MaxWorkers
+	}
+	return 0
+}
+
+func (x *Owner) GetWrongResults() uint32 {
+	if x != nil {
+		return x.WrongResults
+	}
+	return 0
+}
+
+func (x *Owner) GetSharedWrongRoots() uint32 {
+	if x != nil {
+		return x.SharedWrongRoots
+	}
+	return 0
+}
+
+func (x *Owner) GetRecallsDue() uint32 {
+	if x != nil {
+		return x.RecallsDue
 	}
 	return 0
 }
@@ -1794,7 +1934,7 @@ var File_twinstep_v1_records_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\xe6\x03\n" +
+	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\xc6\x04\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x123\n" +
@@ -1817,7 +1957,10 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"dropped_ms\x18\x12 \x01(\x03R\tdroppedMs\x12\x14\n" +
 	"\x05audit\x18\x14 \x01(\bR\x05audit\x12\x16\n" +
 	"\x06alarms\x18\x15 \x01(\rR\x06alarms\x12\x19\n" +
-	"\bleft_out\x18\x17 \x01(\rR\aleftOut\"{\n" +
+	"\bleft_out\x18\x17 \x01(\rR\aleftOut\x12!\n" +
+	"\fwrong_traces\x18< \x01(\rR\vwrongTraces\x12!\n" +
+	"\fopen_recalls\x18= \x01(\rR\vopenRecalls\x12\x18\n" +
+	"\arecalls\x18> \x01(\rR\arecalls\"{\n" +
 	"\fBatchOptions\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x05R\bpriority\x12*\n" +
 	"\x11deadline_after_ms\x18\x02 \x01(\x03R\x0fdeadlineAfterMs\x12#\n" +
@@ -1829,7 +1972,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12\x16\n" +
 	"\x06owners\x18\x05 \x03(\tR\x06owners\x12\x19\n" +
 	"\bended_ms\x18\x06 \x01(\x03R\aendedMs\x12(\n" +
-	"\x05files\x18\x0f \x01(\v2\x12.twinstep.v1.FilesR\x05files\"\x93\x02\n" +
+	"\x05files\x18\x0f \x01(\v2\x12.twinstep.v1.FilesR\x05files\"\xd6\x02\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -1838,7 +1981,9 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\battempts\x18\x05 \x03(\v2\x14.twinstep.v1.AttemptR\battempts\x120\n" +
 	"\bdisputes\x18\x06 \x03(\v2\x14.twinstep.v1.DisputeR\bdisputes\x12\x14\n" +
 	"\x05drawn\x18\a \x01(\bR\x05drawn\x12+\n" +
-	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\"\x96\x02\n" +
+	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12+\n" +
+	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x14\n" +
+	"\x05alarm\x18= \x01(\bR\x05alarm\"\xae\x02\n" +
 	"\x05Alarm\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12/\n" +
@@ -1846,7 +1991,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\aworkers\x18\x04 \x03(\tR\aworkers\x12\x14\n" +
 	"\x05audit\x18\x05 \x01(\tR\x05audit\x12\x1b\n" +
 	"\taudit_job\x18\x06 \x01(\tR\bauditJob\x12/\n" +
-	"\breplayed\x18\a \x01(\v2\x13.twinstep.v1.ResultR\breplayed\x12\x1b\n" +
+	"\breplayed\x18\a \x01(\v2\x13.twinstep.v1.ResultR\breplayed\x12\x16\n" +
+	"\x06reason\x18\b \x01(\tR\x06reason\x12\x1b\n" +
 	"\traised_ms\x18\x0e \x01(\x03R\braisedMs\x12\x19\n" +
 	"\bbuilt_on\x18\x0f \x01(\tR\abuiltOn\"\xa8\x03\n" +
 	"\aAttempt\x12\x0e\n" +
@@ -1913,13 +2059,17 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\bfailures\x18\x03 \x01(\rR\bfailures\x12\x1b\n" +
 	"\ttested_ms\x18\x04 \x01(\x03R\btestedMs\x12\x1f\n" +
 	"\vdrift_milli\x18\x05 \x01(\rR\n" +
-	"driftMilli\"t\n" +
+	"driftMilli\"\xe8\x01\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x18\n" +
 	"\aworkers\x18\x03 \x01(\rR\aworkers\x12\x1f\n" +
 	"\vmax_workers\x18\x04 \x01(\rR\n" +
-	"maxWorkers\"\xd3\x01\n" +
+	"maxWorkers\x12#\n" +
+	"\rwrong_results\x18< \x01(\rR\fwrongResults\x12,\n" +
+	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRoots\x12\x1f\n" +
+	"\vrecalls_due\x18> \x01(\rR\n" +
+	"recallsDue\"\xd3\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rsecret_digest\x18\x02 \x01(\fR\fsecretDigest\x12%\n" +
@@ -1939,7 +2089,13 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x16\n" +
 	"\x12OUTCOME_BOTH_WRONG\x10\x02\x12\x16\n" +
-	"\x12OUTCOME_UNRESOLVED\x10\x03*\xb9\x01\n" +
+	"\x12OUTCOME_UNRESOLVED\x10\x03*q\n" +
+	"\x06Recall\x12\x16\n" +
+	"\x12RECALL_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vRECALL_OPEN\x10\x01\x12\x14\n" +
+	"\x10RECALL_CONFIRMED\x10\x02\x12\x12\n" +
+	"\x0eRECALL_REFUTED\x10\x03\x12\x14\n" +
+	"\x10RECALL_UNCHECKED\x10\x04*\xb9\x01\n" +
 	"\fAttemptState\x12\x1d\n" +
 	"\x19ATTEMPT_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ATTEMPT_STATE_RUNNING\x10\x01\x12\x1b\n" +
@@ -1983,63 +2139,65 @@ func file_twinstep_v1_records_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_records_proto_rawDescData
 }
 
-var file_twinstep_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_twinstep_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
 var file_twinstep_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_twinstep_v1_records_proto_goTypes = []any{
 	(Outcome)(0),         // 0: twinstep.v1.Outcome
-	(AttemptState)(0),    // 1: twinstep.v1.AttemptState
-	(DisputeState)(0),    // 2: twinstep.v1.DisputeState
-	(Hold)(0),            // 3: twinstep.v1.Hold
-	(Action)(0),          // 4: twinstep.v1.Action
-	(Role)(0),            // 5: twinstep.v1.Role
-	(*Batch)(nil),        // 6: twinstep.v1.Batch
-	(*BatchOptions)(nil), // 7: twinstep.v1.BatchOptions
-	(*Result)(nil),       // 8: twinstep.v1.Result
-	(*Job)(nil),          // 9: twinstep.v1.Job
-	(*Alarm)(nil),        // 10: twinstep.v1.Alarm
-	(*Attempt)(nil),      // 11: twinstep.v1.Attempt
-	(*Dispute)(nil),      // 12: twinstep.v1.Dispute
-	(*Round)(nil),        // 13: twinstep.v1.Round
-	(*Verdict)(nil),      // 14: twinstep.v1.Verdict
-	(*Worker)(nil),       // 15: twinstep.v1.Worker
-	(*Admission)(nil),    // 16: twinstep.v1.Admission
-	(*Owner)(nil),        // 17: twinstep.v1.Owner
-	(*Token)(nil),        // 18: twinstep.v1.Token
-	(*Program)(nil),      // 19: twinstep.v1.Program
-	(*Content)(nil),      // 20: twinstep.v1.Content
-	(*Files)(nil),        // 21: twinstep.v1.Files
-	(*Spec)(nil),         // 22: twinstep.v1.Spec
-	(*Steps)(nil),        // 23: twinstep.v1.Steps
-	(VerdictKind)(0),     // 24: twinstep.v1.VerdictKind
-	(*Ruling)(nil),       // 25: twinstep.v1.Ruling
-	(*Bundle)(nil),       // 26: twinstep.v1.Bundle
+	(Recall)(0),          // 1: twinstep.v1.Recall
+	(AttemptState)(0),    // 2: twinstep.v1.AttemptState
+	(DisputeState)(0),    // 3: twinstep.v1.DisputeState
+	(Hold)(0),            // 4: twinstep.v1.Hold
+	(Action)(0),          // 5: twinstep.v1.Action
+	(Role)(0),            // 6: twinstep.v1.Role
+	(*Batch)(nil),        // 7: twinstep.v1.Batch
+	(*BatchOptions)(nil), // 8: twinstep.v1.BatchOptions
+	(*Result)(nil),       // 9: twinstep.v1.Result
+	(*Job)(nil),          // 10: twinstep.v1.Job
+	(*Alarm)(nil),        // 11: twinstep.v1.Alarm
+	(*Attempt)(nil),      // 12: twinstep.v1.Attempt
+	(*Dispute)(nil),      // 13: twinstep.v1.Dispute
+	(*Round)(nil),        // 14: twinstep.v1.Round
+	(*Verdict)(nil),      // 15: twinstep.v1.Verdict
+	(*Worker)(nil),       // 16: twinstep.v1.Worker
+	(*Admission)(nil),    // 17: twinstep.v1.Admission
+	(*Owner)(nil),        // 18: twinstep.v1.Owner
+	(*Token)(nil),        // 19: twinstep.v1.Token
+	(*Program)(nil),      // 20: twinstep.v1.Program
+	(*Content)(nil),      // 21: twinstep.v1.Content
+	(*Files)(nil),        // 22: twinstep.v1.Files
+	(*Spec)(nil),         // 23: twinstep.v1.Spec
+	(*Steps)(nil),        // 24: twinstep.v1.Steps
+	(VerdictKind)(0),     // 25: twinstep.v1.VerdictKind
+	(*Ruling)(nil),       // 26: twinstep.v1.Ruling
+	(*Bundle)(nil),       // 27: twinstep.v1.Bundle
 }
 var file_twinstep_v1_records_proto_depIdxs = []int32{
-	7,  // 0: twinstep.v1.Batch.options:type_name -> twinstep.v1.BatchOptions
+	8,  // 0: twinstep.v1.Batch.options:type_name -> twinstep.v1.BatchOptions
 	0,  // 1: twinstep.v1.Result.outcome:type_name -> twinstep.v1.Outcome
-	20, // 2: twinstep.v1.Result.output:type_name -> twinstep.v1.Content
-	21, // 3: twinstep.v1.Result.files:type_name -> twinstep.v1.Files
-	22, // 4: twinstep.v1.Job.spec:type_name -> twinstep.v1.Spec
-	11, // 5: twinstep.v1.Job.attempts:type_name -> twinstep.v1.Attempt
-	12, // 6: twinstep.v1.Job.disputes:type_name -> twinstep.v1.Dispute
-	8,  // 7: twinstep.v1.Job.result:type_name -> twinstep.v1.Result
-	8,  // 8: twinstep.v1.Alarm.accepted:type_name -> twinstep.v1.Result
-	8,  // 9: twinstep.v1.Alarm.replayed:type_name -> twinstep.v1.Result
-	1,  // 10: twinstep.v1.Attempt.state:type_name -> twinstep.v1.AttemptState
-	23, // 11: twinstep.v1.Attempt.refuted:type_name -> twinstep.v1.Steps
-	24, // 12: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	2,  // 13: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
-	13, // 14: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
-	25, // 15: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
-	3,  // 16: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
-	16, // 17: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
-	5,  // 18: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
-	26, // 19: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	21, // 2: twinstep.v1.Result.output:type_name -> twinstep.v1.Content
+	22, // 3: twinstep.v1.Result.files:type_name -> twinstep.v1.Files
+	23, // 4: twinstep.v1.Job.spec:type_name -> twinstep.v1.Spec
+	12, // 5: twinstep.v1.Job.attempts:type_name -> twinstep.v1.Attempt
+	13, // 6: twinstep.v1.Job.disputes:type_name -> twinstep.v1.Dispute
+	9,  // 7: twinstep.v1.Job.result:type_name -> twinstep.v1.Result
+	1,  // 8: twinstep.v1.Job.recall:type_name -> twinstep.v1.Recall
+	9,  // 9: twinstep.v1.Alarm.accepted:type_name -> twinstep.v1.Result
+	9,  // 10: twinstep.v1.Alarm.replayed:type_name -> twinstep.v1.Result
+	2,  // 11: twinstep.v1.Attempt.state:type_name -> twinstep.v1.AttemptState
+	24, // 12: twinstep.v1.Attempt.refuted:type_name -> twinstep.v1.Steps
+	25, // 13: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	3,  // 14: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
+	14, // 15: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
+	26, // 16: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
+	4,  // 17: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
+	17, // 18: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
+	6,  // 19: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
+	27, // 20: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_records_proto_init() }
@@ -2054,7 +2212,7 @@ func file_twinstep_v1_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_records_proto_rawDesc), len(file_twinstep_v1_records_proto_rawDesc)),
-			NumEnums:      6,
+			NumEnums:      7,
 			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -17,6 +17,11 @@ func Tally(b *pb.Batch) string {
 	text := fmt.Sprintf("%d accepted", b.Accepted)
 	if b.Audit {
 		text = fmt.Sprintf("%d replayed, %s", b.Accepted, terminal.Count(b.Alarms, "alarm"))
+	} else if b.Alarms > 0 {
+		text += fmt.Sprintf(" (%d with an alarm)", b.Alarms)
+	}
+	if b.WrongTraces > 0 {
+		text += fmt.Sprintf(", %s with the right output", terminal.Count(b.WrongTraces, "wrong trace"))
 	}
 	if b.BothWrong > 0 {
 		text += fmt.Sprintf(", %d both-wrong", b.BothWrong)
@@ -46,6 +51,8 @@ func batchState(b *pb.Batch) string {
 		return "alarm"
 	case b.DroppedMs != 0:
 		return "dropped"
+	case b.OpenRecalls > 0 && client.Ended(b) == b.Jobs:
+		return "rechecking"
 	case b.Accepted == b.Jobs:
 		return "done"
 	case b.Stopped != "":
@@ -65,14 +72,14 @@ var Batches = ExplainedBatches(nil)
 func ExplainedBatches(waits map[string]string) View[*pb.Batch] {
 	return View[*pb.Batch]{
 		none:    "There are no batches yet. `twinstep submit --help` shows how to make one.",
-		headers: []string{"BATCH", "STATE", "ENDED", "JOBS", "ACCEPTED", "BOTH-WRONG", "UNRESOLVED", "DISPUTES", "TIME", "REASON"},
+		headers: []string{"BATCH", "STATE", "ENDED", "JOBS", "ACCEPTED", "BOTH-WRONG", "UNRESOLVED", "DISPUTES", "RECALLS", "TIME", "REASON"},
 		cells: func(b *pb.Batch) []any {
 			until := b.EndedMs
 			if until == 0 {
 				until = time.Now().UnixMilli()
 			}
 			return []any{b.Name, coloured(batchState(b)), terminal.Cell{Text: fmt.Sprintf("%d%%", percent(b)), Right: true},
-				b.Jobs, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, terminal.Between(b.SubmittedMs, until), cmp.Or(b.Stopped, waits[b.Name], leftOut(b))}
+				b.Jobs, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.OpenRecalls, terminal.Between(b.SubmittedMs, until), cmp.Or(b.Stopped, waits[b.Name], leftOut(b))}
 		},
 		json: func(b *pb.Batch) any {
 			return struct {
@@ -84,6 +91,9 @@ func ExplainedBatches(waits map[string]string) View[*pb.Batch] {
 				BothWrong    uint32  `json:"both_wrong"`
 				Unresolved   uint32  `json:"unresolved"`
 				OpenDisputes uint32  `json:"open_disputes"`
+				OpenRecalls  uint32  `json:"open_recalls"`
+				Recalls      uint32  `json:"recalls"`
+				WrongTraces  uint32  `json:"wrong_traces,omitempty"`
 				Alarms       uint32  `json:"alarms"`
 				Audit        bool    `json:"audit,omitempty"`
 				LeftOut      uint32  `json:"left_out,omitempty"`
@@ -94,7 +104,8 @@ func ExplainedBatches(waits map[string]string) View[*pb.Batch] {
 				DroppedMs    int64   `json:"dropped_ms,omitempty"`
 				Reason       string  `json:"reason,omitempty"`
 				Waiting      string  `json:"waiting,omitempty"`
-			}{b.Name, batchState(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.Alarms, b.Audit, b.LeftOut,
+			}{b.Name, batchState(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes,
+				b.OpenRecalls, b.Recalls, b.WrongTraces, b.Alarms, b.Audit, b.LeftOut,
 				b.GetOptions().GetPriority(), b.GetOptions().GetTrustedShare(), b.SubmittedMs, b.EndedMs, b.DroppedMs, b.Stopped, waits[b.Name]}
 		},
 	}

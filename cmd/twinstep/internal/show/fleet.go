@@ -41,31 +41,38 @@ func ownerState(o *pb.Owner) string {
 	if o.GetSuspended() {
 		return "suspended"
 	}
+	if o.GetRecallsDue() > 0 {
+		return "in-doubt"
+	}
 	return "active"
 }
 
 // Owners shows owners, each with the sum of its workers.
 var Owners = View[*pb.OwnerStatus]{
 	none:    "There are no owners yet. `twinstep owner add NAME` registers one.",
-	headers: []string{"OWNER", "STATE", "WORKERS", "VOUCHED", "FAULTS", "CONVICTED", "DRIFTS", "BENCHED", "SUSPICION", "SUSPECT"},
+	headers: []string{"OWNER", "STATE", "WORKERS", "VOUCHED", "FAULTS", "CONVICTED", "DRIFTS", "BENCHED", "SUSPICION", "SUSPECT", "WRONG-IN-A-PAIR"},
 	cells: func(s *pb.OwnerStatus) []any {
 		return []any{s.Owner.GetName(), coloured(ownerState(s.Owner)), s.Owner.GetWorkers(), s.Vouched, s.Faults, s.Convicted,
-			s.Drifts, s.Benched, terminal.Cell{Text: fmt.Sprintf("%.1f", float64(s.SuspicionMilli)/1000), Right: true}, s.Suspect}
+			s.Drifts, s.Benched, terminal.Cell{Text: fmt.Sprintf("%.1f", float64(s.SuspicionMilli)/1000), Right: true}, s.Suspect,
+			s.Owner.GetWrongResults() + s.Owner.GetSharedWrongRoots()}
 	},
 	json: func(s *pb.OwnerStatus) any {
 		return struct {
-			Name       string  `json:"name"`
-			State      string  `json:"state"`
-			Machines   uint32  `json:"workers"`
-			MaxWorkers uint32  `json:"max_workers,omitempty"`
-			Vouched    uint64  `json:"vouched"`
-			Faults     uint32  `json:"faults"`
-			Convicted  uint32  `json:"convicted"`
-			Drifts     uint32  `json:"drifts"`
-			Benched    uint32  `json:"benched"`
-			Suspicion  float64 `json:"suspicion"`
-			Suspect    uint32  `json:"suspect"`
+			Name             string  `json:"name"`
+			State            string  `json:"state"`
+			Machines         uint32  `json:"workers"`
+			MaxWorkers       uint32  `json:"max_workers,omitempty"`
+			Vouched          uint64  `json:"vouched"`
+			Faults           uint32  `json:"faults"`
+			Convicted        uint32  `json:"convicted"`
+			Drifts           uint32  `json:"drifts"`
+			Benched          uint32  `json:"benched"`
+			Suspicion        float64 `json:"suspicion"`
+			Suspect          uint32  `json:"suspect"`
+			WrongResults     uint32  `json:"wrong_results"`
+			SharedWrongRoots uint32  `json:"shared_wrong_roots"`
+			RecallsDue       uint32  `json:"recalls_due"`
 		}{s.Owner.GetName(), ownerState(s.Owner), s.Owner.GetWorkers(), s.Owner.GetMaxWorkers(), s.Vouched, s.Faults, s.Convicted,
-			s.Drifts, s.Benched, float64(s.SuspicionMilli) / 1000, s.Suspect}
+			s.Drifts, s.Benched, float64(s.SuspicionMilli) / 1000, s.Suspect, s.Owner.GetWrongResults(), s.Owner.GetSharedWrongRoots(), s.Owner.GetRecallsDue()}
 	},
 }

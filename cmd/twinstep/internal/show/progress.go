@@ -80,6 +80,9 @@ func (p *Progress) describe(b *pb.Batch, now time.Time) string {
 	if b.OpenDisputes > 0 {
 		text += "  " + terminal.Count(b.OpenDisputes, "dispute")
 	}
+	if b.OpenRecalls > 0 {
+		text += "  " + terminal.Count(b.OpenRecalls, "recall")
+	}
 	return text
 }
 

@@ -13,6 +13,17 @@ import (
 
 func outcome(r *pb.Result) string { return terminal.Word(r.GetOutcome(), "OUTCOME_") }
 
+// standingOf is a job's outcome, unless something has happened to its output since.
+func standingOf(job *pb.JobResult) string {
+	switch {
+	case job.Alarm:
+		return "alarm"
+	case job.Recalled:
+		return "recalled"
+	}
+	return outcome(job.Result)
+}
+
 // shortHex is enough of a hash for a person to compare.
 func shortHex(hash []byte) string { return fmt.Sprintf("%.6x", hash) }
 
@@ -23,9 +34,9 @@ var Results = View[*pb.JobResult]{
 	cells: func(job *pb.JobResult) []any {
 		r := job.Result
 		digest, _ := content.OfResult(r)
-		return []any{job.Name, coloured(outcome(r)), shortHex(digest), strings.Join(r.GetOwners(), ", "), r.GetReason()}
+		return []any{job.Name, coloured(standingOf(job)), shortHex(digest), strings.Join(r.GetOwners(), ", "), r.GetReason()}
 	},
-	json: func(job *pb.JobResult) any { return newResultLine(job.Name, job.Result) },
+	json: func(job *pb.JobResult) any { return newResultLine(job.Name, job.Result, job.Alarm) },
 }
 
 type resultLine struct {
@@ -36,29 +47,31 @@ type resultLine struct {
 	Files   uint32   `json:"files,omitempty"`
 	Owners  []string `json:"owners,omitempty"`
 	Reason  string   `json:"reason,omitempty"`
+	Alarm   bool     `json:"alarm,omitempty"`
 }
 
-func newResultLine(name string, r *pb.Result) resultLine {
+func newResultLine(name string, r *pb.Result, alarm bool) resultLine {
 	if r == nil {
 		return resultLine{Name: name}
 	}
 	digest, size := content.OfResult(r)
-	return resultLine{name, outcome(r), hex.EncodeToString(digest), size, r.Files.GetCount(), r.Owners, r.Reason}
+	return resultLine{name, outcome(r), hex.EncodeToString(digest), size, r.Files.GetCount(), r.Owners, r.Reason, alarm}
 }
 
-// Downloads lists only the jobs that were not accepted, and counts the outputs saved in dir.
-func Downloads(out *terminal.Output, results iter.Seq2[*pb.JobResult, error], dir string) error {
+// Downloads lists only the jobs that fell short, and counts the outputs saved in dir.
+func Downloads(out *terminal.Output, results iter.Seq2[*pb.JobResult, error], dir string, withAlarms bool) error {
 	if out.JSON {
 		return Results.Print(out, results)
 	}
 	saved, others := 0, terminal.Table{Headers: Results.headers}
 	for r, err := range results {
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case r.GetResult().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED:
+		}
+		if r.GetResult().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && (withAlarms || !r.Alarm) {
 			saved++
-		default:
+		}
+		if standingOf(r) != "accepted" {
 			others.Add(Results.cells(r)...)
 		}
 	}

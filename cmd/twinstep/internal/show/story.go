@@ -61,6 +61,12 @@ func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 	default:
 		out.Line("Outcome  none yet")
 	}
+	if job.GetRecall() != pb.Recall_RECALL_UNSPECIFIED {
+		out.Line("Recall   %s: %s", recallState(job), recallMeanings[job.Recall])
+	}
+	if job.GetAlarm() {
+		out.Line("ALARM    this output is wrong; `twinstep retry %s` runs the job again", batch)
+	}
 
 	attempts := terminal.Table{Headers: []string{"ATTEMPT", "WORKER", "OWNER", "GRANTED", "TOOK", "STATE", "ROOT", "NOTE"}}
 	for _, at := range job.GetAttempts() {
@@ -91,6 +97,20 @@ func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 	}
 }
 
+var recallMeanings = map[pb.Recall]string{
+	pb.Recall_RECALL_OPEN:      "another owner runs it again, since one that vouched for it was wrong elsewhere",
+	pb.Recall_RECALL_CONFIRMED: "another owner came to the same result",
+	pb.Recall_RECALL_REFUTED:   "the referee has shown that the accepted run went wrong",
+	pb.Recall_RECALL_UNCHECKED: "there was no other owner to run it, or the batch was cancelled; `twinstep audit` can check it",
+}
+
+func recallState(job *pb.Job) string {
+	if job.GetRecall() == pb.Recall_RECALL_UNSPECIFIED {
+		return ""
+	}
+	return terminal.Word(job.Recall, "RECALL_")
+}
+
 func attemptState(at *pb.Attempt) string { return terminal.Word(at.State, "ATTEMPT_STATE_") }
 func disputeState(d *pb.Dispute) string  { return terminal.Word(d.State, "DISPUTE_STATE_") }
 
@@ -109,6 +129,7 @@ func attemptNote(at *pb.Attempt) terminal.Cell {
 type storyLine struct {
 	Batch string `json:"batch"`
 	resultLine
+	Recall   string        `json:"recall,omitempty"`
 	Program  string        `json:"program"`
 	Steps    uint64        `json:"steps"`
 	Attempts []attemptLine `json:"attempts"`
@@ -138,7 +159,7 @@ type disputeLine struct {
 func newStoryLine(batch string, r *pb.GetJobResponse) storyLine {
 	job := r.Job
 	s := storyLine{
-		batch, newResultLine(job.GetName(), job.GetResult()), programName(job.GetSpec().GetProgram()), job.GetSpec().GetSteps(),
+		batch, newResultLine(job.GetName(), job.GetResult(), job.GetAlarm()), recallState(job), programName(job.GetSpec().GetProgram()), job.GetSpec().GetSteps(),
 		[]attemptLine{}, []disputeLine{}, []any{},
 	}
 	for _, at := range job.GetAttempts() {

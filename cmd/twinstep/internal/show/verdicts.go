@@ -78,42 +78,30 @@ func Proof(out *terminal.Output, p *evidence.Proof) error {
 	return nil
 }
 
-// differs says what an alarm is about: a trace can go astray and still end right.
-func differs(alarm *pb.Alarm) string {
-	switch {
-	case alarm.BuiltOn != "":
-		return "input"
-	case outputDigest(alarm.Accepted) == outputDigest(alarm.Replayed):
-		return "trace"
-	}
-	return "output"
-}
-
 func outputDigest(r *pb.Result) string {
 	digest, _ := content.OfResult(r)
 	return hex.EncodeToString(digest)
 }
 
-// Alarms shows accepted jobs that a trusted replay contradicts.
+// Alarms shows accepted jobs whose output has been shown to be wrong.
 var Alarms = View[*pb.Alarm]{
-	none:    "No audit has raised an alarm.",
-	headers: []string{"BATCH", "JOB", "DIFFERS", "VOUCHED-BY", "RAISED", "AUDIT", "AUDIT-JOB", "BUILT-ON"},
+	none:    "There are no alarms.",
+	headers: []string{"BATCH", "JOB", "VOUCHED-BY", "RAISED", "REASON", "AUDIT", "AUDIT-JOB"},
 	cells: func(m *pb.Alarm) []any {
-		return []any{m.Batch, m.Job, terminal.Cell{Text: differs(m), Colour: terminal.Red}, strings.Join(m.Workers, ", "),
-			terminal.Clock(m.RaisedMs), m.Audit, m.AuditJob, m.BuiltOn}
+		return []any{m.Batch, m.Job, strings.Join(m.Workers, ", "), terminal.Clock(m.RaisedMs), m.Reason, m.Audit, m.AuditJob}
 	},
 	json: func(m *pb.Alarm) any {
 		return struct {
 			Batch    string   `json:"batch"`
 			Job      string   `json:"job"`
-			Differs  string   `json:"differs"`
+			Reason   string   `json:"reason"`
 			Workers  []string `json:"workers"`
 			Accepted string   `json:"accepted_sha256"`
-			Replayed string   `json:"replayed_sha256"`
-			Audit    string   `json:"audit"`
-			AuditJob string   `json:"audit_job"`
+			Replayed string   `json:"replayed_sha256,omitempty"`
+			Audit    string   `json:"audit,omitempty"`
+			AuditJob string   `json:"audit_job,omitempty"`
 			RaisedMs int64    `json:"raised_ms"`
 			BuiltOn  string   `json:"built_on,omitempty"`
-		}{m.Batch, m.Job, differs(m), m.Workers, outputDigest(m.Accepted), outputDigest(m.Replayed), m.Audit, m.AuditJob, m.RaisedMs, m.BuiltOn}
+		}{m.Batch, m.Job, m.Reason, m.Workers, outputDigest(m.Accepted), outputDigest(m.Replayed), m.Audit, m.AuditJob, m.RaisedMs, m.BuiltOn}
 	},
 }

@@ -58,7 +58,7 @@ func coloured(word string) terminal.Cell {
 	switch word {
 	case "accepted", "active", "done", "follower", "leader":
 		cell.Colour = terminal.Green
-	case "benched", "drained", "drift", "incomplete", "probation", "recovering", "stopped", "suspect", "timed-out", "unresolved":
+	case "benched", "drained", "drift", "in-doubt", "incomplete", "probation", "recalled", "rechecking", "recovering", "stopped", "suspect", "timed-out", "unresolved":
 		cell.Colour = terminal.Yellow
 	case "alarm", "bad-proof", "both-wrong", "convicted", "failed", "quarantined", "revoked", "suspended", "unreachable", "wrong-step":
 		cell.Colour = terminal.Red

@@ -13,7 +13,7 @@ export const link = (page, query, ...children) => h("a", { href: address(page, q
 const tones = {
   good: ["accepted", "active", "done", "follower", "leader"],
   busy: ["running", "open", "committed", "disputed"],
-  warn: ["waiting", "unresolved", "incomplete", "stopped", "suspect", "timed-out", "silent", "recovering", "drained", "abandoned", "probation", "failed", "refuted"],
+  warn: ["waiting", "unresolved", "incomplete", "stopped", "suspect", "timed-out", "silent", "recovering", "drained", "abandoned", "probation", "failed", "refuted", "recalled", "rechecking"],
   bad: ["both-wrong", "wrong-step", "bad-proof", "convicted", "quarantined", "suspended", "revoked", "unreachable", "alarm"],
   drift: ["drift", "benched"],
 };

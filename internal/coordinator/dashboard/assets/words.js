@@ -38,4 +38,4 @@ export const hex = (base64) => Array.from(bytes(base64), (b) => b.toString(16).p
 export const text = (base64) => new TextDecoder().decode(bytes(base64));
 
 // word turns ATTEMPT_STATE_TIMED_OUT into timed-out, as the command line does.
-export const word = (name) => name.replace(/^(OUTCOME|\w+?_(STATE|KIND))_/, "").toLowerCase().replaceAll("_", "-");
+export const word = (name) => name.replace(/^(OUTCOME|RECALL|\w+?_(STATE|KIND))_/, "").toLowerCase().replaceAll("_", "-");

@@ -225,7 +225,7 @@ test("an alarm is shown above every page", async () => {
   await cluster.do("wait", "rigged");
   await assert.rejects(cluster.do("audit", "rigged", "--name", "check"), /1 alarm/);
   await visit("fleet");
-  await see("An audit contradicts 1 accepted result.");
+  await see("1 accepted output is wrong.");
   await follow("See which, and who vouched.");
   await see("bonnie/b");
   await inspect("alarms");

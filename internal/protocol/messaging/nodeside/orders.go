@@ -139,7 +139,7 @@ func earliest(a, b time.Time) time.Time {
 var notices = map[string]string{
 	"convicted":   "this worker gave a wrong result and gets no more work; the operator has the evidence",
 	"quarantined": "the operator has quarantined this worker",
-	"suspended":   "the operator has suspended this worker's owner",
+	"suspended":   "this worker's owner is suspended, by the operator or for a wrong result; the operator can lift that",
 	"drained":     "the operator has drained this worker",
 	"benched":     "this worker's arithmetic differs from the referee's; that is no fault, and it will be tested again",
 	"probation":   "another of this owner's workers was convicted lately, so this new one gets less work at first",

@@ -66,18 +66,18 @@ type LabServiceClient interface {
 	// options; others under that name are "already_exists". A refused job is
 	// "invalid_argument", with a RefusedJob detail.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
-	// Cancel ends the batch's remaining jobs as unresolved.
+	// Cancel ends the batch's remaining jobs as unresolved, and gives up its recalls.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
-	// Retry makes a new batch of the jobs of an ended one that were not accepted,
-	// with the same priority and trusted share, and no deadline.
+	// Retry makes a new batch of the jobs of an ended one that were not accepted or
+	// have an alarm, with the same priority and trusted share, and no deadline.
 	Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error)
 	ListBatches(context.Context, *v1.ListBatchesRequest) (*v1.ListBatchesResponse, error)
 	ListResults(context.Context, *v1.ListResultsRequest) (*v1.ListResultsResponse, error)
 	ListVerdicts(context.Context, *v1.ListVerdictsRequest) (*v1.ListVerdictsResponse, error)
 	GetJob(context.Context, *v1.GetJobRequest) (*v1.GetJobResponse, error)
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
-	// Audit makes a batch of trusted replays of accepted jobs. Each that differs
-	// raises an alarm. The same request again returns that audit as it is;
+	// Audit makes a batch of trusted replays of accepted jobs. Each whose output
+	// differs raises an alarm. The same request again returns that audit as it is;
 	// another request under its name is refused.
 	Audit(context.Context, *v1.AuditRequest) (*v1.AuditResponse, error)
 	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
@@ -304,18 +304,18 @@ type LabServiceHandler interface {
 	// options; others under that name are "already_exists". A refused job is
 	// "invalid_argument", with a RefusedJob detail.
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
-	// Cancel ends the batch's remaining jobs as unresolved.
+	// Cancel ends the batch's remaining jobs as unresolved, and gives up its recalls.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
-	// Retry makes a new batch of the jobs of an ended one that were not accepted,
-	// with the same priority and trusted share, and no deadline.
+	// Retry makes a new batch of the jobs of an ended one that were not accepted or
+	// have an alarm, with the same priority and trusted share, and no deadline.
 	Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error)
 	ListBatches(context.Context, *v1.ListBatchesRequest) (*v1.ListBatchesResponse, error)
 	ListResults(context.Context, *v1.ListResultsRequest) (*v1.ListResultsResponse, error)
 	ListVerdicts(context.Context, *v1.ListVerdictsRequest) (*v1.ListVerdictsResponse, error)
 	GetJob(context.Context, *v1.GetJobRequest) (*v1.GetJobResponse, error)
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
-	// Audit makes a batch of trusted replays of accepted jobs. Each that differs
-	// raises an alarm. The same request again returns that audit as it is;
+	// Audit makes a batch of trusted replays of accepted jobs. Each whose output
+	// differs raises an alarm. The same request again returns that audit as it is;
 	// another request under its name is refused.
 	Audit(context.Context, *v1.AuditRequest) (*v1.AuditResponse, error)
 	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)

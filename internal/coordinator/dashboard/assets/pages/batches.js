@@ -21,6 +21,7 @@ async function find(query) {
 
 function state(b) {
   if (b.alarms) return "alarm";
+  if (b.endedMs && b.openRecalls) return "rechecking";
   if (b.accepted === b.jobs) return "done";
   if (b.stopped) return "stopped";
   if (b.endedMs) return "incomplete";
@@ -81,8 +82,10 @@ export async function batches(query) {
 }
 
 function standing(b) {
-  if (b.alarms) return notice("bad", `${count(b.alarms, "trusted replay differs", "trusted replays differ")} from what was accepted.`, link("alarms", {}, "See the alarms."));
+  if (b.alarms) return notice("bad", `${count(b.alarms, "accepted output is", "accepted outputs are")} wrong.`, link("alarms", {}, "See the alarms."));
   if (b.wait) return notice("warn", "This batch is waiting.", sentence(b.wait));
+  if (b.wrongTraces) return notice("warn", `${count(b.wrongTraces, "accepted run")} went wrong on the way to the right output.`, "Those who vouched are suspended.");
+  if (b.openRecalls) return notice("warn", `${count(b.openRecalls, "accepted result is", "accepted results are")} being checked again.`, "One who vouched was wrong elsewhere.");
   if (b.stopped) return notice("warn", "Stopped early.", sentence(b.stopped));
   if (b.accepted === b.jobs && b.audit) return notice("good", "The audit found nothing.", "Every trusted replay matches what was accepted.");
   if (b.accepted === b.jobs) return notice("good", "Every job is accepted.", "Two owners agreed on each result, and every run that differed was refuted.");
@@ -90,7 +93,7 @@ function standing(b) {
     link("batch", { batch: b.name, filter: "JOB_FILTER_NOT_ACCEPTED" }, "See which, and why."));
 }
 
-const filters = { "": "All", JOB_FILTER_OPEN: "In progress", JOB_FILTER_DISPUTED: "Disputed", JOB_FILTER_NOT_ACCEPTED: "Not accepted" };
+const filters = { "": "All", JOB_FILTER_OPEN: "In progress", JOB_FILTER_DISPUTED: "Disputed", JOB_FILTER_NOT_ACCEPTED: "Not accepted, or wrong" };
 
 function jobs(query, found) {
   const tabs = Object.entries(filters).map(([filter, title]) =>

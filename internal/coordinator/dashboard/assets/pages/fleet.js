@@ -13,7 +13,7 @@ const meanings = {
   probation: "It gets little work until it has proved itself.",
   drained: "The operator has it finish what it holds.",
   quarantined: "The operator has taken its work away, and its word no longer counts.",
-  suspended: "The operator has suspended its owner.",
+  suspended: "Its owner is suspended, by the operator or for vouching for a wrong result.",
   revoked: "The token that it enrolled with is revoked.",
 };
 

@@ -9,6 +9,8 @@ import { verdictTable } from "./verdicts.js";
 const maxInputShown = 400;
 
 export function jobState(job) {
+  if (job.alarm) return "alarm";
+  if (word(job.recall) === "open") return "recalled";
   if (job.result) return word(job.result.outcome);
   if (job.disputes.some((d) => word(d.state) === "open")) return "disputed";
   return job.attempts.length > 0 ? "running" : "queued";
@@ -16,8 +18,8 @@ export function jobState(job) {
 
 function attemptState(job, a) {
   if (a.verdict !== "0") return word(a.verdictKind);
-  if (a.root && a.root === job.result?.root) return "accepted";
-  if (a.refuted || (a.root && job.result?.root)) return "refuted";
+  if (a.root && a.root === job.result?.root && !a.refuted) return "accepted";
+  if (a.refuted) return "refuted";
   return a.silent ? "silent" : word(a.state);
 }
 
@@ -79,8 +81,10 @@ function timeline(story, query) {
     h(".lane", h(".name"), h(".stretch.axis", h("span", clock(fromMs)), h("span", `+${duration(spanMs / 2)}`), h("span", `+${duration(spanMs)}`))));
 }
 
-function outcome({ result }) {
+function outcome({ result, alarm, recall }) {
   if (!result) return "";
+  if (alarm) return notice("bad", "This output is wrong. Do not use it.", `It was accepted at ${clock(result.endedMs)}, on the word of ${result.owners.join(" and ")}.`);
+  if (word(recall) === "open") return notice("warn", "Accepted, and being checked again.", "One who vouched for it was wrong elsewhere.");
   if (result.reason) return notice(toneOf(word(result.outcome)), `No result, as of ${clock(result.endedMs)}.`, sentence(result.reason));
   return notice("good", `Accepted at ${clock(result.endedMs)},`, `on the word of ${result.owners.join(" and ")}.`);
 }

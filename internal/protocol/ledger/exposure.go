@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// An attempt is exposed when it is found at fault, or found wrong where the checks
+// before acceptance do not look. With an accomplice for a partner it would have been
+// accepted, so others like it may have been. This file decides which results are
+// recalled for that. journal/recall.md has the odds behind the constants.
+
+const (
+	// Bad hardware explains one exposure for this many of an owner's accepted results.
+	resultsPerExcuse = 1000
+	maxExcuses       = 8
+
+	// Each exposure recalls this many results, the latest first, and the next one goes
+	// on from there. So a wave of lies is searched as deeply as it is wide.
+	recalledPerExposure = 256
+	// No recall goes further back than either of these.
+	maxRecent      = 4096
+	recallWithinMs = 24 * 60 * 60 * 1000
+)
+
+// beyondDoubt reports whether bad hardware explains an owner's exposures. Until it
+// does again, each new result of the owner is recalled as soon as it is accepted.
+func beyondDoubt(owner *ledgerpb.Owner) bool { return owner.Credit >= 0 }
+
+// wouldPass reports whether a trace that first goes wrong in these steps could pass
+// the checks before acceptance. Honest drift nearly always shows too early for that.
+func wouldPass(spec *pb.Spec, steps *pb.Steps) bool {
+	layout, _ := trace.LayoutOf(spec)
+	return steps.Last > layout.Stretch(0).Last && steps.First < layout.Ending().First
+}
+
+// expose recalls the results that rest on an attempt's worker and, if the worker's
+// owner has no excuse left, those that rest on the owner. Names cost an owner nothing,
+// so only the owner's count can stop one that takes a new name for each lie.
+func (t *tx) expose(a *ledgerpb.Attempt) {
+	if a.Exposed {
+		return
+	}
+	a.Exposed = true
+	w := t.Worker(a.Worker)
+	t.recallLatest(w.recent())
+	t.dirtyWorkers.add(w)
+	// A broken machine spoils many runs at once, and once it is convicted it can spoil no more.
+	if w.Hold == pb.Hold_HOLD_CONVICTED || w.Owner == Referee {
+		return
+	}
+	t.dirtyOwners.add(w.owner)
+	if w.owner.Credit -= resultsPerExcuse; !beyondDoubt(w.owner) {
+		w.owner.Credit = max(w.owner.Credit, -resultsPerExcuse)
+		t.recallLatest(recentOf(w.owner))
+	}
+}
+
+// doubt puts an owner in doubt whatever its credit, for something that no hardware explains.
+func (t *tx) doubt(owner *ledgerpb.Owner) {
+	owner.Credit = -resultsPerExcuse
+	t.dirtyOwners.add(owner)
+	t.recallLatest(recentOf(owner))
+}
+
+// noteVoucher remembers that an accepted result rests on an attempt.
+func (t *tx) noteVoucher(job *ledgerpb.Job, a *ledgerpb.Attempt) {
+	w := t.Worker(a.Worker)
+	if w.Owner == Referee {
+		return
+	}
+	w.recent().push(t.store, IDOf(job))
+	recentOf(w.owner).push(t.store, IDOf(job))
+	w.owner.Credit = min(w.owner.Credit+1, maxExcuses*resultsPerExcuse)
+	t.dirtyWorkers.add(w)
+	t.dirtyOwners.add(w.owner)
+}
+
+// noteAccepted follows the acceptance of a job on the word of these attempts.
+func (t *tx) noteAccepted(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
+	if slices.ContainsFunc(vouchers, func(a *ledgerpb.Attempt) bool { return !beyondDoubt(t.Worker(a.Worker).owner) }) {
+		t.recall(job)
+	}
+	for _, a := range vouchers {
+		t.noteVoucher(job, a)
+	}
+}
+
+func (t *tx) recallLatest(results stack) {
+	for range min(recalledPerExposure, results.Depth) {
+		if job := t.findJob(results.pop(t.store)); job != nil && t.nowMs-job.Result.EndedMs < recallWithinMs {
+			t.recall(job)
+		}
+	}
+}
+
+// A stack holds the latest results of a worker or an owner. Its keys form a ring, so
+// the oldest result makes way once there are maxRecent.
+type stack struct {
+	*ledgerpb.Stack
+	prefix key
+}
+
+func (w *Worker) recent() stack {
+	if w.Recent == nil {
+		w.Recent = &ledgerpb.Stack{}
+	}
+	return stack{w.Recent, recentOfWorker.key().u32(w.Id)}
+}
+
+func recentOf(owner *ledgerpb.Owner) stack {
+	if owner.Recent == nil {
+		owner.Recent = &ledgerpb.Stack{}
+	}
+	return stack{owner.Recent, recentOfOwner.key().name(owner.Name).name("/")}
+}
+
+func (s stack) push(w Writer, id JobID) {
+	w.Set(s.prefix.u32(s.Top), key(nil).job(id))
+	s.Top, s.Depth = (s.Top+1)%maxRecent, min(s.Depth+1, maxRecent)
+}
+
+func (s stack) pop(r Reader) JobID {
+	s.Top, s.Depth = (s.Top+maxRecent-1)%maxRecent, s.Depth-1
+	id, _ := r.Get(s.prefix.u32(s.Top))
+	return JobID{decodeID(id), decodeID(id[4:])}
+}
