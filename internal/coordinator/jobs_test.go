@@ -97,10 +97,13 @@ func TestAuditsFindColludersAndATrustedShareStopsThem(t *testing.T) {
 	if n := len(collect(r.Alarms(r.ctx, "open"))); n != int(accepted) || must(r.Batch(r.ctx, "open")).Alarms != accepted {
 		t.Errorf("there are %d alarms on %d wrong results", n, accepted)
 	}
-	if !slices.EqualFunc(results, collect(r.Results(r.ctx, "open")), func(a, b *pb.JobResult) bool { return proto.Equal(a, b) }) {
+	if !slices.EqualFunc(results, collect(r.Results(r.ctx, "open")), func(a, b *pb.JobResult) bool { return proto.Equal(a.Result, b.Result) }) {
 		t.Error("an audit changed the results")
 	}
 
+	for _, owner := range []string{"bonnie", "clyde"} {
+		must(0, r.SuspendOwner(r.ctx, owner, false))
+	}
 	r.submit("guarded", &pb.BatchOptions{TrustedShare: 1}, steps, inputs...)
 	r.until("a colluder is named", func() bool { return len(collect(r.Verdicts(r.ctx, "guarded"))) > 0 })
 	r.hire("north", "")

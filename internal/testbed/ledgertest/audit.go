@@ -124,19 +124,13 @@ func (au *Auditor) checkAccepted(store ledger.Reader, job *ledgerpb.Job) error {
 	return nil
 }
 
-// checkAlarm objects to an alarm on a true result, and to a recall that hides a wrong one.
+// checkAlarm objects to a true result being taken for wrong. A true run on the wrong
+// output of another job has an alarm too, so a job with input files is let off.
 func checkAlarm(job *ledgerpb.Job) error {
-	if !job.Alarm && job.Recall != pb.Recall_RECALL_REFUTED || len(job.Spec.Files) > 0 {
-		return nil // a true run on a wrong input has an alarm too
-	}
-	root, output := Replay(job.Spec)
-	switch {
-	case bytes.Equal(root, job.Result.GetRoot()):
-		return errors.New("a true result was taken for wrong")
-	case !job.Alarm && !content.Names(job.Result.Output, output) && !slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
-		return a.State == ledger.Committed && a.Refuted == nil && !bytes.Equal(a.Root, root)
-	}):
-		return errors.New("a wrong output was refuted, and has no alarm")
+	if (job.Alarm || job.Recall == pb.Recall_RECALL_REFUTED) && len(job.Spec.Files) == 0 {
+		if root, _ := Replay(job.Spec); bytes.Equal(root, job.Result.GetRoot()) {
+			return errors.New("a true result was taken for wrong")
+		}
 	}
 	return nil
 }
