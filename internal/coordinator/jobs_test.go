@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -87,15 +88,25 @@ func TestAuditsFindColludersAndATrustedShareStopsThem(t *testing.T) {
 	audit := func(request *pb.AuditRequest) *pb.Batch {
 		return must(r.Wait(r.ctx, must(r.Audit(r.ctx, request)).Name))
 	}
+	// A flipped bit can fade, and then only the trace is wrong.
+	var wrong uint32
+	for name, output := range r.outputs("open") {
+		if i := must(strconv.Atoi(name[1:])); !bytes.Equal(output, trueOutput(inputs[i], steps)) {
+			wrong++
+		}
+	}
 	one := results[slices.IndexFunc(results, func(r *pb.JobResult) bool { return r.Result.Root != nil })].Name
-	if b := audit(&pb.AuditRequest{Batch: "open", Job: one}); b.Jobs != 1 || b.Alarms != 1 {
+	if b := audit(&pb.AuditRequest{Batch: "open", Job: one}); b.Jobs != 1 || b.Alarms+b.WrongTraces != 1 {
 		t.Errorf("the audit of one job is %v", b)
 	}
-	if b := audit(&pb.AuditRequest{Worker: "bonnie"}); b.Jobs != accepted || b.Alarms != accepted {
+	if b := audit(&pb.AuditRequest{Worker: "bonnie"}); b.Jobs != accepted || b.Alarms != wrong || b.WrongTraces != accepted-wrong {
 		t.Errorf("the audit of a worker is %v", b)
 	}
-	if n := len(collect(r.Alarms(r.ctx, "open"))); n != int(accepted) || must(r.Batch(r.ctx, "open")).Alarms != accepted {
-		t.Errorf("there are %d alarms on %d wrong results", n, accepted)
+	if n := len(collect(r.Alarms(r.ctx, "open"))); n != int(wrong) || must(r.Batch(r.ctx, "open")).Alarms != wrong {
+		t.Errorf("there are %d alarms on %d wrong results", n, wrong)
+	}
+	if n := len(r.outputs("open")); n != int(accepted-wrong) {
+		t.Errorf("%d outputs are handed over, of which only %d are right", n, accepted-wrong)
 	}
 	if !slices.EqualFunc(results, collect(r.Results(r.ctx, "open")), func(a, b *pb.JobResult) bool { return proto.Equal(a.Result, b.Result) }) {
 		t.Error("an audit changed the results")

@@ -51,7 +51,10 @@ class Rig:
         for node in (1, 2, 3):
             self.start_node(node)
         for owner in ("ada", "bob"):
-            self._start("worker", "--name", owner, "--data", owner, "--slots", "2", "--token", self.run("owner", "add", owner))
+            self.hire(owner)
+
+    def hire(self, owner, *flags):
+        return self._start("worker", "--name", owner, "--data", owner, "--slots", "2", "--token", self.run("owner", "add", owner), *flags)
 
     def run(self, *arguments):
         command = [self.binary, *arguments]

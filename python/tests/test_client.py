@@ -102,6 +102,25 @@ class Batches(Case):
         self.assertEqual([p.read_text() for p in folder.glob(".stale-*/m0")], ["last night"])
         self.assertEqual(client.download("unended", folder, partial=True), [])
 
+    def test_an_output_with_an_alarm_is_handed_over_only_on_request(self):
+        client = self.connect()
+        for worker in ("ada", "bob"):
+            rig.run("workers", "drain", worker)
+            self.addCleanup(rig.run, "workers", "reinstate", worker)
+        for owner in ("bonnie", "clyde"):
+            rig.hire(owner, "--misbehave", "lie:seed=7,step=200000")
+        self.run_batch(client, "rigged", [Job("a", "ocean", 400000, "nx=4 ny=4 seed=1 wind=100")])
+        client.download("rigged", rig.dir / "rigged")
+        self.assertRaises(subprocess.CalledProcessError, rig.run, "audit", "rigged")
+
+        self.assertEqual([result.alarm for result in client.results("rigged")], [True])
+        with self.assertWarnsRegex(UserWarning, "has an alarm"):
+            self.assertEqual(list(client.outputs("rigged")), [])
+        self.assertEqual(len(list(client.outputs("rigged", with_alarms=True))), 1)
+        with self.assertWarnsRegex(UserWarning, "were moved"):
+            self.assertRaises(twinstep.Incomplete, client.download, "rigged", rig.dir / "rigged")
+        self.assertFalse((rig.dir / "rigged/a").exists())
+
     def test_steps_are_never_rounded(self):
         client = self.connect()
         for steps in (0.3 / 0.1, float("nan"), float("inf"), True, "0200"):

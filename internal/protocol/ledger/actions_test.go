@@ -124,7 +124,7 @@ func TestBenchingGoesByDriftRate(t *testing.T) {
 		partner, third := y.join("south", "s", truthful), y.join("east", "e", truthful)
 		benched := 0
 		for range runs {
-			if job := y.finish(y.start(w, partner)); job.Result == nil {
+			if job := y.finish(y.start(w, partner)); job.Result == nil || ledger.Recalled(job) {
 				y.finish(job, third)
 			}
 			if w.Benched() {
@@ -204,7 +204,8 @@ func TestAnAuditRaisesOneAlarmForAWrongResultAndRewritesNothing(t *testing.T) {
 		t.Fatalf("the alarms are %v", alarms)
 	}
 	before, after := ledger.ReadJob(store, ledger.JobID{Batch: 1}), ledger.ReadJob(y.Store, ledger.JobID{Batch: 1})
-	if !proto.Equal(before, after) || !bytes.Equal(ledger.ReadOutput(store, before), ledger.ReadOutput(y.Store, after)) || a.Faults > 0 {
+	if !proto.Equal(before.Result, after.Result) || !after.Alarm || y.MayWork(a) || y.MayWork(b) ||
+		!bytes.Equal(ledger.ReadOutput(store, before), ledger.ReadOutput(y.Store, after)) || a.Faults > 0 {
 		t.Errorf("the job went from %v to %v", before, after)
 	}
 }

@@ -139,9 +139,10 @@ func TestANewNameServesItsOwnersProbationWithGoodWork(t *testing.T) {
 	y := newYard(t)
 	y.convict("rogue", "first")
 	w, partner := y.join("rogue", "second", truthful), y.join("north", "n", truthful)
+	third := y.join("south", "s", truthful) // for the recalls
 	for range 19 {
 		y.want(w, "probation")
-		y.finish(y.start(w, partner))
+		y.finish(y.finish(y.start(w, partner)), third)
 	}
 	y.want(w, "")
 
@@ -158,9 +159,10 @@ func TestOneBadWorkerDoesNotCondemnALargeOwner(t *testing.T) {
 	for i := range 1000 {
 		late = append(late, y.join("cloud", fmt.Sprint("late", i), truthful))
 	}
-	y.want(late[999], "probation") // names that have done nothing count for nothing
+	y.want(late[999], "probation")          // names that have done nothing count for nothing
+	third := y.join("south", "s", truthful) // for the recalls
 	for _, w := range late[:5] {
-		y.finish(y.start(w, partner))
+		y.finish(y.finish(y.start(w, partner)), third)
 	}
 	y.want(late[999], "")
 }

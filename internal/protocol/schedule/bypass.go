@@ -93,7 +93,7 @@ func (d *Scheduler) bypass(h ledger.Held) {
 func (d *Scheduler) standIn(queues []*queue) {
 	var pools []*pool
 	for _, q := range queues {
-		if q.ending() {
+		if q.ending() || q.batch.Stopped != "" {
 			pools = append(pools, &q.repairs, &q.halves)
 		}
 	}
@@ -113,7 +113,7 @@ func (d *Scheduler) standIn(queues []*queue) {
 // instead would let stallers lift their own. A lack of owners strands nothing: the
 // lab is told of it, rather than have the coordinators run its batch.
 func (d *Scheduler) stranded(job *ledgerpb.Job) bool {
-	stranded, replayable := slices.ContainsFunc(job.Attempts, (*ledgerpb.Attempt).GetBypassed), false
+	stranded, replayable := ledger.Recalled(job) || slices.ContainsFunc(job.Attempts, (*ledgerpb.Attempt).GetBypassed), false
 	for _, m := range d.machines {
 		w := d.ledger.Worker(m.id)
 		if !d.working(m) || !m.mayRun(w, job.Spec) || !m.couldFit(job) {

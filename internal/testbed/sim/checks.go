@@ -59,6 +59,9 @@ func (w *world) checkPairs(e ledger.Entry, changes ledger.Changes) {
 		return c.GetTakeAction() != nil || c.GetSetOwner() != nil || c.GetEnrol() != nil
 	})
 	for _, job := range changes.Jobs {
+		if id := ledger.IDOf(job); job.Result != nil && w.log.acceptedBefore[id] == 0 {
+			w.log.acceptedBefore[id] = w.log.ledger.Horizon()
+		}
 		for _, a := range job.Attempts {
 			if a.State == ledger.Granted {
 				w.log.paired[a.Id] = w.honest(a.Worker)
@@ -66,6 +69,10 @@ func (w *world) checkPairs(e ledger.Entry, changes ledger.Changes) {
 				delete(w.log.paired, a.Id)
 			}
 			if job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED || !w.log.paired[a.Id] {
+				continue
+			}
+			// A run for a recall is too late to stop the acceptance. It must stop the confirmation.
+			if a.Id >= w.log.acceptedBefore[ledger.IDOf(job)] && job.Recall != pb.Recall_RECALL_CONFIRMED {
 				continue
 			}
 			if root, _ := ledgertest.Replay(job.Spec); !bytes.Equal(root, job.Result.Root) {

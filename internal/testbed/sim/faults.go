@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -199,4 +200,25 @@ func (w *world) meddle() {
 	}
 	do(steps[0])
 	w.after(w.outage(), undo)
+}
+
+// resumeOwners is the operator, who soon lets an owner work again after a wrong result
+// has suspended it. The owner may be one of the two honest ones, with a cheat in its midst.
+func (w *world) resumeOwners(changes ledger.Changes) {
+	for _, id := range changes.Workers {
+		owner := w.log.ledger.Owner(w.log.ledger.Worker(id).Owner)
+		if owner.WrongResults == w.log.forgiven[owner.Name] {
+			continue
+		}
+		w.log.forgiven[owner.Name] = owner.WrongResults
+		w.tally["owners suspended for a wrong result"]++
+		var resume func()
+		resume = func() {
+			command := ledgertest.Command(&ledgerpb.SetOwner{Name: owner.Name, Suspended: new(false)})
+			if !w.log.append(&ledgerpb.Proposal{Commands: []*ledgerpb.Command{command}}) {
+				w.after(time.Second, resume)
+			}
+		}
+		w.after(5*time.Second, resume)
+	}
 }

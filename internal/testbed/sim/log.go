@@ -25,10 +25,12 @@ type log struct {
 	ledger  *ledger.Ledger
 	store   ledgertest.Store
 
-	leaderlessAt time.Duration
-	paired       map[uint64]bool // honest attempts that have not committed, and still count
-	tests        map[uint32]int  // sat, by worker
-	idle         bool            // no batch is live
+	leaderlessAt   time.Duration
+	paired         map[uint64]bool         // honest attempts that have not committed, and still count
+	acceptedBefore map[ledger.JobID]uint64 // the first attempt that was granted after each job had its result
+	forgiven       map[string]uint32       // the wrong results of each owner that the operator has seen to
+	tests          map[uint32]int          // sat, by worker
+	idle           bool                    // no batch is live
 }
 
 type entry struct {
@@ -38,7 +40,10 @@ type entry struct {
 
 func newLog(w *world) *log {
 	store := ledgertest.Store{}
-	return &log{world: w, store: store, ledger: ledger.Load(store), paired: map[uint64]bool{}, tests: map[uint32]int{}}
+	return &log{
+		world: w, store: store, ledger: ledger.Load(store),
+		paired: map[uint64]bool{}, acceptedBefore: map[ledger.JobID]uint64{}, forgiven: map[string]uint32{}, tests: map[uint32]int{},
+	}
 }
 
 // propose puts commands to the log through a node. It tells that node whether
@@ -88,6 +93,7 @@ func (l *log) append(p *ledgerpb.Proposal) bool {
 	l.checkTests(p)
 	l.checkTimeout(changes)
 	l.checkPairs(e, changes)
+	l.resumeOwners(changes)
 	l.idle = len(l.ledger.Batches()) == 0
 	for _, n := range l.nodes {
 		n.follow()
