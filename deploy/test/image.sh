@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Builds the image from a release, and runs a batch on a coordinator and two workers in it,
+# Builds the image from a release, and runs a jailed program on a coordinator and two workers in it,
 # with the arguments that the Kubernetes manifests give them. They run as the image's user,
 # with no capability and the default seccomp profile, in a chroot. No cgroup bounds them.
-# It needs root, and Debian's buildah, python3-yaml, ca-certificates and jq.
+# It needs root, and Debian's buildah, python3-yaml, ca-certificates, make, gcc and jq.
 # shellcheck source=common.sh
 . "$(dirname "$0")/common.sh"
 
@@ -41,6 +41,10 @@ for owner in north south; do
 	pod $owner workers.yaml join.token
 done
 
+# The example in C runs in the jail, and gives the same bytes as the built-in model.
+make --silent -C "$repository/examples" BUILD="$work" "$work/ocean"
+twinstep program add jailed ./ocean
 twinstep sweep ocean 'nx=16 ny=16 seed={1..8} wind=100' --steps 20000 >night.jsonl
-twinstep submit night.jsonl --batch night
+jq --compact-output '.program = "jailed"' night.jsonl >jailed.jsonl
+twinstep submit jailed.jsonl --batch night
 check_outputs night night.jsonl
