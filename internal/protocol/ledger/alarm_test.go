@@ -1,0 +1,67 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func builtOn(outputs ...string) *pb.Spec {
+	spec := Spec(Lasting, 9, 50)
+	for _, name := range outputs {
+		spec.Files = append(spec.Files, &pb.Mount{OutputOf: name, Pack: content.Of(nil)})
+	}
+	return spec
+}
+
+func TestAnAlarmReachesEveryJobThatWasBuiltOnTheOutput(t *testing.T) {
+	y := newYard(t)
+	colluder := Player{Kind: Lie, Step: 2500}
+	a, b := y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder)
+	north, south, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful)
+	run := func(batch string, index uint32, workers ...*ledger.Worker) {
+		id := ledger.JobID{Batch: ledger.ReadBatch(y.Store, batch).Id, Index: index}
+		y.Do(y.Grant(id, 0))
+		y.finish(y.Job(id), workers...)
+	}
+	wrong := Spec(Lasting, 1, 5000)
+	y.do(Stage("mon", nil, wrong, Spec(Lasting, 2, 50)))
+	run("mon", 0, a, b)
+	run("mon", 1, north, south)
+	y.do(Stage("tue", nil, builtOn("mon/mon0"), builtOn("mon/mon1")))
+	run("tue", 0, north, south)
+	run("tue", 1, north, south)
+	// These have not even started, and the first is reached in two ways.
+	y.do(Stage("wed", nil, builtOn("tue/tue0", "mon/mon0"), builtOn("tue/tue1", "tue/tue0"), builtOn("tue/tue1")))
+
+	audit := Stage("audit", nil, wrong)
+	audit.Batch.Audit, audit.Jobs[0].Audited = true, &ledgerpb.Audited{Batch: 1}
+	y.do(audit)
+	run("audit", 0, pool)
+	var got []string
+	for _, alarm := range ledger.ReadAlarms(y.Store, nil, nil) {
+		got = append(got, fmt.Sprint(alarm.Job, "<", alarm.BuiltOn))
+	}
+	if !slices.Equal(got, []string{"mon0<", "tue0<mon/mon0", "wed0<mon/mon0", "wed1<tue/tue0"}) {
+		t.Errorf("the alarms are %v", got)
+	}
+	run("wed", 0, north, south)
+	if tue, wed := ledger.ReadBatch(y.Store, "tue"), ledger.ReadBatch(y.Store, "wed"); tue.Alarms != 1 || wed.Alarms != 2 {
+		t.Errorf("the batches count %d and %d", tue.Alarms, wed.Alarms)
+	}
+
+	// A node may have checked these just before the alarm, or just before a drop.
+	gone := builtOn("tue/tue1")
+	gone.Files[0].Pack = content.Of(make([]byte, content.MaxInlineBytes+1))
+	for name, spec := range map[string]*pb.Spec{"alarmed": builtOn("tue/tue0"), "gone": gone, "sound": builtOn("tue/tue1")} {
+		if y.do(Stage(name, nil, spec)); (ledger.ReadBatch(y.Store, name) != nil) != (name == "sound") {
+			t.Errorf("the batch that is built on what is %s was wrongly taken or refused", name)
+		}
+	}
+}
