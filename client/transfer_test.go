@@ -41,6 +41,19 @@ func TestEachDistinctLargeInputIsUploadedOnce(t *testing.T) {
 	}
 }
 
+func TestFilesThatJobsShareAreUploadedOnceHoweverSmall(t *testing.T) {
+	c, nodes := fakeCluster(t, 1)
+	atlas, namelist := fileWith(t, large(1)), fileWith(t, large(2)[:20_000])
+	// Sent with each job, the namelist would take them over the limit on a request.
+	jobs := make([]Job, 10_000)
+	for i := range jobs {
+		jobs[i].Files = []File{{Path: filepath.Dir(atlas)}, {Name: "data", Path: namelist}, {Name: "seed", Data: fmt.Append(nil, i)}}
+	}
+	if _, err := c.Submit(t.Context(), "b", jobs, nil); err != nil || nodes[0].puts.Load() != 2 {
+		t.Errorf("got %v after %d uploads, want 2", err, nodes[0].puts.Load())
+	}
+}
+
 func TestInputsFollowTheSubmissionToAnotherNode(t *testing.T) {
 	c, nodes := fakeCluster(t, 2)
 	nodes[0].refuse = always(connect.CodeUnavailable, "no leader")

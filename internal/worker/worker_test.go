@@ -17,6 +17,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/testbed/lossy"
@@ -175,6 +176,33 @@ func TestALargeInputIsDownloadedOnceAndAgainIfItRots(t *testing.T) {
 	for _, path := range must(filepath.Glob(filepath.Join(dir, "inputs", "*"))) {
 		os.WriteFile(path, make([]byte, len(large)), 0o600)
 	}
+	c.commit(&pb.Task{Attempt: 3, Spec: task.Spec})
+}
+
+func TestInputFilesAreDownloadedOnceAndAgainIfTheyRotWhileTheWorkerIsDown(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	task, _ := oceanTask(1, 16, 10)
+	files := bytes.Repeat([]byte("x"), 100<<10)
+	task.Spec.Files = []*pb.Mount{{Pack: content.Of(files)}}
+	cfg := worker.Config{Dir: t.TempDir(), Prover: hook(func(_ context.Context, job *trace.Job) {
+		if got, err := pack.ReadAll(job.Disk, task.Spec.Files[0].Pack); !bytes.Equal(got, files) {
+			t.Errorf("a run got the wrong files: %v", err)
+		}
+	})}
+	publish := func() { must(0, c.blobs[0].Put(sha256.Sum256(files), int64(len(files)), bytes.NewReader(files))) }
+	publish()
+	stop, _ := c.start(cfg)
+	c.commit(task)
+	c.blobs[0].Sweep(func(blob.Digest) bool { return false }, time.Now().Add(time.Hour))
+	c.commit(&pb.Task{Attempt: 2, Spec: task.Spec})
+
+	stop()
+	publish()
+	for _, path := range must(filepath.Glob(filepath.Join(cfg.Dir, "inputs", "*"))) {
+		os.WriteFile(path, make([]byte, len(files)), 0o600)
+	}
+	c.start(cfg)
 	c.commit(&pb.Task{Attempt: 3, Spec: task.Spec})
 }
 

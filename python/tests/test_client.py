@@ -2,11 +2,14 @@
 
 import base64
 import contextlib
+import dataclasses
 import hashlib
 import http.server
 import io
 import json
 import os
+import platform
+import random
 import signal
 import ssl
 import subprocess
@@ -162,6 +165,38 @@ class Batches(Case):
         environment = {**os.environ, "TWINSTEP_TOKEN": rig.token, "PYTHONPATH": ROOT / "python"}
         subprocess.run([sys.executable, ROOT / "python/examples/ensemble.py", picture], env=environment, check=True)
         self.assertEqual(picture.read_bytes()[:4], b"\x89PNG")
+
+
+@unittest.skipUnless((platform.system(), platform.machine()) == ("Linux", "x86_64"), "it needs the jail")
+class Files(Case):
+    def test_an_executable_gets_files_and_the_next_night_continues_from_its_own(self):
+        subprocess.run(["cc", "-O2", "-static", "-o", rig.dir / "river", ROOT / "cmd/twinstep/testdata/river.c"], check=True)
+        rig.run("program", "add", "river", "river", "--function", "day", "--memory-mib", "16")
+        common = rig.dir / "common"
+        (common / "out").mkdir(parents=True)
+        # Enough for two levels of the tree of a file's chunks, and for the index of names to branch.
+        (common / "rain").write_bytes(random.randbytes(9 << 20))
+        for i in range(600):
+            (common / f"gauge-{i}").write_text(str(i))
+        # These share a small file, which is then too much to send with each.
+        shared = twinstep.File("notes", bytes(30_000))
+        jobs = [Job(f"m{i}", "river", 20, args=["20", "1"], files=[common, shared, twinstep.File("settings", f"gain={i}")]) for i in range(5)]
+        client = self.connect()
+        self.run_batch(client, "river-mon", jobs)
+        restart = twinstep.File("restart.in", twinstep.Output("river-mon", "m3", "restart.out"))
+        self.run_batch(client, "river-tue", [dataclasses.replace(jobs[3], files=[*jobs[3].files, restart])])
+
+        (common / "settings").write_text("gain=3")
+        for batch in ("river-mon", "river-tue"):
+            subprocess.run([rig.dir / "river", "20", "1"], cwd=common, check=True)
+            output = dict(client.outputs(batch))["m3"]
+            client.download(batch, rig.dir / "rivers")
+            for name in ("out/series", "out/soil", "restart.out"):
+                self.assertEqual(output[name], (common / name).read_bytes())
+                self.assertEqual(output[name], (rig.dir / "rivers/m3" / name).read_bytes())
+            (common / "restart.out").rename(common / "restart.in")
+        self.assertEqual([r.sha256 for r in client.results("river-tue")], [line["sha256"] for line in rig.lines("results", "river-tue")])
+        self.assertRaisesRegex(twinstep.Invalid, "each a Path", client.submit, "bad", [Job("x", "river", 1, files=["common"])])
 
 
 class Failover(Case):

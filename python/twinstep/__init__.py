@@ -7,8 +7,9 @@ a failover by itself. Every output is checked against its digest before you see 
 
 from .client import Batch, Client, Job, Result
 from .errors import Damaged, Denied, Error, Exists, Incomplete, Invalid, NotFound, Unavailable
+from .files import File, Output
 
 __all__ = [
-    "Batch", "Client", "Job", "Result",
+    "Batch", "Client", "File", "Job", "Output", "Result",
     "Damaged", "Denied", "Error", "Exists", "Incomplete", "Invalid", "NotFound", "Unavailable",
 ]

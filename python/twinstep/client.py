@@ -9,12 +9,14 @@ import os
 import secrets
 import time
 import warnings
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path, PureWindowsPath
 
+from . import files
 from .cluster import Cluster, Unmet
 from .errors import Damaged, Incomplete, Invalid, NotFound, Unavailable
+from .files import File, Output
 from .identity import Token
 from .inputs import MAX_INLINE_BYTES, Input
 from .progress import Progress
@@ -32,7 +34,12 @@ class Job:
     program: str
     steps: int
     #: Text or bytes are the input itself. A Path names a file that holds it.
-    input: str | bytes | Path
+    #: For an executable it is the standard input.
+    input: str | bytes | Path = b""
+    #: For an executable: its arguments, and its input files. A Path is a file, or a directory
+    #: whose files it gets. Where they overlap, the last counts.
+    args: Sequence[str] = ()
+    files: Sequence[Path | Output | File] = ()
 
 
 @dataclass(frozen=True)
@@ -67,12 +74,23 @@ class Result:
     outcome: str
     #: Why it was not accepted.
     reason: str | None
-    #: The output's digest in hex, its size, and who vouched for it.
+    #: The output's digest in hex, its size, and who vouched for it. The digest of an
+    #: executable's files is that of what sha256sum prints for them, sorted by name.
     sha256: str | None
     size: int | None
     owners: tuple[str, ...]
     #: The accepted output has been shown to be wrong.
     alarm: bool
+
+
+@dataclass(frozen=True)
+class _Stored:
+    """An output as the cluster keeps it: a state, or an archive of files."""
+
+    sha256: str
+    size: int
+    inline: bytes
+    is_files: bool
 
 
 class Client:
@@ -111,6 +129,13 @@ class Client:
         if deadline_s is not None and deadline_s < 0.001:
             raise Invalid("deadline_s must be at least 0.001")
         read, blobs, messages = functools.cache(Input), {}, []
+        packs = {}
+
+        def pack_of(source):
+            if source not in packs:
+                packs[source] = files.Pack(source)
+            return packs[source]
+
         for job in jobs:
             if not isinstance(job.input, (str, bytes, Path)):
                 raise Invalid(f"the input of {job.name} must be text, bytes or a Path, not {type(job.input).__name__}")
@@ -118,6 +143,10 @@ class Client:
             messages.append({"name": job.name, "program": job.program, "steps": _steps(job), **source.fields})
             if source.is_blob:
                 blobs[source.sha256] = source
+            if isinstance(job.args, str) or not all(isinstance(arg, str) for arg in job.args):
+                raise Invalid(f"the args of {job.name} must be a list of strings")
+            messages[-1].update(args=list(job.args), files=[files.mount(item, pack_of) for item in job.files])
+        blobs.update((pack.sha256, pack) for pack in packs.values() if pack.is_blob)
         options = {"priority": priority, "deadlineAfterMs": round(1000 * (deadline_s or 0)), "trustedShare": trusted_share}
 
         def send(node):
@@ -158,22 +187,24 @@ class Client:
         """Yields the jobs that have ended so far."""
         return (result for result, _ in self._results(batch, outputs=False))
 
-    def outputs(self, batch: str, *, with_alarms: bool = False) -> Iterator[tuple[str, bytes]]:
+    def outputs(self, batch: str, *, with_alarms: bool = False) -> Iterator[tuple[str, bytes | dict[str, bytes]]]:
         """Yields the name and the checked output of each job accepted so far.
 
+        An executable's output is a dict of the files that it wrote.
         An output that has an alarm is wrong. It is left out with a warning, unless with_alarms is true.
         """
-        for result, inline in self._results(batch, outputs=True, alarmedOutputs=with_alarms):
+        for result, output in self._results(batch, outputs=True, alarmedOutputs=with_alarms):
             if result.alarm and not with_alarms:
                 warnings.warn(f"the output of {result.name} has an alarm, and is left out", stacklevel=2)
             elif result.outcome == "accepted":
                 file = io.BytesIO()
-                self._fetch(result, inline, file)
-                yield result.name, file.getvalue()
+                self._fetch(result, output, file)
+                yield result.name, files.read(file, result.sha256) if output.is_files else file.getvalue()
 
     def download(self, batch: str, directory: str | os.PathLike, *, partial: bool = False) -> list[Path]:
         """Streams each accepted output to directory/NAME, which appears only once it is checked.
 
+        An executable's output is a folder of the files that it wrote.
         If a job has no output, or one with an alarm, this saves the others and raises Incomplete,
         unless partial is true. An older file with that job's name is moved into a hidden folder.
         It also raises Incomplete while an output that it saved is being checked again.
@@ -187,12 +218,14 @@ class Client:
                 name = record["name"]
                 if PureWindowsPath(name).name != name or name in ("", ".."):
                     raise Invalid(f"the job name {name!r} is unsafe as a file name")
-                result, inline = _result(record) if "result" in record else (None, None)
+                result, output = _result(record) if "result" in record else (None, None)
                 if result and result.outcome == "accepted" and not result.alarm:
                     recalled += record.get("recalled", False)
-                    with draft.open("wb") as file:
-                        self._fetch(result, inline, file)
-                    paths.append(draft.replace(directory / name))
+                    with draft.open("w+b") as file:
+                        self._fetch(result, output, file)
+                        if output.is_files:
+                            files.save(file, result.sha256, directory / name)
+                    paths.append(directory / name if output.is_files else draft.replace(directory / name))
                     continue
                 missing += 1
                 if os.path.lexists(directory / name):
@@ -228,11 +261,11 @@ class Client:
                 return
             request["page"] = answer["nextPage"]
 
-    def _fetch(self, result, inline, file):
-        if result.size > MAX_INLINE_BYTES:
-            self._cluster.on_any(lambda node: node.download(result.sha256, result.size, file), self.timeout_s)
-        elif hashlib.sha256(inline).hexdigest() == result.sha256:
-            file.write(inline)
+    def _fetch(self, result, output, file):
+        if output.size > MAX_INLINE_BYTES:
+            self._cluster.on_any(lambda node: node.download(output.sha256, output.size, file), self.timeout_s)
+        elif hashlib.sha256(output.inline).hexdigest() == output.sha256:
+            file.write(output.inline)
         else:
             raise Damaged(f"the output of {result.name} does not match its digest")
 
@@ -254,12 +287,18 @@ def _batch(record):
 
 def _result(record):
     result, output = record["result"], record["result"].get("output", {})
+    shown = result.get("files", output)
+    stored = _Stored(_hex(output), int(output.get("size", 0)), base64.b64decode(output.get("inline", "")), "files" in result)
     return Result(
         name=record["name"],
         outcome=result["outcome"].removeprefix("OUTCOME_").lower().replace("_", "-"),
         reason=result.get("reason"),
-        sha256=base64.b64decode(output["sha256"]).hex() if output else None,
-        size=int(output.get("size", 0)) if output else None,
+        sha256=_hex(shown) if output else None,
+        size=int(shown.get("size", 0)) if output else None,
         owners=tuple(result.get("owners", ())),
         alarm=record.get("alarm", False),
-    ), base64.b64decode(output.get("inline", ""))
+    ), stored
+
+
+def _hex(record):
+    return base64.b64decode(record.get("sha256", "")).hex()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 	"strings"
@@ -89,4 +90,11 @@ func ReadAlarms(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *pb.
 		prefix = prefix.u32(b.Id)
 	}
 	return scan[pb.Alarm](r, prefix, page)
+}
+
+// sameOutput compares files by their listing, since another version may pack them differently.
+func sameOutput(a, b *pb.Result) bool {
+	first, _ := content.OfResult(a)
+	second, _ := content.OfResult(b)
+	return bytes.Equal(first, second)
 }

@@ -55,7 +55,7 @@ func (t *tx) compareWithAudited(replay Held) {
 		}
 	}
 	audit := t.batches[replay.Job.Batch]
-	if bytes.Equal(job.Result.Output.Sha256, replay.Job.Result.Output.Sha256) {
+	if sameOutput(job.Result, replay.Job.Result) {
 		audit.WrongTraces++
 		if Recalled(job) {
 			t.endRecall(job, recallRefuted)

@@ -145,10 +145,10 @@ func overturned(job *ledgerpb.Job) bool {
 }
 
 // redelivered ends the recall of an overturned result with the output of the root that won.
-func (t *tx) redelivered(job *ledgerpb.Job, a *ledgerpb.Attempt, output *pb.Content) {
+func (t *tx) redelivered(job *ledgerpb.Job, a *ledgerpb.Attempt, again *pb.Result) {
 	switch {
 	case !overturned(job) || !slices.Contains(t.recheckers(job), a):
-	case bytes.Equal(output.Sha256, job.Result.Output.Sha256):
+	case sameOutput(again, job.Result):
 		t.endRecall(job, recallRefuted)
 	default:
 		t.condemn(job, &pb.Alarm{Reason: "the referee refuted its root, and another run gave another output"})

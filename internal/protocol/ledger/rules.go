@@ -164,7 +164,7 @@ func (t *tx) askForOutput(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 // delivered accepts a's output if a is still among those who agree.
 func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, output *pb.Content, files *pb.Files) {
 	if Recalled(job) {
-		t.redelivered(job, a, output)
+		t.redelivered(job, a, &pb.Result{Output: output, Files: files})
 	}
 	vouchers := t.agreement(job)
 	if job.Result != nil || !slices.Contains(vouchers, a) {

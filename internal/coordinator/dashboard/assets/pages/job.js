@@ -91,8 +91,15 @@ function outcome({ result, alarm, recall }) {
 
 const digest = (content) => [count(content.size, "byte"), h(".note", "SHA-256 ", h("code", hex(content.sha256)))];
 
+function inputFile({ name, from, outputOf, pack }) {
+  const [batch, job] = outputOf.split("/");
+  const origin = outputOf ? [from === "." ? " is the output of " : ` is ${from} from `, link("job", { batch, job }, outputOf)] : ` ${count(pack.size, "byte")}`;
+  return h("", h("code", name), h("span.note", origin));
+}
+
 export async function job(query) {
-  const story = await get("job", query), { job } = story, { input } = job.spec;
+  const story = await get("job", query), { job } = story, { input, args, files } = job.spec;
+  const isExecutable = job.spec.bundle?.diskBytes > 0, written = job.result?.files;
   return [
     heading([link("batches", {}, "Batches"), link("batch", { batch: query.batch }, query.batch)], job.name, badge(jobState(job))),
     h("", outcome(job)),
@@ -101,8 +108,10 @@ export async function job(query) {
     story.verdicts.length > 0 && card("Verdicts", "", verdictTable(story.verdicts)),
     card("The run", "", facts(
       ["Program", await programName(job.spec.program), h(".note", h("code", hex(job.spec.program)))],
-      ["Steps", number(job.spec.steps), h("span.note", ` over states of ${count(job.spec.stateBytes, "byte")}`)],
-      ["Input", input.inline && input.size <= maxInputShown ? h("code", text(input.inline)) : digest(input)],
-      job.result?.output && ["Output", digest(job.result.output)])),
+      ["Steps", number(job.spec.steps), !isExecutable && h("span.note", ` over states of ${count(job.spec.stateBytes, "byte")}`)],
+      args.length > 0 && ["Arguments", h("code", args.join(" "))],
+      files.length > 0 && ["Files", files.map(inputFile)],
+      input.size > 0 && ["Input", input.inline && input.size <= maxInputShown ? h("code", text(input.inline)) : digest(input)],
+      job.result?.output && ["Output", written && `${count(written.count, "file")}, `, digest(written ?? job.result.output)])),
   ];
 }

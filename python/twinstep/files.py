@@ -1,0 +1,198 @@
+"""An executable's input files and output files, as they travel: in packs.
+
+The Go packages program/chunk, program/folder and internal/protocol/pack describe the format.
+"""
+
+import base64
+import contextlib
+import hashlib
+import io
+import os
+import struct
+import tarfile
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path, PurePosixPath
+
+from .errors import Damaged, Invalid
+from .inputs import MAX_INLINE_BYTES
+
+_CHUNK_BYTES, _FANOUT = 64 << 10, 128
+_BUCKET_ENTRIES, _MAX_ENTRIES = 32, 1 << 16
+_FILE, _DIRECTORY = 0, 1
+_NOTHING = bytes(32)
+
+
+@dataclass(frozen=True)
+class Output:
+    """An accepted job's output, as another job's input. It stays in the cluster."""
+
+    batch: str
+    job: str
+    #: One file or directory of it, or "." for all.
+    file: str = "."
+
+
+@dataclass(frozen=True)
+class File:
+    """An input under a name of your choosing. Text or bytes are its contents, and a Path is where they are."""
+
+    name: str
+    source: str | bytes | Path | Output
+
+
+class Pack:
+    """One file, or all the files under one directory. They are read again to be uploaded."""
+
+    def __init__(self, source: str | bytes | Path):
+        self._source = source.encode() if isinstance(source, str) else source
+        self._is_directory = isinstance(source, Path) and source.is_dir()
+        self._least_bytes, self._uses = 0, 0
+        #: Shared by all its mounts, so that they change with it.
+        self.content = {}
+        self._describe()
+
+    def _describe(self):
+        digest, head, self.size = hashlib.sha256(), b"", 0
+        for piece in self._pieces():
+            digest.update(piece)
+            self.size += len(piece)
+            self.is_blob = self.size > MAX_INLINE_BYTES
+            head = b"" if self.is_blob else head + piece
+        self.sha256 = digest.hexdigest()
+        self.content.update(sha256=_text(digest.digest()), size=self.size, inline=_text(head))
+
+    def mount(self, name):
+        # Small files travel with each job, until that would cost more than a blob does.
+        self._uses += 1
+        if not self.is_blob and self._uses * self.size > 4 * MAX_INLINE_BYTES:
+            self._least_bytes = MAX_INLINE_BYTES
+            self._describe()
+        if name is None:
+            name = "." if self._is_directory else self._source.name
+        return {"name": name, "pack": self.content, "root": _text(self._root), "from": "." if self._is_directory else "file"}
+
+    def upload(self, node):
+        with tempfile.TemporaryFile() as file:
+            file.writelines(self._pieces())
+            try:
+                if file.tell() != self.size:
+                    raise Damaged
+                node.upload(self.sha256, self.size, file)
+            except Damaged:
+                raise Invalid("an input file changed while it was being submitted") from None
+
+    def _pieces(self):
+        """Yields the bytes of the pack: the files' contents, the chunks that name them, and the index."""
+        places, offset, trees, entries = {}, 0, {}, {}
+        for name, source in _walk("." if self._is_directory else "file", self._source):
+            if len(entries) == _MAX_ENTRIES:
+                raise Invalid(f"{self._source} has over {_MAX_ENTRIES} files")
+            leaves, start = [], offset
+            if source is not None:
+                with source.open("rb") if isinstance(source, Path) else io.BytesIO(source) as file:
+                    while piece := file.read(_CHUNK_BYTES):
+                        leaves.append(hashlib.sha256(piece).digest())
+                        places[leaves[-1]] = offset, len(piece)
+                        offset += len(piece)
+                        yield piece
+            while len(leaves) > 1:
+                leaves = [_keep(trees, b"".join(leaves[i : i + _FANOUT])) for i in range(0, len(leaves), _FANOUT)]
+            ref = struct.pack("<Q", offset - start) + (leaves[0] if leaves else _NOTHING)
+            entries[name.encode()] = _DIRECTORY if source is None else _FILE, ref
+        self._root = _bucket(trees, entries, 0)
+        for digest, piece in trees.items():
+            places[digest] = offset, len(piece)
+            offset += len(piece)
+            yield piece
+        yield bytes(max(self._least_bytes - offset, 0))
+        yield b"".join(digest + struct.pack("<QI", *places[digest]) for digest in sorted(places)) + struct.pack("<Q", len(places))
+
+
+def _walk(name, source):
+    """Yields each name below the top, with its source, or with None for a directory."""
+    if isinstance(source, Path) and source.is_dir():
+        if name != ".":
+            yield name, None
+        for inside in sorted(source.iterdir()):
+            yield from _walk(str(PurePosixPath(name, inside.name)), inside)
+    elif isinstance(source, Path) and not source.is_file():
+        raise Invalid(f"the input {source} is not a regular file")
+    else:
+        yield name, source
+
+
+def _keep(trees, piece):
+    digest = hashlib.sha256(piece).digest()
+    trees[digest] = piece
+    return digest
+
+
+def _bucket(trees, entries, depth):
+    """Returns the digest of the part of the index of names that holds these entries."""
+    if not entries:
+        return _NOTHING
+    if len(entries) <= _BUCKET_ENTRIES:
+        return _keep(trees, b"\0" + b"".join(struct.pack("<BH", kind, len(name)) + name + ref for name, (kind, ref) in sorted(entries.items())))
+    branches = [{} for _ in range(16)]
+    for name, entry in entries.items():
+        branches[hashlib.sha256(name).digest()[depth // 2] >> 4 * (depth % 2) & 15][name] = entry
+    return _keep(trees, b"\1" + b"".join(_bucket(trees, branch, depth + 1) for branch in branches))
+
+
+def _text(data):
+    return base64.b64encode(data).decode()
+
+
+def mount(item, pack_of):
+    """Returns the mount for one item of a job's files."""
+    name, source = (item.name, item.source) if isinstance(item, File) else (None, item)
+    if isinstance(source, Output):
+        return {"name": name or source.file, "outputOf": f"{source.batch}/{source.job}", "from": source.file}
+    if not isinstance(source, (str, bytes, Path) if name else Path):
+        raise Invalid(f"a job's files are each a Path, an Output or a File, not {item!r}")
+    return pack_of(source).mount(name)
+
+
+def unpack(file, listing_sha256, create):
+    """Copies each file of an output to what create(name) opens, and then checks their listing."""
+    listing = hashlib.sha256()
+    file.seek(0)
+    with tarfile.open(fileobj=file, mode="r|", encoding="utf-8") as archive:
+        for member in archive:
+            parts = member.name.split("/")
+            if not member.isfile() or any(part in ("", ".", "..") or "\\" in part for part in parts):
+                raise Damaged(f"an output has a file with the unsafe name {member.name!r}")
+            digest, contents = hashlib.sha256(), archive.extractfile(member)
+            with create(member.name) as copy:
+                while piece := contents.read(1 << 20):
+                    digest.update(piece)
+                    copy.write(piece)
+            listing.update(f"{digest.hexdigest()}  {member.name}\n".encode())
+    if listing.hexdigest() != listing_sha256:
+        raise Damaged("the files are not those that were accepted")
+
+
+def read(file, listing_sha256):
+    """Returns the files of an output, by name."""
+    found = {}
+    unpack(file, listing_sha256, lambda name: contextlib.nullcontext(found.setdefault(name, io.BytesIO())))
+    return {name: contents.getvalue() for name, contents in found.items()}
+
+
+def save(file, listing_sha256, folder: Path):
+    """Makes the folder hold the files of an output, in place of whatever had its name."""
+    with tempfile.TemporaryDirectory(prefix=".partial-", dir=folder.parent) as partial:
+        fresh = Path(partial, "new")
+        fresh.mkdir()
+
+        def create(name):
+            if os.name == "nt" and ":" in name:  # a drive or a stream
+                raise Invalid(f"Windows cannot hold a file named {name!r}")
+            (fresh / name).parent.mkdir(parents=True, exist_ok=True)
+            return (fresh / name).open("xb")
+
+        unpack(file, listing_sha256, create)
+        if os.path.lexists(folder):
+            folder.rename(Path(partial, "old"))
+        fresh.rename(folder)
