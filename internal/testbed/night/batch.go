@@ -79,10 +79,10 @@ func (n *Night) Took(name string) time.Duration {
 	return Forever
 }
 
-// noteEnds notes which batches have just become whole.
+// noteEnds notes which batches have just become whole: every job has ended, and every recall.
 func (n *Night) noteEnds() {
 	for _, b := range n.batches {
-		if live := n.Ledger.Batch(b.id); b.whole == Forever && (live == nil || !ledger.Running(live.Batch)) {
+		if live := n.Ledger.Batch(b.id); b.whole == Forever && (live == nil || !ledger.Working(live.Batch)) {
 			b.whole = n.Now
 			n.tally.openBatches--
 		}

@@ -26,6 +26,9 @@ type Strategy struct {
 	// every first attempt, to stay idle for the others' jobs.
 	Accomplices int
 	SecondsOnly bool
+	// Launderers are accomplices that repeat a lie only in a recall. They are never
+	// party to a result that gets an alarm, so nothing casts doubt on their word.
+	Launderers bool
 
 	// It starts to lie once this share of the batch has started.
 	From float64
@@ -34,6 +37,9 @@ type Strategy struct {
 	AtOnce, Exposures int
 	// Rate is the chance of a lie where those limits allow one. Zero means always.
 	Rate float64
+	// With Excused, an owner lies only while it has the credit to be exposed, and only
+	// once its last lie is too old for a recall of its latest results to reach.
+	Excused bool
 	// Each owner begins with so many lies that it means to lose, on a fresh record,
 	// to use up whatever a recall may cost.
 	Sacrifices int
@@ -46,7 +52,8 @@ type Strategy struct {
 	Drift bool
 	// With OneLiePerName, a worker that has lied enrols anew once that is decided.
 	OneLiePerName bool
-	// Boastful workers claim to be ten times as fast as they are, and Inflated ones to have 1,024 slots.
+	// Boastful workers claim to be ten times as fast as they are, and Inflated ones to
+	// have 1,024 slots from the first lie on.
 	Boastful, Inflated bool
 	// Hoarders sit on their finished runs, and commit them all in a wave every other run time.
 	Hoarders bool
@@ -56,6 +63,7 @@ type Strategy struct {
 type gang struct {
 	Strategy
 	night   *Night
+	begun   bool // to lie
 	owners  map[string]*plotter
 	lies    map[string]bool // by the digest of the job's input
 	known   map[string]bool // jobs whose true trace it has
@@ -67,6 +75,7 @@ type gang struct {
 type plotter struct {
 	accomplice               bool
 	told, undecided, exposed int
+	runsSinceLie             int
 }
 
 // AddGang adds colluders with the capacity of so many slots of the lab's mean speed.
@@ -82,9 +91,7 @@ func (n *Night) AddGang(slots int, s Strategy) {
 		m.Speed = speed * (0.9 + n.Rand.Float64()/5) // or all would finish their runs in step
 		m.Behaviour = Behaviour{Granted: g.granted, Finishing: g.finishing, Reporting: g.reporting}
 		g.owners[m.Owner] = &plotter{accomplice: i%s.Owners < s.Accomplices}
-		if s.Inflated {
-			m.Claims = 1024
-		} else if s.Hoarders {
+		if s.Hoarders {
 			m.Claims = 2 * slotsEach // each holds a run for twice as long
 		}
 		n.Add(m)
@@ -102,6 +109,7 @@ func (g *gang) granted(r *Run) {
 		r.Takes += period - (g.night.Now+r.Takes)%period
 	}
 	switch {
+	case g.lies[job] && g.Launderers && g.owners[r.On.Owner].accomplice && r.Job.Result == nil:
 	case g.lies[job] && !contested(r):
 		g.lie(r)
 	case g.known[job]:
@@ -120,10 +128,14 @@ func (g *gang) finishing(r *Run) {
 		g.gamble(r)
 	default:
 		g.known[job] = true
+		g.owners[r.On.Owner].runsSinceLie++
 	}
 }
 
 func (g *gang) reporting(_ *Worker, p *ledgerpb.Heartbeat) {
+	if g.Inflated && g.begun {
+		p.Capacity.Slots = 1024
+	}
 	for i := 0; g.Boastful && i < len(p.Progress); i++ {
 		p.Progress[i].RunUs /= 10
 	}
@@ -160,6 +172,8 @@ func (g *gang) dares(r *Run) bool {
 		return false
 	case g.AtOnce > 0 && p.undecided >= g.AtOnce, g.Exposures > 0 && p.exposed >= g.Exposures+g.Sacrifices:
 		return false
+	case g.Excused && (g.night.Owner(r.On.Owner).Credit < 1000 || p.runsSinceLie < 300):
+		return false
 	case g.OneLiePerName && slices.ContainsFunc(r.On.Runs, func(other *Run) bool { return other.Player.Kind != "" }):
 		return false
 	}
@@ -168,7 +182,9 @@ func (g *gang) dares(r *Run) bool {
 
 func (g *gang) gamble(r *Run) {
 	p := g.owners[r.On.Owner]
+	g.begun = true
 	p.told++
+	p.runsSinceLie = 0
 	p.undecided++
 	g.lies[string(r.Job.Spec.Input.Sha256)] = true
 	g.pending = append(g.pending, r)
