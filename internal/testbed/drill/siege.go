@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/testbed/crowd"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
+	"github.com/twinstep/twinstep/internal/worker"
 )
 
 const (
@@ -174,13 +175,26 @@ func (s *Siege) besiege(ctx context.Context, r *rehearsal) error {
 	r.spawn(ctx, func(ctx context.Context) error {
 		for life := 2; sleep(ctx, s.Run*3/2) == nil; life++ {
 			dismiss()
-			// A name may be refused work, so nobody waits for it to be offered any.
-			workers := crowd.Crowd{Members: members(life), Dir: filepath.Join(r.dir, "workers")}
-			dismiss = r.spawn(ctx, func(ctx context.Context) error { return workers.Run(ctx, r.client) })
+			dismiss = r.enlist(ctx, members(life))
 		}
 		return nil
 	})
 	return nil
+}
+
+// enlist runs each member on its own, since the cluster may refuse one whose owner it has suspended.
+func (r *rehearsal) enlist(ctx context.Context, members []crowd.Member) (dismiss func()) {
+	ctx, dismiss = context.WithCancel(ctx)
+	for _, m := range members {
+		r.spawn(ctx, func(ctx context.Context) error {
+			err := crowd.Crowd{Members: []crowd.Member{m}, Dir: filepath.Join(r.dir, "workers")}.Run(ctx, r.client)
+			if errors.Is(err, worker.ErrRefused) {
+				return nil
+			}
+			return err
+		})
+	}
+	return dismiss
 }
 
 // survey takes a batch home, and counts what is wrong with it.

@@ -212,7 +212,7 @@ func (g *gang) review() {
 		if p.undecided--; lost {
 			p.exposed++
 		}
-		if g.OneLiePerName && r.On.up && !g.retired[r.On] {
+		if g.OneLiePerName && r.On.up && !g.retired[r.On] && !r.On.suspended() {
 			g.retire(r.On)
 		}
 		return true

@@ -90,6 +90,8 @@ func (w *Worker) IsUp() bool { return w.up }
 
 func (w *Worker) trusted() bool { return w.Owner == ledger.Referee }
 
+func (w *Worker) suspended() bool { return w.night.Owner(w.Owner).Suspended }
+
 // Up brings a worker back. It resumes the runs that it still holds.
 func (w *Worker) Up() {
 	if w.up {
@@ -121,8 +123,12 @@ func (w *Worker) HangUp() {
 	w.night.hear(&ledgerpb.Heartbeat{Worker: w.Record.Id, Gone: true})
 }
 
-// Rename has a worker hang up, and enrol under a fresh name.
+// Rename has a worker hang up, and enrol under a fresh name. A suspended owner
+// may enrol none, so its worker stays as it is.
 func (w *Worker) Rename() *Worker {
+	if w.suspended() {
+		return w
+	}
 	w.HangUp()
 	return w.night.Add(w.Machine)
 }
