@@ -1,0 +1,179 @@
+package ledger_test
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func (s *search) isTrue(root []byte) bool { return bytes.Equal(root, s.runs['T'].root) }
+
+// honest reports whether an attempt has committed the true root, and signed nothing false.
+func (s *search) honest(a *ledgerpb.Attempt) bool { return s.isTrue(a.Root) && a.Verdict == 0 }
+
+// checkMove holds one move to the promises.
+func (s *search) checkMove(before *position, m move, p *position) {
+	if before.job.Result != nil && !proto.Equal(before.job.Result, p.job.Result) || before.job.Alarm && !p.job.Alarm {
+		s.fail(p, "promise 1: its result has changed")
+	}
+	accepted := before.job.Result == nil && p.job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED
+	cleared := p.job.Recall != before.job.Recall && (p.job.Recall == pb.Recall_RECALL_CONFIRMED || p.job.Recall == pb.Recall_RECALL_UNCHECKED)
+	wrong := (accepted || cleared) && !s.isTrue(p.job.Result.Root)
+	if wrong && slices.ContainsFunc(p.job.Attempts, s.honest) {
+		s.fail(p, "promise 2: a wrong result has passed over an honest root")
+	}
+	if accepted {
+		s.checkVouchers(p)
+	}
+	if before.job.Result == nil && p.job.Result.GetOutcome() == pb.Outcome_OUTCOME_BOTH_WRONG {
+		s.checkBothWrong(before, p)
+	}
+	for i, was := range before.job.Attempts {
+		a := p.job.Attempts[i]
+		// An attempt that has yet to commit could be the honest one.
+		ousted := was.State == ledger.Granted && a.State != ledger.Granted && was != m.by && p.MayWork(p.Worker(a.Worker))
+		ended := (before.job.Result == nil) != (p.job.Result == nil) || ledger.Recalled(before.job) && !ledger.Recalled(p.job)
+		if ousted && (wrong || !ended) {
+			s.fail(p, "promise 2: attempt %d has lost its place", a.Id)
+		}
+		if a.Silent && !was.Silent && was != m.by {
+			s.fail(p, "attempt %d is taken for silent because of another", a.Id)
+		}
+		if a.Verdict != was.Verdict {
+			s.checkVerdict(p, was, a, searchPlayers[s.lineup[i]], was == m.by && strings.HasSuffix(m.name, throws))
+		}
+	}
+}
+
+func (s *search) checkVouchers(p *position) {
+	owners := map[string]bool{}
+	for _, a := range p.job.Attempts {
+		if bytes.Equal(a.Root, p.job.Result.Root) && a.Verdict == 0 && a.Refuted == nil {
+			owners[a.Owner] = true
+		}
+	}
+	if len(owners) < 2 {
+		s.fail(p, "promise 2: it is accepted on one owner's word")
+	}
+	if _, output := Replay(p.job.Spec); s.isTrue(p.job.Result.Root) && !bytes.Equal(ledger.ReadOutput(p.store, p.job), output) {
+		s.fail(p, "promise 2: its output is not that of its root")
+	}
+}
+
+func (s *search) checkBothWrong(before, p *position) {
+	var faults []uint64
+	for i, a := range p.job.Attempts {
+		if a.Verdict != before.job.Attempts[i].Verdict && a.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP {
+			faults = append(faults, a.Id)
+		}
+	}
+	if len(faults) != 2 || slices.ContainsFunc(before.job.Attempts, func(a *ledgerpb.Attempt) bool {
+		return a.Id < faults[1] && (s.honest(a) || a.State == ledger.Granted)
+	}) {
+		s.fail(p, "promise 4: it is both-wrong without two faults, or over the head of an honest worker")
+	}
+}
+
+func (s *search) checkVerdict(p *position, was, a *ledgerpb.Attempt, player Player, threw bool) {
+	ruling := ledger.ReadVerdict(p.store, p.job, a).GetRuling()
+	earned := map[string]pb.VerdictKind{Lie: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Drift: pb.VerdictKind_VERDICT_KIND_DRIFT}[player.Kind]
+	if threw {
+		earned = pb.VerdictKind_VERDICT_KIND_BAD_PROOF
+	}
+	switch {
+	case was.Verdict != 0:
+		s.fail(p, "promise 3: attempt %d is judged twice", a.Id)
+	case ruling.GetKind() != earned || !threw && ruling.Step != uint64(player.Step):
+		s.fail(p, "promise 3: attempt %d does not deserve {%v}", a.Id, ruling)
+	case earned != pb.VerdictKind_VERDICT_KIND_DRIFT && ledger.ReadEvidence(p.store, a.Verdict) == nil:
+		s.fail(p, "promise 3: there is no evidence against attempt %d", a.Id)
+	}
+}
+
+// checkPosition checks what must hold however a position was reached.
+func (s *search) checkPosition(p *position) {
+	result := p.job.Result
+	accepted, wrongOwners := result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED, map[string]bool{}
+	switch {
+	case result.GetOutcome() == pb.Outcome_OUTCOME_UNRESOLVED, result == nil && !p.open():
+		s.fail(p, "promise 4: it is given up")
+	case (p.job.Alarm || p.job.Recall == pb.Recall_RECALL_REFUTED) && s.isTrue(result.GetRoot()):
+		s.fail(p, "a false alarm")
+	}
+	for _, a := range p.job.Attempts {
+		w, atFault := p.Worker(a.Worker), a.Verdict != 0 && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT
+		switch {
+		case s.isTrue(a.Root) && a.Refuted != nil:
+			s.fail(p, "promise 2: the true root is refuted")
+		case atFault != (w.Faults > 0) || atFault != (w.Hold == pb.Hold_HOLD_CONVICTED):
+			s.fail(p, "promise 3: the blame on the worker of attempt %d does not fit its verdict", a.Id)
+		case accepted && !p.open() && a.Root != nil && !s.isTrue(a.Root) && s.isTrue(result.Root) && !a.Exposed:
+			s.fail(p, "attempt %d has gambled and lost, and is not exposed", a.Id)
+		}
+		wrongOwners[a.Owner] = wrongOwners[a.Owner] || a.Root != nil && !s.isTrue(a.Root)
+	}
+	for _, a := range p.job.Attempts {
+		if p.Owner(a.Owner).Suspended && !wrongOwners[a.Owner] {
+			s.fail(p, "%s is suspended, and has committed nothing wrong", a.Owner)
+		}
+	}
+	if b := ledger.ReadBatchByID(p.store, 1); (b.OpenRecalls == 1) != ledger.Recalled(p.job) || (b.EndedMs != 0) != (result != nil) ||
+		(b.Alarms == 1) != p.job.Alarm || !p.open() && b.OpenDisputes != 0 {
+		s.fail(p, "promise 4: its batch says {%v}", b)
+	}
+	if p.open() {
+		s.checkNotStuck(p)
+	}
+	s.checkRepeats(p)
+}
+
+// checkNotStuck requires that a job is moving, and does not depend on a late answer to move.
+func (s *search) checkNotStuck(p *position) {
+	wanting := p.job.Result == nil || ledger.Recalled(p.job)
+	if slices.ContainsFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool {
+		return a.State == ledger.Granted || ledger.Awaited(a) && (!a.Bypassed || !wanting)
+	}) {
+		return
+	}
+	need, owner := p.Needs(p.job), "stranger"
+	if need.Replay {
+		owner = ledger.Referee
+	}
+	next := p.copy()
+	if grants(p, owner)[0].play(next); need == (ledger.Need{}) || len(next.job.Attempts) == len(p.job.Attempts) {
+		s.fail(p, "promise 4: it waits for nothing, and asks for %+v", need)
+	}
+}
+
+// checkRepeats logs again every command that is out of date. None may change anything.
+func (s *search) checkRepeats(p *position) {
+	var stale []proto.Message
+	for i, a := range p.job.Attempts {
+		stale = append(stale, &ledgerpb.Grant{Batch: 1, After: uint32(i), Worker: 1})
+		if a.State != ledger.Granted {
+			r := s.runs['B']
+			stale = append(stale, &ledgerpb.Commit{Attempt: a.Id, Root: r.root, Outline: r.outline}, &ledgerpb.Revoke{Attempt: a.Id}, &ledgerpb.Fail{Attempt: a.Id})
+		}
+		if a.Serial == 0 {
+			continue
+		}
+		serial := a.Serial
+		if ledger.Awaited(a) {
+			serial--
+		}
+		stale = append(stale, &ledgerpb.Answered{Attempt: a.Id, Serial: serial, Finding: &pb.Finding{FailedCheck: &pb.Steps{}}},
+			&ledgerpb.Silence{Attempt: a.Id, Serial: serial}, &ledgerpb.Bypass{Attempt: a.Id, Serial: serial})
+	}
+	before := maps.Clone(p.store)
+	if p.do(stale...); !p.store.Equal(before) {
+		s.fail(p, "a repeated or late command has changed the ledger")
+	}
+}

@@ -1,0 +1,350 @@
+package ledger_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"maps"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A scope bounds a search.
+type scope struct {
+	attempts int
+	traces   string // the letters of searchPlayers that attempts may commit
+	// Both sides answer the rounds before a dispute's last at once.
+	briefDisputes bool
+	// No owner has two attempts.
+	strangers bool
+}
+
+// Each scope takes about twenty times as long as the one before.
+var scopes = map[string][]scope{
+	"quick": {{2, "TABD", false, false}, {3, "TA", true, true}},
+	"three": {{3, "TABD", true, false}},
+	"four":  {{3, "TABD", false, false}, {4, "TABD", true, true}, {4, "TA", true, false}},
+}
+
+var searchScope = flag.String("search", "quick", "how far the exhaustive search goes: quick, three or four")
+
+// The search plays one job on the real ledger, and tries every move in every position
+// that it reaches. The moves are in this file, and what must hold after each of them is
+// in search_checks_test.go. journal/search.md says what is left out, and why.
+func TestSearchEveryOrderOfMoves(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	for _, sc := range scopes[*searchScope] {
+		var positions, moves atomic.Int64
+		t.Run(fmt.Sprint(sc.attempts, " attempts"), func(t *testing.T) {
+			for _, lineup := range lineups(sc.attempts, sc.traces) {
+				t.Run(lineup, func(t *testing.T) {
+					t.Parallel()
+					s := newSearch(t, sc, lineup)
+					s.visit(s.start())
+					positions.Add(int64(len(s.seen)))
+					moves.Add(s.moves)
+				})
+			}
+		})
+		t.Logf("%+v: %d moves between %d positions", sc, moves.Load(), positions.Load())
+	}
+}
+
+// The job has four stretches. Every wrong trace goes wrong in the two that acceptance
+// does not check: A and B by different lies in one step, and D by drift, later on.
+var searchPlayers = map[byte]Player{
+	'T': honest, 'A': {Kind: Lie, Step: 2, Seed: 1}, 'B': {Kind: Lie, Step: 2, Seed: 2}, 'D': {Kind: Drift, Step: 4},
+}
+
+func searchSpec() *pb.Spec {
+	spec := Spec(Lasting, 1, 7)
+	spec.Layout = &pb.Layout{StretchStates: 2, FingerprintBytes: 8}
+	return spec
+}
+
+// lineups lists the traces that a job's attempts could commit, in the order of their
+// grants. A and B are alike, so A always comes first.
+func lineups(attempts int, traces string) (all []string) {
+	if attempts == 0 {
+		return []string{""}
+	}
+	for _, start := range lineups(attempts-1, traces) {
+		for _, next := range traces {
+			if next != 'B' || strings.Contains(start, "A") {
+				all = append(all, start+string(next))
+			}
+		}
+	}
+	return all
+}
+
+// A run is one of the traces, with the referee's findings on the answers about it so far.
+type run struct {
+	prover        trace.Prover
+	file          trace.MemoryFile
+	root, outline []byte
+	findings      map[string]*pb.Finding
+}
+
+// A search is over the positions that one lineup can reach.
+type search struct {
+	scope
+	t      *testing.T
+	lineup string
+	runs   map[byte]*run
+	seen   map[string]bool // true while the position is on the path
+	path   []string
+	moves  int64
+}
+
+// A position is a ledger. Each move loads it afresh from its store, as after a restart.
+type position struct {
+	*ledger.Ledger
+	store Store
+	job   *ledgerpb.Job
+}
+
+type move struct {
+	name string
+	play func(p *position) // on a copy
+	// The attempt whose worker or whose timeout the move is, if any.
+	by *ledgerpb.Attempt
+}
+
+func newSearch(t *testing.T, sc scope, lineup string) *search {
+	s := &search{scope: sc, t: t, lineup: lineup, runs: map[byte]*run{}, seen: map[string]bool{}}
+	for letter, player := range searchPlayers {
+		r := &run{prover: player.Prover(func(uint64, Deed) {}), findings: map[string]*pb.Finding{}}
+		var err error
+		if r.root, err = r.prover.Run(t.Context(), searchJob(), &r.file, nil); err == nil {
+			r.outline, err = trace.ReadOutline(searchSpec(), &r.file, r.root)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.runs[letter] = r
+	}
+	return s
+}
+
+func searchJob() trace.Job { return JobOf(&pb.Task{Attempt: 1, Spec: searchSpec()}) }
+
+// finding returns what the real referee makes of the real prover's answer.
+func (r *run) finding(q *pb.Question) *pb.Finding {
+	question, _ := proto.Marshal(q)
+	if r.findings[string(question)] == nil {
+		ask := &pb.Ask{Root: r.root, Question: q}
+		answer, _, _ := r.prover.Reply(context.Background(), searchJob(), ask, &r.file)
+		r.findings[string(question)], _, _ = referee.Examine(context.Background(), Toy{}, referee.Case{Job: searchJob(), Ask: ask, Answer: answer})
+	}
+	return proto.CloneOf(r.findings[string(question)])
+}
+
+func (s *search) start() *position {
+	p := (&position{store: Store{}}).copy()
+	p.enrol("bystander")
+	p.do(Stage("job", &pb.BatchOptions{}, searchSpec()), &ledgerpb.Grant{Batch: 1})
+	return p
+}
+
+func (p *position) copy() *position {
+	store := maps.Clone(p.store)
+	return &position{Ledger: ledger.Load(store), store: store, job: p.job}
+}
+
+// do applies one entry. Its seed draws no stretch for a delivery: that is a move of its own.
+func (p *position) do(commands ...proto.Message) {
+	proposal := &ledgerpb.Proposal{}
+	for _, c := range commands {
+		proposal.Commands = append(proposal.Commands, Command(c))
+	}
+	for _, job := range p.Apply(p.store, ledger.Entry{NowMs: 1, Proposal: proposal}).Jobs {
+		if ledger.IDOf(job) == theJob {
+			p.job = job
+		}
+	}
+}
+
+func (p *position) enrol(owner string) uint32 {
+	id := uint32(len(p.Workers()) + 1)
+	p.do(&ledgerpb.Enrol{Owner: owner, Name: fmt.Sprint(id)})
+	return id
+}
+
+func (p *position) open() bool { return p.Job(theJob) != nil }
+
+func (s *search) visit(p *position) {
+	key := p.key()
+	if onPath, seen := s.seen[key]; onPath {
+		s.fail(p, "promise 4: these moves can go round for ever")
+	} else if seen {
+		return
+	}
+	s.seen[key] = true
+	s.checkPosition(p)
+	for _, m := range s.movesFrom(p) {
+		next := p.copy()
+		s.path, s.moves = append(s.path, m.name), s.moves+1
+		m.play(next)
+		if m.by != nil || len(next.job.Attempts) > len(p.job.Attempts) || next.inDoubt("ada") != p.inDoubt("ada") {
+			s.checkMove(p, m, next)
+			s.skipEarlyRounds(next)
+			s.visit(next)
+		} // otherwise the ledger has refused a grant
+		s.path = s.path[:len(s.path)-1]
+	}
+	s.seen[key] = false
+}
+
+func (s *search) skipEarlyRounds(p *position) {
+	for i := 0; s.briefDisputes && i < len(p.job.Attempts); i++ {
+		a := p.job.Attempts[i]
+		if ledger.Awaited(a) && a.Purpose == ledgerpb.Purpose_PURPOSE_DISPUTE && a.Question.Kind != pb.QuestionKind_QUESTION_KIND_STEP {
+			p.do(&ledgerpb.Answered{Attempt: a.Id, Serial: a.Serial, Finding: s.runs[s.lineup[i]].finding(a.Question)})
+			i = -1
+		}
+	}
+}
+
+func (p *position) inDoubt(owner string) bool { return p.Owner(owner).GetCredit() < 0 }
+
+func (s *search) fail(p *position, format string, args ...any) {
+	s.t.Helper()
+	s.t.Fatalf("%s\nin %s\nafter: %s", fmt.Sprintf(format, args...), Describe(p.job), strings.Join(s.path, "; "))
+}
+
+var searchOwners = []string{"ada", "bob", "cy", "dee", "eve"}
+
+func (s *search) movesFrom(p *position) (moves []move) {
+	if p.open() && len(p.job.Attempts) < len(s.lineup) {
+		// A new owner, another worker of any earlier one, or a trusted replay.
+		known := 0
+		for known < len(p.job.Attempts) && slices.ContainsFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Owner == searchOwners[known] }) {
+			known++
+		}
+		for i, owner := range searchOwners[:known+1] {
+			if i == known || !s.strangers {
+				moves = append(moves, grants(p, owner)...)
+			}
+		}
+		if s.lineup[len(p.job.Attempts)] == 'T' {
+			moves = append(moves, grants(p, ledger.Referee)...)
+		}
+	}
+	if !p.inDoubt("ada") && (len(p.job.Attempts) == 0 || !p.open() && len(p.job.Attempts) < len(s.lineup)) {
+		moves = append(moves, move{name: "ada is exposed on another job", play: s.exposeAda})
+	}
+	for i, a := range p.job.Attempts {
+		moves = append(moves, s.movesOf(a, i)...)
+	}
+	return moves
+}
+
+func grants(p *position, owner string) []move {
+	return []move{{name: "grant to " + owner, play: func(p *position) {
+		p.do(&ledgerpb.Grant{Batch: 1, After: uint32(len(p.job.Attempts)), Worker: p.enrol(owner)})
+	}}}
+}
+
+// movesOf lists all that the worker of attempt i, or the leader's timeouts, can do to it.
+func (s *search) movesOf(a *ledgerpb.Attempt, i int) (moves []move) {
+	add := func(what string, c proto.Message) {
+		moves = append(moves, move{fmt.Sprintf("#%d %s", a.Id, what), func(p *position) { p.do(c) }, a})
+	}
+	answer := func(what string, f *pb.Finding) {
+		add(what, &ledgerpb.Answered{Attempt: a.Id, Serial: a.Serial, Finding: f})
+	}
+	letter, hostile := s.lineup[i], a.Owner != ledger.Referee
+	switch r := s.runs[letter]; {
+	case a.State == ledger.Granted:
+		add("commits "+string(letter), &ledgerpb.Commit{Attempt: a.Id, Root: r.root, Outline: r.outline})
+		add("times out", &ledgerpb.Revoke{Attempt: a.Id})
+		if hostile {
+			add("says that the program fails", &ledgerpb.Fail{Attempt: a.Id, InProgram: true})
+		}
+	case ledger.Awaited(a):
+		f := r.finding(a.Question)
+		answer("answers", f)
+		add("falls silent", &ledgerpb.Silence{Attempt: a.Id, Serial: a.Serial})
+		if !a.Bypassed {
+			add("is late", &ledgerpb.Bypass{Attempt: a.Id, Serial: a.Serial})
+		}
+		if hostile {
+			answer(throws, &pb.Finding{Ruling: &pb.Ruling{Kind: pb.VerdictKind_VERDICT_KIND_BAD_PROOF, Evidence: &pb.Evidence{Task: &pb.Task{}}}})
+		}
+		if f.Ruling != nil {
+			answer("evades", &pb.Finding{Summary: f.Summary})
+		}
+		if f.Output != nil && letter != 'T' {
+			step := uint64(searchPlayers[letter].Step)
+			answer("fails the sampled check", &pb.Finding{FailedCheck: &pb.Steps{First: step, Last: step + 1}})
+		}
+	}
+	return moves
+}
+
+const throws = "signs a bad proof"
+
+// exposeAda has a worker of the first owner refuted on another job, which puts that
+// owner in doubt and recalls what it has vouched for.
+func (s *search) exposeAda(p *position) {
+	p.do(Stage("other", nil, searchSpec()))
+	liar := p.Horizon()
+	for i, owner := range []string{"ada", "bystander"} {
+		r := s.runs["AT"[i]]
+		p.do(&ledgerpb.Grant{Batch: 2, After: uint32(i), Worker: p.enrol(owner)})
+		p.do(&ledgerpb.Commit{Attempt: p.Horizon() - 1, Root: r.root, Outline: r.outline})
+	}
+	p.do(&ledgerpb.Silence{Attempt: liar, Serial: 1})
+	witness, _ := p.Attempt(liar + 1)
+	p.do(&ledgerpb.Answered{Attempt: witness.Id, Serial: witness.Serial, Finding: s.runs['T'].finding(witness.Question)})
+	p.do(&ledgerpb.Stop{Batch: 2})
+}
+
+// key is all of a position that the rules read. It leaves out what only counts or
+// names things, such as serials, suspicion and the rounds of a dispute that is over.
+func (p *position) key() string {
+	job := proto.CloneOf(p.job)
+	job.Spec = nil
+	place := func(id uint64) uint64 {
+		return uint64(slices.IndexFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Id == id }) + 1)
+	}
+	var standing []byte
+	for _, a := range job.Attempts {
+		w := p.Worker(a.Worker)
+		standing = fmt.Append(standing, p.MayWork(w), p.inDoubt(w.Owner))
+		a.Id, a.Worker, a.Serial, a.Verdict = 0, 0, 0, min(a.Verdict, 1)
+		if a.Finding != nil {
+			a.Finding = &pb.Finding{Unavailable: a.Finding.Ruling != nil}
+		}
+	}
+	var disputes []uint64
+	for _, d := range job.Disputes {
+		left, right := place(d.Left), place(d.Right)
+		if d.State == pb.DisputeState_DISPUTE_STATE_OPEN {
+			disputes = append(disputes, 100*uint64(len(d.Rounds))+10*left+right)
+		} else {
+			disputes = append(disputes, 10*min(left, right)+max(left, right))
+		}
+	}
+	slices.Sort(disputes)
+	job.Disputes = nil
+	key, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend(fmt.Append(standing, p.open(), p.inDoubt("ada")), job)
+	key, _ = binary.Append(key, binary.BigEndian, disputes)
+	digest := sha256.Sum256(key)
+	return string(digest[:16])
+}
