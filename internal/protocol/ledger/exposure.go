@@ -16,7 +16,7 @@ import (
 const (
 	// Bad hardware explains one exposure for this many of an owner's accepted results.
 	resultsPerExcuse = 1000
-	maxExcuses       = 8
+	maxExcuses       = 3
 
 	// Each exposure recalls this many results, the latest first, and the next one goes
 	// on from there. So a wave of lies is searched as deeply as it is wide.
