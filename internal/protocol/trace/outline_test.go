@@ -47,3 +47,19 @@ func TestAnOutlineFitsItsRootAndNoAlteredOneDoes(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkOutline is what a node spends on each commitment of the night, beside its signature.
+func BenchmarkOutline(b *testing.B) {
+	r := newRun(b, oceanJob(2, 200_000))
+	spec := r.job.Task.Spec
+	outline, _ := ReadOutline(spec, r.traceFile, r.root)
+	for b.Loop() {
+		outline.Fits(spec, r.root)
+	}
+	var longest uint64
+	for _, section := range layoutOf(r.job).Sections() {
+		longest = max(longest, section.Len())
+	}
+	b.ReportMetric(float64(len(outline)), "outline-bytes")
+	b.ReportMetric(float64(longest), "steps-in-a-section")
+}
