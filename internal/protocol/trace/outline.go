@@ -13,7 +13,7 @@ import (
 
 // maxEvenSections bounds both the size of an outline and the length of a section.
 // See journal/absence.md.
-const maxEvenSections = 512
+const maxEvenSections = 64
 
 // sections divides a trace's leaves into consecutive subtrees. All have one size,
 // except that the first is divided further into 1, 1, 2, 4, ... leaves. So no
