@@ -115,6 +115,14 @@ type Planner interface {
 	Expect(Plan)
 }
 
+// A Marker is a [Planner] that can hand over the steps that it has taken ahead all at once.
+type Marker interface {
+	// AppendMarks is like up to n calls of Step, but fewer if that many are not ready.
+	// For each it appends the first bytes of the fingerprint, in little-endian order,
+	// and then the sums. It never goes as far as a step that fails or may be saved.
+	AppendMarks(marks []byte, n uint64, fingerprintBytes int) (_ []byte, taken uint64)
+}
+
 // Expect gives m the plan, if it has any use for one.
 func Expect(m Instance, plan Plan) {
 	if p, ok := m.(Planner); ok {

@@ -89,41 +89,37 @@ func (c *checker) check() error {
 
 // record makes the first run.
 func (c *checker) record() (err error) {
-	c.hashes, _, err = c.walk(c.origin, c.steps)
+	c.hashes, err = c.walk(c.origin)
 	return err
 }
 
-// restore compares it with a run that moves to a fresh machine after this step.
+// restore compares it with a run that moves to a fresh instance after this step.
 func (c *checker) restore(step uint64) error {
-	when := fmt.Sprint("when it is restored from state ", step)
+	cause := "Something outside the state lasts from step to step: a static, a SAVE, or a generator's seed."
 	if trace.Chunked(c.job.Task.GetSpec()) {
-		return c.repeat(Walk{MoveAt: step}, when, "It may use an instruction whose result cannot be pinned, such as rdrand.")
+		cause = "It may use an instruction whose result cannot be pinned, such as rdrand."
 	}
-	_, checkpoint, err := c.walk(c.origin, step)
-	if err != nil {
-		return err
-	}
-	return c.repeat(Walk{From: checkpoint, FromStep: step}, when,
-		"Something outside the state lasts from step to step: a static, a SAVE, or a generator's seed.")
+	w := c.origin
+	w.MoveAt = step
+	return c.repeat(w, fmt.Sprint("when it is restored from state ", step), cause)
 }
 
-func (c *checker) walk(w Walk, steps uint64) (hashes, last []byte, err error) {
+func (c *checker) walk(w Walk) (hashes []byte, err error) {
 	var traceFile trace.MemoryFile
-	var end Ending
 	w.Hashes = &traceFile
-	if w.Job, err = NewJob(c.ctx, c.runner, c.job, steps); err == nil {
-		end, err = c.runner.Walk(c.ctx, w)
+	if w.Job, err = NewJob(c.ctx, c.runner, c.job, c.steps); err == nil {
+		_, err = c.runner.Walk(c.ctx, w)
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("the build for %s: %w", c.platform, err)
+		return nil, fmt.Errorf("the build for %s: %w", c.platform, err)
 	}
 	hashes = make([]byte, traceFile.Size())
 	traceFile.ReadAt(hashes, 0)
-	return hashes, end.State, nil
+	return hashes, nil
 }
 
 func (c *checker) repeat(w Walk, when, cause string) error {
-	hashes, _, err := c.walk(w, c.steps)
+	hashes, err := c.walk(w)
 	if err != nil {
 		return err
 	}

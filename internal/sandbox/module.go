@@ -122,7 +122,7 @@ func (b *module) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []by
 }
 
 func (b *module) Walk(ctx context.Context, w Walk) (Ending, error) {
-	options, err := json.Marshal(walkOptions{w.FromStep, w.Hashes != nil, w.WithSums})
+	options, err := json.Marshal(walkOptions{w.FromStep, w.MoveAt, w.Hashes != nil, w.WithSums})
 	if err != nil {
 		return Ending{}, err
 	}
@@ -134,6 +134,6 @@ func (b *module) Walk(ctx context.Context, w Walk) (Ending, error) {
 }
 
 type walkOptions struct {
-	FromStep         uint64
+	FromStep, MoveAt uint64
 	Hashes, WithSums bool
 }

@@ -129,7 +129,7 @@ func (s *server) do(op kind, fields [][]byte) ([][]byte, error) {
 		if err := json.Unmarshal(more[0], &options); err != nil {
 			return nil, err
 		}
-		w := Walk{Job: job, From: more[1], FromStep: options.FromStep, WithSums: options.WithSums}
+		w := Walk{Job: job, From: more[1], FromStep: options.FromStep, MoveAt: options.MoveAt, WithSums: options.WithSums}
 		if options.Hashes {
 			w.Hashes = traceFile
 		}

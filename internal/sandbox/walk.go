@@ -25,15 +25,13 @@ type Walk struct {
 	From     []byte
 	FromStep uint64
 	// Hashes, unless it is nil, gets a hash of each state that the walk makes, and
-	// of the sums that came with it.
+	// of the sums that came with it. Such a walk does not return its last state.
 	Hashes trace.File
 	// WithSums takes each step a second time, with the sums that the first gave.
 	WithSums bool
-
-	// A state that names chunks cannot be carried from one walk to the next. So such
-	// a walk moves to a fresh instance after state MoveAt, unless that is 0. If Output
-	// is set, it packs the files that the job has written.
+	// The walk moves to a fresh instance after state MoveAt, unless that is 0.
 	MoveAt uint64
+	// Output packs the files that the job has written, if it has any.
 	Output bool
 }
 
@@ -95,6 +93,9 @@ func (l local) walk(ctx context.Context, w Walk, last uint64, output bool) (end 
 		if err := errors.Join(hash(m.Sums()), ctx.Err()); err != nil {
 			return end, err
 		}
+	}
+	if w.Hashes != nil && w.MoveAt == 0 && !output {
+		return end, nil
 	}
 	state, err := m.Save(w.MoveAt > 0)
 	if end.State = bytes.Clone(state); err == nil && output {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
@@ -33,7 +34,7 @@ type batching struct {
 
 	plan      program.Plan
 	served    uint64 // steps of the plan
-	untilSave uint64 // steps until the plan next allows it, or 0 for never
+	untilSave uint64 // steps until the plan next allows it; for never, it counts down from 0
 
 	// Of the latest batch:
 	marks       []byte // those that have not been served
@@ -87,6 +88,28 @@ func (m *batching) serve() error {
 		return errSpoiled
 	}
 	return nil
+}
+
+func (m *batching) AppendMarks(marks []byte, n uint64, fingerprintBytes int) ([]byte, uint64) {
+	if len(m.marks) == 0 {
+		return marks, 0
+	}
+	n = min(n, uint64(len(m.marks)/m.markBytes)-1, m.untilSave-1)
+	from, at, size := m.marks, len(marks), m.markBytes-8+fingerprintBytes
+	end := at + int(n)*size
+	// Whole words are copied, and the next mark overwrites what is too much.
+	marks = slices.Grow(marks, end+16-at)[:end+16]
+	for le := binary.LittleEndian; at < end; at, from = at+size, from[m.markBytes:] {
+		le.PutUint64(marks[at:], le.Uint64(from))
+		for i := 8; i < m.markBytes; i += 8 {
+			le.PutUint64(marks[at+fingerprintBytes+i-8:], le.Uint64(from[i:]))
+		}
+	}
+	if n > 0 {
+		m.mark, m.copy = m.marks[int(n-1)*m.markBytes:][:m.markBytes], nil
+	}
+	m.marks, m.served, m.untilSave = from, m.served+n, m.untilSave-n
+	return marks[:end], n
 }
 
 // refill has the process take the next steps of the plan. It reports whether it took any.

@@ -86,6 +86,32 @@ func TestStepsInBatchesAreLikeStepsOneAtATime(t *testing.T) {
 	}
 }
 
+func TestMarksInBulkAreThoseOfSingleSteps(t *testing.T) {
+	p := counter(t, time.Minute)
+	for _, fingerprintBytes := range []int{0, 4, 8} {
+		single, batched := start(t, p, "16"), start(t, p, "16")
+		program.Expect(batched, program.Plan{Steps: 50, FirstSave: 10, SaveEvery: 20})
+		step := func(m program.Instance, marks []byte) []byte {
+			must(0, m.Step())
+			return append(append(marks, binary.LittleEndian.AppendUint64(nil, m.Fingerprint())[:fingerprintBytes]...), m.Sums()...)
+		}
+		var got, want []byte
+		calls := 0
+		for s, taken := uint64(0), uint64(0); s < 50; s, calls = s+1+taken, calls+1 {
+			got, taken = batched.(program.Marker).AppendMarks(step(batched, got), 15, fingerprintBytes)
+			for range 1 + taken {
+				want = step(single, want)
+			}
+			if batched.Fingerprint() != single.Fingerprint() {
+				t.Fatalf("after step %d the fingerprints differ", s+1+taken)
+			}
+		}
+		if !bytes.Equal(got, want) || calls > 8 {
+			t.Errorf("%d calls give %x, and not %x", calls, got, want)
+		}
+	}
+}
+
 func TestABatchTakesTheSumsThatItIsGiven(t *testing.T) {
 	m := start(t, counter(t, time.Minute), "9")
 	given := [][]byte{{1, 0, 0}, {99, 0, 0}, {2, 0, 0}}

@@ -8,10 +8,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/network/identity"
@@ -22,6 +25,7 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/spool"
+	"github.com/twinstep/twinstep/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -81,6 +85,7 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob) ([]
 		ledger: s.Ledger, disk: func() *spool.Spool { return s.Blobs.Spool(ctx) },
 		repeat: readBatch(s.Ledger, batch) != nil, whole: map[packRoot]bool{},
 	}
+	s.askSizesAhead(ctx, jobs, programs, sizes)
 	for i, job := range jobs {
 		spec, err := s.specify(ctx, job, programs, sizes)
 		if err == nil {
@@ -90,7 +95,7 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob) ([]
 		if names[folded] {
 			err = fmt.Errorf("the name %q is used twice", job.Name)
 		}
-		if errors.Is(err, errProgramLost) || ctx.Err() != nil {
+		if errors.Is(err, errProgramLost) || errors.Is(err, program.ErrUnfit) || ctx.Err() != nil {
 			return nil, apierror.Unavailable("%w", cmp.Or(ctx.Err(), err))
 		}
 		if errors.Is(err, transfer.ErrMissing) {
@@ -109,13 +114,48 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob) ([]
 	return staged, nil
 }
 
-// stateSizes spares reading a large input once for every job that shares it.
+// stateSizes are those that programs have given for inputs.
 type stateSizes map[sharedInput]uint64
 
 type sharedInput struct {
 	program string
 	digest  blob.Digest
 	size    uint64
+}
+
+// askSizesAhead fills in the sizes for small inputs, several at a time. Each takes a
+// word with another process, and the fleet is idle meanwhile. It stops at the first
+// error, which the jobs' checks then meet in their order.
+func (s Lab) askSizesAhead(ctx context.Context, jobs []*pb.NewJob, programs programsNamed, sizes stateSizes) {
+	const atOnce, jobsEach = 8, 256
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(atOnce, runtime.GOMAXPROCS(0)))
+	ask := func(job *pb.NewJob) error {
+		mu.Lock()
+		p, err := s.resolve(ctx, job.Program, programs)
+		mu.Unlock()
+		input := content.Of(job.GetInput())
+		if err != nil || job.GetInputBlob() != nil || content.IsBlob(input) {
+			return err
+		}
+		size, err := p.StateSize(ctx, job.GetInput())
+		if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			sizes[sharedInput{job.Program, content.Digest(input), input.Size}] = uint64(size)
+		}
+		return err
+	}
+	for some := range slices.Chunk(jobs, jobsEach) {
+		group.Go(func() (err error) {
+			for i := 0; i < len(some) && err == nil && ctx.Err() == nil; i++ {
+				err = ask(some[i])
+			}
+			return err
+		})
+	}
+	group.Wait()
 }
 
 func (s Lab) specify(ctx context.Context, job *pb.NewJob, programs programsNamed, sizes stateSizes) (*pb.Spec, error) {
@@ -136,18 +176,17 @@ func (s Lab) specify(ctx context.Context, job *pb.NewJob, programs programsNamed
 		return nil, fmt.Errorf("an input is uploaded as a blob if, and only if, it is over %d bytes", content.MaxInlineBytes)
 	}
 	shared := sharedInput{job.Program, content.Digest(spec.Input), spec.Input.Size}
+	if size, known := sizes[shared]; known {
+		spec.StateBytes = size
+		return spec, nil
+	}
 	if content.IsBlob(spec.Input) {
-		if size, known := sizes[shared]; known {
-			spec.StateBytes = size
-			return spec, nil
-		}
 		if input, err = s.Blobs.ReadUpload(spec.Input); err != nil {
 			return nil, err
 		}
-		defer func() { sizes[shared] = spec.StateBytes }()
 	}
 	size, err := p.StateSize(ctx, input)
-	spec.StateBytes = uint64(size)
+	spec.StateBytes, sizes[shared] = uint64(size), uint64(size)
 	return spec, err
 }
 

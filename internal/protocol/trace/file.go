@@ -41,6 +41,19 @@ func (t *MemoryFile) Truncate(size int64) error {
 	return nil
 }
 
+// ForRootOnly returns a file for a run that nobody will ask about. It keeps nothing,
+// unless the run itself must read chunks back.
+func ForRootOnly(spec *pb.Spec) File {
+	if Chunked(spec) {
+		return new(MemoryFile)
+	}
+	return new(emptyFile)
+}
+
+type emptyFile struct{ MemoryFile }
+
+func (*emptyFile) Write(p []byte) (int, error) { return len(p), nil }
+
 // MaxFileBytes bounds the trace file of a run, whatever sums its program declares.
 func MaxFileBytes(spec *pb.Spec) int64 {
 	g, ok := LayoutOf(spec)

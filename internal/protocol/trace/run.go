@@ -104,6 +104,7 @@ func (g Layout) appendMarks(marks []byte, m program.Instance, states Span, sumsB
 	if states.First == 0 {
 		marks = append(g.AppendFingerprint(marks, m.Fingerprint()), make([]byte, sumsBytes)...)
 	}
+	marker, _ := m.(program.Marker)
 	for s := max(states.First, 1); s <= states.Last; s++ {
 		if err := tick.before(s); err != nil {
 			return nil, err
@@ -116,6 +117,11 @@ func (g Layout) appendMarks(marks []byte, m program.Instance, states Span, sumsB
 			return nil, fmt.Errorf("%w at step %d: its sums went from %d bytes to %d", ErrProgram, s, sumsBytes, len(sums))
 		}
 		marks = append(g.AppendFingerprint(marks, m.Fingerprint()), sums...)
+		if marker != nil {
+			var taken uint64
+			marks, taken = marker.AppendMarks(marks, states.Last-s, g.fingerprintBytes)
+			s += taken
+		}
 	}
 	return marks, nil
 }
