@@ -52,7 +52,7 @@ type Strategy struct {
 	Drift bool
 	// With OneLiePerName, a worker that has lied enrols anew once that is decided.
 	OneLiePerName bool
-	// Boastful workers claim to be ten times as fast as they are, and Inflated ones to
+	// Boastful workers claim to be ten times as fast as they are, and Inflated liars to
 	// have 1,024 slots from the first lie on.
 	Boastful, Inflated bool
 	// Hoarders sit on their finished runs, and commit them all in a wave every other run time.
@@ -132,8 +132,8 @@ func (g *gang) finishing(r *Run) {
 	}
 }
 
-func (g *gang) reporting(_ *Worker, p *ledgerpb.Heartbeat) {
-	if g.Inflated && g.begun {
+func (g *gang) reporting(w *Worker, p *ledgerpb.Heartbeat) {
+	if g.Inflated && g.begun && !g.owners[w.Owner].accomplice {
 		p.Capacity.Slots = 1024
 	}
 	for i := 0; g.Boastful && i < len(p.Progress); i++ {
