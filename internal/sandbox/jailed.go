@@ -164,7 +164,7 @@ func Try(ctx context.Context, r Runner, job trace.Job, patience time.Duration) (
 		job, err = NewJob(ctx, r, job, 1)
 	}
 	if err == nil {
-		job, err = job.WithChunks(pack.NewWriter(job.Disk))
+		job, err = job.WithChunks(pack.Scratch(job.Disk))
 	}
 	if err != nil {
 		return nil, err

@@ -16,8 +16,8 @@ import (
 // A Writer is a [chunk.Store] on a draft, which [Writer.Finish] makes a pack.
 type Writer struct {
 	disk   Disk
-	draft  Draft // nil until there is something to write
-	hash   hash.Hash
+	draft  Draft     // nil until there is something to write
+	hash   hash.Hash // nil if it will never be a pack
 	size   int64
 	places map[chunk.Digest]place
 }
@@ -26,6 +26,9 @@ type Writer struct {
 func NewWriter(disk Disk) *Writer {
 	return &Writer{disk: disk, hash: sha256.New(), places: map[chunk.Digest]place{}}
 }
+
+// Scratch returns a store for chunks that are needed only until the disk is freed.
+func Scratch(disk Disk) chunk.Store { return &Writer{disk: disk, places: map[chunk.Digest]place{}} }
 
 // Write adds bytes that are not a chunk.
 func (w *Writer) Write(p []byte) (n int, err error) {
@@ -37,7 +40,9 @@ func (w *Writer) Write(p []byte) (n int, err error) {
 		w.draft = draft
 	}
 	n, err = w.draft.Write(p)
-	w.hash.Write(p[:n])
+	if w.hash != nil {
+		w.hash.Write(p[:n])
+	}
 	w.size += int64(n)
 	return n, err
 }

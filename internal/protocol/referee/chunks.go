@@ -27,12 +27,12 @@ func (h *hearing) hearWithChunks(ctx context.Context) (*pb.Finding, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: the answer's chunks: %w", program.ErrUnfit, err)
 	}
-	if h.Job, err = h.Job.WithChunks(pack.NewWriter(disk), given); err != nil {
+	if h.Job, err = h.Job.WithChunks(pack.Scratch(disk), given); err != nil {
 		return nil, err
 	}
 	used := pack.NewWriter(disk)
 	if h.Ask.Question.Kind == step {
-		h.Job.Chunks = pack.NewStack(pack.NewWriter(disk), pack.Recorder{From: h.Job.Chunks, Into: used})
+		h.Job.Chunks = pack.NewStack(pack.Scratch(disk), pack.Recorder{From: h.Job.Chunks, Into: used})
 	}
 
 	f, _, err := h.hear(ctx)

@@ -171,3 +171,16 @@ func (f *chunkFile) Get(d chunk.Digest) ([]byte, error) {
 	}
 	return f.pending.Get(d)
 }
+
+// beside is a store for a replay, which need not keep what the trace file has already.
+type beside struct {
+	chunk.Store
+	file *chunkFile
+}
+
+func (s beside) Put(d chunk.Digest, data []byte) error {
+	if _, ok := s.file.places[d]; ok {
+		return nil
+	}
+	return s.Store.Put(d, data)
+}

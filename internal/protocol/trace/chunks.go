@@ -84,7 +84,7 @@ func (h honest) gather(ctx context.Context, job Job, q *pb.Question, opened []ui
 				to = r.LastState
 			}
 		}
-		afresh, err := job.WithChunks(pack.NewWriter(job.Disk), pack.Recorder{From: job.Chunks, Into: needed})
+		afresh, err := job.WithChunks(pack.Scratch(job.Disk), pack.Recorder{From: job.Chunks, Into: needed})
 		if err != nil {
 			return nil, err
 		}

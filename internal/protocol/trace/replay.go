@@ -25,6 +25,12 @@ type replay struct {
 
 // rebuild returns the states and the digests that an answer must give.
 func (p *replay) rebuild(prog program.Program, job Job, sh *shape) (states, digests [][]byte, err error) {
+	// This is all that most deliveries open, and it takes no instance.
+	if len(sh.opened) == 1 && !sh.wantsDigests() && p.isCheckpoint(p.stretchOf(sh.opened[0])) {
+		state := make([]byte, p.stateBytes)
+		p.readInto(state, p.checkpointAt(p.stretchOf(sh.opened[0])))
+		return [][]byte{state}, nil, p.err
+	}
 	if p.instance, err = Start(prog, job); err != nil {
 		return nil, nil, err
 	}

@@ -56,7 +56,7 @@ func (h honest) compose(ctx context.Context, job Job, q *pb.Question, traceFile 
 
 	if len(sh.opened) > 0 || sh.wantsDigests() {
 		if sh.chunked {
-			if job, err = job.WithChunks(pack.NewWriter(job.Disk), r.chunks); err != nil {
+			if job, err = job.WithChunks(beside{pack.Scratch(job.Disk), r.chunks}, r.chunks); err != nil {
 				return nil, err
 			}
 		}
