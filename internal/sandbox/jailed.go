@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
@@ -164,7 +163,7 @@ func Try(ctx context.Context, r Runner, job trace.Job, patience time.Duration) (
 		job, err = NewJob(ctx, r, job, 1)
 	}
 	if err == nil {
-		job, err = job.WithChunks(pack.Scratch(job.Disk))
+		job, err = job.WithChunks(job.Scratch())
 	}
 	if err != nil {
 		return nil, err

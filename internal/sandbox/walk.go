@@ -46,7 +46,7 @@ type Ending struct {
 func (l local) Walk(ctx context.Context, w Walk) (end Ending, err error) {
 	chunked, last := trace.Chunked(w.Job.Task.Spec), w.Job.Task.Spec.Steps
 	if chunked {
-		if w.Job, err = w.Job.WithChunks(pack.Scratch(w.Job.Disk)); err != nil {
+		if w.Job, err = w.Job.WithChunks(w.Job.Scratch()); err != nil {
 			return end, err
 		}
 	}

@@ -10,8 +10,12 @@ import (
 // MaxArrayBytes is the size of the largest array.
 const MaxArrayBytes = 1 << 44
 
-// A branch of an array's tree lists the digests of up to this many children.
-const fanout = 128
+const (
+	// A branch of an array's tree lists the digests of up to this many children.
+	fanout = 128
+	// About what those children take in memory.
+	branchBytes = fanout * 100
+)
 
 // hole stands for a subtree that holds only zeros. No chunk has this digest.
 var hole Digest
@@ -55,8 +59,9 @@ type node struct {
 	stale  bool // it has changed since its digest was taken
 	unkept bool // the store may lack it
 
-	data     []byte  // of a leaf, while it is unkept
-	children []*node // of a branch, once it has been read
+	// While it is unkept, the bytes of a leaf or the children of a branch.
+	data     []byte
+	children []*node
 }
 
 // Open returns the array that ref names.
@@ -67,7 +72,7 @@ func Open(store Store, ref Ref) *Array {
 // Size returns the number of bytes in a.
 func (a *Array) Size() uint64 { return a.size }
 
-// HeldBytes returns the size of the leaves that are waiting in memory to be kept.
+// HeldBytes returns the memory that changes have taken since the array was last kept.
 func (a *Array) HeldBytes() int { return a.heldBytes }
 
 // span returns how many bytes lie under the root of an array of this size.
@@ -79,39 +84,57 @@ func span(size uint64) uint64 {
 	return s
 }
 
-// expand reads the children of a branch, if it has not yet.
-func (a *Array) expand(n *node) error {
-	if n.children != nil || n.digest == hole {
-		return nil
+// branch returns the digests of the children of a branch that is in the store.
+func (a *Array) branch(d Digest) ([]byte, error) {
+	if d == hole {
+		return nil, nil
 	}
-	list, err := a.store.Get(n.digest)
-	if err != nil {
-		return err
+	list, err := a.store.Get(d)
+	if err == nil && (len(list)%len(hole) != 0 || len(list) > fanout*len(hole)) {
+		return nil, ErrMalformed
 	}
-	if len(list)%len(hole) != 0 || len(list) > fanout*len(hole) {
-		return ErrMalformed
-	}
-	n.children = make([]*node, 0, len(list)/len(hole))
-	for digest := range slices.Chunk(list, len(hole)) {
-		n.children = append(n.children, &node{digest: Digest(digest)})
-	}
-	return nil
+	return list, err
 }
 
-// leaf returns the bytes of the leaf that holds this offset.
+// leaf returns the bytes of the leaf that holds this offset. It keeps nothing in
+// memory, so no amount of reading can fill that.
 func (a *Array) leaf(offset uint64) ([]byte, error) {
 	n := a.root
 	for s := span(a.size); s > MaxBytes; s /= fanout {
 		i := int(offset % s / (s / fanout))
-		if err := a.expand(n); err != nil || i >= len(n.children) {
+		if n.unkept {
+			if i >= len(n.children) {
+				return nil, nil
+			}
+			n = n.children[i]
+			continue
+		}
+		list, err := a.branch(n.digest)
+		if err != nil || i >= len(list)/len(hole) {
 			return nil, err
 		}
-		n = n.children[i]
+		n = &node{digest: Digest(list[i*len(hole):])}
 	}
 	if n.unkept || n.digest == hole {
 		return n.data, nil
 	}
 	return a.store.Get(n.digest)
+}
+
+// expand brings the children of a branch into memory, for it to be changed.
+func (a *Array) expand(n *node) error {
+	if n.unkept {
+		return nil
+	}
+	list, err := a.branch(n.digest)
+	if err != nil {
+		return err
+	}
+	for digest := range slices.Chunk(list, len(hole)) {
+		n.children = append(n.children, &node{digest: Digest(digest)})
+	}
+	a.heldBytes += branchBytes
+	return nil
 }
 
 // change returns the leaf that holds this offset, ready to be written. If cut is
@@ -128,9 +151,6 @@ func (a *Array) change(offset uint64, cut, overwrite bool) (*node, error) {
 			n.children = append(n.children, new(node))
 		}
 		if cut {
-			for _, dropped := range n.children[i+1:] {
-				a.heldBytes -= dropped.heldBytes()
-			}
 			n.children = slices.Delete(n.children, i+1, len(n.children))
 		}
 		n.stale, n.unkept = true, true
@@ -146,14 +166,6 @@ func (a *Array) change(offset uint64, cut, overwrite bool) (*node, error) {
 	}
 	n.stale, n.unkept = true, true
 	return n, nil
-}
-
-func (n *node) heldBytes() int {
-	sum := len(n.data)
-	for _, child := range n.children {
-		sum += child.heldBytes()
-	}
-	return sum
 }
 
 // ReadAt implements [io.ReaderAt].
@@ -206,15 +218,13 @@ func (a *Array) Truncate(size uint64) error {
 	case size > MaxArrayBytes:
 		return fmt.Errorf("an array cannot have %d bytes", size)
 	case size == 0:
-		a.root, a.heldBytes = new(node), 0
+		a.root = new(node)
 	case size < a.size:
 		last, err := a.change(size-1, true, false)
 		if err != nil {
 			return err
 		}
-		length := min(len(last.data), int((size-1)%MaxBytes)+1)
-		a.heldBytes -= len(last.data) - length
-		last.data = last.data[:length]
+		last.data = last.data[:min(len(last.data), int((size-1)%MaxBytes)+1)]
 		for s := span(a.size); s > span(size); s /= fanout {
 			a.root = a.root.children[0]
 		}
@@ -231,6 +241,9 @@ func (a *Array) Truncate(size uint64) error {
 // chunk that has changed in the store, and frees their memory.
 func (a *Array) Save(keep bool) (Ref, error) {
 	err := a.save(a.root, keep)
+	if keep {
+		a.heldBytes = 0
+	}
 	return Ref{a.size, a.root.digest}, err
 }
 
@@ -254,8 +267,7 @@ func (a *Array) save(n *node, keep bool) error {
 	if err := a.store.Put(n.digest, data); err != nil {
 		return err
 	}
-	a.heldBytes -= len(n.data)
-	n.data, n.unkept = nil, false
+	n.data, n.children, n.unkept = nil, nil, false
 	return nil
 }
 

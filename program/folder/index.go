@@ -14,6 +14,8 @@ import (
 type index struct {
 	store chunk.Store
 	root  *bucket
+	// What has been loaded. A hostile tree can name one subtree over and over, and so be endless.
+	buckets, entries int
 }
 
 const (
@@ -54,7 +56,7 @@ type entry struct {
 }
 
 func openIndex(store chunk.Store, root chunk.Digest) *index {
-	return &index{store, &bucket{digest: root}}
+	return &index{store: store, root: &bucket{digest: root}}
 }
 
 func digit(name chunk.Digest, depth int) int { return int(name[depth/2] >> (4 * (depth % 2)) & 15) }
@@ -78,6 +80,9 @@ func (x *index) load(b *bucket, depth int) error {
 			return err
 		}
 	default:
+		return chunk.ErrMalformed
+	}
+	if x.buckets, x.entries = x.buckets+len(b.children), x.entries+len(b.entries); x.buckets > branches*MaxEntries || x.entries > MaxEntries {
 		return chunk.ErrMalformed
 	}
 	b.loaded = true
@@ -174,16 +179,12 @@ func (b *bucket) split(depth int) {
 
 // all returns every entry, sorted by name.
 func (x *index) all() (entries []*entry, err error) {
-	// A hostile tree can name one subtree over and over, and so be endless.
-	budget := branches * MaxEntries
 	var visit func(b *bucket, depth int) error
 	visit = func(b *bucket, depth int) error {
 		if err := x.load(b, depth); err != nil {
 			return err
 		}
-		if entries, budget = append(entries, b.entries...), budget-1; budget < 0 || len(entries) > MaxEntries {
-			return chunk.ErrMalformed
-		}
+		entries = append(entries, b.entries...)
 		for _, child := range b.children {
 			if err := visit(child, depth+1); err != nil {
 				return err

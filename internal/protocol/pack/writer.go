@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"hash"
 	"maps"
 	"slices"
@@ -27,8 +28,25 @@ func NewWriter(disk Disk) *Writer {
 	return &Writer{disk: disk, hash: sha256.New(), places: map[chunk.Digest]place{}}
 }
 
+// ErrFull means that a program has made more chunks than its job is allowed.
+var ErrFull = errors.New("it rewrites its files too often for its limit on disk")
+
 // Scratch returns a store for chunks that are needed only until the disk is freed.
-func Scratch(disk Disk) chunk.Store { return &Writer{disk: disk, places: map[chunk.Digest]place{}} }
+func Scratch(disk Disk, maxBytes int64) chunk.Store {
+	return scratch{&Writer{disk: disk, places: map[chunk.Digest]place{}}, maxBytes}
+}
+
+type scratch struct {
+	*Writer
+	maxBytes int64
+}
+
+func (s scratch) Put(d chunk.Digest, data []byte) error {
+	if s.size > s.maxBytes {
+		return ErrFull
+	}
+	return s.Writer.Put(d, data)
+}
 
 // Write adds bytes that are not a chunk.
 func (w *Writer) Write(p []byte) (n int, err error) {

@@ -27,17 +27,17 @@ func (h *hearing) hearWithChunks(ctx context.Context) (*pb.Finding, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: the answer's chunks: %w", program.ErrUnfit, err)
 	}
-	if h.Job, err = h.Job.WithChunks(pack.Scratch(disk), given); err != nil {
+	if h.Job, err = h.Job.WithChunks(h.Job.Scratch(), given); err != nil {
 		return nil, err
 	}
 	used := pack.NewWriter(disk)
 	if h.Ask.Question.Kind == step {
-		h.Job.Chunks = pack.NewStack(pack.Scratch(disk), pack.Recorder{From: h.Job.Chunks, Into: used})
+		h.Job.Chunks = pack.NewStack(h.Job.Scratch(), pack.Recorder{From: h.Job.Chunks, Into: used})
 	}
 
 	f, _, err := h.hear(ctx)
 	switch trouble := h.Job.Chunks.Err(); {
-	case errors.Is(trouble, chunk.ErrMissing):
+	case errors.Is(trouble, chunk.ErrMissing), errors.Is(trouble, pack.ErrFull):
 		return &pb.Finding{Unavailable: true}, nil
 	case trouble != nil:
 		return nil, fmt.Errorf("%w: %w", program.ErrUnfit, trouble)

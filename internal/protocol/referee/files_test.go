@@ -229,26 +229,93 @@ func (r countingReader) ReadAt(p []byte, offset int64) (int, error) {
 	return r.ReaderAt.ReadAt(p, offset)
 }
 
+// countingProver counts what its answers read of the trace file.
+type countingProver struct {
+	trace.Prover
+	read *int
+}
+
+type countingFile struct {
+	trace.File
+	countingReader
+}
+
+func (f countingFile) ReadAt(p []byte, offset int64) (int, error) {
+	return f.countingReader.ReadAt(p, offset)
+}
+
+func (p countingProver) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, file trace.File) (*pb.Answer, [][]byte, error) {
+	return p.Prover.Reply(ctx, job, ask, countingFile{file, countingReader{file, p.read}})
+}
+
 func TestUntouchedFilesCostADisputeNextToNothing(t *testing.T) {
-	type cost struct{ read, traceFile, answer, evidence int }
-	measure := func(others map[string][]byte) (c cost) {
-		job := bookJob(others)
-		job.Disk = countingDisk{job.Disk, &c.read}
-		truth, liar := commit(trace.Honest(book), job), commit(bookCheat("lie:step=150"), job)
+	type cost struct{ packsRead, traceFileRead, answer, evidence int }
+	measure := func(inputs map[string][]byte, writtenChunks string) (c cost) {
+		job := bookJob(inputs)
+		job.Task.Spec.Args[1], job.Disk = writtenChunks, countingDisk{job.Disk, &c.packsRead}
+		truth, liar := commit(countingProver{trace.Honest(book), &c.traceFileRead}, job), commit(bookCheat("lie:step=150"), job)
 		d := playWith(t, book, truth, liar)
-		c.traceFile, c.answer = int(truth.traceFile.Size()), int(d.last[1].Answer.Chunks.Size)
-		c.evidence = len(fileWithChunks(t, d.last[1], d.rulings[1]))
+		c.answer, c.evidence = int(d.last[1].Answer.Chunks.Size), len(fileWithChunks(t, d.last[1], d.rulings[1]))
 		return c
 	}
-	others := map[string][]byte{"atlas": noise(1, 64<<20)}
+	inputs := map[string][]byte{"atlas": noise(1, 64<<20)}
 	for i := range 5000 {
-		others[fmt.Sprint("station", i)] = fmt.Append(nil, i)
+		inputs[fmt.Sprint("station", i)] = fmt.Append(nil, i)
 	}
-	bare, laden := measure(nil), measure(others)
-	t.Logf("in bytes: %+v alone, and %+v beside 64 MiB in 5,001 untouched files", bare, laden)
-	// A few more levels of the index of names, and pages of the pack's index.
-	if laden.traceFile != bare.traceFile || laden.answer != bare.answer || laden.evidence > bare.evidence+16<<10 || laden.read > 2*bare.read {
+	bare, laden := measure(nil, "0"), measure(inputs, "1024")
+	t.Logf("in bytes: %+v alone, and %+v beside 64 MiB in 5,001 inputs and 64 MiB written earlier", bare, laden)
+	// What does grow is indexes: of the names, of the pack, and of the trace file's chunks.
+	if laden.answer != bare.answer || laden.evidence > bare.evidence+8<<10 ||
+		laden.packsRead > bare.packsRead+512<<10 || laden.traceFileRead > bare.traceFileRead+256<<10 {
 		t.Error("they cost too much")
+	}
+}
+
+// BenchmarkAStepWithFiles takes steps beside a file that it wrote earlier, and hashes the files after each.
+func BenchmarkAStepWithFiles(b *testing.B) {
+	for _, mib := range []int{0, 1024} {
+		b.Run(fmt.Sprint(mib, "MiB"), func(b *testing.B) {
+			job := bookJob(nil)
+			job.Task.Spec.Args[1], job.Task.Spec.Bundle.DiskBytes = fmt.Sprint(mib*16), 2<<30
+			m := must(trace.Start(book, must(job.WithChunks(chunk.Map{}))))
+			must(0, m.Step())
+			must(m.Save(true))
+			for b.Loop() {
+				must(0, m.Step())
+				must(m.Files().Save(false))
+			}
+		})
+	}
+}
+
+// scribbler overwrites a file with new bytes for as long as it can, as a hostile state may.
+type scribbler struct{ program.Program }
+
+type scribblerInstance struct{ program.Instance }
+
+func (p scribbler) Start(job program.Job) (program.Instance, error) {
+	m, err := p.Program.Start(job)
+	return scribblerInstance{m}, err
+}
+
+func (m scribblerInstance) Step() error {
+	err := m.Files().Create("scribble")
+	for pass := byte(0); err == nil && pass < 200; pass++ {
+		must(0, m.Files().WriteAt("scribble", noise(pass, 1<<20), 0))
+		_, err = m.Files().Save(true)
+	}
+	return err
+}
+
+func TestEndlessWritingFillsNeitherAWorkerNorTheReferee(t *testing.T) {
+	job := bookJob(nil)
+	job.Task.Spec.Bundle.DiskBytes = 2 << 20
+	if _, err := trace.Honest(scribbler{book}).Run(t.Context(), job, new(trace.MemoryFile), nil); !errors.Is(err, trace.ErrProgram) || !errors.Is(err, pack.ErrFull) {
+		t.Errorf("a run ends with: %v", err)
+	}
+	c := commit(trace.Honest(book), job).answer(question(step, trace.Span{First: 9, Last: 9}))
+	if f := examineWith(scribbler{book}, c); !f.Unavailable {
+		t.Errorf("the referee finds %s", describe(f))
 	}
 }
 

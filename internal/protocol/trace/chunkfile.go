@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/chunk"
 )
@@ -150,7 +151,7 @@ func (f *chunkFile) Put(d chunk.Digest, data []byte) error {
 		return nil
 	}
 	if f.pendingBytes += len(data); f.under.Size()+int64(f.pendingBytes) > f.maxBytes {
-		return fmt.Errorf("%w: it rewrites its files so often that their old contents fill %d MiB; allow it more disk", ErrProgram, f.maxBytes>>20)
+		return fmt.Errorf("%w: %w: their old contents fill %d MiB", ErrProgram, pack.ErrFull, f.maxBytes>>20)
 	}
 	f.pending.Put(d, data)
 	if f.pendingBytes < maxPendingBytes && len(f.pending) < maxFrameChunks {

@@ -40,6 +40,10 @@ func MaxPackBytes(spec *pb.Spec) uint64 {
 	return g.chunkBytes(MaxReruns)
 }
 
+// Scratch returns a store for the new chunks of a replay. It holds as much as a whole
+// run may make, so only a hostile state can fill it.
+func (job Job) Scratch() chunk.Store { return pack.Scratch(job.Disk, MaxFileBytes(job.Task.Spec)) }
+
 // WithChunks returns the job with a store that puts its new chunks in top. The
 // store gets the others from the job's input files, or else from the sources.
 func (job Job) WithChunks(top chunk.Store, sources ...chunk.Source) (Job, error) {
@@ -84,7 +88,7 @@ func (h honest) gather(ctx context.Context, job Job, q *pb.Question, opened []ui
 				to = r.LastState
 			}
 		}
-		afresh, err := job.WithChunks(pack.Scratch(job.Disk), pack.Recorder{From: job.Chunks, Into: needed})
+		afresh, err := job.WithChunks(job.Scratch(), pack.Recorder{From: job.Chunks, Into: needed})
 		if err != nil {
 			return nil, err
 		}

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
-	"github.com/twinstep/twinstep/internal/protocol/pack"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -56,7 +55,7 @@ func (h honest) compose(ctx context.Context, job Job, q *pb.Question, traceFile 
 
 	if len(sh.opened) > 0 || sh.wantsDigests() {
 		if sh.chunked {
-			if job, err = job.WithChunks(beside{pack.Scratch(job.Disk), r.chunks}, r.chunks); err != nil {
+			if job, err = job.WithChunks(beside{job.Scratch(), r.chunks}, r.chunks); err != nil {
 				return nil, err
 			}
 		}

@@ -3,7 +3,7 @@
 //
 // Each step reads the next bytes of the file "forcing", mixes them into one place in
 // its memory, and adds a line to "out/log". Every tenth step it replaces "restart".
-// The last step writes "out/dump". Its arguments are the sizes of its memory and
+// The first step also writes "out/dump". Its arguments are the sizes of its memory and
 // of that dump, in chunks.
 package logbook
 
@@ -56,7 +56,7 @@ func (m *instance) Step() error {
 		return err
 	}
 	if m.taken++; m.taken == 1 {
-		if err := errors.Join(files.Mkdir("out"), files.Create("out/log")); err != nil {
+		if err := errors.Join(files.Mkdir("out"), files.Create("out/log"), m.dump()); err != nil {
 			return err
 		}
 	}
@@ -67,14 +67,11 @@ func (m *instance) Step() error {
 	if m.taken%10 == 0 {
 		err = errors.Join(err, files.Create("/tmp/next"), files.WriteAt("/tmp/next", line, 0), files.Rename("/tmp/next", "restart"))
 	}
-	if err == nil && m.taken == m.job.Steps && !m.job.Partial {
-		err = m.dump(mixed)
-	}
 	return err
 }
 
-func (m *instance) dump(seed uint64) error {
-	noise, piece := rand.NewChaCha8(chunk.Sum(fmt.Append(nil, seed))), make([]byte, chunk.MaxBytes)
+func (m *instance) dump() error {
+	noise, piece := rand.NewChaCha8([32]byte{}), make([]byte, chunk.MaxBytes)
 	err := m.job.Files.Create("out/dump")
 	for i := 0; i < m.dumpChunks && err == nil; i++ {
 		noise.Read(piece)
