@@ -21,8 +21,7 @@ const (
 	// Each exposure recalls this many results, the latest first, and the next one goes
 	// on from there. So a wave of lies is searched as deeply as it is wide.
 	recalledPerExposure = 256
-	// No recall goes further back than either of these.
-	maxRecent      = 4096
+	// No recall goes further back than this.
 	recallWithinMs = 24 * 60 * 60 * 1000
 )
 
@@ -46,7 +45,7 @@ func (t *tx) expose(a *ledgerpb.Attempt) {
 	}
 	a.Exposed = true
 	w := t.Worker(a.Worker)
-	t.recallLatest(w.recent())
+	w.Latest = t.recallFrom(w.Latest, (*ledgerpb.Attempt).GetEarlierOfWorker)
 	t.dirtyWorkers.add(w)
 	// A broken machine spoils many runs at once, and once it is convicted it can spoil no more.
 	if w.Hold == pb.Hold_HOLD_CONVICTED || w.Owner == Referee {
@@ -55,7 +54,7 @@ func (t *tx) expose(a *ledgerpb.Attempt) {
 	t.dirtyOwners.add(w.owner)
 	if w.owner.Credit -= resultsPerExcuse; !beyondDoubt(w.owner) {
 		w.owner.Credit = max(w.owner.Credit, -resultsPerExcuse)
-		t.recallLatest(recentOf(w.owner))
+		w.owner.Latest = t.recallFrom(w.owner.Latest, (*ledgerpb.Attempt).GetEarlierOfOwner)
 	}
 }
 
@@ -63,17 +62,19 @@ func (t *tx) expose(a *ledgerpb.Attempt) {
 func (t *tx) doubt(owner *ledgerpb.Owner) {
 	owner.Credit = -resultsPerExcuse
 	t.dirtyOwners.add(owner)
-	t.recallLatest(recentOf(owner))
+	owner.Latest = t.recallFrom(owner.Latest, (*ledgerpb.Attempt).GetEarlierOfOwner)
 }
 
-// noteVoucher remembers that an accepted result rests on an attempt.
+// noteVoucher remembers that an accepted result rests on an attempt. The lists run
+// through records that are written anyway, so a job that goes well costs no more writes.
 func (t *tx) noteVoucher(job *ledgerpb.Job, a *ledgerpb.Attempt) {
 	w := t.Worker(a.Worker)
-	if w.Owner == Referee {
+	if a.Listed || w.Owner == Referee {
 		return
 	}
-	w.recent().push(t.store, IDOf(job))
-	recentOf(w.owner).push(t.store, IDOf(job))
+	a.Listed, a.EarlierOfWorker, a.EarlierOfOwner = true, w.Latest, w.owner.Latest
+	w.Latest = &ledgerpb.Voucher{Batch: job.Batch, Index: job.Index, Attempt: uint32(slices.Index(job.Attempts, a))}
+	w.owner.Latest = w.Latest
 	w.owner.Credit = min(w.owner.Credit+1, maxExcuses*resultsPerExcuse)
 	t.dirtyWorkers.add(w)
 	t.dirtyOwners.add(w.owner)
@@ -89,42 +90,17 @@ func (t *tx) noteAccepted(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 	}
 }
 
-func (t *tx) recallLatest(results stack) {
-	for range min(recalledPerExposure, results.Depth) {
-		if job := t.findJob(results.pop(t.store)); job != nil && t.nowMs-job.Result.EndedMs < recallWithinMs {
+// recallFrom recalls the results at the head of a list of vouchers, and returns the rest.
+func (t *tx) recallFrom(at *ledgerpb.Voucher, earlier func(*ledgerpb.Attempt) *ledgerpb.Voucher) *ledgerpb.Voucher {
+	for n := 0; n < recalledPerExposure && at != nil; n++ {
+		job := t.findJob(JobID{at.Batch, at.Index})
+		if job == nil {
+			return nil
+		}
+		if t.nowMs-job.Result.EndedMs < recallWithinMs {
 			t.recall(job)
 		}
+		at = earlier(job.Attempts[at.Attempt])
 	}
-}
-
-// A stack holds the latest results of a worker or an owner. Its keys form a ring, so
-// the oldest result makes way once there are maxRecent.
-type stack struct {
-	*ledgerpb.Stack
-	prefix key
-}
-
-func (w *Worker) recent() stack {
-	if w.Recent == nil {
-		w.Recent = &ledgerpb.Stack{}
-	}
-	return stack{w.Recent, recentOfWorker.key().u32(w.Id)}
-}
-
-func recentOf(owner *ledgerpb.Owner) stack {
-	if owner.Recent == nil {
-		owner.Recent = &ledgerpb.Stack{}
-	}
-	return stack{owner.Recent, recentOfOwner.key().name(owner.Name).name("/")}
-}
-
-func (s stack) push(w Writer, id JobID) {
-	w.Set(s.prefix.u32(s.Top), key(nil).job(id))
-	s.Top, s.Depth = (s.Top+1)%maxRecent, min(s.Depth+1, maxRecent)
-}
-
-func (s stack) pop(r Reader) JobID {
-	s.Top, s.Depth = (s.Top+maxRecent-1)%maxRecent, s.Depth-1
-	id, _ := r.Get(s.prefix.u32(s.Top))
-	return JobID{decodeID(id), decodeID(id[4:])}
+	return at
 }

@@ -57,10 +57,6 @@ const (
 	alarms      table = '!' // batch, index → Alarm
 	users       table = 'u' // batch, index, and those of a job that uses its output
 
-	// The stacks of exposure.go.
-	recentOfWorker table = 'y' // worker, place → batch, index
-	recentOfOwner  table = 'Y' // name, "/", place → batch, index
-
 	// The indexes of index.go.
 	milestones  table = 'm' // batch, jobs ended → Milestone
 	disputed    table = 'D' // batch, index

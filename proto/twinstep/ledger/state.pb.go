@@ -567,9 +567,14 @@ type Attempt struct {
 	// Its job has closed since, so its worker has let go of its trace.
 	Released bool `protobuf:"varint,61,opt,name=released,proto3" json:"released,omitempty"`
 	// It has been counted as a reason to recall results.
-	Exposed       bool `protobuf:"varint,62,opt,name=exposed,proto3" json:"exposed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Exposed bool `protobuf:"varint,62,opt,name=exposed,proto3" json:"exposed,omitempty"`
+	// An accepted result rests on it. Such attempts form one linked list for each worker
+	// and one for each owner, from the latest back.
+	Listed          bool     `protobuf:"varint,63,opt,name=listed,proto3" json:"listed,omitempty"`
+	EarlierOfWorker *Voucher `protobuf:"bytes,64,opt,name=earlier_of_worker,json=earlierOfWorker,proto3" json:"earlier_of_worker,omitempty"`
+	EarlierOfOwner  *Voucher `protobuf:"bytes,65,opt,name=earlier_of_owner,json=earlierOfOwner,proto3" json:"earlier_of_owner,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -763,6 +768,27 @@ func (x *Attempt) GetExposed() bool {
 	return false
 }
 
+func (x *Attempt) GetListed() bool {
+	if x != nil {
+		return x.Listed
+	}
+	return false
+}
+
+func (x *Attempt) GetEarlierOfWorker() *Voucher {
+	if x != nil {
+		return x.EarlierOfWorker
+	}
+	return nil
+}
+
+func (x *Attempt) GetEarlierOfOwner() *Voucher {
+	if x != nil {
+		return x.EarlierOfOwner
+	}
+	return nil
+}
+
 type Worker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -792,8 +818,9 @@ type Worker struct {
 	// Of its binary, by its own word.
 	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	// It does not count among its owner's workers, and gets no work, until it returns.
-	Removed       bool   `protobuf:"varint,41,opt,name=removed,proto3" json:"removed,omitempty"`
-	Recent        *Stack `protobuf:"bytes,60,opt,name=recent,proto3" json:"recent,omitempty"`
+	Removed bool `protobuf:"varint,41,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The latest of its vouchers that no recall has reached.
+	Latest        *Voucher `protobuf:"bytes,60,opt,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -961,9 +988,9 @@ func (x *Worker) GetRemoved() bool {
 	return false
 }
 
-func (x *Worker) GetRecent() *Stack {
+func (x *Worker) GetLatest() *Voucher {
 	if x != nil {
-		return x.Recent
+		return x.Latest
 	}
 	return nil
 }
@@ -985,8 +1012,9 @@ type Owner struct {
 	WrongResults     uint32 `protobuf:"varint,60,opt,name=wrong_results,json=wrongResults,proto3" json:"wrong_results,omitempty"`
 	SharedWrongRoots uint32 `protobuf:"varint,61,opt,name=shared_wrong_roots,json=sharedWrongRoots,proto3" json:"shared_wrong_roots,omitempty"`
 	// Its accepted results, less what its exposures have cost. Below zero it is in doubt.
-	Credit        int32  `protobuf:"zigzag32,62,opt,name=credit,proto3" json:"credit,omitempty"`
-	Recent        *Stack `protobuf:"bytes,63,opt,name=recent,proto3" json:"recent,omitempty"`
+	Credit int32 `protobuf:"zigzag32,62,opt,name=credit,proto3" json:"credit,omitempty"`
+	// The latest of its vouchers that no recall has reached.
+	Latest        *Voucher `protobuf:"bytes,63,opt,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,36 +1119,37 @@ func (x *Owner) GetCredit() int32 {
 	return 0
 }
 
-func (x *Owner) GetRecent() *Stack {
+func (x *Owner) GetLatest() *Voucher {
 	if x != nil {
-		return x.Recent
+		return x.Latest
 	}
 	return nil
 }
 
-// Stack says where the latest results of a worker or an owner are, in a ring of keys.
-type Stack struct {
+// Voucher names an attempt on which an accepted result rests, by its place in its job.
+type Voucher struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Top           uint32                 `protobuf:"varint,1,opt,name=top,proto3" json:"top,omitempty"`
-	Depth         uint32                 `protobuf:"varint,2,opt,name=depth,proto3" json:"depth,omitempty"`
+	Batch         uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Stack) Reset() {
-	*x = Stack{}
+func (x *Voucher) Reset() {
+	*x = Voucher{}
 	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Stack) String() string {
+func (x *Voucher) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Stack) ProtoMessage() {}
+func (*Voucher) ProtoMessage() {}
 
-func (x *Stack) ProtoReflect() protoreflect.Message {
+func (x *Voucher) ProtoReflect() protoreflect.Message {
 	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1132,21 +1161,28 @@ func (x *Stack) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Stack.ProtoReflect.Descriptor instead.
-func (*Stack) Descriptor() ([]byte, []int) {
+// Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
+func (*Voucher) Descriptor() ([]byte, []int) {
 	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Stack) GetTop() uint32 {
+func (x *Voucher) GetBatch() uint32 {
 	if x != nil {
-		return x.Top
+		return x.Batch
 	}
 	return 0
 }
 
-func (x *Stack) GetDepth() uint32 {
+func (x *Voucher) GetIndex() uint32 {
 	if x != nil {
-		return x.Depth
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Voucher) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
 	}
 	return 0
 }
@@ -1256,7 +1292,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x05alarm\x18= \x01(\bR\x05alarm\"5\n" +
 	"\aAudited\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\xff\x05\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\xa1\a\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -1282,7 +1318,10 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x1a\n" +
 	"\bplatform\x18( \x01(\tR\bplatform\x12\x1a\n" +
 	"\breleased\x18= \x01(\bR\breleased\x12\x18\n" +
-	"\aexposed\x18> \x01(\bR\aexposedJ\x04\b\x13\x10\x14\"\xdd\x04\n" +
+	"\aexposed\x18> \x01(\bR\aexposed\x12\x16\n" +
+	"\x06listed\x18? \x01(\bR\x06listed\x12D\n" +
+	"\x11earlier_of_worker\x18@ \x01(\v2\x18.twinstep.ledger.VoucherR\x0fearlierOfWorker\x12B\n" +
+	"\x10earlier_of_owner\x18A \x01(\v2\x18.twinstep.ledger.VoucherR\x0eearlierOfOwnerJ\x04\b\x13\x10\x14\"\xdf\x04\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1306,8 +1345,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\rvouched_batch\x18\x10 \x01(\rR\fvouchedBatch\x12\x1c\n" +
 	"\tplatforms\x18\x1e \x03(\tR\tplatforms\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x18\n" +
-	"\aremoved\x18) \x01(\bR\aremoved\x12.\n" +
-	"\x06recent\x18< \x01(\v2\x16.twinstep.ledger.StackR\x06recent\"\xec\x02\n" +
+	"\aremoved\x18) \x01(\bR\aremoved\x120\n" +
+	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\"\xee\x02\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x18\n" +
@@ -1319,11 +1358,12 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\fconvicted_ms\x18\a \x01(\x03R\vconvictedMs\x12#\n" +
 	"\rwrong_results\x18< \x01(\rR\fwrongResults\x12,\n" +
 	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRoots\x12\x16\n" +
-	"\x06credit\x18> \x01(\x11R\x06credit\x12.\n" +
-	"\x06recent\x18? \x01(\v2\x16.twinstep.ledger.StackR\x06recent\"/\n" +
-	"\x05Stack\x12\x10\n" +
-	"\x03top\x18\x01 \x01(\rR\x03top\x12\x14\n" +
-	"\x05depth\x18\x02 \x01(\rR\x05depth\"6\n" +
+	"\x06credit\x18> \x01(\x11R\x06credit\x120\n" +
+	"\x06latest\x18? \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\"O\n" +
+	"\aVoucher\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"6\n" +
 	"\tMilestone\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\rR\x05ended*z\n" +
@@ -1356,7 +1396,7 @@ var file_twinstep_ledger_state_proto_goTypes = []any{
 	(*Attempt)(nil),         // 4: twinstep.ledger.Attempt
 	(*Worker)(nil),          // 5: twinstep.ledger.Worker
 	(*Owner)(nil),           // 6: twinstep.ledger.Owner
-	(*Stack)(nil),           // 7: twinstep.ledger.Stack
+	(*Voucher)(nil),         // 7: twinstep.ledger.Voucher
 	(*Milestone)(nil),       // 8: twinstep.ledger.Milestone
 	(*v1.BatchOptions)(nil), // 9: twinstep.v1.BatchOptions
 	(*v1.Spec)(nil),         // 10: twinstep.v1.Spec
@@ -1386,15 +1426,17 @@ var file_twinstep_ledger_state_proto_depIdxs = []int32{
 	15, // 11: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
 	17, // 12: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
 	18, // 13: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	19, // 14: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	20, // 15: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	7,  // 16: twinstep.ledger.Worker.recent:type_name -> twinstep.ledger.Stack
-	7,  // 17: twinstep.ledger.Owner.recent:type_name -> twinstep.ledger.Stack
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 14: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
+	7,  // 15: twinstep.ledger.Attempt.earlier_of_owner:type_name -> twinstep.ledger.Voucher
+	19, // 16: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	20, // 17: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	7,  // 18: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	7,  // 19: twinstep.ledger.Owner.latest:type_name -> twinstep.ledger.Voucher
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }
