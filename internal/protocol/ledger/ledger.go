@@ -132,6 +132,7 @@ func (l *Ledger) Apply(w Writer, e Entry) Changes {
 			t.settle(job)
 		}
 	}
+	t.assertInvariants()
 	return t.save()
 }
 

@@ -105,6 +105,8 @@ func (s *search) checkPosition(p *position) {
 	switch {
 	case result.GetOutcome() == pb.Outcome_OUTCOME_UNRESOLVED, result == nil && !p.open():
 		s.fail(p, "promise 4: it is given up")
+	case len(p.job.Disputes) > len(p.job.Attempts)*(len(p.job.Attempts)-1)/2:
+		s.fail(p, "promise 5: two attempts have met again")
 	case (p.job.Alarm || p.job.Recall == pb.Recall_RECALL_REFUTED) && s.isTrue(result.GetRoot()):
 		s.fail(p, "a false alarm")
 	}

@@ -36,7 +36,7 @@ type scope struct {
 // Each scope takes about twenty times as long as the one before.
 var scopes = map[string][]scope{
 	"quick": {{2, "TABD", false, false}, {3, "TA", true, true}},
-	"three": {{3, "TABD", true, false}},
+	"three": {{2, "TABD", false, false}, {3, "TABD", true, false}},
 	"four":  {{3, "TABD", false, false}, {4, "TABD", true, true}, {4, "TA", true, false}},
 }
 
@@ -47,12 +47,17 @@ var searchScope = flag.String("search", "quick", "how far the exhaustive search 
 // in search_checks_test.go. journal/search.md says what is left out, and why.
 func TestSearchEveryOrderOfMoves(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	var failed atomic.Bool
 	for _, sc := range scopes[*searchScope] {
 		var positions, moves atomic.Int64
 		t.Run(fmt.Sprint(sc.attempts, " attempts"), func(t *testing.T) {
 			for _, lineup := range lineups(sc.attempts, sc.traces) {
 				t.Run(lineup, func(t *testing.T) {
 					t.Parallel()
+					if failed.Load() {
+						t.Skip("one failure is enough to read")
+					}
+					defer func() { failed.CompareAndSwap(false, t.Failed()) }()
 					s := newSearch(t, sc, lineup)
 					s.visit(s.start())
 					positions.Add(int64(len(s.seen)))
@@ -60,6 +65,9 @@ func TestSearchEveryOrderOfMoves(t *testing.T) {
 				})
 			}
 		})
+		if t.Failed() {
+			return
+		}
 		t.Logf("%+v: %d moves between %d positions", sc, moves.Load(), positions.Load())
 	}
 }
@@ -224,7 +232,7 @@ func (p *position) inDoubt(owner string) bool { return p.Owner(owner).GetCredit(
 
 func (s *search) fail(p *position, format string, args ...any) {
 	s.t.Helper()
-	s.t.Fatalf("%s\nin %s\nafter: %s", fmt.Sprintf(format, args...), Describe(p.job), strings.Join(s.path, "; "))
+	s.t.Fatalf("broken: %s\nin %s\nafter: %s", fmt.Sprintf(format, args...), Describe(p.job), strings.Join(s.path, "; "))
 }
 
 var searchOwners = []string{"ada", "bob", "cy", "dee", "eve"}

@@ -6,12 +6,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
-// Each bug is one replacement in one file of the real code.
-var plantedBugs = []struct{ name, file, right, wrong string }{
+// A plantedBug is one replacement in one file of the real code.
+type plantedBug struct{ name, file, right, wrong string }
+
+var plantedBugs = []plantedBug{
 	{
 		"accept the dispute's winner", "ledger/rules.go",
 		"if len(vouchers) < 2 || len(ownersOf(vouchers)) < 2 ||",
@@ -59,6 +62,74 @@ var plantedBugs = []struct{ name, file, right, wrong string }{
 		"forget on restart that a job is open", "ledger/attempt.go",
 		"t.store.Set(openJobs.key().job(id), nil)", "",
 	},
+}
+
+// subtleBugs need a rarer order of events than a night is sure to bring.
+var subtleBugs = []plantedBug{
+	{
+		"accept while a run is under way", "ledger/rules.go",
+		"&& !slices.ContainsFunc(vouchers, trusted) {\n\t\treturn nil\n\t}\n\treturn vouchers",
+		"&& false {\n\t\treturn nil\n\t}\n\treturn vouchers",
+	},
+	{
+		"take silence for a refutation", "ledger/absence.go",
+		"return a.Verdict != 0 || a.Refuted != nil", "return a.Verdict != 0 || a.Refuted != nil || a.Silent",
+	},
+	{
+		"refute the absent side whatever the section shows", "ledger/absence.go",
+		"!bytes.Equal(outline.Section(i), hash)", "!bytes.Equal(outline.Section(i), witness.Section(i))",
+	},
+	{
+		"take the side that was evaded for silent", "ledger/dispute.go",
+		"// One side has evaded", "left.Silent, right.Silent = true, true // One side has evaded",
+	},
+	{
+		"let two attempts meet again", "ledger/dispute.go",
+		"&& !haveMet(job, a, b) ", "",
+	},
+	{
+		"call no witness when a dispute is evaded", "ledger/absence.go",
+		"(unresponsive(a) || haveMet(job, a, witness))", "unresponsive(a)",
+	},
+	{
+		"give both-wrong over an honest worker's head", "ledger/dispute.go",
+		"isFault(onRight) && !preceded", "isFault(onRight) && (preceded || true)",
+	},
+	{
+		"raise an alarm on the word of the new run", "ledger/recall.go",
+		"switch recheckers := t.recheckers(job); {", "switch recheckers := t.recheckers(job); {\ncase challenged(job):\nt.condemn(job, &pb.Alarm{})",
+	},
+	{
+		"let a faked drift expose nobody", "ledger/dispute.go",
+		"isFault(ruling) || wouldPass(", "isFault(ruling) || false && wouldPass(",
+	},
+}
+
+// The exhaustive search has one job, one leader and no messages, so it cannot find these.
+var beyondTheSearch = []string{"skip the fence on leaders", "free a trace early, on the node", "free a trace early, on the worker"}
+
+func TestPlantedBugsAreFoundByTheExhaustiveSearch(t *testing.T) {
+	if os.Getenv("TWINSTEP_THOROUGH") != "1" {
+		t.Skip("it compiles the search once for each bug; set TWINSTEP_THOROUGH=1")
+	}
+	finding := regexp.MustCompile(`(?:broken|panic: ledger): (.*)`)
+	for _, bug := range slices.Concat(plantedBugs, subtleBugs) {
+		if slices.Contains(beyondTheSearch, bug.name) {
+			continue
+		}
+		t.Run(bug.name, func(t *testing.T) {
+			var out []byte
+			for _, scope := range []string{"quick", "three"} {
+				out, _ = exec.Command("go", "test", "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-vet=off",
+					"-run", "Search", "../../protocol/ledger", "-search", scope).CombinedOutput()
+				if found := finding.FindSubmatch(out); found != nil {
+					t.Logf("in scope %s: %s", scope, found[1])
+					return
+				}
+			}
+			t.Fatalf("it was not caught:\n%s", out)
+		})
+	}
 }
 
 // A simulator that cannot fail shows nothing. This builds it again with each bug

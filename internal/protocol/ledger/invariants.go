@@ -1,0 +1,57 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// assertInvariants panics if an entry has left a record in a state that no rule should
+// reach. It runs before the entry is saved, so nobody is told of that state. The node
+// stops, as every node will at this entry: a stopped cluster can be mended with a new
+// binary, and a wrong result that was handed out cannot.
+func (t *tx) assertInvariants() {
+	for _, job := range t.dirtyJobs.items {
+		if broken := brokenInvariant(job, t.jobs[IDOf(job)] != nil); broken != "" {
+			panic(fmt.Sprintf("ledger: job %d of batch %d %s", job.Index, job.Batch, broken))
+		}
+	}
+	for _, b := range t.dirtyBatches.items {
+		// The counts are unsigned, so this also notices one that has gone below zero.
+		if b.Accepted+b.BothWrong+b.Unresolved > b.Jobs || b.OpenRecalls > b.Accepted || b.openJobs == 0 && b.OpenDisputes+b.OpenRecalls > 0 {
+			panic(fmt.Sprintf("ledger: the counts of batch %d do not add up: %v", b.Id, b.Batch))
+		}
+	}
+}
+
+func brokenInvariant(job *ledgerpb.Job, open bool) string {
+	accepted := job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED
+	switch {
+	case accepted && job.Audited == nil && len(job.Result.Owners) < 2:
+		return "is accepted on one owner's word"
+	case accepted && !HasRoot(job, job.Result.Root):
+		return "is accepted with a root that nobody committed"
+	case accepted && !Recalled(job) && job.Recall != recallUnchecked && !overturned(job) && !job.Alarm && challenged(job):
+		return "is accepted while another root stands"
+	case !accepted && job.Recall != pb.Recall_RECALL_UNSPECIFIED:
+		return "is recalled, and was never accepted"
+	case !open && (job.Result == nil || Recalled(job)):
+		return "has closed too early"
+	}
+	for _, a := range job.Attempts {
+		switch {
+		case questioned(a) && (!committed(a) || a.Released || a.Silent):
+			return "puts a question to an attempt that cannot answer"
+		case underWay(a) && !open:
+			return "has closed with an attempt running"
+		case a.Purpose == disputing && disputeOf(Held{a, job}) == nil:
+			return "has an attempt in a dispute that is over"
+		}
+	}
+	if slices.ContainsFunc(job.Disputes, func(d *pb.Dispute) bool { return d.State == pb.DisputeState_DISPUTE_STATE_OPEN && !open }) {
+		return "has closed with a dispute open"
+	}
+	return ""
+}
