@@ -1,6 +1,7 @@
 package referee
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,53 +10,57 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/testbed/cheat"
 	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// faltering is the ocean on a referee where one call fails, and does nothing.
-type faltering struct {
-	program.Program
-	callsLeft, open int
-	failure         error
+// falteringFile counts its writes among the program's calls.
+type falteringFile struct {
+	*trace.MemoryFile
+	*cheat.Faltering
 }
 
-func (p *faltering) call(do func() error) error {
-	if p.callsLeft--; p.callsLeft == -1 {
-		return p.failure
+func (f falteringFile) Write(p []byte) (n int, err error) {
+	err = f.Call(func() (err error) { n, err = f.MemoryFile.Write(p); return err })
+	return n, err
+}
+
+// A worker that carried on past a failure would sign a wrong root, and be convicted.
+func TestAFailureAtAnyPointOfARunGivesNoRoot(t *testing.T) {
+	job := laidOut(oceanJob(3, 11), 4, 4)
+	whole := commit(honest, job)
+	for _, kept := range []int64{0, whole.traceFile.Size() * 2 / 3} {
+		for call := 0; ; call++ {
+			p := &cheat.Faltering{Program: model, CallsLeft: call, Failure: errors.New("it broke")}
+			file := falteringFile{new(trace.MemoryFile), p}
+			must(io.Copy(file.MemoryFile, io.NewSectionReader(&whole.traceFile, 0, kept)))
+			root, err := trace.Honest(p).Run(t.Context(), job, file, nil)
+			if p.Failed() != (err != nil) || err == nil && !bytes.Equal(root, whole.root) || p.Open != 0 {
+				t.Fatalf("from %d bytes of trace, a failure of call %d gave %v, and left %d instances open", kept, call, err, p.Open)
+			}
+			if err == nil {
+				break
+			}
+		}
 	}
-	return do()
 }
 
-func (p *faltering) Start(job program.Job) (m program.Instance, err error) {
-	err = p.call(func() error {
-		inner, err := p.Program.Start(job)
-		m, p.open = falteringInstance{inner, p}, p.open+1
-		return err
-	})
-	return m, err
-}
-
-type falteringInstance struct {
-	program.Instance
-	*faltering
-}
-
-func (m falteringInstance) Close()      { m.open-- }
-func (m falteringInstance) Step() error { return m.call(m.Instance.Step) }
-
-func (m falteringInstance) Restore(from io.Reader) error {
-	return m.call(func() error { return m.Instance.Restore(from) })
-}
-
-func (m falteringInstance) StepWith(sums []byte) (plausible bool, err error) {
-	err = m.call(func() (err error) { plausible, err = m.Instance.StepWith(sums); return err })
-	return plausible, err
-}
-
-func (m falteringInstance) Save(keep bool) (state []byte, err error) {
-	err = m.call(func() (err error) { state, err = m.Instance.Save(keep); return err })
-	return state, err
+func TestAFailureAtAnyPointOfAReplyMakesItUnavailable(t *testing.T) {
+	job := laidOut(oceanJob(3, 270), 2, 0) // so that most stretches have no checkpoint
+	s := commit(honest, job)
+	for _, q := range []*pb.Question{question(step, trace.Span{First: 101, Last: 101}), Delivery(job.Task.Spec, true, 51)} {
+		for call := 0; ; call++ {
+			p := &cheat.Faltering{Program: model, CallsLeft: call, Failure: errors.New("it broke")}
+			s.prover = trace.Honest(p)
+			if answer := s.answer(q).Answer; answer.Unavailable != p.Failed() || p.Open != 0 {
+				t.Fatalf("%v: a failure of call %d gave %v, and left %d instances open", q, call, answer, p.Open)
+			}
+			if !p.Failed() {
+				break
+			}
+		}
+	}
 }
 
 // Every call that the referee makes to the program fails in turn.
@@ -73,12 +78,12 @@ func TestAFailureAtAnyPointOfAnExaminationDecidesNothing(t *testing.T) {
 			c := s.answer(q)
 			for _, failure := range []error{errors.New("it trapped"), fmt.Errorf("%w: no memory", program.ErrUnfit)} {
 				for call := 0; ; call++ {
-					p := &faltering{Program: model, callsLeft: call, failure: failure}
+					p := &cheat.Faltering{Program: model, CallsLeft: call, Failure: failure}
 					f, output, err := Examine(t.Context(), p, c)
-					if p.open != 0 {
+					if p.Open != 0 {
 						t.Fatalf("%s, %v: an instance was left open", name, q)
 					}
-					if p.callsLeft >= 0 {
+					if !p.Failed() {
 						break
 					}
 					// The machine's failure loses the answer, so that it is sent again. The program's ends the question.

@@ -110,3 +110,25 @@ func TestAFloodOfQuestionsIsAnsweredWithinBounds(t *testing.T) {
 		open = open[answers:]
 	}
 }
+
+// A node that lacks an answer's chunks cannot judge it, and the worker would seem silent.
+func TestLargeChunksAreUploadedOnceBeforeTheAnswerIsSent(t *testing.T) {
+	s, _ := withTraces(t, 1)
+	s.orders(ask(9, 1, 1))
+	s.Replied(s.ids["reply 1.1"], &pb.Answer{States: []*pb.Content{{}}, Chunks: &pb.Content{Size: 1 << 20}}, [][]byte{nil})
+	s.expect("reply 1.1, upload")
+	s.Uploaded(s.now, s.ids["upload"], true)
+	s.wait(2 * time.Second)
+	s.expect("")
+}
+
+// After a restore, attempts are numbered again, and the same question can be about another job.
+func TestAnAnswerIsNotKeptForAnotherJobWithTheSameNumbers(t *testing.T) {
+	s, _ := withTraces(t, 1)
+	s.orders(ask(9, 1, 1))
+	s.reply(1, 1)
+	o := ask(9, 1, 1)
+	o.Tasks[0].Spec.Steps++
+	s.orders(o)
+	s.expect("reply 1.1, excuse 1.1, free found 1")
+}
