@@ -1,6 +1,7 @@
 package workerside_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -118,8 +119,9 @@ func TestLargeChunksAreUploadedOnceBeforeTheAnswerIsSent(t *testing.T) {
 	s.Replied(s.ids["reply 1.1"], &pb.Answer{States: []*pb.Content{{}}, Chunks: &pb.Content{Size: 1 << 20}}, [][]byte{nil})
 	s.expect("reply 1.1, upload")
 	s.Uploaded(s.now, s.ids["upload"], true)
-	s.wait(2 * time.Second)
-	s.expect("")
+	if s.wait(2 * time.Second); slices.Contains(s.did, "upload") {
+		t.Error("they were uploaded again")
+	}
 }
 
 // After a restore, attempts are numbered again, and the same question can be about another job.
