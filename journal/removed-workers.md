@@ -33,3 +33,14 @@ enrolled. A key that is merely unknown at connection still leads to enrolling ag
 A worker that has nothing to run, but keeps the trace of an open job, is not idle. If it left, nobody could answer for that trace, and
 the job might have to run again, which costs more than the wait. The cost is that an allocation with no second owner to pair with stays
 until its time limit.
+
+## Polite by default
+
+A worker now runs at nice 10, within half of the memory and of the free disk. We feared for the calm night, so we timed a small one (320 jobs
+on four cores of a busy machine) alternately with and without those defaults. The ratios were 1.04, 1.43, 1.04 and 1.02 with them, and 1.05,
+1.01, 1.03 and 1.03 without. We did not find the cause of the 1.43, and other work shared those cores.
+
+That says little about the priority itself. The machine's kernel groups processes by session, and a nice value counts only within a group.
+The same holds on a volunteer's machine, if the worker is started in a terminal of its own.
+
+A limit on disk used to turn off the reuse of trace files. The default limit leaves plenty of room, so it does not.
