@@ -84,7 +84,7 @@ func (t *tx) witnessed(h Held, hash []byte) {
 func (t *tx) refute(h Held, steps *pb.Steps) {
 	h.Refuted = steps
 	if wouldPass(h.Job.Spec, steps) {
-		t.expose(h.Attempt)
+		t.expose(h)
 	}
 	if holdsAccepted(h.Job, h.Attempt) {
 		t.suspendVoucher(h.Attempt)

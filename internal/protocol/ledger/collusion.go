@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -27,10 +29,20 @@ func (t *tx) suspendVoucher(a *ledgerpb.Attempt) {
 		return
 	}
 	owner.WrongResults++
-	if !owner.Suspended {
-		t.setOwner(&ledgerpb.SetOwner{Name: owner.Name, Suspended: new(true)})
-	}
 	t.doubt(owner)
+	if !owner.Suspended || owner.WrongResults == 1 {
+		t.setOwner(&ledgerpb.SetOwner{Name: owner.Name, Suspended: new(true)})
+		t.recallFrom(owner.LatestOfAll, recalledOnSuspension, (*ledgerpb.Attempt).GetEarlierOfAll)
+	}
+}
+
+// restsOnColluders reports whether every owner that vouched for a job is suspended for
+// a wrong result. Such a job is likelier to be wrong than right.
+func (l *Ledger) restsOnColluders(job *ledgerpb.Job) bool {
+	return !slices.ContainsFunc(job.Result.Owners, func(name string) bool {
+		owner := l.owners[name]
+		return !owner.GetSuspended() || owner.WrongResults == 0
+	})
 }
 
 // sharersOfWrongRoots returns the attempts of a closing job that committed the same wrong

@@ -211,7 +211,7 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 	t.indexVerdict(h)
 	w := t.Worker(h.Worker)
 	if isFault(ruling) || wouldPass(h.Job.Spec, &pb.Steps{First: ruling.Step, Last: ruling.Step}) {
-		t.expose(h.Attempt)
+		t.expose(h)
 	}
 	if isFault(ruling) {
 		put(t.store, evidence.key().u64(h.Verdict), ruling.Evidence)

@@ -21,6 +21,8 @@ const (
 	// Each exposure recalls this many results, the latest first, and the next one goes
 	// on from there. So a wave of lies is searched as deeply as it is wide.
 	recalledPerExposure = 256
+	// An owner that is suspended for a wrong result has this many looked at again.
+	recalledOnSuspension = 4096
 	// No recall goes further back than this.
 	recallWithinMs = 24 * 60 * 60 * 1000
 )
@@ -39,13 +41,18 @@ func wouldPass(spec *pb.Spec, steps *pb.Steps) bool {
 // expose recalls the results that rest on an attempt's worker and, if the worker's
 // owner has no excuse left, those that rest on the owner. Names cost an owner nothing,
 // so only the owner's count can stop one that takes a new name for each lie.
-func (t *tx) expose(a *ledgerpb.Attempt) {
-	if a.Exposed {
+func (t *tx) expose(h Held) {
+	if h.Exposed {
 		return
 	}
-	a.Exposed = true
-	w := t.Worker(a.Worker)
-	w.Latest = t.recallFrom(w.Latest, (*ledgerpb.Attempt).GetEarlierOfWorker)
+	h.Exposed = true
+	w, depth := t.Worker(h.Worker), recalledPerExposure
+	if h.Job.Recall != pb.Recall_RECALL_UNSPECIFIED {
+		// A lie in a recall is no gamble. If it recalled more, owners could take turns
+		// to lie in each other's recalls, and keep a batch from ending.
+		depth = 0
+	}
+	w.Latest = t.recallFrom(w.Latest, depth, (*ledgerpb.Attempt).GetEarlierOfWorker)
 	t.dirtyWorkers.add(w)
 	// A broken machine spoils many runs at once, and once it is convicted it can spoil no more.
 	if w.Hold == pb.Hold_HOLD_CONVICTED || w.Owner == Referee {
@@ -54,7 +61,7 @@ func (t *tx) expose(a *ledgerpb.Attempt) {
 	t.dirtyOwners.add(w.owner)
 	if w.owner.Credit -= resultsPerExcuse; !beyondDoubt(w.owner) {
 		w.owner.Credit = max(w.owner.Credit, -resultsPerExcuse)
-		w.owner.Latest = t.recallFrom(w.owner.Latest, (*ledgerpb.Attempt).GetEarlierOfOwner)
+		w.owner.Latest = t.recallFrom(w.owner.Latest, depth, (*ledgerpb.Attempt).GetEarlierOfOwner)
 	}
 }
 
@@ -62,7 +69,7 @@ func (t *tx) expose(a *ledgerpb.Attempt) {
 func (t *tx) doubt(owner *ledgerpb.Owner) {
 	owner.Credit = -resultsPerExcuse
 	t.dirtyOwners.add(owner)
-	owner.Latest = t.recallFrom(owner.Latest, (*ledgerpb.Attempt).GetEarlierOfOwner)
+	owner.Latest = t.recallFrom(owner.Latest, recalledPerExposure, (*ledgerpb.Attempt).GetEarlierOfOwner)
 }
 
 // noteVoucher remembers that an accepted result rests on an attempt. The lists run
@@ -74,7 +81,7 @@ func (t *tx) noteVoucher(job *ledgerpb.Job, a *ledgerpb.Attempt) {
 	}
 	a.Listed, a.EarlierOfWorker, a.EarlierOfOwner = true, w.Latest, w.owner.Latest
 	w.Latest = &ledgerpb.Voucher{Batch: job.Batch, Index: job.Index, Attempt: uint32(slices.Index(job.Attempts, a))}
-	w.owner.Latest = w.Latest
+	a.EarlierOfAll, w.owner.LatestOfAll, w.owner.Latest = w.owner.LatestOfAll, w.Latest, w.Latest
 	w.owner.Credit = min(w.owner.Credit+1, maxExcuses*resultsPerExcuse)
 	t.dirtyWorkers.add(w)
 	t.dirtyOwners.add(w.owner)
@@ -91,8 +98,8 @@ func (t *tx) noteAccepted(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 }
 
 // recallFrom recalls the results at the head of a list of vouchers, and returns the rest.
-func (t *tx) recallFrom(at *ledgerpb.Voucher, earlier func(*ledgerpb.Attempt) *ledgerpb.Voucher) *ledgerpb.Voucher {
-	for n := 0; n < recalledPerExposure && at != nil; n++ {
+func (t *tx) recallFrom(at *ledgerpb.Voucher, depth int, earlier func(*ledgerpb.Attempt) *ledgerpb.Voucher) *ledgerpb.Voucher {
+	for n := 0; n < depth && at != nil; n++ {
 		job := t.findJob(JobID{at.Batch, at.Index})
 		if job == nil {
 			return nil

@@ -21,6 +21,8 @@ const (
 
 	// After this many attempts, a recall is left to a trusted replay.
 	maxAttemptsBeforeReplay = MaxAttempts * 3 / 4
+
+	ownersToClearColluders = 3
 )
 
 // Recalled reports whether a job is accepted, and is being checked again.
@@ -29,7 +31,7 @@ func Recalled(job *ledgerpb.Job) bool { return job.Recall == recallOpen }
 // recall has an accepted job checked again, unless that could show nothing new.
 func (t *tx) recall(job *ledgerpb.Job) {
 	if job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED || job.Audited != nil || job.Alarm || Recalled(job) ||
-		overturned(job) || t.recheckers(job) != nil || t.batchRecord(job.Batch).DroppedMs != 0 {
+		overturned(job) || t.enough(job, t.recheckers(job)) || t.batchRecord(job.Batch).DroppedMs != 0 {
 		return
 	}
 	t.reopen(job)
@@ -51,9 +53,11 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 		t.refuteOverruled(job, job.Attempts[i])
 	}
 	switch recheckers := t.recheckers(job); {
-	case recheckers != nil && overturned(job):
+	case recheckers != nil && overturned(job) && !slices.ContainsFunc(recheckers, (*ledgerpb.Attempt).GetSameOutput):
 		t.askForOutput(job, recheckers) // a trace can go wrong and still end right
-	case recheckers != nil:
+	case t.enough(job, recheckers) && overturned(job):
+		t.endRecall(job, recallRefuted)
+	case t.enough(job, recheckers):
 		t.endRecall(job, recallConfirmed)
 		for _, a := range recheckers {
 			t.noteVoucher(job, a) // if it is exposed in its turn, the job is recalled again
@@ -61,7 +65,7 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 	case slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && a.State == failed }):
 		t.condemn(job, &pb.Alarm{Reason: "the program fails on a trusted replay"})
 	case slices.ContainsFunc(job.Attempts, underWay) || busy(job):
-	case len(job.Attempts) >= MaxAttempts, !overturned(job) && !challenged(job) && !t.anyRechecker(job, anyOwner):
+	case len(job.Attempts) >= MaxAttempts, !overturned(job) && !challenged(job) && !t.restsOnColluders(job) && !t.anyRechecker(job, anyOwner):
 		t.abandonRecall(job)
 	}
 }
@@ -84,6 +88,16 @@ func (l *Ledger) recheckers(job *ledgerpb.Job) (recheckers []*ledgerpb.Attempt) 
 		return nil
 	}
 	return recheckers
+}
+
+// enough reports whether these recheckers can clear a job's output. One owner's word
+// will do, except for proven colluders' results: a wave of their lies is recalled all
+// at once, and a few accomplices that have kept clean would be sure to draw some of it.
+func (l *Ledger) enough(job *ledgerpb.Job, recheckers []*ledgerpb.Attempt) bool {
+	if l.restsOnColluders(job) && !slices.ContainsFunc(recheckers, trusted) {
+		return len(ownersOf(recheckers)) >= ownersToClearColluders
+	}
+	return len(recheckers) > 0
 }
 
 // replays reports whether a is a trusted replay that stands, by a worker that is still trusted.
@@ -144,12 +158,12 @@ func overturned(job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return holdsAccepted(job, a) && a.Refuted != nil })
 }
 
-// redelivered ends the recall of an overturned result with the output of the root that won.
+// redelivered compares an overturned result with the output of the root that won.
 func (t *tx) redelivered(job *ledgerpb.Job, a *ledgerpb.Attempt, again *pb.Result) {
 	switch {
 	case !overturned(job) || !slices.Contains(t.recheckers(job), a):
 	case sameOutput(again, job.Result):
-		t.endRecall(job, recallRefuted)
+		a.SameOutput = true
 	default:
 		t.condemn(job, &pb.Alarm{Reason: "the referee refuted its root, and another run gave another output"})
 	}

@@ -336,7 +336,7 @@ func (p *position) key() string {
 		w := p.Worker(a.Worker)
 		standing = fmt.Append(standing, p.MayWork(w), p.inDoubt(w.Owner))
 		a.Id, a.Worker, a.Serial, a.Verdict = 0, 0, 0, min(a.Verdict, 1)
-		a.EarlierOfWorker, a.EarlierOfOwner = nil, nil
+		a.EarlierOfWorker, a.EarlierOfOwner, a.EarlierOfAll = nil, nil, nil
 		if a.Finding != nil {
 			a.Finding = &pb.Finding{Unavailable: a.Finding.Ruling != nil}
 		}

@@ -573,8 +573,12 @@ type Attempt struct {
 	Listed          bool     `protobuf:"varint,63,opt,name=listed,proto3" json:"listed,omitempty"`
 	EarlierOfWorker *Voucher `protobuf:"bytes,64,opt,name=earlier_of_worker,json=earlierOfWorker,proto3" json:"earlier_of_worker,omitempty"`
 	EarlierOfOwner  *Voucher `protobuf:"bytes,65,opt,name=earlier_of_owner,json=earlierOfOwner,proto3" json:"earlier_of_owner,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A second list for its owner, from which a recall takes nothing away.
+	EarlierOfAll *Voucher `protobuf:"bytes,66,opt,name=earlier_of_all,json=earlierOfAll,proto3" json:"earlier_of_all,omitempty"`
+	// In a recall: its root differs from the accepted one, and its output does not.
+	SameOutput    bool `protobuf:"varint,67,opt,name=same_output,json=sameOutput,proto3" json:"same_output,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -787,6 +791,20 @@ func (x *Attempt) GetEarlierOfOwner() *Voucher {
 		return x.EarlierOfOwner
 	}
 	return nil
+}
+
+func (x *Attempt) GetEarlierOfAll() *Voucher {
+	if x != nil {
+		return x.EarlierOfAll
+	}
+	return nil
+}
+
+func (x *Attempt) GetSameOutput() bool {
+	if x != nil {
+		return x.SameOutput
+	}
+	return false
 }
 
 type Worker struct {
@@ -1014,7 +1032,9 @@ type Owner struct {
 	// Its accepted results, less what its exposures have cost. Below zero it is in doubt.
 	Credit int32 `protobuf:"zigzag32,62,opt,name=credit,proto3" json:"credit,omitempty"`
 	// The latest of its vouchers that no recall has reached.
-	Latest        *Voucher `protobuf:"bytes,63,opt,name=latest,proto3" json:"latest,omitempty"`
+	Latest *Voucher `protobuf:"bytes,63,opt,name=latest,proto3" json:"latest,omitempty"`
+	// The latest of all its vouchers.
+	LatestOfAll   *Voucher `protobuf:"bytes,64,opt,name=latest_of_all,json=latestOfAll,proto3" json:"latest_of_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1122,6 +1142,13 @@ func (x *Owner) GetCredit() int32 {
 func (x *Owner) GetLatest() *Voucher {
 	if x != nil {
 		return x.Latest
+	}
+	return nil
+}
+
+func (x *Owner) GetLatestOfAll() *Voucher {
+	if x != nil {
+		return x.LatestOfAll
 	}
 	return nil
 }
@@ -1292,7 +1319,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x05alarm\x18= \x01(\bR\x05alarm\"5\n" +
 	"\aAudited\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\xa1\a\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\x82\b\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -1321,7 +1348,10 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\aexposed\x18> \x01(\bR\aexposed\x12\x16\n" +
 	"\x06listed\x18? \x01(\bR\x06listed\x12D\n" +
 	"\x11earlier_of_worker\x18@ \x01(\v2\x18.twinstep.ledger.VoucherR\x0fearlierOfWorker\x12B\n" +
-	"\x10earlier_of_owner\x18A \x01(\v2\x18.twinstep.ledger.VoucherR\x0eearlierOfOwnerJ\x04\b\x13\x10\x14\"\xdf\x04\n" +
+	"\x10earlier_of_owner\x18A \x01(\v2\x18.twinstep.ledger.VoucherR\x0eearlierOfOwner\x12>\n" +
+	"\x0eearlier_of_all\x18B \x01(\v2\x18.twinstep.ledger.VoucherR\fearlierOfAll\x12\x1f\n" +
+	"\vsame_output\x18C \x01(\bR\n" +
+	"sameOutputJ\x04\b\x13\x10\x14\"\xdf\x04\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1346,7 +1376,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\tplatforms\x18\x1e \x03(\tR\tplatforms\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x18\n" +
 	"\aremoved\x18) \x01(\bR\aremoved\x120\n" +
-	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\"\xee\x02\n" +
+	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\"\xac\x03\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x18\n" +
@@ -1359,7 +1389,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\rwrong_results\x18< \x01(\rR\fwrongResults\x12,\n" +
 	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRoots\x12\x16\n" +
 	"\x06credit\x18> \x01(\x11R\x06credit\x120\n" +
-	"\x06latest\x18? \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\"O\n" +
+	"\x06latest\x18? \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\x12<\n" +
+	"\rlatest_of_all\x18@ \x01(\v2\x18.twinstep.ledger.VoucherR\vlatestOfAll\"O\n" +
 	"\aVoucher\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +
@@ -1428,15 +1459,17 @@ var file_twinstep_ledger_state_proto_depIdxs = []int32{
 	18, // 13: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
 	7,  // 14: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
 	7,  // 15: twinstep.ledger.Attempt.earlier_of_owner:type_name -> twinstep.ledger.Voucher
-	19, // 16: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	20, // 17: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	7,  // 18: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
-	7,  // 19: twinstep.ledger.Owner.latest:type_name -> twinstep.ledger.Voucher
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	7,  // 16: twinstep.ledger.Attempt.earlier_of_all:type_name -> twinstep.ledger.Voucher
+	19, // 17: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	20, // 18: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	7,  // 19: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	7,  // 20: twinstep.ledger.Owner.latest:type_name -> twinstep.ledger.Voucher
+	7,  // 21: twinstep.ledger.Owner.latest_of_all:type_name -> twinstep.ledger.Voucher
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }
