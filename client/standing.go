@@ -42,8 +42,15 @@ func (c *Client) SuspendOwner(ctx context.Context, owner string, suspended bool)
 }
 
 // LimitOwner bounds the workers that an owner may enrol. Zero restores the default.
-func (c *Client) LimitOwner(ctx context.Context, owner string, machines uint32) error {
-	_, err := write(ctx, c, (*node).SetOwner, &pb.SetOwnerRequest{Name: owner, MaxWorkers: &machines})
+func (c *Client) LimitOwner(ctx context.Context, owner string, workers uint32) error {
+	_, err := write(ctx, c, (*node).SetOwner, &pb.SetOwnerRequest{Name: owner, MaxWorkers: &workers})
+	return err
+}
+
+// DeclareOwner says how many slots an owner has, so that it is given that much work from
+// the start. Zero restores the default.
+func (c *Client) DeclareOwner(ctx context.Context, owner string, slots uint32) error {
+	_, err := write(ctx, c, (*node).SetOwner, &pb.SetOwnerRequest{Name: owner, Slots: &slots})
 	return err
 }
 

@@ -52,6 +52,7 @@ the program reads. "input_file" names a file instead, relative to the batch file
 	flags.DurationVar(&deadline, "deadline", 0, "end the jobs that are left after this long as unresolved")
 	flags.Int32Var(&options.Priority, "priority", 0, "go ahead of batches with a lower `NUMBER`")
 	flags.Float64Var(&options.TrustedShare, "trusted-share", 0, "also run this `SHARE` of the jobs, 0 to 1, on a trusted worker")
+	flags.BoolVar(&options.BothAtOnce, "both-at-once", false, "run each job's two attempts together: twice as fast for a small batch, but colluders can tell when they hold both")
 	command.MarkFlagRequired("batch")
 
 	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
@@ -88,6 +89,7 @@ func warnOfKeptOptions(b *pb.Batch, asked *pb.BatchOptions) (warned bool) {
 	differ("--priority", b.Options.GetPriority(), asked.Priority)
 	differ("--deadline", deadline(b.Options), deadline(asked))
 	differ("--trusted-share", b.Options.GetTrustedShare(), asked.TrustedShare)
+	differ("--both-at-once", b.Options.GetBothAtOnce(), asked.BothAtOnce)
 	switch {
 	case asked.TrustedShare > b.Options.GetTrustedShare():
 		terminal.Note("Its results do NOT have the protection from colluders that you asked for. Choose another name with --batch, "+

@@ -26,11 +26,16 @@ func ownerAddCommand(a *cli.App) *cobra.Command {
 that is bound to it. One token serves any number of workers, and opens nothing else.
 
 A result needs the word of two different owners. So give one name to all workers
-that one party controls.`,
-		Example: `  twinstep owner add north-cloud > north-cloud.token`,
+that one party controls.
+
+An owner is given work for 32 slots at first, and more as other owners confirm its
+results. If you know its size, say so with --slots: it is then fully used from the first
+minute, and a hostile owner that is small gets little. Run the command again to change it.`,
+		Example: `  twinstep owner add north-cloud --slots 600 > north-cloud.token`,
 		Args:    cli.Arguments("NAME"),
 	}
 	lifetime := expiresFlag(command, "enrol no more workers after this long")
+	slots := command.Flags().Uint32("slots", 0, "declare that the owner has this `NUMBER` of slots in all")
 	return a.Remote(command, func(ctx context.Context, c *client.Client, args []string) error {
 		if err := identity.CheckName("owner", args[0]); err != nil {
 			return cli.BadInput(err)
@@ -40,6 +45,9 @@ that one party controls.`,
 			return err
 		}
 		token, err := c.CreateToken(ctx, pb.Role_ROLE_JOIN, args[0], expires)
+		if err == nil && command.Flags().Changed("slots") {
+			err = c.DeclareOwner(ctx, args[0], *slots)
+		}
 		if err != nil {
 			return err
 		}

@@ -109,10 +109,28 @@ func ownersCommand(a *cli.App) *cobra.Command {
 		Short: "List the owners and their standing",
 		Long: `Sums up each owner's workers. FAULTS are proved, and convict a worker. DRIFTS are
 honest numerical differences, and too many bench it. SUSPICION is what timeouts earn,
-and a suspect worker gets less work. Only faults are blame.`,
+and a suspect worker gets less work. Only faults are blame.
+
+HELD-BACK is how many of the SLOTS that an owner offers get no work yet. An owner earns
+more as others confirm its results, or at once with ` + "`twinstep owner add NAME --slots N`.",
 		Example: `  twinstep owners`,
 		Args:    cli.Arguments(),
 	}, func(ctx context.Context, c *client.Client, _ []string) error {
-		return show.Owners.Print(a.Out, c.Owners(ctx))
+		var held *pb.OwnerStatus
+		err := show.Owners.Print(a.Out, func(yield func(*pb.OwnerStatus, error) bool) {
+			for owner, err := range c.Owners(ctx) {
+				if err == nil && show.HeldBack(owner) > 0 {
+					held = owner
+				}
+				if !yield(owner, err) {
+					return
+				}
+			}
+		})
+		if held != nil {
+			terminal.Note("Slots are held back until their owner's results are confirmed. If %s really has %d, run `twinstep owner add %[1]s --slots %[2]d`.",
+				held.Owner.GetName(), held.OnlineSlots)
+		}
+		return err
 	})
 }

@@ -27,7 +27,7 @@ const (
 
 // pair returns two puppets that hold the two attempts of one job.
 func (r *rig) pair(input string) (victim, cheat *puppet, victims, cheats *pb.Task) {
-	r.submit("night", nil, 200, input)
+	r.submit("night", &pb.BatchOptions{BothAtOnce: true}, 200, input)
 	victim, cheat = r.puppet("north"), r.puppet("rogue")
 	return victim, cheat, victim.awaitTask(), cheat.awaitTask()
 }
@@ -83,7 +83,8 @@ func TestAWorkerLearnsNothingOfItsPartnerAndCannotFrameIt(t *testing.T) {
 	thief := must(r.enrol(victim.token, "north"))
 	frame(thief, thief)
 
-	must(r.Wait(r.ctx, "night")) // by a trusted replay, as the victim's key is gone
+	r.hire("south", "") // the victim's key is gone, so this one is the witness
+	must(r.Wait(r.ctx, "night"))
 	if job := r.job("night", "j0"); !bytes.Equal(job.Result.Root, honest.Root) || len(collect(r.Verdicts(r.ctx, ""))) > 0 {
 		t.Errorf("the job ended as %v", job)
 	}

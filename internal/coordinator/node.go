@@ -132,6 +132,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 		n.monitor.LogEvents, n.monitor.TellReadiness,
 		func(ctx context.Context) { n.outages.Run(ctx, log) },
 		func(ctx context.Context) { n.leader.RelayHeartbeats(ctx, n.fleet) },
+		func(ctx context.Context) { n.leader.TimeBatches(ctx, n.verifier.Time) },
 		func(ctx context.Context) { n.verifier.SetTests(ctx, n.fleet.WakeAll) },
 	} {
 		group.Go(func() error { loop(ctx); return nil })

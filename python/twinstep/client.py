@@ -118,13 +118,15 @@ class Client:
         self.close()
 
     def submit(
-        self, batch: str, jobs: Iterable[Job], *, priority: int = 0, deadline_s: float | None = None, trusted_share: float = 0
+        self, batch: str, jobs: Iterable[Job], *, priority: int = 0, deadline_s: float | None = None, trusted_share: float = 0,
+        both_at_once: bool = False,
     ) -> Batch:
         """Durably stores all of the jobs, or none.
 
         The same jobs under the same name again change nothing; others raise Exists.
         A repeat with other options warns that the batch keeps its own.
         A large input is uploaded once, however many jobs share it.
+        both_at_once is twice as fast for a small batch, but lets colluders tell when they hold both attempts.
         """
         if deadline_s is not None and deadline_s < 0.001:
             raise Invalid("deadline_s must be at least 0.001")
@@ -147,7 +149,7 @@ class Client:
                 raise Invalid(f"the args of {job.name} must be a list of strings")
             messages[-1].update(args=list(job.args), files=[files.mount(item, pack_of) for item in job.files])
         blobs.update((pack.sha256, pack) for pack in packs.values() if pack.is_blob)
-        options = {"priority": priority, "deadlineAfterMs": round(1000 * (deadline_s or 0)), "trustedShare": trusted_share}
+        options = {"priority": priority, "deadlineAfterMs": round(1000 * (deadline_s or 0)), "trustedShare": trusted_share, "bothAtOnce": both_at_once}
 
         def send(node):
             for blob in blobs.values():

@@ -35,7 +35,7 @@ func publicAttempt(a *ledgerpb.Attempt) *pb.Attempt {
 	return &pb.Attempt{
 		Id: a.Id, Worker: a.Worker, Owner: a.Owner, State: a.State, GrantedMs: a.GrantedMs, EndedMs: a.EndedMs, Root: a.Root,
 		Error: a.Error, Serial: a.Serial, Silent: a.Silent, Refuted: a.Refuted, Verdict: a.Verdict,
-		VerdictKind: a.VerdictKind, RunUs: a.RunUs,
+		VerdictKind: a.VerdictKind, RunUs: a.RunUs, Covers: a.Covers,
 	}
 }
 
@@ -49,7 +49,7 @@ func publicWorker(w *ledgerpb.Worker) *pb.Worker {
 
 func publicOwner(o *ledgerpb.Owner) *pb.Owner {
 	return &pb.Owner{
-		Name: o.Name, Suspended: o.Suspended, Workers: o.Workers, MaxWorkers: o.MaxWorkers,
+		Name: o.Name, Suspended: o.Suspended, Workers: o.Workers, MaxWorkers: o.MaxWorkers, Slots: o.Slots,
 		WrongResults: o.WrongResults, SharedWrongRoots: o.SharedWrongRoots, RecallsDue: uint32(max(0, -o.Credit)),
 	}
 }

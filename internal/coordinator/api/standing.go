@@ -3,12 +3,14 @@ package api
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -77,17 +79,22 @@ func (s Operator) SetOwner(ctx context.Context, req *pb.SetOwnerRequest) (resp *
 	if s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { err = checkOwner(l, req.Name) }); err != nil {
 		return nil, err
 	}
-	set := &ledgerpb.SetOwner{Name: req.Name, Suspended: req.Suspended, MaxWorkers: req.MaxWorkers}
+	set := &ledgerpb.SetOwner{Name: req.Name, Suspended: req.Suspended, MaxWorkers: req.MaxWorkers, Slots: req.Slots}
 	return &pb.SetOwnerResponse{}, s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_SetOwner{SetOwner: set}})
 }
 
-func (s Operator) ListOwners(_ context.Context, req *pb.ListOwnersRequest) (*pb.ListOwnersResponse, error) {
+func (s Operator) ListOwners(ctx context.Context, req *pb.ListOwnersRequest) (*pb.ListOwnersResponse, error) {
+	present, err := s.Leader.Present(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var resp pb.ListOwnersResponse
 	s.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) {
 		listed := map[string]*pb.OwnerStatus{}
 		resp.NextPage = fillPage(ledger.ReadOwners(r, req.Page), func(owner *ledgerpb.Owner) int {
 			if owner.Name != ledger.Referee {
-				listed[owner.Name] = &pb.OwnerStatus{Owner: publicOwner(owner)}
+				window := ledger.RecordOf(owner).Window(reputation.Start(owner.Slots))
+				listed[owner.Name] = &pb.OwnerStatus{Owner: publicOwner(owner), WindowSlots: uint32(math.Ceil(max(window, 0)))}
 				resp.Owners = append(resp.Owners, listed[owner.Name])
 			}
 			return proto.Size(owner)
@@ -95,6 +102,9 @@ func (s Operator) ListOwners(_ context.Context, req *pb.ListOwnersRequest) (*pb.
 		for _, w := range l.Workers() {
 			if status := listed[w.Owner]; status != nil {
 				addStanding(status, w)
+				if l.MayWork(w) && !w.Trusted {
+					status.OnlineSlots += present[w.Id]
+				}
 			}
 		}
 	})

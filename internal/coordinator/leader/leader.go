@@ -1,5 +1,5 @@
 // Package leader is the only work that is not spread over all nodes: the leader
-// runs the scheduler, and logs its plans (lead.go).
+// runs the scheduler, and logs its plans (leader.go).
 //
 // What the scheduler knows of who is online and how far they have got is never
 // logged. Every node relays that to whichever leads, and asks it in turn when a
@@ -48,6 +48,7 @@ type Leadership struct {
 	shares   shares
 	outages  outages
 	notifier notify.Notifier // the ledger has changed
+	untimed  notify.Notifier // the scheduler wants a batch timed
 
 	// The scheduler reads the ledger, so mu is taken inside a view, or by Apply.
 	mu        sync.Mutex
@@ -63,7 +64,7 @@ func New(cfg *config.Config, l Ledger, client *http.Client, log *slog.Logger) *L
 	for i := range cfg.Nodes {
 		peers = append(peers, ledgerpbconnect.NewPeerServiceClient(client, cfg.URL(i+1), noCompression))
 	}
-	return &Leadership{cfg: cfg, ledger: l, log: log, peers: peers, notifier: notify.New()}
+	return &Leadership{cfg: cfg, ledger: l, log: log, peers: peers, notifier: notify.New(), untimed: notify.New()}
 }
 
 // Notice passes on what an entry has changed.
@@ -113,6 +114,9 @@ func (l *Leadership) Dispatch(ctx context.Context) {
 		term, _ := l.leading(func(d *schedule.Scheduler, r ledger.Reader) {
 			plan = d.Plan(r, began.Sub(last), began.UnixMilli())
 			l.ledger.SetCommitGap(d.CommitInterval())
+			if len(d.Untimed()) > 0 {
+				l.untimed.Notify()
+			}
 		})
 		last = began
 		if len(plan) == 0 {
@@ -133,7 +137,7 @@ func (l *Leadership) Census() (present map[uint32]uint32, heldUp int, err error)
 	return present, len(l.withOutages(reasons)), err
 }
 
-// timeout returns the scheduler's defaults, with what the node's file overrides.
+// timeouts returns the scheduler's defaults, with what the node's file overrides.
 func timeouts(c *config.Config) schedule.Timeouts {
 	p := schedule.DefaultTimeouts
 	if c.ProgressTimeoutMs > 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -69,7 +70,7 @@ func (t *tx) witnessed(h Held, hash []byte) {
 		outline := t.outline(h.Job, a)
 		if outline != nil && outline.Shared(witness) >= i && !bytes.Equal(outline.Section(i), hash) {
 			t.refute(Held{a, h.Job}, stepsOf(section))
-			t.suspect(a.Worker, forLostRoot)
+			t.suspect(a.Worker, reputation.ForLostRoot)
 		}
 	}
 	// The witness goes back to its dispute, since the other side may yet answer.
@@ -103,7 +104,7 @@ func (t *tx) refuteOverruled(job *ledgerpb.Job, winner *ledgerpb.Attempt) {
 		if h := (Held{a, job}); refutable(job, a) && differ(a, winner) && !stands(job, a) {
 			t.refute(h, t.whereWrong(h, Held{winner, job}))
 			if unresponsive(a) { // otherwise a dispute will say whether it was drift
-				t.suspect(a.Worker, forLostRoot)
+				t.suspect(a.Worker, reputation.ForLostRoot)
 			}
 		}
 	}

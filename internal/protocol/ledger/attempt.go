@@ -6,6 +6,8 @@ import (
 
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+
+	"github.com/twinstep/twinstep/internal/protocol/reputation"
 )
 
 // The states of an attempt, by shorter names.
@@ -13,7 +15,7 @@ const (
 	Granted   = pb.AttemptState_ATTEMPT_STATE_RUNNING
 	Committed = pb.AttemptState_ATTEMPT_STATE_COMMITTED
 	cancelled = pb.AttemptState_ATTEMPT_STATE_CANCELLED
-	timedOut  = pb.AttemptState_ATTEMPT_STATE_TIMED_OUT
+	TimedOut  = pb.AttemptState_ATTEMPT_STATE_TIMED_OUT
 	failed    = pb.AttemptState_ATTEMPT_STATE_FAILED
 )
 
@@ -34,13 +36,14 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	}
 	job, w := t.jobs[id], t.Worker(c.Worker)
 	if job == nil || job.Result != nil && !Recalled(job) || len(job.Attempts) != int(c.After) || len(job.Attempts) >= MaxAttempts ||
-		w == nil || !t.MayWork(w) || !t.hasPlace(job, w) {
+		w == nil || !t.MayWork(w) || !t.hasPlace(job, w, c.Covers) {
 		return
 	}
 	t.counters.Attempt++
 	a := &ledgerpb.Attempt{
 		Id: t.counters.Attempt, Worker: w.Id, Owner: w.Party(), State: Granted, Urgent: c.Urgent, GrantedMs: t.nowMs,
 		Platform: c.Platform,
+		Covers:   c.Covers, ExpectedMs: c.ExpectedMs,
 	}
 	job.Attempts = append(job.Attempts, a)
 	t.hold(Held{a, job})
@@ -90,15 +93,14 @@ func (t *tx) fail(c *ledgerpb.Fail) {
 		t.takeBack(h, cancelled)
 	}
 	// Giving work back costs a little, or a worker could pick its jobs. So does
-	// blaming the program, until that is borne out, or a worker could send a
-	// whole night to the few trusted workers.
-	t.suspect(h.Worker, forGivingBack)
+	// blaming the program, until that is borne out.
+	t.suspectOfOutage(h.Attempt, reputation.ForGivingBack)
 }
 
 func (t *tx) revoke(c *ledgerpb.Revoke) {
 	if h, ok := t.running(c.Attempt); ok {
-		t.takeBack(h, timedOut)
-		t.suspect(h.Worker, forTimeout)
+		t.takeBack(h, TimedOut)
+		t.suspectOfOutage(h.Attempt, reputation.ForTimeout)
 	}
 }
 

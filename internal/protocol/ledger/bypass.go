@@ -9,15 +9,10 @@ import (
 // bypass has a job go on as if an answer would never come, while the question
 // stays open. It costs the worker nothing, so the leader need not be sure, and it
 // is logged, so the next leader does not begin the wait again.
-//
-// A trusted replay is simply taken back. No other run may be: it could be the
-// honest half of its pair.
 func (t *tx) bypass(c *ledgerpb.Bypass) {
 	if h, ok := t.awaited(c.Attempt, c.Serial); ok {
 		h.Bypassed = true
 		t.reconsider(h.Job)
-	} else if h, ok := t.running(c.Attempt); ok && trusted(h.Attempt) {
-		t.takeBack(h, cancelled)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -101,7 +102,7 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 	case h.Purpose == spotCheck:
 		t.withdraw(h.Attempt)
 		if f.FailedCheck != nil {
-			t.suspect(h.Worker, forGarbage)
+			t.suspect(h.Worker, reputation.ForGarbage)
 		}
 	case f.FailedCheck != nil:
 		// The check shows that the root itself is wrong, whoever holds it.
@@ -130,7 +131,7 @@ func (t *tx) silence(c *ledgerpb.Silence) {
 // no dispute, and wins none for the other side.
 func (t *tx) fallSilent(h Held) {
 	h.Silent = true
-	t.suspect(h.Worker, forTimeout)
+	t.suspectOfOutage(h.Attempt, reputation.ForTimeout)
 	t.breakOff(h, pb.DisputeState_DISPUTE_STATE_ABANDONED)
 }
 
@@ -141,7 +142,7 @@ func (t *tx) badProof(h Held, ruling *pb.Ruling) {
 	}
 	t.breakOff(h, pb.DisputeState_DISPUTE_STATE_RULED)
 	if h.Verdict != 0 {
-		t.suspect(h.Worker, forGarbage) // in the spot check that follows a verdict
+		t.suspect(h.Worker, reputation.ForGarbage) // in the spot check that follows a verdict
 		return
 	}
 	t.rule(h, ruling, rounds)

@@ -9,6 +9,8 @@ import (
 
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+
+	"github.com/twinstep/twinstep/internal/protocol/reputation"
 )
 
 // DefaultMaxWorkers is how many workers an owner may enrol, unless the
@@ -145,8 +147,9 @@ func (t *tx) disown(w *Worker) {
 	for _, h := range slices.Clone(w.Held) {
 		switch {
 		case h.State == Granted:
+			h.Error = "the worker changed its key"
 			t.takeBack(h, cancelled)
-			t.suspect(w.Id, forGivingBack)
+			t.suspectOfOutage(h.Attempt, reputation.ForGivingBack)
 		case questioned(h.Attempt):
 			t.fallSilent(h)
 		default:

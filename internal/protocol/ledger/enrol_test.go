@@ -32,7 +32,7 @@ func newYard(t *testing.T) *yard {
 	// Whatever a test does must survive a restart.
 	t.Cleanup(func() {
 		for i, w := range ledger.Load(y.Store).Workers() {
-			if live := y.Workers()[i]; !proto.Equal(w.Worker, live.Worker) || w.Doubt() != live.Doubt() {
+			if live := y.Workers()[i]; !proto.Equal(w.Worker, live.Worker) || w.Suspicion() != live.Suspicion() {
 				t.Errorf("%s is {%v} in memory and {%v} in the store", w.Name, live.Worker, w.Worker)
 			}
 		}

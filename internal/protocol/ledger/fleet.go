@@ -7,6 +7,8 @@ import (
 
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+
+	"github.com/twinstep/twinstep/internal/protocol/reputation"
 )
 
 // A Worker is an enrolled worker.
@@ -71,7 +73,7 @@ func (l *Ledger) Standing(w *Worker) string {
 		return "drained"
 	case w.Benched():
 		return "benched"
-	case w.SuspicionMilli >= SuspectMilli:
+	case w.SuspicionMilli >= reputation.Suspect:
 		return "suspect"
 	case w.Suspect():
 		return "probation"
@@ -106,6 +108,9 @@ func (t *tx) setOwner(c *ledgerpb.SetOwner) {
 	t.dirtyOwners.add(owner)
 	if c.MaxWorkers != nil {
 		owner.MaxWorkers = *c.MaxWorkers
+	}
+	if c.Slots != nil {
+		owner.Slots = *c.Slots
 	}
 	if c.Suspended == nil {
 		return

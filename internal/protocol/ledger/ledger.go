@@ -20,7 +20,7 @@ import (
 
 // StateVersion numbers the rules. Raise it with any change to what Apply makes of a
 // command, so that nodes with different rules refuse each other instead of parting.
-const StateVersion = 7
+const StateVersion = 8
 
 // A Ledger is not safe for concurrent use. The records that it hands out are
 // its own: read them, and only until the next Apply.
@@ -200,6 +200,10 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.silence(c.Silence)
 	case *ledgerpb.Command_Bypass:
 		t.bypass(c.Bypass)
+	case *ledgerpb.Command_Rate:
+		t.rate(c.Rate)
+	case *ledgerpb.Command_Fade:
+		t.fade(c.Fade)
 	}
 }
 

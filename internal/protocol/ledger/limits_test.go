@@ -23,6 +23,13 @@ func TestAJobThatKeepsLosingItsWorkersIsGivenUp(t *testing.T) {
 	for range ledger.MaxAttempts {
 		runOn(table, theJob, staller)
 	}
+	if job := table.Job(theJob); job == nil || len(job.Attempts) != ledger.MaxAttempts/2 {
+		t.Fatalf("one owner has had more than half of the attempts: %v", ledger.ReadJob(table.Store, theJob))
+	}
+	other := table.Seat("mal", "mal", Player{Kind: Stall})
+	for range ledger.MaxAttempts / 2 {
+		runOn(table, theJob, other)
+	}
 	result := ledger.ReadJob(table.Store, theJob).Result
 	if result.GetOutcome() != pb.Outcome_OUTCOME_UNRESOLVED || table.Worker(staller).Faults != 0 {
 		t.Errorf("got %v, and %v", result, table.Worker(staller).Worker)

@@ -41,47 +41,40 @@ func (l *Ledger) Needs(job *ledgerpb.Job) Need {
 			lacking = 0
 		}
 	}
-	return Need{Runs: max(0, lacking-count(job.Attempts, underWay))}
+	// Pairing is blind: the second attempt waits for the first root. Otherwise
+	// colluders could tell when they held both, and lie only then.
+	if !l.batches[job.Batch].Options.GetBothAtOnce() {
+		lacking = min(lacking, 1)
+	}
+	return Need{Runs: max(0, lacking-runsThatVouch(job))}
 }
 
-// Kinship is how close a worker is to a job's earlier attempts.
-type Kinship int
-
-const (
-	// Stranger: the worker's owner is new to the job.
-	Stranger Kinship = iota
-	// SameOwner: its owner has had an attempt, which no longer counts.
-	SameOwner
-	// SameWorker: so has the worker itself.
-	SameWorker
-	// Barred: its owner has an attempt that counts, and a second would not.
-	Barred
-)
-
-// Kinship says whether w may run a job, and how good a choice it is.
-func (l *Ledger) Kinship(job *ledgerpb.Job, w *Worker) Kinship {
-	if l.barredFromRecall(job, w.Party()) {
-		return Barred
-	}
-	kinship := Stranger
+// Barred reports whether an owner may not be given a job. It already has an attempt
+// that counts, or it has had its share of the job's attempts.
+func (l *Ledger) Barred(job *ledgerpb.Job, owner string) bool {
+	tries := 0
 	for _, a := range job.Attempts {
-		switch {
-		case a.Owner != w.Party():
-		case underWay(a), l.vouches(job, a) && !unresponsive(a):
-			return Barred
-		case a.Worker == w.Id:
-			kinship = SameWorker
-		default:
-			kinship = max(kinship, SameOwner)
+		if a.Owner != owner {
+			continue
 		}
+		if underWay(a) || l.vouches(job, a) && !unresponsive(a) {
+			return true
+		}
+		tries++
 	}
-	return kinship
+	return tries >= maxAttemptsOfOneOwner && owner != Referee || l.barredFromRecall(job, owner)
 }
 
-// hasPlace reports whether a job has a place for w. No grant ever takes one from
-// another attempt: run times are claims, and colluders could make their honest
-// partner look slow. Only a trusted replay can overtake a run, and once it has,
-// anyone may supply the second owner.
-func (t *tx) hasPlace(job *ledgerpb.Job, w *Worker) bool {
-	return (w.Trusted || t.Needs(job).Runs > 0 || Replayed(job)) && t.Kinship(job, w) != Barred
+// hasPlace reports whether a job has a place for w, as a spare if covers is set.
+// No grant ever takes a place from another attempt: run times are claims, and
+// colluders could make their honest partner look slow.
+func (t *tx) hasPlace(job *ledgerpb.Job, w *Worker, covers uint64) bool {
+	if t.Barred(job, w.Party()) {
+		return false
+	}
+	if covers == 0 {
+		return w.Trusted || t.Needs(job).Runs > 0
+	}
+	covered, held := t.attempts[covers]
+	return held && covered.Job == job && !w.Trusted && Coverable(job, covered.Attempt)
 }

@@ -21,6 +21,8 @@ const (
 
 	// After this many attempts, a recall is left to a trusted replay.
 	maxAttemptsBeforeReplay = MaxAttempts * 3 / 4
+	// Or after this many timeouts, each of which takes longer than the last.
+	maxTimeoutsBeforeReplay = 6
 
 	ownersToClearColluders = 3
 )
@@ -131,7 +133,8 @@ func (l *Ledger) recallNeeds(job *ledgerpb.Job) Need {
 	switch {
 	case !Recalled(job) || slices.ContainsFunc(job.Attempts, underWay) || busy(job):
 		return Need{}
-	case awaitsReplay(job) || len(job.Attempts) >= maxAttemptsBeforeReplay || !l.anyRechecker(job, anyOwner):
+	case awaitsReplay(job) || len(job.Attempts) >= maxAttemptsBeforeReplay || !l.anyRechecker(job, anyOwner),
+		count(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.State == TimedOut }) >= maxTimeoutsBeforeReplay:
 		return Need{Replay: true}
 	}
 	return Need{Runs: 1}

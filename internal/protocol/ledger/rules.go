@@ -16,6 +16,8 @@ const (
 
 	// MaxAttempts is where a job that keeps losing its workers is given up.
 	MaxAttempts = 64
+	// So no owner can do that alone.
+	maxAttemptsOfOneOwner = MaxAttempts / 2
 
 	// One delivery in this many also has a stretch drawn at random re-run.
 	sampleOneIn = 16
@@ -65,10 +67,10 @@ func stands(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	})
 }
 
-// vouches reports whether an attempt counts in favour of its root. A convicted
-// worker's attempt does not, though it still blocks every other root.
+// vouches reports whether an attempt counts in favour of its root. A spare does not,
+// and nor does a convicted worker's attempt, though both still block every other root.
 func (l *Ledger) vouches(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return stands(job, a) && l.believed(l.Worker(a.Worker))
+	return stands(job, a) && !Spare(job, a) && l.believed(l.Worker(a.Worker))
 }
 
 // agreement returns the attempts on whose word a job may be accepted, or nil.
@@ -107,13 +109,14 @@ func (l *Ledger) agreement(job *ledgerpb.Job) []*ledgerpb.Attempt {
 }
 
 // awaitsReplay reports whether only a trusted replay can move a job on: it was
-// drawn for one, or a worker says that its program fails.
+// drawn for one, or two attempts say that its program fails. If one were enough, a
+// worker could send a whole night to the few trusted ones.
 func awaitsReplay(job *ledgerpb.Job) bool {
-	return !Replayed(job) && (job.Drawn || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.State == failed }))
+	return !replayed(job) && (job.Drawn || count(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.State == failed }) >= 2)
 }
 
-// Replayed reports whether a trusted replay of a job stands.
-func Replayed(job *ledgerpb.Job) bool {
+// replayed reports whether a trusted replay of a job stands.
+func replayed(job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && stands(job, a) })
 }
 

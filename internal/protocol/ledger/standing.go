@@ -6,30 +6,8 @@ import (
 
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
-)
 
-// What earns suspicion, in thousandths of a timeout.
-const (
-	forGivingBack = 250
-	forTimeout    = 1000
-	forLostRoot   = 2000 // the referee refuted its root, or its word that the program fails
-	forGarbage    = 4000 // what followed a drift was no drift
-
-	// SuspectMilli is the suspicion from which a worker gets less work.
-	SuspectMilli = 3000
-	maxMilli     = 30_000
-
-	// One outage fails all that a worker holds. Timeouts this close together
-	// are taken for one spell, and those after the first count a tenth.
-	spellMs = 5000
-)
-
-// Probation is for workers that enrol within a month of a conviction. At its
-// heaviest it takes 19 accepted jobs to serve.
-const (
-	convictionMemoryMs = 30 * 24 * 60 * 60 * 1000
-	probationMilli     = 12_000
-	servedPerJobMilli  = 500
+	"github.com/twinstep/twinstep/internal/protocol/reputation"
 )
 
 // A worker's drift rate is a moving average over about this many runs. Past
@@ -64,20 +42,14 @@ func (w *Worker) Benched() bool {
 }
 
 // Suspect reports whether a worker has earned enough suspicion to get less work.
-func (w *Worker) Suspect() bool { return w.Doubt() >= SuspectMilli }
+func (w *Worker) Suspect() bool { return w.Suspicion() >= reputation.Suspect }
 
-// Doubt returns a worker's own suspicion plus its probation, in thousandths.
-//
-// A name that appears soon after a conviction may be the same worker again.
-// Its probation goes by the share of the owner's working workers that were
-// convicted, so idle names cannot water it down, and one in a thousand is nothing.
-func (w *Worker) Doubt() uint32 {
+// Suspicion returns a worker's own suspicion plus its probation, in thousandths.
+func (w *Worker) Suspicion() uint32 {
 	if !w.Newcomer {
 		return w.SuspicionMilli
 	}
-	convicted := uint64(w.owner.Convictions)
-	probation := probationMilli * convicted / max(uint64(w.owner.Proven), convicted, 1)
-	return w.SuspicionMilli + uint32(probation-min(probation, w.Vouched*servedPerJobMilli))
+	return w.SuspicionMilli + reputation.Probation(w.owner.Convictions, w.owner.Proven, w.Vouched)
 }
 
 func (t *tx) tested(c *ledgerpb.Tested) {
@@ -106,15 +78,47 @@ func (t *tx) tested(c *ledgerpb.Tested) {
 	t.dirtyWorkers.add(w)
 }
 
-func (t *tx) suspect(worker uint32, milli uint32) {
+func (t *tx) suspect(worker uint32, amount uint32) {
 	w := t.Worker(worker)
-	if since := t.nowMs - w.SuspectedMs; milli <= forTimeout && since >= 0 && since < spellMs {
-		milli /= 10
-	} else {
-		w.SuspectedMs = t.nowMs
-	}
-	w.SuspicionMilli = min(maxMilli, w.SuspicionMilli+milli)
+	w.SuspicionMilli = reputation.Raise(w.SuspicionMilli, amount)
 	t.dirtyWorkers.add(w)
+}
+
+// suspectOfOutage is suspect for a timeout or a give-back. One outage fails all the
+// attempts that a worker holds, and only the first of them counts.
+func (t *tx) suspectOfOutage(a *ledgerpb.Attempt, amount uint32) {
+	if w := t.Worker(a.Worker); a.Id >= w.OutageHorizon {
+		w.OutageHorizon = t.Horizon()
+		t.suspect(w.Id, amount)
+	}
+}
+
+// Fades returns how often suspicion has faded with time.
+func (l *Ledger) Fades() uint64 { return l.counters.Fades }
+
+func (t *tx) fade(c *ledgerpb.Fade) {
+	if c.After != t.counters.Fades {
+		return
+	}
+	t.counters.Fades++
+	for _, w := range t.workers {
+		if w.SuspicionMilli > 0 {
+			w.SuspicionMilli = reputation.Fade(w.SuspicionMilli)
+			t.dirtyWorkers.add(w)
+		}
+	}
+}
+
+// RecordOf returns an owner's record, as the leader last logged it.
+func RecordOf(owner *ledgerpb.Owner) reputation.Record {
+	return reputation.Record{Confirmed: owner.Confirmed, Lost: owner.Lost}
+}
+
+func (t *tx) rate(c *ledgerpb.Rate) {
+	if owner := t.owners[c.Owner]; owner != nil {
+		owner.Confirmed, owner.Lost = c.Confirmed, c.Lost
+		t.dirtyOwners.add(owner)
+	}
 }
 
 func (t *tx) noteDrift(w *Worker, program []byte) {
@@ -143,7 +147,7 @@ func (t *tx) convict(w *Worker) {
 }
 
 func (t *tx) recentlyConvicted(owner *ledgerpb.Owner) bool {
-	return owner.Convictions > 0 && t.nowMs-owner.ConvictedMs < convictionMemoryMs
+	return owner.Convictions > 0 && t.nowMs-owner.ConvictedMs < reputation.ConvictionMemory.Milliseconds()
 }
 
 // pardon gives a worker a fresh start. Its faults and its drift stay on record.
@@ -162,18 +166,18 @@ func (t *tx) credit(job *ledgerpb.Job) {
 		switch w := t.Worker(a.Worker); {
 		case a.Released:
 		case !accepted && a.State == failed: // nothing shows that the program did not
-			w.SuspicionMilli -= min(w.SuspicionMilli, forGivingBack)
+			w.SuspicionMilli -= min(w.SuspicionMilli, reputation.ForGivingBack)
 			t.dirtyWorkers.add(w)
 		case !accepted:
 		case refuted(a):
 		case a.State == failed:
-			t.suspect(a.Worker, forLostRoot)
+			t.suspect(a.Worker, reputation.ForLostRoot)
 		case committed(a) && !a.Silent:
 			if w.Vouched++; w.Vouched == 1 {
 				w.owner.Proven++
 				t.dirtyOwners.add(w.owner)
 			}
-			w.SuspicionMilli = w.SuspicionMilli * 15 / 16
+			w.SuspicionMilli = reputation.Fade(w.SuspicionMilli)
 			if admission := w.Admission(job.Spec.Program); admission != nil {
 				admission.DriftMilli = admission.DriftMilli * (driftWindow - 1) / driftWindow
 			}

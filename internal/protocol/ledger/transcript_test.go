@@ -155,6 +155,14 @@ func (s *script) proposal(verb string, args []string) *ledgerpb.Proposal {
 			c.GetGrant().After += uint32(i)
 			add(c)
 		}
+	case "spare":
+		p.Term = s.Term
+		covered := s.held(args[0])
+		c := s.Grant(ledger.IDOf(covered.Job), s.machines[args[1]])
+		c.GetGrant().Covers = covered.Id
+		add(c)
+	case "fade":
+		add(Command(&ledgerpb.Fade{After: s.Fades()}))
 	case "run":
 		for _, arg := range args {
 			add(s.Run(s.held(arg)))
@@ -181,9 +189,9 @@ func (s *script) proposal(verb string, args []string) *ledgerpb.Proposal {
 	return p
 }
 
-// stage reads NAME JOBS, and any of: failing, forgetful, trusted, other, FIRST-LAST.
+// stage reads NAME JOBS, and any of: blind, failing, forgetful, trusted, other, FIRST-LAST.
 func (s *script) stage(args []string) *ledgerpb.Stage {
-	nature, options := Lasting, &pb.BatchOptions{}
+	nature, options := Lasting, &pb.BatchOptions{BothAtOnce: !slices.Contains(args, "blind")}
 	if slices.Contains(args, "failing") {
 		nature = Failing
 	}

@@ -6,36 +6,15 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
-	"github.com/twinstep/twinstep/internal/protocol/resources"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// How long a job holds out for an owner, and then a worker, that is new to it.
-const (
-	sameOwnerAfter  = 300 * time.Millisecond
-	sameWorkerAfter = 3 * time.Second
-	// Workers that stall are always idle, and would always be first in line.
-	// So each strike against one adds this.
-	strikeWait = 2 * sameWorkerAfter
-)
-
-// A job of a millisecond costs less than the messages about it, and a large fleet
-// can finish such jobs faster than any log can take them. So they are handed out
-// in helpings that share their messages, and only so many are under way: more
-// would just queue at the nodes.
-const (
-	helping          = 100 * time.Millisecond
-	maxHelping       = 16
-	maxBriefUnderway = 8192
-)
-
-// feed grants attempts to the workers that want them: in random order, idle
-// slots first, a helping each in turn.
-func (d *Scheduler) feed(store ledger.Reader, queues []*queue) {
-	queues = d.rank(queues)
+// feed grants attempts to the workers that want them, in random order and idle slots first.
+func (s *Scheduler) feed(store ledger.Reader, queues []*queue) {
+	queues = s.rank(queues)
 	for _, idleOnly := range []bool{true, false} {
-		for n := len(d.hungry); n > 0; {
-			n = d.turn(store, queues, n, idleOnly)
+		for n := len(s.hungry); n > 0; {
+			n = s.turn(store, queues, n, idleOnly)
 		}
 	}
 	for _, q := range queues {
@@ -43,25 +22,25 @@ func (d *Scheduler) feed(store ledger.Reader, queues []*queue) {
 	}
 }
 
-// turn offers a helping to each of the first n hungry workers. It moves those
-// that got one to the front, and returns how many they are. It shuffles as it
+// turn offers work to each of the first n hungry workers. It moves those
+// that got some to the front, and returns how many they are. It shuffles as it
 // goes, so that it costs little when the work runs out before the workers do.
-func (d *Scheduler) turn(store ledger.Reader, queues []*queue, n int, idleOnly bool) (served int) {
-	swap := func(i, j int) { d.hungry[i], d.hungry[j] = d.hungry[j], d.hungry[i] }
+func (s *Scheduler) turn(store ledger.Reader, queues []*queue, n int, idleOnly bool) (served int) {
+	swap := func(i, j int) { s.hungry[i], s.hungry[j] = s.hungry[j], s.hungry[i] }
 	for i := 0; i < n; {
-		if d.full() || len(d.replays.entries) == 0 && !slices.ContainsFunc(queues, (*queue).supplied) {
+		if s.full() || len(s.replays.entries) == 0 && !slices.ContainsFunc(queues, (*queue).hasWork) {
 			return 0
 		}
-		swap(i, i+d.rand.IntN(n-i))
-		m := d.hungry[i]
-		if m.listed = d.wants(m); !m.listed {
+		swap(i, i+s.rand.IntN(n-i))
+		w := s.hungry[i]
+		if w.listed = s.wants(w, s.young); !w.listed {
 			n--
 			swap(i, n)
-			swap(n, len(d.hungry)-1)
-			d.hungry = d.hungry[:len(d.hungry)-1]
+			swap(n, len(s.hungry)-1)
+			s.hungry = s.hungry[:len(s.hungry)-1]
 			continue
 		}
-		if (!idleOnly || m.queued < m.slots) && d.serveHelping(store, queues, m) {
+		if (!idleOnly || w.queued < w.slots) && s.serveSeveral(store, queues, w) {
 			swap(i, served)
 			served++
 		}
@@ -70,180 +49,185 @@ func (d *Scheduler) turn(store ledger.Reader, queues []*queue, n int, idleOnly b
 	return served
 }
 
-// serveHelping plans one grant for m, or several if they are brief. It reports
+// serveSeveral plans one grant for w, or several if they are brief. It reports
 // whether there may be more.
-func (d *Scheduler) serveHelping(store ledger.Reader, queues []*queue, m *machine) bool {
-	for cover, queued := m.cover, m.queued; m.cover-cover < helping && m.queued-queued < maxHelping && d.wants(m); {
-		if !d.serve(store, queues, m) {
+func (s *Scheduler) serveSeveral(store ledger.Reader, queues []*queue, w *worker) bool {
+	for cover, queued := w.cover, w.queued; w.cover-cover < briefRun && w.queued-queued < maxQueued/4 && s.wants(w, s.young); {
+		if !s.serve(store, queues, w) {
 			return false
 		}
 	}
 	return true
 }
 
-// serve plans one grant for m, from the first queue that has one for it.
-func (d *Scheduler) serve(store ledger.Reader, queues []*queue, m *machine) bool {
-	w := d.ledger.Worker(m.id)
+// serve plans one grant for w, from the first queue that has one for it. A worker that is
+// too slow for the end of any one batch still gets work if the fleet has enough in all.
+func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool {
 	if w.Trusted {
-		return d.serveTrusted(store, queues, m, w)
+		return s.serveTrusted(store, queues, w)
 	}
-	// If a few of an owner's workers find nothing, so will its thousand others.
-	const enoughMisses = 8
-	for i, q := range queues {
-		if q.batch.Audit || !d.takes(m, d.young(q)) || q.misses[w.Owner] >= enoughMisses || !slices.ContainsFunc(q.batch.Programs, w.Admitted) {
-			continue
+	var all time.Duration
+	for _, q := range queues {
+		all += s.backlog(q)
+	}
+	for _, lenient := range []bool{false, true}[:min(len(queues), 2)] {
+		for i, q := range queues {
+			if q.batch.Audit || !s.wants(w, s.isYoung(q)) || q.misses[w.owner] >= maxQueued {
+				continue
+			}
+			backlog := s.backlog(q)
+			if lenient {
+				backlog = all
+			}
+			job := s.offer(store, q, w, backlog)
+			if job == nil {
+				q.misses[w.owner]++ // if many of an owner's workers find nothing, so will its others
+				continue
+			}
+			s.grant(q, job, w, q.urgent || len(job.Attempts) > 1)
+			// Start-time fair queueing: a batch saves up no credit while it is idle.
+			s.virtual = max(s.virtual, q.service)
+			q.service = s.virtual + q.run
+			for ; i+1 < len(queues) && s.compare(queues[i], queues[i+1]) > 0; i++ {
+				queues[i], queues[i+1] = queues[i+1], queues[i]
+			}
+			return true
 		}
-		o := d.offer(store, q, m, w)
-		if o.job == nil {
-			q.misses[w.Owner]++
-			continue
-		}
-		// Start-time fair queueing: a batch saves up no credit while it is idle.
-		d.virtual = max(d.virtual, q.service)
-		run := d.grant(o, m)
-		q.service, q.brief = d.virtual+run, run < helping
-		for ; i+1 < len(queues) && d.compare(queues[i], queues[i+1]) > 0; i++ {
-			queues[i], queues[i+1] = queues[i+1], queues[i]
-		}
-		return true
 	}
 	return false
 }
 
-// serveTrusted plans a replay for m. An audit gets only the time that is left
+// serveTrusted plans a replay for w. An audit gets only the time that is left
 // over, and its jobs open only as there is room to run them.
-func (d *Scheduler) serveTrusted(store ledger.Reader, queues []*queue, m *machine, w *ledger.Worker) bool {
-	if job := d.replays.take(d.rand, d.suits(m, w)); job != nil {
-		d.grant(offer{job: job, urgent: job.Audited == nil}, m)
-		return true
-	}
+func (s *Scheduler) serveTrusted(store ledger.Reader, queues []*queue, w *worker) bool {
+	job := s.take(&s.replays, w)
 	for _, q := range queues {
-		if o := d.relieve(q, m, w); o.job != nil {
-			d.grant(o, m)
-			return true
+		if job == nil && q.batch.Audit && len(s.replays.entries) < maxQueued {
+			job = s.start(store, q, w)
 		}
 	}
-	const enoughWaiting = 64
-	for _, q := range queues {
-		if !q.batch.Audit || len(d.replays.entries) >= enoughWaiting {
-			continue
-		}
-		if job := d.start(store, q, m, w); job != nil {
-			d.grant(offer{job: job}, m)
-			return true
-		}
-	}
-	return false
-}
-
-// An offer is a job for a worker, with the terms of its Grant.
-type offer struct {
-	job    *ledgerpb.Job // nil if there is none
-	urgent bool
-}
-
-// offer returns the job of q that m should run next.
-func (d *Scheduler) offer(store ledger.Reader, q *queue, m *machine, w *ledger.Worker) offer {
-	suits := d.suits(m, w)
-	job := q.repairs.take(d.rand, suits)
 	if job != nil {
-		return offer{job: job, urgent: true}
+		s.grant(s.queues[job.Batch], job, w, job.Audited == nil)
 	}
-	// The pool is kept stocked: with only the latest job in it, two colluders
-	// could pair up by asking one after the other.
-	stock := len(q.halves.entries) + int(q.starting)
-	if stock < max(4, d.slots/2) {
-		job = d.start(store, q, m, w)
-	}
-	if job == nil {
-		job = q.halves.take(d.rand, suits)
-	}
-	if job == nil && stock < 8*d.slots+64 {
-		job = d.start(store, q, m, w)
-	}
-	if job == nil {
-		return d.relieve(q, m, w)
-	}
-	return offer{job: job, urgent: q.urgent}
+	return job != nil
 }
 
-// start returns the batch's next job, if m can run it. One that m cannot run is
-// started for others to draw, lest it hold up those behind it.
-func (d *Scheduler) start(store ledger.Reader, q *queue, m *machine, w *ledger.Worker) *ledgerpb.Job {
+// offer returns the job of q that w should run next, or nil. Later attempts come before
+// new jobs, so that results are confirmed early, except among a batch's last jobs.
+func (s *Scheduler) offer(store ledger.Reader, q *queue, w *worker, backlog time.Duration) *ledgerpb.Job {
+	first := func() *ledgerpb.Job {
+		if !slices.ContainsFunc(q.batch.Programs, w.Admitted) {
+			return nil
+		}
+		// A first attempt has to leave the time for a second.
+		if !w.mayStartJob() || len(q.timings) > 0 && !s.inTime(w, q.timings[0].job, backlog-q.run) && !s.waitedARun(q, 0) {
+			return nil
+		}
+		if job := s.take(&q.untried, w); job != nil || len(q.untried.entries) > maxQueued*max(s.slots, 1) {
+			return job
+		}
+		return s.start(store, q, w)
+	}
+	later := func() *ledgerpb.Job {
+		if job := s.spendTicket(q, w, backlog); job != nil {
+			return job
+		}
+		s.holdDraw(q, &s.lottery)
+		return s.spendTicket(q, w, backlog)
+	}
+	if q.unstarted() <= lastJobsPerSlot*s.slots && !q.batch.Options.GetBothAtOnce() {
+		first, later = later, first
+	}
+	if job := later(); job != nil {
+		return job
+	}
+	return first()
+}
+
+// start returns the batch's next job, if w can run it. One that w cannot run is
+// started for others to take, so that it does not hold up those behind it.
+func (s *Scheduler) start(store ledger.Reader, q *queue, w *worker) *ledgerpb.Job {
 	if !q.mayStart() {
 		return nil
 	}
 	job := ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: q.batch.Started + q.starting})
 	q.starting++
-	if !m.fitsFirst(w, job.Spec) {
-		d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{Batch: job.Batch, Index: job.Index}}})
+	if !s.fits(w, job) {
+		s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{Batch: job.Batch, Index: job.Index}}})
 		return nil
 	}
 	return job
 }
 
-// suits returns a test of whether m may take a waiting job yet.
-func (d *Scheduler) suits(m *machine, w *ledger.Worker) func(waiting) bool {
-	return func(e waiting) bool {
-		if len(e.job.Attempts) == 0 && !m.fitsFirst(w, e.job.Spec) {
-			return false
-		}
-		waited := d.now - e.since - time.Duration(strikes(e.job, w))*strikeWait
-		switch d.ledger.Kinship(e.job, w) {
-		case ledger.Stranger:
-		case ledger.SameOwner:
-			return waited >= sameOwnerAfter && m.fits(w, e.job.Spec)
-		case ledger.SameWorker:
-			return waited >= sameWorkerAfter && m.fits(w, e.job.Spec)
-		default:
-			return false
-		}
-		return waited >= 0 && m.fits(w, e.job.Spec)
+// inTime reports whether w would finish a job before its batch would otherwise end. A
+// worker that has failed of late is charged that share of a lease.
+func (s *Scheduler) inTime(w *worker, job *ledgerpb.Job, backlog time.Duration) bool {
+	t := s.timing(job)
+	l := s.lease(t, job.Spec, 0)
+	// A slow worker's lease is half as long again as its run, and it could use all of that.
+	own := w.runOn(t, job.Spec)
+	if s.mostAreMeasured {
+		own = scale(t.run(job.Spec), w.assumedSlowness())
 	}
+	slower := (own - scale(t.run(job.Spec), lateRuns)) * leaseRuns / 2
+	return slower+w.overdue+scale(l.allowed+l.slack, w.risk()) <= max(backlog, 0)+s.timeouts.delay()
 }
 
-// strikes says how far back in line w is for a job whose attempts have come to
-// nothing. Those that have had their turn go behind the rest, the latest last.
-func strikes(job *ledgerpb.Job, w *ledger.Worker) (n int) {
-	setbacks := 0
-	for _, a := range job.Attempts {
-		if !timedOut(a) && a.Refuted == nil && a.Verdict == 0 {
-			continue
-		}
-		if setbacks++; a.Worker == w.Id {
-			n = setbacks
-		}
-	}
-	if setbacks > 0 && w.Suspect() {
-		n++
-	}
-	return n
+// waitedARun reports whether a batch has granted nothing for a whole run, and has had a
+// job to grant since then. No better worker is coming, so any will do.
+func (s *Scheduler) waitedARun(q *queue, since time.Duration) bool {
+	return s.now-max(q.grantedAt, since) > q.run+s.timeouts.delay()
 }
 
-// grant plans an attempt and returns its expected run time. The job and the
-// worker are looked at again in the next plan, in case the ledger says no.
-func (d *Scheduler) grant(o offer, m *machine) time.Duration {
-	job := o.job
-	d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{
-		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Attempts)), Worker: m.id, Urgent: o.urgent,
-		Platform: platform.Choose(m.capacity.GetPlatforms(), job.Spec),
-	}}})
-	if d.ledger.Job(ledger.IDOf(job)) != nil {
-		d.staleJobs = append(d.staleJobs, job)
+// take removes and returns a job of a pool that w can run now, or nil.
+func (s *Scheduler) take(p *pool, w *worker) *ledgerpb.Job {
+	job := p.pick(s.rand, func(e waiting) bool { return s.mayHave(e, w.Party(), w.Id) && s.fits(w, e.job) })
+	p.set(job, false, 0)
+	return job
+}
+
+// mayHave reports whether an owner may take a waiting job yet, on a worker if that is not
+// zero. Owners that have had the job go behind the others. Workers that have had it go
+// last, and take their turns in the order in which they lost it.
+func (s *Scheduler) mayHave(e waiting, owner string, worker uint32) bool {
+	lost, turns := 0.0, -1.0
+	for _, a := range e.job.Attempts {
+		if a.Owner == owner {
+			turns = max(turns, 0)
+		}
+		if a.Worker == worker {
+			turns = lost + 1
+		}
+		if a.State != ledger.Granted && (a.State != ledger.Committed || a.Verdict != 0 || a.Refuted != nil || a.Silent) {
+			lost++
+		}
 	}
-	d.markStale(m)
-	run := d.runTime(m, job.Spec)
-	w := d.ledger.Worker(m.id)
-	if m.queued < m.slots && !w.Suspect() && !w.Trusted {
-		d.rushedAt = d.now // a slot is idle until this is logged
+	if turns >= 0 && s.now-e.since < usualDelay+scale(max(s.timing(e.job).run(e.job.Spec), lead), turns) {
+		return false
 	}
-	d.queued++
-	m.add(run, o.urgent, false)
-	if resources.Limited(m.capacity) {
-		m.used = m.used.Plus(resources.ToRun(job.Spec))
+	return !s.ledger.Barred(e.job, owner)
+}
+
+// grant plans an attempt. The job and the worker are looked at again in the next plan,
+// in case the ledger says no.
+func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool) {
+	t := s.timing(job)
+	run := w.runOn(t, job.Spec)
+	grant := &ledgerpb.Grant{
+		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Attempts)), Worker: w.Id, Urgent: urgent,
+		Covers: q.covers[job].GetId(), Platform: platform.Choose(w.capacity.GetPlatforms(), job.Spec),
 	}
-	if w.Suspect() {
-		m.restUntil = d.now + run + rest(w, run)
+	if t.referee > 0 {
+		grant.ExpectedMs = max(1, w.longestOn(t, job.Spec).Milliseconds())
 	}
-	return run
+	s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: grant}})
+	if s.ledger.Job(ledger.IDOf(job)) != nil {
+		s.staleJobs = append(s.staleJobs, job)
+	}
+	s.markStale(w)
+	if w.queued < w.slots && !w.Suspect() && !w.Trusted {
+		s.rushedAt = s.now // a slot is idle until this is logged
+	}
+	s.count(w, job.Spec, t, run, urgent, false)
+	q.grantedAt, q.run = s.now, t.run(job.Spec)
 }

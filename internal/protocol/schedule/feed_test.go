@@ -43,7 +43,7 @@ func (s *shift) pairs(batch string) (pairs [][2]uint32) {
 func TestPairingIsAsFastAsTheOwnersSharesAllow(t *testing.T) {
 	const jobs = 400
 	for _, shares := range [][]int{{4, 4}, {1, 1, 1, 1, 1, 1, 1, 1}, {3, 3, 2}, {4, 2, 1, 1}, {6, 1, 1}, {20, 2, 2}} {
-		s, fleet := newShift(t, manyJobs("night", jobs)), 0
+		s, fleet := newShift(t, blind(manyJobs("night", jobs))), 0
 		for owner, machines := range shares {
 			for range machines {
 				fleet++
@@ -52,7 +52,8 @@ func TestPairingIsAsFastAsTheOwnersSharesAllow(t *testing.T) {
 		}
 		// Every job needs two workers, and one of them outside the largest owner.
 		ideal := jobs * beat / time.Duration(min(fleet/2, fleet-slices.Max(shares)))
-		if took := s.until(t, "night"); took > ideal+ideal/12 {
+		// The draw also pairs small owners with each other, until the large one has work waiting.
+		if took := s.until(t, "night"); took > ideal+2*time.Second {
 			t.Errorf("owners of %v took %v, and %v is possible", shares, took, ideal)
 		}
 	}
@@ -60,7 +61,7 @@ func TestPairingIsAsFastAsTheOwnersSharesAllow(t *testing.T) {
 
 func TestNeighboursMeetNoMoreOftenThanStrangers(t *testing.T) {
 	const fleet, jobs = 10, 1500
-	s := newShift(t, manyJobs("night", jobs))
+	s := newShift(t, blind(manyJobs("night", jobs)))
 	s.hire(fleet) // they report, and finish, in the same order at every beat
 	s.until(t, "night")
 	met := map[[2]uint32]int{}
@@ -79,7 +80,7 @@ func TestOnlyTheLeadersSecretSaysWhoMeetsWhom(t *testing.T) {
 	const jobs = 200
 	var nights [2][][2]uint32
 	for seed := range nights {
-		s := newShift(t, manyJobs("night", jobs))
+		s := newShift(t, blind(manyJobs("night", jobs)))
 		s.hire(10)
 		s.newLeader(byte(seed))
 		s.until(t, "night")
@@ -97,7 +98,7 @@ func TestOnlyTheLeadersSecretSaysWhoMeetsWhom(t *testing.T) {
 }
 
 func TestASmallBatchDoesNotWaitBehindALargeOne(t *testing.T) {
-	s := newShift(t, manyJobs("night", 2000))
+	s := newShift(t, blind(manyJobs("night", 2000)))
 	s.hire(8)
 	s.pass(5 * time.Second) // every worker now has seconds of work queued
 	s.Do(ledgertest.Command(manyJobs("small", 8)))
@@ -108,7 +109,7 @@ func TestASmallBatchDoesNotWaitBehindALargeOne(t *testing.T) {
 
 func TestBatchesShareTheFleetUnlessOneHasPriority(t *testing.T) {
 	for priority, want := range map[int32][2]uint32{0: {180, 220}, 1: {340, 400}} {
-		s := newShift(t, manyJobs("first", 2000))
+		s := newShift(t, blind(manyJobs("first", 2000)))
 		s.hire(8)
 		s.pass(5 * time.Second)
 		second := manyJobs("second", 2000)
@@ -134,7 +135,7 @@ func TestADeadlineEndsWhatIsLeftOfABatch(t *testing.T) {
 }
 
 func TestAJobIsGivenOnlyToMachinesThatHaveRoomForIt(t *testing.T) {
-	s := newShift(t, manyJobs("night", 50))
+	s := newShift(t, blind(manyJobs("night", 50)))
 	small := s.hire(1)
 	s.stalling[small] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
 		if p.Capacity.MemoryBytes = 1; len(held) > 0 {
@@ -147,7 +148,7 @@ func TestAJobIsGivenOnlyToMachinesThatHaveRoomForIt(t *testing.T) {
 
 // Otherwise each worker would begin another of the night's runs before its grant came.
 func TestASmallBatchIsNextOnEveryMachineBeforeAnyRunEnds(t *testing.T) {
-	s := newShift(t, manyJobs("night", 2000))
+	s := newShift(t, blind(manyJobs("night", 2000)))
 	s.hire(8)
 	s.pass(5 * time.Second)
 	machines := s.Workers()[1:]

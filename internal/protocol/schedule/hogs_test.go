@@ -10,8 +10,9 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// With both halves of the pair stalling, no run ever ends to time the program.
-func TestStallersThatClaimProgressAreRacedOnAProgramNotYetTimed(t *testing.T) {
+// With both halves of the pair stalling, no run ever ends to time the program,
+// so only the referee's timing can end this.
+func TestStallersThatClaimProgressCannotSetTheirOwnLease(t *testing.T) {
 	s := newShift(t, longJob("night"))
 	for range 2 {
 		staller := s.hire(1)
@@ -24,7 +25,6 @@ func TestStallersThatClaimProgressAreRacedOnAProgramNotYetTimed(t *testing.T) {
 	}
 	s.pass(time.Second)
 	s.hire(2)
-	// Their timeout would take over five minutes.
 	if took := s.until(t, "night"); took > time.Minute || s.backups("night") == 0 {
 		t.Errorf("it took %v, with %d backups", took, s.backups("night"))
 	}

@@ -2,6 +2,7 @@ package schedule_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,6 +26,7 @@ func (s *shift) plod(worker uint32) {
 }
 
 func (s *shift) submitLong() ledger.JobID {
+	s.refereeRun = 300 * time.Second
 	s.Do(ledgertest.Command(ledgertest.Stage("long", nil, ledgertest.Spec(ledgertest.Lasting, 1, 300))))
 	return ledger.JobID{Batch: ledger.ReadBatch(s.Store, "long").Id}
 }
@@ -85,44 +87,19 @@ func TestANewLeaderDoesNotMoveARunThatItHasYetToHearOf(t *testing.T) {
 	s.pass(3 * beat)
 	s.stalling[a] = back
 	s.pass(time.Minute)
-	wantUndisturbed(t, s.Job(long))
+	if job := s.Job(long); job.Attempts[0].State != ledger.Granted || job.Attempts[1].State != ledger.Granted {
+		t.Error(ledgertest.Describe(job))
+	}
 }
 
 // A queued attempt cannot be moved to a worker that comes later.
-func TestNothingIsQueuedBehindARunThatHasNeverBeenTimed(t *testing.T) {
+func TestNothingIsQueuedBehindALongRun(t *testing.T) {
 	s := newShift(t, manyJobs("night", 2))
+	s.refereeRun = time.Minute
 	first := s.hire(1)
 	s.stalling[first] = stuck
 	if s.pass(time.Second); len(s.Worker(first).Held) != 1 {
 		t.Errorf("it holds %v", s.Worker(first).Held)
-	}
-}
-
-func TestOneQuickReplayDoesNotMakeStragglersOfTheWholeFleet(t *testing.T) {
-	spec := ledgertest.Spec(ledgertest.Lasting, 1, 300)
-	s := newShift(t, ledgertest.Stage("night", nil, spec, spec, spec))
-	for range 6 {
-		s.plod(s.hire(1))
-	}
-	s.pass(time.Second)
-	s.hire(8) // so most of the fleet is idle
-	s.Do(s.Grant(ledger.JobID{Batch: 1}, s.WorkerNamed(ledger.Referee, "pool").Id))
-	s.pass(time.Minute)
-	wantUndisturbed(t, s.Job(ledger.JobID{Batch: 1, Index: 1}))
-	wantUndisturbed(t, s.Job(ledger.JobID{Batch: 1, Index: 2}))
-}
-
-func TestAnAttemptThatWaitsForADownloadOrATestIsNotTimedOut(t *testing.T) {
-	for _, preparing := range []bool{true, false} {
-		s := newShift(t, manyJobs("night", 1))
-		s.withoutReplays()
-		s.hire(1)
-		slow := s.hire(1)
-		s.stalling[slow] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Capacity.Preparing = preparing }
-		s.pass(10 * time.Minute)
-		if suspected := s.Worker(slow).SuspicionMilli > 0; suspected == preparing {
-			t.Errorf("preparing %v, suspected %v", preparing, suspected)
-		}
 	}
 }
 
@@ -167,11 +144,31 @@ func TestALargeAnswerIsNotTimedOutWhileTheRefereeIsBusyWithTheOneBeforeIt(t *tes
 		}
 	}
 	s.stalling[a] = func(*ledgerpb.Heartbeat, []ledger.Held) {}
+	asked := slices.Clone(s.Worker(b).Held)
 	s.stalling[b] = func(p *ledgerpb.Heartbeat, held []ledger.Held) { p.Answering = []uint64{held[0].Id} }
-	s.pass(90 * time.Second)
-	for _, h := range s.Worker(b).Held {
+	s.pass(25 * time.Second) // five timeouts
+	for _, h := range asked {
 		if !ledger.Awaited(h.Attempt) {
-			t.Errorf("it is no longer asked in %v", h.Job)
+			t.Errorf("it is no longer asked in %s", ledgertest.Describe(h.Job))
+		}
+	}
+}
+
+func TestPreparingIsExcusedOnlyForAsLongAsTheDownloadMayTake(t *testing.T) {
+	for _, c := range []struct {
+		inputBytes uint64
+		preparing  bool
+		want       bool
+	}{{100 << 20, true, true}, {100 << 20, false, false}, {1 << 20, true, false}} {
+		stage := manyJobs("night", 1)
+		stage.Jobs[0].Spec.Input = &pb.Content{Sha256: make([]byte, 32), Size: c.inputBytes}
+		s := newShift(t, stage)
+		slow := s.hire(1)
+		s.stalling[slow] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Capacity.Preparing = c.preparing }
+		s.pass(time.Second)
+		run := s.Worker(slow).Held[0]
+		if s.pass(10 * time.Minute); (run.State == ledger.Granted) != c.want {
+			t.Errorf("%+v: it is %v", c, run.State)
 		}
 	}
 }

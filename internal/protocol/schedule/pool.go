@@ -7,8 +7,7 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// A pool is a set of jobs that wait for a worker, drawn from at random so that
-// no worker can know whose partner it will be.
+// A pool is a set of jobs that wait for a worker.
 type pool struct {
 	entries []waiting
 	at      map[*ledgerpb.Job]int
@@ -39,26 +38,16 @@ func (p *pool) set(job *ledgerpb.Job, in bool, now time.Duration) {
 	}
 }
 
-// take removes and returns a job that suits, or nil. Choosing the oldest of a
-// few keeps any from waiting long. The search is bounded, so in a large pool it
-// may miss: the next plan looks elsewhere.
-func (p *pool) take(r *rand.Rand, suits func(waiting) bool) *ledgerpb.Job {
-	const draws, search = 3, 64
-	n := len(p.entries)
-	if n == 0 {
-		return nil
-	}
-	var best waiting
-	for range draws {
-		if e := p.entries[r.IntN(n)]; (best.job == nil || e.since < best.since) && suits(e) {
-			best = e
+// pick returns a job that suits, chosen at random, or nil. The search is
+// bounded, so in a large pool it may miss.
+func (p *pool) pick(r *rand.Rand, suits func(waiting) bool) *ledgerpb.Job {
+	for i := range min(len(p.entries), maxQueued) {
+		j := i + r.IntN(len(p.entries)-i)
+		p.entries[i], p.entries[j] = p.entries[j], p.entries[i]
+		p.at[p.entries[i].job], p.at[p.entries[j].job] = i, j
+		if e := p.entries[i]; suits(e) {
+			return e.job
 		}
 	}
-	for i, from := 0, r.IntN(n); best.job == nil && i < min(n, search); i++ {
-		if e := p.entries[(from+i)%n]; suits(e) {
-			best = e
-		}
-	}
-	p.set(best.job, false, 0)
-	return best.job
+	return nil
 }

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -9,118 +10,152 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// A batch that is half submitted for this long has lost its submitter.
-const abandonedAfterMs = 60 * 60 * 1000
-
-// A queue is a running batch's supply of work.
-//
-// A job's two attempts are granted apart: the first puts it in the pool of
-// halves, and any other owner's worker may draw it from there. An owner with
-// most of the fleet finds few halves of others, so it starts jobs until the
-// pool is full of its own, and then all other workers do nothing but finish
-// them. That is the best pairing there is, with no owner ever counted.
+// A queue is a batch's supply of work: the jobs that have not started, which are in
+// the ledger, and the open ones that lack a run.
 type queue struct {
-	batch   *ledgerpb.Batch
-	halves  pool
-	repairs pool          // jobs that need another run, after a dispute or a timeout
-	late    []straggler   // from the last sweep, latest first
-	thinsAt time.Duration // when half of the fleet will have run out of it
-	service time.Duration
-	age     time.Duration
-	typical median // of the paces of its finished runs
-	// The best pace and the shortest run among those under way, or zero.
-	fastest float64
-	run     time.Duration
-	brief   bool // its latest grant was of less than a helping
-	held    bool // by any untrusted worker, at the last sweep
+	batch    *ledgerpb.Batch
+	timings  []*timing
+	age      time.Duration
+	openedAt time.Duration
+	service  time.Duration // its place in fair queueing
+
+	// The time of its latest grant, and the typical run time of that job.
+	grantedAt, run time.Duration
+
+	untried pool // started, but with no attempt yet
+	undrawn pool
+	draws   []*draw
+	drawOf  map[*ledgerpb.Job]*draw
+	tickets map[*owner][]*draw // oldest first
+
+	late   []ledger.Held                       // runs, at the last sweep
+	covers map[*ledgerpb.Job]*ledgerpb.Attempt // the run for which a job wants a spare
 
 	// Within one plan.
 	starting uint32         // jobs that it starts
-	misses   map[string]int // by owner
+	misses   map[*owner]int // offers that found nothing
 	urgent   bool
 }
 
-// openQueues returns a queue for each running batch, and ends overdue batches.
-func (d *Scheduler) openQueues(store ledger.Reader, elapsed time.Duration, wallMs int64) []*queue {
-	var queues []*queue
+// openQueues returns a queue for each batch that may need workers, and ends overdue batches.
+func (s *Scheduler) openQueues(elapsed time.Duration, wallMs int64) (queues []*queue) {
 	pruning := false
-	for _, b := range d.ledger.Batches() {
+	for _, b := range s.ledger.Batches() {
 		switch {
-		case !ledger.Whole(b.Batch) && wallMs-b.SubmittedMs > abandonedAfterMs:
-			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Discard{Discard: &ledgerpb.Discard{Batch: b.Id}}})
+		case !ledger.Whole(b.Batch):
+			if wallMs-b.SubmittedMs > abandonedAfter.Milliseconds() {
+				s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Discard{Discard: &ledgerpb.Discard{Batch: b.Id}}})
+			}
+			continue
 		case ledger.Pruning(b.Batch) && !pruning:
 			pruning = true // one at a time, so that no entry is long
-			d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Drop{Drop: &ledgerpb.Drop{Batch: b.Id}}})
-		case !ledger.Working(b.Batch):
-		case d.queues[b.Id] == nil:
-			d.queues[b.Id] = &queue{batch: b.Batch, age: time.Duration(b.AgeMs)*time.Millisecond + min(elapsed, MaxTick)}
-			d.recall(store, b.Batch)
-			queues = append(queues, d.queues[b.Id])
-		case d.inTime(d.queues[b.Id], elapsed):
-			queues = append(queues, d.queues[b.Id])
+			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Drop{Drop: &ledgerpb.Drop{Batch: b.Id}}})
+		}
+		if q := s.queue(b.Batch); !ledger.Running(b.Batch) || s.beforeDeadline(q, elapsed) {
+			queues = append(queues, q)
 		}
 	}
-	for id, q := range d.queues {
-		if !ledger.Working(q.batch) {
-			delete(d.queues, id)
+	for id, q := range s.queues {
+		if s.ledger.Batch(id) == nil {
+			delete(s.queues, id)
+			for _, t := range q.timings {
+				t.live = false
+			}
 		}
 	}
 	return queues
 }
 
-// inTime ages a batch, and stops it at its deadline. Unresolved is final, so no
+// queue returns the queue of a live batch, which may be new.
+func (s *Scheduler) queue(b *ledgerpb.Batch) *queue {
+	if q := s.queues[b.Id]; q == nil || q.batch != b {
+		s.queues[b.Id] = &queue{
+			batch: b, age: time.Duration(b.AgeMs) * time.Millisecond, openedAt: s.now, grantedAt: s.now, run: lead,
+			drawOf: map[*ledgerpb.Job]*draw{}, tickets: map[*owner][]*draw{}, covers: map[*ledgerpb.Job]*ledgerpb.Attempt{},
+		}
+	}
+	return s.queues[b.Id]
+}
+
+// beforeDeadline ages a batch, and stops it at its deadline. Unresolved is final, so no
 // wall clock has a say: one that steps ahead would end the night. Each leader
 // counts on from the age that the last one logged.
-func (d *Scheduler) inTime(q *queue, elapsed time.Duration) bool {
+func (s *Scheduler) beforeDeadline(q *queue, elapsed time.Duration) bool {
+	if q.openedAt == s.now { // the batch may be newer than a long pause
+		elapsed = min(elapsed, MaxTick)
+	}
 	q.age += elapsed
 	switch b, ageMs := q.batch, q.age.Milliseconds(); {
-	case b.Options.GetDeadlineAfterMs() == 0 || !ledger.Running(b):
+	case b.Options.GetDeadlineAfterMs() == 0:
 	case ageMs >= b.Options.DeadlineAfterMs:
 		stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch's deadline passed"}
-		d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Stop{Stop: stop}})
+		s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Stop{Stop: stop}})
 		return false
 	case ageMs-b.AgeMs >= min(max(b.Options.DeadlineAfterMs/100, 1000), 30_000):
-		d.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Age{Age: &ledgerpb.Age{Batch: b.Id, AgeMs: ageMs}}})
+		s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Age{Age: &ledgerpb.Age{Batch: b.Id, AgeMs: ageMs}}})
 	}
 	return true
 }
 
-// file puts a job in the pool that its needs call for.
-func (d *Scheduler) file(job *ledgerpb.Job) {
+// file puts a job in the pool that its needs call for, and takes it out of the others.
+func (s *Scheduler) file(job *ledgerpb.Job) {
 	var need ledger.Need
-	if len(job.Attempts) < ledger.MaxAttempts {
-		need = d.ledger.Needs(job)
+	open := s.ledger.Job(ledger.IDOf(job)) == job && len(job.Attempts) < ledger.MaxAttempts
+	if open {
+		need = s.ledger.Needs(job)
 	}
-	d.replays.set(job, need.Replay, d.now)
-	if q := d.queues[job.Batch]; q != nil {
-		half := len(job.Attempts) == 0 || len(job.Attempts) == 1 && need.Runs == 1
-		q.halves.set(job, need.Runs > 0 && half, d.now)
-		q.repairs.set(job, need.Runs > 0 && !half, d.now)
+	s.replays.set(job, need.Replay, s.now)
+	q := s.queues[job.Batch]
+	if q == nil {
+		return
+	}
+	if late := q.covers[job]; late != nil && (!open || need.Runs > 0 || !ledger.Coverable(job, late)) {
+		delete(q.covers, job)
+		q.withdraw(job) // whatever it needs now, its wait starts afresh
+	}
+	wanted, tried := need.Runs > 0 || q.covers[job] != nil, len(job.Attempts) > 0
+	q.untried.set(job, wanted && !tried, s.now)
+	if !wanted || !tried {
+		q.withdraw(job)
+	} else if q.drawOf[job] == nil {
+		q.undrawn.set(job, true, s.now)
+	}
+}
+
+// withdraw takes a job out of its draw, or out of those that await one.
+func (q *queue) withdraw(job *ledgerpb.Job) {
+	q.undrawn.set(job, false, 0)
+	if d := q.drawOf[job]; d != nil {
+		d.set(job, false, 0)
+		delete(q.drawOf, job)
 	}
 }
 
 // rank readies the queues that have work to give, and puts them in order.
-func (d *Scheduler) rank(queues []*queue) []*queue {
-	if len(queues) == 0 {
-		return nil
+func (s *Scheduler) rank(queues []*queue) []*queue {
+	lowest := int32(math.MaxInt32)
+	for _, q := range queues {
+		if ledger.Running(q.batch) {
+			lowest = min(lowest, q.priority())
+		}
 	}
-	lowest := slices.MinFunc(queues, func(a, b *queue) int { return cmp.Compare(a.priority(), b.priority()) }).priority()
-	queues = slices.DeleteFunc(queues, func(q *queue) bool {
-		q.misses = map[string]int{}
-		q.urgent = q.priority() > lowest || d.young(q)
-		return !q.supplied()
-	})
-	slices.SortStableFunc(queues, d.compare)
+	queues = slices.DeleteFunc(queues, func(q *queue) bool { return !q.hasWork() })
+	for _, q := range queues {
+		q.misses, q.urgent = map[*owner]int{}, q.priority() > lowest || s.isYoung(q)
+	}
+	slices.SortStableFunc(queues, s.compare)
 	return queues
 }
 
-// young batches go ahead of their equals, so that a small one need not wait
-// behind the night. A batch is young until it has started a job for each slot.
-func (d *Scheduler) young(q *queue) bool { return int(q.batch.Started+q.starting) <= max(64, d.slots) }
+// isYoung reports whether a batch has yet to start a job for each slot. Young batches
+// go ahead of their equals, so that a small one need not wait behind the night.
+func (s *Scheduler) isYoung(q *queue) bool {
+	return ledger.Running(q.batch) && int(q.batch.Started+q.starting) <= max(maxQueued, s.slots)
+}
 
-func (d *Scheduler) compare(a, b *queue) int {
+func (s *Scheduler) compare(a, b *queue) int {
 	age := func(q *queue) int {
-		if d.young(q) {
+		if s.isYoung(q) {
 			return 0
 		}
 		return 1
@@ -130,19 +165,28 @@ func (d *Scheduler) compare(a, b *queue) int {
 
 func (q *queue) priority() int32 { return q.batch.Options.GetPriority() }
 
+func (q *queue) unstarted() int {
+	if !ledger.Running(q.batch) {
+		return 0
+	}
+	return int(q.batch.Jobs - q.batch.Started - q.starting)
+}
+
+func (q *queue) allStarted() bool { return q.unstarted() == 0 }
+
 // mayStart reports whether the batch has a job to start now.
 func (q *queue) mayStart() bool {
 	b := q.batch
-	started := int(b.Started + q.starting)
-	underway := started - int(b.Accepted+b.BothWrong+b.Unresolved+b.OpenDisputes)
-	return ledger.Running(b) && started < int(b.Jobs) && (!q.brief || underway < maxBriefUnderway)
+	open := int(b.Started+q.starting) - int(b.Accepted+b.BothWrong+b.Unresolved+b.OpenDisputes)
+	return q.unstarted() > 0 && (q.run >= briefRun || open < maxAhead)
 }
 
-// unrun reports whether any of the batch's jobs lacks a run.
-func (q *queue) unrun() bool { return q.mayStart() || len(q.halves.entries)+len(q.repairs.entries) > 0 }
+// waiting counts the batch's open jobs that lack a run.
+func (q *queue) waiting() int { return len(q.untried.entries) + len(q.undrawn.entries) + len(q.drawOf) }
 
-// supplied reports whether the batch has work for anyone.
-func (q *queue) supplied() bool { return q.unrun() || len(q.late) > 0 }
+func (q *queue) hasWork() bool { return q.mayStart() || q.waiting() > 0 }
 
-// ending reports whether q, which may be nil, has no jobs left to start.
-func (q *queue) ending() bool { return q != nil && q.batch.Started == q.batch.Jobs }
+// backlog returns how long the whole fleet would need for the runs that a batch has yet to grant.
+func (s *Scheduler) backlog(q *queue) time.Duration {
+	return scale(q.run, float64(2*q.unstarted()+q.waiting())/float64(max(s.slots, 1)))
+}

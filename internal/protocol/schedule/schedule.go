@@ -1,15 +1,19 @@
 // Package schedule decides who runs what next, and when to stop waiting.
 //
-// Only the leader has a Scheduler, and all that it knows is soft state: a new
-// leader starts a new one from the ledger, with every timeout afresh. That is
-// why time without a leader never counts against a worker. Its decisions are
-// mere proposals, which the ledger checks again, so a mistake here can waste
-// time but cannot accept a result or blame anyone.
+// Workers are not trusted, so no rule here depends on the truth of what one says.
+// A claim about slots, speed or progress can lower what that worker is given, and
+// can lengthen another's lease, but nothing else. There are four rules:
 //
-// A batch's work waits in a queue (queue.go), and goes to the workers that have
-// a place for it (feed.go, machine.go). A sweep times out what has stalled
-// (sweep.go). The end of a batch waits for no timeout: it races slow runs (tail.go),
-// and goes round late answers (bypass.go).
+//   - An owner holds no more work than its window, which it earns with results that
+//     other owners confirm (owner.go).
+//   - A job's later attempts go to owners drawn by lot, in proportion to their
+//     confirmed work, so that colluders cannot arrange to meet (draw.go).
+//   - Every attempt has a lease, and one that falls behind is reassigned (lease.go).
+//   - At the end of a batch, idle workers run spares for late attempts (hedge.go).
+//
+// Only the leader has a Scheduler. A new leader starts a new one from the ledger,
+// with every timeout afresh, so time without a leader never counts against a worker.
+// Its decisions are proposals, which the ledger checks again.
 //
 // The caller alternates: Plan, have the commands applied, Plan again.
 package schedule
@@ -20,136 +24,156 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
-)
-
-// Timeouts is how long the leader waits on the shortest of jobs. It waits
-// longer in proportion to a job's measured run time.
-type Timeouts struct {
-	// For a running attempt to make progress.
-	Progress time.Duration
-	// For the answer to a question.
-	Answer time.Duration
-}
-
-// DefaultTimeouts outlasts a starved worker on a link that loses a fifth of its
-// messages. It can be generous because the end of a batch does not wait for it.
-var DefaultTimeouts = Timeouts{Progress: 10 * time.Second, Answer: 30 * time.Second}
-
-// hiccup is what a lost message or two may cost, which is no reason for another
-// run. It is longer on links for which the operator has raised the timeout.
-func (p Timeouts) hiccup() time.Duration {
-	const usual = 400 * time.Millisecond
-	return max(usual, p.Answer/(DefaultTimeouts.Answer/usual))
-}
-
-// lateRound is when a side of a dispute is late. Only a replay can bypass one, so
-// it gets a few more tries than a hiccup allows.
-func (p Timeouts) lateRound() time.Duration {
-	const usual = time.Second
-	return p.Answer / (DefaultTimeouts.Answer / usual)
-}
-
-const (
-	// MaxTick is the most that one Plan advances the scheduler's clock. If the
-	// leader is paused or overloaded, its timeouts slow down with it.
-	MaxTick = 200 * time.Millisecond
-
-	// maxCommands bounds a plan, and so an entry of the log.
-	maxCommands = 4096
 )
 
 // A Scheduler is not safe for concurrent use.
 type Scheduler struct {
-	ledger   *ledger.Ledger
-	timeouts Timeouts
-	rand     *rand.Rand
+	ledger     *ledger.Ledger
+	timeouts   Timeouts
+	rand       *rand.Rand
+	firstGrant uint64 // attempts below this were granted by an earlier leader
+
 	now      time.Duration // since this leader took over, less its own pauses
 	sweptAt  time.Duration
-	swept    int           // attempts that the last sweep visited
+	fadedAt  time.Duration
 	rushedAt time.Duration // when someone was last found waiting for the log
 
-	inherited uint64 // attempts below this were granted by an earlier leader
-
-	machines  []*machine               // by worker id, from 1
+	workers   []*worker // by id, from 1
+	owners    []*owner
+	named     map[string]*owner
 	nodeHeard map[uint32]time.Duration // when each node last relayed
-	typical   map[string]*median       // the fleet's median pace, by program
-	lag       median                   // how long answers take, in nanoseconds
-	slots     int                      // of present, untrusted workers
+	hungry    []*worker                // those that may want another attempt
 	queued    int                      // attempts granted and not committed
-	hungry    []*machine
+
+	// From the last sweep.
+	active  []*worker     // online, or holding attempts
+	held    int           // attempts that workers hold
+	slots   int           // of untrusted workers, as far as their owners' windows allow
+	meanRun time.Duration // of the attempts that are running, and at least the lead
+	lottery lottery
+	// Most of the fleet has shown its pace, so the end of a batch can do without the rest.
+	mostAreMeasured bool
+	lag             time.Duration // how long the fleet usually takes to answer
 
 	queues  map[uint32]*queue // by batch
 	replays pool              // jobs that wait for a trusted worker
-	detours int               // of this sweep, with the replays that were waiting
 	virtual time.Duration     // the clock of fair queueing
+	young   bool              // a young batch has runs to give, in this plan
 
-	youngWork bool // a young batch has runs to give, in this plan
-
-	staleJobs     []*ledgerpb.Job
-	staleMachines []*machine
-	plan          []*ledgerpb.Command
+	staleJobs    []*ledgerpb.Job
+	staleWorkers []*worker
+	plan         []*ledgerpb.Command
 }
 
 // New returns a scheduler for l. Workers must not be able to guess the seed.
 func New(l *ledger.Ledger, timeouts Timeouts, seed [32]byte) *Scheduler {
-	d := &Scheduler{
-		ledger: l, inherited: l.Horizon(), timeouts: timeouts, rand: rand.New(rand.NewChaCha8(seed)),
-		nodeHeard: map[uint32]time.Duration{}, typical: map[string]*median{}, queues: map[uint32]*queue{},
+	s := &Scheduler{
+		ledger: l, timeouts: timeouts, rand: rand.New(rand.NewChaCha8(seed)), firstGrant: l.Horizon(), meanRun: lead, sweptAt: -time.Hour,
+		named: map[string]*owner{}, nodeHeard: map[uint32]time.Duration{}, queues: map[uint32]*queue{},
 	}
 	for _, id := range l.OpenJobs() {
-		d.staleJobs = append(d.staleJobs, l.Job(id))
+		s.staleJobs = append(s.staleJobs, l.Job(id))
 	}
-	return d
+	return s
 }
 
 // Notice takes note of what an entry of the log changed.
-func (d *Scheduler) Notice(changes ledger.Changes) {
-	d.staleJobs = append(d.staleJobs, changes.Jobs...)
+func (s *Scheduler) Notice(changes ledger.Changes) {
+	s.staleJobs = append(s.staleJobs, changes.Jobs...)
 	for _, id := range changes.Workers {
-		d.markStale(d.machine(id))
+		s.markStale(s.worker(id))
 	}
 }
 
 // Plan returns the commands that are due. elapsed is the time since the last
 // call, and wallMs serves only to notice abandoned submissions.
-func (d *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int64) []*ledgerpb.Command {
-	d.now += min(elapsed, MaxTick)
-	d.plan = nil
-	queues := d.openQueues(store, elapsed, wallMs)
-
-	for _, job := range d.staleJobs {
-		d.learnFrom(job)
-		d.learnLag(job)
-		d.file(job)
+func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int64) []*ledgerpb.Command {
+	s.now += min(elapsed, MaxTick)
+	s.plan = nil
+	queues := s.openQueues(elapsed, wallMs)
+	for _, job := range s.staleJobs {
+		s.file(job)
 	}
-	d.staleJobs = nil
+	s.staleJobs = nil
+	s.young = slices.ContainsFunc(queues, func(q *queue) bool { return s.isYoung(q) && !q.batch.Audit && q.hasWork() })
 
-	d.youngWork = slices.ContainsFunc(queues, func(q *queue) bool { return d.young(q) && !q.batch.Audit && q.unrun() })
-	if d.now-d.sweptAt >= d.sweepInterval(queues) {
-		d.sweep(queues)
+	sweeping := s.now-s.sweptAt >= s.sweepInterval()
+	if sweeping {
+		s.sweep(queues)
 	}
-	for _, m := range d.staleMachines {
-		d.forecast(m)
-	}
-	d.staleMachines = d.staleMachines[:0]
-
-	d.noteRush(queues)
-	d.feed(store, queues)
-	return d.plan
-}
-
-func (d *Scheduler) propose(c *ledgerpb.Command) { d.plan = append(d.plan, c) }
-
-func (d *Scheduler) full() bool { return len(d.plan) >= maxCommands }
-
-// Present returns the slots of each worker that is in touch, by id.
-func (d *Scheduler) Present() map[uint32]uint32 {
-	present := map[uint32]uint32{}
-	for _, m := range d.machines {
-		if m.present {
-			present[m.id] = uint32(m.slots)
+	for _, w := range s.staleWorkers {
+		if w.stale {
+			s.refresh(w)
 		}
 	}
-	return present
+	s.staleWorkers = s.staleWorkers[:0]
+
+	s.noteRush(queues)
+	s.feed(store, slices.Clone(queues))
+	if sweeping && !s.full() {
+		s.reviewDraws(queues)
+	}
+	return s.plan
+}
+
+// sweepInterval is longer for a large fleet, and for runs so long that nothing turns on a second.
+func (s *Scheduler) sweepInterval() time.Duration {
+	return max(briefRun/2, time.Duration(len(s.active)+s.held)*sweepTimePerItem, min(s.meanRun/256, time.Second))
+}
+
+// sweep visits every worker, for all that depends on the whole fleet or on time passing.
+func (s *Scheduler) sweep(queues []*queue) {
+	elapsed := min(s.now-s.sweptAt, s.now)
+	s.sweptAt, s.held = s.now, 0
+	s.worker(uint32(len(s.ledger.Workers())))
+	suspicion := false
+	s.active = s.active[:0]
+	for _, w := range s.workers {
+		suspicion = suspicion || w.SuspicionMilli > 0
+		if s.checkPresence(w); w.present || len(w.Held) > 0 {
+			s.refresh(w)
+			s.active, s.held = append(s.active, w), s.held+len(w.attempts)
+		}
+	}
+	s.rateOwners(elapsed)
+	s.timeRuns(queues)
+	for _, q := range queues {
+		q.late = q.late[:0]
+	}
+	for _, w := range s.active {
+		s.checkRuns(w)
+		s.checkAnswers(w)
+	}
+	if !suspicion {
+		s.fadedAt = s.now
+	} else if s.now-s.fadedAt >= reputation.FadeEvery {
+		s.fadedAt = s.now
+		s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Fade{Fade: &ledgerpb.Fade{After: s.ledger.Fades()}}})
+	}
+}
+
+func (s *Scheduler) propose(c *ledgerpb.Command) { s.plan = append(s.plan, c) }
+
+func (s *Scheduler) full() bool { return len(s.plan) >= maxCommands }
+
+// CommitInterval returns how long the log may wait between commits. In the middle
+// of a large batch every worker has seconds of work queued, and nobody waits for any
+// one entry. Committing seldom then saves most of the coordinators' CPU.
+func (s *Scheduler) CommitInterval() time.Duration {
+	if s.now-s.rushedAt < lead/2 {
+		return shortCommitInterval
+	}
+	return MaxTick
+}
+
+// noteRush keeps commits frequent at a batch's start and end, while its runs are
+// brief, and while it has a backlog of disputes.
+func (s *Scheduler) noteRush(queues []*queue) {
+	if len(queues) == 0 || slices.ContainsFunc(queues, func(q *queue) bool {
+		return s.isYoung(q) || q.allStarted() || q.run < briefRun || q.batch.OpenDisputes >= maxQueued
+	}) {
+		s.rushedAt = s.now
+	}
 }

@@ -24,12 +24,14 @@ type shift struct {
 	// A worker in here sends this heartbeat, and neither commits nor answers.
 	stalling map[uint32]func(*ledgerpb.Heartbeat, []ledger.Held)
 	runs     map[uint32]int
+	// How long any job takes the referee.
+	refereeRun time.Duration
 }
 
 func newShift(t *testing.T, stage *ledgerpb.Stage) *shift {
 	s := &shift{
 		Table:    ledgertest.NewTable(func(err error) { t.Fatal(err) }),
-		stalling: map[uint32]func(*ledgerpb.Heartbeat, []ledger.Held){}, runs: map[uint32]int{},
+		stalling: map[uint32]func(*ledgerpb.Heartbeat, []ledger.Held){}, runs: map[uint32]int{}, refereeRun: beat,
 	}
 	s.scheduler = schedule.New(s.Ledger, timeouts, [32]byte{})
 	s.Applied = func(_ ledger.Entry, changes ledger.Changes) { s.scheduler.Notice(changes) }
@@ -44,6 +46,11 @@ func manyJobs(name string, n int) *ledgerpb.Stage {
 		specs = append(specs, ledgertest.Spec(ledgertest.Lasting, uint16(i), 10))
 	}
 	return ledgertest.Stage(name, nil, specs...)
+}
+
+func blind(stage *ledgerpb.Stage) *ledgerpb.Stage {
+	stage.Batch.Options = &pb.BatchOptions{}
+	return stage
 }
 
 func (s *shift) hire(n int) (last uint32) {
@@ -68,8 +75,15 @@ func (s *shift) pass(d time.Duration) {
 			}
 		}
 		s.scheduler.Hear(1, heartbeats)
-		s.Do(s.scheduler.Plan(s.Store, beat, s.NowMs)...)
+		s.plan(beat)
 	}
+}
+
+func (s *shift) plan(elapsed time.Duration) {
+	for _, job := range s.scheduler.Untimed() {
+		s.scheduler.Timed(job, s.refereeRun)
+	}
+	s.Do(s.scheduler.Plan(s.Store, elapsed, s.NowMs)...)
 }
 
 func (s *shift) run(h ledger.Held) {
@@ -151,9 +165,10 @@ func TestAnAnswerThatIsAlwaysOnItsWayIsGivenUpOn(t *testing.T) {
 			p.Answering = append(p.Answering, h.Id)
 		}
 	}
-	if s.pass(time.Minute); ledger.ReadBatch(s.Store, "night").OpenDisputes != 1 {
+	if s.pass(5 * timeouts.Answer); ledger.ReadBatch(s.Store, "night").OpenDisputes != 1 {
 		t.Fatal("a slow answer was not waited for")
 	}
+	s.hire(1)
 	if s.pass(2 * time.Minute); ledger.ReadBatch(s.Store, "night").Accepted != 1 {
 		t.Fatalf("the batch is %v", ledger.ReadBatch(s.Store, "night"))
 	}

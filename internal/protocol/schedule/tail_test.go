@@ -12,6 +12,9 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
+// pool is the trusted worker of every shift.
+const pool = 1
+
 // slowly has a worker take this long over each run, and claim another time.
 func (s *shift) slowly(worker uint32, takes, claims time.Duration) {
 	var attempt uint64
@@ -52,7 +55,7 @@ func longJob(name string) *ledgerpb.Stage {
 	return ledgertest.Stage(name, nil, ledgertest.Spec(ledgertest.Lasting, 0, 1000))
 }
 
-func TestTheEndOfABatchDoesNotWaitForAStraggler(t *testing.T) {
+func TestTheEndOfABatchWaitsOneLeaseForAStraggler(t *testing.T) {
 	for name, slow := range map[string]func(*shift, uint32){
 		"slow":  func(s *shift, w uint32) { s.slowly(w, 5*time.Second, 5*time.Second) },
 		"stuck": func(s *shift, w uint32) { s.stalling[w] = stuck },
@@ -60,17 +63,18 @@ func TestTheEndOfABatchDoesNotWaitForAStraggler(t *testing.T) {
 		s := newShift(t, manyJobs("night", 40))
 		straggler := s.hire(5)
 		slow(s, straggler)
-		if took := s.until(t, "night"); took > 3500*time.Millisecond || s.backups("night") == 0 {
+		if took := s.until(t, "night"); took > 12*time.Second || s.backups("night") == 0 {
 			t.Errorf("2 s of work took %v beside a %s worker", took, name)
 		}
-		if w := s.Worker(straggler); w.SuspicionMilli > 0 {
-			t.Errorf("losing a race earned suspicion: %v", w.Worker)
+		if w := s.Worker(straggler); w.Suspect() || s.runs[pool] > 0 {
+			t.Errorf("it cost %d replays, and %v", s.runs[pool], w.Worker)
 		}
 	}
 }
 
 func TestIdleMachinesDoNotRaceALongRunThatNothingShowsToBeSlow(t *testing.T) {
 	s := newShift(t, longJob("night"))
+	s.refereeRun = time.Minute
 	for range 8 {
 		s.slowly(s.hire(1), time.Minute, time.Minute)
 	}
@@ -104,12 +108,15 @@ func TestClaimingSpeedDoesNotLetAMachineOustAnHonestRun(t *testing.T) {
 // In a new batch the only time to go by is the one that a cheat has just claimed.
 func TestTwoColludersCannotPassAnHonestRunOffAsAStraggler(t *testing.T) {
 	s := newShift(t, ledgertest.Stage("night", nil, ledgertest.Spec(ledgertest.Lasting, 0, 5000)))
+	s.refereeRun = 10 * time.Second
 	job, colluder := ledger.JobID{Batch: 1}, ledgertest.Player{Kind: ledgertest.Lie, Step: 2500}
 	ada, eve := s.hire(1), s.Seat("eve", "w", colluder)
 	s.slowly(ada, 10*time.Second, 10*time.Second)
 	s.Do(s.Grant(job, ada))
 	s.Do(s.Grant(job, eve))
 	s.Seat("mal", "w", colluder)
+	s.pass(15 * time.Second)
+	s.hire(1) // for a second owner, once they are convicted
 	s.until(t, "night")
 
 	ended := ledger.ReadJob(s.Store, job)
@@ -184,6 +191,7 @@ func TestTheEndOfABatchDoesNotWaitForALiarToAnswer(t *testing.T) {
 	s.Do(s.Grant(ledger.JobID{Batch: 1}, eve))
 	s.work(s.Worker(eve))
 	s.stalling[eve] = stuck
+	s.hire(1)
 	lie := s.Worker(eve).Held[0]
 	if took := s.until(t, "night"); took > 1500*time.Millisecond || lie.Silent {
 		t.Fatalf("after %v: %s", took, ledgertest.Describe(lie.Job))
@@ -201,19 +209,20 @@ func TestTheEndOfABatchDoesNotWaitForAnOutputThatIsWithheld(t *testing.T) {
 		s.Do(s.Run(s.Worker(id).Held[0]))
 		s.stalling[id] = stuck
 	}
+	s.hire(1)
 	took := s.until(t, "night")
-	if job := ledger.ReadJob(s.Store, ledger.JobID{Batch: 1}); took > 1500*time.Millisecond || job.Result.Output == nil {
+	if job := ledger.ReadJob(s.Store, ledger.JobID{Batch: 1}); took > 3*time.Second || job.Result.Output == nil {
 		t.Fatalf("after %v: %s", took, ledgertest.Describe(job))
 	}
 }
 
-func TestOneStuckMachinesLongQueueDoesNotPassForABusyFleet(t *testing.T) {
+func TestAStuckWorkersWholeQueueCostsOneLease(t *testing.T) {
 	s := newShift(t, manyJobs("night", 60))
 	straggler := s.Worker(s.hire(4))
 	s.pass(time.Second)
 	s.stalling[straggler.Id] = stuck
 	queued := len(straggler.Queue())
-	if took := s.until(t, "night"); took > 8*time.Second || straggler.SuspicionMilli > 0 {
+	if took := s.until(t, "night"); took > 11*time.Second || straggler.Suspect() {
 		t.Errorf("it had %d attempts, and the batch took %v", queued, took)
 	}
 }
@@ -230,8 +239,7 @@ func TestAnOperatorWhoAllowsForSlowLinksGetsNoReplayForAHiccup(t *testing.T) {
 	}
 }
 
-// Nothing else ends a run that keeps advancing, so a job's past must not rule out the race.
-func TestACreepingRunIsRacedWhateverBecameOfEarlierAttempts(t *testing.T) {
+func TestACreepingRunIsReassignedWhateverBecameOfEarlierAttempts(t *testing.T) {
 	job := ledger.JobID{Batch: 1}
 	timeOut := func(s *shift, worker uint32) {
 		s.Do(s.Grant(job, worker))
@@ -251,8 +259,21 @@ func TestACreepingRunIsRacedWhateverBecameOfEarlierAttempts(t *testing.T) {
 		s.Do(s.Grant(job, ada))
 		s.Do(s.Grant(job, creeper))
 		s.slowly(creeper, time.Hour, time.Hour)
-		if s.pass(2 * time.Minute); ledger.ReadBatch(s.Store, "night").Accepted != 1 {
+		s.hire(1)
+		// Six timeouts make its lease 16 times as long.
+		if s.pass(4 * time.Minute); ledger.ReadBatch(s.Store, "night").Accepted != 1 {
 			t.Errorf("after %s: %s", name, ledgertest.Describe(ledger.ReadJob(s.Store, job)))
 		}
+	}
+}
+
+// Each of its runs is within its own lease, and the queue as a whole is not.
+func TestAWorkerThatSlowsDownCannotSpendALeaseOnEachQueuedRun(t *testing.T) {
+	s := newShift(t, manyJobs("night", 60))
+	straggler := s.hire(4)
+	s.pass(time.Second)
+	s.slowly(straggler, 8*time.Second, beat)
+	if took := s.until(t, "night"); took > 12*time.Second {
+		t.Errorf("the batch took %v", took)
 	}
 }

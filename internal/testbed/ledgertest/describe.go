@@ -26,7 +26,7 @@ func Describe(job *ledgerpb.Job) string {
 			text    string
 			applies bool
 		}{
-			{"bypassed", a.Bypassed}, {"silent", a.Silent},
+			{"spare", ledger.Spare(job, a)}, {"bypassed", a.Bypassed}, {"silent", a.Silent},
 			{fmt.Sprintf("refuted@%d-%d", a.Refuted.GetFirst(), a.Refuted.GetLast()), a.Refuted != nil},
 			{Word(a.VerdictKind), a.Verdict != 0},
 			{"in-" + Word(a.Purpose), a.Question != nil},

@@ -133,8 +133,12 @@ func (t *Table) Answer(h ledger.Held) *ledgerpb.Command {
 }
 
 // Stage returns the command that submits a whole batch. Its jobs are named after
-// it, and numbered from 0.
+// it, and numbered from 0. With no options, both attempts of a job may run at once,
+// which suits a test that places attempts by hand.
 func Stage(name string, options *pb.BatchOptions, specs ...*pb.Spec) *ledgerpb.Stage {
+	if options == nil {
+		options = &pb.BatchOptions{BothAtOnce: true}
+	}
 	stage := &ledgerpb.Stage{Batch: &ledgerpb.Batch{
 		Name: name, Digest: []byte(name), Options: options, Programs: [][]byte{[]byte("toy")}, Jobs: uint32(len(specs)),
 	}}

@@ -21,6 +21,7 @@
 package night
 
 import (
+	"cmp"
 	"container/heap"
 	"encoding/binary"
 	"fmt"
@@ -168,6 +169,9 @@ func (n *Night) turn() {
 	}
 	n.turnAt = Forever
 	n.Scheduler.Hear(node, nil)
+	for _, job := range n.Scheduler.Untimed() {
+		n.Scheduler.Timed(job, time.Duration(float64(n.RunTime(job.Spec))/cmp.Or(n.tally.trustedSpeed, 1)))
+	}
 	plan := n.Scheduler.Plan(n.Store, n.Now-n.plannedAt, n.NowMs)
 	n.plannedAt = n.Now
 	if len(plan) > 0 {

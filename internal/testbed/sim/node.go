@@ -221,6 +221,9 @@ func (n *node) plan() {
 	if n.scheduler == nil || n.proposing {
 		return
 	}
+	for _, job := range n.scheduler.Untimed() {
+		n.scheduler.Timed(job, time.Duration(job.Spec.Steps)*n.replays.stepTime)
+	}
 	plan := n.scheduler.Plan(n.disk.store, n.now-n.plannedAt, n.clock().UnixMilli())
 	n.plannedAt = n.now
 	if len(plan) == 0 {

@@ -113,6 +113,8 @@ type Command struct {
 	//	*Command_Discard
 	//	*Command_Age
 	//	*Command_Bypass
+	//	*Command_Rate
+	//	*Command_Fade
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -344,6 +346,24 @@ func (x *Command) GetBypass() *Bypass {
 	return nil
 }
 
+func (x *Command) GetRate() *Rate {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Rate); ok {
+			return x.Rate
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFade() *Fade {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Fade); ok {
+			return x.Fade
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -436,6 +456,14 @@ type Command_Bypass struct {
 	Bypass *Bypass `protobuf:"bytes,25,opt,name=bypass,proto3,oneof"`
 }
 
+type Command_Rate struct {
+	Rate *Rate `protobuf:"bytes,50,opt,name=rate,proto3,oneof"`
+}
+
+type Command_Fade struct {
+	Fade *Fade `protobuf:"bytes,51,opt,name=fade,proto3,oneof"`
+}
+
 func (*Command_Stage) isCommand_Kind() {}
 
 func (*Command_Stop) isCommand_Kind() {}
@@ -477,6 +505,10 @@ func (*Command_Discard) isCommand_Kind() {}
 func (*Command_Age) isCommand_Kind() {}
 
 func (*Command_Bypass) isCommand_Kind() {}
+
+func (*Command_Rate) isCommand_Kind() {}
+
+func (*Command_Fade) isCommand_Kind() {}
 
 // Stage adds a run of jobs to a batch. The last run brings the batch into being.
 type Stage struct {
@@ -1443,7 +1475,10 @@ type Grant struct {
 	Worker uint32 `protobuf:"varint,4,opt,name=worker,proto3" json:"worker,omitempty"`
 	Urgent bool   `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// The build that the worker is to run. Empty for a built-in program.
-	Platform      string `protobuf:"bytes,30,opt,name=platform,proto3" json:"platform,omitempty"`
+	Platform string `protobuf:"bytes,30,opt,name=platform,proto3" json:"platform,omitempty"`
+	// For a spare: the attempt that it covers.
+	Covers        uint64 `protobuf:"varint,6,opt,name=covers,proto3" json:"covers,omitempty"`
+	ExpectedMs    int64  `protobuf:"varint,7,opt,name=expected_ms,json=expectedMs,proto3" json:"expected_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1520,7 +1555,21 @@ func (x *Grant) GetPlatform() string {
 	return ""
 }
 
-// Revoke takes back an attempt that has made no progress.
+func (x *Grant) GetCovers() uint64 {
+	if x != nil {
+		return x.Covers
+	}
+	return 0
+}
+
+func (x *Grant) GetExpectedMs() int64 {
+	if x != nil {
+		return x.ExpectedMs
+	}
+	return 0
+}
+
+// Revoke takes back an attempt whose lease has run out.
 type Revoke struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -1618,8 +1667,114 @@ func (x *Silence) GetSerial() uint32 {
 	return 0
 }
 
-// Bypass has a job go on without a late answer, or without a trusted replay whose
-// worker has gone. It brings no suspicion.
+// Rate records an owner's reputation.Record, for the next leader to go on from.
+type Rate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Confirmed     float64                `protobuf:"fixed64,2,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Lost          float64                `protobuf:"fixed64,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rate) Reset() {
+	*x = Rate{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rate) ProtoMessage() {}
+
+func (x *Rate) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rate.ProtoReflect.Descriptor instead.
+func (*Rate) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Rate) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Rate) GetConfirmed() float64 {
+	if x != nil {
+		return x.Confirmed
+	}
+	return 0
+}
+
+func (x *Rate) GetLost() float64 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
+}
+
+// Fade lowers all suspicion, because time has passed.
+type Fade struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How often it had faded when the leader decided, so that this counts once.
+	After         uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fade) Reset() {
+	*x = Fade{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fade) ProtoMessage() {}
+
+func (x *Fade) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fade.ProtoReflect.Descriptor instead.
+func (*Fade) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Fade) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+// Bypass has a job go on without a late answer. It brings no suspicion.
 type Bypass struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -1630,7 +1785,7 @@ type Bypass struct {
 
 func (x *Bypass) Reset() {
 	*x = Bypass{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1797,7 @@ func (x *Bypass) String() string {
 func (*Bypass) ProtoMessage() {}
 
 func (x *Bypass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1810,7 @@ func (x *Bypass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
 func (*Bypass) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Bypass) GetAttempt() uint64 {
@@ -1679,13 +1834,14 @@ type Counters struct {
 	Worker        uint32                 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
 	Attempt       uint64                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Verdict       uint64                 `protobuf:"varint,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Fades         uint64                 `protobuf:"varint,20,opt,name=fades,proto3" json:"fades,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1853,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1866,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -1741,6 +1897,13 @@ func (x *Counters) GetVerdict() uint64 {
 	return 0
 }
 
+func (x *Counters) GetFades() uint64 {
+	if x != nil {
+		return x.Fades
+	}
+	return 0
+}
+
 // BlobUse counts the records that name a blob.
 type BlobUse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1752,7 +1915,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1927,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1940,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -1804,7 +1967,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1979,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1992,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -1847,7 +2010,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
 	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\x12#\n" +
-	"\rstate_version\x18\x03 \x01(\rR\fstateVersion\"\xd5\b\n" +
+	"\rstate_version\x18\x03 \x01(\rR\fstateVersion\"\xaf\t\n" +
 	"\aCommand\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
 	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x121\n" +
@@ -1872,7 +2035,9 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\asilence\x18\x16 \x01(\v2\x18.twinstep.ledger.SilenceH\x00R\asilence\x124\n" +
 	"\adiscard\x18\x17 \x01(\v2\x18.twinstep.ledger.DiscardH\x00R\adiscard\x12(\n" +
 	"\x03age\x18\x18 \x01(\v2\x14.twinstep.ledger.AgeH\x00R\x03age\x121\n" +
-	"\x06bypass\x18\x19 \x01(\v2\x17.twinstep.ledger.BypassH\x00R\x06bypassB\x06\n" +
+	"\x06bypass\x18\x19 \x01(\v2\x17.twinstep.ledger.BypassH\x00R\x06bypass\x12+\n" +
+	"\x04rate\x182 \x01(\v2\x15.twinstep.ledger.RateH\x00R\x04rate\x12+\n" +
+	"\x04fade\x183 \x01(\v2\x15.twinstep.ledger.FadeH\x00R\x04fadeB\x06\n" +
 	"\x04kind\"{\n" +
 	"\x05Stage\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.twinstep.ledger.BatchR\x05batch\x12\x14\n" +
@@ -1943,27 +2108,37 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bAnswered\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12.\n" +
-	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"\xa1\x01\n" +
+	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"\xce\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\rR\x05after\x12\x16\n" +
 	"\x06worker\x18\x04 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06urgent\x18\x05 \x01(\bR\x06urgent\x12\x1a\n" +
-	"\bplatform\x18\x1e \x01(\tR\bplatformJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\"\n" +
+	"\bplatform\x18\x1e \x01(\tR\bplatform\x12\x16\n" +
+	"\x06covers\x18\x06 \x01(\x04R\x06covers\x12\x1f\n" +
+	"\vexpected_ms\x18\a \x01(\x03R\n" +
+	"expectedMs\"\"\n" +
 	"\x06Revoke\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\";\n" +
 	"\aSilence\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\":\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\"N\n" +
+	"\x04Rate\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1c\n" +
+	"\tconfirmed\x18\x02 \x01(\x01R\tconfirmed\x12\x12\n" +
+	"\x04lost\x18\x03 \x01(\x01R\x04lost\"\x1c\n" +
+	"\x04Fade\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\":\n" +
 	"\x06Bypass\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\"l\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\"\x82\x01\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x18\n" +
-	"\averdict\x18\x04 \x01(\x04R\averdict\"1\n" +
+	"\averdict\x18\x04 \x01(\x04R\averdict\x12\x14\n" +
+	"\x05fades\x18\x14 \x01(\x04R\x05fades\"1\n" +
 	"\aBlobUse\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04uses\x18\x02 \x01(\x04R\x04uses\"<\n" +
@@ -1982,7 +2157,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_commands_proto_rawDescData
 }
 
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Proposal)(nil),     // 0: twinstep.ledger.Proposal
 	(*Command)(nil),      // 1: twinstep.ledger.Command
@@ -2005,28 +2180,30 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Grant)(nil),        // 18: twinstep.ledger.Grant
 	(*Revoke)(nil),       // 19: twinstep.ledger.Revoke
 	(*Silence)(nil),      // 20: twinstep.ledger.Silence
-	(*Bypass)(nil),       // 21: twinstep.ledger.Bypass
-	(*Counters)(nil),     // 22: twinstep.ledger.Counters
-	(*BlobUse)(nil),      // 23: twinstep.ledger.BlobUse
-	(*Versions)(nil),     // 24: twinstep.ledger.Versions
-	(*v1.Token)(nil),     // 25: twinstep.v1.Token
-	(*v1.Program)(nil),   // 26: twinstep.v1.Program
-	(*Batch)(nil),        // 27: twinstep.ledger.Batch
-	(*v1.Spec)(nil),      // 28: twinstep.v1.Spec
-	(*Audited)(nil),      // 29: twinstep.ledger.Audited
-	(v1.Action)(0),       // 30: twinstep.v1.Action
-	(*v1.Finding)(nil),   // 31: twinstep.v1.Finding
+	(*Rate)(nil),         // 21: twinstep.ledger.Rate
+	(*Fade)(nil),         // 22: twinstep.ledger.Fade
+	(*Bypass)(nil),       // 23: twinstep.ledger.Bypass
+	(*Counters)(nil),     // 24: twinstep.ledger.Counters
+	(*BlobUse)(nil),      // 25: twinstep.ledger.BlobUse
+	(*Versions)(nil),     // 26: twinstep.ledger.Versions
+	(*v1.Token)(nil),     // 27: twinstep.v1.Token
+	(*v1.Program)(nil),   // 28: twinstep.v1.Program
+	(*Batch)(nil),        // 29: twinstep.ledger.Batch
+	(*v1.Spec)(nil),      // 30: twinstep.v1.Spec
+	(*Audited)(nil),      // 31: twinstep.ledger.Audited
+	(v1.Action)(0),       // 32: twinstep.v1.Action
+	(*v1.Finding)(nil),   // 33: twinstep.v1.Finding
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	1,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	2,  // 1: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	4,  // 2: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
-	25, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	27, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
 	8,  // 4: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
 	9,  // 5: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
 	10, // 6: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
 	5,  // 7: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
-	26, // 8: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	28, // 8: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
 	13, // 9: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
 	11, // 10: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
 	12, // 11: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
@@ -2039,19 +2216,21 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	20, // 18: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
 	7,  // 19: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
 	6,  // 20: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	21, // 21: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	27, // 22: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
-	3,  // 23: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	28, // 24: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	29, // 25: twinstep.ledger.StagedJob.audited:type_name -> twinstep.ledger.Audited
-	30, // 26: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	31, // 27: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	26, // 28: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	23, // 21: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	21, // 22: twinstep.ledger.Command.rate:type_name -> twinstep.ledger.Rate
+	22, // 23: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
+	29, // 24: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	3,  // 25: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	30, // 26: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	31, // 27: twinstep.ledger.StagedJob.audited:type_name -> twinstep.ledger.Audited
+	32, // 28: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	33, // 29: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	28, // 30: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -2082,6 +2261,8 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_Discard)(nil),
 		(*Command_Age)(nil),
 		(*Command_Bypass)(nil),
+		(*Command_Rate)(nil),
+		(*Command_Fade)(nil),
 	}
 	file_twinstep_ledger_commands_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
@@ -2090,7 +2271,7 @@ func file_twinstep_ledger_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -564,6 +564,10 @@ type Attempt struct {
 	RunUs uint64 `protobuf:"varint,18,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
 	// The build that it was granted.
 	Platform string `protobuf:"bytes,40,opt,name=platform,proto3" json:"platform,omitempty"`
+	// If it was started as a spare: the attempt that it covers.
+	Covers uint64 `protobuf:"varint,50,opt,name=covers,proto3" json:"covers,omitempty"`
+	// How long the leader expected the run to take. Its lease never assumes less.
+	ExpectedMs int64 `protobuf:"varint,51,opt,name=expected_ms,json=expectedMs,proto3" json:"expected_ms,omitempty"`
 	// Its job has closed since, so its worker has let go of its trace.
 	Released bool `protobuf:"varint,61,opt,name=released,proto3" json:"released,omitempty"`
 	// It has been counted as a reason to recall results.
@@ -758,6 +762,20 @@ func (x *Attempt) GetPlatform() string {
 	return ""
 }
 
+func (x *Attempt) GetCovers() uint64 {
+	if x != nil {
+		return x.Covers
+	}
+	return 0
+}
+
+func (x *Attempt) GetExpectedMs() int64 {
+	if x != nil {
+		return x.ExpectedMs
+	}
+	return 0
+}
+
 func (x *Attempt) GetReleased() bool {
 	if x != nil {
 		return x.Released
@@ -824,9 +842,10 @@ type Worker struct {
 	Faults  uint32 `protobuf:"varint,10,opt,name=faults,proto3" json:"faults,omitempty"`
 	Drifts  uint32 `protobuf:"varint,11,opt,name=drifts,proto3" json:"drifts,omitempty"`
 	// In thousandths of a timeout. It fades with good work, and is never blame.
-	SuspicionMilli uint32          `protobuf:"varint,12,opt,name=suspicion_milli,json=suspicionMilli,proto3" json:"suspicion_milli,omitempty"`
-	SuspectedMs    int64           `protobuf:"varint,13,opt,name=suspected_ms,json=suspectedMs,proto3" json:"suspected_ms,omitempty"`
-	Admissions     []*v1.Admission `protobuf:"bytes,14,rep,name=admissions,proto3" json:"admissions,omitempty"`
+	SuspicionMilli uint32 `protobuf:"varint,12,opt,name=suspicion_milli,json=suspicionMilli,proto3" json:"suspicion_milli,omitempty"`
+	// Its last outage covers the attempts below this id.
+	OutageHorizon uint64          `protobuf:"varint,13,opt,name=outage_horizon,json=outageHorizon,proto3" json:"outage_horizon,omitempty"`
+	Admissions    []*v1.Admission `protobuf:"bytes,14,rep,name=admissions,proto3" json:"admissions,omitempty"`
 	// It enrolled soon after a conviction among its owner's workers.
 	Newcomer bool `protobuf:"varint,15,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
 	// The batch that it last vouched in.
@@ -957,9 +976,9 @@ func (x *Worker) GetSuspicionMilli() uint32 {
 	return 0
 }
 
-func (x *Worker) GetSuspectedMs() int64 {
+func (x *Worker) GetOutageHorizon() uint64 {
 	if x != nil {
-		return x.SuspectedMs
+		return x.OutageHorizon
 	}
 	return 0
 }
@@ -1025,6 +1044,11 @@ type Owner struct {
 	// Its workers convicted since it last went a month without, and when last.
 	Convictions uint32 `protobuf:"varint,6,opt,name=convictions,proto3" json:"convictions,omitempty"`
 	ConvictedMs int64  `protobuf:"varint,7,opt,name=convicted_ms,json=convictedMs,proto3" json:"convicted_ms,omitempty"`
+	// The size that the operator declared, or zero.
+	Slots uint32 `protobuf:"varint,40,opt,name=slots,proto3" json:"slots,omitempty"`
+	// Its reputation.Record, as the leader last logged it.
+	Confirmed float64 `protobuf:"fixed64,41,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	Lost      float64 `protobuf:"fixed64,42,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Wrong roots that it committed together with another owner: those that were
 	// accepted, each of which suspends it, and those that were refuted in time.
 	WrongResults     uint32 `protobuf:"varint,60,opt,name=wrong_results,json=wrongResults,proto3" json:"wrong_results,omitempty"`
@@ -1114,6 +1138,27 @@ func (x *Owner) GetConvictions() uint32 {
 func (x *Owner) GetConvictedMs() int64 {
 	if x != nil {
 		return x.ConvictedMs
+	}
+	return 0
+}
+
+func (x *Owner) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *Owner) GetConfirmed() float64 {
+	if x != nil {
+		return x.Confirmed
+	}
+	return 0
+}
+
+func (x *Owner) GetLost() float64 {
+	if x != nil {
+		return x.Lost
 	}
 	return 0
 }
@@ -1319,7 +1364,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x05alarm\x18= \x01(\bR\x05alarm\"5\n" +
 	"\aAudited\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\x82\b\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\xbb\b\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -1343,7 +1388,10 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\averdict\x18\x10 \x01(\x04R\averdict\x12;\n" +
 	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\x12\x15\n" +
 	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x1a\n" +
-	"\bplatform\x18( \x01(\tR\bplatform\x12\x1a\n" +
+	"\bplatform\x18( \x01(\tR\bplatform\x12\x16\n" +
+	"\x06covers\x182 \x01(\x04R\x06covers\x12\x1f\n" +
+	"\vexpected_ms\x183 \x01(\x03R\n" +
+	"expectedMs\x12\x1a\n" +
 	"\breleased\x18= \x01(\bR\breleased\x12\x18\n" +
 	"\aexposed\x18> \x01(\bR\aexposed\x12\x16\n" +
 	"\x06listed\x18? \x01(\bR\x06listed\x12D\n" +
@@ -1351,7 +1399,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x10earlier_of_owner\x18A \x01(\v2\x18.twinstep.ledger.VoucherR\x0eearlierOfOwner\x12>\n" +
 	"\x0eearlier_of_all\x18B \x01(\v2\x18.twinstep.ledger.VoucherR\fearlierOfAll\x12\x1f\n" +
 	"\vsame_output\x18C \x01(\bR\n" +
-	"sameOutputJ\x04\b\x13\x10\x14\"\xdf\x04\n" +
+	"sameOutputJ\x04\b\x13\x10\x14\"\xe3\x04\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1366,8 +1414,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06faults\x18\n" +
 	" \x01(\rR\x06faults\x12\x16\n" +
 	"\x06drifts\x18\v \x01(\rR\x06drifts\x12'\n" +
-	"\x0fsuspicion_milli\x18\f \x01(\rR\x0esuspicionMilli\x12!\n" +
-	"\fsuspected_ms\x18\r \x01(\x03R\vsuspectedMs\x126\n" +
+	"\x0fsuspicion_milli\x18\f \x01(\rR\x0esuspicionMilli\x12%\n" +
+	"\x0eoutage_horizon\x18\r \x01(\x04R\routageHorizon\x126\n" +
 	"\n" +
 	"admissions\x18\x0e \x03(\v2\x16.twinstep.v1.AdmissionR\n" +
 	"admissions\x12\x1a\n" +
@@ -1376,7 +1424,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\tplatforms\x18\x1e \x03(\tR\tplatforms\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x18\n" +
 	"\aremoved\x18) \x01(\bR\aremoved\x120\n" +
-	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\"\xac\x03\n" +
+	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\"\xf4\x03\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x18\n" +
@@ -1385,7 +1433,10 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"maxWorkers\x12\x16\n" +
 	"\x06proven\x18\x05 \x01(\rR\x06proven\x12 \n" +
 	"\vconvictions\x18\x06 \x01(\rR\vconvictions\x12!\n" +
-	"\fconvicted_ms\x18\a \x01(\x03R\vconvictedMs\x12#\n" +
+	"\fconvicted_ms\x18\a \x01(\x03R\vconvictedMs\x12\x14\n" +
+	"\x05slots\x18( \x01(\rR\x05slots\x12\x1c\n" +
+	"\tconfirmed\x18) \x01(\x01R\tconfirmed\x12\x12\n" +
+	"\x04lost\x18* \x01(\x01R\x04lost\x12#\n" +
 	"\rwrong_results\x18< \x01(\rR\fwrongResults\x12,\n" +
 	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRoots\x12\x16\n" +
 	"\x06credit\x18> \x01(\x11R\x06credit\x120\n" +

@@ -1262,8 +1262,12 @@ type OwnerStatus struct {
 	SuspicionMilli uint64 `protobuf:"varint,5,opt,name=suspicion_milli,json=suspicionMilli,proto3" json:"suspicion_milli,omitempty"`
 	Suspect        uint32 `protobuf:"varint,6,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	// Drift verdicts, and the workers that are benched.
-	Drifts        uint32 `protobuf:"varint,7,opt,name=drifts,proto3" json:"drifts,omitempty"`
-	Benched       uint32 `protobuf:"varint,8,opt,name=benched,proto3" json:"benched,omitempty"`
+	Drifts  uint32 `protobuf:"varint,7,opt,name=drifts,proto3" json:"drifts,omitempty"`
+	Benched uint32 `protobuf:"varint,8,opt,name=benched,proto3" json:"benched,omitempty"`
+	// The slots that its workers offer now, and how many of those it may use. The
+	// window grows as other owners confirm its results.
+	OnlineSlots   uint32 `protobuf:"varint,40,opt,name=online_slots,json=onlineSlots,proto3" json:"online_slots,omitempty"`
+	WindowSlots   uint32 `protobuf:"varint,41,opt,name=window_slots,json=windowSlots,proto3" json:"window_slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1354,6 +1358,20 @@ func (x *OwnerStatus) GetBenched() uint32 {
 	return 0
 }
 
+func (x *OwnerStatus) GetOnlineSlots() uint32 {
+	if x != nil {
+		return x.OnlineSlots
+	}
+	return 0
+}
+
+func (x *OwnerStatus) GetWindowSlots() uint32 {
+	if x != nil {
+		return x.WindowSlots
+	}
+	return 0
+}
+
 // SetOwnerRequest changes the fields that are set.
 type SetOwnerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1361,7 +1379,10 @@ type SetOwnerRequest struct {
 	// A suspended owner's workers lose their work, and their word does not count.
 	Suspended *bool `protobuf:"varint,2,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
 	// No more workers than this may enrol. Zero restores the default.
-	MaxWorkers    *uint32 `protobuf:"varint,3,opt,name=max_workers,json=maxWorkers,proto3,oneof" json:"max_workers,omitempty"`
+	MaxWorkers *uint32 `protobuf:"varint,3,opt,name=max_workers,json=maxWorkers,proto3,oneof" json:"max_workers,omitempty"`
+	// How many slots the owner has. It is given that much work from the start.
+	// Zero restores the default.
+	Slots         *uint32 `protobuf:"varint,4,opt,name=slots,proto3,oneof" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1413,6 +1434,13 @@ func (x *SetOwnerRequest) GetSuspended() bool {
 func (x *SetOwnerRequest) GetMaxWorkers() uint32 {
 	if x != nil && x.MaxWorkers != nil {
 		return *x.MaxWorkers
+	}
+	return 0
+}
+
+func (x *SetOwnerRequest) GetSlots() uint32 {
+	if x != nil && x.Slots != nil {
+		return *x.Slots
 	}
 	return 0
 }
@@ -1525,7 +1553,7 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x04page\x18\x01 \x01(\fR\x04page\"c\n" +
 	"\x12ListOwnersResponse\x120\n" +
 	"\x06owners\x18\x01 \x03(\v2\x18.twinstep.v1.OwnerStatusR\x06owners\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xfc\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xc2\x02\n" +
 	"\vOwnerStatus\x12(\n" +
 	"\x05owner\x18\x01 \x01(\v2\x12.twinstep.v1.OwnerR\x05owner\x12\x18\n" +
 	"\avouched\x18\x02 \x01(\x04R\avouched\x12\x16\n" +
@@ -1534,15 +1562,19 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x0fsuspicion_milli\x18\x05 \x01(\x04R\x0esuspicionMilli\x12\x18\n" +
 	"\asuspect\x18\x06 \x01(\rR\asuspect\x12\x16\n" +
 	"\x06drifts\x18\a \x01(\rR\x06drifts\x12\x18\n" +
-	"\abenched\x18\b \x01(\rR\abenched\"\x8c\x01\n" +
+	"\abenched\x18\b \x01(\rR\abenched\x12!\n" +
+	"\fonline_slots\x18( \x01(\rR\vonlineSlots\x12!\n" +
+	"\fwindow_slots\x18) \x01(\rR\vwindowSlots\"\xb1\x01\n" +
 	"\x0fSetOwnerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\tsuspended\x18\x02 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12$\n" +
 	"\vmax_workers\x18\x03 \x01(\rH\x01R\n" +
-	"maxWorkers\x88\x01\x01B\f\n" +
+	"maxWorkers\x88\x01\x01\x12\x19\n" +
+	"\x05slots\x18\x04 \x01(\rH\x02R\x05slots\x88\x01\x01B\f\n" +
 	"\n" +
 	"_suspendedB\x0e\n" +
-	"\f_max_workers\"\x12\n" +
+	"\f_max_workersB\b\n" +
+	"\x06_slots\"\x12\n" +
 	"\x10SetOwnerResponse*r\n" +
 	"\tNodeState\x12\x1a\n" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +

@@ -635,7 +635,11 @@ type BatchOptions struct {
 	// without a leader does not count.
 	DeadlineAfterMs int64 `protobuf:"varint,2,opt,name=deadline_after_ms,json=deadlineAfterMs,proto3" json:"deadline_after_ms,omitempty"`
 	// The share of jobs, 0 to 1, that also need a run on a trusted worker.
-	TrustedShare  float64 `protobuf:"fixed64,3,opt,name=trusted_share,json=trustedShare,proto3" json:"trusted_share,omitempty"`
+	TrustedShare float64 `protobuf:"fixed64,3,opt,name=trusted_share,json=trustedShare,proto3" json:"trusted_share,omitempty"`
+	// Start a job's two attempts together. By default the second starts only once
+	// the first has committed, so that colluders cannot know when they hold both.
+	// This halves the time of a batch that is smaller than the fleet.
+	BothAtOnce    bool `protobuf:"varint,4,opt,name=both_at_once,json=bothAtOnce,proto3" json:"both_at_once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +693,13 @@ func (x *BatchOptions) GetTrustedShare() float64 {
 		return x.TrustedShare
 	}
 	return 0
+}
+
+func (x *BatchOptions) GetBothAtOnce() bool {
+	if x != nil {
+		return x.BothAtOnce
+	}
+	return false
 }
 
 // Result is how a job ended. It never changes.
@@ -1053,7 +1064,9 @@ type Attempt struct {
 	Verdict     uint64      `protobuf:"varint,16,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	VerdictKind VerdictKind `protobuf:"varint,17,opt,name=verdict_kind,json=verdictKind,proto3,enum=twinstep.v1.VerdictKind" json:"verdict_kind,omitempty"`
 	// How long the run took, by the worker's word.
-	RunUs         uint64 `protobuf:"varint,18,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	RunUs uint64 `protobuf:"varint,18,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
+	// If it was started as a spare: the attempt that it covers.
+	Covers        uint64 `protobuf:"varint,50,opt,name=covers,proto3" json:"covers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1195,13 @@ func (x *Attempt) GetVerdictKind() VerdictKind {
 func (x *Attempt) GetRunUs() uint64 {
 	if x != nil {
 		return x.RunUs
+	}
+	return 0
+}
+
+func (x *Attempt) GetCovers() uint64 {
+	if x != nil {
+		return x.Covers
 	}
 	return 0
 }
@@ -1680,7 +1700,9 @@ type Owner struct {
 	WrongResults     uint32 `protobuf:"varint,60,opt,name=wrong_results,json=wrongResults,proto3" json:"wrong_results,omitempty"`
 	SharedWrongRoots uint32 `protobuf:"varint,61,opt,name=shared_wrong_roots,json=sharedWrongRoots,proto3" json:"shared_wrong_roots,omitempty"`
 	// It is in doubt: this many more of its results will be recalled once accepted.
-	RecallsDue    uint32 `protobuf:"varint,62,opt,name=recalls_due,json=recallsDue,proto3" json:"recalls_due,omitempty"`
+	RecallsDue uint32 `protobuf:"varint,62,opt,name=recalls_due,json=recallsDue,proto3" json:"recalls_due,omitempty"`
+	// The size that the operator declared, or zero.
+	Slots         uint32 `protobuf:"varint,40,opt,name=slots,proto3" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1760,6 +1782,13 @@ func (x *Owner) GetSharedWrongRoots() uint32 {
 func (x *Owner) GetRecallsDue() uint32 {
 	if x != nil {
 		return x.RecallsDue
+	}
+	return 0
+}
+
+func (x *Owner) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
 	}
 	return 0
 }
@@ -1960,11 +1989,13 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\bleft_out\x18\x17 \x01(\rR\aleftOut\x12!\n" +
 	"\fwrong_traces\x18< \x01(\rR\vwrongTraces\x12!\n" +
 	"\fopen_recalls\x18= \x01(\rR\vopenRecalls\x12\x18\n" +
-	"\arecalls\x18> \x01(\rR\arecalls\"{\n" +
+	"\arecalls\x18> \x01(\rR\arecalls\"\x9d\x01\n" +
 	"\fBatchOptions\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x05R\bpriority\x12*\n" +
 	"\x11deadline_after_ms\x18\x02 \x01(\x03R\x0fdeadlineAfterMs\x12#\n" +
-	"\rtrusted_share\x18\x03 \x01(\x01R\ftrustedShare\"\xef\x01\n" +
+	"\rtrusted_share\x18\x03 \x01(\x01R\ftrustedShare\x12 \n" +
+	"\fboth_at_once\x18\x04 \x01(\bR\n" +
+	"bothAtOnce\"\xef\x01\n" +
 	"\x06Result\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.twinstep.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12,\n" +
@@ -1994,7 +2025,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\breplayed\x18\a \x01(\v2\x13.twinstep.v1.ResultR\breplayed\x12\x16\n" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12\x1b\n" +
 	"\traised_ms\x18\x0e \x01(\x03R\braisedMs\x12\x19\n" +
-	"\bbuilt_on\x18\x0f \x01(\tR\abuiltOn\"\xa8\x03\n" +
+	"\bbuilt_on\x18\x0f \x01(\tR\abuiltOn\"\xc0\x03\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2011,7 +2042,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\arefuted\x18\x0f \x01(\v2\x12.twinstep.v1.StepsR\arefuted\x12\x18\n" +
 	"\averdict\x18\x10 \x01(\x04R\averdict\x12;\n" +
 	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\x12\x15\n" +
-	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\"\x90\x01\n" +
+	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x16\n" +
+	"\x06covers\x182 \x01(\x04R\x06covers\"\x90\x01\n" +
 	"\aDispute\x12\x12\n" +
 	"\x04left\x18\x01 \x01(\x04R\x04left\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x04R\x05right\x12/\n" +
@@ -2059,7 +2091,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\bfailures\x18\x03 \x01(\rR\bfailures\x12\x1b\n" +
 	"\ttested_ms\x18\x04 \x01(\x03R\btestedMs\x12\x1f\n" +
 	"\vdrift_milli\x18\x05 \x01(\rR\n" +
-	"driftMilli\"\xe8\x01\n" +
+	"driftMilli\"\xfe\x01\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x18\n" +
@@ -2069,7 +2101,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\rwrong_results\x18< \x01(\rR\fwrongResults\x12,\n" +
 	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRoots\x12\x1f\n" +
 	"\vrecalls_due\x18> \x01(\rR\n" +
-	"recallsDue\"\xd3\x01\n" +
+	"recallsDue\x12\x14\n" +
+	"\x05slots\x18( \x01(\rR\x05slots\"\xd3\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rsecret_digest\x18\x02 \x01(\fR\fsecretDigest\x12%\n" +

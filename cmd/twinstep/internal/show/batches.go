@@ -99,6 +99,7 @@ func ExplainedBatches(waits map[string]string) View[*pb.Batch] {
 				LeftOut      uint32  `json:"left_out,omitempty"`
 				Priority     int32   `json:"priority"`
 				TrustedShare float64 `json:"trusted_share"`
+				BothAtOnce   bool    `json:"both_at_once,omitempty"`
 				SubmittedMs  int64   `json:"submitted_ms"`
 				EndedMs      int64   `json:"ended_ms,omitempty"`
 				DroppedMs    int64   `json:"dropped_ms,omitempty"`
@@ -106,7 +107,7 @@ func ExplainedBatches(waits map[string]string) View[*pb.Batch] {
 				Waiting      string  `json:"waiting,omitempty"`
 			}{b.Name, batchState(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes,
 				b.OpenRecalls, b.Recalls, b.WrongTraces, b.Alarms, b.Audit, b.LeftOut,
-				b.GetOptions().GetPriority(), b.GetOptions().GetTrustedShare(), b.SubmittedMs, b.EndedMs, b.DroppedMs, b.Stopped, waits[b.Name]}
+				b.GetOptions().GetPriority(), b.GetOptions().GetTrustedShare(), b.GetOptions().GetBothAtOnce(), b.SubmittedMs, b.EndedMs, b.DroppedMs, b.Stopped, waits[b.Name]}
 		},
 	}
 }

@@ -47,12 +47,15 @@ func ownerState(o *pb.Owner) string {
 	return "active"
 }
 
+// HeldBack returns how many of the slots that an owner offers lie outside its window.
+func HeldBack(s *pb.OwnerStatus) uint32 { return s.OnlineSlots - min(s.OnlineSlots, s.WindowSlots) }
+
 // Owners shows owners, each with the sum of its workers.
 var Owners = View[*pb.OwnerStatus]{
 	none:    "There are no owners yet. `twinstep owner add NAME` registers one.",
-	headers: []string{"OWNER", "STATE", "WORKERS", "VOUCHED", "FAULTS", "CONVICTED", "DRIFTS", "BENCHED", "SUSPICION", "SUSPECT", "WRONG-IN-A-PAIR"},
+	headers: []string{"OWNER", "STATE", "WORKERS", "SLOTS", "HELD-BACK", "VOUCHED", "FAULTS", "CONVICTED", "DRIFTS", "BENCHED", "SUSPICION", "SUSPECT", "WRONG-IN-A-PAIR"},
 	cells: func(s *pb.OwnerStatus) []any {
-		return []any{s.Owner.GetName(), coloured(ownerState(s.Owner)), s.Owner.GetWorkers(), s.Vouched, s.Faults, s.Convicted,
+		return []any{s.Owner.GetName(), coloured(ownerState(s.Owner)), s.Owner.GetWorkers(), s.OnlineSlots, HeldBack(s), s.Vouched, s.Faults, s.Convicted,
 			s.Drifts, s.Benched, terminal.Cell{Text: fmt.Sprintf("%.1f", float64(s.SuspicionMilli)/1000), Right: true}, s.Suspect,
 			s.Owner.GetWrongResults() + s.Owner.GetSharedWrongRoots()}
 	},
@@ -60,8 +63,11 @@ var Owners = View[*pb.OwnerStatus]{
 		return struct {
 			Name             string  `json:"name"`
 			State            string  `json:"state"`
-			Machines         uint32  `json:"workers"`
+			Workers          uint32  `json:"workers"`
 			MaxWorkers       uint32  `json:"max_workers,omitempty"`
+			Slots            uint32  `json:"slots"`
+			Declared         uint32  `json:"declared_slots,omitempty"`
+			HeldBack         uint32  `json:"held_back_slots"`
 			Vouched          uint64  `json:"vouched"`
 			Faults           uint32  `json:"faults"`
 			Convicted        uint32  `json:"convicted"`
@@ -72,7 +78,8 @@ var Owners = View[*pb.OwnerStatus]{
 			WrongResults     uint32  `json:"wrong_results"`
 			SharedWrongRoots uint32  `json:"shared_wrong_roots"`
 			RecallsDue       uint32  `json:"recalls_due"`
-		}{s.Owner.GetName(), ownerState(s.Owner), s.Owner.GetWorkers(), s.Owner.GetMaxWorkers(), s.Vouched, s.Faults, s.Convicted,
+		}{s.Owner.GetName(), ownerState(s.Owner), s.Owner.GetWorkers(), s.Owner.GetMaxWorkers(),
+			s.OnlineSlots, s.Owner.GetSlots(), HeldBack(s), s.Vouched, s.Faults, s.Convicted,
 			s.Drifts, s.Benched, float64(s.SuspicionMilli) / 1000, s.Suspect, s.Owner.GetWrongResults(), s.Owner.GetSharedWrongRoots(), s.Owner.GetRecallsDue()}
 	},
 }

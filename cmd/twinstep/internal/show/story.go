@@ -122,6 +122,8 @@ func attemptNote(at *pb.Attempt) terminal.Cell {
 		return terminal.Cell{Text: fmt.Sprintf("refuted in steps %d to %d", at.Refuted.First, at.Refuted.Last), Colour: terminal.Yellow}
 	case at.Silent && at.Error == "":
 		return terminal.Cell{Text: "left a question unanswered", Colour: terminal.Yellow}
+	case at.Covers != 0 && at.Error == "":
+		return terminal.Cell{Text: fmt.Sprint("a spare for attempt ", at.Covers)}
 	}
 	return terminal.Cell{Text: at.Error}
 }

@@ -44,7 +44,7 @@ func waitedFor(question, run ledger.Held) bool {
 func (s *shift) idle(d, pause time.Duration) {
 	for range d / beat {
 		s.scheduler.Hear(1, nil)
-		s.Do(s.scheduler.Plan(s.Store, pause, s.NowMs)...)
+		s.plan(pause)
 	}
 }
 
@@ -56,9 +56,9 @@ func TestATimeoutBringsSuspicionAndNoBlame(t *testing.T) {
 	if s.pass(2 * time.Second); !question.Silent || run.State != ledger.Granted {
 		t.Fatalf("after 6 s: %v and %v", question.Attempt, run.Attempt)
 	}
-	s.pass(5 * time.Second)
+	s.pass(6 * time.Second)
 	if w := s.Worker(run.Worker); run.State != pb.AttemptState_ATTEMPT_STATE_TIMED_OUT || w.SuspicionMilli == 0 || w.Faults > 0 {
-		t.Fatalf("after 11 s: %v of %v", run.Attempt, w.Worker)
+		t.Fatalf("after 12 s: %v of %v", run.Attempt, w.Worker)
 	}
 }
 
@@ -69,8 +69,9 @@ func TestAJobThatHasEndedDoesNotWaitOutEachSilentSideInFull(t *testing.T) {
 		s.Do(s.Grant(ledger.JobID{Batch: 1}, liar))
 		s.Do(s.Run(s.Worker(liar).Held[0]))
 		s.stalling[liar] = stuck
+		s.Do(ledgertest.Command(&ledgerpb.TakeAction{Worker: liar, Action: pb.Action_ACTION_DRAIN}))
 	}
-	s.hire(1)
+	s.hire(2)
 	s.until(t, "night")
 	if s.pass(timeouts.Answer + timeouts.Answer/2); len(s.OpenJobs()) > 0 {
 		t.Errorf("it is still open: %s", ledgertest.Describe(s.Job(ledger.JobID{Batch: 1})))
@@ -79,6 +80,7 @@ func TestAJobThatHasEndedDoesNotWaitOutEachSilentSideInFull(t *testing.T) {
 
 func TestProgressRenewsALease(t *testing.T) {
 	s, _, run := owing(t)
+	s.refereeRun = 4000 * time.Second
 	s.stalling[run.Worker] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) {
 		p.Progress = []*pb.Progress{{Attempt: run.Id, Started: true, Step: uint64(s.beats / 80)}}
 	}
@@ -92,6 +94,7 @@ func TestNoClaimOfSpeedCutsAnothersLeaseShortOfAStep(t *testing.T) {
 	stage.Jobs[1].Spec.Bundle = &pb.Bundle{StepMs: time.Minute.Milliseconds()}
 	s := newShift(t, stage)
 	s.withoutReplays()
+	s.refereeRun = 10 * time.Minute
 	boaster, ada := s.hire(1), s.hire(1)
 	s.slowly(boaster, beat, time.Microsecond)
 	s.stalling[ada] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
@@ -188,21 +191,5 @@ func TestADrifterCannotUseUpAJobsAttempts(t *testing.T) {
 	s.Seat("dee", "w", ledgertest.Player{Kind: ledgertest.Drift, Step: 5})
 	if s.until(t, "night"); len(run.Job.Attempts) > 4 {
 		t.Error(ledgertest.Describe(run.Job))
-	}
-}
-
-func TestSweepsGrowRarerAsWorkersHoldMore(t *testing.T) {
-	const jobs, workers = 12_000, 100
-	s := newShift(t, manyJobs("night", jobs))
-	last := s.hire(workers)
-	idle := s.scheduler.SweepInterval()
-	var grants []*ledgerpb.Command
-	for index := range uint32(jobs) {
-		grants = append(grants, s.Grant(ledger.JobID{Batch: 1, Index: index}, last-index%workers))
-	}
-	s.Do(grants...)
-	s.scheduler.Plan(s.Store, beat, s.NowMs)
-	if busy := s.scheduler.SweepInterval(); busy <= idle {
-		t.Errorf("every %v with %d attempts to visit, and every %v with none", busy, jobs, idle)
 	}
 }

@@ -1,0 +1,43 @@
+package leader
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Timer returns how long a whole run of a job would take the referee.
+type Timer func(context.Context, *pb.Spec) (time.Duration, error)
+
+// TimeBatches times a job of each batch while this node leads, until ctx ends. Leases
+// rest on that timing, because it is the only one that no worker has a say in.
+func (l *Leadership) TimeBatches(ctx context.Context, timer Timer) {
+	var timing sync.WaitGroup
+	defer timing.Wait()
+	var inHand sync.Map // by job
+	for l.untimed.Wait(ctx, time.Minute) {
+		var jobs []*ledgerpb.Job
+		l.leading(func(s *schedule.Scheduler, _ ledger.Reader) { jobs = s.Untimed() })
+		for _, job := range jobs {
+			if _, busy := inHand.LoadOrStore(job, true); busy {
+				continue
+			}
+			timing.Go(func() {
+				defer inHand.Delete(job)
+				run, err := timer(ctx, job.Spec)
+				if err == nil {
+					l.leading(func(s *schedule.Scheduler, _ ledger.Reader) { s.Timed(job, run) })
+				} else if ctx.Err() == nil {
+					l.log.Warn("cannot time a batch, so none of its runs can time out yet", "job", job.Name, "error", err)
+					notify.Sleep(ctx, 5*time.Second)
+				}
+			})
+		}
+	}
+}
