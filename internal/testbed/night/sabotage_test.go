@@ -2,6 +2,7 @@ package night_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,16 +21,50 @@ func after(share float64, hostile func(*night.Run)) night.Behaviour {
 	}}
 }
 
-// hog keeps a run just inside its lease, which is three run times and doubles with
-// each timeout on the job, and never commits.
+// hog keeps a run just inside its lease, and never commits. The lease follows the time
+// that the leader expects of this worker, and doubles with each timeout on the job.
 func hog(r *night.Run) {
-	r.Slotless, r.Takes = true, r.Takes*29/10
+	own := max(r.Takes, time.Duration(r.ExpectedMs)*time.Millisecond)
+	r.Slotless, r.Takes = true, (r.Takes+own)*14/10
 	for _, a := range r.Job.Attempts {
-		if a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT {
+		if a.State == pb.AttemptState_ATTEMPT_STATE_TIMED_OUT && a.Id != r.Covers {
 			r.Takes *= 2
 		}
 	}
 	r.Player = ledgertest.Player{Kind: ledgertest.Stall}
+}
+
+// inflated has a behaviour claim 1,024 slots while it holds a run that takes none.
+func inflated(b night.Behaviour) night.Behaviour {
+	b.Reporting = func(w *night.Worker, p *ledgerpb.Heartbeat) {
+		if slices.ContainsFunc(w.Runs, func(r *night.Run) bool { return r.Slotless }) {
+			p.Capacity.Slots = 1024
+		}
+	}
+	return b
+}
+
+// stretchLeases has three owners stall, which doubles the next lease on their jobs. The
+// others use up each lease and then commit, so that their leases grow ever longer.
+func stretchLeases(r *night.Run) {
+	if r.On.Owner < "hostile3" {
+		r.Slotless, r.Takes = true, night.Forever
+		return
+	}
+	hog(r)
+	r.Player = ledgertest.Player{}
+}
+
+// recallInTurn is honest until the batch's end. Then one owner at a time is exposed, as
+// late as it can be, in a run for the recall that the one before it set off.
+func recallInTurn() night.Behaviour {
+	var last *night.Run
+	return after(1, func(r *night.Run) {
+		if r.Job.Result == nil && last != nil || last != nil && (!last.Exposed || last.On == r.On) {
+			return
+		}
+		r.Player, r.Undefended, r.Takes, last = night.Lie, true, r.Takes*27/10, r
+	})
 }
 
 func lieInSilence(r *night.Run) { r.Player, r.Mute = night.Lie, true }
@@ -47,6 +82,9 @@ var sabotages = []struct {
 	})},
 	{"hogging leases", after(0, hog)},
 	{"hogging leases at the end", after(0.9, hog)},
+	{"hogging many leases at the end", inflated(after(0.75, hog))},
+	{"stretching leases", inflated(after(0, stretchLeases))},
+	{"being recalled in turn at the end", recallInTurn()},
 	{"crawling at the end", after(0.9, func(r *night.Run) { r.Slotless, r.Takes = true, r.Takes*29/10 })},
 	{"claiming to be slow", after(0, func(r *night.Run) { r.Takes *= 2; r.Says = 100 * r.Takes })},
 	{"claiming to be fast", night.Behaviour{
