@@ -15,8 +15,8 @@ import (
 
 const (
 	// The parts of the batch area, after its request.
-	marksAt, marksBytes   = 256, 192 << 10
-	copiesAt, copiesBytes = 196 << 10, 128 << 10
+	marksAt, marksBytes   = 256, 1020 << 10
+	copiesAt, copiesBytes = 1024 << 10, 640 << 10
 	batchBytes            = copiesAt + copiesBytes
 
 	batchFunction = uint64(abi.Funcs)

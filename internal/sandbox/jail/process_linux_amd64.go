@@ -41,6 +41,7 @@ type Process struct {
 
 	breakpoint uint64
 	xsave      []byte
+	waiter     waiter
 
 	// Its time is the ticks that it has had, and what its parent has spent on it.
 	limit, ticked, parentStart time.Duration
@@ -170,15 +171,11 @@ func (p *Process) wait() (unix.Signal, error) {
 		_                           [100]byte
 	}
 	const trapped = 4 // CLD_TRAPPED
-	siginfo := (*unix.Siginfo)(unsafe.Pointer(&info))
-	err := error(unix.EINTR)
-	for err == unix.EINTR {
-		err = unix.Waitid(unix.P_PID, p.pid, siginfo, unix.WEXITED|unix.WSTOPPED|unix.WNOWAIT, nil)
-	}
+	errno := p.waiter.wait(p.pid, unsafe.Pointer(&info), unix.WEXITED|unix.WSTOPPED|unix.WNOWAIT)
 	signal := unix.Signal(info.status)
 	switch {
-	case err != nil:
-		return 0, unfit("waiting for the program's process", err)
+	case errno != 0:
+		return 0, unfit("waiting for the program's process", errno)
 	case info.code != trapped && signal == unix.SIGSYS:
 		return 0, &Failure{Reason: "it made a system call by a way that the jail forbids"}
 	case info.code != trapped:

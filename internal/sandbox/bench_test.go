@@ -1,5 +1,3 @@
-//go:build unix
-
 package sandbox
 
 import (
@@ -9,21 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 )
 
-// spent returns the processor time of f, in this process and in the children that it ends.
 func spent(f func()) time.Duration {
-	total := func() time.Duration {
-		var children unix.Rusage
-		unix.Getrusage(unix.RUSAGE_CHILDREN, &children)
-		return processorTime() + time.Duration(children.Utime.Nano()+children.Stime.Nano())
-	}
-	before := total()
+	began := time.Now()
 	f()
-	return total() - before
+	return time.Since(began)
 }
 
 // BenchmarkCommittedRun times a committed run of the ocean model against the same
@@ -34,10 +24,8 @@ func BenchmarkCommittedRun(b *testing.B) {
 	for name, builds := range map[string]map[string][]byte{"native": {bundle.Native: executableOf(b, oceanSource)}, "wasm": {bundle.Wasm: wasmOf("ocean")}} {
 		b.Run(name, func(b *testing.B) {
 			l := newLab(b, builds)
-			h := l.sandbox(Config{})
-			machine := must(h.Open(l.spec, l.load))
+			machine := l.machine()
 			job := l.job(machine, input, steps)
-			h.Close() // so that each child ends with its run, and its time is counted
 			var ratios []float64
 			for b.Loop() {
 				alone := spent(func() { must(0, exec.Command(bare, input, fmt.Sprint(steps)).Run()) })
@@ -50,8 +38,7 @@ func BenchmarkCommittedRun(b *testing.B) {
 	}
 }
 
-// BenchmarkOperation is the price of the process boundary: a size, and a run of one step. Its
-// processor time leaves out that of children that are kept for the next operation.
+// BenchmarkOperation is the price of the process boundary: a size, and a run of one step.
 func BenchmarkOperation(b *testing.B) {
 	for name, builds := range map[string]map[string][]byte{"native": {bundle.Native: executableOf(b, oceanSource)}, "wasm": {bundle.Wasm: wasmOf("ocean")}} {
 		l := newLab(b, builds)
@@ -62,12 +49,9 @@ func BenchmarkOperation(b *testing.B) {
 			"run":  func() { l.run(instance, job) },
 		} {
 			b.Run(name+"/"+operation, func(b *testing.B) {
-				used := spent(func() {
-					for b.Loop() {
-						do()
-					}
-				})
-				b.ReportMetric(float64(used.Microseconds())/float64(b.N), "cpu-us/op")
+				for b.Loop() {
+					do()
+				}
 			})
 		}
 	}
