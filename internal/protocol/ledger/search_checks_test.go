@@ -63,9 +63,27 @@ func (s *search) checkVouchers(p *position) {
 	if len(owners) < 2 {
 		s.fail(p, "promise 2: it is accepted on one owner's word")
 	}
+	if !s.bothAtOnce && !owners[ledger.Referee] && !pairedBlind(p) {
+		s.fail(p, "all who vouched were running at once, so they could have lied with no gamble")
+	}
 	if _, output := Replay(p.job.Spec); s.isTrue(p.job.Result.Root) && !bytes.Equal(ledger.ReadOutput(p.store, p.job), output) {
 		s.fail(p, "promise 2: its output is not that of its root")
 	}
+}
+
+// pairedBlind reports whether one voucher had committed before another was granted the job.
+func pairedBlind(p *position) bool {
+	vouched := func(a *ledgerpb.Attempt) bool {
+		return bytes.Equal(a.Root, p.job.Result.Root) && slices.Contains(p.job.Result.Owners, a.Owner)
+	}
+	for i, a := range p.job.Attempts {
+		for j, earlier := range p.job.Attempts[:i] {
+			if vouched(a) && vouched(earlier) && p.overlaps[i]&(1<<j) == 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (s *search) checkBothWrong(before, p *position) {
@@ -163,9 +181,6 @@ func (s *search) checkRepeats(p *position) {
 		if a.State != ledger.Granted {
 			r := s.runs['B']
 			stale = append(stale, &ledgerpb.Commit{Attempt: a.Id, Root: r.root, Outline: r.outline}, &ledgerpb.Revoke{Attempt: a.Id}, &ledgerpb.Fail{Attempt: a.Id})
-		}
-		if a.Serial == 0 {
-			continue
 		}
 		serial := a.Serial
 		if ledger.Awaited(a) {

@@ -31,13 +31,25 @@ type scope struct {
 	briefDisputes bool
 	// No owner has two attempts.
 	strangers bool
+	// The batch does without blind pairing.
+	bothAtOnce bool
 }
 
-// Each scope takes about twenty times as long as the one before.
+// The first takes 15 seconds of one core, the second two minutes, and the last an hour.
 var scopes = map[string][]scope{
-	"quick": {{2, "TABD", false, false}, {3, "TA", true, true}},
-	"three": {{2, "TABD", false, false}, {3, "TABD", true, false}},
-	"four":  {{3, "TABD", false, false}, {4, "TABD", true, true}, {4, "TA", true, false}},
+	"quick": {
+		{attempts: 2, traces: "TABD"},
+		{attempts: 2, traces: "TABD", bothAtOnce: true},
+		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true},
+	},
+	"three": {
+		{attempts: 3, traces: "TABD", briefDisputes: true, strangers: true},
+		{attempts: 3, traces: "TA", briefDisputes: true, bothAtOnce: true},
+	},
+	"four": {
+		{attempts: 4, traces: "TA", briefDisputes: true, strangers: true},
+		{attempts: 3, traces: "TABD"},
+	},
 }
 
 var searchScope = flag.String("search", "quick", "how far the exhaustive search goes: quick, three or four")
@@ -124,6 +136,8 @@ type position struct {
 	*ledger.Ledger
 	store Store
 	job   *ledgerpb.Job
+	// For each attempt, the earlier ones that were running when it was granted, as bits.
+	overlaps [4]byte
 }
 
 type move struct {
@@ -165,13 +179,13 @@ func (r *run) finding(q *pb.Question) *pb.Finding {
 func (s *search) start() *position {
 	p := (&position{store: Store{}}).copy()
 	p.enrol("bystander")
-	p.do(Stage("job", &pb.BatchOptions{}, searchSpec()), &ledgerpb.Grant{Batch: 1})
+	p.do(Stage("job", &pb.BatchOptions{BothAtOnce: s.bothAtOnce}, searchSpec()), &ledgerpb.Grant{Batch: 1})
 	return p
 }
 
 func (p *position) copy() *position {
 	store := maps.Clone(p.store)
-	return &position{Ledger: ledger.Load(store), store: store, job: p.job}
+	return &position{Ledger: ledger.Load(store), store: store, job: p.job, overlaps: p.overlaps}
 }
 
 // do applies one entry. Its seed draws no stretch for a delivery: that is a move of its own.
@@ -262,10 +276,26 @@ func (s *search) movesFrom(p *position) (moves []move) {
 	return moves
 }
 
-func grants(p *position, owner string) []move {
-	return []move{{name: "grant to " + owner, play: func(p *position) {
-		p.do(&ledgerpb.Grant{Batch: 1, After: uint32(len(p.job.Attempts)), Worker: p.enrol(owner)})
-	}}}
+// grants lists an ordinary grant, and then a spare for each running attempt.
+func grants(p *position, owner string) (moves []move) {
+	var running byte
+	add := func(name string, covers uint64) {
+		moves = append(moves, move{name: name, play: func(p *position) {
+			after := len(p.job.Attempts)
+			p.do(&ledgerpb.Grant{Batch: 1, After: uint32(after), Worker: p.enrol(owner), Covers: covers})
+			if after < len(p.overlaps) {
+				p.overlaps[after] = running
+			}
+		}})
+	}
+	add("grant to "+owner, 0)
+	for i, a := range p.job.Attempts {
+		if a.State == ledger.Granted {
+			running |= 1 << i
+			add(fmt.Sprintf("spare for #%d to %s", a.Id, owner), a.Id)
+		}
+	}
+	return moves
 }
 
 // movesOf lists all that the worker of attempt i, or the leader's timeouts, can do to it.
@@ -332,10 +362,20 @@ func (p *position) key() string {
 		return uint64(slices.IndexFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Id == id }) + 1)
 	}
 	var standing []byte
-	for _, a := range job.Attempts {
+	var overlaps [4]byte
+	for i, a := range job.Attempts {
+		// Only attempts that may yet vouch can matter to blind pairing.
+		for j := range i {
+			if mayVouch(p.job, p.job.Attempts[i]) && mayVouch(p.job, p.job.Attempts[j]) {
+				overlaps[i] |= p.overlaps[i] & (1 << j)
+			}
+		}
 		w := p.Worker(a.Worker)
 		standing = fmt.Append(standing, p.MayWork(w), p.inDoubt(w.Owner))
 		a.Id, a.Worker, a.Serial, a.Verdict = 0, 0, 0, min(a.Verdict, 1)
+		if a.Covers = place(a.Covers); a.Root == nil && a.State != ledger.Granted || a.Verdict != 0 || a.Refuted != nil {
+			a.Covers = 0
+		}
 		a.EarlierOfWorker, a.EarlierOfOwner, a.EarlierOfAll = nil, nil, nil
 		if a.Finding != nil {
 			a.Finding = &pb.Finding{Unavailable: a.Finding.Ruling != nil}
@@ -352,8 +392,12 @@ func (p *position) key() string {
 	}
 	slices.Sort(disputes)
 	job.Disputes = nil
-	key, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend(fmt.Append(standing, p.open(), p.inDoubt("ada")), job)
+	key, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend(fmt.Append(standing, p.open(), p.inDoubt("ada"), overlaps), job)
 	key, _ = binary.Append(key, binary.BigEndian, disputes)
 	digest := sha256.Sum256(key)
 	return string(digest[:16])
+}
+
+func mayVouch(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
+	return job.Result == nil && (a.State == ledger.Granted || a.State == ledger.Committed && a.Verdict == 0 && a.Refuted == nil)
 }

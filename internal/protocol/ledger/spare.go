@@ -6,8 +6,8 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// A spare is an extra attempt that covers one that looks late. It vouches only once
-// that attempt has timed out or is otherwise out of the job. So colluders cannot use
+// A spare is an extra attempt that covers one that looks late. It vouches only if
+// that attempt ends without a root, as by timing out. So colluders cannot use
 // a spare to take an honest worker's place, or to hold both attempts of a job at once.
 // In all else a spare is an ordinary attempt. It may be the job's one honest run, so
 // nothing is accepted while it runs, and its root counts against every other root.
@@ -15,7 +15,7 @@ import (
 // Spare reports whether an attempt still only covers another.
 func Spare(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	return a.Covers != 0 && slices.ContainsFunc(job.Attempts, func(covered *ledgerpb.Attempt) bool {
-		return covered.Id == a.Covers && (underWay(covered) || stands(job, covered))
+		return covered.Id == a.Covers && (underWay(covered) || committed(covered))
 	})
 }
 

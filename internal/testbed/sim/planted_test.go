@@ -100,6 +100,10 @@ var subtleBugs = []plantedBug{
 		"switch recheckers := t.recheckers(job); {", "switch recheckers := t.recheckers(job); {\ncase challenged(job):\nt.condemn(job, &pb.Alarm{})",
 	},
 	{
+		"let a spare vouch once the attempt that it covers is refuted", "ledger/spare.go",
+		"underWay(covered) || committed(covered)", "underWay(covered) || stands(job, covered)",
+	},
+	{
 		"let a faked drift expose nobody", "ledger/dispute.go",
 		"isFault(ruling) || wouldPass(", "isFault(ruling) || false && wouldPass(",
 	},
