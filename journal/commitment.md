@@ -55,6 +55,8 @@ digests of the replay, the bound in a spot check, and the referee's second try a
 
 ## The fingerprint
 
+[AES rounds have since replaced XXH3](fingerprint.md).
+
 16 x 16, 30 threads busy, two sets of 25 runs. These were not committed.
 
 | fingerprint | cost of the run |

@@ -1,5 +1,7 @@
 # Running other people's programs
 
+Shared libraries have since given way to [the jail](step-functions.md), and [the search for hidden state has moved](referees-share.md).
+
 ## The problem
 
 A lab's model is C or Fortran. It can crash, hang, leak and hide state. The referee must run it on states that a cheat

@@ -25,6 +25,6 @@ func Choose(platforms []string, spec *pb.Spec) string {
 
 // Plausible reports whether a worker could have so many platforms, with such long names.
 func Plausible(platforms []string) bool {
-	const maxPlatforms, maxBytes = 3, 256
+	const maxPlatforms, maxBytes = 2, 256
 	return len(platforms) <= maxPlatforms && !slices.ContainsFunc(platforms, func(p string) bool { return len(p) > maxBytes })
 }
