@@ -78,7 +78,7 @@ func Start(ctx context.Context, binary, dir string, nodes int, edits ...func(*co
 	}()
 	for range nodes {
 		p := c.AddCoordinator()
-		if err := editConfig(filepath.Join(config, p.Name+".conf"), edits); err != nil {
+		if err := c.Reconfigure(p, edits...); err != nil {
 			return nil, err
 		}
 		if err := p.Start(); err != nil {
@@ -98,6 +98,11 @@ func (c *Cluster) AddCoordinator() *Process {
 	p := c.process(name, "", "coordinator", "--config", filepath.Join(c.dir, "config", name+".conf"))
 	c.Coordinators = append(c.Coordinators, p)
 	return p
+}
+
+// Reconfigure passes a node's configuration through edits, for its next start.
+func (c *Cluster) Reconfigure(node *Process, edits ...func(*config.Config)) error {
+	return editConfig(filepath.Join(c.dir, "config", node.Name+".conf"), edits)
 }
 
 func editConfig(path string, edits []func(*config.Config)) error {
