@@ -22,7 +22,8 @@ import (
 var ErrBeyondRepair = errors.New("the node cannot repair that by itself")
 
 const (
-	scrubGap = 6 * time.Hour
+	firstScrub = 10 * time.Minute // after a start
+	scrubGap   = 6 * time.Hour
 	// Slow enough to go unnoticed beside the log, and still 300 GB between two scrubs.
 	scrubBytesPerSecond = 16 << 20
 )
@@ -68,8 +69,8 @@ func (r *Replica) finishRebuilding() {
 	r.cfg.Log.Warn("the damaged disk has been rebuilt; check this machine's hardware")
 }
 
-func (r *Replica) scrub() {
-	for wait := r.tuning.firstScrub; notify.Sleep(r.ctx, wait); wait = scrubGap {
+func (r *Replica) scrub(first time.Duration) {
+	for wait := first; notify.Sleep(r.ctx, wait); wait = scrubGap {
 		if err := r.disk.Scrub(r.ctx, scrubBytesPerSecond); err != nil && r.ctx.Err() == nil && r.disk.Err() == nil {
 			r.cfg.Log.Warn("cannot check the disk for damage", "error", err)
 		}

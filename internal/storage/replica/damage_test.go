@@ -33,8 +33,8 @@ func (c *testCluster) rot(number int) {
 			c.Fatal("cannot damage", name)
 		}
 	}
-	n.tuning.firstScrub = 0
-	n.background.Go(n.scrub)
+	r := n.Replica
+	r.background.Go(func() { r.scrub(0) })
 	c.eventually("the node finds the damage", func() bool { return errors.Is(n.Err(), store.ErrDamaged) })
 	c.crash(number)
 }

@@ -69,14 +69,9 @@ type tuning struct {
 	silence time.Duration
 	// The log is cut back each time this much has been applied.
 	windowBytes, windowEntries int
-	// The disk is first scrubbed this long after a start.
-	firstScrub time.Duration
 }
 
-var standard = tuning{
-	fs: vfs.Default, listen: peer.Listen, silence: time.Second,
-	windowBytes: 64 << 20, windowEntries: 32 << 10, firstScrub: 10 * time.Minute,
-}
+var standard = tuning{fs: vfs.Default, listen: peer.Listen, silence: time.Second, windowBytes: 64 << 20, windowEntries: 32 << 10}
 
 // ErrClosed is what calls fail with after Close.
 var ErrClosed = errors.New("the node is shutting down")
@@ -216,7 +211,7 @@ func (r *Replica) join() {
 	r.background.Go(r.followLeaders)
 	r.background.Go(r.replaceDeadLeaders)
 	r.background.Go(r.watchDisk)
-	r.background.Go(r.scrub)
+	r.background.Go(func() { r.scrub(firstScrub) })
 	r.background.Go(func() { r.compact(flushed) })
 	for range forwarders {
 		r.background.Go(r.forward)
