@@ -7,17 +7,22 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob/s3"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
+const shortTimeout = 3 * time.Second
+
 // newRigWithBucket returns one node, and a switch that makes its bucket refuse everything.
-func newRigWithBucket(t *testing.T, edits ...func(*config.Config)) (r *rig, down *atomic.Bool) {
+func newRigWithBucket(t *testing.T) (r *rig, down *atomic.Bool) {
 	backend, down := s3mem.New(), new(atomic.Bool)
 	must(0, backend.CreateBucket("lab"))
 	fake := gofakes3.New(backend).Server()
@@ -29,15 +34,20 @@ func newRigWithBucket(t *testing.T, edits ...func(*config.Config)) (r *rig, down
 		}
 	}))
 	t.Cleanup(store.Close)
-	return newRig(t, 1, append(edits, func(c *config.Config) { c.Bucket = &s3.Config{URL: store.URL + "/lab", Region: "here"} })...), down
+	return newRig(t, 1, func(c *config.Config) {
+		c.Bucket = &s3.Config{URL: store.URL + "/lab", Region: "here"}
+		c.ProgressTimeoutMs, c.AnswerTimeoutMs = shortTimeout.Milliseconds(), shortTimeout.Milliseconds()
+	}), down
 }
 
-func (r *rig) awaitOutage(batch, text string) {
+// sitOutOutage waits until an outage is reported, and then for longer than any timeout.
+func (r *rig) sitOutOutage(batch, text string) {
 	r.t.Helper()
 	r.until("status says "+text, func() bool { return strings.Contains(must(r.Waits(r.ctx))[batch], text) })
 	if _, metrics := r.get("/metrics", r.admin.String()); !strings.Contains(metrics, "\ntwinstep_node_outage 1\n") {
 		r.t.Error("the metrics show no outage")
 	}
+	time.Sleep(3 * shortTimeout)
 }
 
 // wantNobodySuspected waits for a batch of one job, which should need no more than its two runs.
@@ -63,7 +73,7 @@ func TestABucketThatCannotStoreIsReportedAndHeldAgainstNobody(t *testing.T) {
 	r.hire("north", "")
 	r.hire("south", "")
 	r.submit("night", nil, 20, "nx=64 ny=64 seed=1 wind=100")
-	r.awaitOutage("night", "node 1 cannot store large outputs")
+	r.sitOutOutage("night", "node 1 cannot store large outputs")
 	down.Store(false)
 	r.wantNobodySuspected("night")
 }
@@ -84,7 +94,26 @@ func TestAnInputThatCannotBeServedIsReportedAndHeldAgainstNobody(t *testing.T) {
 	}
 	must(r.TakeAction(r.ctx, "north", pb.Action_ACTION_REINSTATE))
 	must(r.TakeAction(r.ctx, "south", pb.Action_ACTION_REINSTATE))
-	r.awaitOutage("night", "node 1 cannot fetch blob")
+	r.sitOutOutage("night", "node 1 cannot fetch blob")
 	down.Store(false)
 	r.wantNobodySuspected("night")
+}
+
+func TestAWorkerGetsNoExcuseForAStateThatItNeverUploads(t *testing.T) {
+	r, _ := newRigWithBucket(t)
+	r.submit("night", nil, 20, largeSea)
+	cheat := r.puppet("rogue")
+	task := cheat.awaitTask()
+	cheat.commit(cheat.run(task))
+	r.hire("north", "mute") // so that there is a dispute, in which both are asked
+	ask := cheat.awaitAsk()
+	answer := &pb.Answer{States: []*pb.Content{content.Of(make([]byte, task.Spec.StateBytes))}}
+	trace.SignAnswer(cheat.key, task, ask, answer)
+	r.until("it is timed out, though it keeps answering", func() bool {
+		must(cheat.say(&pb.Report{Answers: []*pb.Answer{answer}}))
+		if _, metrics := r.get("/metrics", r.admin.String()); strings.Contains(metrics, "\ntwinstep_node_outage 1\n") {
+			t.Fatal("it has caused an outage")
+		}
+		return r.job("night", "j0").Attempts[0].Silent
+	})
 }
