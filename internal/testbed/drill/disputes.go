@@ -24,7 +24,7 @@ const (
 	disputesPerWorker = 20
 	// Held answers must not run out the clock, nor even be late: the leader races
 	// a run after 1/75 of this, and goes round a dispute after 1/30, and either
-	// would settle a job before the crash. [Storm] tries the usual timeouts.
+	// would settle a job before the crash. See [Disputes.UsualTimeouts].
 	holdTimeout = 30 * 24 * time.Hour
 	// The smallest states keep the drill about disputes, not about the model.
 	disputedSide = 4
@@ -35,17 +35,51 @@ const (
 type Disputes struct {
 	Count int
 	Steps uint64
+	// UsualTimeouts gives the leader that follows each crash the usual timeouts, so that
+	// it has thousands of clocks running while it catches up.
+	UsualTimeouts bool
 }
 
 func (d Disputes) play(ctx context.Context, r *rehearsal) error {
-	err := r.startCluster(ctx, func(c *config.Config) { c.AnswerTimeoutMs = holdTimeout.Milliseconds() })
-	if err != nil {
+	if err := r.startCluster(ctx, withHoldTimeout); err != nil {
 		return err
 	}
 	if err := d.wave(ctx, r, "leader", false); err != nil {
 		return err
 	}
+	if d.UsualTimeouts {
+		if err := r.restartWith(ctx, withHoldTimeout, r.cluster.Coordinators...); err != nil {
+			return err
+		}
+	}
 	return d.wave(ctx, r, "all", true)
+}
+
+func withHoldTimeout(c *config.Config)  { c.AnswerTimeoutMs = holdTimeout.Milliseconds() }
+func withUsualTimeout(c *config.Config) { c.AnswerTimeoutMs = 0 }
+
+// restartWith restarts some nodes one at a time, with a change to their configuration.
+func (r *rehearsal) restartWith(ctx context.Context, edit func(*config.Config), nodes ...*local.Process) error {
+	for _, node := range nodes {
+		if err := errors.Join(r.cluster.Reconfigure(node, edit), node.Restart()); err != nil {
+			return err
+		}
+		if _, err := r.cluster.Healthy(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prepareUsualTimeouts sees to it that whichever node leads next has them. Only a
+// leader's timeouts count, so the followers can take them up at once.
+func (r *rehearsal) prepareUsualTimeouts(ctx context.Context) error {
+	leader, err := r.cluster.Healthy(ctx)
+	if err != nil {
+		return err
+	}
+	followers := slices.DeleteFunc(slices.Clone(r.cluster.Coordinators), func(node *local.Process) bool { return node == leader })
+	return errors.Join(r.cluster.Reconfigure(leader, withUsualTimeout), r.restartWith(ctx, withUsualTimeout, followers...))
 }
 
 func (d Disputes) wave(ctx context.Context, r *rehearsal, name string, everyNode bool) error {
@@ -80,6 +114,9 @@ func (d Disputes) wave(ctx context.Context, r *rehearsal, name string, everyNode
 	}
 	defer dismissThird()
 	held, err := r.heldDisputes(ctx, b)
+	if err == nil && d.UsualTimeouts {
+		err = r.prepareUsualTimeouts(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -94,12 +131,22 @@ func (d Disputes) wave(ctx context.Context, r *rehearsal, name string, everyNode
 	if err != nil {
 		return err
 	}
+	witnesses := 0
 	for i, story := range stories {
-		if err := resumed(held[i], story); err != nil {
+		// Under the usual timeouts, the partner of a late worker may be asked to be a witness.
+		if err := resumed(held[i], story); d.UsualTimeouts && errors.Is(err, errExtraQuestions) {
+			witnesses++
+		} else if err != nil {
 			return fmt.Errorf("the dispute of %s in %s %w: it was held as %v, and ended as %v", story.Job.Name, b.Name, err, held[i], story.Job.Disputes)
 		}
 	}
-	r.Say("Each resumed at its round, and ended in one verdict.")
+	if err := damageTo(stories).check(); err != nil {
+		return err
+	}
+	r.Say("Each resumed at its round, and ended in one verdict. No question timed out.")
+	if witnesses > 0 {
+		r.Say("In %d, the convicted worker had also been called as a witness, because its partner was late.", witnesses)
+	}
 	stopLooking()
 	return r.witness.Collect(ctx, r.client, b)
 }
@@ -192,6 +239,8 @@ func (r *rehearsal) crashAndDrain(ctx context.Context, b *promise.Batch, everyNo
 	return err
 }
 
+var errExtraQuestions = errors.New("had more questions than rounds")
+
 // resumed checks that a dispute went on from where it was held, to one verdict.
 // That the verdict is just is for the promises to check.
 func resumed(held *pb.Dispute, story *pb.GetJobResponse) error {
@@ -213,8 +262,11 @@ func resumed(held *pb.Dispute, story *pb.GetJobResponse) error {
 	}
 	verdict := story.Verdicts[0]
 	i := slices.IndexFunc(story.Job.Attempts, func(a *pb.Attempt) bool { return a.Id == verdict.Attempt })
-	if i < 0 || int(story.Job.Attempts[i].Serial) != len(ended.Rounds) || int(verdict.Rounds) != len(ended.Rounds) {
-		return errors.New("had more questions than rounds")
+	if i < 0 || int(verdict.Rounds) != len(ended.Rounds) {
+		return errors.New("has a verdict that is not its own")
+	}
+	if int(story.Job.Attempts[i].Serial) != len(ended.Rounds) {
+		return errExtraQuestions
 	}
 	return nil
 }

@@ -72,6 +72,7 @@ end in exactly one verdict, at the step that the liar confessed to.`,
 	}
 	command.Flags().IntVar(&disputes.Count, "disputes", 6000, "hold this many at once")
 	command.Flags().Uint64Var(&disputes.Steps, "steps", 20_000, "the length of each run")
+	command.Flags().BoolVar(&disputes.UsualTimeouts, "usual-timeouts", false, "have the default timeouts from each crash on, instead of none")
 	return staged(command, func(*drill.Stage) (drill.Scenario, error) {
 		if disputes.Count < 1 || disputes.Steps < 1 {
 			return nil, errors.New("--disputes and --steps must be at least 1")
