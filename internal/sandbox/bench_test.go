@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 )
 
@@ -38,15 +39,19 @@ func BenchmarkCommittedRun(b *testing.B) {
 	}
 }
 
-// BenchmarkOperation is the price of the process boundary: a size, and a run of one step.
+// BenchmarkOperation is the price of the process boundary: a size, a run of one step, and the
+// referee's check of one of the night's deliveries.
 func BenchmarkOperation(b *testing.B) {
 	for name, builds := range map[string]map[string][]byte{"native": {bundle.Native: executableOf(b, oceanSource)}, "wasm": {bundle.Wasm: wasmOf("ocean")}} {
 		l := newLab(b, builds)
 		instance := l.machine()
 		job := l.job(instance, "nx=16 ny=16 seed=1 wind=100", 1)
+		night := l.run(instance, l.job(instance, string(job.Input), 200_000))
+		delivery := night.answer(referee.Delivery(night.job.Task.Spec, false, 0))
 		for operation, do := range map[string]func(){
-			"size": func() { must(instance.StateSize(b.Context(), job.Input)) },
-			"run":  func() { l.run(instance, job) },
+			"size":     func() { must(instance.StateSize(b.Context(), job.Input)) },
+			"delivery": func() { instance.Examine(b.Context(), delivery) },
+			"run":      func() { l.run(instance, job) },
 		} {
 			b.Run(name+"/"+operation, func(b *testing.B) {
 				for b.Loop() {

@@ -31,13 +31,16 @@ type jailed struct {
 	code   []byte
 	limits bundle.Limits
 	strict bool // it fails on an instruction that cannot be pinned
+	// The same build, but strict. It is kept so that its processes are used again.
+	strictTwin *jailed
 
 	loading sync.Mutex
 	loaded  executable
 }
 
 func (h *Sandbox) newJailed(code []byte, limits bundle.Limits) *jailed {
-	return &jailed{prover: h.prover, code: code, limits: limits}
+	twin := &jailed{prover: h.prover, code: code, limits: limits, strict: true}
+	return &jailed{prover: h.prover, code: code, limits: limits, strictTwin: twin}
 }
 
 // executable lays the build out when it is first needed, and again if that failed.
@@ -133,7 +136,7 @@ func (j *jailed) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []by
 	if err != nil || !wrongStep(f) {
 		return f, output, err
 	}
-	again, _, err := (&jailed{prover: j.prover, code: j.code, limits: j.limits, strict: true}).examine(ctx, c)
+	again, _, err := j.strictTwin.examine(ctx, c)
 	if err == nil && !wrongStep(again) {
 		excuse(f)
 	}
