@@ -7,10 +7,10 @@
 
 GOBIN=$work/bin go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
 export AWS_ACCESS_KEY_ID=test AWS_SECRET_ACCESS_KEY=$RANDOM$RANDOM$RANDOM
-mkdir -p store/outputs
+mkdir -p store/outputs metadata
 start_store() {
 	versitygw --port "127.0.0.1:$((port + 20))" --access "$AWS_ACCESS_KEY_ID" --secret "$AWS_SECRET_ACCESS_KEY" --quiet \
-		posix --nometa "$work/store" >>store.log 2>&1 &
+		posix --sidecar "$work/metadata" "$work/store" >>store.log 2>&1 &
 	store=$!
 }
 objects() { find store/outputs -type f -not -path '*/.sgwtmp/*' | wc -l; }
@@ -26,7 +26,7 @@ start_workers
 
 # These outputs are too large for the log. The last is uploaded in parts.
 twinstep sweep ocean 'nx=64 ny=64 seed={1..60} wind=100' --steps 5000 >night.jsonl
-echo '{"name": "wide", "program": "ocean", "steps": 2, "input": "nx=1024 ny=1024 seed=1 wind=100"}' >>night.jsonl
+echo '{"name": "wide", "program": "ocean", "steps": 2, "input": "nx=1280 ny=1280 seed=1 wind=100"}' >>night.jsonl
 twinstep submit night.jsonl --batch night
 eventually holds '.[0].accepted > 0' twinstep status night
 kill -KILL $store
