@@ -64,3 +64,18 @@ func TestAWorkerThatIsGoneExpiresAndReturnsWithItsRecord(t *testing.T) {
 		t.Errorf("they came back as {%v} and {%v}", honest, liar)
 	}
 }
+
+func TestAWorkerWithATimeLimitGetsOnlyTheRunsThatItCanFinish(t *testing.T) {
+	r := newRig(t, 1)
+	r.hire("rented", "", func(c *worker.Config) { c.Deadline = time.Now().Add(10 * time.Minute) })
+	r.hire("owned", "", func(c *worker.Config) { c.Slots, c.Deadline = 2, time.Now().Add(1000*time.Hour) })
+	r.submit("short", nil, 20_000, "nx=16 ny=16 seed=1 wind=100")
+	must(r.Wait(r.ctx, "short"))
+
+	r.submit("hours", nil, 10_000_000_000, "nx=16 ny=16 seed=2 wind=100", "nx=16 ny=16 seed=3 wind=100")
+	r.until("a long run has begun", func() bool { return r.listed("owned").Running > 0 })
+	r.flush("later")
+	if running := r.listed("rented").Running; running > 0 {
+		t.Errorf("a worker with ten minutes left was given %d runs of hours", running)
+	}
+}

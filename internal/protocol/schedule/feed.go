@@ -151,6 +151,9 @@ func (s *Scheduler) start(store ledger.Reader, q *queue, w *worker) *ledgerpb.Jo
 		return nil
 	}
 	job := ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: q.batch.Started + q.starting})
+	if s.awaitsTiming(w, job) {
+		return nil
+	}
 	q.starting++
 	if !s.fits(w, job) {
 		s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{Batch: job.Batch, Index: job.Index}}})

@@ -261,9 +261,18 @@ func (s *Scheduler) wants(w *worker, young bool) bool {
 // fits reports whether a worker can run a job beside what it holds, and in the time that it has left.
 func (s *Scheduler) fits(w *worker, job *ledgerpb.Job) bool {
 	limit := time.Duration(w.capacity.GetSecondsLeft()) * time.Second
-	return w.Admitted(job.Spec.Program) && platform.Runs(w.capacity.GetPlatforms(), job.Spec) &&
+	return !s.awaitsTiming(w, job) && w.Admitted(job.Spec.Program) && platform.Runs(w.capacity.GetPlatforms(), job.Spec) &&
 		(limit == 0 || scale(w.runOn(s.timing(job), job.Spec), lateRuns)+lead < limit) &&
 		(!resources.Limited(w.capacity) || w.used.Plus(toJoin(job)).Within(w.capacity))
+}
+
+// awaitsTiming reports whether w has a time limit, and the referee has yet to say how long the job takes.
+func (s *Scheduler) awaitsTiming(w *worker, job *ledgerpb.Job) bool {
+	if w.capacity.GetSecondsLeft() == 0 {
+		return false
+	}
+	t := s.timing(job)
+	return t.live && t.referee == 0
 }
 
 // toJoin returns the resources that a job's next attempt needs. A first attempt must
