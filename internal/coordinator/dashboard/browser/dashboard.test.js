@@ -193,11 +193,14 @@ test("a dispute with a silent side ends with no blame", async () => {
   await inspect("open-dispute");
   await titled("A dispute that could not finish");
   await inspect("abandoned-dispute");
+  await cluster.hire("pearl", "diver");
   await cluster.do("wait", "quiet");
+  await visit("job", { batch: "quiet", job: "hush" });
+  await see("refuted in steps");
 });
 
 test("jobs that were not accepted are listed with their reasons", async () => {
-  await cluster.kill("fjord-1", "clam");
+  await cluster.kill("fjord-1", "clam", "pearl");
   await cluster.hire("left", "lefty", "lie:seed=1,step=500");
   await cluster.hire("right", "righty", "lie:seed=2,step=500");
   await cluster.submit("doomed", Array.from({ length: 500 }, (_, i) => `d${i}`), 1000);
@@ -229,6 +232,8 @@ test("an alarm is shown above every page", async () => {
   await follow("See which, and who vouched.");
   await see("bonnie/b");
   await inspect("alarms");
+  await follow("heist");
+  await see("This output is wrong. Do not use it.");
 });
 
 // The coordinators refuse such names, but the page must not count on that.

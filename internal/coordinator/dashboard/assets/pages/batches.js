@@ -93,7 +93,7 @@ function standing(b) {
     link("batch", { batch: b.name, filter: "JOB_FILTER_NOT_ACCEPTED" }, "See which, and why."));
 }
 
-const filters = { "": "All", JOB_FILTER_OPEN: "In progress", JOB_FILTER_DISPUTED: "Disputed", JOB_FILTER_NOT_ACCEPTED: "Not accepted, or wrong" };
+const filters = { "": "All", JOB_FILTER_OPEN: "In progress", JOB_FILTER_DISPUTED: "Disputed", JOB_FILTER_NOT_ACCEPTED: "Not accepted" };
 
 function jobs(query, found) {
   const tabs = Object.entries(filters).map(([filter, title]) =>
