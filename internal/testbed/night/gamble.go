@@ -20,6 +20,9 @@ import (
 // an attempt is a job's first, and what became of a lie.
 type Strategy struct {
 	Owners int
+	// So many of the owners are pawns. A pawn has one machine, and gambles once: if it
+	// wins it is never exposed, and if it loses the gang has lost little.
+	Pawns int
 	// Slow gangs have their capacity as many slots of speed 1, and others at the lab's mean speed.
 	Slow bool
 	// So many of the owners never lie first. With SecondsOnly, they also give back
@@ -73,7 +76,7 @@ type gang struct {
 
 // A plotter is one of the gang's owners.
 type plotter struct {
-	accomplice               bool
+	accomplice, pawn         bool
 	told, undecided, exposed int
 	runsSinceLie             int
 }
@@ -87,10 +90,14 @@ func (n *Night) AddGang(slots int, s Strategy) {
 		slots, speed = int(float64(slots)*meanSpeed), 1
 	}
 	for i := range slots / slotsEach {
-		m := Machine{Owner: fmt.Sprint("gang", i%s.Owners), Slots: slotsEach, Hostile: true}
+		owner := i % (s.Owners - s.Pawns)
+		if i < s.Pawns {
+			owner = s.Owners - 1 - i
+		}
+		m := Machine{Owner: fmt.Sprint("gang", owner), Slots: slotsEach, Hostile: true}
 		m.Speed = speed * (0.9 + n.Rand.Float64()/5) // or all would finish their runs in step
 		m.Behaviour = Behaviour{Granted: g.granted, Finishing: g.finishing, Reporting: g.reporting}
-		g.owners[m.Owner] = &plotter{accomplice: i%s.Owners < s.Accomplices}
+		g.owners[m.Owner] = &plotter{accomplice: owner < s.Accomplices, pawn: i < s.Pawns}
 		if s.Hoarders {
 			m.Claims = 2 * slotsEach // each holds a run for twice as long
 		}
@@ -166,6 +173,8 @@ func (g *gang) dares(r *Run) bool {
 	switch {
 	case p.accomplice || b == nil || g.retired[r.On]:
 		return false
+	case p.pawn:
+		return p.told == 0 && float64(b.Started) >= g.From*float64(b.Jobs)
 	case p.told < g.Sacrifices:
 		return true
 	case float64(b.Started) < g.From*float64(b.Jobs):
