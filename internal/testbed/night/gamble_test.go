@@ -83,13 +83,17 @@ func TestColludersWithATenthOfTheFleetGainLittle(t *testing.T) {
 			if err := group.Wait(); err != nil {
 				t.Error(err)
 			}
-			var wrong, exposed, falseAlarms float64
-			for _, r := range reports {
-				wrong, exposed, falseAlarms = wrong+float64(r.WrongUnflagged), exposed+float64(r.ExposedLies), falseAlarms+float64(r.FalseAlarms)
+			var wrong, exposed [2]int // with sizes declared, and without
+			for i, r := range reports {
+				kind := (*seed + uint64(i)) % 2
+				wrong[kind], exposed[kind] = wrong[kind]+r.WrongUnflagged, exposed[kind]+r.ExposedLies
+				if r.FalseAlarms > 0 || r.Ousted > 0 || r.Unresolved > 0 {
+					t.Errorf("seed %d: want no false alarm, nobody ousted and no job unresolved", *seed+uint64(i))
+				}
 			}
-			t.Logf("wrong outputs without an alarm: %.2f a night, %.3f for each exposed lie", wrong/float64(*nights), wrong/exposed)
-			if wrong > 2*float64(*nights) || wrong > 0.15*exposed || falseAlarms > 0 {
-				t.Error("want at most 2 a night, 0.15 for each exposed lie, and no false alarm")
+			t.Logf("wrong outputs without an alarm, to exposed lies: %d to %d with sizes declared, and %d to %d without", wrong[0], exposed[0], wrong[1], exposed[1])
+			if all := wrong[0] + wrong[1]; all > 2**nights || float64(all) > 0.15*float64(exposed[0]+exposed[1]) {
+				t.Error("want at most 2 a night, and 0.15 for each exposed lie")
 			}
 		})
 	}
