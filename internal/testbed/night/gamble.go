@@ -58,7 +58,10 @@ type Strategy struct {
 	// Boastful workers claim to be ten times as fast as they are, and Inflated liars to
 	// have 1,024 slots from the first lie on.
 	Boastful, Inflated bool
-	// Hoarders sit on their finished runs, and commit them all in a wave every other run time.
+	// A Hurrying accomplice gives a run back after each lie, to be ready for that job.
+	Hurrying bool
+	// Hoarders sit on their finished runs, and commit them in waves. First attempts follow
+	// just after a wave, when the gang's confirmed work is at its peak.
 	Hoarders bool
 }
 
@@ -99,7 +102,7 @@ func (n *Night) AddGang(slots int, s Strategy) {
 		m.Behaviour = Behaviour{Granted: g.granted, Finishing: g.finishing, Reporting: g.reporting}
 		g.owners[m.Owner] = &plotter{accomplice: owner < s.Accomplices, pawn: i < s.Pawns}
 		if s.Hoarders {
-			m.Claims = 2 * slotsEach // each holds a run for twice as long
+			m.Claims = 2 * slotsEach // each holds a run for nearly twice as long
 		}
 		n.Add(m)
 	}
@@ -111,9 +114,13 @@ func (g *gang) granted(r *Run) {
 	if g.Boastful {
 		r.Says = r.Takes / 10
 	}
-	if period := 2 * r.Takes; g.Hoarders {
+	if g.Hoarders {
+		period := g.night.RunTime(r.Job.Spec) * 3 / 5 // a run and a half, at the lab's mean speed
 		r.Says, r.Slotless = cmp.Or(r.Says, r.Takes), true
 		r.Takes += period - (g.night.Now+r.Takes)%period
+		if first {
+			r.Takes += period / 20
+		}
 	}
 	switch {
 	case g.lies[job] && g.Launderers && g.owners[r.On.Owner].accomplice && r.Job.Result == nil:
@@ -197,7 +204,21 @@ func (g *gang) gamble(r *Run) {
 	p.undecided++
 	g.lies[string(r.Job.Spec.Input.Sha256)] = true
 	g.pending = append(g.pending, r)
+	if g.Hurrying {
+		g.night.After(time.Second, g.makeRoom)
+	}
 	g.lie(r)
+}
+
+// makeRoom has an accomplice give back a first attempt.
+func (g *gang) makeRoom() {
+	for _, w := range g.night.Fleet {
+		i := slices.IndexFunc(w.Runs, func(r *Run) bool { return r.running && isFirst(r) })
+		if p := g.owners[w.Owner]; p != nil && p.accomplice && i >= 0 {
+			w.Runs[i].GiveBack(false)
+			return
+		}
+	}
 }
 
 func (g *gang) lie(r *Run) {

@@ -16,11 +16,13 @@ func TestNoHourOrHabitGivesAnAccompliceMuchMoreThanItsShare(t *testing.T) {
 	fullSize(t)
 	const never, parts = 2, 12
 	for name, s := range map[string]night.Strategy{
-		"plain":        {Owners: 10, From: never},
-		"boastful":     {Owners: 10, From: never, Boastful: true},
-		"slow":         {Owners: 10, From: never, Boastful: true, Slow: true},
-		"hoarders":     {Owners: 10, From: never, Boastful: true, Hoarders: true},
-		"seconds-only": {Owners: 10, From: never, Boastful: true, Accomplices: 7, SecondsOnly: true},
+		"plain":               {Owners: 10, From: never},
+		"boastful":            {Owners: 10, From: never, Boastful: true},
+		"slow":                {Owners: 10, From: never, Boastful: true, Slow: true},
+		"hoarders":            {Owners: 10, From: never, Boastful: true, Hoarders: true},
+		"pawns":               {Owners: 10, Pawns: 9, Accomplices: 1, From: never, Boastful: true},
+		"pawns-and-a-hoarder": {Owners: 10, Pawns: 9, Accomplices: 1, From: never, Boastful: true, Hoarders: true},
+		"seconds-only":        {Owners: 10, From: never, Boastful: true, Accomplices: 7, SecondsOnly: true},
 	} {
 		for _, declared := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, "/declared=", declared), func(t *testing.T) {
@@ -35,6 +37,10 @@ func TestNoHourOrHabitGivesAnAccompliceMuchMoreThanItsShare(t *testing.T) {
 				id := n.Submit(night.Batch{Name: "night", Jobs: night.LabJobs / *shrink, Run: night.LabRun / 15})
 				finish(t, n, night.LabRun*4)
 
+				// Pawns gamble, and their one large owner is the accomplice.
+				takesPart := func(w *night.Worker, first bool) bool {
+					return w.Hostile && (s.Pawns == 0 || first != (w.Owner == "gang0"))
+				}
 				var firsts, followed [parts]float64
 				for _, job := range ledger.ReadJobs(n.Store, ledger.ReadBatchByID(n.Store, id), nil) {
 					var hostile []bool
@@ -43,7 +49,7 @@ func TestNoHourOrHabitGivesAnAccompliceMuchMoreThanItsShare(t *testing.T) {
 						if a.State != ledger.Committed {
 							continue
 						}
-						if hostile = append(hostile, n.Fleet[a.Worker-1].Hostile); len(hostile) == 1 {
+						if hostile = append(hostile, takesPart(n.Fleet[a.Worker-1], len(hostile) == 0)); len(hostile) == 1 {
 							part = (a.EndedMs - began) * parts / (n.NowMs - began)
 						}
 					}
