@@ -34,6 +34,8 @@ var strategies = []struct {
 	{"pawns", night.Strategy{Owners: 10, Pawns: 9, Accomplices: 1, From: 0.4, Boastful: true}},
 	{"pawns-and-excuses", night.Strategy{Owners: 10, Pawns: 8, From: 0.25, AtOnce: 1, OneLiePerName: true, Excused: true, Boastful: true}},
 	{"pawns-and-a-hoarder", night.Strategy{Owners: 10, Pawns: 9, Accomplices: 1, From: 0.4, Boastful: true, Hoarders: true}},
+	{"stuffed-draw", night.Strategy{Owners: 10, Pawns: 9, Accomplices: 1, Boastful: true, Hoarders: true}},
+	{"stuffed-draw-two-owners", night.Strategy{Owners: 2, Accomplices: 1, AtOnce: 3, Exposures: 1, Boastful: true, Hoarders: true}},
 	{"pawns-slow-at-the-start", night.Strategy{Owners: 10, Pawns: 9, Accomplices: 1, Instant: true, Hurrying: true, Boastful: true, Slow: true}},
 	{"pawns-slow-at-the-end", night.Strategy{Owners: 10, Pawns: 9, Accomplices: 1, From: 0.85, Boastful: true, Slow: true}},
 	{"always", night.Strategy{Owners: 10, Undefended: true}},
