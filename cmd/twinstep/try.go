@@ -34,7 +34,8 @@ func tryExecutable(ctx context.Context, a *cli.App, builds map[string]sandbox.Ru
 		a.Out.Line("It ran in the jail for its first %d calls of %s, at %v a call.", t.Calls, limits.function, rounded(t.Call))
 	}
 	a.Out.Line("Its state holds %s of memory, and committing to that takes %v a step.", humanize.IBytes(t.MemoryBytes), rounded(t.Commitment))
-	a.Out.Line("Add it with --every %d. Commitment then costs %.1f%%, and a step takes %v.", every, 100*t.Overhead(every), rounded(t.Call*time.Duration(every)))
+	a.Out.Line("Add it with --every %d --memory-mib %d. Commitment then costs %.1f%%, and a step takes %v.",
+		every, t.Limit>>20, 100*t.Overhead(every), rounded(t.Call*time.Duration(every)))
 	if t.Exited {
 		a.Out.Line(`This job then has "steps": %d.`, (t.Calls+every-1)/every)
 	} else {

@@ -20,8 +20,12 @@ import (
 	"sort"
 )
 
-// PageBytes is the size of a page.
-const PageBytes = 4096
+const (
+	// PageBytes is the size of a page.
+	PageBytes = 4096
+	// The stack is one part in StackShare of a program's memory.
+	StackShare = 8
+)
 
 const (
 	lowestAddr    = 0x10_0000 // the jail keeps what is below
@@ -132,7 +136,7 @@ func Load(files Files, memoryBytes uint64) (*Image, error) {
 
 func (img *Image) addHeapAndStack() error {
 	memoryBytes := img.MemoryBytes
-	stackBytes := min(RoundUp(memoryBytes/8), maxStackBytes)
+	stackBytes := min(RoundUp(memoryBytes/StackShare), maxStackBytes)
 	var staticBytes uint64
 	for _, s := range img.Writable {
 		staticBytes += s.Size

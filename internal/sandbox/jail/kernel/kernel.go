@@ -45,6 +45,8 @@ type Kernel struct {
 
 	// The ends of what it has printed. They serve only to explain a failure.
 	lastOutput, lastError []byte
+	// MostHeapBytes is the most of its heap that the program has had at once, since it started here.
+	MostHeapBytes uint64
 }
 
 // The tables are the kernel's part of a state.

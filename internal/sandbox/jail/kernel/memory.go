@@ -36,6 +36,7 @@ func (k *Kernel) brk(wanted uint64) uint64 {
 			k.memory.Clear(image.Span{Addr: wanted, Size: k.Break - wanted})
 		}
 		k.Break = wanted
+		k.measureHeap()
 	}
 	return k.Break
 }
@@ -93,6 +94,7 @@ func (k *Kernel) allocate(size uint64) (uint64, error) {
 			k.Mapped = slices.Insert(k.Mapped, i, image.Span{Addr: top - size, Size: size})
 			k.join(i)
 			k.join(i - 1)
+			k.measureHeap()
 			return top - size, nil
 		}
 		if i > 0 {
@@ -102,6 +104,15 @@ func (k *Kernel) allocate(size uint64) (uint64, error) {
 	// Most programs would crash on an error number, with no word of the cause.
 	return 0, failure("it needs more than its %d MiB of memory: it asked for %d MiB more, and its heap has %d MiB in all",
 		k.image.MemoryBytes>>20, (size+1<<20-1)>>20, k.image.Heap.Size>>20)
+}
+
+// measureHeap counts the gaps between mappings as used, since they may be too small to use.
+func (k *Kernel) measureHeap() {
+	used := k.Break - k.image.Heap.Addr
+	if len(k.Mapped) > 0 {
+		used += k.image.Heap.End() - k.Mapped[0].Addr
+	}
+	k.MostHeapBytes = max(k.MostHeapBytes, used)
 }
 
 // join makes one of Mapped[i] and the next, if they touch.

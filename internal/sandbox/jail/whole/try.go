@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 	"github.com/twinstep/twinstep/program"
 )
@@ -19,6 +20,8 @@ type Trial struct {
 	// MemoryBytes were not zero, at the most, and Commitment is what they cost after each step.
 	MemoryBytes uint64
 	Commitment  time.Duration
+	// Limit is a limit on memory that would have done, with half as much again to spare.
+	Limit uint64
 	// Unpinned is the first such instruction that ran, or nil.
 	Unpinned *Unpinned
 }
@@ -91,7 +94,19 @@ func (p *Program) try(ctx context.Context, start func(program.Program) (program.
 			}
 		}
 	}
+	t.Limit = m.enoughMemory()
 	return t, nil
+}
+
+func (m *instance) enoughMemory() uint64 {
+	const unit = 16 << 20
+	var stackBytes uint64
+	for addr := range m.process.Touched(m.image.Stack) {
+		stackBytes = max(stackBytes, m.image.Stack.End()-addr)
+	}
+	staticBytes := m.image.MemoryBytes - m.image.Heap.Size - m.image.Stack.Size
+	needed := max((staticBytes+m.kernel.MostHeapBytes)*image.StackShare/(image.StackShare-1), stackBytes*image.StackShare)
+	return (needed*3/2 + unit - 1) / unit * unit
 }
 
 // measure times what a worker does to commit to a state.

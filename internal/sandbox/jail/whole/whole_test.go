@@ -224,7 +224,14 @@ func TestATrialCountsCallsAndFindsWhatCannotBePinned(t *testing.T) {
 	for _, deed := range []string{"calm", "approximate"} {
 		trial, err := p.Try(t.Context(), func(p program.Program) (program.Instance, error) { return p.Start(newJob(chunk.Map{}, deed)) }, time.Minute)
 		if err != nil || trial.Calls != 10 || !trial.Exited || trial.MemoryBytes < 8*40_000 || (trial.Unpinned != nil) != (deed == "approximate") {
-			t.Errorf("%s: %+v, %v", deed, trial, err)
+			t.Fatalf("%s: %+v, %v", deed, trial, err)
+		}
+		tight, err := Load(p.build, trial.Limit, time.Minute)
+		if err == nil {
+			err = finish(start(t, tight, newJob(chunk.Map{}, deed)))
+		}
+		if err != nil || trial.Limit >= memoryBytes {
+			t.Errorf("with the %d bytes that it suggests: %v", trial.Limit, err)
 		}
 	}
 	if every := (&Trial{Call: time.Millisecond, Commitment: time.Millisecond}).Every(); every != 50 {
