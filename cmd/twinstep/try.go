@@ -11,7 +11,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
-	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 )
 
 // tryExecutable is `program check` for an unmodified executable. Such a program can
@@ -20,8 +19,6 @@ func tryExecutable(ctx context.Context, a *cli.App, builds map[string]sandbox.Ru
 	const (
 		patience     = 10 * time.Second
 		checkedSteps = 3
-		// Below this, the stops at each call cost more than 3%.
-		shortCall = whole.CallCost * 33
 	)
 	t, err := sandbox.Try(ctx, builds[bundle.Native], job, patience)
 	if err != nil {
@@ -43,9 +40,6 @@ func tryExecutable(ctx context.Context, a *cli.App, builds map[string]sandbox.Ru
 	}
 	if step := t.Call * time.Duration(every); 3*step > limits.step {
 		a.Out.Line("Warning: a slower machine could pass --step-limit %v. Give it at least %v.", limits.step, (5 * step).Round(time.Second))
-	}
-	if t.Call < shortCall {
-		a.Out.Line("Warning: each call stops the process for about %v. Name a function that does more, or write the model to twinstep.h.", whole.CallCost)
 	}
 	if t.Unpinned != nil {
 		a.Out.Line("Warning: %v, which the jail cannot pin. Machines may disagree on such a step, and nobody is ever blamed for it.", t.Unpinned)

@@ -11,7 +11,7 @@
 //   - So its memory cannot grow beyond what it was given, and it can write to no disk.
 //   - The kernel interrupts it as it uses processor time, and the parent ends it at
 //     its limit. It dies if the parent does.
-//   - cpuid and rdtsc fault, and give the same answers on every machine.
+//   - cpuid and rdtsc give the same answers on every machine.
 //
 // The packages below this one do the rest: image lays out an executable, kernel
 // answers its system calls, and whole makes a program of an unmodified executable.
@@ -33,8 +33,6 @@ const (
 	SystemCall Stop = iota + 1
 	// Trap follows an int3 instruction.
 	Trap
-	// Breakpoint comes before the instruction that was given to [Process.Break].
-	Breakpoint
 )
 
 // Registers are laid out as Linux's user_regs_struct, whose names they have.

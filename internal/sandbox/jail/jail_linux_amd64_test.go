@@ -23,13 +23,18 @@ const (
 	spin               = "\xeb\xfe"
 )
 
-func prepare(t testing.TB, code string) *Program {
+func load(t testing.TB, code string) *image.Image {
 	t.Helper()
-	jailtest.Require(t, Probe())
 	img, err := image.Load(image.Files{Executable: jailtest.Executable(code)}, 8<<20)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return img
+}
+
+func prepare(t testing.TB, img *image.Image) *Program {
+	t.Helper()
+	jailtest.Require(t, Probe())
 	prog, err := New(img)
 	if err != nil {
 		t.Fatal(err)
@@ -38,9 +43,11 @@ func prepare(t testing.TB, code string) *Program {
 }
 
 // start runs machine code. Subtests have goroutines of their own, and so must start their own.
-func start(t testing.TB, code string) *Process {
+func start(t testing.TB, code string) *Process { return startImage(t, load(t, code)) }
+
+func startImage(t testing.TB, img *image.Image) *Process {
 	t.Helper()
-	p, err := prepare(t, code).Start()
+	p, err := prepare(t, img).Start()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -215,16 +222,40 @@ func TestClocksAreReadWithoutAStop(t *testing.T) {
 	}
 }
 
-func TestABreakpointFiresOncePerPass(t *testing.T) {
-	p := start(t, "\x90\xff\xc0\xeb\xfc") // nop; again: inc %eax; jmp again
-	if err := p.Break(p.Regs.Rip + 1); err != nil {
-		t.Fatal(err)
-	}
-	for pass := range uint64(5) {
-		if expect(t, p, Breakpoint); p.Regs.Rax != pass {
-			t.Fatalf("stop %d came after %d passes", pass, p.Regs.Rax)
+func TestCountedCallsStopOnlyAtZeroAndDoWhatTheyDid(t *testing.T) {
+	const caller = "\xe8\x02\x00\x00\x00\xeb\xf9" // again: call function; jmp again
+	const count, ret = "\xff\xc3", "\xc3"         // inc %ebx
+	for start, function := range map[string]string{
+		"plain instructions":      "\x55\x48\x89\xe5" + count + "\x5d" + ret,
+		"a short jump":            "\xeb\x03\xf4\xf4\xf4" + count + ret,
+		"a condition":             "\x31\xc0\x74\x01\xf4" + count + ret,
+		"a call":                  "\xe8\x01\x00\x00\x00" + ret + count + ret,
+		"an operand after itself": "\x02\x1d\x01\x00\x00\x00" + ret + "\x01", // add 1(%rip), %bl
+	} {
+		img := load(t, caller+function)
+		afterTrap, err := img.CountCalls(image.Span{Addr: img.Entry + uint64(len(caller)), Size: uint64(len(function))})
+		if err != nil {
+			t.Fatal(start, err)
 		}
-		p.Regs.Eflags = 0
+		p := startImage(t, img)
+		counter, _ := p.Memory(image.CounterAddr, 1)
+		for _, want := range []uint64{9, 19} {
+			counter[0] = 10
+			if expect(t, p, Trap); p.Regs.Rip != afterTrap || p.Regs.Rbx != want {
+				t.Errorf("with %s, it stopped at %#x after %d calls", start, p.Regs.Rip, p.Regs.Rbx)
+			}
+		}
+	}
+}
+
+func TestAStrictImageFaultsOnACPUIDThatRewritingMissed(t *testing.T) {
+	if jailtest.Require(t, Probe()); !canFaultOnCPUID() {
+		t.Skip("this processor cannot fault on cpuid")
+	}
+	strict := load(t, "\xeb\x01\xb8\x0f\xa2"+trap+trap).Strict() // a jump into an operand
+	_, err := startImage(t, strict).Resume()
+	if failure, ok := errors.AsType[*Failure](err); !ok || !strings.Contains(strict.Forbidden(failure.Addr), "cpuid") {
+		t.Error(err)
 	}
 }
 
@@ -266,7 +297,7 @@ func TestTouchedFindsWhatWasWrittenAndNotCleared(t *testing.T) {
 }
 
 func BenchmarkStart(b *testing.B) {
-	prog := prepare(b, trap)
+	prog := prepare(b, load(b, trap))
 	for b.Loop() {
 		p, err := prog.Start()
 		if err != nil {

@@ -22,8 +22,6 @@ const (
 	defaultLimit = 10 * time.Second
 
 	initialFlags = 0x202
-	// The resume flag keeps a breakpoint from firing again before its instruction runs.
-	resumeFlag = 0x10000
 	// The selectors of 64-bit user code and its data.
 	codeSelector, dataSelector = 0x33, 0x2b
 )
@@ -39,9 +37,8 @@ type Process struct {
 	file    *os.File
 	memory  []byte // all of file
 
-	breakpoint uint64
-	xsave      []byte
-	waiter     waiter
+	xsave  []byte
+	waiter waiter
 
 	// Its time is the ticks that it has had, and what its parent has spent on it.
 	limit, ticked, parentStart time.Duration
@@ -63,26 +60,11 @@ func threadTime() time.Duration {
 	return time.Duration(t.Nano())
 }
 
-// Break makes the process stop whenever it is about to run the instruction at addr.
-// It uses a debug register, so the code is not changed.
-func (p *Process) Break(addr uint64) error {
-	const addressRegister, controlRegister = 848, 848 + 7*8 // offsets in struct user
-	p.breakpoint = addr
-	err := errors.Join(p.ptrace(unix.PTRACE_POKEUSR, addressRegister, uintptr(addr)), p.ptrace(unix.PTRACE_POKEUSR, controlRegister, 1))
-	if err != nil {
-		return unfit("setting a hardware breakpoint", err)
-	}
-	return nil
-}
-
-// Resume runs the process until its next stop. It does not stop at a breakpoint
-// that it is already at. After an error, the process is of no more use.
+// Resume runs the process until its next stop. After an error, the process is of no
+// more use, unless it has only run out of time.
 func (p *Process) Resume() (Stop, error) {
 	if unix.Gettid() != p.thread {
 		panic("jail: a process was used by a goroutine that did not start it")
-	}
-	if p.Regs.Rip == p.breakpoint {
-		p.Regs.Eflags |= resumeFlag
 	}
 	for {
 		// The first tick may come at once, so it does not count.
@@ -116,7 +98,7 @@ func (p *Process) Resume() (Stop, error) {
 // signalled returns neither a stop nor an error if the process may carry on. No
 // signal is ever delivered to it.
 func (p *Process) signalled(signal unix.Signal) (Stop, error) {
-	const fromKernel, hardwareBreakpoint, noMemoryForPage = 0x80, 4, 2 // values of si_code
+	const fromKernel, noMemoryForPage = 0x80, 2 // values of si_code
 	var info struct {
 		_, _, code, _ int32
 		addr          uint64
@@ -129,13 +111,10 @@ func (p *Process) signalled(signal unix.Signal) (Stop, error) {
 	switch {
 	case info.code <= 0: // another process sent it
 		return 0, nil
-	case signal == unix.SIGTRAP && info.code == hardwareBreakpoint:
-		return Breakpoint, nil
 	case signal == unix.SIGTRAP && info.code == fromKernel:
 		return Trap, nil
 	case signal == unix.SIGSEGV && info.code == fromKernel:
 		if emulate(p.instruction(), &p.Regs) {
-			p.Regs.Eflags &^= resumeFlag
 			return 0, nil
 		}
 		what = "an instruction or an address that the processor forbids"

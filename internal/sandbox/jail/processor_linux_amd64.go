@@ -18,7 +18,7 @@ func emulate(code []byte, r *Registers) bool {
 		return true
 	}
 	switch {
-	case is("\x0f\xa2") || is(image.PinnedCPUID):
+	case is(image.PinnedCPUID):
 		answer := cpuid(uint32(r.Rax), uint32(r.Rcx))
 		r.Rax, r.Rbx, r.Rcx, r.Rdx = answer[0], answer[1], answer[2], answer[3]
 	case is(image.PinnedXGETBV):

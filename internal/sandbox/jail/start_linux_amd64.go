@@ -25,6 +25,8 @@ const (
 	memoryFD, codeFD = 0, 1
 
 	archSetCPUID = 0x1012
+
+	processName = "twinstep-jail"
 )
 
 // A Program starts processes from one image. It is safe for concurrent use.
@@ -53,7 +55,7 @@ var probe = sync.OnceValue(func() error {
 	}
 	const addr = 0x40_0000
 	prog, err := New(&image.Image{Entry: addr, Code: []image.Segment{{
-		Span: image.Span{Addr: addr, Size: image.PageBytes}, DataAddr: addr, Data: []byte("\x90\x0f\x05"), // nop; syscall
+		Span: image.Span{Addr: addr, Size: image.PageBytes}, DataAddr: addr, Data: []byte("\x0f\x05"), // syscall
 	}}})
 	if err != nil {
 		return err
@@ -63,19 +65,15 @@ var probe = sync.OnceValue(func() error {
 		return err
 	}
 	defer p.Close()
-	if err := p.Break(addr + 1); err != nil {
-		return err
-	}
-	for _, want := range []Stop{Breakpoint, SystemCall} {
-		if stop, err := p.Resume(); stop != want {
-			return unfit("trying the jail", fmt.Errorf("a process did not stop where it should have (%v)", err))
-		}
+	if stop, err := p.Resume(); stop != SystemCall {
+		return unfit("trying the jail", fmt.Errorf("a process did not stop at its system call (%v)", err))
 	}
 	return nil
 })
 
-// canFaultOnCPUID is false on most of AMD's processors. The image's rewriting pins
-// cpuid there, and faulting only adds the instructions that it could not find.
+// canFaultOnCPUID is false on most of AMD's processors. It is the image's rewriting
+// that pins cpuid. Faulting slows every stop, so it serves only to show, in a strict
+// image, whether the rewriting has missed one.
 var canFaultOnCPUID = sync.OnceValue(func() bool {
 	const allowed = 1 // as it is already
 	_, _, errno := unix.RawSyscall(unix.SYS_ARCH_PRCTL, archSetCPUID, allowed, 0)
@@ -119,9 +117,10 @@ func New(img *image.Image) (*Program, error) {
 	if unix.CloseRange(math.MaxInt32, math.MaxInt32, 0) == nil {
 		add("closing its files", unix.SYS_CLOSE_RANGE, 0, math.MaxInt32)
 	}
+	add("naming it", unix.SYS_PRCTL, unix.PR_SET_NAME, setupAddr+nameOffset)
 	add("turning core dumps off", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
 	add("making rdtsc fault", unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)
-	if canFaultOnCPUID() {
+	if img.IsStrict && canFaultOnCPUID() {
 		add("making cpuid fault", unix.SYS_ARCH_PRCTL, archSetCPUID, 0)
 	}
 	add("unblocking its signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, setupAddr+noSignalsOffset, 0, 8)
@@ -137,7 +136,7 @@ func New(img *image.Image) (*Program, error) {
 }
 
 func newMemoryFile() (*os.File, error) {
-	fd, err := unix.MemfdCreate("twinstep-jail", unix.MFD_CLOEXEC)
+	fd, err := unix.MemfdCreate(processName, unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, unfit("creating shared memory with memfd_create", err)
 	}
@@ -158,6 +157,7 @@ const setupCode = "" +
 
 // What follows the setup code.
 const (
+	nameOffset      = 32
 	noSignalsOffset = 56
 	timerOffset     = 64
 	filterOffset    = 96
@@ -168,6 +168,7 @@ const (
 // writeSetup returns how many bytes it wrote.
 func (prog *Program) writeSetup(to []byte) int {
 	copy(to, setupCode)
+	copy(to[nameOffset:], processName)
 	tickUs := uint64(tick.Microseconds())
 	words := []uint64{
 		0, tickUs, 0, tickUs, // struct itimerval
@@ -211,7 +212,7 @@ func (p *Process) start() (err error) {
 			copy(p.memory[prog.offsets[i]+s.DataAddr-s.Addr:], s.Data)
 		}
 	}
-	p.pid, err = syscall.ForkExec("/proc/self/exe", []string{"twinstep-jail"}, &syscall.ProcAttr{
+	p.pid, err = syscall.ForkExec("/proc/self/exe", []string{processName}, &syscall.ProcAttr{
 		Files: []uintptr{memoryFD: p.file.Fd(), codeFD: prog.code.Fd()},
 		Sys:   &syscall.SysProcAttr{Ptrace: true, Setsid: true, Pdeathsig: unix.SIGKILL},
 	})

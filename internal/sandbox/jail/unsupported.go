@@ -26,7 +26,6 @@ type Process struct{ Regs Registers }
 
 func (*Program) Start() (*Process, error)                     { return nil, Probe() }
 func (*Process) Resume() (Stop, error)                        { return 0, Probe() }
-func (*Process) Break(uint64) error                           { return Probe() }
 func (*Process) Floats() (FloatRegisters, error)              { return FloatRegisters{}, Probe() }
 func (*Process) SetFloats(FloatRegisters) error               { return Probe() }
 func (*Process) Memory(_, _ uint64) ([]byte, bool)            { return nil, false }

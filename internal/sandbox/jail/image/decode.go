@@ -32,11 +32,25 @@ type decoded struct {
 	length int // 0 if the bytes are no instruction
 	// table is 0 for one-byte opcodes, and 1, 2 and 3 for those after 0F, 0F38 and 0F3A.
 	table, opcode, modRM byte
+	modRMAt              int // 0 if it has none
 	vex, evex            bool
 }
 
 func (d decoded) reg() byte      { return d.modRM >> 3 & 7 }
 func (d decoded) onMemory() bool { return d.modRM < 0xc0 }
+
+// decodeAt finds no instruction where one would run past the end of the code.
+func decodeAt(code []byte, at int) decoded {
+	if len(code)-at >= decodeBytes {
+		return decode((*[decodeBytes]byte)(code[at:]))
+	}
+	var padded [decodeBytes]byte
+	n := copy(padded[:], code[at:])
+	if d := decode(&padded); d.length <= n {
+		return d
+	}
+	return decoded{}
+}
 
 func decode(code *[decodeBytes]byte) (d decoded) {
 	const maxPrefixes = 14
@@ -91,7 +105,7 @@ func decode(code *[decodeBytes]byte) (d decoded) {
 	}
 	switch operands {
 	case 'm', 'B', 'Z', 't', 'T':
-		d.modRM = code[at]
+		d.modRM, d.modRMAt = code[at], at
 		at += modRMBytes(d.modRM, code[at+1])
 		if (operands == 't' || operands == 'T') && d.reg() > 1 {
 			operands = 'm'

@@ -28,7 +28,7 @@ const (
 )
 
 const (
-	lowestAddr    = 0x10_0000 // the jail keeps what is below
+	lowestAddr    = 0x10_0000 // of any file: below are the jail's own pages
 	movableAddr   = 0x1000_0000_0000
 	heapAddr      = 0x3000_0000_0000
 	stackTop      = 0x4000_0000_0000
@@ -70,7 +70,7 @@ type Files struct {
 	Libraries map[string][]byte
 }
 
-// An Image is an address space. It is not changed after [Load].
+// An Image is an address space. It does not change once a process has been started from it.
 type Image struct {
 	Executable *Object
 	// Linker is the dynamic linker, or nil for a static executable.
@@ -89,6 +89,8 @@ type Image struct {
 	// Unpinned lists, in order of address, the instructions whose results can differ
 	// between machines or between runs. Most libraries hold some that never run.
 	Unpinned []Instruction
+	// IsStrict says that it comes from [Image.Strict].
+	IsStrict bool
 }
 
 // Load lays out a program that may write to memoryBytes in all. An eighth of that
@@ -189,16 +191,23 @@ func (img *Image) Symbol(name string) (addr uint64, ok bool) {
 
 // Locate names an address of code for a person: by its function, if that is known.
 func (img *Image) Locate(addr uint64) string {
-	for _, o := range append(slices.Collect(maps.Values(img.Libraries)), img.Executable) {
-		if !o.Holds(addr, 1) {
-			continue
-		}
-		for s := range o.Symbols() {
-			if s.Function && s.Holds(addr, 1) {
-				return fmt.Sprintf("%.100s+%#x in %s", s.Name, addr-s.Addr, o.Name)
-			}
-		}
-		return fmt.Sprintf("%#x in %s", addr-o.Base, o.Name)
+	o := img.objectAt(addr)
+	if o == nil {
+		return fmt.Sprintf("%#x", addr)
 	}
-	return fmt.Sprintf("%#x", addr)
+	for s := range o.Symbols() {
+		if s.Function && s.Holds(addr, 1) {
+			return fmt.Sprintf("%.100s+%#x in %s", s.Name, addr-s.Addr, o.Name)
+		}
+	}
+	return fmt.Sprintf("%#x in %s", addr-o.Base, o.Name)
+}
+
+func (img *Image) objectAt(addr uint64) *Object {
+	for _, o := range append(slices.Collect(maps.Values(img.Libraries)), img.Executable) {
+		if o.Holds(addr, 1) {
+			return o
+		}
+	}
+	return nil
 }

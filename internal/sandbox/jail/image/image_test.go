@@ -51,6 +51,20 @@ func TestTheStrictImageFaultsOnWhatIsNotPinned(t *testing.T) {
 	}
 }
 
+func TestCallsAreNotCountedWhereThatWouldChangeTheFunction(t *testing.T) {
+	for why, function := range map[string]string{
+		"it is too short":                 "\x90\xc3",
+		"it loops to its first byte":      "\x90\x90\x90\xff\xc9\x75\xf9\xc3",
+		"it loops to its second":          "\x90\x90\x90\xff\xc9\x75\xfa\xc3",
+		"it starts with jrcxz":            "\xe3\x04\x90\x90\x90\x90\xc3",
+		"it starts with what is unpinned": "\x0f\x53\xc1\x90\x90\xc3",
+	} {
+		if _, err := load(t, function+"\x90\x90\x90\x90").CountCalls(Span{jailtest.CodeAddr, uint64(len(function))}); err == nil {
+			t.Errorf("no error, although %s", why)
+		}
+	}
+}
+
 func TestWritableMemoryAddsUpToTheLimit(t *testing.T) {
 	var total uint64
 	for _, s := range load(t, "\x90").Writable {
@@ -104,9 +118,10 @@ func FuzzLoad(f *testing.F) {
 			}
 			img.Symbol("main")
 			img.Locate(img.Entry)
+			img.CountCalls(Span{img.Entry, uint64(len(img.Constant(img.Entry)))})
 			img.Strict()
 			for _, segments := range [][]Segment{img.Code, img.Writable} {
-				end := uint64(lowestAddr - PageBytes)
+				end := uint64(CounterAddr)
 				for _, s := range segments {
 					if s.Addr < end || s.End() > stackTop || len(s.Data) > 0 && !s.Holds(s.DataAddr, uint64(len(s.Data))) {
 						t.Fatalf("a segment at %#x is out of place", s.Addr)

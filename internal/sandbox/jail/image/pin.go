@@ -72,22 +72,15 @@ func sweep(code []byte) (found []finding) {
 	const near = 128
 	lastData, settled := -near, 0
 	for at := 0; at < len(code); {
-		var window *[decodeBytes]byte
-		if len(code)-at >= decodeBytes {
-			window = (*[decodeBytes]byte)(code[at:])
-		} else {
-			window = new([decodeBytes]byte)
-			copy(window[:], code[at:])
-		}
-		d := decode(window)
-		if d.length == 0 || d.length > len(code)-at {
+		d := decodeAt(code, at)
+		if d.length == 0 {
 			kept := slices.DeleteFunc(found[settled:], func(f finding) bool { return f.offset-lastData < near && at-f.offset < near })
 			settled += len(kept)
 			found, lastData = found[:settled], at
 			at++
 			continue
 		}
-		if name := nameOf(d, window); name != "" {
+		if name := nameOf(d, code[at:]); name != "" {
 			found = append(found, finding{at, name})
 		}
 		at += d.length
@@ -101,7 +94,7 @@ var x87Functions = [256]string{
 }
 
 // nameOf names an instruction whose result does not follow from the program's state alone.
-func nameOf(d decoded, code *[decodeBytes]byte) string {
+func nameOf(d decoded, code []byte) string {
 	switch {
 	case d.evex:
 		return "AVX-512"
@@ -127,9 +120,9 @@ func nameOf(d decoded, code *[decodeBytes]byte) string {
 	return ""
 }
 
-func nameOfOneByte(d decoded, code *[decodeBytes]byte) string {
+func nameOfOneByte(d decoded, code []byte) string {
 	switch {
-	case code[0] == 0xb8 && code[5] == 0x0f && code[6] == 0x05: // mov $number, %eax; syscall
+	case code[0] == 0xb8 && len(code) >= 7 && code[5] == 0x0f && code[6] == 0x05: // mov $number, %eax; syscall
 		if _, ok := ClockCalls[uint64(binary.LittleEndian.Uint32(code[1:]))]; ok {
 			return "clock"
 		}
@@ -146,9 +139,9 @@ func nameOfOneByte(d decoded, code *[decodeBytes]byte) string {
 // inlineClock makes a call to a clock jump to a stub that gives the same answer as
 // the jail would. Models time every routine, and a system call costs a stop.
 func inlineClock(code []byte, addr uint64, stubs *Segment) {
-	const stubBytes, jumpBytes, callBytes = 27, 5, 7
+	const stubBytes, callBytes = 27, 7
 	stubAddr := stubs.Addr + uint64(len(stubs.Data))
-	if len(stubs.Data)+stubBytes > PageBytes || addr-stubAddr > 1<<30 {
+	if len(stubs.Data)+stubBytes > PageBytes || addr-stubAddr > maxJump {
 		return // it stays a system call
 	}
 	call := ClockCalls[uint64(binary.LittleEndian.Uint32(code[1:]))]
@@ -163,9 +156,8 @@ func inlineClock(code []byte, addr uint64, stubs *Segment) {
 		0x75, 0xf6, // jnz again
 		0xe9, // done: jmp back
 	)
-	stubs.Data = binary.LittleEndian.AppendUint32(stubs.Data, uint32(addr+callBytes-(stubAddr+stubBytes)))
-	code[0] = 0xe9
-	binary.LittleEndian.PutUint32(code[1:], uint32(stubAddr-(addr+jumpBytes)))
+	stubs.Data = appendRelative(stubs.Data, stubs.Addr, addr+callBytes)
+	copy(code, appendRelative([]byte{0xe9}, addr, stubAddr))
 }
 
 const hlt = 0xf4
@@ -174,7 +166,7 @@ const hlt = 0xf4
 // step that runs to its end in that image gives the same state on every machine.
 func (img *Image) Strict() *Image {
 	strict := *img
-	strict.Code = slices.Clone(img.Code)
+	strict.IsStrict, strict.Code = true, slices.Clone(img.Code)
 	for i, s := range strict.Code {
 		if s.Executable {
 			strict.Code[i].Data = bytes.Clone(s.Data)
@@ -189,7 +181,10 @@ func (img *Image) Strict() *Image {
 // Forbidden names the instruction at addr, if this is a strict image that faults on it.
 func (img *Image) Forbidden(addr uint64) string {
 	i := slices.IndexFunc(img.Unpinned, func(u Instruction) bool { return u.Addr == addr })
-	if i < 0 || img.Constant(addr)[0] != hlt {
+	switch {
+	case img.IsStrict && bytes.HasPrefix(img.Constant(addr), []byte("\x0f\xa2")):
+		return "a cpuid that looks like data"
+	case !img.IsStrict || i < 0:
 		return ""
 	}
 	return img.Unpinned[i].Name

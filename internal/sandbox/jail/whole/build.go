@@ -73,25 +73,23 @@ func Unpack(file []byte) (*Build, error) {
 	return b, nil
 }
 
-func (b *Build) checkEvery() error {
-	if b.Every < 1 || b.Every > maxEvery {
-		return fmt.Errorf("one step is from 1 to %d calls of the function", uint64(maxEvery))
-	}
-	return nil
-}
-
-// layOut returns the build's image, and the address of its function there.
+// layOut returns the build's image, which counts the calls of its function, and the
+// address at which it stops between steps.
 func (b *Build) layOut(memoryBytes uint64) (*image.Image, uint64, error) {
-	if err := b.checkEvery(); err != nil {
-		return nil, 0, err
+	if b.Every < 1 || b.Every > maxEvery {
+		return nil, 0, fmt.Errorf("one step is from 1 to %d calls of the function", uint64(maxEvery))
 	}
 	img, err := image.Load(b.Files, memoryBytes)
 	if err != nil {
 		return nil, 0, err
 	}
 	for s := range functions(img) {
-		if string(s.Name) == b.Function && image.Find(img.Code, s.Addr) >= 0 {
-			return img, s.Addr, nil
+		if string(s.Name) == b.Function {
+			afterTrap, err := img.CountCalls(s.Span)
+			if err != nil {
+				return nil, 0, fmt.Errorf("%s: %w", b.Function, err)
+			}
+			return img, afterTrap, nil
 		}
 	}
 	return nil, 0, fmt.Errorf("it has no function %.100q", b.Function)

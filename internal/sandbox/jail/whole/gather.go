@@ -49,13 +49,11 @@ func Gather(executable string, plugins []string, function string, every, memoryB
 	if err != nil {
 		return nil, err
 	}
-	if err := b.checkEvery(); err != nil {
-		return nil, err
-	}
 	if b.Function, err = symbolOf(img, function); err != nil {
 		return nil, err
 	}
-	return b, nil
+	_, _, err = b.layOut(memoryBytes)
+	return b, err
 }
 
 // lddLine matches "libm.so.6 => /lib/libm.so.6 (0x...)", "libm.so.6 => not found"

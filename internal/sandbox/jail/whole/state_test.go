@@ -16,14 +16,19 @@ import (
 	"github.com/twinstep/twinstep/program/chunk"
 )
 
-// tiny returns a program of machine code, whose function is its second byte onwards.
+// tiny returns a program that calls this machine code over and over.
 func tiny(t testing.TB, code string) *Program {
 	jailtest.Require(t, jail.Probe())
-	img, err := image.Load(image.Files{Executable: jailtest.Executable("\x90" + code)}, 1<<20)
+	const caller = "\xe8\x02\x00\x00\x00\xeb\xf9" // again: call function; jmp again
+	function := "\x90\x90\x90\x90\x90" + code + "\xc3"
+	img, err := image.Load(image.Files{Executable: jailtest.Executable(caller + function)}, 1<<20)
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := &Program{build: &Build{Function: "f", Every: 1}, image: img, function: img.Entry + 1, stepLimit: 10 * time.Second, ctx: t.Context()}
+	p := &Program{build: &Build{Function: "f", Every: 1}, image: img, stepLimit: 10 * time.Second, ctx: t.Context()}
+	if p.boundary, err = img.CountCalls(image.Span{Addr: img.Entry + uint64(len(caller)), Size: uint64(len(function))}); err != nil {
+		t.Fatal(err)
+	}
 	if p.jail, err = jail.New(img); err != nil {
 		t.Fatal(err)
 	}
@@ -39,7 +44,7 @@ func TestWhatIsDeadBetweenStepsIsNoPartOfTheState(t *testing.T) {
 	} {
 		var states [2][]byte
 		for i, code := range pair {
-			m := start(t, tiny(t, code+"\xeb"+string([]byte{byte(-len(code) - 2)})), newJob(chunk.Map{}))
+			m := start(t, tiny(t, code), newJob(chunk.Map{}))
 			if err := m.Step(); err != nil {
 				t.Fatal(err)
 			}
@@ -102,11 +107,11 @@ func TestHostileRegistersHarmNobody(t *testing.T) {
 }
 
 func TestAStateCannotReachBeyondItsMemory(t *testing.T) {
-	p := tiny(t, "\xeb\xfe")
+	p := tiny(t, "")
 	m := start(t, p, newJob(chunk.Map{}))
 	record := recordOf(t, m)
 	last := record[len(record)-entryBytes:]
-	for _, addr := range []uint64{0, jailtest.CodeAddr, jailtest.DataAddr, p.image.Heap.Addr + 1, p.image.Heap.End(), p.image.Stack.End(), 1<<64 - 1} {
+	for _, addr := range []uint64{0, jailtest.CodeAddr, jailtest.DataAddr + 1, p.image.Heap.Addr + 1, p.image.Heap.End(), p.image.Stack.End(), 1<<64 - 1} {
 		if binary.LittleEndian.PutUint64(last, addr); survive(t, m, record) {
 			t.Errorf("it took a piece at %#x", addr)
 		}
@@ -115,7 +120,7 @@ func TestAStateCannotReachBeyondItsMemory(t *testing.T) {
 
 // FuzzRestore runs any state, on a program that makes whichever call its registers say.
 func FuzzRestore(f *testing.F) {
-	p := tiny(f, "\x0f\x05\x0f\xa2\x50\xeb\xf9") // syscall; cpuid; push %rax; and again
+	p := tiny(f, "\x0f\x05\x0f\xa2") // syscall; cpuid
 	p.stepLimit = 50 * time.Millisecond
 	store := chunk.Map{}
 	seed := start(f, p, newJob(store))

@@ -26,9 +26,6 @@ type Trial struct {
 	Unpinned *Unpinned
 }
 
-// CallCost is about what it costs to stop a process at each call of the function.
-const CallCost = 30 * time.Microsecond
-
 // Every suggests how many calls should make one step: the first of 1, 2, 5, 10, 20...
 // at which commitment adds at most 3%. More would only blur a verdict, and make the
 // referee's re-runs longer.
@@ -72,27 +69,31 @@ func (p *Program) try(ctx context.Context, start func(program.Program) (program.
 	m := started.(*instance)
 	defer m.Close()
 	t := new(Trial)
-	var running time.Duration // between the first call and the latest
-	for running < patience {
+	var running time.Duration // since the first call
+	// The first turn is the start-up. Each of the others makes twice as many calls as the last, until that is long.
+	for calls, begun := uint64(0), uint64(0); running < patience && !t.Exited; begun = 1 {
 		began := time.Now()
-		_, err := m.run(0)
-		if exit, exited := errors.AsType[*kernel.Exit](err); exited && exit.Status == 0 {
-			if t.Exited = true; t.Calls < 2 {
-				return nil, m.explain(errors.New("it exited before its second call of " + p.build.Function + ", which should be called once for each time step"))
-			}
-			break
-		} else if err != nil {
+		made, err := m.run(calls - begun)
+		took := time.Since(began)
+		exit, exited := errors.AsType[*kernel.Exit](err)
+		switch {
+		case exited && exit.Status == 0:
+			t.Calls, t.Exited = t.Calls+begun+made, true
+		case err != nil:
 			return nil, m.explain(err)
-		}
-		if t.Calls++; t.Calls > 1 {
-			running += time.Since(began)
-			t.Call = running / time.Duration(t.Calls-1)
-		}
-		if t.Calls > 1 && t.Calls&(t.Calls-1) == 0 {
+		case calls > 0:
+			t.Calls, running = t.Calls+calls, running+took
+			t.Call = running / time.Duration(t.Calls)
 			if err := t.measure(m); err != nil {
 				return nil, err
 			}
 		}
+		if calls == 0 || took < p.stepLimit/10 {
+			calls = max(2*calls, 1)
+		}
+	}
+	if t.Call == 0 {
+		return nil, m.explain(errors.New("it exited before its second call of " + p.build.Function + ", which should be called for each time step"))
 	}
 	t.Limit = m.enoughMemory()
 	return t, nil

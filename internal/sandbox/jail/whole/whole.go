@@ -16,6 +16,7 @@ package whole
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -33,18 +34,18 @@ type Program struct {
 	build     *Build
 	image     *image.Image
 	jail      *jail.Program
-	function  uint64
+	boundary  uint64 // the address at which it stops between steps
 	stepLimit time.Duration
 	ctx       context.Context // kills its instances
 }
 
 // Load prepares a build. A step may take stepLimit of processor time.
 func Load(b *Build, memoryBytes uint64, stepLimit time.Duration) (*Program, error) {
-	img, function, err := b.layOut(memoryBytes)
+	img, boundary, err := b.layOut(memoryBytes)
 	if err != nil {
 		return nil, err
 	}
-	p := &Program{build: b, image: img, function: function, stepLimit: stepLimit, ctx: context.Background()}
+	p := &Program{build: b, image: img, boundary: boundary, stepLimit: stepLimit, ctx: context.Background()}
 	p.jail, err = jail.New(img)
 	return p, err
 }
@@ -103,10 +104,7 @@ func (p *Program) start(job program.Job) (*instance, error) {
 	}
 	m := &instance{Program: p, job: job, process: process, release: context.AfterFunc(p.ctx, process.Kill)}
 	m.kernel = kernel.New(p.image, process, kernel.Config{Args: job.Args, Stdin: job.Input, Files: job.Files})
-	if err = process.Break(p.function); err == nil {
-		err = m.kernel.Boot(&process.Regs)
-	}
-	if err == nil {
+	if err = m.kernel.Boot(&process.Regs); err == nil {
 		err = m.settle()
 	}
 	if err != nil {
@@ -166,22 +164,20 @@ func (m *instance) Step() error {
 
 // run lets this many calls of the function begin, and stops at the start of the next.
 func (m *instance) run(wanted uint64) (calls uint64, err error) {
+	counter, _ := m.process.Memory(image.CounterAddr, 8)
+	binary.LittleEndian.PutUint64(counter, wanted+1)
 	m.process.Allow(m.stepLimit)
-	for err == nil {
-		var stop jail.Stop
-		switch stop, err = m.process.Resume(); stop {
-		case jail.SystemCall:
-			err = m.kernel.Call(&m.process.Regs)
-		case jail.Trap:
-			err = &jail.Failure{Reason: "it crashed with a trap, at " + m.image.Locate(m.process.Regs.Rip)}
-		case jail.Breakpoint:
-			if calls == wanted {
-				return calls, nil
-			}
-			calls++
+	stop, err := m.process.Resume()
+	for stop == jail.SystemCall {
+		if err = m.kernel.Call(&m.process.Regs); err != nil {
+			break
 		}
+		stop, err = m.process.Resume()
 	}
-	return calls, err
+	if stop == jail.Trap && m.process.Regs.Rip != m.boundary {
+		err = &jail.Failure{Reason: "it crashed with a trap, at " + m.image.Locate(m.process.Regs.Rip)}
+	}
+	return min(wanted+1-binary.LittleEndian.Uint64(counter), wanted), err
 }
 
 // explain adds to an error of the program what will help its author.

@@ -1,5 +1,6 @@
 /* A function with whatever symbol a test asks for. */
 void function(void) __asm__(SYMBOL);
-void function(void) {}
+volatile int calls;
+void function(void) { calls++; }
 
 int main(void) {}
