@@ -114,6 +114,7 @@ func (m *instance) enoughMemory() uint64 {
 func (t *Trial) measure(m *instance) error {
 	// Every state gets a fingerprint. In a typical run, one in this many gets a digest.
 	const stepsPerDigest = 10
+	const stopCost = 50 * time.Microsecond
 	var size uint64
 	for _, piece := range m.pieces() {
 		size += uint64(len(piece))
@@ -124,7 +125,7 @@ func (t *Trial) measure(m *instance) error {
 	marked := time.Now()
 	_, saveErr := m.Save(false)
 	if size >= t.MemoryBytes {
-		t.MemoryBytes, t.Commitment = size, marked.Sub(began)+time.Since(marked)/stepsPerDigest
+		t.MemoryBytes, t.Commitment = size, stopCost+marked.Sub(began)+time.Since(marked)/stepsPerDigest
 	}
 	return errors.Join(err, saveErr)
 }
