@@ -103,13 +103,15 @@ func Load(files Files, memoryBytes uint64) (*Image, error) {
 	next := uint64(movableAddr)
 	add := func(name string, file []byte) (*Object, error) {
 		o, err := parse(name, file, next)
+		if err == nil {
+			img.Unpinned, err = o.pin(img.Unpinned)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 		if next = max(next, o.End()&^(objectSpacing-1)+2*objectSpacing); next > heapAddr {
 			return nil, errors.New("the program's files take too many addresses")
 		}
-		img.Unpinned = append(img.Unpinned, o.pin()...)
 		img.Code = append(img.Code, o.code...)
 		img.Writable = append(img.Writable, o.Writable...)
 		return o, nil

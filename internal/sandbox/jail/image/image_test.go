@@ -65,6 +65,12 @@ func TestCallsAreNotCountedWhereThatWouldChangeTheFunction(t *testing.T) {
 	}
 }
 
+func TestAFileOfNothingButUnpinnedInstructionsIsRefused(t *testing.T) {
+	if _, err := Load(Files{Executable: jailtest.Executable(strings.Repeat("\xd9\xfe", maxFindings))}, 1<<20); err == nil {
+		t.Error("it was loaded")
+	}
+}
+
 func TestWritableMemoryAddsUpToTheLimit(t *testing.T) {
 	var total uint64
 	for _, s := range load(t, "\x90").Writable {

@@ -3,6 +3,7 @@ package image
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"slices"
 )
 
@@ -29,8 +30,12 @@ var ClockCalls = map[uint64]struct{ Argument, Bytes byte }{
 	228: {1, 16},  // clock_gettime
 }
 
-// pin rewrites the object's code, and returns the instructions that it cannot pin.
-func (o *Object) pin() (unpinned []Instruction) {
+// maxFindings bounds the memory that a hostile file can take. Fifty of Debian's
+// libraries, NetCDF and all that it needs, have 12,000 between them.
+const maxFindings = 1 << 21
+
+// pin rewrites the object's code, and appends the instructions that it cannot pin.
+func (o *Object) pin(unpinned []Instruction) ([]Instruction, error) {
 	clocks := Segment{Span: Span{o.Addr - PageBytes, PageBytes}, DataAddr: o.Addr - PageBytes}
 	for i := range o.code {
 		s := &o.code[i]
@@ -38,7 +43,11 @@ func (o *Object) pin() (unpinned []Instruction) {
 			continue
 		}
 		s.Data = bytes.Clone(s.Data)
-		for _, found := range sweep(s.Data) {
+		findings := sweep(s.Data)
+		if len(unpinned)+len(findings) >= maxFindings {
+			return nil, errors.New("it has millions of instructions that cannot be pinned, such as those of AVX-512")
+		}
+		for _, found := range findings {
 			code, addr := s.Data[found.offset:], s.DataAddr+uint64(found.offset)
 			switch found.name {
 			case "cpuid":
@@ -55,7 +64,7 @@ func (o *Object) pin() (unpinned []Instruction) {
 	if clocks.Data != nil {
 		o.code = slices.Insert(o.code, 0, clocks)
 	}
-	return unpinned
+	return unpinned, nil
 }
 
 type finding struct {
@@ -71,7 +80,7 @@ type finding struct {
 func sweep(code []byte) (found []finding) {
 	const near = 128
 	lastData, settled := -near, 0
-	for at := 0; at < len(code); {
+	for at := 0; at < len(code) && len(found) < maxFindings; {
 		d := decodeAt(code, at)
 		if d.length == 0 {
 			kept := slices.DeleteFunc(found[settled:], func(f finding) bool { return f.offset-lastData < near && at-f.offset < near })
