@@ -1,5 +1,6 @@
 // Mutate measures how well the tests guard the code. It makes one small change at a
-// time, such as skipping a check, and prints each change that no test notices.
+// time, such as skipping a check, and prints each change that no test notices, or that
+// makes the tests hang.
 //
 //	go run ./internal/testbed/mutate -n 200 internal/protocol/ledger internal/protocol/referee > survivors
 //	go run ./internal/testbed/mutate -only survivors internal/protocol/ledger internal/protocol/referee
@@ -30,7 +31,7 @@ var (
 	count    = flag.Int("n", 0, "try this many mutations, drawn at random (default all)")
 	seed     = flag.Int("seed", 1, "which ones are drawn")
 	only     = flag.String("only", "", "try only the mutations in this `file` of earlier output")
-	parallel = flag.Int("j", runtime.GOMAXPROCS(0), "try this many at once")
+	parallel = flag.Int("j", runtime.GOMAXPROCS(0), "try this many at once, each on one core")
 	guards   = flag.String("tests", "./internal/protocol/... ./internal/testbed/sim", "the `packages` whose tests may notice")
 )
 
@@ -76,6 +77,8 @@ func run(ctx context.Context) error {
 			defer mu.Unlock()
 			if fates[f]++; f == survived {
 				fmt.Println(m)
+			} else if f == hung {
+				fmt.Println(m, hungSuffix)
 			}
 			fmt.Fprintf(os.Stderr, "\r%d killed, %d hung, %d survived and %d did not compile, of %d drawn from %d",
 				fates[killed], fates[hung], fates[survived], fates[invalid], len(mutations), possible)
@@ -89,7 +92,12 @@ func run(ctx context.Context) error {
 // lineNumber is left out of a mutation's name, so that the name outlasts an edit above it.
 var lineNumber = regexp.MustCompile(`\.go:\d+`)
 
-func name(line string) string { return lineNumber.ReplaceAllString(strings.TrimSpace(line), ".go") }
+const hungSuffix = "(the tests hung)"
+
+func name(line string) string {
+	line = strings.TrimSuffix(strings.TrimSpace(line), " "+hungSuffix)
+	return lineNumber.ReplaceAllString(line, ".go")
+}
 
 // choose applies the flags. Mutations are drawn by the hash of their name, so the
 // same seed draws nearly the same ones after the code has changed.

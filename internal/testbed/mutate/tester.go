@@ -78,7 +78,7 @@ func (t *tester) close() { os.RemoveAll(t.dir) }
 
 func (t *tester) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, "go", args...)
-	cmd.Env = append(os.Environ(), "GOCACHE="+filepath.Join(t.dir, "cache"), "GOMAXPROCS=2", "GOGC=400")
+	cmd.Env = append(os.Environ(), "GOCACHE="+filepath.Join(t.dir, "cache"), "GOMAXPROCS=1", "GOGC=400")
 	return cmd
 }
 
@@ -118,7 +118,7 @@ func (t *tester) try(ctx context.Context, m mutation) (fate, error) {
 	}
 	for _, s := range suites {
 		// The margin is for a machine that is busy with the others.
-		timeout := 20*time.Second + 6*s.takes
+		timeout := time.Minute + 6*s.takes
 		output, err := t.test(ctx, "-overlay", overlay, "-timeout", timeout.String(), s.importPath).CombinedOutput()
 		switch {
 		case ctx.Err() != nil:
