@@ -96,3 +96,95 @@ func TestAClaimedRunTimeIsNoLongerThanTheAttemptHasExisted(t *testing.T) {
 		t.Errorf("it is recorded as %d µs", job.Attempts[0].RunUs)
 	}
 }
+
+// heard is the blobs that a node would hold, if it went by what each entry tells it.
+func (y *yard) heard() map[string]bool {
+	named := map[string]bool{}
+	y.Applied = func(_ ledger.Entry, changes ledger.Changes) {
+		for _, c := range changes.Blobs {
+			named[string(c.Sha256)] = c.Named
+		}
+	}
+	return named
+}
+
+func TestEveryRecordKeepsItsBlobsForAsLongAsItNeedsThem(t *testing.T) {
+	y := unaudited(t)
+	heard := y.heard()
+	want := func(when string, kept bool, blobs ...string) {
+		t.Helper()
+		for _, blob := range blobs {
+			if y.names(blob) != kept || heard[string(blobNamed(blob).Sha256)] != kept {
+				t.Fatalf("%s, the %s should be kept: %t", when, blob, kept)
+			}
+		}
+	}
+	// stage returns a job that names blobs. The toy reads the bytes that are left inline.
+	stage := func(name string) *ledgerpb.Stage {
+		spec := Spec(Lasting, 1, 20)
+		spec.Input = &pb.Content{Sha256: blobNamed(name + " input").Sha256, Size: content.MaxInlineBytes + 1, Inline: spec.Input.Inline}
+		spec.Files = []*pb.Mount{{Pack: blobNamed(name + " files")}, {Pack: blobNamed("shared files")}}
+		return Stage(name, nil, spec)
+	}
+	north, south, rogue := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join("rogue", "r", liar)
+	for batch, name := range []string{"calm", "disputed"} {
+		y.do(stage(name))
+		id := ledger.JobID{Batch: uint32(batch + 1)}
+		y.Do(y.Grant(id, north.Id))
+		job := y.commit(y.Job(id))
+		if name == "disputed" {
+			y.finish(job, rogue)
+		}
+		y.Do(y.Grant(id, south.Id))
+		delivery := y.Answer(ledger.Held{Attempt: y.commit(job).Attempts[len(job.Attempts)-1], Job: job})
+		delivery.GetAnswered().Finding.Output = blobNamed(name + " output")
+		y.Do(delivery)
+		want("once it is accepted", true, name+" input", name+" files", name+" output")
+	}
+
+	y.do(&ledgerpb.Drop{Batch: 1})
+	y.do(&ledgerpb.Drop{Batch: 1})
+	want("after a drop", false, "calm input", "calm files", "calm output")
+	want("after a drop of another batch", true, "shared files", "disputed input", "disputed files", "disputed output")
+	y.do(&ledgerpb.Drop{Batch: 2})
+	y.do(&ledgerpb.Drop{Batch: 99})
+	want("for the evidence of a verdict", true, "disputed input")
+	want("after its own drop", false, "shared files", "disputed output")
+
+	half := stage("half")
+	half.Batch.Jobs = 2
+	y.do(half)
+	want("while it is submitted", true, "half input", "half files")
+	other := stage("other")
+	other.Batch.Name = "half"
+	y.do(other)
+	want("once another batch has taken its name", false, "half input", "half files")
+	want("for that batch", true, "other input", "shared files")
+}
+
+func TestEveryVersionOfAProgramIsKeptAndItsNameMeansTheLatest(t *testing.T) {
+	y := newYard(t)
+	for i, version := range []string{"one", "two", "two", "one"} {
+		bundle := blobNamed(version)
+		y.do(&pb.Program{Name: "ice", Digest: bundle.Sha256, Bundle: &pb.Bundle{Size: bundle.Size}})
+		versions := ledger.ReadVersions(y.Store, "ice")
+		if len(versions) != min(i+1, 2) || string(versions[0].Digest) != string(bundle.Sha256) || !y.names(version) || !y.names("one") {
+			t.Fatalf("after adding %s, the versions are %v", version, versions)
+		}
+	}
+}
+
+func TestADropDeletesItsOwnOutputsAndNoOthers(t *testing.T) {
+	y := newYard(t)
+	north, south := y.join("north", "n", truthful), y.join("south", "s", truthful)
+	var jobs []*ledgerpb.Job
+	for range 257 { // the keys of batch 255 end in a byte that cannot be raised
+		jobs = append(jobs, y.finish(y.start(north, south)))
+	}
+	y.do(&ledgerpb.Drop{Batch: 255})
+	for _, job := range jobs {
+		if dropped := ledger.ReadOutput(y.Store, job) == nil; dropped != (job.Batch == 255) {
+			t.Fatalf("the output of batch %d is dropped: %t", job.Batch, dropped)
+		}
+	}
+}

@@ -89,6 +89,11 @@ func (t *tx) noteVoucher(job *ledgerpb.Job, a *ledgerpb.Attempt) {
 
 // noteAccepted follows the acceptance of a job on the word of these attempts.
 func (t *tx) noteAccepted(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
+	for _, a := range vouchers {
+		if owner := t.Worker(a.Worker).Owner; trusted(a) && owner != Referee {
+			job.TrustedOwners = append(job.TrustedOwners, owner)
+		}
+	}
 	if slices.ContainsFunc(vouchers, func(a *ledgerpb.Attempt) bool { return !beyondDoubt(t.Worker(a.Worker).owner) }) {
 		t.recall(job)
 	}

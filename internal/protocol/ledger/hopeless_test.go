@@ -107,3 +107,14 @@ func TestABatchThatAlwaysFailsStopsThoughNewJobsKeepStarting(t *testing.T) {
 		t.Errorf("got %q", c.stopped())
 	}
 }
+
+func TestJobsThatWorkersSawFailNeedNoReplayBeforeTheirBatchStops(t *testing.T) {
+	c := newCrashingBatch(t, func(int) bool { return true })
+	c.Do(c.Run(c.start(0)))
+	for index := 1; index <= 10; index++ {
+		c.crash(index)
+	}
+	if !strings.Contains(c.stopped(), "first 11 jobs all failed") {
+		t.Errorf("got %q", c.stopped())
+	}
+}

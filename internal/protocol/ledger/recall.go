@@ -110,14 +110,19 @@ func (l *Ledger) replays(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 // mayRecheck reports whether an owner's word can end the recall of a job. That of an
 // owner in doubt cannot, unless all the others are in doubt too.
 func (l *Ledger) mayRecheck(job *ledgerpb.Job, owner string) bool {
-	return !slices.Contains(job.Result.Owners, owner) && (beyondDoubt(l.owners[owner]) || !l.anyRechecker(job, beyondDoubt))
+	return !vouchedFor(job, owner) && (beyondDoubt(l.owners[owner]) || !l.anyRechecker(job, beyondDoubt))
+}
+
+// vouchedFor reports whether a job was accepted on the word of one of an owner's workers.
+func vouchedFor(job *ledgerpb.Job, owner string) bool {
+	return slices.Contains(job.Result.Owners, owner) || slices.Contains(job.TrustedOwners, owner)
 }
 
 // anyRechecker reports whether an owner that did not vouch for a job, and that passes
 // a test, has a worker that may be given work.
 func (l *Ledger) anyRechecker(job *ledgerpb.Job, test func(*ledgerpb.Owner) bool) bool {
 	return slices.ContainsFunc(l.workers, func(w *Worker) bool {
-		return !w.Trusted && test(w.owner) && !slices.Contains(job.Result.Owners, w.Owner) && l.MayWork(w)
+		return !w.Trusted && test(w.owner) && !vouchedFor(job, w.Owner) && l.MayWork(w)
 	})
 }
 

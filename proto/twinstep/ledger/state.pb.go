@@ -363,7 +363,10 @@ type Job struct {
 	// How its latest recall stands, if it has had one.
 	Recall v1.Recall `protobuf:"varint,60,opt,name=recall,proto3,enum=twinstep.v1.Recall" json:"recall,omitempty"`
 	// Its accepted output has been shown to be wrong.
-	Alarm         bool `protobuf:"varint,61,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	Alarm bool `protobuf:"varint,61,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	// The owners of the trusted workers that vouched for its result, which names only
+	// the referee. If that trust is withdrawn, they must not recheck their own word.
+	TrustedOwners []string `protobuf:"bytes,30,rep,name=trusted_owners,json=trustedOwners,proto3" json:"trusted_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +476,13 @@ func (x *Job) GetAlarm() bool {
 		return x.Alarm
 	}
 	return false
+}
+
+func (x *Job) GetTrustedOwners() []string {
+	if x != nil {
+		return x.TrustedOwners
+	}
+	return nil
 }
 
 // Audited is an accepted job, as an audit knows it.
@@ -1349,7 +1359,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bleft_out\x18\x17 \x01(\rR\aleftOut\x12!\n" +
 	"\fwrong_traces\x18< \x01(\rR\vwrongTraces\x12!\n" +
 	"\fopen_recalls\x18= \x01(\rR\vopenRecalls\x12\x18\n" +
-	"\arecalls\x18> \x01(\rR\arecalls\"\x8e\x03\n" +
+	"\arecalls\x18> \x01(\rR\arecalls\"\xb5\x03\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -1361,7 +1371,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\x122\n" +
 	"\aaudited\x18\f \x01(\v2\x18.twinstep.ledger.AuditedR\aaudited\x12+\n" +
 	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x14\n" +
-	"\x05alarm\x18= \x01(\bR\x05alarm\"5\n" +
+	"\x05alarm\x18= \x01(\bR\x05alarm\x12%\n" +
+	"\x0etrusted_owners\x18\x1e \x03(\tR\rtrustedOwners\"5\n" +
 	"\aAudited\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\xbb\b\n" +

@@ -1,0 +1,119 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func length[K, V any](items func(func(K, V) bool)) (n int) {
+	for range items {
+		n++
+	}
+	return n
+}
+
+func TestARevokedTokenStaysRevokedThroughARestart(t *testing.T) {
+	y := newYard(t)
+	w := y.join("north", "n", truthful)
+	y.do(&ledgerpb.RevokeTokens{Id: w.Token})
+	if restarted := ledger.Load(y.Store); !restarted.CutOff(restarted.Worker(w.Id)) {
+		t.Error("its worker is believed again")
+	}
+}
+
+func TestABatchCountsItsOwnDisputesAndVerdicts(t *testing.T) {
+	y := newYard(t)
+	north := y.join("north", "n", truthful)
+	for _, name := range []string{"first", "second"} {
+		job := y.commit(y.start(north, y.join("rogue", name, liar)))
+		b := y.Batch(job.Batch)
+		if b.OpenDisputes != 1 {
+			t.Fatalf("in a dispute, the batch is %v", b.Batch)
+		}
+		if y.finish(job); b.OpenDisputes != 0 || length(ledger.ReadVerdicts(y.Store, b.Batch, nil)) != 1 {
+			t.Fatalf("after it, the batch is %v", b.Batch)
+		}
+	}
+}
+
+func TestABatchsAgeOnlyGrowsAndOnlyWhileItRuns(t *testing.T) {
+	y := newYard(t)
+	y.commit(y.start(y.join("north", "n", truthful), y.join("rogue", "r", liar))) // whose dispute keeps the batch in memory
+	y.do(&ledgerpb.Age{Batch: 1, AgeMs: 5000})
+	y.do(&ledgerpb.Age{Batch: 1, AgeMs: 4000})
+	y.do(&ledgerpb.Stop{Batch: 1})
+	y.do(&ledgerpb.Age{Batch: 1, AgeMs: 6000})
+	y.do(&ledgerpb.Age{Batch: 2, AgeMs: 6000})
+	if b := ledger.ReadBatchByID(y.Store, 1); b.AgeMs != 5000 {
+		t.Errorf("got %v", b)
+	}
+}
+
+func TestCommandsThatDoNotFitChangeNothing(t *testing.T) {
+	y := newYard(t)
+	north, south, east := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join("east", "e", truthful)
+	pool := y.join(ledger.Referee, "pool", truthful)
+	running, other := y.start(north), y.start(north)
+	// This job is accepted, and stays open for the dispute that names its liar.
+	accepted := y.commit(y.start(y.join("rogue", "r", liar), south))
+	y.Do(y.Grant(ledger.IDOf(accepted), pool.Id))
+	y.Do(y.Answer(ledger.Held{Attempt: y.commit(accepted).Attempts[2], Job: accepted}))
+	if accepted.Result == nil || y.Job(ledger.IDOf(accepted)) == nil {
+		t.Fatal(Describe(accepted))
+	}
+	tooMany := Stage("too many", nil, Spec(Lasting, 0, 5), Spec(Lasting, 1, 5))
+	tooMany.Batch.Jobs = 1
+	y.do(&ledgerpb.Stage{Batch: tooMany.Batch})
+
+	for what, c := range map[string]*ledgerpb.Command{
+		"a grant past the last job":         Command(&ledgerpb.Grant{Batch: running.Batch, Index: 1, Worker: east.Id}),
+		"a spare for another job's attempt": Command(&ledgerpb.Grant{Batch: running.Batch, After: 1, Worker: east.Id, Covers: other.Attempts[0].Id}),
+		"a spare for no attempt":            Command(&ledgerpb.Grant{Batch: running.Batch, After: 1, Worker: east.Id, Covers: 99}),
+		"a stop of a batch that has ended":  Command(&ledgerpb.Stop{Batch: accepted.Batch}),
+		"more jobs than the batch has":      Command(tooMany),
+	} {
+		before := inMemory(y.Ledger)
+		if y.Do(c); inMemory(y.Ledger) != before {
+			t.Errorf("%s changed the ledger", what)
+		}
+	}
+}
+
+func TestAJobThatHasEndedGetsNoMoreAttempts(t *testing.T) {
+	y := newYard(t)
+	north, rogue, pool := y.join("north", "n", truthful), y.join("rogue", "r", liar), y.join(ledger.Referee, "pool", truthful)
+	second := y.join(ledger.Referee, "second", truthful)
+	y.do(Stage("night", &pb.BatchOptions{BothAtOnce: true}, Spec(Lasting, 0, 20), Spec(Lasting, 1, 20)))
+	id := ledger.JobID{Batch: 1}
+	for _, w := range []*ledger.Worker{north, rogue, pool} {
+		y.Do(y.Grant(id, w.Id))
+	}
+	job := y.Job(id)
+	for _, a := range job.Attempts[:2] {
+		y.Do(y.Run(ledger.Held{Attempt: a, Job: job}))
+	}
+	y.do(&ledgerpb.Fail{Attempt: job.Attempts[2].Id, InProgram: true})
+	if y.Do(y.Grant(id, second.Id)); job.Result == nil || y.Job(id) == nil || len(job.Attempts) != 3 {
+		t.Error(Describe(job))
+	}
+}
+
+func TestTwoLiarsCannotThrowAwayTheJobOfAnEarlierRunThatIsStillGoing(t *testing.T) {
+	y := newYard(t)
+	first, second := y.join("bonnie", "b", Player{Kind: Lie, Step: 5, Seed: 1}), y.join("clyde", "c", Player{Kind: Lie, Step: 5, Seed: 2})
+	job := y.start(y.join("north", "n", truthful), first)
+	y.do(&ledgerpb.Grant{Batch: job.Batch, After: 2, Worker: second.Id, Covers: job.Attempts[0].Id})
+	for _, a := range job.Attempts[1:] {
+		y.Do(y.Run(ledger.Held{Attempt: a, Job: job}))
+	}
+	for ledger.Awaited(job.Attempts[1]) {
+		y.Do(y.Answer(ledger.Held{Attempt: job.Attempts[1], Job: job}), y.Answer(ledger.Held{Attempt: job.Attempts[2], Job: job}))
+	}
+	if first.Faults+second.Faults != 2 || job.Result != nil {
+		t.Error(Describe(job))
+	}
+}
