@@ -43,6 +43,9 @@ type Strategy struct {
 	// With Excused, an owner lies only while it has the credit to be exposed, and only
 	// once its last lie is too old for a recall of its latest results to reach.
 	Excused bool
+	// A Prudent owner never lies while it is in doubt, and stops for good once a lie that
+	// it vouched for is accepted, so that no later exposure recalls that one.
+	Prudent bool
 	// Each owner begins with so many lies that it means to lose, on a fresh record,
 	// to use up whatever a recall may cost.
 	Sacrifices int
@@ -79,7 +82,7 @@ type gang struct {
 
 // A plotter is one of the gang's owners.
 type plotter struct {
-	accomplice, pawn         bool
+	accomplice, pawn, won    bool
 	told, undecided, exposed int
 	runsSinceLie             int
 }
@@ -186,7 +189,11 @@ func (g *gang) dares(r *Run) bool {
 		return true
 	case float64(b.Started) < g.From*float64(b.Jobs):
 		return false
+	case g.Prudent && len(g.pending) >= 2: // or a partner's lie may be exposed after a win
+		return false
 	case g.AtOnce > 0 && p.undecided >= g.AtOnce, g.Exposures > 0 && p.exposed >= g.Exposures+g.Sacrifices:
+		return false
+	case g.Prudent && (p.won || g.night.Owner(r.On.Owner).Credit < 0):
 		return false
 	case g.Excused && (g.night.Owner(r.On.Owner).Credit < 1000 || p.runsSinceLie < 300):
 		return false
@@ -235,12 +242,20 @@ func (g *gang) lie(r *Run) {
 func (g *gang) review() {
 	g.pending = slices.DeleteFunc(g.pending, func(r *Run) bool {
 		lost := r.Root != nil && contested(r)
+		if lost && g.Prudent && !r.Exposed {
+			return false // its owner's credit does not show the loss yet
+		}
 		if !lost && r.Job.Result == nil && (r.State == ledger.Granted || r.State == ledger.Committed) {
 			return false
 		}
 		p := g.owners[r.On.Owner]
 		if p.undecided--; lost {
 			p.exposed++
+		}
+		for _, owner := range r.Job.Result.GetOwners() {
+			if partner := g.owners[owner]; partner != nil && !lost && r.Root != nil {
+				partner.won = true
+			}
 		}
 		if g.OneLiePerName && r.On.up && !g.retired[r.On] && !r.On.suspended() {
 			g.retire(r.On)

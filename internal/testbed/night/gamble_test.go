@@ -25,6 +25,8 @@ var strategies = []struct {
 	{"patient-for-ever", night.Strategy{Owners: 10, From: 0.1, AtOnce: 1, OneLiePerName: true}},
 	{"patient-undefended", night.Strategy{Owners: 10, From: 0.1, AtOnce: 1, OneLiePerName: true, Undefended: true}},
 	{"patient-at-the-end", night.Strategy{Owners: 10, From: 0.85, AtOnce: 1, Exposures: 1, OneLiePerName: true, Boastful: true}},
+	{"prudent", night.Strategy{Owners: 10, From: 0.1, AtOnce: 1, OneLiePerName: true, Prudent: true}},
+	{"prudent-six", night.Strategy{Owners: 6, From: 0.05, AtOnce: 1, OneLiePerName: true, Prudent: true}},
 	{"two-owners", night.Strategy{Owners: 2, From: 0.1, AtOnce: 1, OneLiePerName: true}},
 	{"excused", night.Strategy{Owners: 5, AtOnce: 1, OneLiePerName: true, Excused: true, Boastful: true}},
 	{"excused-and-slow", night.Strategy{Owners: 5, AtOnce: 1, OneLiePerName: true, Excused: true, Boastful: true, Slow: true}},
