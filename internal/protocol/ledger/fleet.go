@@ -94,7 +94,7 @@ func (l *Ledger) Owner(name string) *ledgerpb.Owner { return l.owners[name] }
 // register returns an owner, who may be new.
 func (t *tx) register(name string) *ledgerpb.Owner {
 	if t.owners[name] == nil {
-		t.owners[name] = &ledgerpb.Owner{Name: name, Credit: resultsPerExcuse}
+		t.owners[name] = &ledgerpb.Owner{Name: name}
 	}
 	t.dirtyOwners.add(t.owners[name])
 	return t.owners[name]
