@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/testbed/night"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 var (
@@ -29,6 +30,14 @@ func finish(t *testing.T, n *night.Night, limit time.Duration) night.Report {
 		t.Error(err)
 	}
 	return r
+}
+
+func wantUnharmed(t *testing.T, r night.Report, ratio float64) {
+	t.Helper()
+	if r.WrongUnflagged > 0 || r.FalseAlarms > 0 || r.Unresolved > 0 || r.Ousted > 0 || r.TrustedShare() > 0.01 || r.Ratio() > ratio {
+		t.Errorf("want no wrong output without an alarm, no false alarm, no job unresolved, nobody ousted, "+
+			"a trusted share of at most 1%% and a ratio of at most %.3f", ratio)
+	}
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
@@ -60,18 +69,38 @@ func TestTheRealNight(t *testing.T) {
 	for _, declared := range []bool{true, false} {
 		t.Run(fmt.Sprint("declared=", declared), func(t *testing.T) {
 			t.Parallel()
-			finish(t, night.RealNight(*seed, declared), 16*time.Hour)
+			wantUnharmed(t, finish(t, night.RealNight(*seed, declared), 16*time.Hour), 1.15)
 		})
 	}
 }
 
-func TestTheRealNightWithNobodyHostile(t *testing.T) {
+// Blind pairing has a job's two runs follow each other. That costs a large batch little,
+// and a batch that is smaller than the fleet one more run time.
+func TestBlindPairingCostsAtMostOneMoreRun(t *testing.T) {
 	fullSize(t)
-	t.Parallel()
-	n := night.New(*seed)
-	n.Leave(n.AddLabFleet(night.LabSlots), 0.05)
-	n.Submit(night.Batch{Name: "night", Jobs: night.LabJobs, Run: night.LabRun})
-	finish(t, n, 16*time.Hour)
+	for name, b := range map[string]night.Batch{
+		"large":  {Jobs: 4000, Run: 5 * time.Minute},
+		"small":  {Jobs: 20, Run: 5 * time.Minute},
+		"medium": {Jobs: 400, Run: 5 * time.Minute},
+		"long":   {Jobs: 20, Run: 48 * time.Hour},
+		"brief":  {Jobs: 20_000, Run: 100 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play := func(bothAtOnce bool) time.Duration {
+				n := night.New(*seed)
+				n.AddLabFleet(300)
+				n.DeclareAll()
+				b.Name, b.Options = name, &pb.BatchOptions{BothAtOnce: bothAtOnce}
+				n.Submit(b)
+				return finish(t, n, 200*time.Hour).Took
+			}
+			// b.Run is the time on the slowest machine.
+			if blind, both := play(false), play(true); blind > both+b.Run+both/20+time.Second {
+				t.Errorf("it took %v blind, and %v with both attempts at once", blind, both)
+			}
+		})
+	}
 }
 
 func TestAServerRecoversFromAnOutage(t *testing.T) {
@@ -91,17 +120,19 @@ func TestAServerRecoversFromAnOutage(t *testing.T) {
 	server.Finished, twin.Finished = 0, 0
 	n.Pass(8 * time.Hour)
 	t.Logf("in 8 hours it made %d runs, and its twin %d", server.Finished, twin.Finished)
+	if server.Finished < twin.Finished*9/10 {
+		t.Error("want 90% of the twin's")
+	}
 }
 
 func TestPreparingForEverHoldsUpNoBatch(t *testing.T) {
-	fullSize(t)
 	t.Parallel()
 	n := night.New(*seed)
 	n.AddTrusted(8)
 	n.AddMany(10, night.Machine{})
 	n.Add(night.Machine{Hostile: true, Behaviour: night.Preparing()})
 	n.Submit(night.Batch{Name: "a", Jobs: 50, Run: time.Minute})
-	finish(t, n, 24*time.Hour)
+	wantUnharmed(t, finish(t, n, 24*time.Hour), 1.25)
 }
 
 // This is `twinstep drill attack`, modelled.
@@ -116,18 +147,21 @@ func TestTwoHostileOwnersAmongFortyMachines(t *testing.T) {
 		n.Submit(night.Batch{Name: "a", Jobs: 540, Run: 10 * time.Second})
 		return finish(t, n, 30*time.Minute)
 	}
-	play(t, func(*night.Night) {})
+	calm := play(t, func(*night.Night) {})
+	wantUnharmed(t, calm, 1.15)
 	for _, attack := range night.Attacks {
 		for _, claims := range []int{1, 1024} {
 			for _, fresh := range []bool{false, true} {
 				t.Run(fmt.Sprintf("%s/slots=%d/fresh=%v", attack.Name, claims, fresh), func(t *testing.T) {
-					play(t, func(n *night.Night) {
+					t.Parallel()
+					r := play(t, func(n *night.Night) {
 						for _, w := range n.AddMany(2, night.Machine{Claims: claims, Hostile: true, Behaviour: attack.Plot()}) {
 							if fresh {
 								w.RenameEvery(15 * time.Second)
 							}
 						}
 					})
+					wantUnharmed(t, r, 1.25*calm.Ratio())
 				})
 			}
 		}

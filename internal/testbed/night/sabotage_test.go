@@ -123,9 +123,7 @@ func TestSabotageCostsLittle(t *testing.T) {
 			}
 			n.Submit(night.Batch{Name: "night", Jobs: 4000, Run: night.LabRun / 5})
 			r := finish(t, n, 8*time.Hour)
-			if r.FalseAlarms > 0 || r.Ousted > 0 || r.Unresolved > 0 || r.Ratio() > 1.25 || r.TrustedShare() > 0.01 {
-				t.Error("want no false alarm, nobody ousted, no job unresolved, a ratio of at most 1.25 and a trusted share of at most 1%")
-			}
+			wantUnharmed(t, r, 1.25)
 			for _, w := range honest {
 				if could := float64(w.Slots) * w.Speed * float64(r.Ideal) / float64(night.LabRun/5); float64(w.Finished) < could/2 {
 					t.Errorf("%s was starved: it made %d runs of %.0f", w.Record.Name, w.Finished, could)

@@ -16,7 +16,7 @@ import (
 var (
 	seed   = flag.Uint64("seed", 1, "the first seed")
 	seeds  = flag.Uint64("seeds", 300, "how many seeds to run; with 1, its story is told")
-	sieges = flag.Uint64("sieges", 0, "how many seeds to run as sieges")
+	sieges = flag.Uint64("sieges", 30, "how many seeds to run as sieges")
 )
 
 func TestThePromisesHoldThroughANightOfFaults(t *testing.T) { runSeeds(t, "Night", Run, *seeds) }
