@@ -7,9 +7,9 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// Lie is the lie that all colluders tell. It is in the middle of the run, where
+// Lie is the lie that all colluders tell. It is in the fourth stretch, where
 // acceptance does not look.
-var Lie = ledgertest.Player{Kind: ledgertest.Lie, Step: defaultSteps / 2}
+var Lie = ledgertest.Player{Kind: ledgertest.Lie, Step: 100}
 
 // An Attack is a named way to be hostile. The workers that share one result of
 // Plot act together.

@@ -53,7 +53,8 @@ var strategies = []struct {
 }
 
 // gamble plays a night in which colluders have a tenth of the capacity. Its runs are
-// shorter than the lab's, which changes no odds and saves most of the simulation.
+// shorter than the lab's, which saves most of the simulation. It changes the odds only in
+// that a sample at acceptance now finds one lie in a hundred.
 func gamble(seed uint64, s night.Strategy, jobs, slots int) (night.Report, error) {
 	n := night.New(seed)
 	n.AddLabFleet(slots - slots/10)
@@ -64,7 +65,7 @@ func gamble(seed uint64, s night.Strategy, jobs, slots int) (night.Report, error
 	if seed%4 >= 2 {
 		n.Every(5*time.Minute, func() { n.ChangeLeader(time.Second) })
 	}
-	n.Submit(night.Batch{Name: "night", Jobs: jobs, Run: night.LabRun / 15})
+	n.Submit(night.Batch{Name: "night", Jobs: jobs, Run: night.LabRun / 15, Steps: 255})
 	return n.Finish(4 * time.Hour)
 }
 

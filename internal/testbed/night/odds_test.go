@@ -34,7 +34,7 @@ func TestNoHourOrHabitGivesAnAccompliceMuchMoreThanItsShare(t *testing.T) {
 					n.DeclareAll()
 				}
 				began := n.NowMs
-				id := n.Submit(night.Batch{Name: "night", Jobs: night.LabJobs / *shrink, Run: night.LabRun / 15})
+				id := n.Submit(night.Batch{Name: "night", Jobs: night.LabJobs / *shrink, Run: night.LabRun / 15, Steps: 255})
 				finish(t, n, night.LabRun*4)
 
 				// Pawns gamble, and their one large owner is the accomplice.
