@@ -63,7 +63,8 @@ names. A step, with a hash of the files after it, took 30 to 32 µs alone and 29
 Memory is another matter. The referee must restore all of it, so an answer and its evidence are as large as the model's memory.
 
 **At 4 GB.** `cmd/twinstep/testdata/river.c`, holding 4.0 GB and writing 4.0 GB, with one node and two workers on 8 cores of a machine that was
-heavily loaded. It was tried once, with no dispute. A liar was tried at 200 MiB, and named at its step.
+heavily loaded. It was tried once, with no dispute. A liar was tried at 1.6 GB, and named at its step. Its evidence had 2.1 GB, and took
+36 s and 1.6 GB of memory to verify.
 
 | | |
 | --- | --- |
@@ -87,3 +88,5 @@ compared equalled those of runs outside the jail, and the liar's one lie was the
   took the increase to a quarter.
 - **A lazy cheat is not always convicted.** It never takes the step, so it has no chunks to send, and is merely silent. That is sound. The
   rehearsal's cheat takes the step in order to be named.
+- **A run that a node only times kept its checkpoints in memory.** With a state of 1.6 GB, the node peaked at 7.6 GB. Such runs, and admission
+  tests, now keep none.

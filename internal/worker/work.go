@@ -96,7 +96,7 @@ func (w *worker) probe(ctx context.Context, a workerside.Probe) ending {
 	defer disk.Close()
 	prover, job, err := w.prepare(ctx, a.Task, disk)
 	if err == nil {
-		root, err = prover.Run(ctx, job, trace.ForRootOnly(a.Task.Spec), func(uint64) {})
+		root, err = prover.Run(ctx, job, trace.ForRootOnly(), func(uint64) {})
 	}
 	if err != nil {
 		if ctx.Err() != nil {

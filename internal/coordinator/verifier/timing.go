@@ -26,7 +26,7 @@ func (b *Verifier) Time(ctx context.Context, spec *pb.Spec) (time.Duration, erro
 	var estimate time.Duration
 	began := time.Now()
 	firstAt := began
-	_, err = s.program.Run(running, s.job(&pb.Task{Spec: spec}), &trace.MemoryFile{}, func(step uint64) {
+	_, err = s.program.Run(running, s.job(&pb.Task{Spec: spec}), trace.ForRootOnly(), func(step uint64) {
 		switch {
 		case first == 0:
 			first, firstAt = step, time.Now()

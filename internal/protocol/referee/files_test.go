@@ -319,6 +319,20 @@ func TestEndlessWritingFillsNeitherAWorkerNorTheReferee(t *testing.T) {
 	}
 }
 
+type draftless struct{ pack.Disk }
+
+func (draftless) Draft() (pack.Draft, error) { return nil, errors.New("nothing should be kept") }
+
+func TestARunForItsRootAloneKeepsNoCheckpoints(t *testing.T) {
+	job := bookJob(nil)
+	want := commit(trace.Honest(book), job).root
+	job.Disk = draftless{job.Disk}
+	file := trace.ForRootOnly()
+	if root, err := trace.Honest(book).Run(t.Context(), job, file, nil); !bytes.Equal(root, want) || file.Size() > 0 {
+		t.Errorf("it has another root, or keeps %d bytes: %v", file.Size(), err)
+	}
+}
+
 // interrupted is a trace file that takes only so many bytes.
 type interrupted struct {
 	*trace.MemoryFile

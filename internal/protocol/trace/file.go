@@ -41,14 +41,8 @@ func (t *MemoryFile) Truncate(size int64) error {
 	return nil
 }
 
-// ForRootOnly returns a file for a run that nobody will ask about. It keeps nothing,
-// unless the run itself must read chunks back.
-func ForRootOnly(spec *pb.Spec) File {
-	if Chunked(spec) {
-		return new(MemoryFile)
-	}
-	return new(emptyFile)
-}
+// ForRootOnly returns a file for a run that nobody will ask about. It keeps nothing.
+func ForRootOnly() File { return new(emptyFile) }
 
 type emptyFile struct{ MemoryFile }
 

@@ -11,17 +11,21 @@ import (
 
 func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(step uint64)) (_ []byte, err error) {
 	g, _ := LayoutOf(job.Task.GetSpec())
-	if g.chunked {
+	_, rootOnly := traceFile.(*emptyFile)
+	switch {
+	case g.chunked && rootOnly:
+		job, err = job.WithChunks(job.Scratch())
+	case g.chunked:
 		chunks := openChunkFile(g, traceFile, true)
 		if traceFile = chunks; chunks.Size() == 0 {
-			err = chunks.Truncate(0)
+			err = chunks.Truncate(0) // there may be part of a frame
 		}
 		if err == nil {
 			job, err = job.WithChunks(chunks)
 		}
-		if err != nil {
-			return nil, err
-		}
+	}
+	if err != nil {
+		return nil, err
 	}
 	m, err := Start(h.program, job)
 	if err != nil {
@@ -45,7 +49,7 @@ func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(
 		if record, err = g.appendMarks(record[:0], m, g.states(stretch), r.sumsBytes, tick); err != nil {
 			return nil, err
 		}
-		state, err := m.Save(r.isCheckpoint(stretch) && !r.spec.Partial) // nobody asks about a mere beginning
+		state, err := m.Save(r.isCheckpoint(stretch) && !rootOnly)
 		if err != nil {
 			return nil, fmt.Errorf("saving state %d: %w", g.states(stretch).Last, err)
 		}

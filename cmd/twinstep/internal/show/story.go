@@ -40,10 +40,13 @@ func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 		out.Line("Args     %s", strings.Join(spec.Args, " "))
 	}
 	for _, m := range spec.GetFiles() {
-		if m.OutputOf != "" {
-			out.Line("Files    %s is %s, from the output of %s", m.Name, m.From, m.OutputOf)
-		} else {
+		switch {
+		case m.OutputOf == "":
 			out.Line("Files    %s, from a pack of %d bytes with SHA-256 %s", m.Name, m.Pack.GetSize(), shortHex(m.Pack.GetSha256()))
+		case m.From == ".":
+			out.Line("Files    %s, from the output of %s", m.Name, m.OutputOf)
+		default:
+			out.Line("Files    %s is %s, from the output of %s", m.Name, m.From, m.OutputOf)
 		}
 	}
 	switch result := job.GetResult(); {

@@ -40,7 +40,7 @@ func NewTest(ctx context.Context, prover trace.Prover, real trace.Job, r *rand.R
 	steps := min(job.Steps, max(fewestSteps, min(mostSteps, job.Steps/share, budgetBytes/max(resources.StateBytes(job), 1))))
 	spec := trace.Beginning(job, steps-r.Uint64N(steps/2+1))
 	run := func() ([]byte, error) {
-		return prover.Run(ctx, trace.Job{Task: &pb.Task{Spec: spec}, Input: real.Input, Disk: real.Disk}, trace.ForRootOnly(spec), func(uint64) {})
+		return prover.Run(ctx, trace.Job{Task: &pb.Task{Spec: spec}, Input: real.Input, Disk: real.Disk}, trace.ForRootOnly(), func(uint64) {})
 	}
 	root, err := run()
 	if errors.Is(err, trace.ErrProgram) {
