@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -34,7 +35,7 @@ func (c *Client) Batch(ctx context.Context, name string) (*pb.Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(r.Batches) == 0 || r.Batches[0].Name != name {
+	if len(r.Batches) == 0 || labs.Short(r.Batches[0].Name) != labs.Short(name) {
 		return nil, &failure{ErrNotFound, fmt.Sprintf("there is no batch %q", name)}
 	}
 	return r.Batches[0], nil
@@ -75,4 +76,12 @@ func (c *Client) Cancel(ctx context.Context, name string) (*pb.Batch, error) {
 // Job returns one job's story: its attempts, disputes and verdicts.
 func (c *Client) Job(ctx context.Context, batch, name string) (*pb.GetJobResponse, error) {
 	return read(ctx, c, (*node).GetJob, &pb.GetJobRequest{Batch: batch, Job: name})
+}
+
+// History yields who did what to a batch, oldest first, or to anything if batch is empty.
+func (c *Client) History(ctx context.Context, batch string) iter.Seq2[*pb.HistoryEntry, error] {
+	return each(pages(ctx, func(ctx context.Context, page []byte) ([]*pb.HistoryEntry, []byte, error) {
+		r, err := read(ctx, c, (*node).ListHistory, &pb.ListHistoryRequest{Batch: batch, Page: page})
+		return r.GetEntries(), r.GetNextPage(), err
+	}))
 }

@@ -93,10 +93,16 @@ func (c *Client) RefreshToken(ctx context.Context) (string, error) {
 //
 // The secret is drawn here. The cluster learns only its digest.
 func (c *Client) CreateToken(ctx context.Context, role pb.Role, holder string, lifetime time.Duration) (string, error) {
+	return c.CreateLabToken(ctx, "", role, holder, lifetime)
+}
+
+// CreateLabToken is [Client.CreateToken] for a submitter or a reader that reaches
+// only one lab's batches and programs.
+func (c *Client) CreateLabToken(ctx context.Context, lab string, role pb.Role, holder string, lifetime time.Duration) (string, error) {
 	token := c.token
 	token.Secret = identity.NewSecret()
 	digest := token.Secret.Digest()
-	request := &pb.CreateTokenRequest{SecretDigest: digest[:], Role: role, Holder: holder, ExpiresAfterMs: lifetime.Milliseconds()}
+	request := &pb.CreateTokenRequest{SecretDigest: digest[:], Role: role, Holder: holder, Lab: lab, ExpiresAfterMs: lifetime.Milliseconds()}
 	if _, err := write(ctx, c, (*node).CreateToken, request); err != nil {
 		return "", err
 	}

@@ -45,7 +45,7 @@ type Job struct {
 // under that name are [ErrExists]. A repeat does not change the options either: those
 // in force are the returned batch's. A job that is refused is a [*JobError].
 func (c *Client) Submit(ctx context.Context, batch string, jobs []Job, options *pb.BatchOptions) (*pb.Batch, error) {
-	if err := identity.CheckName("batch", batch); err != nil {
+	if err := identity.CheckFullName("batch", batch); err != nil {
 		return nil, &failure{ErrInvalid, err.Error()}
 	}
 	s := submission{

@@ -55,7 +55,7 @@ worker at fault, with evidence that anyone can check.`,
 	heading("For a worker's owner:", workerCommand(a))
 	heading("For the operator:",
 		initCommand(a), coordinatorCommand(), clusterCommand(a), tokenCommand(a), ownerCommand(a), ownersCommand(a),
-		workersCommand(a), auditCommand(a), alarmsCommand(a), dropCommand(a),
+		workersCommand(a), auditCommand(a), alarmsCommand(a), historyCommand(a), dropCommand(a),
 		backupCommand(a), restoreCommand(a), drills.Drill(a), profileCommand(a))
 	const forAnyone = "For anyone:"
 	heading(forAnyone, drills.Demo(), childCommand(), verifyCommand(a), versionCommand(a))

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -18,19 +20,24 @@ func tokenCommand(a *cli.App) *cobra.Command {
 }
 
 func tokenCreateCommand(a *cli.App) *cobra.Command {
-	var role, holder string
+	var role, holder, lab string
 	roles := map[string]pb.Role{"operator": pb.Role_ROLE_OPERATOR, "submitter": pb.Role_ROLE_SUBMITTER, "reader": pb.Role_ROLE_READER}
 	command := &cobra.Command{
 		Use:   "create --role ROLE",
 		Short: "Print a new token",
-		Long: `Prints a new token, once: the cluster keeps only its digest. A reader sees every
-batch, result and verdict. A submitter also submits, cancels and audits. An operator
-may do anything. Workers need a join token instead, from ` + "`twinstep owner add`.",
-		Example: `  twinstep token create --role submitter --holder ocean-lab --expires 90d > lab.token`,
+		Long: `Prints a new token, once: the cluster keeps only its digest. A reader sees
+batches, results and verdicts. A submitter also submits, cancels and audits. An operator
+may do anything. Workers need a join token instead, from ` + "`twinstep owner add`." + `
+
+With --lab, the token reaches only that lab's batches and programs. Their full names
+are LAB:NAME, and the lab may leave the first part out. Without it, the token reaches
+those of every lab.`,
+		Example: `  twinstep token create --role submitter --lab ocean --holder anna --expires 90d > lab.token`,
 		Args:    cli.Arguments(),
 	}
 	command.Flags().StringVar(&role, "role", "", "its `ROLE`: operator, submitter or reader (required)")
 	command.Flags().StringVar(&holder, "holder", "unnamed", "note that the token is for `NAME`")
+	command.Flags().StringVar(&lab, "lab", "", "confine a submitter or a reader to this `LAB` (default: every lab)")
 	lifetime := expiresFlag(command, "stop working after this long")
 	command.MarkFlagRequired("role")
 	return a.Remote(command, func(ctx context.Context, c *client.Client, _ []string) error {
@@ -41,7 +48,13 @@ may do anything. Workers need a join token instead, from ` + "`twinstep owner ad
 		if err != nil {
 			return err
 		}
-		token, err := c.CreateToken(ctx, roles[role], holder, expires)
+		if lab == "" && command.Flags().Changed("lab") { // an unset variable must not open every lab
+			return cli.BadInput(errors.New("--lab is empty"))
+		}
+		if lab == "" && roles[role] != pb.Role_ROLE_OPERATOR {
+			terminal.Note("This token reaches the batches of every lab. --lab NAME makes one for a single lab.")
+		}
+		token, err := c.CreateLabToken(ctx, lab, roles[role], holder, expires)
 		if err == nil {
 			a.Out.Line("%s", token)
 		}
@@ -103,5 +116,19 @@ it works whichever is down. It takes a token of any role.`,
 			a.Out.Line("%s", token)
 		}
 		return err
+	})
+}
+
+func historyCommand(a *cli.App) *cobra.Command {
+	return a.Listing(&cobra.Command{
+		Use:   "history [BATCH]",
+		Short: "List who submitted, cancelled or changed what",
+		Long: `Lists the changes that were made with a token, oldest first. A lab sees who submitted,
+cancelled or dropped its batches. An operator also sees what was done to tokens,
+programs, workers and owners.`,
+		Example: `  twinstep history mon`,
+		Args:    cli.Arguments("[BATCH]"),
+	}, func(ctx context.Context, c *client.Client, args []string) error {
+		return show.History.Print(a.Out, c.History(ctx, cli.Optional(args)))
 	})
 }

@@ -19,22 +19,36 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func verdictsCommand(a *cli.App) *cobra.Command {
-	return a.Listing(&cobra.Command{
+	var words []string
+	command := &cobra.Command{
 		Use:   "verdicts [BATCH]",
 		Short: "List who was found wrong, and at which step",
 		Long: `Lists the referee's verdicts. A verdict's line never changes. Its kind is one of:
 
   wrong-step  the worker's state at this step does not follow from its state before
   bad-proof   the worker signed an answer that does not fit its own root
-  drift       an honest numerical difference, which blames nobody`,
+  drift       an honest numerical difference, which blames nobody
+
+The first two are faults. With a join token, it lists those on that owner's workers.`,
 		Example: `  twinstep verdicts mon
-  twinstep verdicts --json | jq -r 'select(.kind != "drift") | .owner' | sort | uniq -c`,
+  twinstep verdicts --kind fault --json | jq -r .owner | sort | uniq -c`,
 		Args: cli.Arguments("[BATCH]"),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
-		return show.Verdicts.Print(a.Out, c.Verdicts(ctx, cli.Optional(args)))
+	}
+	command.Flags().StringSliceVar(&words, "kind", nil, "list only this `KIND`: fault, wrong-step, bad-proof or drift")
+	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
+		var kinds []pb.VerdictKind
+		for _, word := range words {
+			meant := client.VerdictKinds(word)
+			if meant == nil {
+				return cli.BadInput(fmt.Errorf("--kind is fault, wrong-step, bad-proof or drift, not %q", word))
+			}
+			kinds = append(kinds, meant...)
+		}
+		return show.Verdicts.Print(a.Out, c.Verdicts(ctx, cli.Optional(args), kinds...))
 	})
 }
 

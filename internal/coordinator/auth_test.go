@@ -59,9 +59,11 @@ func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
 		"an unknown token": {with(identity.Token{Secret: identity.NewSecret()}), nothing},
 		"an expired token": {with(expired), nothing},
 		"a revoked token":  {with(revoked), nothing},
-		"a join token":     {with(r.token(pb.Role_ROLE_JOIN, "north", 0)), func(_, m string) bool { return m == "Enrol" }},
-		"a certificate":    {r.puppet("south").web, func(_, m string) bool { return m == "Attend" }},
-		"a reader":         {with(r.token(pb.Role_ROLE_READER, "r", 0)), func(s, m string) bool { return s != "PeerService" && reads(m) }},
+		"a join token": {with(r.token(pb.Role_ROLE_JOIN, "north", 0)), func(_, m string) bool {
+			return slices.Contains([]string{"Enrol", "ListWorkers", "ListOwners", "ListVerdicts", "GetEvidence"}, m)
+		}},
+		"a certificate": {r.puppet("south").web, func(_, m string) bool { return m == "Attend" }},
+		"a reader":      {with(r.token(pb.Role_ROLE_READER, "r", 0)), func(s, m string) bool { return s != "PeerService" && reads(m) }},
 		"a submitter": {with(r.token(pb.Role_ROLE_SUBMITTER, "s", 0)), func(s, m string) bool {
 			return s == "LabService" || s != "PeerService" && reads(m)
 		}},

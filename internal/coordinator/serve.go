@@ -54,7 +54,7 @@ func (n *node) routes() http.Handler {
 	mux.Handle(transfer.PathPrefix, limit.Streamed(slowest.Responses(n.blobs())))
 	// Profiles take a leader, since a node that lags may not have heard that a token was revoked.
 	mux.Handle(monitor.ProfilePrefix, n.guard.Page(auth.MayOperate, monitor.Profiles()))
-	mux.Handle("GET /metrics", slowest.Responses(n.guard.Page(auth.MayMonitor, n.monitor.Metrics(n.record.logWrites))))
+	mux.Handle("GET /metrics", slowest.Responses(n.guard.Page(auth.MaySeeMetrics, n.monitor.Metrics(n.record.logWrites))))
 	n.monitor.HandleHealth(mux)
 	n.handleGRPCTools(mux)
 	nodes := identity.FormatNodes(n.cfg.Nodes)
@@ -79,7 +79,7 @@ func (n *node) handleGRPCTools(mux *http.ServeMux) {
 }
 
 func (n *node) procedures() http.Handler {
-	lab := api.Lab{Config: n.cfg, Ledger: n.record, Blobs: n.blobSync, Referee: n.verifier}
+	lab := api.Lab{Config: n.cfg, Ledger: n.record, Blobs: n.blobSync, Referee: n.verifier, Guard: n.guard}
 	operator := api.Operator{Config: n.cfg, Log: n.log, Ledger: n.record, Blobs: n.blobSync, Leader: n.leader, Node: n.monitor}
 	overview := api.Overview{Ledger: n.record, Leader: n.leader}
 
@@ -108,7 +108,7 @@ func (n *node) procedures() http.Handler {
 
 func (n *node) blobs() http.Handler {
 	forNodes, forOthers := n.blobSync.ForNodes(), n.blobSync.ForOthers(n.authorizeBlob)
-	forOthers.Progress = n.fleet.Uploading
+	forOthers.Progress, forOthers.Senders = n.fleet.Uploading, n.guard
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if peer, ok := identity.PeerOf(r.TLS); ok && !peer.IsWorker() {
 			auth.RecogniseNode(r.Context(), peer.Node)
@@ -123,7 +123,7 @@ func (n *node) authorizeBlob(r *http.Request, d blob.Digest, upload bool, size i
 	if peer, ok := identity.PeerOf(r.TLS); ok {
 		uploader, err = n.fleet.AuthorizeBlob(r.Context(), peer, d, upload, size)
 	} else {
-		uploader, err = n.guard.AuthorizeBlob(r, d, upload, size, n.blobSync.Names)
+		uploader, err = n.guard.AuthorizeBlob(r, d, upload, size)
 	}
 	if connect.CodeOf(err) == connect.CodeUnavailable {
 		err = errors.Join(transfer.ErrUnavailable, err)

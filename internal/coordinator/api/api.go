@@ -13,7 +13,6 @@ import (
 	"context"
 	"iter"
 
-	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -53,23 +52,4 @@ func fillPage[R any](records iter.Seq2[[]byte, R], add func(R) int) (next []byte
 func readBatch(l Ledger, name string) (b *ledgerpb.Batch) {
 	l.View(func(_ *ledger.Ledger, r ledger.Reader) { b = ledger.ReadBatch(r, name) })
 	return b
-}
-
-// browseBatch runs f on a snapshot in which the named batch exists.
-func browseBatch(l Ledger, name string, f func(ledger.Reader, *ledgerpb.Batch) error) error {
-	return l.Browse(func(r ledger.Reader) error {
-		b := ledger.ReadBatch(r, name)
-		if b == nil {
-			return apierror.NotFound("there is no batch %q", name)
-		}
-		return f(r, b)
-	})
-}
-
-// browseBatchOrAll is browseBatch, except that no name gives f no batch.
-func browseBatchOrAll(l Ledger, name string, f func(ledger.Reader, *ledgerpb.Batch) error) error {
-	if name == "" {
-		return l.Browse(func(r ledger.Reader) error { return f(r, nil) })
-	}
-	return browseBatch(l, name, f)
 }

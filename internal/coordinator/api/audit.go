@@ -12,8 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
-	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -21,13 +21,17 @@ import (
 )
 
 func (s Lab) Audit(ctx context.Context, req *pb.AuditRequest) (*pb.AuditResponse, error) {
-	switch err := identity.CheckName("audit", req.Name); {
+	var err error
+	switch req.Name, err = newName(ctx, "audit", req.Name); {
 	case err != nil:
-		return nil, apierror.Invalid("%w", err)
+		return nil, err
 	case req.Batch == "" && (req.Job != "" || req.Worker == "" && req.Owner == ""):
 		return nil, apierror.Invalid("an audit needs a batch, a job and its batch, a worker or an owner")
 	case req.Share != nil && !(*req.Share > 0 && *req.Share <= 1):
 		return nil, apierror.Invalid("the share to audit is above 0, and 1 at most")
+	}
+	if req.Batch != "" {
+		req.Batch = labs.Of(req.Name).FullName(req.Batch)
 	}
 	scope := scopeOf(req)
 	if readBatch(s.Ledger, req.Name) == nil {
@@ -112,6 +116,9 @@ func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*
 		return nil
 	}
 	considerAll := func(r ledger.Reader, b *ledgerpb.Batch) error {
+		if !labs.Of(req.Name).Reaches(b.Name) {
+			return nil // the audit's lab will be able to read the outputs
+		}
 		if req.Job != "" {
 			return consider(b, ledger.ReadJobNamed(r, b, req.Job))
 		}
@@ -123,7 +130,7 @@ func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*
 		return nil
 	}
 	if req.Batch != "" {
-		err = browseBatch(s.Ledger, req.Batch, considerAll)
+		err = browseBatch(ctx, s.Ledger, req.Batch, considerAll)
 	} else {
 		err = s.Ledger.Browse(func(r ledger.Reader) error {
 			for _, id := range batchesOf(r, workers) {
@@ -156,10 +163,10 @@ func batchesOf(r ledger.Reader, workers map[uint32]bool) (ids []uint32) {
 	return ids
 }
 
-func (s Lab) ListAlarms(_ context.Context, req *pb.ListAlarmsRequest) (*pb.ListAlarmsResponse, error) {
+func (s Lab) ListAlarms(ctx context.Context, req *pb.ListAlarmsRequest) (*pb.ListAlarmsResponse, error) {
 	var resp pb.ListAlarmsResponse
-	return &resp, browseBatchOrAll(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
-		resp.NextPage = fillPage(ledger.ReadAlarms(r, b, req.Page), func(alarm *pb.Alarm) int {
+	return &resp, browseBatchOrAll(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
+		resp.NextPage = fillPage(visibleAlarms(ctx, ledger.ReadAlarms(r, b, req.Page)), func(alarm *pb.Alarm) int {
 			resp.Alarms = append(resp.Alarms, alarm)
 			return proto.Size(alarm)
 		})

@@ -10,15 +10,16 @@ import (
 )
 
 func (s Operator) DropOutputs(ctx context.Context, req *pb.DropOutputsRequest) (*pb.DropOutputsResponse, error) {
-	b := readBatch(s.Ledger, req.Batch)
-	if b == nil {
-		return nil, apierror.NotFound("there is no batch %q", req.Batch)
+	b, err := findBatch(ctx, s.Ledger, req.Batch)
+	if err != nil {
+		return nil, err
 	}
 	if b.DroppedMs == 0 {
-		if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Drop{Drop: &ledgerpb.Drop{Batch: b.Id}}}); err != nil {
+		drop := &ledgerpb.Command_Drop{Drop: &ledgerpb.Drop{Batch: b.Id}}
+		if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Asked: askedOfBatch(ctx, "drop", b), Kind: drop}); err != nil {
 			return nil, err
 		}
-		b = readBatch(s.Ledger, req.Batch)
+		b = readBatch(s.Ledger, b.Name)
 	}
 	if b.DroppedMs == 0 {
 		return nil, apierror.Precondition("batch %q has jobs, disputes or recalls that have not ended; wait for it, or cancel it", b.Name)

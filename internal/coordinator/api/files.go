@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -25,8 +26,10 @@ const (
 
 // A fileChecker checks the arguments and input files of one submission's jobs.
 type fileChecker struct {
-	ledger Ledger
-	disk   func() *spool.Spool
+	lab         labs.Lab // of the batch
+	checkUpload func(*pb.Content) error
+	ledger      Ledger
+	disk        func() *spool.Spool
 	// The batch exists, so the submission will only be compared with it. Its inputs may be gone.
 	repeat bool
 	whole  map[packRoot]bool // the packs that have been read through
@@ -75,6 +78,11 @@ func (c *fileChecker) check(m *pb.Mount) (err error) {
 		return fmt.Errorf("the pack of %s is malformed", m.Name)
 	}
 	key := packRoot{string(m.Pack.Sha256), string(m.Root)}
+	if m.OutputOf == "" && !c.whole[key] {
+		if err := c.checkUpload(m.Pack); err != nil {
+			return err
+		}
+	}
 	if c.whole[key] && m.From == "." {
 		return nil
 	}
@@ -97,9 +105,11 @@ func (c *fileChecker) check(m *pb.Mount) (err error) {
 }
 
 func (c *fileChecker) fillFromOutput(r ledger.Reader, m *pb.Mount) error {
+	batch, name, _ := strings.Cut(m.OutputOf, "/")
+	m.OutputOf = c.lab.FullName(batch) + "/" + name
 	b, job := ledger.ReadSource(r, m)
 	switch {
-	case job == nil:
+	case job == nil || !c.lab.Reaches(b.Name):
 		return fmt.Errorf("there is no job %.80q: write it as BATCH/JOB", m.OutputOf)
 	case job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED:
 		return fmt.Errorf("%s has no output, because it has not been accepted", m.OutputOf)

@@ -6,10 +6,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/coordinator/auth"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -28,38 +30,42 @@ type Lab struct {
 		Program(context.Context, *pb.Spec) (sandbox.Runner, error)
 		CheckBuilds(context.Context, *bundle.Bundle) error
 	}
+	Guard interface {
+		MayName(*pb.Token, blob.Digest) bool
+	}
 }
 
 func (s Lab) Cancel(ctx context.Context, req *pb.CancelRequest) (*pb.CancelResponse, error) {
-	b := readBatch(s.Ledger, req.Batch)
-	if b == nil {
-		return nil, apierror.NotFound("there is no batch %q", req.Batch)
-	}
-	stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch was cancelled", Recalls: true}
-	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Stop{Stop: stop}}); err != nil {
+	b, err := findBatch(ctx, s.Ledger, req.Batch)
+	if err != nil {
 		return nil, err
 	}
-	return &pb.CancelResponse{Batch: publicBatch(readBatch(s.Ledger, req.Batch))}, nil
+	entry := askedOfBatch(ctx, "cancel", b)
+	stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch was cancelled", Recalls: true}
+	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_Stop{Stop: stop}}); err != nil {
+		return nil, err
+	}
+	return &pb.CancelResponse{Batch: publicBatch(readBatch(s.Ledger, b.Name))}, nil
 }
 
-func (s Lab) ListBatches(_ context.Context, req *pb.ListBatchesRequest) (*pb.ListBatchesResponse, error) {
+func (s Lab) ListBatches(ctx context.Context, req *pb.ListBatchesRequest) (*pb.ListBatchesResponse, error) {
 	var resp pb.ListBatchesResponse
 	add := func(b *ledgerpb.Batch) int {
 		resp.Batches = append(resp.Batches, publicBatch(b))
 		return proto.Size(b)
 	}
 	if req.Batch != "" {
-		return &resp, browseBatch(s.Ledger, req.Batch, func(_ ledger.Reader, b *ledgerpb.Batch) error { add(b); return nil })
+		return &resp, browseBatch(ctx, s.Ledger, req.Batch, func(_ ledger.Reader, b *ledgerpb.Batch) error { add(b); return nil })
 	}
 	return &resp, s.Ledger.Browse(func(r ledger.Reader) error {
-		resp.NextPage = fillPage(ledger.ReadBatches(r, req.Page), add)
+		resp.NextPage = fillPage(visibleBatches(ctx, ledger.ReadBatches(r, req.Page)), add)
 		return nil
 	})
 }
 
-func (s Lab) ListResults(_ context.Context, req *pb.ListResultsRequest) (*pb.ListResultsResponse, error) {
+func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.ListResultsResponse, error) {
 	var resp pb.ListResultsResponse
-	return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
+	return &resp, browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
 		if req.Outputs && b.DroppedMs != 0 {
 			return errDropped("outputs", b)
 		}
@@ -81,10 +87,13 @@ func (s Lab) ListResults(_ context.Context, req *pb.ListResultsRequest) (*pb.Lis
 	})
 }
 
-func (s Lab) ListVerdicts(_ context.Context, req *pb.ListVerdictsRequest) (*pb.ListVerdictsResponse, error) {
+func (s Lab) ListVerdicts(ctx context.Context, req *pb.ListVerdictsRequest) (*pb.ListVerdictsResponse, error) {
 	var resp pb.ListVerdictsResponse
-	return &resp, browseBatchOrAll(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
-		resp.NextPage = fillPage(ledger.ReadVerdicts(r, b, req.Page), func(v *pb.Verdict) int {
+	return &resp, browseBatchOrAll(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
+		resp.NextPage = fillPage(visibleVerdicts(ctx, req.Kinds, ledger.ReadVerdicts(r, b, req.Page)), func(v *pb.Verdict) int {
+			if auth.CallerOf(ctx).Owner() != "" {
+				v.Batch, v.Job = "", "" // a worker never learns these
+			}
 			resp.Verdicts = append(resp.Verdicts, v)
 			return proto.Size(v)
 		})
@@ -92,9 +101,9 @@ func (s Lab) ListVerdicts(_ context.Context, req *pb.ListVerdictsRequest) (*pb.L
 	})
 }
 
-func (s Lab) GetJob(_ context.Context, req *pb.GetJobRequest) (*pb.GetJobResponse, error) {
+func (s Lab) GetJob(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobResponse, error) {
 	resp := pb.GetJobResponse{Workers: map[uint32]string{}}
-	return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
+	return &resp, browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
 		job := ledger.ReadJobNamed(r, b, req.Job)
 		if job == nil {
 			return apierror.NotFound("batch %q has no job %q", req.Batch, req.Job)
@@ -110,9 +119,13 @@ func (s Lab) GetJob(_ context.Context, req *pb.GetJobRequest) (*pb.GetJobRespons
 	})
 }
 
-func (s Lab) GetEvidence(_ context.Context, req *pb.GetEvidenceRequest) (*pb.GetEvidenceResponse, error) {
+func (s Lab) GetEvidence(ctx context.Context, req *pb.GetEvidenceRequest) (*pb.GetEvidenceResponse, error) {
 	resp := pb.GetEvidenceResponse{CaCertificate: s.Config.CA.Certificate()}
-	s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { resp.Evidence = ledger.ReadEvidence(r, req.Verdict) })
+	s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
+		if v := ledger.ReadVerdictByID(r, req.Verdict); v != nil && seesVerdict(ctx, v) {
+			resp.Evidence = ledger.ReadEvidence(r, req.Verdict)
+		}
+	})
 	if resp.Evidence == nil {
 		return nil, apierror.NotFound("there is no fault verdict %d; a drift verdict blames nobody and has no evidence", req.Verdict)
 	}

@@ -44,7 +44,7 @@ func (s Operator) ListWorkers(ctx context.Context, req *pb.ListWorkersRequest) (
 			if record.Owner == ledger.Referee && record.Hold == pb.Hold_HOLD_UNSPECIFIED {
 				return 0 // the coordinators' own pool is no part of the fleet, until it needs seeing to
 			}
-			if record.Removed && !req.IncludeRemoved {
+			if record.Removed && !req.IncludeRemoved || !seesOwner(ctx, record.Owner) {
 				return 0
 			}
 			resp.Workers = append(resp.Workers, &pb.WorkerStatus{Worker: publicWorker(record), Slots: present[record.Id]})

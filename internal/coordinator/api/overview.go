@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"iter"
+	"maps"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
@@ -33,20 +34,22 @@ func fillScreen[R any](records iter.Seq2[[]byte, R]) (screen []R, next []byte) {
 }
 
 func (s Overview) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
-	return s.Leader.ListWaits(ctx, req)
+	resp, err := s.Leader.ListWaits(ctx, req)
+	maps.DeleteFunc(resp.GetReasons(), func(batch, _ string) bool { return !labOf(ctx).Reaches(batch) })
+	return resp, err
 }
 
-func (s Overview) FindBatches(_ context.Context, req *pb.FindBatchesRequest) (*pb.FindBatchesResponse, error) {
+func (s Overview) FindBatches(ctx context.Context, req *pb.FindBatchesRequest) (*pb.FindBatchesResponse, error) {
 	var resp pb.FindBatchesResponse
 	add := func(r ledger.Reader, b *ledgerpb.Batch) {
 		resp.Batches = append(resp.Batches, &pb.BatchProgress{Batch: publicBatch(b), Throughput: throughput.Of(b, ledger.ReadMilestones(r, b), time.Now().UnixMilli())})
 	}
 	if req.Batch != "" {
-		return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error { add(r, b); return nil })
+		return &resp, browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error { add(r, b); return nil })
 	}
 	return &resp, s.Ledger.Browse(func(r ledger.Reader) error {
 		var batches []*ledgerpb.Batch
-		batches, resp.NextPage = fillScreen(ledger.FindBatches(r, req.Page))
+		batches, resp.NextPage = fillScreen(visibleBatches(ctx, ledger.FindBatches(r, req.Page)))
 		for _, b := range batches {
 			add(r, b)
 		}
@@ -54,12 +57,12 @@ func (s Overview) FindBatches(_ context.Context, req *pb.FindBatchesRequest) (*p
 	})
 }
 
-func (s Overview) FindJobs(_ context.Context, req *pb.FindJobsRequest) (*pb.FindJobsResponse, error) {
+func (s Overview) FindJobs(ctx context.Context, req *pb.FindJobsRequest) (*pb.FindJobsResponse, error) {
 	if req.Prefix != "" && req.Filter != pb.JobFilter_JOB_FILTER_UNSPECIFIED {
 		return nil, apierror.Invalid("give a filter or the start of a name, not both")
 	}
 	var resp pb.FindJobsResponse
-	return &resp, browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
+	return &resp, browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
 		jobs := ledger.FindJobs(r, b, req.Filter, req.Page)
 		if req.Prefix != "" {
 			jobs = ledger.FindJobsNamed(r, b, req.Prefix, req.Page)
@@ -74,21 +77,21 @@ func (s Overview) FindJobs(_ context.Context, req *pb.FindJobsRequest) (*pb.Find
 	})
 }
 
-func (s Overview) FindVerdicts(_ context.Context, req *pb.FindVerdictsRequest) (*pb.FindVerdictsResponse, error) {
+func (s Overview) FindVerdicts(ctx context.Context, req *pb.FindVerdictsRequest) (*pb.FindVerdictsResponse, error) {
 	if req.Batch != "" && req.Worker != 0 {
 		return nil, apierror.Invalid("give a batch or a worker, not both")
 	}
 	var resp pb.FindVerdictsResponse
-	return &resp, browseBatchOrAll(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
-		resp.Verdicts, resp.NextPage = fillScreen(ledger.FindVerdicts(r, b.GetId(), req.Worker, req.Page))
+	return &resp, browseBatchOrAll(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
+		resp.Verdicts, resp.NextPage = fillScreen(visibleVerdicts(ctx, req.Kinds, ledger.FindVerdicts(r, b.GetId(), req.Worker, req.Page)))
 		return nil
 	})
 }
 
-func (s Overview) FindAlarms(_ context.Context, req *pb.FindAlarmsRequest) (*pb.FindAlarmsResponse, error) {
+func (s Overview) FindAlarms(ctx context.Context, req *pb.FindAlarmsRequest) (*pb.FindAlarmsResponse, error) {
 	var resp pb.FindAlarmsResponse
 	return &resp, s.Ledger.Browse(func(r ledger.Reader) error {
-		resp.Alarms, resp.NextPage = fillScreen(ledger.ReadAlarms(r, nil, req.Page))
+		resp.Alarms, resp.NextPage = fillScreen(visibleAlarms(ctx, ledger.ReadAlarms(r, nil, req.Page)))
 		return nil
 	})
 }

@@ -13,9 +13,9 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
-	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
@@ -26,7 +26,10 @@ import (
 
 var errProgramLost = errors.New("this node cannot read the program just now")
 
-func (s Lab) AddProgram(ctx context.Context, req *pb.AddProgramRequest) (*pb.AddProgramResponse, error) {
+func (s Lab) AddProgram(ctx context.Context, req *pb.AddProgramRequest) (_ *pb.AddProgramResponse, err error) {
+	if req.Name, err = newName(ctx, "program", req.Name); err != nil {
+		return nil, err
+	}
 	b, err := s.checkProgram(ctx, req)
 	if err != nil {
 		return nil, err
@@ -35,7 +38,8 @@ func (s Lab) AddProgram(ctx context.Context, req *pb.AddProgramRequest) (*pb.Add
 		return nil, apierror.Unavailable("cannot store the program: %w", err)
 	}
 	add := &pb.Program{Name: req.Name, Digest: req.Bundle.Sha256, Bundle: b.Describe(req.Bundle.Size)}
-	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddProgram{AddProgram: add}}); err != nil {
+	entry := asked(ctx, "add program", fmt.Sprintf("%s@%.4x", add.Name, add.Digest))
+	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_AddProgram{AddProgram: add}}); err != nil {
 		return nil, err
 	}
 	for _, p := range s.versions(req.Name) {
@@ -49,16 +53,13 @@ func (s Lab) AddProgram(ctx context.Context, req *pb.AddProgramRequest) (*pb.Add
 // checkProgram loads each build that this node may run, so that one which could
 // never work is refused now, and not in the night.
 func (s Lab) checkProgram(ctx context.Context, req *pb.AddProgramRequest) (*bundle.Bundle, error) {
-	if err := identity.CheckName("program", req.Name); err != nil {
-		return nil, apierror.Invalid("%w", err)
-	}
-	if _, taken := builtin.ByName(req.Name); taken {
+	if _, taken := builtin.ByName(labs.Short(req.Name)); taken {
 		return nil, apierror.Invalid("%q is built in; choose another name", req.Name)
 	}
 	if !content.Valid(req.Bundle) || !content.IsBlob(req.Bundle) || req.Bundle.Size > bundle.MaxBytes {
 		return nil, apierror.Invalid("a bundle is a blob of at most %d MiB", bundle.MaxBytes>>20)
 	}
-	file, err := s.Blobs.ReadUpload(req.Bundle)
+	file, err := s.readUpload(ctx, req.Bundle)
 	if errors.Is(err, transfer.ErrMissing) || errors.Is(err, transfer.ErrMismatch) {
 		return nil, apierror.Precondition("the bundle was not uploaded to this node")
 	} else if err != nil {
@@ -74,7 +75,7 @@ func (s Lab) checkProgram(ctx context.Context, req *pb.AddProgramRequest) (*bund
 	return b, nil
 }
 
-func (s Lab) ListPrograms(_ context.Context, req *pb.ListProgramsRequest) (*pb.ListProgramsResponse, error) {
+func (s Lab) ListPrograms(ctx context.Context, req *pb.ListProgramsRequest) (*pb.ListProgramsResponse, error) {
 	var resp pb.ListProgramsResponse
 	if len(req.Page) == 0 {
 		for _, name := range builtin.Names() {
@@ -82,7 +83,8 @@ func (s Lab) ListPrograms(_ context.Context, req *pb.ListProgramsRequest) (*pb.L
 		}
 	}
 	s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
-		resp.NextPage = fillPage(ledger.ReadPrograms(r, req.Page), func(v *ledgerpb.Versions) int {
+		own := keep(ledger.ReadPrograms(r, req.Page), func(v *ledgerpb.Versions) bool { return labOf(ctx).Reaches(v.Programs[0].Name) })
+		resp.NextPage = fillPage(own, func(v *ledgerpb.Versions) int {
 			resp.Programs = append(resp.Programs, v.Programs...)
 			return proto.Size(v)
 		})
@@ -100,7 +102,10 @@ func (s Lab) versions(name string) (versions []*pb.Program) {
 
 // programsNamed are those of one submission. A name means one version throughout
 // it, whatever is added meanwhile.
-type programsNamed map[string]*pinned
+type programsNamed struct {
+	lab         labs.Lab // of the batch
+	byReference map[string]*pinned
+}
 
 type pinned struct {
 	*pb.Program
@@ -109,11 +114,16 @@ type pinned struct {
 
 // resolve finds the program that a job names, and makes sure that it can be refereed.
 func (s Lab) resolve(ctx context.Context, reference string, known programsNamed) (*pinned, error) {
-	if p := known[reference]; p != nil {
+	if p := known.byReference[reference]; p != nil {
 		return p, nil
 	}
 	const minDigits = 8
 	name, digits, exact := strings.Cut(reference, "@")
+	if _, isBuiltIn := builtin.ByName(name); !isBuiltIn {
+		if name = known.lab.FullName(name); !known.lab.Reaches(name) {
+			name = ""
+		}
+	}
 	versions := s.versions(name)
 	i := slices.IndexFunc(versions, func(p *pb.Program) bool {
 		return !exact || len(digits) >= minDigits && strings.HasPrefix(hex.EncodeToString(p.Digest), digits)
@@ -130,8 +140,8 @@ func (s Lab) resolve(ctx context.Context, reference string, known programsNamed)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %v", errProgramLost, err)
 	}
-	known[reference] = &pinned{chosen, runner}
-	return known[reference], nil
+	known.byReference[reference] = &pinned{chosen, runner}
+	return known.byReference[reference], nil
 }
 
 // keepRefereedBuilds drops the builds that some node cannot run, as it last said.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
@@ -17,7 +18,8 @@ func (s Operator) RemoveWorkers(ctx context.Context, req *pb.RemoveWorkersReques
 	var gone []uint32
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { gone, err = chooseGone(l, req, present) })
 	if err == nil && len(gone) > 0 {
-		err = s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Remove{Remove: &ledgerpb.Remove{Workers: gone}}})
+		entry := asked(ctx, "remove workers", cmp.Or(req.GetWorker(), req.GetOwner()))
+		err = s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_Remove{Remove: &ledgerpb.Remove{Workers: gone}}})
 	}
 	return &pb.RemoveWorkersResponse{Removed: uint32(len(gone))}, err
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
-	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -14,15 +14,18 @@ import (
 // Retry waits for the batch's end because only then is the choice of jobs the
 // same each time, which is what makes the call safe to repeat.
 func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse, error) {
-	if err := identity.CheckName("batch", req.Name); err != nil {
-		return nil, apierror.Invalid("%w", err)
+	name, err := newName(ctx, "batch", req.Name)
+	if err != nil {
+		return nil, err
 	}
 	var jobs []*ledgerpb.StagedJob
 	var options pb.BatchOptions
-	err := browseBatch(s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
+	err = browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
 		switch {
-		case req.Name == b.Name:
+		case name == b.Name:
 			return apierror.Invalid("a retry is a new batch, and needs a name of its own")
+		case !labs.Of(name).Reaches(b.Name):
+			return apierror.Invalid("a retry of %s cannot belong to another lab", b.Name)
 		case b.Audit:
 			return apierror.Invalid("%s is an audit; start another audit instead", b.Name)
 		case ledger.Working(b):
@@ -45,6 +48,6 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 	if err != nil || len(jobs) == 0 {
 		return &pb.RetryResponse{}, err
 	}
-	batch, err := s.enter(ctx, describe(&pb.SubmitRequest{Batch: req.Name, Options: &options}, jobs), jobs)
+	batch, err := s.enter(ctx, describe(&pb.SubmitRequest{Batch: name, Options: &options}, jobs), jobs)
 	return &pb.RetryResponse{Batch: publicBatch(batch)}, err
 }

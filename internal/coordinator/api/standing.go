@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"strings"
 
@@ -48,14 +49,16 @@ func (s Operator) TakeAction(ctx context.Context, req *pb.TakeActionRequest) (re
 		return nil, apierror.Invalid("say which action to take")
 	}
 	c := &ledgerpb.TakeAction{Action: req.Action}
+	var entry *pb.HistoryEntry
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		var w *ledger.Worker
 		if w, err = findWorker(l, req.Worker); err == nil {
 			c.Worker, c.Faults, c.Key = w.Id, w.Faults, w.Key
+			entry = asked(ctx, strings.ToLower(strings.TrimPrefix(req.Action.String(), "ACTION_"))+" worker", w.Owner+"/"+w.Name)
 		}
 	})
 	if err == nil {
-		err = s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_TakeAction{TakeAction: c}})
+		err = s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_TakeAction{TakeAction: c}})
 	}
 	if err != nil {
 		return nil, err
@@ -80,7 +83,22 @@ func (s Operator) SetOwner(ctx context.Context, req *pb.SetOwnerRequest) (resp *
 		return nil, err
 	}
 	set := &ledgerpb.SetOwner{Name: req.Name, Suspended: req.Suspended, MaxWorkers: req.MaxWorkers, Slots: req.Slots}
-	return &pb.SetOwnerResponse{}, s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_SetOwner{SetOwner: set}})
+	entry := asked(ctx, describeSetOwner(req), req.Name)
+	return &pb.SetOwnerResponse{}, s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_SetOwner{SetOwner: set}})
+}
+
+func describeSetOwner(req *pb.SetOwnerRequest) string {
+	var changes []string
+	if req.Suspended != nil {
+		changes = append(changes, map[bool]string{true: "suspend owner", false: "resume owner"}[*req.Suspended])
+	}
+	if req.MaxWorkers != nil {
+		changes = append(changes, fmt.Sprintf("limit to %d workers", *req.MaxWorkers))
+	}
+	if req.Slots != nil {
+		changes = append(changes, fmt.Sprintf("declare %d slots", *req.Slots))
+	}
+	return strings.Join(changes, ", ")
 }
 
 func (s Operator) ListOwners(ctx context.Context, req *pb.ListOwnersRequest) (*pb.ListOwnersResponse, error) {
@@ -92,7 +110,7 @@ func (s Operator) ListOwners(ctx context.Context, req *pb.ListOwnersRequest) (*p
 	s.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) {
 		listed := map[string]*pb.OwnerStatus{}
 		resp.NextPage = fillPage(ledger.ReadOwners(r, req.Page), func(owner *ledgerpb.Owner) int {
-			if owner.Name != ledger.Referee {
+			if owner.Name != ledger.Referee && seesOwner(ctx, owner.Name) {
 				window := ledger.RecordOf(owner).Window(reputation.Start(owner.Slots))
 				listed[owner.Name] = &pb.OwnerStatus{Owner: publicOwner(owner), WindowSlots: uint32(math.Ceil(max(window, 0)))}
 				resp.Owners = append(resp.Owners, listed[owner.Name])

@@ -17,9 +17,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
-	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/coordinator/auth"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
@@ -35,7 +36,10 @@ const MaxSubmitBytes = 128 << 20
 
 const maxSteps = 1 << 40
 
-func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (*pb.SubmitResponse, error) {
+func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (_ *pb.SubmitResponse, err error) {
+	if req.Batch, err = newName(ctx, "batch", req.Batch); err != nil {
+		return nil, err
+	}
 	if err := checkBatch(req); err != nil {
 		return nil, apierror.Invalid("%w", err)
 	}
@@ -74,14 +78,15 @@ func checkBatch(req *pb.SubmitRequest) error {
 	case req.Options.GetDeadlineAfterMs() < 0:
 		return errors.New("the deadline has passed already")
 	}
-	return identity.CheckName("batch", req.Batch)
+	return nil
 }
 
 func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob) ([]*ledgerpb.StagedJob, error) {
 	staged := make([]*ledgerpb.StagedJob, len(jobs))
 	names := make(map[string]bool, len(jobs))
-	sizes, programs := stateSizes{}, programsNamed{}
+	sizes, programs := stateSizes{}, programsNamed{labs.Of(batch), map[string]*pinned{}}
 	files := &fileChecker{
+		lab: labs.Of(batch), checkUpload: func(c *pb.Content) error { return s.checkUpload(ctx, c) },
 		ledger: s.Ledger, disk: func() *spool.Spool { return s.Blobs.Spool(ctx) },
 		repeat: readBatch(s.Ledger, batch) != nil, whole: map[packRoot]bool{},
 	}
@@ -181,13 +186,28 @@ func (s Lab) specify(ctx context.Context, job *pb.NewJob, programs programsNamed
 		return spec, nil
 	}
 	if content.IsBlob(spec.Input) {
-		if input, err = s.Blobs.ReadUpload(spec.Input); err != nil {
+		if input, err = s.readUpload(ctx, spec.Input); err != nil {
 			return nil, err
 		}
 	}
 	size, err := p.StateSize(ctx, input)
 	spec.StateBytes, sizes[shared] = uint64(size), uint64(size)
 	return spec, err
+}
+
+// checkUpload treats a blob as missing if the caller may know no more than its digest.
+func (s Lab) checkUpload(ctx context.Context, c *pb.Content) error {
+	if content.IsBlob(c) && !s.Guard.MayName(auth.CallerOf(ctx).Token, content.Digest(c)) {
+		return transfer.ErrMissing
+	}
+	return nil
+}
+
+func (s Lab) readUpload(ctx context.Context, c *pb.Content) ([]byte, error) {
+	if err := s.checkUpload(ctx, c); err != nil {
+		return nil, err
+	}
+	return s.Blobs.ReadUpload(c)
 }
 
 // describe returns the record that a batch starts with.
@@ -243,7 +263,11 @@ func (s Lab) stage(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.
 	for first := 0; first < len(jobs); {
 		count := ledger.Fitting(jobs[first:])
 		stage := &ledgerpb.Stage{Batch: batch, First: uint32(first), Jobs: jobs[first : first+count]}
-		if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_Stage{Stage: stage}}); err != nil {
+		command := &ledgerpb.Command{Kind: &ledgerpb.Command_Stage{Stage: stage}}
+		if first+count == len(jobs) {
+			command.Asked = askedOfBatch(ctx, "submit", batch)
+		}
+		if err := s.Ledger.ProposeNow(ctx, command); err != nil {
 			return err
 		}
 		first += count

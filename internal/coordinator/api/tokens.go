@@ -1,9 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -30,11 +33,21 @@ func (s Operator) CreateToken(ctx context.Context, req *pb.CreateTokenRequest) (
 	if req.Holder == ledger.Referee {
 		return nil, apierror.Invalid("the name %q is kept for trusted replays", ledger.Referee)
 	}
-	token := &pb.Token{SecretDigest: req.SecretDigest, Role: req.Role, Holder: req.Holder}
+	if req.Lab != "" {
+		if req.Role != pb.Role_ROLE_SUBMITTER && req.Role != pb.Role_ROLE_READER {
+			return nil, apierror.Invalid("only a submitter's or a reader's token can be confined to a lab")
+		}
+		if err := identity.CheckName("lab", req.Lab); err != nil {
+			return nil, apierror.Invalid("%w", err)
+		}
+	}
+	token := &pb.Token{SecretDigest: req.SecretDigest, Role: req.Role, Holder: req.Holder, Lab: req.Lab}
 	if req.ExpiresAfterMs > 0 {
 		token.ExpiresMs = time.Now().UnixMilli() + req.ExpiresAfterMs
 	}
-	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_AddToken{AddToken: token}}); err != nil {
+	role := strings.ToLower(strings.TrimPrefix(req.Role.String(), "ROLE_"))
+	entry := asked(ctx, "create "+role+" token", fmt.Sprintf("%.8x for %s", req.SecretDigest, req.Holder))
+	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_AddToken{AddToken: token}}); err != nil {
 		return nil, err
 	}
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { token = proto.CloneOf(l.Token(req.SecretDigest)) })
@@ -73,7 +86,8 @@ func (s Operator) RevokeTokens(ctx context.Context, req *pb.RevokeTokensRequest)
 		return nil, err
 	}
 	revoke := &ledgerpb.RevokeTokens{Id: req.GetId(), Owner: req.GetOwner()}
-	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Kind: &ledgerpb.Command_RevokeTokens{RevokeTokens: revoke}}); err != nil {
+	entry := asked(ctx, "revoke tokens", cmp.Or(revoke.Id, revoke.Owner))
+	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_RevokeTokens{RevokeTokens: revoke}}); err != nil {
 		return nil, err
 	}
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {

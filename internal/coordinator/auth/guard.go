@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/limit"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -45,6 +46,17 @@ func NewGuard(l Ledger, adminDigest string) *Guard {
 type Caller struct {
 	Token *pb.Token
 	Peer  identity.Peer
+}
+
+// Lab returns the lab that the caller is confined to, or [labs.All].
+func (c Caller) Lab() labs.Lab { return labs.Lab(c.Token.GetLab()) }
+
+// Owner returns the owner whose join token the caller has, or "".
+func (c Caller) Owner() string {
+	if c.Token.GetRole() == pb.Role_ROLE_JOIN {
+		return c.Token.Holder
+	}
+	return ""
 }
 
 type callerKey struct{}
@@ -126,6 +138,8 @@ func (g *Guard) admit(r *http.Request, rule Rule) (Caller, error) {
 		err = errors.New("the token has expired")
 	case !slices.Contains(rule.roles, token.Role):
 		return Caller{}, connect.NewError(connect.CodePermissionDenied, errors.New("the token's role does not allow this"))
+	case rule.everyLab && token.Lab != "":
+		return Caller{}, connect.NewError(connect.CodePermissionDenied, errors.New("this is about every lab, and the token is for one"))
 	default:
 		if token.Role != pb.Role_ROLE_JOIN { // a fleet shares one, and enrolling is brief
 			limit.Recognised(r.Context(), limit.Holder{Name: "token " + token.Id, Party: "token " + token.Id, Connections: connectionsPerToken})
@@ -149,11 +163,11 @@ func (g *Guard) token(secret identity.Secret) (token *pb.Token) {
 	digest := secret.Digest()
 	g.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		if t := l.Token(digest[:]); t != nil {
-			token = &pb.Token{Id: t.Id, SecretDigest: t.SecretDigest, Role: t.Role, Holder: t.Holder, ExpiresMs: t.ExpiresMs, Revoked: t.Revoked}
+			token = &pb.Token{Id: t.Id, SecretDigest: t.SecretDigest, Role: t.Role, Holder: t.Holder, Lab: t.Lab, ExpiresMs: t.ExpiresMs, Revoked: t.Revoked}
 		}
 	})
 	if token == nil && hex.EncodeToString(digest[:]) == g.adminDigest {
-		return &pb.Token{Id: "admin", Role: pb.Role_ROLE_OPERATOR}
+		return &pb.Token{Id: "admin", Role: pb.Role_ROLE_OPERATOR, Holder: "admin"}
 	}
 	return token
 }

@@ -2,7 +2,6 @@ package auth
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -47,28 +46,13 @@ type account struct {
 type upload struct {
 	bytes int64
 	at    time.Time
+	sent  bool // every byte of it came from this token
 }
 
 func (g *Guard) account(id string) *account {
 	return g.accounts.Of(id, func() *account {
 		return &account{enrolments: rate.NewLimiter(enrolmentsPerSecond, enrolmentsPerToken), unnamed: map[blob.Digest]upload{}}
 	})
-}
-
-// AuthorizeBlob is for a token's request for a blob. named says whether the ledger names one.
-func (g *Guard) AuthorizeBlob(r *http.Request, d blob.Digest, upload bool, size int64, named func(blob.Digest) bool) (string, error) {
-	rule := mayRead
-	if upload {
-		rule = maySubmit
-	}
-	if size > maxInputBytes {
-		return "", fmt.Errorf("an input has at most %d bytes", int64(maxInputBytes))
-	}
-	c, err := g.admit(r, rule)
-	if err == nil && upload && !g.account(c.Token.Id).mayUpload(d, size, time.Now(), named) {
-		return "", errors.New("this token has uploaded too much that no job uses")
-	}
-	return "token " + c.Token.GetId(), err
 }
 
 // mayUpload counts an input against its token, until a job names it or it is swept.
@@ -90,7 +74,7 @@ func (a *account) mayUpload(d blob.Digest, size int64, now time.Time, named func
 	if total > maxUnnamedBytes {
 		return false
 	}
-	a.unnamed[d], a.unnamedBytes = upload{size, now}, total
+	a.unnamed[d], a.unnamedBytes = upload{size, now, a.unnamed[d].sent}, total
 	return true
 }
 

@@ -2,7 +2,8 @@
 //
 // Every procedure has a [Rule] (rules.go). The [Guard] applies it before a byte
 // of the request is read (guard.go), and keeps each token within its bounds
-// (limits.go). Of a worker it checks only the certificate: whether that key is
+// (limits.go). It also says who may read and name a blob (blobs.go), and package api
+// keeps each lab to its own batches. Of a worker it checks only the certificate: whether that key is
 // still enrolled, and what the worker may cost, is for package fleet to say.
 package auth
 
@@ -19,6 +20,8 @@ type Rule struct {
 	worker, node bool
 	// local calls are answered without a leader, from whatever this node knows.
 	local bool
+	// everyLab calls are closed to a token that is confined to one lab.
+	everyLab bool
 }
 
 // The rules that several calls share.
@@ -26,6 +29,10 @@ var (
 	MayOperate = Rule{roles: []pb.Role{pb.Role_ROLE_OPERATOR}}
 	maySubmit  = Rule{roles: []pb.Role{pb.Role_ROLE_OPERATOR, pb.Role_ROLE_SUBMITTER}}
 	mayRead    = Rule{roles: []pb.Role{pb.Role_ROLE_OPERATOR, pb.Role_ROLE_SUBMITTER, pb.Role_ROLE_READER}}
+	// These calls show the holder of a join token only what is about its own workers.
+	mayReadOrOwn = Rule{roles: append([]pb.Role{pb.Role_ROLE_JOIN}, mayRead.roles...)}
+	// MaySeeMetrics is [MayMonitor] for what sums up the work of every lab.
+	MaySeeMetrics = Rule{roles: mayRead.roles, local: true, everyLab: true}
 	// MayMonitor works when the cluster does not.
 	MayMonitor = Rule{roles: mayRead.roles, local: true}
 )
@@ -37,16 +44,17 @@ var rules = map[string]Rule{
 	twinstepv1connect.LabServiceRetryProcedure:        maySubmit,
 	twinstepv1connect.LabServiceListBatchesProcedure:  mayRead,
 	twinstepv1connect.LabServiceListResultsProcedure:  mayRead,
-	twinstepv1connect.LabServiceListVerdictsProcedure: mayRead,
+	twinstepv1connect.LabServiceListVerdictsProcedure: mayReadOrOwn,
 	twinstepv1connect.LabServiceGetJobProcedure:       mayRead,
-	twinstepv1connect.LabServiceGetEvidenceProcedure:  mayRead,
+	twinstepv1connect.LabServiceGetEvidenceProcedure:  mayReadOrOwn,
 	twinstepv1connect.LabServiceAddProgramProcedure:   maySubmit,
 	twinstepv1connect.LabServiceListProgramsProcedure: mayRead,
 	twinstepv1connect.LabServiceAuditProcedure:        maySubmit,
 	twinstepv1connect.LabServiceListAlarmsProcedure:   mayRead,
+	twinstepv1connect.LabServiceListHistoryProcedure:  mayRead,
 
 	twinstepv1connect.OperatorServiceGetNodeProcedure:       MayMonitor,
-	twinstepv1connect.OperatorServiceListWorkersProcedure:   mayRead,
+	twinstepv1connect.OperatorServiceListWorkersProcedure:   mayReadOrOwn,
 	twinstepv1connect.OperatorServiceBackupProcedure:        MayOperate,
 	twinstepv1connect.OperatorServiceDropOutputsProcedure:   MayOperate,
 	twinstepv1connect.OperatorServiceCreateTokenProcedure:   MayOperate,
@@ -54,7 +62,7 @@ var rules = map[string]Rule{
 	twinstepv1connect.OperatorServiceRevokeTokensProcedure:  MayOperate,
 	twinstepv1connect.OperatorServiceTakeActionProcedure:    MayOperate,
 	twinstepv1connect.OperatorServiceRemoveWorkersProcedure: MayOperate,
-	twinstepv1connect.OperatorServiceListOwnersProcedure:    mayRead,
+	twinstepv1connect.OperatorServiceListOwnersProcedure:    mayReadOrOwn,
 	twinstepv1connect.OperatorServiceSetOwnerProcedure:      MayOperate,
 
 	twinstepv1connect.OverviewServiceListWaitsProcedure:    mayRead,

@@ -1,6 +1,10 @@
 package identity
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/twinstep/twinstep/internal/protocol/labs"
+)
 
 // MaxNameBytes bounds the name of an owner, a worker, a batch or a program.
 const MaxNameBytes = 128
@@ -24,4 +28,14 @@ func CheckName(kind, name string) error {
 		}
 	}
 	return nil
+}
+
+// CheckFullName is [CheckName] for a batch or a program, whose name may start with its lab's.
+func CheckFullName(kind, name string) error {
+	if lab := labs.Of(name); lab != labs.All {
+		if err := CheckName("lab", string(lab)); err != nil {
+			return err
+		}
+	}
+	return CheckName(kind, labs.Short(name))
 }

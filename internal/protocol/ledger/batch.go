@@ -54,7 +54,7 @@ func (t *tx) stage(c *ledgerpb.Stage) {
 		put(t.store, jobs.key().job(IDOf(job)), job)
 		t.store.Set(jobNames.key().u32(b.Id).name(job.Name), encodeID(job.Index))
 		for _, c := range content.InputBlobs(job.Spec) {
-			t.useBlob(c)
+			t.useBlob(c, b.Name)
 		}
 		for _, source := range t.sources(staged) {
 			t.store.Set(users.key().job(source).job(IDOf(job)), nil)

@@ -153,7 +153,7 @@ func (t *tx) weigh(h Held, f *pb.Finding) {
 	h.Finding, h.Bypassed = f, false
 	t.told.add(h.Worker)
 	for _, state := range evidenceContent(f.Ruling) {
-		t.useBlob(state)
+		t.useBlob(state, t.batches[h.Job.Batch].Name)
 	}
 	d := disputeOf(h)
 	left, right := t.attempts[d.Left], t.attempts[d.Right]
@@ -217,7 +217,7 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 	if isFault(ruling) {
 		put(t.store, evidence.key().u64(h.Verdict), ruling.Evidence)
 		for _, state := range evidenceContent(ruling) {
-			t.useBlob(state)
+			t.useBlob(state, t.batches[h.Job.Batch].Name)
 		}
 		t.convict(w)
 	} else {

@@ -52,7 +52,7 @@ func tokenID(secretDigest []byte) string {
 
 func (t *tx) addToken(c *pb.Token) {
 	token := &pb.Token{
-		Id: tokenID(c.SecretDigest), SecretDigest: c.SecretDigest, Role: c.Role, Holder: c.Holder,
+		Id: tokenID(c.SecretDigest), SecretDigest: c.SecretDigest, Role: c.Role, Holder: c.Holder, Lab: c.Lab,
 		CreatedMs: t.nowMs, ExpiresMs: c.ExpiresMs,
 	}
 	if t.tokens[token.Id] != nil {

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -108,6 +110,11 @@ func ReadBlob(r Reader, digest []byte) *pb.Content {
 		return &pb.Content{Sha256: digest, Size: use.Size}
 	}
 	return nil
+}
+
+// LabHasBlob reports whether one of a lab's batches or programs has named a blob.
+func LabHasBlob(r Reader, lab labs.Lab, digest []byte) bool {
+	return slices.Contains(get[ledgerpb.BlobUse](r, blobs.key().bytes(digest)).GetLabs(), string(lab))
 }
 
 // ReadBlobs lists every blob that a record names.

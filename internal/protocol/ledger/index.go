@@ -76,6 +76,15 @@ func FindVerdicts(r Reader, batch, worker uint32, page []byte) iter.Seq2[[]byte,
 	}
 }
 
+// ReadVerdictByID returns a verdict, or nil.
+func ReadVerdictByID(r Reader, id uint64) *pb.Verdict {
+	batch, ok := r.Get(verdictScope(0, 0).u64(^id))
+	if !ok {
+		return nil
+	}
+	return get[pb.Verdict](r, verdicts.key().bytes(batch).u64(id))
+}
+
 // FindJobsNamed lists the jobs of b whose names start with prefix, by name.
 func FindJobsNamed(r Reader, b *ledgerpb.Batch, prefix string, page []byte) iter.Seq2[[]byte, *ledgerpb.Job] {
 	return func(yield func([]byte, *ledgerpb.Job) bool) {

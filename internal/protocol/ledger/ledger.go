@@ -20,7 +20,7 @@ import (
 
 // StateVersion numbers the rules. Raise it with any change to what Apply makes of a
 // command, so that nodes with different rules refuse each other instead of parting.
-const StateVersion = 8
+const StateVersion = 9
 
 // A Ledger is not safe for concurrent use. The records that it hands out are
 // its own: read them, and only until the next Apply.
@@ -125,7 +125,11 @@ func (l *Ledger) Apply(w Writer, e Entry) Changes {
 	}
 	t := &tx{Ledger: l, store: w, nowMs: e.NowMs, rand: rand.New(rand.NewChaCha8(e.Seed))}
 	for _, command := range e.Proposal.Commands {
-		t.do(command)
+		if command.Asked != nil {
+			t.doAndRecord(command)
+		} else {
+			t.do(command)
+		}
 		for len(t.unsettled) > 0 {
 			job := t.unsettled[0]
 			t.unsettled = t.unsettled[1:]

@@ -22,7 +22,7 @@ func (t *tx) addProgram(c *pb.Program) {
 	case i == 0 || len(versions) >= MaxVersions:
 		return
 	default:
-		t.useBlob(&pb.Content{Sha256: c.Digest, Size: c.Bundle.GetSize()})
+		t.useBlob(&pb.Content{Sha256: c.Digest, Size: c.Bundle.GetSize()}, c.Name)
 	}
 	latest := &pb.Program{Name: c.Name, Digest: c.Digest, Bundle: c.Bundle, AddedMs: t.nowMs}
 	put(t.store, programs.key().name(c.Name), &ledgerpb.Versions{Programs: slices.Insert(versions, 0, latest)})

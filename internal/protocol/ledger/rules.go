@@ -176,7 +176,7 @@ func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, output *pb.Conten
 	if len(output.Inline) > 0 {
 		t.store.Set(outputs.key().job(IDOf(job)), output.Inline)
 	}
-	t.useBlob(output)
+	t.useBlob(output, t.batches[job.Batch].Name)
 	t.refuteOverruled(job, a)
 	t.end(job, &pb.Result{
 		Outcome: pb.Outcome_OUTCOME_ACCEPTED,

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -56,6 +57,7 @@ const (
 	vouchedIn   table = 'V' // worker, batch, if it vouched for a job there
 	alarms      table = '!' // batch, index → Alarm
 	users       table = 'u' // batch, index, and those of a job that uses its output
+	history     table = 'H' // number → HistoryEntry
 
 	// The indexes of index.go.
 	milestones  table = 'm' // batch, jobs ended → Milestone
@@ -130,8 +132,9 @@ func put(w Writer, k key, message proto.Message) {
 	w.Set(k, data)
 }
 
-// useBlob counts one more record that names c, if c is a blob.
-func (t *tx) useBlob(c *pb.Content) {
+// useBlob counts one more record that names c, if c is a blob. The record is part of
+// the batch or program that has this name, whose lab may read the blob from now on.
+func (t *tx) useBlob(c *pb.Content, name string) {
 	if !content.IsBlob(c) {
 		return
 	}
@@ -142,6 +145,9 @@ func (t *tx) useBlob(c *pb.Content) {
 		t.blobs = append(t.blobs, BlobChange{c, true})
 	}
 	use.Uses++
+	if lab := labs.Of(name); lab != labs.All && !slices.Contains(use.Labs, string(lab)) {
+		use.Labs = append(use.Labs, string(lab))
+	}
 	put(t.store, k, use)
 }
 

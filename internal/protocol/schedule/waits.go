@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -46,7 +47,7 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 		case len(next) > 0:
 			reason = s.commonObstacle(next)
 			if reason == "" && ahead != nil && ahead.priority() > q.priority() {
-				reason = fmt.Sprintf("it is behind %s, which has a higher priority", ahead.batch.Name)
+				reason = fmt.Sprintf("it is behind %s, which has a higher priority", nameFor(q.batch.Name, ahead.batch.Name))
 			}
 			if reason == "" && ahead == nil && !q.allStarted() {
 				ahead, reason = q, s.heldBack()
@@ -159,4 +160,12 @@ func (s *Scheduler) heldBack() string {
 	}
 	return fmt.Sprintf("%d slots are held back until their owners' results are confirmed, %d of them from %s; "+
 		"if it really has %d, run `twinstep owner add %[3]s --slots %[4]d`", total, outside(most), most.Name, most.slots)
+}
+
+// nameFor returns what those who can read one batch may be told of another.
+func nameFor(reader, other string) string {
+	if labs.Of(reader).Reaches(other) {
+		return other
+	}
+	return "another lab's batch"
 }

@@ -36,6 +36,12 @@ type Server struct {
 	Progress func(uploader string, d Digest, receivedBytes int64)
 	// DiskFailed, if set before serving, is told of each upload that this node's disk could not take.
 	DiskFailed func(error)
+	// Senders, if set before serving, says who has to send a blob even if it is here
+	// already, to show that they have its bytes and not just its digest.
+	Senders interface {
+		MustSend(uploader string, d Digest) bool
+		HasSent(uploader string, d Digest)
+	}
 
 	store     *Store
 	authorize func(r *http.Request, d Digest, upload bool, size int64) (uploader string, err error)
@@ -129,13 +135,16 @@ func (s *Server) put(w http.ResponseWriter, r *http.Request, d Digest) {
 	key := uploadKey{uploader, d, size}
 	have, err := heartbeat(w, r, func() (int64, error) {
 		if r.ContentLength == 0 && size > 0 {
-			return s.store.resume(r.Context(), key)
+			return s.store.resume(r.Context(), key, s.Senders != nil && s.Senders.MustSend(uploader, d))
 		}
 		part := &incoming{server: s, key: key, received: offset, body: r.Body, conn: http.NewResponseController(w)}
 		return s.store.receive(key, offset, part)
 	})
 	switch {
 	case err == nil:
+		if s.Senders != nil {
+			s.Senders.HasSent(uploader, d)
+		}
 		w.WriteHeader(http.StatusNoContent)
 	case errors.Is(err, transfer.ErrIncomplete):
 		w.Header().Set(transfer.HeaderOffset, strconv.FormatInt(have, 10))

@@ -196,7 +196,7 @@ func TestAbandonedUploadsAreBoundedAndSwept(t *testing.T) {
 		for i := range 3 * maxIdleUploadsEach {
 			begin(uploadKey{"hoarder", Digest{byte(i)}, 10})
 		}
-		if have, _ := s.resume(t.Context(), honest); have != 3 || countDrafts(t, s) != maxIdleUploadsEach+1 {
+		if have, _ := s.resume(t.Context(), honest, false); have != 3 || countDrafts(t, s) != maxIdleUploadsEach+1 {
 			t.Errorf("the honest upload has %d bytes, among %d drafts", have, countDrafts(t, s))
 		}
 		time.Sleep(idleUploadLifetime)

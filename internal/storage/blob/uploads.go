@@ -41,7 +41,8 @@ type uploads struct {
 
 // resume returns how many bytes of an upload are here, with errIncomplete, or
 // nil if the whole blob is durable. It waits for any part still being written.
-func (s *Store) resume(ctx context.Context, key uploadKey) (int64, error) {
+// With mustSend, a copy that is here already does not count.
+func (s *Store) resume(ctx context.Context, key uploadKey, mustSend bool) (int64, error) {
 	for {
 		have, released := s.uploads.peek(key)
 		if released != nil {
@@ -51,6 +52,9 @@ func (s *Store) resume(ctx context.Context, key uploadKey) (int64, error) {
 			case <-ctx.Done():
 				return 0, ctx.Err()
 			}
+		}
+		if mustSend {
+			return have, transfer.ErrIncomplete
 		}
 		if err := s.confirm(key.digest, key.size); !errors.Is(err, transfer.ErrMissing) {
 			return key.size, err

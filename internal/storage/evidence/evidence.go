@@ -65,7 +65,7 @@ func Write(w io.Writer, e *pb.Evidence, caDER []byte, disk pack.Disk) error {
 	fmt.Fprintf(out, "root     %x\nabout    states %d to %d\n\n", e.GetAsk().GetRoot(), q.GetFirstState(), q.GetLastState())
 	writeBlock(out, caBlock, bytes.NewReader(caDER))
 	writeBlock(out, answerBlock, bytes.NewReader(record))
-	for _, c := range blobsOf(e) {
+	for _, c := range BlobsOf(e) {
 		if err := writeBlob(out, c, disk); err != nil {
 			return fmt.Errorf("blob %x: %w", c.GetSha256(), err)
 		}
@@ -107,7 +107,8 @@ func decodeEvidence(record []byte) (*pb.Evidence, error) {
 	return e, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(record, e)
 }
 
-func blobsOf(e *pb.Evidence) []*pb.Content {
+// BlobsOf returns the blobs that go into the file of a piece of evidence.
+func BlobsOf(e *pb.Evidence) []*pb.Content {
 	spec := e.GetTask().GetSpec()
 	all := append([]*pb.Content{bundle.Of(spec), spec.GetInput()}, e.GetAnswer().GetStates()...)
 	return slices.DeleteFunc(append(all, e.GetChunks()), func(c *pb.Content) bool { return !content.IsBlob(c) })
@@ -169,7 +170,7 @@ func readEvidence(r io.Reader, disk pack.Disk) (*evidenceFile, error) {
 	if !trace.AnswerSigned(f.worker.Key, e.Task, e.Ask, e.Answer) {
 		return nil, errors.New("the worker did not sign this answer")
 	}
-	for _, c := range blobsOf(e) {
+	for _, c := range BlobsOf(e) {
 		draft, err := disk.Draft()
 		if err != nil {
 			return nil, err

@@ -90,6 +90,8 @@ func (x *Proposal) GetStateVersion() uint32 {
 
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// Who asked for it, if a person did. It enters the history if the command changes anything.
+	Asked *v1.HistoryEntry `protobuf:"bytes,70,opt,name=asked,proto3" json:"asked,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Stage
@@ -148,6 +150,13 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
 	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Command) GetAsked() *v1.HistoryEntry {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -1835,6 +1844,7 @@ type Counters struct {
 	Attempt       uint64                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Verdict       uint64                 `protobuf:"varint,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Fades         uint64                 `protobuf:"varint,20,opt,name=fades,proto3" json:"fades,omitempty"`
+	History       uint64                 `protobuf:"varint,70,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1904,11 +1914,20 @@ func (x *Counters) GetFades() uint64 {
 	return 0
 }
 
+func (x *Counters) GetHistory() uint64 {
+	if x != nil {
+		return x.History
+	}
+	return 0
+}
+
 // BlobUse counts the records that name a blob.
 type BlobUse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Size          uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
-	Uses          uint64                 `protobuf:"varint,2,opt,name=uses,proto3" json:"uses,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Size  uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Uses  uint64                 `protobuf:"varint,2,opt,name=uses,proto3" json:"uses,omitempty"`
+	// The labs whose records have named it. They may read it.
+	Labs          []string `protobuf:"bytes,70,rep,name=labs,proto3" json:"labs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1955,6 +1974,13 @@ func (x *BlobUse) GetUses() uint64 {
 		return x.Uses
 	}
 	return 0
+}
+
+func (x *BlobUse) GetLabs() []string {
+	if x != nil {
+		return x.Labs
+	}
+	return nil
 }
 
 // Versions are those of one named program, the latest first.
@@ -2010,8 +2036,9 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
 	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\x12#\n" +
-	"\rstate_version\x18\x03 \x01(\rR\fstateVersion\"\xaf\t\n" +
-	"\aCommand\x12.\n" +
+	"\rstate_version\x18\x03 \x01(\rR\fstateVersion\"\xe0\t\n" +
+	"\aCommand\x12/\n" +
+	"\x05asked\x18F \x01(\v2\x19.twinstep.v1.HistoryEntryR\x05asked\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
 	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x121\n" +
 	"\tadd_token\x18\x03 \x01(\v2\x12.twinstep.v1.TokenH\x00R\baddToken\x12D\n" +
@@ -2132,16 +2159,18 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\":\n" +
 	"\x06Bypass\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\"\x82\x01\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\"\x9c\x01\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x18\n" +
 	"\averdict\x18\x04 \x01(\x04R\averdict\x12\x14\n" +
-	"\x05fades\x18\x14 \x01(\x04R\x05fades\"1\n" +
+	"\x05fades\x18\x14 \x01(\x04R\x05fades\x12\x18\n" +
+	"\ahistory\x18F \x01(\x04R\ahistory\"E\n" +
 	"\aBlobUse\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
-	"\x04uses\x18\x02 \x01(\x04R\x04uses\"<\n" +
+	"\x04uses\x18\x02 \x01(\x04R\x04uses\x12\x12\n" +
+	"\x04labs\x18F \x03(\tR\x04labs\"<\n" +
 	"\bVersions\x120\n" +
 	"\bprograms\x18\x01 \x03(\v2\x14.twinstep.v1.ProgramR\bprogramsB=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
 
@@ -2159,78 +2188,80 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 
 var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
-	(*Proposal)(nil),     // 0: twinstep.ledger.Proposal
-	(*Command)(nil),      // 1: twinstep.ledger.Command
-	(*Stage)(nil),        // 2: twinstep.ledger.Stage
-	(*StagedJob)(nil),    // 3: twinstep.ledger.StagedJob
-	(*Stop)(nil),         // 4: twinstep.ledger.Stop
-	(*Drop)(nil),         // 5: twinstep.ledger.Drop
-	(*Age)(nil),          // 6: twinstep.ledger.Age
-	(*Discard)(nil),      // 7: twinstep.ledger.Discard
-	(*RevokeTokens)(nil), // 8: twinstep.ledger.RevokeTokens
-	(*TakeAction)(nil),   // 9: twinstep.ledger.TakeAction
-	(*SetOwner)(nil),     // 10: twinstep.ledger.SetOwner
-	(*Enrol)(nil),        // 11: twinstep.ledger.Enrol
-	(*Arrive)(nil),       // 12: twinstep.ledger.Arrive
-	(*Remove)(nil),       // 13: twinstep.ledger.Remove
-	(*Tested)(nil),       // 14: twinstep.ledger.Tested
-	(*Commit)(nil),       // 15: twinstep.ledger.Commit
-	(*Fail)(nil),         // 16: twinstep.ledger.Fail
-	(*Answered)(nil),     // 17: twinstep.ledger.Answered
-	(*Grant)(nil),        // 18: twinstep.ledger.Grant
-	(*Revoke)(nil),       // 19: twinstep.ledger.Revoke
-	(*Silence)(nil),      // 20: twinstep.ledger.Silence
-	(*Rate)(nil),         // 21: twinstep.ledger.Rate
-	(*Fade)(nil),         // 22: twinstep.ledger.Fade
-	(*Bypass)(nil),       // 23: twinstep.ledger.Bypass
-	(*Counters)(nil),     // 24: twinstep.ledger.Counters
-	(*BlobUse)(nil),      // 25: twinstep.ledger.BlobUse
-	(*Versions)(nil),     // 26: twinstep.ledger.Versions
-	(*v1.Token)(nil),     // 27: twinstep.v1.Token
-	(*v1.Program)(nil),   // 28: twinstep.v1.Program
-	(*Batch)(nil),        // 29: twinstep.ledger.Batch
-	(*v1.Spec)(nil),      // 30: twinstep.v1.Spec
-	(*Audited)(nil),      // 31: twinstep.ledger.Audited
-	(v1.Action)(0),       // 32: twinstep.v1.Action
-	(*v1.Finding)(nil),   // 33: twinstep.v1.Finding
+	(*Proposal)(nil),        // 0: twinstep.ledger.Proposal
+	(*Command)(nil),         // 1: twinstep.ledger.Command
+	(*Stage)(nil),           // 2: twinstep.ledger.Stage
+	(*StagedJob)(nil),       // 3: twinstep.ledger.StagedJob
+	(*Stop)(nil),            // 4: twinstep.ledger.Stop
+	(*Drop)(nil),            // 5: twinstep.ledger.Drop
+	(*Age)(nil),             // 6: twinstep.ledger.Age
+	(*Discard)(nil),         // 7: twinstep.ledger.Discard
+	(*RevokeTokens)(nil),    // 8: twinstep.ledger.RevokeTokens
+	(*TakeAction)(nil),      // 9: twinstep.ledger.TakeAction
+	(*SetOwner)(nil),        // 10: twinstep.ledger.SetOwner
+	(*Enrol)(nil),           // 11: twinstep.ledger.Enrol
+	(*Arrive)(nil),          // 12: twinstep.ledger.Arrive
+	(*Remove)(nil),          // 13: twinstep.ledger.Remove
+	(*Tested)(nil),          // 14: twinstep.ledger.Tested
+	(*Commit)(nil),          // 15: twinstep.ledger.Commit
+	(*Fail)(nil),            // 16: twinstep.ledger.Fail
+	(*Answered)(nil),        // 17: twinstep.ledger.Answered
+	(*Grant)(nil),           // 18: twinstep.ledger.Grant
+	(*Revoke)(nil),          // 19: twinstep.ledger.Revoke
+	(*Silence)(nil),         // 20: twinstep.ledger.Silence
+	(*Rate)(nil),            // 21: twinstep.ledger.Rate
+	(*Fade)(nil),            // 22: twinstep.ledger.Fade
+	(*Bypass)(nil),          // 23: twinstep.ledger.Bypass
+	(*Counters)(nil),        // 24: twinstep.ledger.Counters
+	(*BlobUse)(nil),         // 25: twinstep.ledger.BlobUse
+	(*Versions)(nil),        // 26: twinstep.ledger.Versions
+	(*v1.HistoryEntry)(nil), // 27: twinstep.v1.HistoryEntry
+	(*v1.Token)(nil),        // 28: twinstep.v1.Token
+	(*v1.Program)(nil),      // 29: twinstep.v1.Program
+	(*Batch)(nil),           // 30: twinstep.ledger.Batch
+	(*v1.Spec)(nil),         // 31: twinstep.v1.Spec
+	(*Audited)(nil),         // 32: twinstep.ledger.Audited
+	(v1.Action)(0),          // 33: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 34: twinstep.v1.Finding
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	1,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
-	2,  // 1: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
-	4,  // 2: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
-	27, // 3: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
-	8,  // 4: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
-	9,  // 5: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
-	10, // 6: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
-	5,  // 7: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
-	28, // 8: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
-	13, // 9: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
-	11, // 10: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
-	12, // 11: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
-	14, // 12: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
-	15, // 13: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
-	16, // 14: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
-	17, // 15: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
-	18, // 16: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	19, // 17: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
-	20, // 18: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
-	7,  // 19: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
-	6,  // 20: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	23, // 21: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	21, // 22: twinstep.ledger.Command.rate:type_name -> twinstep.ledger.Rate
-	22, // 23: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
-	29, // 24: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
-	3,  // 25: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	30, // 26: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	31, // 27: twinstep.ledger.StagedJob.audited:type_name -> twinstep.ledger.Audited
-	32, // 28: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	33, // 29: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	28, // 30: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	27, // 1: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
+	2,  // 2: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
+	4,  // 3: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
+	28, // 4: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	8,  // 5: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
+	9,  // 6: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
+	10, // 7: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
+	5,  // 8: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
+	29, // 9: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	13, // 10: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
+	11, // 11: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
+	12, // 12: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
+	14, // 13: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
+	15, // 14: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
+	16, // 15: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
+	17, // 16: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
+	18, // 17: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
+	19, // 18: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
+	20, // 19: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	7,  // 20: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
+	6,  // 21: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
+	23, // 22: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	21, // 23: twinstep.ledger.Command.rate:type_name -> twinstep.ledger.Rate
+	22, // 24: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
+	30, // 25: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	3,  // 26: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	31, // 27: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	32, // 28: twinstep.ledger.StagedJob.audited:type_name -> twinstep.ledger.Audited
+	33, // 29: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	34, // 30: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	29, // 31: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }

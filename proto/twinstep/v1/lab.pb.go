@@ -810,8 +810,10 @@ func (x *JobResult) GetRecalled() bool {
 type ListVerdictsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all.
-	Batch         string `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	Page          []byte `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	Batch string `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Page  []byte `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	// Empty for every kind.
+	Kinds         []VerdictKind `protobuf:"varint,3,rep,packed,name=kinds,proto3,enum=twinstep.v1.VerdictKind" json:"kinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,6 +858,13 @@ func (x *ListVerdictsRequest) GetBatch() string {
 func (x *ListVerdictsRequest) GetPage() []byte {
 	if x != nil {
 		return x.Page
+	}
+	return nil
+}
+
+func (x *ListVerdictsRequest) GetKinds() []VerdictKind {
+	if x != nil {
+		return x.Kinds
 	}
 	return nil
 }
@@ -1556,6 +1565,111 @@ func (x *ListProgramsResponse) GetNextPage() []byte {
 	return nil
 }
 
+type ListHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for all.
+	Batch         string `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Page          []byte `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHistoryRequest) Reset() {
+	*x = ListHistoryRequest{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHistoryRequest) ProtoMessage() {}
+
+func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
+func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListHistoryRequest) GetBatch() string {
+	if x != nil {
+		return x.Batch
+	}
+	return ""
+}
+
+func (x *ListHistoryRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ListHistoryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*HistoryEntry        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	NextPage      []byte                 `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHistoryResponse) Reset() {
+	*x = ListHistoryResponse{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHistoryResponse) ProtoMessage() {}
+
+func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
+func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ListHistoryResponse) GetEntries() []*HistoryEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ListHistoryResponse) GetNextPage() []byte {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
 var File_twinstep_v1_lab_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_lab_proto_rawDesc = "" +
@@ -1611,10 +1725,11 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\n" +
 	"started_ms\x18\x03 \x01(\x03R\tstartedMs\x12\x14\n" +
 	"\x05alarm\x18< \x01(\bR\x05alarm\x12\x1a\n" +
-	"\brecalled\x18= \x01(\bR\brecalled\"?\n" +
+	"\brecalled\x18= \x01(\bR\brecalled\"o\n" +
 	"\x13ListVerdictsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +
-	"\x04page\x18\x02 \x01(\fR\x04page\"e\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\x12.\n" +
+	"\x05kinds\x18\x03 \x03(\x0e2\x18.twinstep.v1.VerdictKindR\x05kinds\"e\n" +
 	"\x14ListVerdictsResponse\x120\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x14.twinstep.v1.VerdictR\bverdicts\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"7\n" +
@@ -1658,7 +1773,13 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x04page\x18\x01 \x01(\fR\x04page\"e\n" +
 	"\x14ListProgramsResponse\x120\n" +
 	"\bprograms\x18\x01 \x03(\v2\x14.twinstep.v1.ProgramR\bprograms\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\x93\a\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\">\n" +
+	"\x12ListHistoryRequest\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\"g\n" +
+	"\x13ListHistoryResponse\x123\n" +
+	"\aentries\x18\x01 \x03(\v2\x19.twinstep.v1.HistoryEntryR\aentries\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\xe5\a\n" +
 	"\n" +
 	"LabService\x12A\n" +
 	"\x06Submit\x12\x1a.twinstep.v1.SubmitRequest\x1a\x1b.twinstep.v1.SubmitResponse\x12A\n" +
@@ -1674,7 +1795,8 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"ListAlarms\x12\x1e.twinstep.v1.ListAlarmsRequest\x1a\x1f.twinstep.v1.ListAlarmsResponse\x12M\n" +
 	"\n" +
 	"AddProgram\x12\x1e.twinstep.v1.AddProgramRequest\x1a\x1f.twinstep.v1.AddProgramResponse\x12S\n" +
-	"\fListPrograms\x12 .twinstep.v1.ListProgramsRequest\x1a!.twinstep.v1.ListProgramsResponseB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
+	"\fListPrograms\x12 .twinstep.v1.ListProgramsRequest\x1a!.twinstep.v1.ListProgramsResponse\x12P\n" +
+	"\vListHistory\x12\x1f.twinstep.v1.ListHistoryRequest\x1a .twinstep.v1.ListHistoryResponseB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
 
 var (
 	file_twinstep_v1_lab_proto_rawDescOnce sync.Once
@@ -1688,7 +1810,7 @@ func file_twinstep_v1_lab_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_lab_proto_rawDescData
 }
 
-var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_twinstep_v1_lab_proto_goTypes = []any{
 	(*SubmitRequest)(nil),        // 0: twinstep.v1.SubmitRequest
 	(*NewJob)(nil),               // 1: twinstep.v1.NewJob
@@ -1717,68 +1839,76 @@ var file_twinstep_v1_lab_proto_goTypes = []any{
 	(*AddProgramResponse)(nil),   // 24: twinstep.v1.AddProgramResponse
 	(*ListProgramsRequest)(nil),  // 25: twinstep.v1.ListProgramsRequest
 	(*ListProgramsResponse)(nil), // 26: twinstep.v1.ListProgramsResponse
-	nil,                          // 27: twinstep.v1.GetJobResponse.WorkersEntry
-	(*BatchOptions)(nil),         // 28: twinstep.v1.BatchOptions
-	(*Content)(nil),              // 29: twinstep.v1.Content
-	(*Mount)(nil),                // 30: twinstep.v1.Mount
-	(*Batch)(nil),                // 31: twinstep.v1.Batch
-	(*Result)(nil),               // 32: twinstep.v1.Result
-	(*Verdict)(nil),              // 33: twinstep.v1.Verdict
-	(*Job)(nil),                  // 34: twinstep.v1.Job
-	(*Evidence)(nil),             // 35: twinstep.v1.Evidence
-	(*Alarm)(nil),                // 36: twinstep.v1.Alarm
-	(*Program)(nil),              // 37: twinstep.v1.Program
+	(*ListHistoryRequest)(nil),   // 27: twinstep.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),  // 28: twinstep.v1.ListHistoryResponse
+	nil,                          // 29: twinstep.v1.GetJobResponse.WorkersEntry
+	(*BatchOptions)(nil),         // 30: twinstep.v1.BatchOptions
+	(*Content)(nil),              // 31: twinstep.v1.Content
+	(*Mount)(nil),                // 32: twinstep.v1.Mount
+	(*Batch)(nil),                // 33: twinstep.v1.Batch
+	(*Result)(nil),               // 34: twinstep.v1.Result
+	(VerdictKind)(0),             // 35: twinstep.v1.VerdictKind
+	(*Verdict)(nil),              // 36: twinstep.v1.Verdict
+	(*Job)(nil),                  // 37: twinstep.v1.Job
+	(*Evidence)(nil),             // 38: twinstep.v1.Evidence
+	(*Alarm)(nil),                // 39: twinstep.v1.Alarm
+	(*Program)(nil),              // 40: twinstep.v1.Program
+	(*HistoryEntry)(nil),         // 41: twinstep.v1.HistoryEntry
 }
 var file_twinstep_v1_lab_proto_depIdxs = []int32{
-	28, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
+	30, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
 	1,  // 1: twinstep.v1.SubmitRequest.jobs:type_name -> twinstep.v1.NewJob
-	29, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
-	30, // 3: twinstep.v1.NewJob.files:type_name -> twinstep.v1.Mount
-	31, // 4: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
-	31, // 5: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
-	31, // 6: twinstep.v1.RetryResponse.batch:type_name -> twinstep.v1.Batch
-	31, // 7: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
+	31, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
+	32, // 3: twinstep.v1.NewJob.files:type_name -> twinstep.v1.Mount
+	33, // 4: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
+	33, // 5: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
+	33, // 6: twinstep.v1.RetryResponse.batch:type_name -> twinstep.v1.Batch
+	33, // 7: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
 	12, // 8: twinstep.v1.ListResultsResponse.results:type_name -> twinstep.v1.JobResult
-	32, // 9: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
-	33, // 10: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	34, // 11: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
-	27, // 12: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
-	33, // 13: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
-	35, // 14: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
-	31, // 15: twinstep.v1.AuditResponse.audit:type_name -> twinstep.v1.Batch
-	36, // 16: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	29, // 17: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
-	37, // 18: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
-	37, // 19: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
-	0,  // 20: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
-	4,  // 21: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
-	6,  // 22: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
-	8,  // 23: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
-	10, // 24: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
-	13, // 25: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
-	15, // 26: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
-	17, // 27: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
-	19, // 28: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
-	21, // 29: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
-	23, // 30: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
-	25, // 31: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
-	3,  // 32: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
-	5,  // 33: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
-	7,  // 34: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
-	9,  // 35: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
-	11, // 36: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
-	14, // 37: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
-	16, // 38: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
-	18, // 39: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
-	20, // 40: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
-	22, // 41: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
-	24, // 42: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
-	26, // 43: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
-	32, // [32:44] is the sub-list for method output_type
-	20, // [20:32] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	34, // 9: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
+	35, // 10: twinstep.v1.ListVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
+	36, // 11: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	37, // 12: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
+	29, // 13: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
+	36, // 14: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
+	38, // 15: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
+	33, // 16: twinstep.v1.AuditResponse.audit:type_name -> twinstep.v1.Batch
+	39, // 17: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	31, // 18: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
+	40, // 19: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
+	40, // 20: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
+	41, // 21: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
+	0,  // 22: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
+	4,  // 23: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
+	6,  // 24: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
+	8,  // 25: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
+	10, // 26: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
+	13, // 27: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
+	15, // 28: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
+	17, // 29: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
+	19, // 30: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
+	21, // 31: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
+	23, // 32: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
+	25, // 33: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
+	27, // 34: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
+	3,  // 35: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
+	5,  // 36: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
+	7,  // 37: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
+	9,  // 38: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
+	11, // 39: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
+	14, // 40: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
+	16, // 41: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
+	18, // 42: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
+	20, // 43: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
+	22, // 44: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
+	24, // 45: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
+	26, // 46: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
+	28, // 47: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
+	35, // [35:48] is the sub-list for method output_type
+	22, // [22:35] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_lab_proto_init() }
@@ -1800,7 +1930,7 @@ func file_twinstep_v1_lab_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_lab_proto_rawDesc), len(file_twinstep_v1_lab_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -344,8 +344,10 @@ type CreateTokenRequest struct {
 	Holder       string                 `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
 	// Zero for never.
 	ExpiresAfterMs int64 `protobuf:"varint,4,opt,name=expires_after_ms,json=expiresAfterMs,proto3" json:"expires_after_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Confines a submitter or a reader to one lab.
+	Lab           string `protobuf:"bytes,70,opt,name=lab,proto3" json:"lab,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateTokenRequest) Reset() {
@@ -404,6 +406,13 @@ func (x *CreateTokenRequest) GetExpiresAfterMs() int64 {
 		return x.ExpiresAfterMs
 	}
 	return 0
+}
+
+func (x *CreateTokenRequest) GetLab() string {
+	if x != nil {
+		return x.Lab
+	}
+	return ""
 }
 
 type CreateTokenResponse struct {
@@ -1505,12 +1514,13 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\aversion\x18\x14 \x01(\tR\aversion\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xa2\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xb4\x01\n" +
 	"\x12CreateTokenRequest\x12#\n" +
 	"\rsecret_digest\x18\x01 \x01(\fR\fsecretDigest\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.twinstep.v1.RoleR\x04role\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x12(\n" +
-	"\x10expires_after_ms\x18\x04 \x01(\x03R\x0eexpiresAfterMs\"?\n" +
+	"\x10expires_after_ms\x18\x04 \x01(\x03R\x0eexpiresAfterMs\x12\x10\n" +
+	"\x03lab\x18F \x01(\tR\x03lab\"?\n" +
 	"\x13CreateTokenResponse\x12(\n" +
 	"\x05token\x18\x01 \x01(\v2\x12.twinstep.v1.TokenR\x05token\"*\n" +
 	"\x12DropOutputsRequest\x12\x14\n" +

@@ -514,9 +514,11 @@ func (x *FindJobsResponse) GetNextPage() []byte {
 type FindVerdictsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Give a batch, a worker's id, or neither.
-	Batch         string `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	Worker        uint32 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
-	Page          []byte `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	Batch  string `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Worker uint32 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
+	Page   []byte `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	// Empty for every kind.
+	Kinds         []VerdictKind `protobuf:"varint,4,rep,packed,name=kinds,proto3,enum=twinstep.v1.VerdictKind" json:"kinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +570,13 @@ func (x *FindVerdictsRequest) GetWorker() uint32 {
 func (x *FindVerdictsRequest) GetPage() []byte {
 	if x != nil {
 		return x.Page
+	}
+	return nil
+}
+
+func (x *FindVerdictsRequest) GetKinds() []VerdictKind {
+	if x != nil {
+		return x.Kinds
 	}
 	return nil
 }
@@ -724,7 +733,7 @@ var File_twinstep_v1_overview_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\n" +
-	"\x1atwinstep/v1/overview.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/records.proto\"\x12\n" +
+	"\x1atwinstep/v1/overview.proto\x12\vtwinstep.v1\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x12\n" +
 	"\x10ListWaitsRequest\"\x96\x01\n" +
 	"\x11ListWaitsResponse\x12E\n" +
 	"\areasons\x18\x01 \x03(\v2+.twinstep.v1.ListWaitsResponse.ReasonsEntryR\areasons\x1a:\n" +
@@ -755,11 +764,12 @@ const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\x04page\x18\x04 \x01(\fR\x04page\"U\n" +
 	"\x10FindJobsResponse\x12$\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x10.twinstep.v1.JobR\x04jobs\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"W\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x87\x01\n" +
 	"\x13FindVerdictsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x12\n" +
-	"\x04page\x18\x03 \x01(\fR\x04page\"e\n" +
+	"\x04page\x18\x03 \x01(\fR\x04page\x12.\n" +
+	"\x05kinds\x18\x04 \x03(\x0e2\x18.twinstep.v1.VerdictKindR\x05kinds\"e\n" +
 	"\x14FindVerdictsResponse\x120\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x14.twinstep.v1.VerdictR\bverdicts\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"'\n" +
@@ -812,8 +822,9 @@ var file_twinstep_v1_overview_proto_goTypes = []any{
 	nil,                          // 13: twinstep.v1.ListWaitsResponse.ReasonsEntry
 	(*Batch)(nil),                // 14: twinstep.v1.Batch
 	(*Job)(nil),                  // 15: twinstep.v1.Job
-	(*Verdict)(nil),              // 16: twinstep.v1.Verdict
-	(*Alarm)(nil),                // 17: twinstep.v1.Alarm
+	(VerdictKind)(0),             // 16: twinstep.v1.VerdictKind
+	(*Verdict)(nil),              // 17: twinstep.v1.Verdict
+	(*Alarm)(nil),                // 18: twinstep.v1.Alarm
 }
 var file_twinstep_v1_overview_proto_depIdxs = []int32{
 	13, // 0: twinstep.v1.ListWaitsResponse.reasons:type_name -> twinstep.v1.ListWaitsResponse.ReasonsEntry
@@ -822,23 +833,24 @@ var file_twinstep_v1_overview_proto_depIdxs = []int32{
 	6,  // 3: twinstep.v1.BatchProgress.throughput:type_name -> twinstep.v1.Throughput
 	0,  // 4: twinstep.v1.FindJobsRequest.filter:type_name -> twinstep.v1.JobFilter
 	15, // 5: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
-	16, // 6: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	17, // 7: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	1,  // 8: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	3,  // 9: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
-	7,  // 10: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
-	9,  // 11: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
-	11, // 12: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
-	2,  // 13: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	4,  // 14: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
-	8,  // 15: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
-	10, // 16: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
-	12, // 17: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 6: twinstep.v1.FindVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
+	17, // 7: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	18, // 8: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	1,  // 9: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	3,  // 10: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
+	7,  // 11: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
+	9,  // 12: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
+	11, // 13: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
+	2,  // 14: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	4,  // 15: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
+	8,  // 16: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
+	10, // 17: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
+	12, // 18: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
+	14, // [14:19] is the sub-list for method output_type
+	9,  // [9:14] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_overview_proto_init() }
@@ -846,6 +858,7 @@ func file_twinstep_v1_overview_proto_init() {
 	if File_twinstep_v1_overview_proto != nil {
 		return
 	}
+	file_twinstep_v1_game_proto_init()
 	file_twinstep_v1_records_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

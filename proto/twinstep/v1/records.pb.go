@@ -372,7 +372,7 @@ const (
 	Role_ROLE_OPERATOR    Role = 1
 	Role_ROLE_SUBMITTER   Role = 2
 	Role_ROLE_READER      Role = 3
-	// Enrols workers for one owner, and opens nothing else.
+	// Enrols workers for one owner, and reads that owner's standing, accounts and evidence.
 	Role_ROLE_JOIN Role = 4
 )
 
@@ -422,11 +422,12 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 }
 
 type Batch struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Options *BatchOptions          `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
-	Jobs    uint32                 `protobuf:"varint,6,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// LAB:NAME if it belongs to a lab. That lab's tokens may leave "LAB:" out of requests.
+	Name    string        `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Options *BatchOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	Jobs    uint32        `protobuf:"varint,6,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	// Jobs start in order, so this is also the index of the next to start.
 	Started      uint32 `protobuf:"varint,8,opt,name=started,proto3" json:"started,omitempty"`
 	Accepted     uint32 `protobuf:"varint,9,opt,name=accepted,proto3" json:"accepted,omitempty"`
@@ -1801,10 +1802,13 @@ type Token struct {
 	SecretDigest []byte `protobuf:"bytes,2,opt,name=secret_digest,json=secretDigest,proto3" json:"secret_digest,omitempty"`
 	Role         Role   `protobuf:"varint,3,opt,name=role,proto3,enum=twinstep.v1.Role" json:"role,omitempty"`
 	// The owner for a join token; otherwise a note on whose it is.
-	Holder        string `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
-	CreatedMs     int64  `protobuf:"varint,5,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
-	ExpiresMs     int64  `protobuf:"varint,6,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
-	Revoked       bool   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Holder    string `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
+	CreatedMs int64  `protobuf:"varint,5,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
+	ExpiresMs int64  `protobuf:"varint,6,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	Revoked   bool   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// A submitter's or reader's token that has a lab reaches only that lab's batches
+	// and programs. One that has none reaches those of every lab.
+	Lab           string `protobuf:"bytes,70,opt,name=lab,proto3" json:"lab,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1888,6 +1892,101 @@ func (x *Token) GetRevoked() bool {
 	return false
 }
 
+func (x *Token) GetLab() string {
+	if x != nil {
+		return x.Lab
+	}
+	return ""
+}
+
+// HistoryEntry records a change that somebody made with a token.
+type HistoryEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	AtMs  int64                  `protobuf:"varint,1,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	// The token's id, and whose it is.
+	Token  string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Holder string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	// What was done, such as "cancel", and to what, such as a batch's name.
+	Action  string `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
+	Subject string `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
+	// The subject is a batch.
+	OnBatch       bool `protobuf:"varint,6,opt,name=on_batch,json=onBatch,proto3" json:"on_batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryEntry) Reset() {
+	*x = HistoryEntry{}
+	mi := &file_twinstep_v1_records_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryEntry) ProtoMessage() {}
+
+func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_records_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
+func (*HistoryEntry) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *HistoryEntry) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
+func (x *HistoryEntry) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *HistoryEntry) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *HistoryEntry) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *HistoryEntry) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *HistoryEntry) GetOnBatch() bool {
+	if x != nil {
+		return x.OnBatch
+	}
+	return false
+}
+
 // Program is one version of a named program. Versions are never removed.
 type Program struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1903,7 +2002,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[13]
+	mi := &file_twinstep_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +2014,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[13]
+	mi := &file_twinstep_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +2027,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Program) GetName() string {
@@ -2102,7 +2201,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRoots\x12\x1f\n" +
 	"\vrecalls_due\x18> \x01(\rR\n" +
 	"recallsDue\x12\x14\n" +
-	"\x05slots\x18( \x01(\rR\x05slots\"\xd3\x01\n" +
+	"\x05slots\x18( \x01(\rR\x05slots\"\xe5\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rsecret_digest\x18\x02 \x01(\fR\fsecretDigest\x12%\n" +
@@ -2112,7 +2211,15 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"created_ms\x18\x05 \x01(\x03R\tcreatedMs\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\x12\x18\n" +
-	"\arevoked\x18\a \x01(\bR\arevoked\"}\n" +
+	"\arevoked\x18\a \x01(\bR\arevoked\x12\x10\n" +
+	"\x03lab\x18F \x01(\tR\x03lab\"\x9e\x01\n" +
+	"\fHistoryEntry\x12\x13\n" +
+	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x16\n" +
+	"\x06action\x18\x04 \x01(\tR\x06action\x12\x18\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject\x12\x19\n" +
+	"\bon_batch\x18\x06 \x01(\bR\aonBatch\"}\n" +
 	"\aProgram\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12+\n" +
@@ -2173,7 +2280,7 @@ func file_twinstep_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_twinstep_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_twinstep_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_twinstep_v1_records_proto_goTypes = []any{
 	(Outcome)(0),         // 0: twinstep.v1.Outcome
 	(Recall)(0),          // 1: twinstep.v1.Recall
@@ -2195,21 +2302,22 @@ var file_twinstep_v1_records_proto_goTypes = []any{
 	(*Admission)(nil),    // 17: twinstep.v1.Admission
 	(*Owner)(nil),        // 18: twinstep.v1.Owner
 	(*Token)(nil),        // 19: twinstep.v1.Token
-	(*Program)(nil),      // 20: twinstep.v1.Program
-	(*Content)(nil),      // 21: twinstep.v1.Content
-	(*Files)(nil),        // 22: twinstep.v1.Files
-	(*Spec)(nil),         // 23: twinstep.v1.Spec
-	(*Steps)(nil),        // 24: twinstep.v1.Steps
-	(VerdictKind)(0),     // 25: twinstep.v1.VerdictKind
-	(*Ruling)(nil),       // 26: twinstep.v1.Ruling
-	(*Bundle)(nil),       // 27: twinstep.v1.Bundle
+	(*HistoryEntry)(nil), // 20: twinstep.v1.HistoryEntry
+	(*Program)(nil),      // 21: twinstep.v1.Program
+	(*Content)(nil),      // 22: twinstep.v1.Content
+	(*Files)(nil),        // 23: twinstep.v1.Files
+	(*Spec)(nil),         // 24: twinstep.v1.Spec
+	(*Steps)(nil),        // 25: twinstep.v1.Steps
+	(VerdictKind)(0),     // 26: twinstep.v1.VerdictKind
+	(*Ruling)(nil),       // 27: twinstep.v1.Ruling
+	(*Bundle)(nil),       // 28: twinstep.v1.Bundle
 }
 var file_twinstep_v1_records_proto_depIdxs = []int32{
 	8,  // 0: twinstep.v1.Batch.options:type_name -> twinstep.v1.BatchOptions
 	0,  // 1: twinstep.v1.Result.outcome:type_name -> twinstep.v1.Outcome
-	21, // 2: twinstep.v1.Result.output:type_name -> twinstep.v1.Content
-	22, // 3: twinstep.v1.Result.files:type_name -> twinstep.v1.Files
-	23, // 4: twinstep.v1.Job.spec:type_name -> twinstep.v1.Spec
+	22, // 2: twinstep.v1.Result.output:type_name -> twinstep.v1.Content
+	23, // 3: twinstep.v1.Result.files:type_name -> twinstep.v1.Files
+	24, // 4: twinstep.v1.Job.spec:type_name -> twinstep.v1.Spec
 	12, // 5: twinstep.v1.Job.attempts:type_name -> twinstep.v1.Attempt
 	13, // 6: twinstep.v1.Job.disputes:type_name -> twinstep.v1.Dispute
 	9,  // 7: twinstep.v1.Job.result:type_name -> twinstep.v1.Result
@@ -2217,15 +2325,15 @@ var file_twinstep_v1_records_proto_depIdxs = []int32{
 	9,  // 9: twinstep.v1.Alarm.accepted:type_name -> twinstep.v1.Result
 	9,  // 10: twinstep.v1.Alarm.replayed:type_name -> twinstep.v1.Result
 	2,  // 11: twinstep.v1.Attempt.state:type_name -> twinstep.v1.AttemptState
-	24, // 12: twinstep.v1.Attempt.refuted:type_name -> twinstep.v1.Steps
-	25, // 13: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	25, // 12: twinstep.v1.Attempt.refuted:type_name -> twinstep.v1.Steps
+	26, // 13: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
 	3,  // 14: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
 	14, // 15: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
-	26, // 16: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
+	27, // 16: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
 	4,  // 17: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
 	17, // 18: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
 	6,  // 19: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
-	27, // 20: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
+	28, // 20: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -2246,7 +2354,7 @@ func file_twinstep_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_records_proto_rawDesc), len(file_twinstep_v1_records_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,7 +53,7 @@ func explain(err error) exit {
 	case errors.Is(err, client.ErrNotFound):
 		return exit{err, ExitFailed, "`twinstep status` lists the batches."}
 	case errors.Is(err, client.ErrDenied):
-		return exit{err, ExitFailed, "Ask the operator for a token that allows this. A join token only runs `twinstep worker`."}
+		return exit{err, ExitFailed, "Ask the operator for a token that allows this. A join token runs workers, and reads only what is about them."}
 	case errors.Is(err, client.ErrUnavailable):
 		return exit{err, ExitFailed, "`twinstep cluster status` shows which nodes are up. It is safe to repeat this command."}
 	}

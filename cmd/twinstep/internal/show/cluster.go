@@ -78,13 +78,13 @@ func tokenState(t *pb.Token) string {
 
 // Tokens shows tokens, without their secrets.
 var Tokens = View[*pb.Token]{
-	headers: []string{"ID", "ROLE", "HOLDER", "STATE", "CREATED", "EXPIRES"},
+	headers: []string{"ID", "ROLE", "HOLDER", "STATE", "CREATED", "EXPIRES", "LAB"},
 	cells: func(t *pb.Token) []any {
 		expires := ""
 		if t.ExpiresMs != 0 {
 			expires = terminal.Clock(t.ExpiresMs)
 		}
-		return []any{t.Id, terminal.Word(t.Role, "ROLE_"), t.Holder, coloured(tokenState(t)), terminal.Clock(t.CreatedMs), expires}
+		return []any{t.Id, terminal.Word(t.Role, "ROLE_"), t.Holder, coloured(tokenState(t)), terminal.Clock(t.CreatedMs), expires, t.Lab}
 	},
 	json: func(t *pb.Token) any {
 		return struct {
@@ -94,6 +94,25 @@ var Tokens = View[*pb.Token]{
 			State     string `json:"state"`
 			CreatedMs int64  `json:"created_ms"`
 			ExpiresMs int64  `json:"expires_ms,omitempty"`
-		}{t.Id, terminal.Word(t.Role, "ROLE_"), t.Holder, tokenState(t), t.CreatedMs, t.ExpiresMs}
+			Lab       string `json:"lab,omitempty"`
+		}{t.Id, terminal.Word(t.Role, "ROLE_"), t.Holder, tokenState(t), t.CreatedMs, t.ExpiresMs, t.Lab}
+	},
+}
+
+// History shows who did what.
+var History = View[*pb.HistoryEntry]{
+	none:    "Nothing has been done yet.",
+	headers: []string{"WHEN", "WHO", "TOKEN", "ACTION", "SUBJECT"},
+	cells: func(e *pb.HistoryEntry) []any {
+		return []any{terminal.Clock(e.AtMs), e.Holder, e.Token, e.Action, e.Subject}
+	},
+	json: func(e *pb.HistoryEntry) any {
+		return struct {
+			AtMs    int64  `json:"at_ms"`
+			Holder  string `json:"holder"`
+			Token   string `json:"token"`
+			Action  string `json:"action"`
+			Subject string `json:"subject"`
+		}{e.AtMs, e.Holder, e.Token, e.Action, e.Subject}
 	},
 }

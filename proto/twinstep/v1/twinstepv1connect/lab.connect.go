@@ -57,6 +57,8 @@ const (
 	LabServiceAddProgramProcedure = "/twinstep.v1.LabService/AddProgram"
 	// LabServiceListProgramsProcedure is the fully-qualified name of the LabService's ListPrograms RPC.
 	LabServiceListProgramsProcedure = "/twinstep.v1.LabService/ListPrograms"
+	// LabServiceListHistoryProcedure is the fully-qualified name of the LabService's ListHistory RPC.
+	LabServiceListHistoryProcedure = "/twinstep.v1.LabService/ListHistory"
 )
 
 // LabServiceClient is a client for the twinstep.v1.LabService service.
@@ -85,6 +87,9 @@ type LabServiceClient interface {
 	// an operator may add native code.
 	AddProgram(context.Context, *v1.AddProgramRequest) (*v1.AddProgramResponse, error)
 	ListPrograms(context.Context, *v1.ListProgramsRequest) (*v1.ListProgramsResponse, error)
+	// ListHistory says who changed what, oldest first. Only an operator sees the
+	// entries that are not about a batch.
+	ListHistory(context.Context, *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error)
 }
 
 // NewLabServiceClient constructs a client for the twinstep.v1.LabService service. By default, it
@@ -170,6 +175,12 @@ func NewLabServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(labServiceMethods.ByName("ListPrograms")),
 			connect.WithClientOptions(opts...),
 		),
+		listHistory: connect.NewClient[v1.ListHistoryRequest, v1.ListHistoryResponse](
+			httpClient,
+			baseURL+LabServiceListHistoryProcedure,
+			connect.WithSchema(labServiceMethods.ByName("ListHistory")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -187,6 +198,7 @@ type labServiceClient struct {
 	listAlarms   *connect.Client[v1.ListAlarmsRequest, v1.ListAlarmsResponse]
 	addProgram   *connect.Client[v1.AddProgramRequest, v1.AddProgramResponse]
 	listPrograms *connect.Client[v1.ListProgramsRequest, v1.ListProgramsResponse]
+	listHistory  *connect.Client[v1.ListHistoryRequest, v1.ListHistoryResponse]
 }
 
 // Submit calls twinstep.v1.LabService.Submit.
@@ -297,6 +309,15 @@ func (c *labServiceClient) ListPrograms(ctx context.Context, req *v1.ListProgram
 	return nil, err
 }
 
+// ListHistory calls twinstep.v1.LabService.ListHistory.
+func (c *labServiceClient) ListHistory(ctx context.Context, req *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error) {
+	response, err := c.listHistory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LabServiceHandler is an implementation of the twinstep.v1.LabService service.
 type LabServiceHandler interface {
 	// Submit durably stores all of the jobs or none. The same jobs under the same
@@ -323,6 +344,9 @@ type LabServiceHandler interface {
 	// an operator may add native code.
 	AddProgram(context.Context, *v1.AddProgramRequest) (*v1.AddProgramResponse, error)
 	ListPrograms(context.Context, *v1.ListProgramsRequest) (*v1.ListProgramsResponse, error)
+	// ListHistory says who changed what, oldest first. Only an operator sees the
+	// entries that are not about a batch.
+	ListHistory(context.Context, *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error)
 }
 
 // NewLabServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -404,6 +428,12 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(labServiceMethods.ByName("ListPrograms")),
 		connect.WithHandlerOptions(opts...),
 	)
+	labServiceListHistoryHandler := connect.NewUnaryHandlerSimple(
+		LabServiceListHistoryProcedure,
+		svc.ListHistory,
+		connect.WithSchema(labServiceMethods.ByName("ListHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/twinstep.v1.LabService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LabServiceSubmitProcedure:
@@ -430,6 +460,8 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 			labServiceAddProgramHandler.ServeHTTP(w, r)
 		case LabServiceListProgramsProcedure:
 			labServiceListProgramsHandler.ServeHTTP(w, r)
+		case LabServiceListHistoryProcedure:
+			labServiceListHistoryHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -485,4 +517,8 @@ func (UnimplementedLabServiceHandler) AddProgram(context.Context, *v1.AddProgram
 
 func (UnimplementedLabServiceHandler) ListPrograms(context.Context, *v1.ListProgramsRequest) (*v1.ListProgramsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.ListPrograms is not implemented"))
+}
+
+func (UnimplementedLabServiceHandler) ListHistory(context.Context, *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.ListHistory is not implemented"))
 }
