@@ -118,3 +118,15 @@ func TestJobsThatWorkersSawFailNeedNoReplayBeforeTheirBatchStops(t *testing.T) {
 		t.Errorf("got %q", c.stopped())
 	}
 }
+
+func TestAnotherBatchsRunsDoNotKeepAHopelessOneGoing(t *testing.T) {
+	c := newCrashingBatch(t, func(int) bool { return true })
+	c.Do(Command(Stage("b", nil, Spec(Lasting, 0, 5))))
+	c.Do(c.Grant(ledger.JobID{Batch: 2}, c.bob))
+	for index := range 10 {
+		c.crash(index)
+	}
+	if c.stopped() == "" || ledger.ReadBatch(c.Store, "b").Stopped != "" {
+		t.Errorf("got %q", c.stopped())
+	}
+}
