@@ -50,9 +50,9 @@ worker at fault, with evidence that anyone can check.`,
 	// The help lists commands in the order in which people come to need them.
 	cobra.EnableCommandSorting = false
 	heading("For a lab:",
-		sweepCommand(a), submitCommand(a), statusCommand(a), waitCommand(a), resultsCommand(a), dashboardCommand(a),
+		sweepCommand(a), submitCommand(a), statusCommand(a), waitCommand(a), reportCommand(a), resultsCommand(a), dashboardCommand(a),
 		cancelCommand(a), retryCommand(a), jobCommand(a), verdictsCommand(a), evidenceCommand(a), programCommand(a), runCommand(a))
-	heading("For a worker's owner:", workerCommand(a))
+	heading("For a worker's owner:", workerCommand(a), accountsCommand(a))
 	heading("For the operator:",
 		initCommand(a), coordinatorCommand(), clusterCommand(a), tokenCommand(a), ownerCommand(a), ownersCommand(a),
 		workersCommand(a), auditCommand(a), alarmsCommand(a), historyCommand(a), dropCommand(a),

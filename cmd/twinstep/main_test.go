@@ -45,7 +45,7 @@ func TestScripts(t *testing.T) {
 		},
 		Condition: condition,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"exits": exits, "until": until, "capture": capture, "write": write, "series": series, "accepted": accepted,
+			"exits": exits, "until": until, "capture": capture, "write": write, "series": series, "accepted": accepted, "now": now,
 		},
 	})
 }
@@ -103,6 +103,12 @@ func capture(ts *testscript.TestScript, _ bool, args []string) {
 		ts.Fatalf("no match for %s in %s", args[2], args[1])
 	}
 	ts.Setenv(args[0], match[1])
+}
+
+// now VARIABLE sets the variable to a time that is after all that has happened so far.
+func now(ts *testscript.TestScript, _ bool, args []string) {
+	time.Sleep(2 * time.Millisecond)
+	ts.Setenv(args[0], time.Now().Format(time.RFC3339Nano))
 }
 
 // write FILE COUNT TEXT writes the text so many times, with no line break.

@@ -60,7 +60,7 @@ func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
 		"an expired token": {with(expired), nothing},
 		"a revoked token":  {with(revoked), nothing},
 		"a join token": {with(r.token(pb.Role_ROLE_JOIN, "north", 0)), func(_, m string) bool {
-			return slices.Contains([]string{"Enrol", "ListWorkers", "ListOwners", "ListVerdicts", "GetEvidence"}, m)
+			return slices.Contains([]string{"Enrol", "ListWorkers", "ListOwners", "ListVerdicts", "GetEvidence", "ListAccounts"}, m)
 		}},
 		"a certificate": {r.puppet("south").web, func(_, m string) bool { return m == "Attend" }},
 		"a reader":      {with(r.token(pb.Role_ROLE_READER, "r", 0)), func(s, m string) bool { return s != "PeerService" && reads(m) }},

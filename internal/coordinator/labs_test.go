@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -117,6 +118,8 @@ func TestNoRoleOfOneLabReachesAnotherLab(t *testing.T) {
 		"LabService/ListAlarms":   {`{"batch": "` + alarmed + `"}`, all},
 		"LabService/ListPrograms": {all},
 		"LabService/ListHistory":  {batch, all},
+		"LabService/GetReport":    {batch},
+		"LabService/ListAccounts": nil, // see below
 		"LabService/GetJob":       {`{"batch": "ice:secret-mon", "job": "secret-job"}`},
 		"LabService/GetEvidence":  {fmt.Sprintf(`{"verdict": %d}`, verdict)},
 
@@ -152,6 +155,14 @@ func TestNoRoleOfOneLabReachesAnotherLab(t *testing.T) {
 				}
 			}
 		}
+	}
+	for who, token := range outsiders {
+		if accounts := must(r.as(token).Accounts(r.ctx, time.Time{}, time.Time{})); len(accounts) > 0 {
+			t.Errorf("%s sees the accounts %v", who, accounts)
+		}
+	}
+	if len(must(ice.Accounts(r.ctx, time.Time{}, time.Time{}))) == 0 {
+		t.Error("the lab itself sees no accounts")
 	}
 	if after := collect(r.History(r.ctx, "")); len(after) != len(before) {
 		t.Errorf("the outsiders did %v", after[len(before):])

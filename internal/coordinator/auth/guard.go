@@ -31,9 +31,9 @@ type Guard struct {
 	adminDigest string
 
 	// What tokens have in hand: see limits.go.
-	submits              chan struct{} // a place for each submission being read
-	submitters, requests limit.Quota[string]
-	accounts             limit.Accounts[string, account]
+	submits                             chan struct{} // a place for each submission being read
+	submitters, requests, readingOwners limit.Quota[string]
+	accounts                            limit.Accounts[string, account]
 }
 
 // NewGuard takes the digest of the first operator token, in hex, which is good
@@ -77,6 +77,7 @@ func (g *Guard) Procedures(next http.Handler) http.Handler {
 func (g *Guard) Procedure(rule Rule, next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		next := next
 		c, err := g.admit(r, rule)
 		if c.Token != nil {
 			if g.takeTurn(c.Token) {
@@ -88,6 +89,9 @@ func (g *Guard) Procedure(rule Rule, next http.Handler) http.Handler {
 		if err != nil {
 			refusals.Write(w, r, err)
 			return
+		}
+		if rule.ownersInTurn && c.Owner() != "" {
+			next = g.inOwnersTurn(c.Owner(), next)
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))
 	})

@@ -91,6 +91,19 @@ func (g *Guard) takeTurn(token *pb.Token) bool {
 	return g.requests.Take(token.Id, requestsPerToken)
 }
 
+// inOwnersTurn has one owner's calls wait for each other.
+func (g *Guard) inOwnersTurn(owner string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for !g.readingOwners.Take(owner, 1) {
+			if !notify.Sleep(r.Context(), 100*time.Millisecond) {
+				return
+			}
+		}
+		defer g.readingOwners.Return(owner)
+		next.ServeHTTP(w, r)
+	})
+}
+
 // InTurn bounds the submissions and audits that are in memory at once. No one
 // token can take every turn.
 func (g *Guard) InTurn(next http.Handler) http.Handler {

@@ -22,6 +22,9 @@ type Rule struct {
 	local bool
 	// everyLab calls are closed to a token that is confined to one lab.
 	everyLab bool
+	// With ownersInTurn, a node answers one call of each owner at a time, because owners are
+	// not trusted and these calls read much.
+	ownersInTurn bool
 }
 
 // The rules that several calls share.
@@ -30,7 +33,7 @@ var (
 	maySubmit  = Rule{roles: []pb.Role{pb.Role_ROLE_OPERATOR, pb.Role_ROLE_SUBMITTER}}
 	mayRead    = Rule{roles: []pb.Role{pb.Role_ROLE_OPERATOR, pb.Role_ROLE_SUBMITTER, pb.Role_ROLE_READER}}
 	// These calls show the holder of a join token only what is about its own workers.
-	mayReadOrOwn = Rule{roles: append([]pb.Role{pb.Role_ROLE_JOIN}, mayRead.roles...)}
+	mayReadOrOwn = Rule{roles: append([]pb.Role{pb.Role_ROLE_JOIN}, mayRead.roles...), ownersInTurn: true}
 	// MaySeeMetrics is [MayMonitor] for what sums up the work of every lab.
 	MaySeeMetrics = Rule{roles: mayRead.roles, local: true, everyLab: true}
 	// MayMonitor works when the cluster does not.
@@ -52,6 +55,8 @@ var rules = map[string]Rule{
 	twinstepv1connect.LabServiceAuditProcedure:        maySubmit,
 	twinstepv1connect.LabServiceListAlarmsProcedure:   mayRead,
 	twinstepv1connect.LabServiceListHistoryProcedure:  mayRead,
+	twinstepv1connect.LabServiceGetReportProcedure:    mayRead,
+	twinstepv1connect.LabServiceListAccountsProcedure: mayReadOrOwn,
 
 	twinstepv1connect.OperatorServiceGetNodeProcedure:       MayMonitor,
 	twinstepv1connect.OperatorServiceListWorkersProcedure:   mayReadOrOwn,

@@ -88,6 +88,7 @@ func (t *tx) refute(h Held, steps *pb.Steps) {
 		t.expose(h)
 	}
 	if holdsAccepted(h.Job, h.Attempt) {
+		t.overturn(h.Job)
 		t.suspendVoucher(h.Attempt)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 // condemn raises an alarm on an open job whose own run has been shown to be wrong.
 func (t *tx) condemn(job *ledgerpb.Job, alarm *pb.Alarm) {
+	t.overturn(job)
 	if Recalled(job) {
 		t.endRecall(job, recallRefuted)
 	}

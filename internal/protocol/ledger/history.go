@@ -128,6 +128,11 @@ func ReadBlobs(r Reader) iter.Seq[*pb.Content] {
 	}
 }
 
+// ReadOwner returns an owner's record, or nil.
+func ReadOwner(r Reader, name string) *ledgerpb.Owner {
+	return get[ledgerpb.Owner](r, owners.key().name(name))
+}
+
 // ReadOwners lists the owners, by name.
 func ReadOwners(r Reader, page []byte) iter.Seq2[[]byte, *ledgerpb.Owner] {
 	return scan[ledgerpb.Owner](r, owners.key(), page)

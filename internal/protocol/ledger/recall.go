@@ -200,6 +200,9 @@ func (t *tx) cancelRecalls(b *Batch) {
 }
 
 func (t *tx) endRecall(job *ledgerpb.Job, how pb.Recall) {
+	if how != recallUnchecked {
+		t.confirm(job, t.recheckers(job))
+	}
 	job.Recall = how
 	b := t.batches[job.Batch]
 	b.OpenRecalls--

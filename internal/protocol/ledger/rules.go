@@ -185,6 +185,7 @@ func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, output *pb.Conten
 		Root:    a.Root,
 		Owners:  ownersOf(vouchers),
 	})
+	t.confirm(job, vouchers)
 	if job.Audited != nil {
 		t.compareWithAudited(Held{a, job})
 	} else {

@@ -128,8 +128,10 @@ type Batch struct {
 	// For an audit: the jobs whose trace was wrong, although their output is right.
 	WrongTraces uint32 `protobuf:"varint,60,opt,name=wrong_traces,json=wrongTraces,proto3" json:"wrong_traces,omitempty"`
 	// Accepted jobs that are being checked again, and the recalls there have been in all.
-	OpenRecalls   uint32 `protobuf:"varint,61,opt,name=open_recalls,json=openRecalls,proto3" json:"open_recalls,omitempty"`
-	Recalls       uint32 `protobuf:"varint,62,opt,name=recalls,proto3" json:"recalls,omitempty"`
+	OpenRecalls uint32 `protobuf:"varint,61,opt,name=open_recalls,json=openRecalls,proto3" json:"open_recalls,omitempty"`
+	Recalls     uint32 `protobuf:"varint,62,opt,name=recalls,proto3" json:"recalls,omitempty"`
+	// When a run of one of its jobs was last confirmed or overturned.
+	AccountedMs   int64 `protobuf:"varint,70,opt,name=accounted_ms,json=accountedMs,proto3" json:"accounted_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,13 @@ func (x *Batch) GetRecalls() uint32 {
 	return 0
 }
 
+func (x *Batch) GetAccountedMs() int64 {
+	if x != nil {
+		return x.AccountedMs
+	}
+	return 0
+}
+
 type Job struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Batch    uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -364,6 +373,8 @@ type Job struct {
 	Recall v1.Recall `protobuf:"varint,60,opt,name=recall,proto3,enum=twinstep.v1.Recall" json:"recall,omitempty"`
 	// Its accepted output has been shown to be wrong.
 	Alarm bool `protobuf:"varint,61,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	// When the accepted run itself was shown to be wrong.
+	OverturnedMs int64 `protobuf:"varint,70,opt,name=overturned_ms,json=overturnedMs,proto3" json:"overturned_ms,omitempty"`
 	// The owners of the trusted workers that vouched for its result, which names only
 	// the referee. If that trust is withdrawn, they must not recheck their own word.
 	TrustedOwners []string `protobuf:"bytes,30,rep,name=trusted_owners,json=trustedOwners,proto3" json:"trusted_owners,omitempty"`
@@ -478,6 +489,13 @@ func (x *Job) GetAlarm() bool {
 	return false
 }
 
+func (x *Job) GetOverturnedMs() int64 {
+	if x != nil {
+		return x.OverturnedMs
+	}
+	return 0
+}
+
 func (x *Job) GetTrustedOwners() []string {
 	if x != nil {
 		return x.TrustedOwners
@@ -590,7 +608,9 @@ type Attempt struct {
 	// A second list for its owner, from which a recall takes nothing away.
 	EarlierOfAll *Voucher `protobuf:"bytes,66,opt,name=earlier_of_all,json=earlierOfAll,proto3" json:"earlier_of_all,omitempty"`
 	// In a recall: its root differs from the accepted one, and its output does not.
-	SameOutput    bool `protobuf:"varint,67,opt,name=same_output,json=sameOutput,proto3" json:"same_output,omitempty"`
+	SameOutput bool `protobuf:"varint,67,opt,name=same_output,json=sameOutput,proto3" json:"same_output,omitempty"`
+	// When it earned its owner pay.
+	ConfirmedMs   int64 `protobuf:"varint,70,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -833,6 +853,13 @@ func (x *Attempt) GetSameOutput() bool {
 		return x.SameOutput
 	}
 	return false
+}
+
+func (x *Attempt) GetConfirmedMs() int64 {
+	if x != nil {
+		return x.ConfirmedMs
+	}
+	return 0
 }
 
 type Worker struct {
@@ -1326,7 +1353,7 @@ var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xe0\x05\n" +
+	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x83\x06\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1359,7 +1386,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bleft_out\x18\x17 \x01(\rR\aleftOut\x12!\n" +
 	"\fwrong_traces\x18< \x01(\rR\vwrongTraces\x12!\n" +
 	"\fopen_recalls\x18= \x01(\rR\vopenRecalls\x12\x18\n" +
-	"\arecalls\x18> \x01(\rR\arecalls\"\xb5\x03\n" +
+	"\arecalls\x18> \x01(\rR\arecalls\x12!\n" +
+	"\faccounted_ms\x18F \x01(\x03R\vaccountedMs\"\xda\x03\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -1371,11 +1399,12 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\x122\n" +
 	"\aaudited\x18\f \x01(\v2\x18.twinstep.ledger.AuditedR\aaudited\x12+\n" +
 	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x14\n" +
-	"\x05alarm\x18= \x01(\bR\x05alarm\x12%\n" +
+	"\x05alarm\x18= \x01(\bR\x05alarm\x12#\n" +
+	"\roverturned_ms\x18F \x01(\x03R\foverturnedMs\x12%\n" +
 	"\x0etrusted_owners\x18\x1e \x03(\tR\rtrustedOwners\"5\n" +
 	"\aAudited\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\xbb\b\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\xde\b\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -1410,7 +1439,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x10earlier_of_owner\x18A \x01(\v2\x18.twinstep.ledger.VoucherR\x0eearlierOfOwner\x12>\n" +
 	"\x0eearlier_of_all\x18B \x01(\v2\x18.twinstep.ledger.VoucherR\fearlierOfAll\x12\x1f\n" +
 	"\vsame_output\x18C \x01(\bR\n" +
-	"sameOutputJ\x04\b\x13\x10\x14\"\xe3\x04\n" +
+	"sameOutput\x12!\n" +
+	"\fconfirmed_ms\x18F \x01(\x03R\vconfirmedMsJ\x04\b\x13\x10\x14\"\xe3\x04\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

@@ -1670,11 +1670,212 @@ func (x *ListHistoryResponse) GetNextPage() []byte {
 	return nil
 }
 
+type GetReportRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReportRequest) Reset() {
+	*x = GetReportRequest{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReportRequest) ProtoMessage() {}
+
+func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReportRequest.ProtoReflect.Descriptor instead.
+func (*GetReportRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *GetReportRequest) GetBatch() string {
+	if x != nil {
+		return x.Batch
+	}
+	return ""
+}
+
+type GetReportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Report        *BatchReport           `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReportResponse) Reset() {
+	*x = GetReportResponse{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReportResponse) ProtoMessage() {}
+
+func (x *GetReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReportResponse.ProtoReflect.Descriptor instead.
+func (*GetReportResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *GetReportResponse) GetReport() *BatchReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+type ListAccountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The period includes its start, and not its end. An end of zero is the present.
+	SinceMs       int64  `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	UntilMs       int64  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	Page          []byte `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccountsRequest) Reset() {
+	*x = ListAccountsRequest{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccountsRequest) ProtoMessage() {}
+
+func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
+func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ListAccountsRequest) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *ListAccountsRequest) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *ListAccountsRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ListAccountsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Accounts      []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	NextPage      []byte                 `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccountsResponse) Reset() {
+	*x = ListAccountsResponse{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccountsResponse) ProtoMessage() {}
+
+func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
+func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListAccountsResponse) GetAccounts() []*Account {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *ListAccountsResponse) GetNextPage() []byte {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
 var File_twinstep_v1_lab_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\n" +
-	"\x15twinstep/v1/lab.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x83\x01\n" +
+	"\x15twinstep/v1/lab.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\x1a\x18twinstep/v1/report.proto\"\x83\x01\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x123\n" +
 	"\aoptions\x18\x02 \x01(\v2\x19.twinstep.v1.BatchOptionsR\aoptions\x12'\n" +
@@ -1779,7 +1980,18 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x04page\x18\x02 \x01(\fR\x04page\"g\n" +
 	"\x13ListHistoryResponse\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.twinstep.v1.HistoryEntryR\aentries\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\xe5\a\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"(\n" +
+	"\x10GetReportRequest\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\tR\x05batch\"E\n" +
+	"\x11GetReportResponse\x120\n" +
+	"\x06report\x18\x01 \x01(\v2\x18.twinstep.v1.BatchReportR\x06report\"_\n" +
+	"\x13ListAccountsRequest\x12\x19\n" +
+	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x12\n" +
+	"\x04page\x18\x03 \x01(\fR\x04page\"e\n" +
+	"\x14ListAccountsResponse\x120\n" +
+	"\baccounts\x18\x01 \x03(\v2\x14.twinstep.v1.AccountR\baccounts\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\x86\t\n" +
 	"\n" +
 	"LabService\x12A\n" +
 	"\x06Submit\x12\x1a.twinstep.v1.SubmitRequest\x1a\x1b.twinstep.v1.SubmitResponse\x12A\n" +
@@ -1795,7 +2007,9 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"ListAlarms\x12\x1e.twinstep.v1.ListAlarmsRequest\x1a\x1f.twinstep.v1.ListAlarmsResponse\x12M\n" +
 	"\n" +
 	"AddProgram\x12\x1e.twinstep.v1.AddProgramRequest\x1a\x1f.twinstep.v1.AddProgramResponse\x12S\n" +
-	"\fListPrograms\x12 .twinstep.v1.ListProgramsRequest\x1a!.twinstep.v1.ListProgramsResponse\x12P\n" +
+	"\fListPrograms\x12 .twinstep.v1.ListProgramsRequest\x1a!.twinstep.v1.ListProgramsResponse\x12J\n" +
+	"\tGetReport\x12\x1d.twinstep.v1.GetReportRequest\x1a\x1e.twinstep.v1.GetReportResponse\x12S\n" +
+	"\fListAccounts\x12 .twinstep.v1.ListAccountsRequest\x1a!.twinstep.v1.ListAccountsResponse\x12P\n" +
 	"\vListHistory\x12\x1f.twinstep.v1.ListHistoryRequest\x1a .twinstep.v1.ListHistoryResponseB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
 
 var (
@@ -1810,7 +2024,7 @@ func file_twinstep_v1_lab_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_lab_proto_rawDescData
 }
 
-var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_twinstep_v1_lab_proto_goTypes = []any{
 	(*SubmitRequest)(nil),        // 0: twinstep.v1.SubmitRequest
 	(*NewJob)(nil),               // 1: twinstep.v1.NewJob
@@ -1841,74 +2055,86 @@ var file_twinstep_v1_lab_proto_goTypes = []any{
 	(*ListProgramsResponse)(nil), // 26: twinstep.v1.ListProgramsResponse
 	(*ListHistoryRequest)(nil),   // 27: twinstep.v1.ListHistoryRequest
 	(*ListHistoryResponse)(nil),  // 28: twinstep.v1.ListHistoryResponse
-	nil,                          // 29: twinstep.v1.GetJobResponse.WorkersEntry
-	(*BatchOptions)(nil),         // 30: twinstep.v1.BatchOptions
-	(*Content)(nil),              // 31: twinstep.v1.Content
-	(*Mount)(nil),                // 32: twinstep.v1.Mount
-	(*Batch)(nil),                // 33: twinstep.v1.Batch
-	(*Result)(nil),               // 34: twinstep.v1.Result
-	(VerdictKind)(0),             // 35: twinstep.v1.VerdictKind
-	(*Verdict)(nil),              // 36: twinstep.v1.Verdict
-	(*Job)(nil),                  // 37: twinstep.v1.Job
-	(*Evidence)(nil),             // 38: twinstep.v1.Evidence
-	(*Alarm)(nil),                // 39: twinstep.v1.Alarm
-	(*Program)(nil),              // 40: twinstep.v1.Program
-	(*HistoryEntry)(nil),         // 41: twinstep.v1.HistoryEntry
+	(*GetReportRequest)(nil),     // 29: twinstep.v1.GetReportRequest
+	(*GetReportResponse)(nil),    // 30: twinstep.v1.GetReportResponse
+	(*ListAccountsRequest)(nil),  // 31: twinstep.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil), // 32: twinstep.v1.ListAccountsResponse
+	nil,                          // 33: twinstep.v1.GetJobResponse.WorkersEntry
+	(*BatchOptions)(nil),         // 34: twinstep.v1.BatchOptions
+	(*Content)(nil),              // 35: twinstep.v1.Content
+	(*Mount)(nil),                // 36: twinstep.v1.Mount
+	(*Batch)(nil),                // 37: twinstep.v1.Batch
+	(*Result)(nil),               // 38: twinstep.v1.Result
+	(VerdictKind)(0),             // 39: twinstep.v1.VerdictKind
+	(*Verdict)(nil),              // 40: twinstep.v1.Verdict
+	(*Job)(nil),                  // 41: twinstep.v1.Job
+	(*Evidence)(nil),             // 42: twinstep.v1.Evidence
+	(*Alarm)(nil),                // 43: twinstep.v1.Alarm
+	(*Program)(nil),              // 44: twinstep.v1.Program
+	(*HistoryEntry)(nil),         // 45: twinstep.v1.HistoryEntry
+	(*BatchReport)(nil),          // 46: twinstep.v1.BatchReport
+	(*Account)(nil),              // 47: twinstep.v1.Account
 }
 var file_twinstep_v1_lab_proto_depIdxs = []int32{
-	30, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
+	34, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
 	1,  // 1: twinstep.v1.SubmitRequest.jobs:type_name -> twinstep.v1.NewJob
-	31, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
-	32, // 3: twinstep.v1.NewJob.files:type_name -> twinstep.v1.Mount
-	33, // 4: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
-	33, // 5: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
-	33, // 6: twinstep.v1.RetryResponse.batch:type_name -> twinstep.v1.Batch
-	33, // 7: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
+	35, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
+	36, // 3: twinstep.v1.NewJob.files:type_name -> twinstep.v1.Mount
+	37, // 4: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
+	37, // 5: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
+	37, // 6: twinstep.v1.RetryResponse.batch:type_name -> twinstep.v1.Batch
+	37, // 7: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
 	12, // 8: twinstep.v1.ListResultsResponse.results:type_name -> twinstep.v1.JobResult
-	34, // 9: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
-	35, // 10: twinstep.v1.ListVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
-	36, // 11: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	37, // 12: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
-	29, // 13: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
-	36, // 14: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
-	38, // 15: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
-	33, // 16: twinstep.v1.AuditResponse.audit:type_name -> twinstep.v1.Batch
-	39, // 17: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	31, // 18: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
-	40, // 19: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
-	40, // 20: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
-	41, // 21: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
-	0,  // 22: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
-	4,  // 23: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
-	6,  // 24: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
-	8,  // 25: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
-	10, // 26: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
-	13, // 27: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
-	15, // 28: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
-	17, // 29: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
-	19, // 30: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
-	21, // 31: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
-	23, // 32: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
-	25, // 33: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
-	27, // 34: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
-	3,  // 35: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
-	5,  // 36: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
-	7,  // 37: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
-	9,  // 38: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
-	11, // 39: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
-	14, // 40: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
-	16, // 41: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
-	18, // 42: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
-	20, // 43: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
-	22, // 44: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
-	24, // 45: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
-	26, // 46: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
-	28, // 47: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
-	35, // [35:48] is the sub-list for method output_type
-	22, // [22:35] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	38, // 9: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
+	39, // 10: twinstep.v1.ListVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
+	40, // 11: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	41, // 12: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
+	33, // 13: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
+	40, // 14: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
+	42, // 15: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
+	37, // 16: twinstep.v1.AuditResponse.audit:type_name -> twinstep.v1.Batch
+	43, // 17: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	35, // 18: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
+	44, // 19: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
+	44, // 20: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
+	45, // 21: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
+	46, // 22: twinstep.v1.GetReportResponse.report:type_name -> twinstep.v1.BatchReport
+	47, // 23: twinstep.v1.ListAccountsResponse.accounts:type_name -> twinstep.v1.Account
+	0,  // 24: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
+	4,  // 25: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
+	6,  // 26: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
+	8,  // 27: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
+	10, // 28: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
+	13, // 29: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
+	15, // 30: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
+	17, // 31: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
+	19, // 32: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
+	21, // 33: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
+	23, // 34: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
+	25, // 35: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
+	29, // 36: twinstep.v1.LabService.GetReport:input_type -> twinstep.v1.GetReportRequest
+	31, // 37: twinstep.v1.LabService.ListAccounts:input_type -> twinstep.v1.ListAccountsRequest
+	27, // 38: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
+	3,  // 39: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
+	5,  // 40: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
+	7,  // 41: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
+	9,  // 42: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
+	11, // 43: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
+	14, // 44: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
+	16, // 45: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
+	18, // 46: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
+	20, // 47: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
+	22, // 48: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
+	24, // 49: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
+	26, // 50: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
+	30, // 51: twinstep.v1.LabService.GetReport:output_type -> twinstep.v1.GetReportResponse
+	32, // 52: twinstep.v1.LabService.ListAccounts:output_type -> twinstep.v1.ListAccountsResponse
+	28, // 53: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
+	39, // [39:54] is the sub-list for method output_type
+	24, // [24:39] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_lab_proto_init() }
@@ -1919,6 +2145,7 @@ func file_twinstep_v1_lab_proto_init() {
 	file_twinstep_v1_content_proto_init()
 	file_twinstep_v1_game_proto_init()
 	file_twinstep_v1_records_proto_init()
+	file_twinstep_v1_report_proto_init()
 	file_twinstep_v1_lab_proto_msgTypes[1].OneofWrappers = []any{
 		(*NewJob_Input)(nil),
 		(*NewJob_InputBlob)(nil),
@@ -1930,7 +2157,7 @@ func file_twinstep_v1_lab_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_lab_proto_rawDesc), len(file_twinstep_v1_lab_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

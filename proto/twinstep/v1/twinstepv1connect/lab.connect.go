@@ -57,6 +57,10 @@ const (
 	LabServiceAddProgramProcedure = "/twinstep.v1.LabService/AddProgram"
 	// LabServiceListProgramsProcedure is the fully-qualified name of the LabService's ListPrograms RPC.
 	LabServiceListProgramsProcedure = "/twinstep.v1.LabService/ListPrograms"
+	// LabServiceGetReportProcedure is the fully-qualified name of the LabService's GetReport RPC.
+	LabServiceGetReportProcedure = "/twinstep.v1.LabService/GetReport"
+	// LabServiceListAccountsProcedure is the fully-qualified name of the LabService's ListAccounts RPC.
+	LabServiceListAccountsProcedure = "/twinstep.v1.LabService/ListAccounts"
 	// LabServiceListHistoryProcedure is the fully-qualified name of the LabService's ListHistory RPC.
 	LabServiceListHistoryProcedure = "/twinstep.v1.LabService/ListHistory"
 )
@@ -87,6 +91,11 @@ type LabServiceClient interface {
 	// an operator may add native code.
 	AddProgram(context.Context, *v1.AddProgramRequest) (*v1.AddProgramResponse, error)
 	ListPrograms(context.Context, *v1.ListProgramsRequest) (*v1.ListProgramsResponse, error)
+	// GetReport reads every job of a batch, so it is not for asking again and again.
+	GetReport(context.Context, *v1.GetReportRequest) (*v1.GetReportResponse, error)
+	// ListAccounts sums up confirmed work. Each page covers some of the jobs, so the
+	// caller adds the pages together. The sums for a period that has ended never change.
+	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
 	// ListHistory says who changed what, oldest first. Only an operator sees the
 	// entries that are not about a batch.
 	ListHistory(context.Context, *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error)
@@ -175,6 +184,18 @@ func NewLabServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(labServiceMethods.ByName("ListPrograms")),
 			connect.WithClientOptions(opts...),
 		),
+		getReport: connect.NewClient[v1.GetReportRequest, v1.GetReportResponse](
+			httpClient,
+			baseURL+LabServiceGetReportProcedure,
+			connect.WithSchema(labServiceMethods.ByName("GetReport")),
+			connect.WithClientOptions(opts...),
+		),
+		listAccounts: connect.NewClient[v1.ListAccountsRequest, v1.ListAccountsResponse](
+			httpClient,
+			baseURL+LabServiceListAccountsProcedure,
+			connect.WithSchema(labServiceMethods.ByName("ListAccounts")),
+			connect.WithClientOptions(opts...),
+		),
 		listHistory: connect.NewClient[v1.ListHistoryRequest, v1.ListHistoryResponse](
 			httpClient,
 			baseURL+LabServiceListHistoryProcedure,
@@ -198,6 +219,8 @@ type labServiceClient struct {
 	listAlarms   *connect.Client[v1.ListAlarmsRequest, v1.ListAlarmsResponse]
 	addProgram   *connect.Client[v1.AddProgramRequest, v1.AddProgramResponse]
 	listPrograms *connect.Client[v1.ListProgramsRequest, v1.ListProgramsResponse]
+	getReport    *connect.Client[v1.GetReportRequest, v1.GetReportResponse]
+	listAccounts *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
 	listHistory  *connect.Client[v1.ListHistoryRequest, v1.ListHistoryResponse]
 }
 
@@ -309,6 +332,24 @@ func (c *labServiceClient) ListPrograms(ctx context.Context, req *v1.ListProgram
 	return nil, err
 }
 
+// GetReport calls twinstep.v1.LabService.GetReport.
+func (c *labServiceClient) GetReport(ctx context.Context, req *v1.GetReportRequest) (*v1.GetReportResponse, error) {
+	response, err := c.getReport.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAccounts calls twinstep.v1.LabService.ListAccounts.
+func (c *labServiceClient) ListAccounts(ctx context.Context, req *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error) {
+	response, err := c.listAccounts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListHistory calls twinstep.v1.LabService.ListHistory.
 func (c *labServiceClient) ListHistory(ctx context.Context, req *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error) {
 	response, err := c.listHistory.CallUnary(ctx, connect.NewRequest(req))
@@ -344,6 +385,11 @@ type LabServiceHandler interface {
 	// an operator may add native code.
 	AddProgram(context.Context, *v1.AddProgramRequest) (*v1.AddProgramResponse, error)
 	ListPrograms(context.Context, *v1.ListProgramsRequest) (*v1.ListProgramsResponse, error)
+	// GetReport reads every job of a batch, so it is not for asking again and again.
+	GetReport(context.Context, *v1.GetReportRequest) (*v1.GetReportResponse, error)
+	// ListAccounts sums up confirmed work. Each page covers some of the jobs, so the
+	// caller adds the pages together. The sums for a period that has ended never change.
+	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
 	// ListHistory says who changed what, oldest first. Only an operator sees the
 	// entries that are not about a batch.
 	ListHistory(context.Context, *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error)
@@ -428,6 +474,18 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(labServiceMethods.ByName("ListPrograms")),
 		connect.WithHandlerOptions(opts...),
 	)
+	labServiceGetReportHandler := connect.NewUnaryHandlerSimple(
+		LabServiceGetReportProcedure,
+		svc.GetReport,
+		connect.WithSchema(labServiceMethods.ByName("GetReport")),
+		connect.WithHandlerOptions(opts...),
+	)
+	labServiceListAccountsHandler := connect.NewUnaryHandlerSimple(
+		LabServiceListAccountsProcedure,
+		svc.ListAccounts,
+		connect.WithSchema(labServiceMethods.ByName("ListAccounts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	labServiceListHistoryHandler := connect.NewUnaryHandlerSimple(
 		LabServiceListHistoryProcedure,
 		svc.ListHistory,
@@ -460,6 +518,10 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 			labServiceAddProgramHandler.ServeHTTP(w, r)
 		case LabServiceListProgramsProcedure:
 			labServiceListProgramsHandler.ServeHTTP(w, r)
+		case LabServiceGetReportProcedure:
+			labServiceGetReportHandler.ServeHTTP(w, r)
+		case LabServiceListAccountsProcedure:
+			labServiceListAccountsHandler.ServeHTTP(w, r)
 		case LabServiceListHistoryProcedure:
 			labServiceListHistoryHandler.ServeHTTP(w, r)
 		default:
@@ -517,6 +579,14 @@ func (UnimplementedLabServiceHandler) AddProgram(context.Context, *v1.AddProgram
 
 func (UnimplementedLabServiceHandler) ListPrograms(context.Context, *v1.ListProgramsRequest) (*v1.ListProgramsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.ListPrograms is not implemented"))
+}
+
+func (UnimplementedLabServiceHandler) GetReport(context.Context, *v1.GetReportRequest) (*v1.GetReportResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.GetReport is not implemented"))
+}
+
+func (UnimplementedLabServiceHandler) ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.ListAccounts is not implemented"))
 }
 
 func (UnimplementedLabServiceHandler) ListHistory(context.Context, *v1.ListHistoryRequest) (*v1.ListHistoryResponse, error) {

@@ -1,0 +1,299 @@
+package report
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// An Answer says in a word whether a batch can be trusted.
+type Answer string
+
+// The answers, from the worst to the best. A batch gets the worst that applies.
+const (
+	No         Answer = "no"          // an accepted output is wrong, or none was accepted
+	NotYet     Answer = "not-yet"     // jobs or recalls have yet to end
+	CheckFirst Answer = "check-first" // there is a reason to check some results, and nobody has
+	Partly     Answer = "partly"      // the accepted results are sound, but some jobs have none
+	Yes        Answer = "yes"
+)
+
+// A Summary is a report in sentences.
+type Summary struct {
+	Answer   Answer    `json:"answer"`
+	Headline string    `json:"headline"`
+	Next     Line      `json:"next"` // the reason for the answer, and what to do about it
+	Sections []Section `json:"sections"`
+}
+
+// A Section has at least one line.
+type Section struct {
+	Title string `json:"title"`
+	Lines []Line `json:"lines"`
+}
+
+// A Line may come with a command that shows or does more, and may be about one job.
+type Line struct {
+	Text    string `json:"text"`
+	Command string `json:"command,omitempty"`
+	Job     string `json:"job,omitempty"`
+	Grave   bool   `json:"grave,omitempty"` // it tells of something that is proved wrong
+}
+
+type explainer struct {
+	*pb.BatchReport
+	batch *pb.Batch
+}
+
+// Explain puts a report into sentences.
+func Explain(r *pb.BatchReport) Summary {
+	e := explainer{r, r.Batch}
+	var s Summary
+	if e.batch.Audit {
+		s.Answer, s.Headline, s.Next = e.answerForAudit()
+		s.Sections = []Section{{"Replayed", e.results()}}
+		return s
+	}
+	s.Answer, s.Headline, s.Next = e.answer()
+	s.Sections = []Section{
+		{"Results", e.results()}, {"Wrong runs", e.wrongRuns()}, {"Recalls", e.recalls()}, {"Alarms", e.alarms()}, {"Collusion", e.exposure()},
+	}
+	return s
+}
+
+func (e explainer) command(verb string, rest ...string) string {
+	return strings.Join(append([]string{"twinstep", verb, e.batch.Name}, rest...), " ")
+}
+
+func (e explainer) unended() uint32 { return e.batch.Jobs - e.batch.Accepted - e.lost() }
+
+func (e explainer) lost() uint32 { return e.batch.BothWrong + e.batch.Unresolved }
+
+func (e explainer) answer() (Answer, string, Line) {
+	switch b := e.batch; {
+	case b.Alarms > 0:
+		return No, fmt.Sprintf("No. %s wrong.", count(b.Alarms, "accepted output is", "accepted outputs are")), Line{
+			Text: "Delete any copy of what is listed under Alarms, and whatever you made from it. Then run it again.", Command: e.command("retry"),
+		}
+	case e.unended() > 0:
+		return NotYet, fmt.Sprintf("Not yet. %s not ended.", count(e.unended(), "job has", "jobs have")),
+			Line{Text: "No accepted output has been found wrong so far.", Command: e.command("wait")}
+	case b.OpenRecalls > 0:
+		return NotYet, fmt.Sprintf("Not yet. %s being checked again.", count(b.OpenRecalls, "result is", "results are")),
+			Line{Text: "A worker or an owner that vouched for them was found wrong on another job.", Command: e.command("wait")}
+	case b.Accepted == 0:
+		return No, "No. No job has a result.", Line{Text: "The reasons are below.", Command: e.command("results")}
+	case e.Doubtful > 0:
+		return CheckFirst, fmt.Sprintf("Check %s first.", count(e.Doubtful, "result", "results")), Line{
+			Text: "No output is known to be wrong, but a worker or an owner that vouched here has been found wrong or taken off work, " +
+				"and nobody has repeated its run. An audit settles it.",
+			Command: e.auditOfDoubtful(),
+		}
+	case e.lost() > 0:
+		return Partly, fmt.Sprintf("Partly. %s no result.", count(e.lost(), "job has", "jobs have")), Line{
+			Text: fmt.Sprintf("The %s be used.", count(b.Accepted, "accepted result can", "accepted results can")), Command: e.command("retry"),
+		}
+	}
+	reason := "Two owners agreed on each result, and no run differed."
+	if slices.ContainsFunc(e.Workers, func(w *pb.WorkerReport) bool { return len(w.Faults) > 0 || w.Refuted+w.Drifts > 0 }) {
+		reason = "Two owners agreed on each result. Some runs differed: they were thrown out, and are listed below."
+	}
+	return Yes, "Yes. Every job is accepted.", Line{Text: reason}
+}
+
+// auditOfDoubtful returns the smallest audit that one command can name.
+func (e explainer) auditOfDoubtful() string {
+	for _, w := range e.Workers {
+		if w.Doubtful == e.Doubtful {
+			return e.command("audit", "--worker", w.Owner+"/"+w.Name)
+		}
+	}
+	return e.command("audit")
+}
+
+func (e explainer) answerForAudit() (Answer, string, Line) {
+	switch b := e.batch; {
+	case b.Alarms > 0:
+		return No, fmt.Sprintf("This audit found %s.", count(b.Alarms, "wrong output", "wrong outputs")),
+			Line{Text: "Those who vouched are suspended. The audit's own outputs are the true ones.", Command: "twinstep alarms"}
+	case e.unended() > 0:
+		return NotYet, "This audit has not ended.", Line{Text: "It has found no wrong output so far.", Command: e.command("wait")}
+	case b.WrongTraces > 0:
+		return Partly, fmt.Sprintf("%s went wrong on the way to the right output.", count(b.WrongTraces, "accepted run", "accepted runs")),
+			Line{Text: "Those who vouched are suspended.", Command: "twinstep owners"}
+	case e.lost() > 0:
+		return Partly, fmt.Sprintf("This audit did not replay %s.", count(e.lost(), "job", "jobs")), Line{Text: "It found nothing wrong with the rest."}
+	}
+	return Yes, "The audit found nothing.", Line{Text: "Every trusted replay matches what was accepted."}
+}
+
+func (e explainer) results() []Line {
+	b := e.batch
+	text := fmt.Sprintf("%s of %s accepted", number(b.Accepted), count(b.Jobs, "job", "jobs"))
+	if b.Alarms > 0 && !b.Audit {
+		text += fmt.Sprintf(". With the wrong outputs left out, %s", count(e.OnTrustedReplay+e.OnThreeOwners+e.OnTwoOwners, "remains", "remain"))
+	}
+	lines := []Line{{Text: text + "."}}
+	rest := e.lost()
+	for _, s := range e.Shortfalls {
+		rest -= s.Jobs
+		which := s.FirstJob + " has"
+		if s.Jobs > 1 {
+			which = fmt.Sprintf("%s and %s more have", s.FirstJob, number(s.Jobs-1))
+		}
+		lines = append(lines, Line{Text: fmt.Sprintf("%s no result: %s.", which, strings.TrimSuffix(s.Reason, ".")), Job: s.FirstJob})
+	}
+	if rest > 0 {
+		lines = append(lines, Line{Text: count(rest, "more has", "more have") + " no result, for other reasons.", Command: e.command("results")})
+	}
+	if e.CancelledBy != "" {
+		lines = append(lines, Line{Text: fmt.Sprintf("The batch was cancelled by %s.", e.CancelledBy)})
+	}
+	if b.DroppedMs != 0 {
+		lines = append(lines, Line{Text: "The operator has dropped the outputs, so they can no longer be downloaded."})
+	}
+	return lines
+}
+
+// wrongRuns gives each worker at fault a line, and all drift one line after those.
+func (e explainer) wrongRuns() (lines []Line) {
+	var drifts, drifters, unlisted uint32
+	for _, w := range e.Workers {
+		drifts, drifters = drifts+w.Drifts, drifters+min(w.Drifts, 1)
+		if line, worthALine := explainWorker(w); worthALine && len(lines) < maxListed {
+			lines = append(lines, line)
+		} else if worthALine {
+			unlisted++
+		}
+	}
+	if unlisted > 0 {
+		lines = append(lines, Line{Text: count(unlisted, "more worker is", "more workers are") + " not listed here.", Command: e.command("report", "--json")})
+	}
+	if lines == nil {
+		lines = []Line{{Text: "No worker was convicted or refuted."}}
+	}
+	if e.batch.OpenDisputes > 0 {
+		lines = append(lines, Line{Text: count(e.batch.OpenDisputes, "dispute is", "disputes are") + " still open."})
+	}
+	if drifts > 0 {
+		lines = append(lines, Line{Command: e.command("verdicts", "--kind", "drift"), Text: fmt.Sprintf(
+			"%s on %s drifted, and %s not used. Drift is an honest numerical difference, and no fault.",
+			count(drifts, "run", "runs"), count(drifters, "worker", "workers"), plural(drifts, "was", "were"))})
+	}
+	return lines
+}
+
+func explainWorker(w *pb.WorkerReport) (line Line, worthALine bool) {
+	who := w.Owner + "/" + w.Name
+	switch faults := uint32(len(w.Faults)); {
+	case faults > 0:
+		line = Line{Text: fmt.Sprintf("%s was convicted of %s.", who, count(faults, "fault", "faults")), Command: fmt.Sprint("twinstep evidence ", w.Faults[0]), Grave: true}
+	case w.Refuted > 0:
+		line = Line{Grave: true, Text: fmt.Sprintf("%s had %s refuted by the referee, with no signed evidence for a conviction.", who, count(w.Refuted, "run", "runs"))}
+		if w.Standing != "" {
+			line.Text = fmt.Sprintf("%s had %s refuted by the referee, and is now %s.", who, count(w.Refuted, "run", "runs"), w.Standing)
+		}
+	case w.Standing != "":
+		line.Text = fmt.Sprintf("%s was not found wrong in this batch, but is now %s.", who, w.Standing)
+	default:
+		return line, false
+	}
+	if w.Vouched == 0 {
+		line.Text += " No accepted result rests on it."
+		return line, true
+	}
+	line.Text += fmt.Sprintf(" It vouched for %s", count(w.Vouched, "accepted result", "accepted results"))
+	if w.Doubtful > 0 {
+		line.Text += fmt.Sprintf(", of which %s not been checked again", count(w.Doubtful, "has", "have"))
+	}
+	line.Text += "."
+	return line, true
+}
+
+func (e explainer) recalls() []Line {
+	recalled := e.RecallsConfirmed + e.RecallsWithAlarm + e.RecallsWithWrongTrace + e.RecallsUnchecked + e.batch.OpenRecalls
+	if recalled == 0 {
+		return []Line{{Text: "No result was recalled."}}
+	}
+	lines := []Line{{Text: count(recalled, "result was", "results were") + " recalled for one more run, because a worker or an owner that vouched was found wrong."}}
+	add := func(n uint32, one, many string, grave bool) {
+		if n > 0 {
+			lines = append(lines, Line{Text: count(n, one, many), Grave: grave})
+		}
+	}
+	add(e.RecallsWithAlarm, "turned out to be wrong, and has an alarm.", "turned out to be wrong, and have alarms.", true)
+	add(e.RecallsWithWrongTrace, "went wrong on the way, but its output is right.", "went wrong on the way, but their outputs are right.", true)
+	add(e.RecallsConfirmed, "was confirmed.", "were confirmed.", false)
+	add(e.RecallsUnchecked, "was not run again: there was no other owner, or the batch was cancelled.",
+		"were not run again: there was no other owner, or the batch was cancelled.", false)
+	add(e.batch.OpenRecalls, "is still being checked.", "are still being checked.", false)
+	return lines
+}
+
+func (e explainer) alarms() (lines []Line) {
+	for _, alarm := range e.Alarms {
+		text := fmt.Sprintf("The output of %s is wrong: %s.", alarm.Job, alarm.Reason)
+		if len(alarm.Workers) > 0 {
+			text += fmt.Sprintf(" %s vouched for it.", strings.Join(alarm.Workers, " and "))
+		}
+		lines = append(lines, Line{Text: text, Job: alarm.Job, Grave: true})
+	}
+	if rest := e.batch.Alarms - uint32(len(lines)); rest > 0 {
+		lines = append(lines, Line{Text: count(rest, "more is", "more are") + " wrong too.", Command: e.command("alarms"), Grave: true})
+	}
+	if lines == nil {
+		return []Line{{Text: "No accepted output has been shown to be wrong."}}
+	}
+	return lines
+}
+
+func (e explainer) exposure() (lines []Line) {
+	if e.OnTwoOwners > 0 {
+		text := fmt.Sprintf("%s on the word of two owners, and could be wrong only if those two colluded or failed in the same way.",
+			count(e.OnTwoOwners, "result rests", "results rest"))
+		lines = append(lines, Line{Text: text})
+	}
+	if e.OnLargestPair > 1 {
+		text := fmt.Sprintf("The pair with the most is %s, with %s. An audit can replay a sample.", strings.Join(e.LargestPair, " and "), number(e.OnLargestPair))
+		lines = append(lines, Line{Text: text, Command: e.command("audit", "--share", e.shareToAudit())})
+	}
+	if e.OnThreeOwners > 0 {
+		lines = append(lines, Line{Text: count(e.OnThreeOwners, "result was", "results were") + " also confirmed by a third owner."})
+	}
+	if e.OnTrustedReplay > 0 {
+		lines = append(lines, Line{Text: count(e.OnTrustedReplay, "result was", "results were") + " replayed on a trusted worker, which rules collusion out."})
+	}
+	if e.OnTwoOwners == 0 && e.unended() == 0 {
+		lines = append(lines, Line{Text: "No usable result rests on two owners alone."})
+	}
+	if e.batch.Options.GetBothAtOnce() {
+		return append(lines, Line{Text: "This batch opted out of blind pairing (--both-at-once), so two colluders could tell when they held " +
+			"both runs of a job, and lie with little risk."})
+	}
+	return append(lines, Line{Text: "Pairing was blind: a job's first worker had to commit before the second was chosen, so a lie risked meeting an honest owner."})
+}
+
+// shareToAudit suggests about a hundred replays, which would very likely find a lie in one job in twenty.
+func (e explainer) shareToAudit() string {
+	return strconv.FormatFloat(min(1, 100/float64(e.batch.Accepted)), 'g', 1, 64)
+}
+
+// number writes 40000 as 40,000.
+func number(n uint32) string {
+	if n < 1000 {
+		return fmt.Sprint(n)
+	}
+	return fmt.Sprintf("%s,%03d", number(n/1000), n%1000)
+}
+
+func plural(n uint32, one, many string) string {
+	if n == 1 {
+		return one
+	}
+	return many
+}
+
+func count(n uint32, one, many string) string { return number(n) + " " + plural(n, one, many) }

@@ -1,0 +1,93 @@
+package report_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func TestTheAnswerIsTheWorstThatApplies(t *testing.T) {
+	for want, r := range map[report.Answer]*pb.BatchReport{
+		report.Yes:        {Batch: &pb.Batch{Jobs: 9, Accepted: 9}, Workers: []*pb.WorkerReport{{Faults: []uint64{1}}}},
+		report.Partly:     {Batch: &pb.Batch{Jobs: 9, Accepted: 8, Unresolved: 1}},
+		report.CheckFirst: {Batch: &pb.Batch{Jobs: 9, Accepted: 8, Unresolved: 1}, Doubtful: 1},
+		report.NotYet:     {Batch: &pb.Batch{Jobs: 9, Accepted: 9, OpenRecalls: 1}, Doubtful: 1},
+		report.No:         {Batch: &pb.Batch{Jobs: 9, Accepted: 1, Alarms: 1}},
+	} {
+		if got := report.Explain(r); got.Answer != want {
+			t.Errorf("got %v, want %s", got, want)
+		}
+	}
+}
+
+func TestDriftTakesOneLineAfterTheFaults(t *testing.T) {
+	r := &pb.BatchReport{Batch: &pb.Batch{Jobs: 40_000, Accepted: 40_000, Options: &pb.BatchOptions{BothAtOnce: true}}}
+	for i := range 37 {
+		r.Workers = append(r.Workers, &pb.WorkerReport{Owner: "uni", Name: fmt.Sprint(i), Drifts: 1})
+	}
+	r.Workers = append(r.Workers, &pb.WorkerReport{Owner: "rogue", Name: "liar", Faults: []uint64{7}})
+	s := report.Explain(r)
+	if lines := s.Sections[1].Lines; len(lines) != 2 || !strings.HasPrefix(lines[0].Text, "rogue/liar was convicted") || !strings.HasPrefix(lines[1].Text, "37 runs") {
+		t.Errorf("got %v", lines)
+	}
+	if !strings.Contains(fmt.Sprint(s), "opted out of blind pairing") {
+		t.Errorf("got %v", s)
+	}
+}
+
+// accept has two workers run a batch's only job, and answer until it closes.
+func accept(table *Table, batch string, workers ...uint32) *ledgerpb.Batch {
+	table.Do(Command(Stage(batch, nil, Spec(Lasting, 1, 50))))
+	id := ledger.JobID{Batch: ledger.ReadBatch(table.Store, batch).Id}
+	for _, w := range workers {
+		table.Do(table.Grant(id, w))
+	}
+	for table.Job(id) != nil {
+		for _, a := range table.Job(id).Attempts {
+			if h, held := table.Attempt(a.Id); held && h.State == ledger.Granted {
+				table.Do(table.Run(h))
+			} else if held && h.Ask() != nil {
+				table.Do(table.Answer(h))
+			}
+		}
+	}
+	return ledger.ReadBatch(table.Store, batch)
+}
+
+func TestAResultIsDoubtfulOnceOneOfItsTwoWorkersIsQuarantined(t *testing.T) {
+	table := NewTable(func(err error) { t.Error(err) })
+	north, south := table.Seat("north", "n", Player{Kind: Honest}), table.Seat("south", "s", Player{Kind: Honest})
+	b := accept(table, "mon", north, south)
+	if r := report.Gather(table.Store, b); r.OnTwoOwners != 1 || r.Doubtful != 0 || len(r.Workers) != 0 {
+		t.Errorf("got %v", r)
+	}
+	table.Do(Command(&ledgerpb.TakeAction{Worker: north, Action: pb.Action_ACTION_QUARANTINE}))
+	r := report.Gather(table.Store, b)
+	r.Batch = &pb.Batch{Name: "mon", Jobs: 1, Accepted: 1}
+	if s := report.Explain(r); s.Answer != report.CheckFirst || s.Next.Command != "twinstep audit mon --worker north/n" {
+		t.Errorf("got %v", s)
+	}
+}
+
+func TestEachRunFallsIntoExactlyOnePeriod(t *testing.T) {
+	table := NewTable(func(err error) { t.Error(err) })
+	north, south := table.Seat("north", "n", Player{Kind: Honest}), table.Seat("south", "s", Player{Kind: Honest})
+	endedMs := accept(table, "ice:mon", north, south).EndedMs
+	for _, c := range []struct {
+		lab              labs.Lab
+		sinceMs, untilMs int64
+		want             int
+	}{{"ice", endedMs, 0, 2}, {"ice", 0, endedMs, 0}, {labs.All, 0, endedMs + 1, 2}, {labs.All, endedMs + 1, 0, 0}, {"sea", 0, 0, 0}} {
+		accounts, _ := report.Accounts(table.Store, c.lab, &pb.ListAccountsRequest{SinceMs: c.sinceMs, UntilMs: c.untilMs})
+		if len(accounts) != c.want || c.want > 0 && accounts[0].Confirmed.Steps != 50 {
+			t.Errorf("%+v: got %v", c, accounts)
+		}
+	}
+}

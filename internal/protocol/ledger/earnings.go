@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"slices"
+
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// Accounts are summed from two dates in the jobs' records, so they cost no write of their
+// own. Each date is set once, which is why the sums for a past period never change.
+
+// confirm dates the runs on whose word a job has been accepted, or its recall has ended.
+// A worker's owner earns one run of a job at most, however many of its workers ran it.
+func (t *tx) confirm(job *ledgerpb.Job, runs []*ledgerpb.Attempt) {
+	for _, a := range runs {
+		owner := t.Worker(a.Worker).Owner
+		earned := func(other *ledgerpb.Attempt) bool {
+			return other.ConfirmedMs != 0 && t.Worker(other.Worker).Owner == owner
+		}
+		if owner != Referee && !slices.ContainsFunc(job.Attempts, earned) {
+			a.ConfirmedMs = t.nowMs
+			t.noteAccounted(job)
+		}
+	}
+}
+
+// overturn dates the discovery that a job's accepted run was wrong. An alarm that a job
+// only inherits from its input is not that: its workers ran what they were given.
+func (t *tx) overturn(job *ledgerpb.Job) {
+	if job.OverturnedMs == 0 {
+		job.OverturnedMs = t.nowMs
+		t.noteAccounted(job)
+	}
+}
+
+func (t *tx) noteAccounted(job *ledgerpb.Job) {
+	b := t.batches[job.Batch]
+	b.AccountedMs = max(b.AccountedMs, t.nowMs)
+	t.dirtyBatches.add(b)
+}
+
+// Earned returns when an attempt earned its owner pay, and when that was taken back.
+// Zero is never.
+func Earned(job *ledgerpb.Job, a *ledgerpb.Attempt) (confirmedMs, reversedMs int64) {
+	if a.ConfirmedMs != 0 && job.OverturnedMs != 0 && holdsAccepted(job, a) {
+		return a.ConfirmedMs, max(job.OverturnedMs, a.ConfirmedMs)
+	}
+	return a.ConfirmedMs, 0
+}
