@@ -26,7 +26,8 @@ var errCannotCount = errors.New("its first instructions cannot be moved to make 
 // together with the counting. The flags, which that changes, are dead at a call.
 func (img *Image) CountCalls(function Span) (afterTrap uint64, err error) {
 	code, owner := img.Constant(function.Addr), img.objectAt(function.Addr)
-	if owner == nil || uint64(len(code)) < function.Size || !img.Code[Find(img.Code, function.Addr)].Executable || function.Addr-owner.Addr > maxJump {
+	if owner == nil || uint64(len(code)) < max(function.Size, jumpBytes) ||
+		!img.Code[Find(img.Code, function.Addr)].Executable || function.Addr-owner.Addr > maxJump {
 		return 0, errCannotCount
 	}
 	code = code[:function.Size]

@@ -63,6 +63,9 @@ func TestCallsAreNotCountedWhereThatWouldChangeTheFunction(t *testing.T) {
 			t.Errorf("no error, although %s", why)
 		}
 	}
+	if _, err := load(t, "\x90").CountCalls(Span{jailtest.DataAddr, 0}); err == nil {
+		t.Error("no error for an empty function among the data")
+	}
 }
 
 func TestAFileOfNothingButUnpinnedInstructionsIsRefused(t *testing.T) {
