@@ -85,7 +85,9 @@ func findLibraries(file string, paths map[string]string) error {
 func functions(img *image.Image) iter.Seq[image.Symbol] {
 	objects := []*image.Object{img.Executable}
 	for _, name := range slices.Sorted(maps.Keys(img.Libraries)) {
-		objects = append(objects, img.Libraries[name])
+		if !strings.HasPrefix(name, "libc.so") { // which has a "step" and an "advance" of its own
+			objects = append(objects, img.Libraries[name])
+		}
 	}
 	return func(yield func(image.Symbol) bool) {
 		for _, o := range objects {

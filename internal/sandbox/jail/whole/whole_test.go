@@ -253,3 +253,20 @@ func TestAFunctionMayBeNamedAsInItsSource(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFunctionMayBeInALibraryThatIsLoadedLater(t *testing.T) {
+	jailtest.Require(t, jail.Probe())
+	plugin := jailtest.Compile(t, "testdata/plugin.c", "-DPLUGIN", "-shared", "-fPIC")
+	b, err := Gather(jailtest.Compile(t, "testdata/plugin.c", "-ldl"), []string{plugin}, "advance", 1, memoryBytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := Load(b, memoryBytes, time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := start(t, p, newJob(chunk.Map{}))
+	if err := finish(m); err != nil || read(t, m, "stdout") != "101 102 101 102 " {
+		t.Errorf("it printed %q: %v", read(t, m, "stdout"), err)
+	}
+}
