@@ -49,8 +49,10 @@ worker at fault, with evidence that anyone can check.`,
 
 	// The help lists commands in the order in which people come to need them.
 	cobra.EnableCommandSorting = false
+	watch := a.WatchHistory
 	heading("For a lab:",
-		sweepCommand(a), submitCommand(a), statusCommand(a), waitCommand(a), reportCommand(a), resultsCommand(a), dashboardCommand(a),
+		sweepCommand(a), watch(submitCommand(a)), watch(statusCommand(a)), watch(waitCommand(a)), watch(reportCommand(a)),
+		watch(resultsCommand(a)), receiptCommand(a), checkpointCommand(a), dashboardCommand(a),
 		cancelCommand(a), retryCommand(a), jobCommand(a), verdictsCommand(a), evidenceCommand(a), programCommand(a), runCommand(a))
 	heading("For a worker's owner:", workerCommand(a), accountsCommand(a))
 	heading("For the operator:",

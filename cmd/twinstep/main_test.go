@@ -37,6 +37,7 @@ func TestScripts(t *testing.T) {
 			}
 			env.Setenv("ADDRESS", addresses[0])
 			env.Setenv("STRANGER", identity.Token{Nodes: addresses}.String())
+			env.Setenv("XDG_STATE_HOME", filepath.Join(env.WorkDir, ".state"))
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			root, err := filepath.Abs("../..")
 			env.Setenv("ROOT", root)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
+	"github.com/twinstep/twinstep/internal/storage/receipt"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -79,24 +81,30 @@ func evidenceCommand(a *cli.App) *cobra.Command {
 }
 
 func verifyCommand(a *cli.App) *cobra.Command {
-	var ca string
+	var ca, output string
 	var programs sandbox.Config
 	command := &cobra.Command{
 		Use:   "verify FILE",
-		Short: "Check evidence, with no cluster and no token",
-		Long: `Re-runs the step in a file of evidence ("-" for standard input), and exits 0 only
-if that proves the fault.
+		Short: "Check a receipt or evidence, with no cluster and no token",
+		Long: `Checks a receipt or a file of evidence ("-" for standard input).
+
+For a receipt, it exits 0 only if the file or folder given as --output is the one
+that was accepted. It exits 3 if the receipt says that the job has an alarm or was
+not accepted. For evidence, it re-runs the step, and exits 0 only if that proves
+the fault.
 
 Anyone can make a CA and certify any name with it. So compare the pin that this
 prints with that of the cluster you mean, or pass it as --ca.
 
 Evidence carries its program. WebAssembly is run in its sandbox, and native code in
 the jail, where it can make no system call. --wasm-only refuses native code.`,
-		Example: `  twinstep verify 17.evidence
+		Example: `  twinstep verify m00417.receipt --output outputs/m00417
+  twinstep verify 17.evidence
   twinstep evidence 17 | twinstep verify - --ca "$PIN"`,
 		Args: cli.Arguments("FILE"),
 	}
-	command.Flags().StringVar(&ca, "ca", "", "require the CA with this `PIN` to vouch for the worker's name")
+	command.Flags().StringVar(&ca, "ca", "", "require the CA with this `PIN` to vouch for the names")
+	command.Flags().StringVar(&output, "output", "", "check a receipt against the file or folder at this `PATH`")
 	command.Flags().BoolVar(&a.Out.JSON, "json", false, "print one JSON object")
 	cli.AddSandboxFlags(command, &programs)
 	command.RunE = func(cmd *cobra.Command, args []string) error {
@@ -110,17 +118,28 @@ the jail, where it can make no system call. --wasm-only refuses native code.`,
 			return err
 		}
 		defer file.Close()
+		checkCA := func(found identity.Pin) error {
+			if pinned && found != pin {
+				return fmt.Errorf("%s is from another cluster: its CA is %s, not %s", args[0], found, pin)
+			}
+			return nil
+		}
+		in := bufio.NewReader(file)
+		// Evidence says nothing of an output, so it must not pass where a receipt is expected.
+		if start, _ := in.Peek(len(receipt.Prefix)); string(start) == receipt.Prefix || cmd.Flags().Changed("output") {
+			return verifyReceipt(a, in, args[0], output, checkCA)
+		}
 		h := sandbox.New(programs, trace.Honest)
 		defer h.Close()
-		proof, err := evidence.Verify(cmd.Context(), file, referee.Examiner(h.Retry))
+		proof, err := evidence.Verify(cmd.Context(), in, referee.Examiner(h.Retry))
 		if errors.Is(err, sandbox.ErrNoBuild) {
 			return cli.Exit(fmt.Errorf("cannot check %s: %w", args[0], err), cli.ExitFailed, nativeHint)
 		}
 		if err != nil {
 			return fmt.Errorf("%s proves nothing: %w", args[0], err)
 		}
-		if pinned && proof.CA != pin {
-			return fmt.Errorf("%s is from another cluster: its CA is %s, not %s", args[0], proof.CA, pin)
+		if err := checkCA(proof.CA); err != nil {
+			return err
 		}
 		return show.Proof(a.Out, proof)
 	}

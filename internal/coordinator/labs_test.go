@@ -121,6 +121,7 @@ func TestNoRoleOfOneLabReachesAnotherLab(t *testing.T) {
 		"LabService/GetReport":    {batch},
 		"LabService/ListAccounts": nil, // see below
 		"LabService/GetJob":       {`{"batch": "ice:secret-mon", "job": "secret-job"}`},
+		"LabService/GetReceipt":   {`{"batch": "ice:secret-mon", "job": "secret-job"}`, `{"batch": "secret-mon", "job": "secret-job"}`},
 		"LabService/GetEvidence":  {fmt.Sprintf(`{"verdict": %d}`, verdict)},
 
 		"OverviewService/ListWaits":    {all},
@@ -132,6 +133,8 @@ func TestNoRoleOfOneLabReachesAnotherLab(t *testing.T) {
 		// These are about the fleet, which the labs share.
 		"OperatorService/GetNode": nil, "OperatorService/ListWorkers": nil, "OperatorService/ListOwners": nil,
 		"FleetService/Enrol": nil,
+		// So is the receipt log, of which this shows only the size and some hashes.
+		"LabService/GetCheckpoint": nil,
 	}
 	closed := "Backup DropOutputs CreateToken ListTokens RevokeTokens TakeAction RemoveWorkers SetOwner Attend Relay ListPresent ListWaits"
 

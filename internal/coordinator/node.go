@@ -44,6 +44,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/storage/receipt"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 )
 
@@ -64,6 +65,7 @@ type node struct {
 	outages outage.Tracker
 
 	guard    *auth.Guard
+	issuer   *receipt.Issuer
 	fleet    *fleet.Fleet
 	verifier *verifier.Verifier
 	blobSync *blobsync.Syncer
@@ -75,6 +77,9 @@ type node struct {
 func assemble(cfg *config.Config, dataDir string, programs *sandbox.Sandbox, peers *http.Client, log *slog.Logger) (_ *node, err error) {
 	n := &node{cfg: cfg, log: log, record: &record{node: cfg.Node, logWrites: monitor.NewLogWrites()}}
 	if n.blobSync, err = blobsync.Open(filepath.Join(dataDir, blobsDir), cfg, n.record, peers, &n.outages, log); err != nil {
+		return nil, err
+	}
+	if n.issuer, err = receipt.NewIssuer(cfg.CA); err != nil {
 		return nil, err
 	}
 	n.guard = auth.NewGuard(n.record, cfg.AdminDigest)

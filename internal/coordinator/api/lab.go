@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/storage/receipt"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -21,6 +22,7 @@ import (
 type Lab struct {
 	Config *config.Config
 	Ledger Ledger
+	Issuer *receipt.Issuer
 	Blobs  interface {
 		ReadUpload(*pb.Content) ([]byte, error)
 		Spool(context.Context) *spool.Spool
@@ -103,11 +105,7 @@ func (s Lab) ListVerdicts(ctx context.Context, req *pb.ListVerdictsRequest) (*pb
 
 func (s Lab) GetJob(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobResponse, error) {
 	resp := pb.GetJobResponse{Workers: map[uint32]string{}}
-	return &resp, browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
-		job := ledger.ReadJobNamed(r, b, req.Job)
-		if job == nil {
-			return apierror.NotFound("batch %q has no job %q", req.Batch, req.Job)
-		}
+	return &resp, browseJob(ctx, s.Ledger, req.Batch, req.Job, func(r ledger.Reader, _ *ledgerpb.Batch, job *ledgerpb.Job) error {
 		resp.Job = publicJob(job)
 		for _, a := range job.Attempts {
 			resp.Workers[a.Worker] = ledger.ReadWorker(r, a.Worker).Name

@@ -49,6 +49,17 @@ func browseBatchOrAll(ctx context.Context, l Ledger, name string, f func(ledger.
 	return browseBatch(ctx, l, name, f)
 }
 
+// browseJob is browseBatch for one job of the batch.
+func browseJob(ctx context.Context, l Ledger, batch, name string, f func(ledger.Reader, *ledgerpb.Batch, *ledgerpb.Job) error) error {
+	return browseBatch(ctx, l, batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
+		job := ledger.ReadJobNamed(r, b, name)
+		if job == nil {
+			return apierror.NotFound("batch %q has no job %q", batch, name)
+		}
+		return f(r, b, job)
+	})
+}
+
 // findBatch returns the caller's batch of that name.
 func findBatch(ctx context.Context, l Ledger, name string) (found *ledgerpb.Batch, err error) {
 	err = browseBatch(ctx, l, name, func(_ ledger.Reader, b *ledgerpb.Batch) error { found = b; return nil })

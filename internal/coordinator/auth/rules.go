@@ -58,6 +58,9 @@ var rules = map[string]Rule{
 	twinstepv1connect.LabServiceGetReportProcedure:    mayRead,
 	twinstepv1connect.LabServiceListAccountsProcedure: mayReadOrOwn,
 
+	twinstepv1connect.LabServiceGetReceiptProcedure:    mayRead,
+	twinstepv1connect.LabServiceGetCheckpointProcedure: mayRead,
+
 	twinstepv1connect.OperatorServiceGetNodeProcedure:       MayMonitor,
 	twinstepv1connect.OperatorServiceListWorkersProcedure:   mayReadOrOwn,
 	twinstepv1connect.OperatorServiceBackupProcedure:        MayOperate,

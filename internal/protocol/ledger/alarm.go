@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/statement"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -35,12 +36,13 @@ func (t *tx) raiseAlarm(id JobID, alarm *pb.Alarm) {
 			continue // nil if its submission was never finished
 		}
 		job.Alarm = true
-		put(t.store, jobs.key().job(id), job)
 		b := t.batchRecord(id.Batch)
 		b.Alarms++
 		put(t.store, batches.key().u32(b.Id), b)
 		alarm.Batch, alarm.Job, alarm.Accepted, alarm.RaisedMs = b.Name, job.Name, job.Result, t.nowMs
 		put(t.store, alarms.key().job(id), alarm)
+		job.AlarmStatement = t.log(statement.OfAlarm(job.Spec, alarm))
+		put(t.store, jobs.key().job(id), job)
 
 		prefix := users.key().job(id)
 		for k := range t.store.Scan(prefix, prefix.end()) {

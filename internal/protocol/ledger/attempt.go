@@ -70,6 +70,7 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 	}
 	t.keepOutline(h.Job, c)
 	h.State, h.Root, h.EndedMs = Committed, c.Root, t.nowMs
+	h.Key, h.Signature = c.Key, c.Signature
 	h.RunUs = min(c.RunUs, uint64(max(0, t.nowMs-h.GrantedMs)+1)*1000) // no claim can stretch a timeout
 	for _, other := range h.Job.Attempts {
 		// The next check of a root might not look where an earlier one failed.

@@ -127,6 +127,9 @@ func (t *tx) stop(b *Batch, reason string) {
 	}
 	b.Stopped = cmp.Or(reason, "stopped")
 	b.Unresolved += b.Jobs - b.Started
+	if b.Started < b.Jobs {
+		b.UnstartedStatement = t.log(unstartedStatement(b.Batch, t.nowMs))
+	}
 	for _, id := range t.OpenJobs() {
 		if job := t.jobs[id]; id.Batch == b.Id && job.Result == nil {
 			t.end(job, &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: b.Stopped})

@@ -114,7 +114,7 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 		}
 	case f.Output != nil:
 		t.withdraw(h.Attempt)
-		t.delivered(h.Job, h.Attempt, f.Output, f.Files)
+		t.delivered(h.Job, h.Attempt, f)
 	default:
 		t.fallSilent(h)
 	}

@@ -33,6 +33,7 @@ type Ledger struct {
 	byName   map[workerName]*Worker
 	owners   map[string]*ledgerpb.Owner
 	tokens   map[string]*pb.Token
+	logEdge  logEdge
 }
 
 // JobID places a job in its batch.
@@ -96,6 +97,7 @@ func Load(r Reader) *Ledger {
 	if c := get[ledgerpb.Counters](r, counters.key()); c != nil {
 		l.counters = c
 	}
+	l.logEdge.load(r, l.counters.Statements)
 	for _, owner := range scan[ledgerpb.Owner](r, owners.key(), nil) {
 		l.owners[owner.Name] = owner
 	}

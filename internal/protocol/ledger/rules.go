@@ -165,7 +165,8 @@ func (t *tx) askForOutput(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 }
 
 // delivered accepts a's output if a is still among those who agree.
-func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, output *pb.Content, files *pb.Files) {
+func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, f *pb.Finding) {
+	output, files := f.Output, f.Files
 	if Recalled(job) {
 		t.redelivered(job, a, &pb.Result{Output: output, Files: files})
 	}
@@ -178,6 +179,10 @@ func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, output *pb.Conten
 	}
 	t.useBlob(output, t.batches[job.Batch].Name)
 	t.refuteOverruled(job, a)
+	job.OutputPath = f.OutputPath
+	for _, voucher := range vouchers {
+		voucher.VouchedAs = voucher.Owner
+	}
 	t.end(job, &pb.Result{
 		Outcome: pb.Outcome_OUTCOME_ACCEPTED,
 		Output:  &pb.Content{Sha256: output.Sha256, Size: output.Size},
@@ -202,6 +207,7 @@ func (t *tx) end(job *ledgerpb.Job, result *pb.Result) {
 	job.Result, result.EndedMs = result, t.nowMs
 	t.callOff(job)
 	b := t.batches[job.Batch]
+	job.OutcomeStatement = t.log(outcomeStatement(b.Batch, job, t.workerRecord))
 	b.Failed += uint32(count(job.Attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && a.State == failed }))
 	switch result.Outcome {
 	case pb.Outcome_OUTCOME_ACCEPTED:

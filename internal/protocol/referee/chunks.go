@@ -61,7 +61,7 @@ func (h *hearing) deliver(m program.Instance) (f *pb.Finding, output []byte, err
 	}
 	last, err := m.Save(false)
 	output = bytes.Clone(last)
-	f.Output = content.Of(output)
+	f.Output, f.OutputPath = content.Of(output), h.disclosed.PathToEnd()
 	return f, output, err
 }
 

@@ -34,6 +34,9 @@ type Disclosure struct {
 	// The digests of states, as far as the answer gives them. The last of each
 	// stretch is under the root. The others are only the worker's signed word.
 	Digests map[uint64]Hash
+
+	tree     Span
+	subtrees map[Span]Hash // the hashes that the answer gave, and those of its leaves
 }
 
 // Check checks an answer against the root in ask. The caller has made sure that
@@ -46,6 +49,7 @@ func Check(spec *pb.Spec, ask *pb.Ask, answer *pb.Answer, states [][]byte) (*Dis
 	}
 	c := checker{shape: sh, Disclosure: Disclosure{
 		Layout: sh.Layout, Leaves: map[Span]Leaf{}, States: map[uint64][]byte{}, Digests: map[uint64]Hash{},
+		tree: sh.tree(), subtrees: map[Span]Hash{},
 	}}
 	var flaw string
 	switch {
@@ -84,9 +88,11 @@ func (c *checker) treeGives(root []byte) bool {
 			next, states := pop(&leaves), c.shape.statesOf(subtree)
 			leaf := Leaf{asHash(next.GetMarksDigest()), asHash(next.GetLastDigest())}
 			c.Leaves[states], c.Digests[states.Last] = leaf, leaf.Last
-			return leaf.hash()
+			c.subtrees[subtree] = leaf.hash()
+			return c.subtrees[subtree]
 		}
 		h := asHash(pop(&hashes))
+		c.subtrees[subtree] = h
 		if slices.Contains(c.shape.parts, subtree) {
 			c.Parts = append(c.Parts, h)
 		}

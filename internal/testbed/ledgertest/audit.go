@@ -8,11 +8,13 @@ import (
 	"math/bits"
 	"slices"
 
+	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/statement"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -61,7 +63,7 @@ func (au *Auditor) Deed(attempt uint64) Deed {
 func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.Changes) error {
 	for _, changed := range changes.Jobs {
 		job := ledger.ReadJob(store, ledger.IDOf(changed))
-		if err := errors.Join(au.checkResult(store, job), checkAlarm(job), au.checkAttempts(l, store, job), checkRounds(job)); err != nil {
+		if err := errors.Join(au.checkResult(store, job), checkAlarm(job), au.checkAttempts(l, store, job), checkRounds(job), checkStatement(store, job)); err != nil {
 			return fmt.Errorf("%w, in %s", err, Describe(job))
 		}
 	}
@@ -120,6 +122,30 @@ func (au *Auditor) checkAccepted(store ledger.Reader, job *ledgerpb.Job) error {
 		return errors.New("an audit was accepted without a trusted replay")
 	case job.Audited == nil && len(owners) < 2:
 		return errors.New("promise 2: it was accepted on one owner's word")
+	}
+	return nil
+}
+
+// checkStatement requires that a job's records still give the statement that was logged
+// for it, whatever has happened since, and that it says how the job stands.
+func checkStatement(store ledger.Reader, job *ledgerpb.Job) error {
+	if job.Result == nil && !job.Alarm {
+		return nil
+	}
+	s, index := ledger.ReadStatement(store, ledger.ReadBatchByID(store, job.Batch), job)
+	if s == nil {
+		return errors.New("promise 1: it is not in the receipt log")
+	}
+	size, hashes := ledger.ReadLog(store)
+	root, _ := tlog.TreeHash(size, hashes)
+	proof, _ := tlog.ProveRecord(size, index, hashes)
+	switch accepted := job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED; {
+	case tlog.CheckRecord(proof, size, root, index, tlog.RecordHash(s.Encode())) != nil:
+		return errors.New("promise 1: its statement is not the one in the receipt log")
+	case job.Alarm != (s.Kind == statement.Alarm), (accepted && !job.Alarm) != (s.Kind == statement.Accepted):
+		return fmt.Errorf("promise 1: its receipt would say %s", s.Kind)
+	case s.Kind == statement.Accepted && job.Result.Files == nil && !trace.EndsIn(s.Root, s.Subject[0].Digest.SHA256, s.OutputPath):
+		return errors.New("promise 1: its receipt does not lead from the output to the root")
 	}
 	return nil
 }
@@ -223,6 +249,9 @@ func (au *Auditor) Close(l *ledger.Ledger, store ledger.Reader) error {
 		for _, job := range ledger.ReadJobs(store, b, nil) {
 			if seen := au.results[ledger.IDOf(job)]; job.Result == nil || seen != nil && !proto.Equal(seen, job.Result) {
 				return fmt.Errorf("promise 4: job %s has no result, or another than before", job.Name)
+			}
+			if err := checkStatement(store, job); err != nil {
+				return fmt.Errorf("%w, in %s", err, Describe(job))
 			}
 			ended[job.Result.Outcome]++
 		}

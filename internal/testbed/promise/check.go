@@ -55,6 +55,7 @@ func (vs Violations) Error() string {
 // record's colluders, and that no batch is cancelled or has a deadline.
 func Check(ctx context.Context, r *Record) error {
 	c := checker{confessions: r.Confessions, colluders: r.Colluders, judged: map[uint64]bool{}, issued: map[uint64]bool{}}
+	c.checkpoints(r)
 	for _, b := range r.Batches {
 		c.batch, c.jobs = b, make(map[string]Job, len(b.Jobs))
 		for _, job := range b.Jobs {
@@ -66,6 +67,7 @@ func Check(ctx context.Context, r *Record) error {
 		}
 		c.outcomes()
 		c.verdicts()
+		c.receipts()
 		if err := c.outputs(ctx); err != nil {
 			return err
 		}

@@ -5,8 +5,41 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/storage/receipt"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 )
+
+var issuer = func() *receipt.Issuer {
+	ca, _ := identity.NewCA()
+	i, _ := receipt.NewIssuer(ca)
+	return i
+}()
+
+// link returns the link between two logs, in which each letter is a statement.
+func link(earlier, later string) Link {
+	checkpoint := func(log string) (signed string, proof []byte) {
+		var stored []tlog.Hash
+		hashes := tlog.HashReaderFunc(func(indexes []int64) (found []tlog.Hash, _ error) {
+			for _, i := range indexes {
+				found = append(found, stored[i])
+			}
+			return found, nil
+		})
+		for i := range len(log) {
+			added, _ := tlog.StoredHashes(int64(i), []byte{log[i]}, hashes)
+			stored = append(stored, added...)
+		}
+		answer, _ := issuer.Checkpoint(int64(len(log)), hashes, int64(len(earlier)))
+		return answer.Checkpoint, answer.ConsistencyProofs[0]
+	}
+	var l Link
+	l.Earlier, _ = checkpoint(earlier)
+	l.Later, l.Proof = checkpoint(later)
+	return l
+}
 
 // goodRecord is a batch of two jobs, one with a liar, seen midway and at its end.
 func goodRecord(t *testing.T) *Record {
@@ -27,7 +60,8 @@ func goodRecord(t *testing.T) *Record {
 	}
 	verdict := Verdict{ID: 1, Job: "b", Attempt: 7, Worker: "liar", Kind: wrongStep, Step: 42, Rounds: 10}
 	b.Looks = []Look{{Results: slices.Clone(results[:1])}, {Results: results, Verdicts: []Verdict{verdict}}}
-	return &Record{Batches: []*Batch{b}, Confessions: map[string][]cheat.Misdeed{"liar": {{Misdeed: "lie", Attempt: "7", Step: 42}}}}
+	b.Receipts = map[string]string{"a": results[0].SHA256}
+	return &Record{Batches: []*Batch{b}, Checkpoints: []Link{link("a", "abc")}, Confessions: map[string][]cheat.Misdeed{"liar": {{Misdeed: "lie", Attempt: "7", Step: 42}}}}
 }
 
 func TestARecordThatKeepsThePromisesPasses(t *testing.T) {
@@ -47,20 +81,25 @@ func TestEachKindOfViolationIsCaughtAndPutDownToItsPromise(t *testing.T) {
 		result      *Result // of the job that only the last look has
 		verdict     *Verdict
 		misdeed     *cheat.Misdeed
+		links       *[]Link
 	}
 	for name, c := range map[string]struct {
 		promise int
 		spoil   func(parts)
 	}{
-		"a confirmed batch is gone":     {NeverChanges, func(p parts) { *p.early = Look{Absent: true} }},
-		"a batch that was seen is gone": {NeverChanges, func(p parts) { p.Confirmed, p.Looks = false, append(p.Looks, Look{Absent: true}) }},
-		"a result changes":              {NeverChanges, func(p parts) { p.early.Results[0].Owners = "east,west" }},
-		"a result is gone for a moment": {NeverChanges, func(p parts) { p.Looks = slices.Insert(p.Looks, 1, Look{}) }},
-		"a verdict is withdrawn":        {NeverChanges, func(p parts) { p.early.Verdicts = []Verdict{{ID: 9}} }},
-		"a wrong output is accepted":    {NeverWrong, func(p parts) { p.result.SHA256, p.Downloads["b"] = p.Downloads["a"], p.Downloads["a"] }},
-		"the wrong bytes are served":    {NeverWrong, func(p parts) { p.Downloads["b"] = p.Downloads["a"] }},
-		"an output cannot be had":       {NeverWrong, func(p parts) { delete(p.Downloads, "b") }},
-		"one owner vouches twice":       {NeverWrong, func(p parts) { p.result.Owners = "north,north" }},
+		"a confirmed batch is gone":       {NeverChanges, func(p parts) { *p.early = Look{Absent: true} }},
+		"a batch that was seen is gone":   {NeverChanges, func(p parts) { p.Confirmed, p.Looks = false, append(p.Looks, Look{Absent: true}) }},
+		"a result changes":                {NeverChanges, func(p parts) { p.early.Results[0].Owners = "east,west" }},
+		"a result is gone for a moment":   {NeverChanges, func(p parts) { p.Looks = slices.Insert(p.Looks, 1, Look{}) }},
+		"a verdict is withdrawn":          {NeverChanges, func(p parts) { p.early.Verdicts = []Verdict{{ID: 9}} }},
+		"the log is rewritten":            {NeverChanges, func(p parts) { *p.links = append(*p.links, link("abc", "abde")) }},
+		"the log shrinks for a moment":    {NeverChanges, func(p parts) { *p.links = append(*p.links, link("abc", "a"), link("a", "abc")) }},
+		"an outcome is not logged":        {NeverChanges, func(p parts) { *p.links = []Link{link("", "a")} }},
+		"a receipt is for another output": {NeverChanges, func(p parts) { p.Receipts["a"] = p.Downloads["b"] }},
+		"a wrong output is accepted":      {NeverWrong, func(p parts) { p.result.SHA256, p.Downloads["b"] = p.Downloads["a"], p.Downloads["a"] }},
+		"the wrong bytes are served":      {NeverWrong, func(p parts) { p.Downloads["b"] = p.Downloads["a"] }},
+		"an output cannot be had":         {NeverWrong, func(p parts) { delete(p.Downloads, "b") }},
+		"one owner vouches twice":         {NeverWrong, func(p parts) { p.result.Owners = "north,north" }},
 		"an honest worker is blamed": {NeverUnjust, func(p parts) {
 			p.verdict.Worker, p.Proofs[1] = "saint", Proof{Worker: "saint", Kind: wrongStep, Step: 42}
 		}},
@@ -84,7 +123,7 @@ func TestEachKindOfViolationIsCaughtAndPutDownToItsPromise(t *testing.T) {
 			r := goodRecord(t)
 			b := r.Batches[0]
 			last := &b.Looks[1]
-			c.spoil(parts{b, &b.Looks[0], last, &last.Results[1], &last.Verdicts[0], &r.Confessions["liar"][0]})
+			c.spoil(parts{b, &b.Looks[0], last, &last.Results[1], &last.Verdicts[0], &r.Confessions["liar"][0], &r.Checkpoints})
 			violations, _ := errors.AsType[Violations](Check(t.Context(), r))
 			if len(violations) == 0 || slices.ContainsFunc(violations, func(v Violation) bool { return v.Promise != c.promise }) {
 				t.Errorf("want only promise %d broken, got %+v", c.promise, []Violation(violations))

@@ -16,6 +16,16 @@ type Record struct {
 	// Colluders are owners that act together. Nothing is promised of a result
 	// that rests on them alone.
 	Colluders []string `json:"colluders,omitempty"`
+	// Checkpoints link every checkpoint of the receipt log that was seen to the next.
+	Checkpoints []Link `json:"checkpoints"`
+}
+
+// A Link is two signed checkpoints, and the cluster's proof that the later one
+// extends the earlier.
+type Link struct {
+	Earlier string `json:"earlier"`
+	Later   string `json:"later"`
+	Proof   []byte `json:"proof"`
 }
 
 // A Batch is one submission, and all that was seen of it.
@@ -31,6 +41,8 @@ type Batch struct {
 	Looks []Look `json:"looks"`
 	// Downloads are the digests of the bytes that arrived, by job name.
 	Downloads map[string]string `json:"downloads"`
+	// Receipts are the digests of the outputs that receipts vouch for, for a sample of the jobs.
+	Receipts map[string]string `json:"receipts"`
 	// Proofs are what the evidence for each fault proved, by verdict id.
 	Proofs map[uint64]Proof `json:"proofs"`
 }

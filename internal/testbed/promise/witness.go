@@ -25,7 +25,8 @@ const parallelProofs = 16
 
 // A Witness keeps a record. It is safe for concurrent use.
 type Witness struct {
-	looking sync.Mutex // looks that overlapped could not be put in order
+	looking sync.Mutex         // looks that overlapped could not be put in order
+	latest  *client.Checkpoint // guarded by looking
 
 	mu     sync.Mutex
 	record Record
@@ -58,7 +59,7 @@ func (w *Witness) Submit(ctx context.Context, c *client.Client, name string, job
 	return b, err
 }
 
-// Look reads a batch's results and verdicts. A look that fails is not recorded.
+// Look reads a batch's results and verdicts, and then a checkpoint. What fails is not recorded.
 func (w *Witness) Look(ctx context.Context, c *client.Client, b *Batch) error {
 	w.looking.Lock()
 	defer w.looking.Unlock()
@@ -68,6 +69,9 @@ func (w *Witness) Look(ctx context.Context, c *client.Client, b *Batch) error {
 		return err
 	}
 	b.Looks = append(b.Looks, look)
+	if err := w.takeCheckpoint(ctx, c); !errors.Is(err, client.ErrUnavailable) {
+		return err
+	}
 	return nil
 }
 
@@ -93,8 +97,8 @@ func (l *Look) read(ctx context.Context, c *client.Client, batch string) error {
 	return nil
 }
 
-// Collect takes a batch that is over home: one more look, every output, and the
-// evidence for every fault.
+// Collect takes a batch that is over home: one more look, every output, some
+// receipts, and the evidence for every fault.
 func (w *Witness) Collect(ctx context.Context, c *client.Client, b *Batch) error {
 	if err := w.Look(ctx, c, b); err != nil || b.Last().Absent {
 		return err
@@ -105,6 +109,9 @@ func (w *Witness) Collect(ctx context.Context, c *client.Client, b *Batch) error
 			return err
 		}
 		b.Downloads[output.Job] = digest(output.Data)
+	}
+	if err := w.takeReceipts(ctx, c, b); err != nil {
+		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelProofs)

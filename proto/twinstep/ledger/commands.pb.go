@@ -1291,7 +1291,10 @@ type Commit struct {
 	Root    []byte                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	RunUs   uint64                 `protobuf:"varint,3,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
 	// Checked against the root. It is left out if the job has this root already.
-	Outline       []byte `protobuf:"bytes,10,opt,name=outline,proto3" json:"outline,omitempty"`
+	Outline []byte `protobuf:"bytes,10,opt,name=outline,proto3" json:"outline,omitempty"`
+	// The worker's signature and the key that it was checked with, for the job's receipt.
+	Signature     []byte `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"`
+	Key           []byte `protobuf:"bytes,12,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1350,6 +1353,20 @@ func (x *Commit) GetRunUs() uint64 {
 func (x *Commit) GetOutline() []byte {
 	if x != nil {
 		return x.Outline
+	}
+	return nil
+}
+
+func (x *Commit) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *Commit) GetKey() []byte {
+	if x != nil {
+		return x.Key
 	}
 	return nil
 }
@@ -1838,13 +1855,15 @@ func (x *Bypass) GetSerial() uint32 {
 
 // Counters are the last ids given out.
 type Counters struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Batch         uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	Worker        uint32                 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
-	Attempt       uint64                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Verdict       uint64                 `protobuf:"varint,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Fades         uint64                 `protobuf:"varint,20,opt,name=fades,proto3" json:"fades,omitempty"`
-	History       uint64                 `protobuf:"varint,70,opt,name=history,proto3" json:"history,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Batch   uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Worker  uint32                 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
+	Attempt uint64                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Verdict uint64                 `protobuf:"varint,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Fades   uint64                 `protobuf:"varint,20,opt,name=fades,proto3" json:"fades,omitempty"`
+	History uint64                 `protobuf:"varint,70,opt,name=history,proto3" json:"history,omitempty"`
+	// The size of the receipt log.
+	Statements    int64 `protobuf:"varint,80,opt,name=statements,proto3" json:"statements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1917,6 +1936,13 @@ func (x *Counters) GetFades() uint64 {
 func (x *Counters) GetHistory() uint64 {
 	if x != nil {
 		return x.History
+	}
+	return 0
+}
+
+func (x *Counters) GetStatements() int64 {
+	if x != nil {
+		return x.Statements
 	}
 	return 0
 }
@@ -2120,13 +2146,15 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x16\n" +
 	"\x06passed\x18\x03 \x01(\bR\x06passed\x12\x19\n" +
-	"\bafter_ms\x18\x04 \x01(\x03R\aafterMs\"g\n" +
+	"\bafter_ms\x18\x04 \x01(\x03R\aafterMs\"\x97\x01\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x15\n" +
 	"\x06run_us\x18\x03 \x01(\x04R\x05runUs\x12\x18\n" +
 	"\aoutline\x18\n" +
-	" \x01(\fR\aoutline\"U\n" +
+	" \x01(\fR\aoutline\x12\x1c\n" +
+	"\tsignature\x18\v \x01(\fR\tsignature\x12\x10\n" +
+	"\x03key\x18\f \x01(\fR\x03key\"U\n" +
 	"\x04Fail\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1d\n" +
@@ -2159,14 +2187,17 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\":\n" +
 	"\x06Bypass\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\"\x9c\x01\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\"\xbc\x01\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x18\n" +
 	"\averdict\x18\x04 \x01(\x04R\averdict\x12\x14\n" +
 	"\x05fades\x18\x14 \x01(\x04R\x05fades\x12\x18\n" +
-	"\ahistory\x18F \x01(\x04R\ahistory\"E\n" +
+	"\ahistory\x18F \x01(\x04R\ahistory\x12\x1e\n" +
+	"\n" +
+	"statements\x18P \x01(\x03R\n" +
+	"statements\"E\n" +
 	"\aBlobUse\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04uses\x18\x02 \x01(\x04R\x04uses\x12\x12\n" +

@@ -131,9 +131,11 @@ type Batch struct {
 	OpenRecalls uint32 `protobuf:"varint,61,opt,name=open_recalls,json=openRecalls,proto3" json:"open_recalls,omitempty"`
 	Recalls     uint32 `protobuf:"varint,62,opt,name=recalls,proto3" json:"recalls,omitempty"`
 	// When a run of one of its jobs was last confirmed or overturned.
-	AccountedMs   int64 `protobuf:"varint,70,opt,name=accounted_ms,json=accountedMs,proto3" json:"accounted_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AccountedMs int64 `protobuf:"varint,70,opt,name=accounted_ms,json=accountedMs,proto3" json:"accounted_ms,omitempty"`
+	// If it was stopped: the place in the receipt log of the jobs that never started.
+	UnstartedStatement *int64 `protobuf:"varint,80,opt,name=unstarted_statement,json=unstartedStatement,proto3,oneof" json:"unstarted_statement,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -355,6 +357,13 @@ func (x *Batch) GetAccountedMs() int64 {
 	return 0
 }
 
+func (x *Batch) GetUnstartedStatement() int64 {
+	if x != nil && x.UnstartedStatement != nil {
+		return *x.UnstartedStatement
+	}
+	return 0
+}
+
 type Job struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Batch    uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -378,6 +387,11 @@ type Job struct {
 	// The owners of the trusted workers that vouched for its result, which names only
 	// the referee. If that trust is withdrawn, they must not recheck their own word.
 	TrustedOwners []string `protobuf:"bytes,30,rep,name=trusted_owners,json=trustedOwners,proto3" json:"trusted_owners,omitempty"`
+	// The places in the receipt log of its outcome and of its alarm.
+	OutcomeStatement *int64 `protobuf:"varint,80,opt,name=outcome_statement,json=outcomeStatement,proto3,oneof" json:"outcome_statement,omitempty"`
+	AlarmStatement   *int64 `protobuf:"varint,81,opt,name=alarm_statement,json=alarmStatement,proto3,oneof" json:"alarm_statement,omitempty"`
+	// As in the Finding that delivered its output.
+	OutputPath    []byte `protobuf:"bytes,82,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +517,27 @@ func (x *Job) GetTrustedOwners() []string {
 	return nil
 }
 
+func (x *Job) GetOutcomeStatement() int64 {
+	if x != nil && x.OutcomeStatement != nil {
+		return *x.OutcomeStatement
+	}
+	return 0
+}
+
+func (x *Job) GetAlarmStatement() int64 {
+	if x != nil && x.AlarmStatement != nil {
+		return *x.AlarmStatement
+	}
+	return 0
+}
+
+func (x *Job) GetOutputPath() []byte {
+	if x != nil {
+		return x.OutputPath
+	}
+	return nil
+}
+
 // Audited is an accepted job, as an audit knows it.
 type Audited struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -610,7 +645,12 @@ type Attempt struct {
 	// In a recall: its root differs from the accepted one, and its output does not.
 	SameOutput bool `protobuf:"varint,67,opt,name=same_output,json=sameOutput,proto3" json:"same_output,omitempty"`
 	// When it earned its owner pay.
-	ConfirmedMs   int64 `protobuf:"varint,70,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
+	ConfirmedMs int64 `protobuf:"varint,70,opt,name=confirmed_ms,json=confirmedMs,proto3" json:"confirmed_ms,omitempty"`
+	// As in its Commit. The worker may have another key by now.
+	Signature []byte `protobuf:"bytes,80,opt,name=signature,proto3" json:"signature,omitempty"`
+	Key       []byte `protobuf:"bytes,81,opt,name=key,proto3" json:"key,omitempty"`
+	// If the job was accepted on its word: its owner at that moment, which never changes.
+	VouchedAs     string `protobuf:"bytes,82,opt,name=vouched_as,json=vouchedAs,proto3" json:"vouched_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -860,6 +900,27 @@ func (x *Attempt) GetConfirmedMs() int64 {
 		return x.ConfirmedMs
 	}
 	return 0
+}
+
+func (x *Attempt) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *Attempt) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Attempt) GetVouchedAs() string {
+	if x != nil {
+		return x.VouchedAs
+	}
+	return ""
 }
 
 type Worker struct {
@@ -1353,7 +1414,7 @@ var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x83\x06\n" +
+	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xd1\x06\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1387,7 +1448,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\fwrong_traces\x18< \x01(\rR\vwrongTraces\x12!\n" +
 	"\fopen_recalls\x18= \x01(\rR\vopenRecalls\x12\x18\n" +
 	"\arecalls\x18> \x01(\rR\arecalls\x12!\n" +
-	"\faccounted_ms\x18F \x01(\x03R\vaccountedMs\"\xda\x03\n" +
+	"\faccounted_ms\x18F \x01(\x03R\vaccountedMs\x124\n" +
+	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01B\x16\n" +
+	"\x14_unstarted_statement\"\x85\x05\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -1401,10 +1464,16 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x14\n" +
 	"\x05alarm\x18= \x01(\bR\x05alarm\x12#\n" +
 	"\roverturned_ms\x18F \x01(\x03R\foverturnedMs\x12%\n" +
-	"\x0etrusted_owners\x18\x1e \x03(\tR\rtrustedOwners\"5\n" +
+	"\x0etrusted_owners\x18\x1e \x03(\tR\rtrustedOwners\x120\n" +
+	"\x11outcome_statement\x18P \x01(\x03H\x00R\x10outcomeStatement\x88\x01\x01\x12,\n" +
+	"\x0falarm_statement\x18Q \x01(\x03H\x01R\x0ealarmStatement\x88\x01\x01\x12\x1f\n" +
+	"\voutput_path\x18R \x01(\fR\n" +
+	"outputPathB\x14\n" +
+	"\x12_outcome_statementB\x12\n" +
+	"\x10_alarm_statement\"5\n" +
 	"\aAudited\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\xde\b\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\xad\t\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -1440,7 +1509,11 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x0eearlier_of_all\x18B \x01(\v2\x18.twinstep.ledger.VoucherR\fearlierOfAll\x12\x1f\n" +
 	"\vsame_output\x18C \x01(\bR\n" +
 	"sameOutput\x12!\n" +
-	"\fconfirmed_ms\x18F \x01(\x03R\vconfirmedMsJ\x04\b\x13\x10\x14\"\xe3\x04\n" +
+	"\fconfirmed_ms\x18F \x01(\x03R\vconfirmedMs\x12\x1c\n" +
+	"\tsignature\x18P \x01(\fR\tsignature\x12\x10\n" +
+	"\x03key\x18Q \x01(\fR\x03key\x12\x1d\n" +
+	"\n" +
+	"vouched_as\x18R \x01(\tR\tvouchedAsJ\x04\b\x13\x10\x14\"\xe3\x04\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1569,6 +1642,8 @@ func file_twinstep_ledger_state_proto_init() {
 	if File_twinstep_ledger_state_proto != nil {
 		return
 	}
+	file_twinstep_ledger_state_proto_msgTypes[0].OneofWrappers = []any{}
+	file_twinstep_ledger_state_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -678,7 +678,9 @@ type Finding struct {
 	Output *Content `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
 	Files  *Files   `protobuf:"bytes,15,opt,name=files,proto3" json:"files,omitempty"`
 	// Why the referee could not judge, if the program failed when the referee ran it.
-	Failure       string `protobuf:"bytes,20,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure string `protobuf:"bytes,20,opt,name=failure,proto3" json:"failure,omitempty"`
+	// With an output that is the last state: the hashes that lead from its digest to the root.
+	OutputPath    []byte `protobuf:"bytes,80,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +762,13 @@ func (x *Finding) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *Finding) GetOutputPath() []byte {
+	if x != nil {
+		return x.OutputPath
+	}
+	return nil
 }
 
 // Steps are those from first to last, both included. Step 0 is the start.
@@ -1041,7 +1050,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x04Leaf\x12!\n" +
 	"\fmarks_digest\x18\x01 \x01(\fR\vmarksDigest\x12\x1f\n" +
 	"\vlast_digest\x18\x02 \x01(\fR\n" +
-	"lastDigest\"\x9b\x02\n" +
+	"lastDigest\"\xbc\x02\n" +
 	"\aFinding\x12 \n" +
 	"\vunavailable\x18\x01 \x01(\bR\vunavailable\x12+\n" +
 	"\x06ruling\x18\x02 \x01(\v2\x13.twinstep.v1.RulingR\x06ruling\x12\x18\n" +
@@ -1049,7 +1058,9 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\ffailed_check\x18\x04 \x01(\v2\x12.twinstep.v1.StepsR\vfailedCheck\x12,\n" +
 	"\x06output\x18\x05 \x01(\v2\x14.twinstep.v1.ContentR\x06output\x12(\n" +
 	"\x05files\x18\x0f \x01(\v2\x12.twinstep.v1.FilesR\x05files\x12\x18\n" +
-	"\afailure\x18\x14 \x01(\tR\afailure\"1\n" +
+	"\afailure\x18\x14 \x01(\tR\afailure\x12\x1f\n" +
+	"\voutput_path\x18P \x01(\fR\n" +
+	"outputPath\"1\n" +
 	"\x05Steps\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\xee\x01\n" +

@@ -1132,6 +1132,229 @@ func (x *GetEvidenceResponse) GetCaCertificate() []byte {
 	return nil
 }
 
+type GetReceiptRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Job           string                 `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReceiptRequest) Reset() {
+	*x = GetReceiptRequest{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReceiptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReceiptRequest) ProtoMessage() {}
+
+func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
+func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GetReceiptRequest) GetBatch() string {
+	if x != nil {
+		return x.Batch
+	}
+	return ""
+}
+
+func (x *GetReceiptRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+type GetReceiptResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The whole file, as docs/receipts.md describes it.
+	Receipt string `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The output is being checked again, and may yet get an alarm.
+	Recalled      bool `protobuf:"varint,2,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReceiptResponse) Reset() {
+	*x = GetReceiptResponse{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReceiptResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReceiptResponse) ProtoMessage() {}
+
+func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
+func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GetReceiptResponse) GetReceipt() string {
+	if x != nil {
+		return x.Receipt
+	}
+	return ""
+}
+
+func (x *GetReceiptResponse) GetRecalled() bool {
+	if x != nil {
+		return x.Recalled
+	}
+	return false
+}
+
+type GetCheckpointRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sizes of up to 8 earlier checkpoints.
+	EarlierSizes  []int64 `protobuf:"varint,1,rep,packed,name=earlier_sizes,json=earlierSizes,proto3" json:"earlier_sizes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCheckpointRequest) Reset() {
+	*x = GetCheckpointRequest{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCheckpointRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCheckpointRequest) ProtoMessage() {}
+
+func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
+func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GetCheckpointRequest) GetEarlierSizes() []int64 {
+	if x != nil {
+		return x.EarlierSizes
+	}
+	return nil
+}
+
+type GetCheckpointResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in c2sp.org/tlog-checkpoint.
+	Checkpoint string `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// One for each earlier size: the SHA-256 hashes of an RFC 6962 consistency proof,
+	// end to end. It is empty if the log is no larger than that.
+	ConsistencyProofs [][]byte `protobuf:"bytes,2,rep,name=consistency_proofs,json=consistencyProofs,proto3" json:"consistency_proofs,omitempty"`
+	// In DER. The CA certifies the key that signs checkpoints.
+	CaCertificate  []byte `protobuf:"bytes,3,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
+	LogCertificate []byte `protobuf:"bytes,4,opt,name=log_certificate,json=logCertificate,proto3" json:"log_certificate,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GetCheckpointResponse) Reset() {
+	*x = GetCheckpointResponse{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCheckpointResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCheckpointResponse) ProtoMessage() {}
+
+func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
+func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetCheckpointResponse) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
+}
+
+func (x *GetCheckpointResponse) GetConsistencyProofs() [][]byte {
+	if x != nil {
+		return x.ConsistencyProofs
+	}
+	return nil
+}
+
+func (x *GetCheckpointResponse) GetCaCertificate() []byte {
+	if x != nil {
+		return x.CaCertificate
+	}
+	return nil
+}
+
+func (x *GetCheckpointResponse) GetLogCertificate() []byte {
+	if x != nil {
+		return x.LogCertificate
+	}
+	return nil
+}
+
 // AuditRequest chooses the accepted jobs that meet all that is set, which must
 // include a batch, a worker or an owner.
 type AuditRequest struct {
@@ -1153,7 +1376,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1388,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1401,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuditRequest) GetName() string {
@@ -1232,7 +1455,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1467,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1480,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{20}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditResponse) GetAudit() *Batch {
@@ -1278,7 +1501,7 @@ type ListAlarmsRequest struct {
 
 func (x *ListAlarmsRequest) Reset() {
 	*x = ListAlarmsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1513,7 @@ func (x *ListAlarmsRequest) String() string {
 func (*ListAlarmsRequest) ProtoMessage() {}
 
 func (x *ListAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1526,7 @@ func (x *ListAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*ListAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{21}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListAlarmsRequest) GetBatch() string {
@@ -1330,7 +1553,7 @@ type ListAlarmsResponse struct {
 
 func (x *ListAlarmsResponse) Reset() {
 	*x = ListAlarmsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1565,7 @@ func (x *ListAlarmsResponse) String() string {
 func (*ListAlarmsResponse) ProtoMessage() {}
 
 func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1578,7 @@ func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*ListAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{22}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListAlarmsResponse) GetAlarms() []*Alarm {
@@ -1382,7 +1605,7 @@ type AddProgramRequest struct {
 
 func (x *AddProgramRequest) Reset() {
 	*x = AddProgramRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1617,7 @@ func (x *AddProgramRequest) String() string {
 func (*AddProgramRequest) ProtoMessage() {}
 
 func (x *AddProgramRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1630,7 @@ func (x *AddProgramRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddProgramRequest.ProtoReflect.Descriptor instead.
 func (*AddProgramRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{23}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AddProgramRequest) GetName() string {
@@ -1433,7 +1656,7 @@ type AddProgramResponse struct {
 
 func (x *AddProgramResponse) Reset() {
 	*x = AddProgramResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1668,7 @@ func (x *AddProgramResponse) String() string {
 func (*AddProgramResponse) ProtoMessage() {}
 
 func (x *AddProgramResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1681,7 @@ func (x *AddProgramResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddProgramResponse.ProtoReflect.Descriptor instead.
 func (*AddProgramResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{24}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AddProgramResponse) GetProgram() *Program {
@@ -1477,7 +1700,7 @@ type ListProgramsRequest struct {
 
 func (x *ListProgramsRequest) Reset() {
 	*x = ListProgramsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[25]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1712,7 @@ func (x *ListProgramsRequest) String() string {
 func (*ListProgramsRequest) ProtoMessage() {}
 
 func (x *ListProgramsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[25]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1725,7 @@ func (x *ListProgramsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProgramsRequest.ProtoReflect.Descriptor instead.
 func (*ListProgramsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{25}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListProgramsRequest) GetPage() []byte {
@@ -1523,7 +1746,7 @@ type ListProgramsResponse struct {
 
 func (x *ListProgramsResponse) Reset() {
 	*x = ListProgramsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[26]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1758,7 @@ func (x *ListProgramsResponse) String() string {
 func (*ListProgramsResponse) ProtoMessage() {}
 
 func (x *ListProgramsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[26]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1771,7 @@ func (x *ListProgramsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProgramsResponse.ProtoReflect.Descriptor instead.
 func (*ListProgramsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{26}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListProgramsResponse) GetPrograms() []*Program {
@@ -1576,7 +1799,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[27]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1811,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[27]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1824,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{27}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListHistoryRequest) GetBatch() string {
@@ -1628,7 +1851,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[28]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1863,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[28]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1876,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{28}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListHistoryResponse) GetEntries() []*HistoryEntry {
@@ -1679,7 +1902,7 @@ type GetReportRequest struct {
 
 func (x *GetReportRequest) Reset() {
 	*x = GetReportRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[29]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1914,7 @@ func (x *GetReportRequest) String() string {
 func (*GetReportRequest) ProtoMessage() {}
 
 func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[29]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1927,7 @@ func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReportRequest.ProtoReflect.Descriptor instead.
 func (*GetReportRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{29}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetReportRequest) GetBatch() string {
@@ -1723,7 +1946,7 @@ type GetReportResponse struct {
 
 func (x *GetReportResponse) Reset() {
 	*x = GetReportResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[30]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1958,7 @@ func (x *GetReportResponse) String() string {
 func (*GetReportResponse) ProtoMessage() {}
 
 func (x *GetReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[30]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1971,7 @@ func (x *GetReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReportResponse.ProtoReflect.Descriptor instead.
 func (*GetReportResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{30}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetReportResponse) GetReport() *BatchReport {
@@ -1770,7 +1993,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[31]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +2005,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[31]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +2018,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{31}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListAccountsRequest) GetSinceMs() int64 {
@@ -1829,7 +2052,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[32]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +2064,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[32]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +2077,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{32}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListAccountsResponse) GetAccounts() []*Account {
@@ -1948,7 +2171,22 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\averdict\x18\x01 \x01(\x04R\averdict\"o\n" +
 	"\x13GetEvidenceResponse\x121\n" +
 	"\bevidence\x18\x01 \x01(\v2\x15.twinstep.v1.EvidenceR\bevidence\x12%\n" +
-	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\"\x9d\x01\n" +
+	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\";\n" +
+	"\x11GetReceiptRequest\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\tR\x03job\"J\n" +
+	"\x12GetReceiptResponse\x12\x18\n" +
+	"\areceipt\x18\x01 \x01(\tR\areceipt\x12\x1a\n" +
+	"\brecalled\x18\x02 \x01(\bR\brecalled\";\n" +
+	"\x14GetCheckpointRequest\x12#\n" +
+	"\rearlier_sizes\x18\x01 \x03(\x03R\fearlierSizes\"\xb6\x01\n" +
+	"\x15GetCheckpointResponse\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\tR\n" +
+	"checkpoint\x12-\n" +
+	"\x12consistency_proofs\x18\x02 \x03(\fR\x11consistencyProofs\x12%\n" +
+	"\x0eca_certificate\x18\x03 \x01(\fR\rcaCertificate\x12'\n" +
+	"\x0flog_certificate\x18\x04 \x01(\fR\x0elogCertificate\"\x9d\x01\n" +
 	"\fAuditRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\tR\x05batch\x12\x10\n" +
@@ -1991,7 +2229,8 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x04page\x18\x03 \x01(\fR\x04page\"e\n" +
 	"\x14ListAccountsResponse\x120\n" +
 	"\baccounts\x18\x01 \x03(\v2\x14.twinstep.v1.AccountR\baccounts\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\x86\t\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\xad\n" +
+	"\n" +
 	"\n" +
 	"LabService\x12A\n" +
 	"\x06Submit\x12\x1a.twinstep.v1.SubmitRequest\x1a\x1b.twinstep.v1.SubmitResponse\x12A\n" +
@@ -2001,7 +2240,10 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\vListResults\x12\x1f.twinstep.v1.ListResultsRequest\x1a .twinstep.v1.ListResultsResponse\x12S\n" +
 	"\fListVerdicts\x12 .twinstep.v1.ListVerdictsRequest\x1a!.twinstep.v1.ListVerdictsResponse\x12A\n" +
 	"\x06GetJob\x12\x1a.twinstep.v1.GetJobRequest\x1a\x1b.twinstep.v1.GetJobResponse\x12P\n" +
-	"\vGetEvidence\x12\x1f.twinstep.v1.GetEvidenceRequest\x1a .twinstep.v1.GetEvidenceResponse\x12>\n" +
+	"\vGetEvidence\x12\x1f.twinstep.v1.GetEvidenceRequest\x1a .twinstep.v1.GetEvidenceResponse\x12M\n" +
+	"\n" +
+	"GetReceipt\x12\x1e.twinstep.v1.GetReceiptRequest\x1a\x1f.twinstep.v1.GetReceiptResponse\x12V\n" +
+	"\rGetCheckpoint\x12!.twinstep.v1.GetCheckpointRequest\x1a\".twinstep.v1.GetCheckpointResponse\x12>\n" +
 	"\x05Audit\x12\x19.twinstep.v1.AuditRequest\x1a\x1a.twinstep.v1.AuditResponse\x12M\n" +
 	"\n" +
 	"ListAlarms\x12\x1e.twinstep.v1.ListAlarmsRequest\x1a\x1f.twinstep.v1.ListAlarmsResponse\x12M\n" +
@@ -2024,82 +2266,86 @@ func file_twinstep_v1_lab_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_lab_proto_rawDescData
 }
 
-var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_twinstep_v1_lab_proto_goTypes = []any{
-	(*SubmitRequest)(nil),        // 0: twinstep.v1.SubmitRequest
-	(*NewJob)(nil),               // 1: twinstep.v1.NewJob
-	(*RefusedJob)(nil),           // 2: twinstep.v1.RefusedJob
-	(*SubmitResponse)(nil),       // 3: twinstep.v1.SubmitResponse
-	(*CancelRequest)(nil),        // 4: twinstep.v1.CancelRequest
-	(*CancelResponse)(nil),       // 5: twinstep.v1.CancelResponse
-	(*RetryRequest)(nil),         // 6: twinstep.v1.RetryRequest
-	(*RetryResponse)(nil),        // 7: twinstep.v1.RetryResponse
-	(*ListBatchesRequest)(nil),   // 8: twinstep.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),  // 9: twinstep.v1.ListBatchesResponse
-	(*ListResultsRequest)(nil),   // 10: twinstep.v1.ListResultsRequest
-	(*ListResultsResponse)(nil),  // 11: twinstep.v1.ListResultsResponse
-	(*JobResult)(nil),            // 12: twinstep.v1.JobResult
-	(*ListVerdictsRequest)(nil),  // 13: twinstep.v1.ListVerdictsRequest
-	(*ListVerdictsResponse)(nil), // 14: twinstep.v1.ListVerdictsResponse
-	(*GetJobRequest)(nil),        // 15: twinstep.v1.GetJobRequest
-	(*GetJobResponse)(nil),       // 16: twinstep.v1.GetJobResponse
-	(*GetEvidenceRequest)(nil),   // 17: twinstep.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),  // 18: twinstep.v1.GetEvidenceResponse
-	(*AuditRequest)(nil),         // 19: twinstep.v1.AuditRequest
-	(*AuditResponse)(nil),        // 20: twinstep.v1.AuditResponse
-	(*ListAlarmsRequest)(nil),    // 21: twinstep.v1.ListAlarmsRequest
-	(*ListAlarmsResponse)(nil),   // 22: twinstep.v1.ListAlarmsResponse
-	(*AddProgramRequest)(nil),    // 23: twinstep.v1.AddProgramRequest
-	(*AddProgramResponse)(nil),   // 24: twinstep.v1.AddProgramResponse
-	(*ListProgramsRequest)(nil),  // 25: twinstep.v1.ListProgramsRequest
-	(*ListProgramsResponse)(nil), // 26: twinstep.v1.ListProgramsResponse
-	(*ListHistoryRequest)(nil),   // 27: twinstep.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),  // 28: twinstep.v1.ListHistoryResponse
-	(*GetReportRequest)(nil),     // 29: twinstep.v1.GetReportRequest
-	(*GetReportResponse)(nil),    // 30: twinstep.v1.GetReportResponse
-	(*ListAccountsRequest)(nil),  // 31: twinstep.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil), // 32: twinstep.v1.ListAccountsResponse
-	nil,                          // 33: twinstep.v1.GetJobResponse.WorkersEntry
-	(*BatchOptions)(nil),         // 34: twinstep.v1.BatchOptions
-	(*Content)(nil),              // 35: twinstep.v1.Content
-	(*Mount)(nil),                // 36: twinstep.v1.Mount
-	(*Batch)(nil),                // 37: twinstep.v1.Batch
-	(*Result)(nil),               // 38: twinstep.v1.Result
-	(VerdictKind)(0),             // 39: twinstep.v1.VerdictKind
-	(*Verdict)(nil),              // 40: twinstep.v1.Verdict
-	(*Job)(nil),                  // 41: twinstep.v1.Job
-	(*Evidence)(nil),             // 42: twinstep.v1.Evidence
-	(*Alarm)(nil),                // 43: twinstep.v1.Alarm
-	(*Program)(nil),              // 44: twinstep.v1.Program
-	(*HistoryEntry)(nil),         // 45: twinstep.v1.HistoryEntry
-	(*BatchReport)(nil),          // 46: twinstep.v1.BatchReport
-	(*Account)(nil),              // 47: twinstep.v1.Account
+	(*SubmitRequest)(nil),         // 0: twinstep.v1.SubmitRequest
+	(*NewJob)(nil),                // 1: twinstep.v1.NewJob
+	(*RefusedJob)(nil),            // 2: twinstep.v1.RefusedJob
+	(*SubmitResponse)(nil),        // 3: twinstep.v1.SubmitResponse
+	(*CancelRequest)(nil),         // 4: twinstep.v1.CancelRequest
+	(*CancelResponse)(nil),        // 5: twinstep.v1.CancelResponse
+	(*RetryRequest)(nil),          // 6: twinstep.v1.RetryRequest
+	(*RetryResponse)(nil),         // 7: twinstep.v1.RetryResponse
+	(*ListBatchesRequest)(nil),    // 8: twinstep.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),   // 9: twinstep.v1.ListBatchesResponse
+	(*ListResultsRequest)(nil),    // 10: twinstep.v1.ListResultsRequest
+	(*ListResultsResponse)(nil),   // 11: twinstep.v1.ListResultsResponse
+	(*JobResult)(nil),             // 12: twinstep.v1.JobResult
+	(*ListVerdictsRequest)(nil),   // 13: twinstep.v1.ListVerdictsRequest
+	(*ListVerdictsResponse)(nil),  // 14: twinstep.v1.ListVerdictsResponse
+	(*GetJobRequest)(nil),         // 15: twinstep.v1.GetJobRequest
+	(*GetJobResponse)(nil),        // 16: twinstep.v1.GetJobResponse
+	(*GetEvidenceRequest)(nil),    // 17: twinstep.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),   // 18: twinstep.v1.GetEvidenceResponse
+	(*GetReceiptRequest)(nil),     // 19: twinstep.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),    // 20: twinstep.v1.GetReceiptResponse
+	(*GetCheckpointRequest)(nil),  // 21: twinstep.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil), // 22: twinstep.v1.GetCheckpointResponse
+	(*AuditRequest)(nil),          // 23: twinstep.v1.AuditRequest
+	(*AuditResponse)(nil),         // 24: twinstep.v1.AuditResponse
+	(*ListAlarmsRequest)(nil),     // 25: twinstep.v1.ListAlarmsRequest
+	(*ListAlarmsResponse)(nil),    // 26: twinstep.v1.ListAlarmsResponse
+	(*AddProgramRequest)(nil),     // 27: twinstep.v1.AddProgramRequest
+	(*AddProgramResponse)(nil),    // 28: twinstep.v1.AddProgramResponse
+	(*ListProgramsRequest)(nil),   // 29: twinstep.v1.ListProgramsRequest
+	(*ListProgramsResponse)(nil),  // 30: twinstep.v1.ListProgramsResponse
+	(*ListHistoryRequest)(nil),    // 31: twinstep.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),   // 32: twinstep.v1.ListHistoryResponse
+	(*GetReportRequest)(nil),      // 33: twinstep.v1.GetReportRequest
+	(*GetReportResponse)(nil),     // 34: twinstep.v1.GetReportResponse
+	(*ListAccountsRequest)(nil),   // 35: twinstep.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),  // 36: twinstep.v1.ListAccountsResponse
+	nil,                           // 37: twinstep.v1.GetJobResponse.WorkersEntry
+	(*BatchOptions)(nil),          // 38: twinstep.v1.BatchOptions
+	(*Content)(nil),               // 39: twinstep.v1.Content
+	(*Mount)(nil),                 // 40: twinstep.v1.Mount
+	(*Batch)(nil),                 // 41: twinstep.v1.Batch
+	(*Result)(nil),                // 42: twinstep.v1.Result
+	(VerdictKind)(0),              // 43: twinstep.v1.VerdictKind
+	(*Verdict)(nil),               // 44: twinstep.v1.Verdict
+	(*Job)(nil),                   // 45: twinstep.v1.Job
+	(*Evidence)(nil),              // 46: twinstep.v1.Evidence
+	(*Alarm)(nil),                 // 47: twinstep.v1.Alarm
+	(*Program)(nil),               // 48: twinstep.v1.Program
+	(*HistoryEntry)(nil),          // 49: twinstep.v1.HistoryEntry
+	(*BatchReport)(nil),           // 50: twinstep.v1.BatchReport
+	(*Account)(nil),               // 51: twinstep.v1.Account
 }
 var file_twinstep_v1_lab_proto_depIdxs = []int32{
-	34, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
+	38, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
 	1,  // 1: twinstep.v1.SubmitRequest.jobs:type_name -> twinstep.v1.NewJob
-	35, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
-	36, // 3: twinstep.v1.NewJob.files:type_name -> twinstep.v1.Mount
-	37, // 4: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
-	37, // 5: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
-	37, // 6: twinstep.v1.RetryResponse.batch:type_name -> twinstep.v1.Batch
-	37, // 7: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
+	39, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
+	40, // 3: twinstep.v1.NewJob.files:type_name -> twinstep.v1.Mount
+	41, // 4: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
+	41, // 5: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
+	41, // 6: twinstep.v1.RetryResponse.batch:type_name -> twinstep.v1.Batch
+	41, // 7: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
 	12, // 8: twinstep.v1.ListResultsResponse.results:type_name -> twinstep.v1.JobResult
-	38, // 9: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
-	39, // 10: twinstep.v1.ListVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
-	40, // 11: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	41, // 12: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
-	33, // 13: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
-	40, // 14: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
-	42, // 15: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
-	37, // 16: twinstep.v1.AuditResponse.audit:type_name -> twinstep.v1.Batch
-	43, // 17: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	35, // 18: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
-	44, // 19: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
-	44, // 20: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
-	45, // 21: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
-	46, // 22: twinstep.v1.GetReportResponse.report:type_name -> twinstep.v1.BatchReport
-	47, // 23: twinstep.v1.ListAccountsResponse.accounts:type_name -> twinstep.v1.Account
+	42, // 9: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
+	43, // 10: twinstep.v1.ListVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
+	44, // 11: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	45, // 12: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
+	37, // 13: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
+	44, // 14: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
+	46, // 15: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
+	41, // 16: twinstep.v1.AuditResponse.audit:type_name -> twinstep.v1.Batch
+	47, // 17: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	39, // 18: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
+	48, // 19: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
+	48, // 20: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
+	49, // 21: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
+	50, // 22: twinstep.v1.GetReportResponse.report:type_name -> twinstep.v1.BatchReport
+	51, // 23: twinstep.v1.ListAccountsResponse.accounts:type_name -> twinstep.v1.Account
 	0,  // 24: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
 	4,  // 25: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
 	6,  // 26: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
@@ -2108,30 +2354,34 @@ var file_twinstep_v1_lab_proto_depIdxs = []int32{
 	13, // 29: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
 	15, // 30: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
 	17, // 31: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
-	19, // 32: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
-	21, // 33: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
-	23, // 34: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
-	25, // 35: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
-	29, // 36: twinstep.v1.LabService.GetReport:input_type -> twinstep.v1.GetReportRequest
-	31, // 37: twinstep.v1.LabService.ListAccounts:input_type -> twinstep.v1.ListAccountsRequest
-	27, // 38: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
-	3,  // 39: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
-	5,  // 40: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
-	7,  // 41: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
-	9,  // 42: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
-	11, // 43: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
-	14, // 44: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
-	16, // 45: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
-	18, // 46: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
-	20, // 47: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
-	22, // 48: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
-	24, // 49: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
-	26, // 50: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
-	30, // 51: twinstep.v1.LabService.GetReport:output_type -> twinstep.v1.GetReportResponse
-	32, // 52: twinstep.v1.LabService.ListAccounts:output_type -> twinstep.v1.ListAccountsResponse
-	28, // 53: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
-	39, // [39:54] is the sub-list for method output_type
-	24, // [24:39] is the sub-list for method input_type
+	19, // 32: twinstep.v1.LabService.GetReceipt:input_type -> twinstep.v1.GetReceiptRequest
+	21, // 33: twinstep.v1.LabService.GetCheckpoint:input_type -> twinstep.v1.GetCheckpointRequest
+	23, // 34: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
+	25, // 35: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
+	27, // 36: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
+	29, // 37: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
+	33, // 38: twinstep.v1.LabService.GetReport:input_type -> twinstep.v1.GetReportRequest
+	35, // 39: twinstep.v1.LabService.ListAccounts:input_type -> twinstep.v1.ListAccountsRequest
+	31, // 40: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
+	3,  // 41: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
+	5,  // 42: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
+	7,  // 43: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
+	9,  // 44: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
+	11, // 45: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
+	14, // 46: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
+	16, // 47: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
+	18, // 48: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
+	20, // 49: twinstep.v1.LabService.GetReceipt:output_type -> twinstep.v1.GetReceiptResponse
+	22, // 50: twinstep.v1.LabService.GetCheckpoint:output_type -> twinstep.v1.GetCheckpointResponse
+	24, // 51: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
+	26, // 52: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
+	28, // 53: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
+	30, // 54: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
+	34, // 55: twinstep.v1.LabService.GetReport:output_type -> twinstep.v1.GetReportResponse
+	36, // 56: twinstep.v1.LabService.ListAccounts:output_type -> twinstep.v1.ListAccountsResponse
+	32, // 57: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
+	41, // [41:58] is the sub-list for method output_type
+	24, // [24:41] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2150,14 +2400,14 @@ func file_twinstep_v1_lab_proto_init() {
 		(*NewJob_Input)(nil),
 		(*NewJob_InputBlob)(nil),
 	}
-	file_twinstep_v1_lab_proto_msgTypes[19].OneofWrappers = []any{}
+	file_twinstep_v1_lab_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_lab_proto_rawDesc), len(file_twinstep_v1_lab_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

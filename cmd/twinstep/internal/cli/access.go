@@ -66,7 +66,11 @@ func (a *App) Remote(command *cobra.Command, run func(ctx context.Context, c *cl
 		}
 		defer c.Close()
 		c.Delayed = func(why error) { terminal.Note("%v; still trying", why) }
-		return run(cmd.Context(), c, args)
+		err = run(cmd.Context(), c, args)
+		if a.watching[command] && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, context.Canceled) {
+			a.warnIfRewritten(cmd.Context(), c)
+		}
+		return err
 	}
 	return command
 }

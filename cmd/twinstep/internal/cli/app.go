@@ -26,11 +26,13 @@ type App struct {
 	// How the flags say to reach the cluster.
 	token, tokenFile string
 	timeout          time.Duration
+
+	watching map[*cobra.Command]bool // see WatchHistory
 }
 
 // NewApp returns an App that writes to standard output.
 func NewApp() *App {
-	return &App{Out: &terminal.Output{Writer: bufio.NewWriterSize(os.Stdout, 64<<10)}}
+	return &App{Out: &terminal.Output{Writer: bufio.NewWriterSize(os.Stdout, 64<<10)}, watching: map[*cobra.Command]bool{}}
 }
 
 // Run runs the command that the process was given, reports its error, and returns the exit status.

@@ -182,7 +182,7 @@ func (d *Conversation) Check(news News) (commands []*ledgerpb.Command, answers [
 			delete(d.inHand, item{attempt: c.Attempt})
 			continue
 		}
-		commit := &ledgerpb.Commit{Attempt: c.Attempt, Root: c.Root, RunUs: c.RunUs}
+		commit := &ledgerpb.Commit{Attempt: c.Attempt, Root: c.Root, RunUs: c.RunUs, Signature: c.Signature, Key: d.key}
 		if !c.known {
 			commit.Outline = c.Outline
 		}

@@ -49,6 +49,11 @@ const (
 	LabServiceGetJobProcedure = "/twinstep.v1.LabService/GetJob"
 	// LabServiceGetEvidenceProcedure is the fully-qualified name of the LabService's GetEvidence RPC.
 	LabServiceGetEvidenceProcedure = "/twinstep.v1.LabService/GetEvidence"
+	// LabServiceGetReceiptProcedure is the fully-qualified name of the LabService's GetReceipt RPC.
+	LabServiceGetReceiptProcedure = "/twinstep.v1.LabService/GetReceipt"
+	// LabServiceGetCheckpointProcedure is the fully-qualified name of the LabService's GetCheckpoint
+	// RPC.
+	LabServiceGetCheckpointProcedure = "/twinstep.v1.LabService/GetCheckpoint"
 	// LabServiceAuditProcedure is the fully-qualified name of the LabService's Audit RPC.
 	LabServiceAuditProcedure = "/twinstep.v1.LabService/Audit"
 	// LabServiceListAlarmsProcedure is the fully-qualified name of the LabService's ListAlarms RPC.
@@ -82,6 +87,12 @@ type LabServiceClient interface {
 	ListVerdicts(context.Context, *v1.ListVerdictsRequest) (*v1.ListVerdictsResponse, error)
 	GetJob(context.Context, *v1.GetJobRequest) (*v1.GetJobResponse, error)
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
+	// GetReceipt returns the receipt log's latest statement on a job, with its proof. A
+	// job that has neither ended nor got an alarm is a "failed_precondition".
+	GetReceipt(context.Context, *v1.GetReceiptRequest) (*v1.GetReceiptResponse, error)
+	// GetCheckpoint returns the receipt log's size and root hash, signed, and proves
+	// that the log has only grown since earlier checkpoints.
+	GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error)
 	// Audit makes a batch of trusted replays of accepted jobs. Each whose output
 	// differs raises an alarm. The same request again returns that audit as it is;
 	// another request under its name is refused.
@@ -160,6 +171,18 @@ func NewLabServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(labServiceMethods.ByName("GetEvidence")),
 			connect.WithClientOptions(opts...),
 		),
+		getReceipt: connect.NewClient[v1.GetReceiptRequest, v1.GetReceiptResponse](
+			httpClient,
+			baseURL+LabServiceGetReceiptProcedure,
+			connect.WithSchema(labServiceMethods.ByName("GetReceipt")),
+			connect.WithClientOptions(opts...),
+		),
+		getCheckpoint: connect.NewClient[v1.GetCheckpointRequest, v1.GetCheckpointResponse](
+			httpClient,
+			baseURL+LabServiceGetCheckpointProcedure,
+			connect.WithSchema(labServiceMethods.ByName("GetCheckpoint")),
+			connect.WithClientOptions(opts...),
+		),
 		audit: connect.NewClient[v1.AuditRequest, v1.AuditResponse](
 			httpClient,
 			baseURL+LabServiceAuditProcedure,
@@ -207,21 +230,23 @@ func NewLabServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 
 // labServiceClient implements LabServiceClient.
 type labServiceClient struct {
-	submit       *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
-	cancel       *connect.Client[v1.CancelRequest, v1.CancelResponse]
-	retry        *connect.Client[v1.RetryRequest, v1.RetryResponse]
-	listBatches  *connect.Client[v1.ListBatchesRequest, v1.ListBatchesResponse]
-	listResults  *connect.Client[v1.ListResultsRequest, v1.ListResultsResponse]
-	listVerdicts *connect.Client[v1.ListVerdictsRequest, v1.ListVerdictsResponse]
-	getJob       *connect.Client[v1.GetJobRequest, v1.GetJobResponse]
-	getEvidence  *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
-	audit        *connect.Client[v1.AuditRequest, v1.AuditResponse]
-	listAlarms   *connect.Client[v1.ListAlarmsRequest, v1.ListAlarmsResponse]
-	addProgram   *connect.Client[v1.AddProgramRequest, v1.AddProgramResponse]
-	listPrograms *connect.Client[v1.ListProgramsRequest, v1.ListProgramsResponse]
-	getReport    *connect.Client[v1.GetReportRequest, v1.GetReportResponse]
-	listAccounts *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
-	listHistory  *connect.Client[v1.ListHistoryRequest, v1.ListHistoryResponse]
+	submit        *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
+	cancel        *connect.Client[v1.CancelRequest, v1.CancelResponse]
+	retry         *connect.Client[v1.RetryRequest, v1.RetryResponse]
+	listBatches   *connect.Client[v1.ListBatchesRequest, v1.ListBatchesResponse]
+	listResults   *connect.Client[v1.ListResultsRequest, v1.ListResultsResponse]
+	listVerdicts  *connect.Client[v1.ListVerdictsRequest, v1.ListVerdictsResponse]
+	getJob        *connect.Client[v1.GetJobRequest, v1.GetJobResponse]
+	getEvidence   *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
+	getReceipt    *connect.Client[v1.GetReceiptRequest, v1.GetReceiptResponse]
+	getCheckpoint *connect.Client[v1.GetCheckpointRequest, v1.GetCheckpointResponse]
+	audit         *connect.Client[v1.AuditRequest, v1.AuditResponse]
+	listAlarms    *connect.Client[v1.ListAlarmsRequest, v1.ListAlarmsResponse]
+	addProgram    *connect.Client[v1.AddProgramRequest, v1.AddProgramResponse]
+	listPrograms  *connect.Client[v1.ListProgramsRequest, v1.ListProgramsResponse]
+	getReport     *connect.Client[v1.GetReportRequest, v1.GetReportResponse]
+	listAccounts  *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
+	listHistory   *connect.Client[v1.ListHistoryRequest, v1.ListHistoryResponse]
 }
 
 // Submit calls twinstep.v1.LabService.Submit.
@@ -290,6 +315,24 @@ func (c *labServiceClient) GetJob(ctx context.Context, req *v1.GetJobRequest) (*
 // GetEvidence calls twinstep.v1.LabService.GetEvidence.
 func (c *labServiceClient) GetEvidence(ctx context.Context, req *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error) {
 	response, err := c.getEvidence.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetReceipt calls twinstep.v1.LabService.GetReceipt.
+func (c *labServiceClient) GetReceipt(ctx context.Context, req *v1.GetReceiptRequest) (*v1.GetReceiptResponse, error) {
+	response, err := c.getReceipt.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetCheckpoint calls twinstep.v1.LabService.GetCheckpoint.
+func (c *labServiceClient) GetCheckpoint(ctx context.Context, req *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error) {
+	response, err := c.getCheckpoint.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -376,6 +419,12 @@ type LabServiceHandler interface {
 	ListVerdicts(context.Context, *v1.ListVerdictsRequest) (*v1.ListVerdictsResponse, error)
 	GetJob(context.Context, *v1.GetJobRequest) (*v1.GetJobResponse, error)
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
+	// GetReceipt returns the receipt log's latest statement on a job, with its proof. A
+	// job that has neither ended nor got an alarm is a "failed_precondition".
+	GetReceipt(context.Context, *v1.GetReceiptRequest) (*v1.GetReceiptResponse, error)
+	// GetCheckpoint returns the receipt log's size and root hash, signed, and proves
+	// that the log has only grown since earlier checkpoints.
+	GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error)
 	// Audit makes a batch of trusted replays of accepted jobs. Each whose output
 	// differs raises an alarm. The same request again returns that audit as it is;
 	// another request under its name is refused.
@@ -450,6 +499,18 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(labServiceMethods.ByName("GetEvidence")),
 		connect.WithHandlerOptions(opts...),
 	)
+	labServiceGetReceiptHandler := connect.NewUnaryHandlerSimple(
+		LabServiceGetReceiptProcedure,
+		svc.GetReceipt,
+		connect.WithSchema(labServiceMethods.ByName("GetReceipt")),
+		connect.WithHandlerOptions(opts...),
+	)
+	labServiceGetCheckpointHandler := connect.NewUnaryHandlerSimple(
+		LabServiceGetCheckpointProcedure,
+		svc.GetCheckpoint,
+		connect.WithSchema(labServiceMethods.ByName("GetCheckpoint")),
+		connect.WithHandlerOptions(opts...),
+	)
 	labServiceAuditHandler := connect.NewUnaryHandlerSimple(
 		LabServiceAuditProcedure,
 		svc.Audit,
@@ -510,6 +571,10 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 			labServiceGetJobHandler.ServeHTTP(w, r)
 		case LabServiceGetEvidenceProcedure:
 			labServiceGetEvidenceHandler.ServeHTTP(w, r)
+		case LabServiceGetReceiptProcedure:
+			labServiceGetReceiptHandler.ServeHTTP(w, r)
+		case LabServiceGetCheckpointProcedure:
+			labServiceGetCheckpointHandler.ServeHTTP(w, r)
 		case LabServiceAuditProcedure:
 			labServiceAuditHandler.ServeHTTP(w, r)
 		case LabServiceListAlarmsProcedure:
@@ -563,6 +628,14 @@ func (UnimplementedLabServiceHandler) GetJob(context.Context, *v1.GetJobRequest)
 
 func (UnimplementedLabServiceHandler) GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.GetEvidence is not implemented"))
+}
+
+func (UnimplementedLabServiceHandler) GetReceipt(context.Context, *v1.GetReceiptRequest) (*v1.GetReceiptResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.GetReceipt is not implemented"))
+}
+
+func (UnimplementedLabServiceHandler) GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.GetCheckpoint is not implemented"))
 }
 
 func (UnimplementedLabServiceHandler) Audit(context.Context, *v1.AuditRequest) (*v1.AuditResponse, error) {

@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/spf13/cobra"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+)
+
+// Each user remembers the latest checkpoint of each cluster in a file. The next one must
+// extend it. If it does not, the file stays as it is until the user accepts the change.
+
+const rewrittenHint = "Results and alarms that you have seen may be gone or different. This is expected only if the operator has restored " +
+	"an older backup. If so, download the recent results again, and run `twinstep checkpoint --accept`."
+
+// watchTimeout bounds what the check adds to a command that has done its own work.
+const watchTimeout = 2 * time.Second
+
+// WatchHistory makes a command that was built with [App.Remote] check the cluster's
+// history once it has shown its results, and warn if that was rewritten.
+func (a *App) WatchHistory(command *cobra.Command) *cobra.Command {
+	a.watching[command] = true
+	return command
+}
+
+func (a *App) warnIfRewritten(ctx context.Context, c *client.Client) {
+	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
+	defer cancel()
+	if _, err := CheckHistory(ctx, c); errors.As(err, new(*client.RewrittenError)) {
+		a.Out.Flush() // so that the warning comes last; Run reports any error
+		fmt.Fprintf(os.Stderr, "%s %v.\n%s\n", terminal.Paint(os.Stderr, terminal.Red, "WARNING:"), err, rewrittenHint)
+	}
+}
+
+// CheckHistory returns the cluster's checkpoint, if that extends the remembered one and
+// those given. It then remembers the new one, unless this user has nowhere to write.
+func CheckHistory(ctx context.Context, c *client.Client, earlier ...*client.Checkpoint) (*client.Checkpoint, error) {
+	m := recall(c)
+	if m.checkpoint != nil {
+		earlier = append(earlier, m.checkpoint)
+	}
+	now, err := c.Checkpoint(ctx, earlier...)
+	if errors.As(err, new(*client.RewrittenError)) {
+		return nil, Exit(err, ExitFailed, rewrittenHint)
+	} else if err != nil {
+		return nil, err
+	}
+	_ = m.replace(ctx, now) // `twinstep checkpoint` says why, if it matters
+	return now, nil
+}
+
+// Remember is CheckHistory for a user who asks for it, and so wants to hear if nothing can
+// be remembered. With accept it starts afresh from a history that was rewritten.
+func Remember(ctx context.Context, c *client.Client, accept bool) (*client.Checkpoint, error) {
+	m := recall(c)
+	now, err := CheckHistory(ctx, c)
+	if rewritten, ok := errors.AsType[*client.RewrittenError](err); ok && accept {
+		// The two signed checkpoints are the only proof of what happened.
+		kept := fmt.Sprintf("%s.until-%s", m.path, time.Now().UTC().Format("20060102T150405Z"))
+		if err := os.WriteFile(kept, []byte(rewritten.Earlier.Signed), 0o666); err != nil {
+			return nil, err
+		}
+		terminal.Note("Accepting the new history. The last checkpoint of the old one is in %s.", kept)
+		return rewritten.Now, m.replace(ctx, rewritten.Now)
+	}
+	if err == nil {
+		if err := m.replace(ctx, now); err != nil {
+			terminal.Note("Warning: this checkpoint is not remembered: %v. Set XDG_STATE_HOME to a folder that you can write.", err)
+		}
+	}
+	return now, err
+}
+
+// A memory is the file that holds a checkpoint, as it was when a command read it.
+type memory struct {
+	path       string // empty if the user has no home
+	text       string
+	checkpoint *client.Checkpoint // or nil
+}
+
+func recall(c *client.Client) (m memory) {
+	dir := os.Getenv("XDG_STATE_HOME")
+	if !filepath.IsAbs(dir) {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return m
+		}
+		dir = filepath.Join(home, ".local", "state")
+	}
+	m.path = filepath.Join(dir, "twinstep", c.Pin().String()+".checkpoint")
+	text, err := os.ReadFile(m.path)
+	if err != nil {
+		return m
+	}
+	m.text = string(text)
+	if m.checkpoint, err = client.ParseCheckpoint(m.text); err != nil {
+		terminal.Note("Warning: %s is damaged, so the history until now cannot be checked.", m.path)
+	}
+	return m
+}
+
+// replace stores a checkpoint, unless another command has stored one in the meantime. That
+// one may be later, and this one has not been checked against it.
+func (m memory) replace(ctx context.Context, with *client.Checkpoint) error {
+	switch {
+	case m.path == "":
+		return errors.New("there is no home folder")
+	case m.text == with.Signed:
+		return nil
+	}
+	if err := os.MkdirAll(filepath.Dir(m.path), 0o700); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
+	defer cancel()
+	lock := flock.New(m.path + ".lock")
+	defer lock.Close()
+	if _, err := lock.TryLockContext(ctx, 10*time.Millisecond); err != nil {
+		return err
+	}
+	if text, err := os.ReadFile(m.path); err != nil && !errors.Is(err, fs.ErrNotExist) || string(text) != m.text {
+		return err
+	}
+	draft, err := os.Create(m.path + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = draft.WriteString(with.Signed)
+	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
+		return err
+	}
+	return os.Rename(draft.Name(), m.path)
+}

@@ -1,0 +1,81 @@
+package statement
+
+import pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+
+// A Spec is all of a [pb.Spec] that a worker signs. content.proto explains the fields.
+type Spec struct {
+	Program    Hex      `json:"program"`
+	Input      Content  `json:"input"`
+	Args       []string `json:"args,omitempty"`
+	Files      []Mount  `json:"files,omitempty"`
+	Steps      uint64   `json:"steps"`
+	Partial    bool     `json:"partial,omitempty"`
+	StateBytes uint64   `json:"stateBytes"`
+	Layout     *Layout  `json:"layout,omitempty"`
+	Bundle     *Bundle  `json:"bundle,omitempty"`
+}
+
+// Content is a [pb.Content] without its bytes.
+type Content struct {
+	SHA256 Hex    `json:"sha256"`
+	Size   uint64 `json:"size"`
+}
+
+// Mount is a [pb.Mount].
+type Mount struct {
+	Name     string  `json:"name"`
+	Pack     Content `json:"pack"`
+	Root     Hex     `json:"root"`
+	From     string  `json:"from"`
+	OutputOf string  `json:"outputOf,omitempty"`
+}
+
+// Layout is a [pb.Layout].
+type Layout struct {
+	StretchStates    uint32 `json:"stretchStates"`
+	FingerprintBytes uint32 `json:"fingerprintBytes"`
+}
+
+// Bundle is a [pb.Bundle].
+type Bundle struct {
+	Size        uint64   `json:"size"`
+	Platforms   []string `json:"platforms,omitempty"`
+	MemoryBytes uint64   `json:"memoryBytes"`
+	StepMs      int64    `json:"stepMs"`
+	DiskBytes   uint64   `json:"diskBytes"`
+}
+
+func specOf(p *pb.Spec) *Spec {
+	s := &Spec{
+		Program: p.GetProgram(), Input: contentOf(p.GetInput()), Args: p.GetArgs(),
+		Steps: p.GetSteps(), Partial: p.GetPartial(), StateBytes: p.GetStateBytes(),
+	}
+	for _, m := range p.GetFiles() {
+		s.Files = append(s.Files, Mount{m.Name, contentOf(m.Pack), m.Root, m.From, m.OutputOf})
+	}
+	if l := p.GetLayout(); l != nil {
+		s.Layout = &Layout{l.StretchStates, l.FingerprintBytes}
+	}
+	if b := p.GetBundle(); b != nil {
+		s.Bundle = &Bundle{b.Size, b.Platforms, b.MemoryBytes, b.StepMs, b.DiskBytes}
+	}
+	return s
+}
+
+func contentOf(c *pb.Content) Content { return Content{c.GetSha256(), c.GetSize()} }
+
+func (s *Spec) proto() *pb.Spec {
+	p := &pb.Spec{Program: s.Program, Input: s.Input.proto(), Args: s.Args, Steps: s.Steps, Partial: s.Partial, StateBytes: s.StateBytes}
+	for _, m := range s.Files {
+		p.Files = append(p.Files, &pb.Mount{Name: m.Name, Pack: m.Pack.proto(), Root: m.Root, From: m.From, OutputOf: m.OutputOf})
+	}
+	if l := s.Layout; l != nil {
+		p.Layout = &pb.Layout{StretchStates: l.StretchStates, FingerprintBytes: l.FingerprintBytes}
+	}
+	if b := s.Bundle; b != nil {
+		p.Bundle = &pb.Bundle{Size: b.Size, Platforms: b.Platforms, MemoryBytes: b.MemoryBytes, StepMs: b.StepMs, DiskBytes: b.DiskBytes}
+	}
+	return p
+}
+
+func (c Content) proto() *pb.Content { return &pb.Content{Sha256: c.SHA256, Size: c.Size} }

@@ -1,0 +1,173 @@
+// Package statement is what the receipt log holds: in-toto statements, each of which
+// says how a job ended, or that it got an alarm.
+//
+// The ledger keeps only a statement's hash, and writes the statement again from its
+// records when somebody asks. So the bytes of a statement must be the same on every
+// node, and for ever. testdata/ pins them. A change of format needs a new [Kind].
+package statement
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const inTotoType = "https://in-toto.io/Statement/v1"
+
+// A Kind is an in-toto predicate type. Each meaning has its own, so that a policy
+// which asks for an accepted output cannot be satisfied by an alarm on it.
+type Kind string
+
+// The kinds of statement.
+const (
+	Accepted    Kind = "https://github.com/twinstep/twinstep/accepted/v1"
+	NotAccepted Kind = "https://github.com/twinstep/twinstep/not-accepted/v1"
+	Alarm       Kind = "https://github.com/twinstep/twinstep/alarm/v1"
+)
+
+// A Statement follows version 1 of the in-toto attestation framework.
+type Statement struct {
+	Type string `json:"_type"`
+	// Subject is the job's output. Without an output it is the job's input, or else its batch.
+	Subject   [1]Subject `json:"subject"`
+	Kind      Kind       `json:"predicateType"`
+	Predicate `json:"predicate"`
+}
+
+// A Subject is something that a statement is about.
+type Subject struct {
+	Name   string `json:"name"`
+	Digest Digest `json:"digest"`
+}
+
+// A Digest is that of a file or that of a folder.
+type Digest struct {
+	SHA256 Hex `json:"sha256,omitempty"`
+	// DirHash is the SHA-256 of what sha256sum prints for the files, sorted by name.
+	DirHash Hex `json:"dirHash,omitempty"`
+}
+
+// A Predicate is what a statement says.
+type Predicate struct {
+	Batch string `json:"batch"`
+	Job   string `json:"job,omitempty"`
+	// Unstarted stands in for Job and Spec.
+	Unstarted *Unstarted `json:"unstarted,omitempty"`
+	Time      string     `json:"time"`
+	// Outcome and Reason say why a job has no output to rely on.
+	Outcome string `json:"outcome,omitempty"`
+	Reason  string `json:"reason,omitempty"`
+	// Audit is set for a trusted replay of another job, which needs no second worker.
+	Audit bool  `json:"audit,omitempty"`
+	Spec  *Spec `json:"spec,omitempty"`
+	// Root is that of the accepted trace. OutputPath leads there from the output's
+	// digest, unless the output is a folder.
+	Root        Hex          `json:"root,omitempty"`
+	OutputPath  Hex          `json:"outputPath,omitempty"`
+	Commitments []Commitment `json:"commitments,omitempty"`
+}
+
+// Unstarted is the rest of a batch that was stopped, by the jobs' positions in it, from 0.
+type Unstarted struct {
+	First uint32 `json:"first"`
+	Last  uint32 `json:"last"`
+}
+
+// A Commitment is one worker's signature on the statement's spec and root.
+type Commitment struct {
+	Owner  string `json:"owner"`
+	Worker string `json:"worker"`
+	// Trusted says that the run was a trusted replay.
+	Trusted   bool   `json:"trusted,omitempty"`
+	Attempt   uint64 `json:"attempt"`
+	Platform  string `json:"platform,omitempty"`
+	Key       Hex    `json:"key"`
+	Signature Hex    `json:"signature"`
+}
+
+// OfResult returns the statement of a job's outcome. If that is "accepted", the caller
+// adds the output's path and the commitments.
+func OfResult(batch, job string, spec *pb.Spec, r *pb.Result) *Statement {
+	s := ofJob(NotAccepted, batch, job, spec, r, r.EndedMs)
+	switch s.Reason = r.Reason; r.Outcome {
+	case pb.Outcome_OUTCOME_ACCEPTED:
+		s.Kind = Accepted
+	case pb.Outcome_OUTCOME_BOTH_WRONG:
+		s.Outcome = "both-wrong"
+	default:
+		s.Outcome = "unresolved"
+	}
+	return s
+}
+
+// OfAlarm returns the statement that a job's output is wrong.
+func OfAlarm(spec *pb.Spec, alarm *pb.Alarm) *Statement {
+	s := ofJob(Alarm, alarm.Batch, alarm.Job, spec, alarm.Accepted, alarm.RaisedMs)
+	s.Reason = alarm.Reason
+	return s
+}
+
+// OfUnstarted returns the one statement for all the jobs that a stopped batch never
+// started. The digest is that of the batch's jobs.
+func OfUnstarted(batch string, digest []byte, jobs Unstarted, reason string, stoppedMs int64) *Statement {
+	return &Statement{
+		Type: inTotoType, Subject: [1]Subject{{batch, Digest{SHA256: digest}}}, Kind: NotAccepted,
+		Predicate: Predicate{Batch: batch, Unstarted: &jobs, Time: formatTime(stoppedMs), Outcome: "unresolved", Reason: reason},
+	}
+}
+
+func ofJob(kind Kind, batch, job string, spec *pb.Spec, r *pb.Result, atMs int64) *Statement {
+	subject := Subject{"input", Digest{SHA256: spec.GetInput().GetSha256()}}
+	switch {
+	case r.GetFiles() != nil:
+		subject = Subject{job, Digest{DirHash: r.Files.Sha256}}
+	case r.GetOutput() != nil:
+		subject = Subject{job, Digest{SHA256: r.Output.Sha256}}
+	}
+	return &Statement{
+		Type: inTotoType, Subject: [1]Subject{subject}, Kind: kind,
+		Predicate: Predicate{Batch: batch, Job: job, Time: formatTime(atMs), Spec: specOf(spec), Root: r.GetRoot()},
+	}
+}
+
+func formatTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339Nano) }
+
+// Encode returns the statement as the log holds it: one line of JSON, with its line break.
+func (s *Statement) Encode() []byte {
+	line, err := json.Marshal(s)
+	if err != nil {
+		panic(fmt.Sprintf("statement: %v", err)) // no field has a value that JSON cannot hold
+	}
+	return append(line, '\n')
+}
+
+// Decode is the inverse of [Statement.Encode]. It refuses any other spelling, since
+// other programs might read that differently.
+func Decode(line []byte) (*Statement, error) {
+	s := new(Statement)
+	if err := json.Unmarshal(line, s); err != nil {
+		return nil, err
+	}
+	if s.Type != inTotoType || string(s.Encode()) != string(line) || s.Kind != Accepted && s.Kind != NotAccepted && s.Kind != Alarm {
+		return nil, errors.New("this version of twinstep does not know its format")
+	}
+	return s, nil
+}
+
+// Hex is bytes that JSON shows in hexadecimal.
+type Hex []byte
+
+// MarshalText implements [encoding.TextMarshaler].
+func (h Hex) MarshalText() ([]byte, error) {
+	return hex.AppendEncode(make([]byte, 0, 2*len(h)), h), nil
+}
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (h *Hex) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.AppendDecode(nil, text)
+	return err
+}

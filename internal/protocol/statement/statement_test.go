@@ -1,0 +1,75 @@
+package statement
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// awkward has the characters that JSON libraries spell in different ways.
+const awkward = "\"\\/<>&\b\f\n\r\t\x00\x7f\u2028\ufffdé😀"
+
+func fullSpec() *pb.Spec {
+	return &pb.Spec{
+		Program: []byte{1}, Input: &pb.Content{Sha256: []byte{2}, Size: 3}, Steps: 4, StateBytes: 5, Args: []string{awkward, ""}, Partial: true,
+		Layout: &pb.Layout{StretchStates: 6, FingerprintBytes: 7},
+		Files:  []*pb.Mount{{Name: "rain", Pack: &pb.Content{Sha256: []byte{8}, Size: 9}, Root: []byte{10}, From: ".", OutputOf: "sun/a"}},
+		Bundle: &pb.Bundle{Size: 11, Platforms: []string{"wasm"}, MemoryBytes: 12, StepMs: 13, DiskBytes: 14},
+	}
+}
+
+// If this fails, nodes with different binaries would have different logs, and no job
+// that has ended would have a receipt. So there is no flag that rewrites the file.
+func TestStatementsNeverChangeTheirBytes(t *testing.T) {
+	result := &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Output: &pb.Content{Sha256: []byte{15}}, Root: []byte{16}, EndedMs: 1_800_000_000_120}
+	accepted := OfResult("mon", "a", &pb.Spec{}, result)
+	accepted.Audit, accepted.OutputPath = true, []byte{17}
+	accepted.Commitments = []Commitment{{"north", "n", true, 18, "wasm", []byte{19}, []byte{20}}}
+	var all []byte
+	for _, s := range []*Statement{
+		accepted,
+		OfResult("mon", "b", fullSpec(), &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: &pb.Files{Sha256: []byte{21}}}),
+		OfResult("mon", "c", &pb.Spec{Input: &pb.Content{Sha256: []byte{22}}}, &pb.Result{Outcome: pb.Outcome_OUTCOME_BOTH_WRONG, Reason: "why"}),
+		OfAlarm(&pb.Spec{}, &pb.Alarm{Batch: "mon", Job: "a", Accepted: result, Reason: "why", RaisedMs: 23}),
+		OfUnstarted("mon", []byte{24}, Unstarted{3, 25}, "why", 26),
+	} {
+		all = append(all, s.Encode()...)
+		if _, err := Decode(s.Encode()); err != nil {
+			t.Errorf("%v: %s", err, s.Encode())
+		}
+	}
+	if want, _ := os.ReadFile("testdata/statements.jsonl"); !bytes.Equal(all, want) {
+		t.Errorf("got:\n%s", all)
+	}
+}
+
+func TestAStatementHasEveryFieldOfASpec(t *testing.T) {
+	spec := fullSpec()
+	if back := specOf(spec).proto(); !proto.Equal(back, spec) {
+		t.Errorf("%v came back as %v", spec, back)
+	}
+	for _, part := range []proto.Message{spec, spec.Layout, spec.Files[0], spec.Bundle} {
+		m, set := part.ProtoReflect(), 0
+		m.Range(func(protoreflect.FieldDescriptor, protoreflect.Value) bool { set++; return true })
+		if set != m.Descriptor().Fields().Len() {
+			t.Errorf("%s has a field that this test does not set", m.Descriptor().Name())
+		}
+	}
+}
+
+func BenchmarkEncode(b *testing.B) {
+	hash := make([]byte, 32)
+	spec := &pb.Spec{Program: hash, Input: &pb.Content{Sha256: hash, Size: 30}, Steps: 200_000, StateBytes: 6144}
+	result := &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Output: spec.Input, Root: hash, EndedMs: 1_800_000_000_120}
+	c := Commitment{Owner: "north", Worker: "n0001", Attempt: 123456, Key: hash, Signature: make([]byte, 64)}
+	for b.Loop() {
+		s := OfResult("mon", "m00001", spec, result)
+		s.OutputPath, s.Commitments = c.Signature, []Commitment{c, c}
+		s.Encode()
+	}
+}

@@ -1,0 +1,99 @@
+package receipt
+
+import (
+	"crypto/ed25519"
+	"errors"
+
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/statement"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// An Issuer signs checkpoints and writes receipts. It keeps no state: whatever log it
+// is shown must be one that can never be taken back. It is safe for concurrent use.
+type Issuer struct {
+	ca          *identity.CA
+	signer      signer
+	certificate []byte // of the signer's key
+}
+
+// signer is a [note.Signer].
+type signer struct {
+	note.Verifier
+	key ed25519.PrivateKey
+}
+
+func (s signer) Sign(text []byte) ([]byte, error) { return ed25519.Sign(s.key, text), nil }
+
+// NewIssuer returns the issuer of the cluster that has this CA.
+func NewIssuer(ca *identity.CA) (*Issuer, error) {
+	key, certificate, err := ca.LogKey()
+	if err != nil {
+		return nil, err
+	}
+	verifier, _, err := verifierOf(ca.Pin(), key.Public().(ed25519.PublicKey))
+	return &Issuer{ca, signer{verifier, key}, certificate}, err
+}
+
+func (i *Issuer) sign(size int64, hashes tlog.HashReader) (*Checkpoint, error) {
+	root, err := tlog.TreeHash(size, hashes)
+	if err != nil {
+		return nil, err
+	}
+	c := &Checkpoint{Tree: tlog.Tree{N: size, Hash: root}, CA: i.ca.Pin()}
+	signed, err := note.Sign(&note.Note{Text: c.format()}, i.signer)
+	c.Signed = string(signed)
+	return c, err
+}
+
+// Checkpoint signs a log, and proves that it extends what it was at each earlier size.
+func (i *Issuer) Checkpoint(size int64, hashes tlog.HashReader, earlierSizes ...int64) (*pb.GetCheckpointResponse, error) {
+	c, err := i.sign(size, hashes)
+	if err != nil {
+		return nil, err
+	}
+	answer := &pb.GetCheckpointResponse{Checkpoint: c.Signed, CaCertificate: i.ca.Certificate(), LogCertificate: i.certificate}
+	for _, earlier := range earlierSizes {
+		var proof tlog.TreeProof
+		if 0 < earlier && earlier < size {
+			if proof, err = tlog.ProveTree(size, earlier, hashes); err != nil {
+				return nil, err
+			}
+		}
+		var joined []byte
+		for _, hash := range proof {
+			joined = append(joined, hash[:]...)
+		}
+		answer.ConsistencyProofs = append(answer.ConsistencyProofs, joined)
+	}
+	return answer, nil
+}
+
+// Receipt returns the receipt for a statement, which a log has at this index.
+//
+// The workers' certificates are made afresh, for the keys that the statement names. So
+// it does not matter what has become of those workers since.
+func (i *Issuer) Receipt(s *statement.Statement, index, size int64, hashes tlog.HashReader) ([]byte, error) {
+	c, err := i.sign(size, hashes)
+	if err != nil {
+		return nil, err
+	}
+	f := file{statement: s.Encode(), index: index, checkpoint: c.Signed, certificates: [][]byte{i.ca.Certificate(), i.certificate}}
+	if f.proof, err = tlog.ProveRecord(size, index, hashes); err != nil {
+		return nil, err
+	}
+	if tlog.CheckRecord(f.proof, size, c.Hash, index, tlog.RecordHash(f.statement)) != nil {
+		return nil, errors.New("the job's record no longer gives the statement that was logged")
+	}
+	for _, commitment := range s.Commitments {
+		certificate, err := i.ca.CertifyWorker(commitment.Owner, commitment.Worker, ed25519.PublicKey(commitment.Key))
+		if err != nil {
+			return nil, err
+		}
+		f.certificates = append(f.certificates, certificate)
+	}
+	return f.encode(), nil
+}

@@ -1,0 +1,165 @@
+package receipt
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/statement"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+const output = "the last state"
+
+// acceptance returns a statement that two workers have signed, on a trace of one leaf.
+func acceptance() *statement.Statement {
+	last, marks := content.Of([]byte(output)), make([]byte, sha256.Size)
+	root := sha256.Sum256(append(append([]byte{0}, marks...), last.Sha256...))
+	spec := &pb.Spec{Program: []byte("ocean"), Input: content.Of([]byte("seed=1")), Steps: 10}
+	s := statement.OfResult("mon", "a", spec, &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Output: last, Root: root[:]})
+	s.OutputPath = marks
+	for attempt, owner := range []string{"north", "south"} {
+		public, key, _ := ed25519.GenerateKey(nil)
+		c := &pb.Commitment{Root: root[:]}
+		trace.SignCommitment(key, &pb.Task{Attempt: uint64(attempt), Spec: spec}, c)
+		s.Commitments = append(s.Commitments, statement.Commitment{Owner: owner, Worker: "w", Attempt: c.Attempt, Key: []byte(public), Signature: c.Signature})
+	}
+	return s
+}
+
+// issue returns the receipt for s, in a log that has four other statements.
+func issue(i *Issuer, s *statement.Statement) []byte {
+	var stored []tlog.Hash
+	hashes := tlog.HashReaderFunc(func(indexes []int64) (found []tlog.Hash, _ error) {
+		for _, index := range indexes {
+			found = append(found, stored[index])
+		}
+		return found, nil
+	})
+	for n, line := range [][]byte{{0}, {1}, s.Encode(), {3}, {4}} {
+		stored = append(stored, must(tlog.StoredHashes(int64(n), line, hashes))...)
+	}
+	return must(i.Receipt(s, 2, 5, hashes))
+}
+
+func newIssuer() *Issuer { return must(NewIssuer(must(identity.NewCA()))) }
+
+func flip(data []byte, bit int) []byte {
+	flipped := bytes.Clone(data)
+	flipped[bit/8] ^= 1 << (bit % 8)
+	return flipped
+}
+
+func TestEveryBitOfAReceiptMatters(t *testing.T) {
+	text := issue(newIssuer(), acceptance())
+	must(Verify(text))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for bit := range 8 * len(text) {
+		group.Go(func() error {
+			if _, err := Verify(flip(text, bit)); err == nil {
+				return fmt.Errorf("bit %d of byte %d does not, in:\n%s", bit%8, bit/8, text)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Error(err)
+	}
+	for _, altered := range [][]byte{text[:len(text)-1], append(bytes.Clone(text), '\n'), bytes.Replace(text, []byte("\n\n-----"), []byte("\n— other AAAAAAAA\n\n-----"), 1)} {
+		if _, err := Verify(altered); err == nil {
+			t.Errorf("this passed:\n%s", altered)
+		}
+	}
+}
+
+func TestEveryBitOfAnOutputMatters(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "out", "series")
+	must(0, os.Mkdir(filepath.Dir(path), 0o777))
+	file := must(Verify(issue(newIssuer(), acceptance())))
+	listing := sha256.Sum256(fmt.Appendf(nil, "%x  out/series\n", sha256.Sum256([]byte(output))))
+	folder := &Receipt{Statement: statement.OfResult("mon", "a", nil, &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: &pb.Files{Sha256: listing[:]}})}
+
+	for bit := range 8 * len(output) {
+		must(0, os.WriteFile(path, flip([]byte(output), bit), 0o666))
+		if file.CheckOutput(path) == nil || folder.CheckOutput(dir) == nil {
+			t.Fatalf("bit %d does not", bit)
+		}
+	}
+	must(0, os.WriteFile(path, []byte(output), 0o666))
+	must(0, file.CheckOutput(path))
+	must(0, folder.CheckOutput(dir))
+	t.Chdir(dir)
+	must(0, folder.CheckOutput("."))
+
+	must(0, os.WriteFile(".hidden", nil, 0o666))
+	if folder.CheckOutput(dir) == nil {
+		t.Error("a folder with one more file passed")
+	}
+	must(0, os.Rename(path, ".hidden"))
+	if folder.CheckOutput(dir) == nil {
+		t.Error("a folder whose file has another name passed")
+	}
+}
+
+func TestTheLogsOwnKeyCannotVouchForWhatWorkersDidNotSign(t *testing.T) {
+	for want, forge := range map[string]func(*statement.Statement){
+		"did not sign":          func(s *statement.Statement) { s.Spec.Steps++ },
+		"does not end in":       func(s *statement.Statement) { s.Subject[0].Digest.SHA256[0]++ },
+		"does not end in this":  func(s *statement.Statement) { s.Subject[0].Digest = statement.Digest{DirHash: s.Root} },
+		"fewer than two":        func(s *statement.Statement) { s.Commitments = s.Commitments[:1] },
+		"fewer than two owners": func(s *statement.Statement) { s.Commitments[1] = s.Commitments[0] },
+		"what was run":          func(s *statement.Statement) { s.Spec = nil },
+		"know its format":       func(s *statement.Statement) { s.Kind += "0" },
+	} {
+		s := acceptance()
+		forge(s)
+		if _, err := Verify(issue(newIssuer(), s)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want %q, got %v", want, err)
+		}
+	}
+}
+
+func TestCertificatesMustBeThoseOfTheSigners(t *testing.T) {
+	honest, s := newIssuer(), acceptance()
+	foreign, _ := decode(issue(newIssuer(), s))
+	for name, swap := range map[string]func(certificates [][]byte){
+		"the workers'":            func(c [][]byte) { c[2], c[3] = c[3], c[2] },
+		"another CA's worker":     func(c [][]byte) { c[2] = foreign.certificates[2] },
+		"another cluster's whole": func(c [][]byte) { copy(c, foreign.certificates) },
+	} {
+		f, _ := decode(issue(honest, s))
+		swap(f.certificates)
+		if _, err := Verify(f.encode()); err == nil {
+			t.Errorf("%s passed", name)
+		}
+	}
+
+	// A worker has a certificate from the same CA, for a key of the same type.
+	public, key, _ := ed25519.GenerateKey(nil)
+	verifier, _, _ := verifierOf(honest.ca.Pin(), public)
+	worker := &Issuer{honest.ca, signer{verifier, key}, must(honest.ca.CertifyWorker("north", "w", public))}
+	if _, err := Verify(issue(worker, s)); err == nil {
+		t.Error("a worker signed a checkpoint")
+	}
+}
