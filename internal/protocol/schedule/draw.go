@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -45,9 +46,12 @@ func (l *lottery) total() float64 {
 	return l.upTo[len(l.upTo)-1]
 }
 
-// at returns the owner at a share, from 0 to 1, of the total weight.
-func (l *lottery) at(share float64) *owner {
-	return l.owners[min(sort.SearchFloat64s(l.upTo, share*l.total()), len(l.owners)-1)]
+// at returns the owner at a share, from 0 to 1, of the total weight, and how far into
+// its own weight that is, from 0 to 1.
+func (l *lottery) at(share float64) (*owner, float64) {
+	point := share * l.total()
+	i := min(sort.SearchFloat64s(l.upTo, point), len(l.owners)-1)
+	return l.owners[i], 1 - (l.upTo[i]-point)/l.owners[i].weight
 }
 
 // holdDraw holds a draw for all of a batch's jobs that await one.
@@ -79,12 +83,21 @@ func (s *Scheduler) issue(q *queue, d *draw, among *lottery, extra int) {
 	if len(among.owners) <= maxQueued && !slices.ContainsFunc(among.owners, func(o *owner) bool { return d.tickets[o] < len(d.entries)-barred[o.Name] }) {
 		return // nobody may run them
 	}
-	// A ticket that its owner could not use is drawn again.
+	// An owner's tickets are in proportion to the jobs that it may have. Otherwise an
+	// accomplice could fill a draw with its own jobs, and spend its tickets on the rest.
+	// So part of each weight is blank, and the spacing makes up for that.
+	jobs, blank := float64(len(d.entries)), 0.0
+	for _, name := range slices.Sorted(maps.Keys(barred)) {
+		if o := s.named[name]; o != nil && jobs > 1 {
+			blank += o.weight / s.lottery.total() * float64(barred[name]) / jobs
+		}
+	}
 	for tries := 0; lacking > 0 && tries < maxQueued; tries, extra = tries+1, 0 {
-		n, start := lacking+extra, s.rand.Float64()
-		for i := range n {
-			o := among.at((start + float64(i)) / float64(n))
-			if d.tickets[o] >= len(d.entries)-barred[o.Name] || !s.mayUse(q, d, o) {
+		spacing := max(1-blank, 0.5) / float64(lacking+extra)
+		for share := s.rand.Float64() * spacing; share < 1; share += spacing {
+			o, within := among.at(share)
+			allowed := len(d.entries) - barred[o.Name]
+			if within*jobs >= float64(allowed) || d.tickets[o] >= allowed || !s.mayUse(q, d, o) {
 				continue
 			}
 			if d.tickets[o]++; d.tickets[o] == 1 {
@@ -150,10 +163,15 @@ func (s *Scheduler) spendTicket(q *queue, w *worker, backlog time.Duration) *led
 // leaveToBest reports whether w should leave a draw's tickets to its owner's best worker,
 // because that one suits the jobs and w does not.
 func (s *Scheduler) leaveToBest(w *worker, d *draw, backlog time.Duration) bool {
-	e, best := d.entries[0], w.owner.best
-	if best == nil || best == w || !s.mayHave(e, w.Owner, best.Id) || !s.fits(best, e.job) {
+	best := w.owner.best
+	if best == nil || best == w {
 		return false
 	}
+	i := slices.IndexFunc(d.entries[:min(len(d.entries), maxQueued)], func(e waiting) bool { return s.mayHave(e, w.Owner, best.Id) })
+	if i < 0 || !s.fits(best, d.entries[i].job) {
+		return false
+	}
+	e := d.entries[i]
 	return !s.fits(w, e.job) || !s.mayHave(e, w.Owner, w.Id) || !d.lenient && !s.inTime(w, e.job, backlog)
 }
 

@@ -119,8 +119,12 @@ func (s *Scheduler) offer(store ledger.Reader, q *queue, w *worker, backlog time
 		if !slices.ContainsFunc(q.batch.Programs, w.Admitted) {
 			return nil
 		}
+		// Once no better worker has come for a whole run, all the others may start at once.
+		if s.waitedARun(q, 0) {
+			q.anyWorkerUntil = s.now + s.timeouts.delay()
+		}
 		// A first attempt has to leave the time for a second.
-		if !w.mayStartJob() || len(q.timings) > 0 && !s.inTime(w, q.timings[0].job, backlog-q.run) && !s.waitedARun(q, 0) {
+		if !w.mayStartJob() || len(q.timings) > 0 && !s.inTime(w, q.timings[0].job, backlog-q.run) && s.now >= q.anyWorkerUntil {
 			return nil
 		}
 		if job := s.take(&q.untried, w); job != nil || len(q.untried.entries) > maxQueued*max(s.slots, 1) {
@@ -163,7 +167,7 @@ func (s *Scheduler) start(store ledger.Reader, q *queue, w *worker) *ledgerpb.Jo
 }
 
 // inTime reports whether w would finish a job before its batch would otherwise end. A
-// worker that has failed of late is charged that share of a lease.
+// worker that has failed more than others of late is charged that share of a lease.
 func (s *Scheduler) inTime(w *worker, job *ledgerpb.Job, backlog time.Duration) bool {
 	t := s.timing(job)
 	l := s.lease(t, job.Spec, 0)
@@ -173,7 +177,7 @@ func (s *Scheduler) inTime(w *worker, job *ledgerpb.Job, backlog time.Duration) 
 		own = scale(t.run(job.Spec), w.assumedSlowness())
 	}
 	slower := (own - scale(t.run(job.Spec), lateRuns)) * leaseRuns / 2
-	return slower+w.overdue+scale(l.allowed+l.slack, w.risk()) <= max(backlog, 0)+s.timeouts.delay()
+	return slower+w.overdue+scale(l.allowed+l.slack, max(0, w.risk()-s.usualRisk)) <= max(backlog, 0)+s.timeouts.delay()
 }
 
 // waitedARun reports whether a batch has granted nothing for a whole run, and has had a

@@ -68,7 +68,7 @@ func (s *Scheduler) hedgeAnswer(w *worker, a *attempt, making time.Duration) {
 		if s.findingUs(w) || !mayHedge(a.Job) {
 			return
 		}
-		late -= s.timeouts.delay()
+		late -= s.timeouts.delay() + time.Duration(q.batch.OpenDisputes)*timePerDispute
 		if a.Purpose == ledgerpb.Purpose_PURPOSE_DELIVERY {
 			late -= time.Duration(a.RunUs) * time.Microsecond / 2
 		}

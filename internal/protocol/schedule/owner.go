@@ -110,7 +110,7 @@ func (s *Scheduler) rateOwners(elapsed time.Duration) {
 		w.start = reputation.Restrict(max(maxQueued, w.owner.start/float64(max(w.owner.online, 1))), w.Suspicion())
 	}
 	s.slots = 0
-	var measured float64
+	var measured, risk float64
 	for _, o := range s.owners {
 		s.slots += min(o.slots, int(math.Ceil(max(o.window(), 0))))
 		// Declared slots stand in for confirmed work, at the speed that they have shown.
@@ -120,10 +120,16 @@ func (s *Scheduler) rateOwners(elapsed time.Duration) {
 		if o.best != nil && o.best.measured {
 			measured += o.weight
 		}
+		if o.best != nil {
+			risk += o.weight * o.best.risk()
+		}
 		s.logRecord(o)
 	}
 	s.lottery.fill(s.owners, func(*owner) bool { return true })
 	s.mostAreMeasured = measured > s.lottery.total()/2
+	if s.usualRisk = 0; risk > 0 {
+		s.usualRisk = risk / s.lottery.total()
+	}
 }
 
 // logRecord saves an owner's record once its window has moved by a quarter, so that

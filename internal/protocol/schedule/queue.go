@@ -21,6 +21,7 @@ type queue struct {
 
 	// The time of its latest grant, and the typical run time of that job.
 	grantedAt, run time.Duration
+	anyWorkerUntil time.Duration // may start its jobs, however slow
 
 	untried pool // started, but with no attempt yet
 	undrawn pool

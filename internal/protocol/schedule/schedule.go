@@ -55,6 +55,7 @@ type Scheduler struct {
 	lottery lottery
 	// Most of the fleet has shown its pace, so the end of a batch can do without the rest.
 	mostAreMeasured bool
+	usualRisk       float64       // of the owners' best workers, by weight
 	lag             time.Duration // how long the fleet usually takes to answer
 
 	queues  map[uint32]*queue // by batch

@@ -79,6 +79,8 @@ const (
 	unknownSlowness = 4
 	// A run is late once it has taken this many times what was expected.
 	lateRuns = 1.25
+	// Answers are not late while they may be waiting behind a backlog of disputes.
+	timePerDispute = time.Millisecond
 	// The slowest that a worker is expected to copy, hash and save a state.
 	diskBytesPerSecond = 8 << 20
 	// The slowest that a worker is expected to download or upload.
