@@ -41,7 +41,7 @@ func (s *shift) pairs(batch string) (pairs [][2]uint32) {
 }
 
 func TestPairingIsAsFastAsTheOwnersSharesAllow(t *testing.T) {
-	const jobs = 400
+	const jobs = 1200
 	for _, shares := range [][]int{{4, 4}, {1, 1, 1, 1, 1, 1, 1, 1}, {3, 3, 2}, {4, 2, 1, 1}, {6, 1, 1}, {20, 2, 2}} {
 		s, fleet := newShift(t, blind(manyJobs("night", jobs))), 0
 		for owner, machines := range shares {
@@ -52,8 +52,9 @@ func TestPairingIsAsFastAsTheOwnersSharesAllow(t *testing.T) {
 		}
 		// Every job needs two workers, and one of them outside the largest owner.
 		ideal := jobs * beat / time.Duration(min(fleet/2, fleet-slices.Max(shares)))
-		// The draw also pairs small owners with each other, until the large one has work waiting.
-		if took := s.until(t, "night"); took > ideal+2*time.Second {
+		// The draw pairs small owners with each other until the large one has work waiting.
+		// That costs about one filling of the queues, however long the batch is.
+		if took := s.until(t, "night"); took > ideal+3*time.Second {
 			t.Errorf("owners of %v took %v, and %v is possible", shares, took, ideal)
 		}
 	}

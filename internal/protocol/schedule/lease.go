@@ -45,7 +45,10 @@ func (s *Scheduler) leaseOf(a *attempt) lease {
 			factor = min(2*factor, maxLeaseFactor)
 		}
 	}
-	return lease{scale(l.allowed, factor), scale(l.slack, factor)}
+	// What doubles is a lease that claims can hardly stretch, or stallers could multiply the two.
+	capped := timing{referee: a.timing.referee, typical: min(a.timing.typical, unknownSlowness*a.timing.referee)}
+	base := s.lease(&capped, a.Job.Spec, 0)
+	return lease{max(l.allowed, scale(base.allowed, factor)), max(l.slack, scale(base.slack, factor))}
 }
 
 // handling returns the time that a worker is allowed for moving one of a job's states
