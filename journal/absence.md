@@ -57,12 +57,15 @@ refuted, and still gets no verdict.
 
 ## What it costs, and what it showed
 
-| `drill load`, 30,000 short jobs, two runs each, on a machine with a load of 50 to 80 | processor time of a node, for each job |
+| `drill load`, 40,000 runs of 32 to 512 steps, alternately, on a busy machine | processor time of a node, for each job |
 | --- | --- |
-| before (the parent of a390274) | 191 µs; 254 µs |
-| after | 227 µs; 218 µs |
+| before (the parent of a390274) | 251, 262 and 272 µs |
+| after | 285, 299 and 304 µs |
 
-The noise is larger than any difference. With a third of twelve machines lying and then silent, no job of 1,600 was replayed, and the coordinators took 2.2%
+That is 13% more on the shortest jobs, whose outline is about half as large as their output. The rates were too noisy to compare. Two earlier
+pairs of runs, under a heavier load, had shown no clear difference (191 and 254 µs before, 227 and 218 after).
+
+With a third of twelve machines lying and then silent, no job of 1,600 was replayed, and the coordinators took 2.2%
 of eight cores, against 1.5% on a calm night of that size.
 
 A lone honest owner used to get its result through, with a replay as the second word, if its partner went silent. Now it waits for a second

@@ -45,6 +45,7 @@ count would let a wave of lies outrun it. This way a wave is searched as deeply 
 
 The lists of each worker's and owner's results were first rings of keys, which took four more writes for each job (4a2945e). In `drill load` on a busy machine,
 a node then took 271 and 264 µs a job, against 252 and 258 before. Now they are linked lists through the jobs' own records, and take no writes (5042ff2).
+In three later pairs of runs that came to 298, 310 and 313 µs, against 297, 300 and 303 with no lists.
 
 Recalls are not free where most machines are bad. With 60 faulty machines among 84, and 51 verdicts, 5,243 of the first 15,404 results were recalled. That is a sixth more runs.
 

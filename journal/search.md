@@ -27,7 +27,7 @@ position it also checks that the job is not stuck, that no moves can go round fo
 
 ## How far it goes
 
-We had hoped to search four attempts with no limits. Each further attempt multiplies the positions by more than a hundred, and a position takes about 0.3 ms, so that would
+We had hoped to search four attempts with no limits. Each further attempt multiplies the positions by fifty or more, and a position takes about 0.3 ms, so that would
 take days. Three things can be cut: the traces, the owners that have two attempts, and the orders within a dispute's early rounds.
 
 | `-search` | attempts | traces | also | positions | moves |
@@ -36,6 +36,8 @@ take days. Three things can be cut: the traces, the owners that have two attempt
 | | 3 | true, one lie | distinct owners, brief disputes | 62,467 | 297,356 |
 | `three`, in CI | 3 | all | distinct owners, brief disputes | 398,885 | 1,979,833 |
 | | 3 | true, one lie | brief disputes, both at once | 182,131 | 937,599 |
+| `four`, by hand (run on 9051bda) | 4 | true, one lie | distinct owners, brief disputes | 4,816,734 | 29,828,520 |
+| | 3 | all | nothing cut | 1,300,113 | 7,068,046 |
 
 It has one job, one leader and no messages, and it leaves out the operator's actions, the trusted share and a change of key. The simulator has those.
 
@@ -48,8 +50,8 @@ spare took its place, so two accomplices could hold both attempts at once. Now a
 `TWINSTEP_THOROUGH=1 go test ./internal/testbed/sim -run Planted` lays 17 bugs over the ledger, one at a time, and the search finds all of them. The simulator's
 other three planted bugs are in the messaging and the fence on leaders, which the search does not have.
 
-One more bug went unnoticed with three attempts: taking a verdict on a holder of the accepted root for a refutation of that root. We think that it needs a fourth attempt
-to do harm, and left it out of the list. Another, letting two attempts meet again, made the positions endless and used up the machine's memory, until we checked for it by name.
+One more bug went unnoticed with three attempts: taking a verdict on a holder of the accepted root for a refutation of that root. With four attempts the search finds the false alarm
+that it causes, after 16 moves. That takes too long for CI, so it is not in the list. Another, letting two attempts meet again, made the positions endless and used up the machine's memory, until we checked for it by name.
 
 ## Invariants in the code
 
