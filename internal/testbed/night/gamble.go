@@ -113,7 +113,7 @@ func (n *Night) AddGang(slots int, s Strategy) {
 }
 
 func (g *gang) granted(r *Run) {
-	job, first := string(r.Job.Spec.Input.Sha256), isFirst(r)
+	job, first := r.Job.Spec.Input.Sha256, isFirst(r)
 	if g.Boastful {
 		r.Says = r.Takes / 10
 	}
@@ -126,10 +126,10 @@ func (g *gang) granted(r *Run) {
 		}
 	}
 	switch {
-	case g.lies[job] && g.Launderers && g.owners[r.On.Owner].accomplice && r.Job.Result == nil:
-	case g.lies[job] && !contested(r):
+	case g.lies[string(job)] && g.Launderers && g.owners[r.On.Owner].accomplice && r.Job.Result == nil:
+	case g.lies[string(job)] && !contested(r):
 		g.lie(r)
-	case g.known[job]:
+	case g.known[string(job)]:
 		r.Takes, r.Slotless = 0, true
 	case first && g.SecondsOnly && g.owners[r.On.Owner].accomplice:
 		r.GiveBack(false)
