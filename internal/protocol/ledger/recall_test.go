@@ -229,4 +229,82 @@ func TestOwnersThatShareAWrongRootHaveTheirResultsRecalledWhateverTheirCredit(t 
 	m.Do(m.Grant(id, m.join(ledger.Referee, "pool", truthful).Id))
 	m.finish(m.finish(job), m.south)
 	m.wantRecalls(256, "for a root that no hardware explains")
+	if m.Owner("cloud").Credit >= 0 {
+		t.Error("its owner is not in doubt")
+	}
+}
+
+func TestWorkersThatSayTheProgramFailsRaiseNoAlarm(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.catchBonnie()
+	id := ledger.JobID{Batch: 1}
+	for _, w := range []*ledger.Worker{p.north, p.join("south", "s", truthful)} {
+		p.Do(p.Grant(id, w.Id))
+		p.do(&ledgerpb.Fail{Attempt: p.Horizon() - 1, InProgram: true})
+	}
+	if job := p.job(1); job.Alarm || !ledger.Recalled(job) || !p.Needs(job).Replay {
+		t.Error(Describe(job))
+	}
+}
+
+func TestWithNoOtherOwnerATrustedReplayChecksProvenColludersResults(t *testing.T) {
+	p := newPlot(t, Lasting)
+	for _, w := range []*ledger.Worker{p.bonnie, p.clyde} {
+		p.join(w.Owner, w.Name+"-honest", truthful)
+	}
+	sound := p.play(Lasting, p.WorkerNamed("bonnie", "b-honest"), p.WorkerNamed("clyde", "c-honest")).Batch
+	p.measure(p.north, pb.Action_ACTION_DRAIN)
+	p.again(p.audit(1), p.pool)
+	for _, batch := range []uint32{2, sound} {
+		if job := p.job(batch); !ledger.Recalled(job) || !p.Needs(job).Replay {
+			t.Fatal(Describe(job))
+		}
+		if job := p.again(batch, p.pool); ledger.Recalled(job) || job.Alarm != (batch != sound) {
+			t.Error(Describe(job))
+		}
+	}
+}
+
+func TestAnOwnerThatWasResumedIsSuspendedAgainByItsNextWrongResult(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.again(p.audit(1), p.pool)
+	p.do(&ledgerpb.SetOwner{Name: "clyde", Suspended: new(false)})
+	if p.again(2, p.pool); !p.Owner("clyde").Suspended {
+		t.Errorf("it is %v", p.Owner("clyde"))
+	}
+}
+
+// The plot checks that a restart finds the batch's count as it is in memory.
+func TestARecallCanEndWhileItsJobStaysOpen(t *testing.T) {
+	p := newPlot(t, Lasting)
+	id := ledger.JobID{Batch: p.play(Lasting, p.join("bonnie", "honest", truthful), p.north).Batch}
+	south := p.join("south", "s", liar)
+	p.catchBonnie()
+	for _, w := range []*ledger.Worker{south, p.pool} {
+		p.Do(p.Grant(id, w.Id))
+		p.commit(p.Job(id))
+	}
+	if job := p.Job(id); job == nil || ledger.Recalled(job) || job.Alarm {
+		t.Error(Describe(p.job(id.Batch)))
+	}
+	p.measure(p.bonnie, pb.Action_ACTION_REINSTATE)
+}
+
+// A verdict takes its attempt out of the game, but shows nothing about the root that it held.
+func TestAnotherRootNeverConfirmsAResultWhoseHoldersAllHaveVerdicts(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.catchBonnie()
+	id := ledger.JobID{Batch: 1}
+	for _, a := range p.Job(id).Attempts {
+		a.Verdict, a.VerdictKind = 1, pb.VerdictKind_VERDICT_KIND_BAD_PROOF
+	}
+	// The auditor would object to those made-up verdicts.
+	commands := func(c *ledgerpb.Command) {
+		p.Apply(p.Store, ledger.Entry{Proposal: &ledgerpb.Proposal{Commands: []*ledgerpb.Command{c}}})
+	}
+	commands(p.Grant(id, p.north.Id))
+	job := p.Job(id)
+	if commands(p.Run(ledger.Held{Attempt: job.Attempts[2], Job: job})); !ledger.Recalled(job) {
+		t.Error(Describe(job))
+	}
 }

@@ -117,3 +117,40 @@ func TestTwoLiarsCannotThrowAwayTheJobOfAnEarlierRunThatIsStillGoing(t *testing.
 		t.Error(Describe(job))
 	}
 }
+
+func TestStoppingABatchTouchesNoOther(t *testing.T) {
+	y := newYard(t)
+	north := y.join("north", "n", truthful)
+	stopped, other := y.start(north), y.start(north)
+	if y.do(&ledgerpb.Stop{Batch: stopped.Batch}); stopped.Result == nil || other.Result != nil {
+		t.Error(Describe(stopped), Describe(other))
+	}
+}
+
+func TestATrustedWorkerSpeaksForTheRefereeUntilItIsQuarantined(t *testing.T) {
+	y := newYard(t)
+	w := y.join("lab", "l", liar)
+	y.measure(w, pb.Action_ACTION_TRUST)
+	job := y.commit(y.start(w))
+	if job.Attempts[0].Owner != ledger.Referee {
+		t.Fatal(Describe(job))
+	}
+	if y.measure(w, pb.Action_ACTION_QUARANTINE); w.Trusted || job.Attempts[0].Owner != "lab" {
+		t.Errorf("its root would still overrule every other: %s", Describe(job))
+	}
+}
+
+func TestAWorkerIsAdmittedOnlyWhileItsLatestTestsPass(t *testing.T) {
+	y := newYard(t)
+	w, toy := y.join("north", "n", truthful), []byte("toy")
+	if w.Admitted([]byte("untried")) || !y.join(ledger.Referee, "pool", truthful).Admitted([]byte("untried")) {
+		t.Error("only the coordinators' own pool needs no test")
+	}
+	for _, passed := range []bool{false, true} {
+		test := &ledgerpb.Tested{Worker: w.Id, Program: toy, AfterMs: w.Admission(toy).TestedMs, Passed: passed}
+		y.do(test)
+		if y.do(test); w.Admitted(toy) != passed {
+			t.Errorf("after a test that passed: %t, it is %v", passed, w.Worker)
+		}
+	}
+}
