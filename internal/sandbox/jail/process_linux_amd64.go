@@ -7,6 +7,7 @@ import (
 	"iter"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 	"unsafe"
@@ -182,7 +183,7 @@ const (
 	x87ExceptionBits              = 0x3f
 )
 
-// Floats returns the floating-point registers.
+// Floats returns the floating-point registers. It fails if that would leave a value out.
 func (p *Process) Floats() (f FloatRegisters, err error) {
 	const largestArea = 16 << 10
 	if p.xsave == nil {
@@ -191,12 +192,24 @@ func (p *Process) Floats() (f FloatRegisters, err error) {
 	if err := p.transferFloats(unix.PTRACE_GETREGSET); err != nil {
 		return f, err
 	}
+	if holdsAVX512(p.xsave) {
+		return f, &Failure{Reason: "it leaves values in the registers of AVX-512, which are no part of a state: " +
+			"build it with -march=x86-64-v3 in place of -march=native"}
+	}
 	le := binary.LittleEndian
 	f.X87Control, f.X87Exceptions = le.Uint16(p.xsave), le.Uint16(p.xsave[x87StatusOffset:])&x87ExceptionBits
 	f.MXCSR = le.Uint32(p.xsave[mxcsrOffset:])
 	copy(f.Lower[:], p.xsave[lowerOffset:])
 	copy(f.Upper[:], p.xsave[upperOffset:])
 	return f, nil
+}
+
+// holdsAVX512 reports whether any register that AVX-512 adds is not zero. Intel and AMD
+// lay them out differently, but always next after AVX, and in whole lines of 64 bytes.
+func holdsAVX512(xsave []byte) bool {
+	const parts, from, latestEnd = 0xe0, upperOffset + 256, 2688
+	return xsave[partsOffset]&parts != 0 &&
+		slices.ContainsFunc(xsave[from:min(len(xsave)&^63, latestEnd)], func(b byte) bool { return b != 0 })
 }
 
 // SetFloats sets those registers, and clears all the other floating-point state.

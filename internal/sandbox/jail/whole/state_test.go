@@ -6,8 +6,11 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
@@ -52,6 +55,24 @@ func TestWhatIsDeadBetweenStepsIsNoPartOfTheState(t *testing.T) {
 		}
 		if !bytes.Equal(states[0], states[1]) {
 			t.Errorf("the state holds %s", place)
+		}
+	}
+}
+
+// A compiler that sees which registers a function leaves alone keeps values in them across a call.
+func TestAVX512RegistersAreNeverSilentlyLost(t *testing.T) {
+	if !cpu.X86.HasAVX512F {
+		t.Skip("this processor has no AVX-512")
+	}
+	for register, setToOnes := range map[string]string{
+		"k1":    "\xc5\xfc\x46\xc8",
+		"zmm0":  "\x62\xf3\x7d\x48\x25\xc0\xff",
+		"zmm16": "\x62\xa3\x7d\x40\x25\xc0\xff",
+		"zmm31": "\x62\x03\x05\x40\x25\xff\xff",
+	} {
+		err := start(t, tiny(t, setToOnes), newJob(chunk.Map{})).Step()
+		if failure, ok := errors.AsType[*jail.Failure](err); !ok || !strings.Contains(failure.Reason, "-march=x86-64-v3") {
+			t.Errorf("with a value in %s, the error is %v", register, err)
 		}
 	}
 }
