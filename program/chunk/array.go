@@ -231,6 +231,7 @@ func (a *Array) Truncate(size uint64) error {
 	default:
 		for s := span(a.size); s < span(size); s *= fanout {
 			a.root = &node{stale: true, unkept: true, children: []*node{a.root}}
+			a.heldBytes += branchBytes
 		}
 	}
 	a.size = size

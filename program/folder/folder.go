@@ -15,6 +15,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -78,8 +79,13 @@ type mounted struct {
 // counts. The files that the job writes may have maxBytes in all.
 func New(store chunk.Store, mounts []Mount, maxBytes uint64) *Folder {
 	f := &Folder{store: store, maxBytes: min(maxBytes, chunk.MaxArrayBytes), own: openIndex(store, empty)}
+	indexes, loadedBytes := map[chunk.Digest]*index{}, new(int)
 	for _, m := range slices.Backward(mounts) {
-		f.mounts = append(f.mounts, mounted{m, openIndex(store, m.Root)})
+		if indexes[m.Root] == nil {
+			indexes[m.Root] = openIndex(store, m.Root)
+			indexes[m.Root].loadedBytes = loadedBytes
+		}
+		f.mounts = append(f.mounts, mounted{m, indexes[m.Root]})
 	}
 	return f
 }
@@ -156,10 +162,9 @@ func (f *Folder) List(dir string) ([]string, error) {
 	}
 	inside := map[string]bool{}
 	consider := func(name string) {
-		for ; name != "." && name != "/"; name = path.Dir(name) {
-			if path.Dir(name) == dir {
-				inside[name] = true
-			}
+		if below, ok := rebase(name, dir, "."); ok && below != "." {
+			first, _, _ := strings.Cut(below, "/")
+			inside[path.Join(dir, first)] = true
 		}
 	}
 	for _, m := range append([]mounted{{Mount{Name: ".", From: "."}, f.own}}, f.mounts...) {

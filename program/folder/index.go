@@ -2,6 +2,7 @@ package folder
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -14,8 +15,9 @@ import (
 type index struct {
 	store chunk.Store
 	root  *bucket
-	// What has been loaded. A hostile tree can name one subtree over and over, and so be endless.
-	buckets, entries int
+	// The memory that loading has taken, which several indexes may share. A hostile
+	// tree can name one subtree over and over, and so be endless.
+	loadedBytes *int
 }
 
 const (
@@ -25,7 +27,14 @@ const (
 
 	// The first byte of a bucket's chunk.
 	listTag, branchTag = 0, 1
+
+	// About what a bucket takes in memory, and an entry beside its name.
+	bucketBytes, entryBytes = 100, 200
+	// This is enough for [MaxEntries] of the longest names, or six times as many short ones.
+	maxLoadedBytes = 96 << 20
 )
+
+var errTooManyNames = fmt.Errorf("%w: the names of its files take more than %d MiB of memory", chunk.ErrMalformed, maxLoadedBytes>>20)
 
 // empty stands for a bucket that has never had an entry. No chunk has this digest.
 var empty chunk.Digest
@@ -56,7 +65,7 @@ type entry struct {
 }
 
 func openIndex(store chunk.Store, root chunk.Digest) *index {
-	return &index{store: store, root: &bucket{digest: root}}
+	return &index{store: store, root: &bucket{digest: root}, loadedBytes: new(int)}
 }
 
 func digit(name chunk.Digest, depth int) int { return int(name[depth/2] >> (4 * (depth % 2)) & 15) }
@@ -82,8 +91,8 @@ func (x *index) load(b *bucket, depth int) error {
 	default:
 		return chunk.ErrMalformed
 	}
-	if x.buckets, x.entries = x.buckets+len(b.children), x.entries+len(b.entries); x.buckets > branches*MaxEntries || x.entries > MaxEntries {
-		return chunk.ErrMalformed
+	if *x.loadedBytes += len(data) + len(b.children)*bucketBytes + len(b.entries)*entryBytes; *x.loadedBytes > maxLoadedBytes {
+		return errTooManyNames
 	}
 	b.loaded = true
 	return nil
