@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
@@ -163,6 +164,20 @@ func TestAProgramThatLeaksCanBeAskedAnyNumberOfSizes(t *testing.T) {
 	}
 	if size := must(p.StateSize([]byte("7" + strings.Repeat(" ", 1<<20)))); size != 7 {
 		t.Errorf("for a large input it gives %d", size)
+	}
+}
+
+// The garbage collector does not know how large a copy is, so it would let thousands pile up.
+func TestALargeInputLeavesNoCopyOfTheCodeBehind(t *testing.T) {
+	p := counter(t, time.Minute)
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	openFiles := func() int { return len(must(os.ReadDir("/proc/self/fd"))) }
+	before := openFiles()
+	for range 20 {
+		must(p.StateSize([]byte("7" + strings.Repeat(" ", 100<<10))))
+	}
+	if left := openFiles() - before; left > 0 {
+		t.Errorf("%d files are left open", left)
 	}
 }
 

@@ -50,8 +50,8 @@ func (s *supervisor) start(r room) (_ *process, err error) {
 	p := &process{supervisor: s}
 	if r == usualRoom {
 		p.layout, err = s.usual()
-	} else {
-		p.layout, err = s.layOut(r)
+	} else if p.layout, err = s.layOut(r); err == nil {
+		defer p.layout.Close() // it serves only this process
 	}
 	if err == nil {
 		p.jailed, err = p.layout.Start()

@@ -135,6 +135,10 @@ func New(img *image.Image) (*Program, error) {
 	return prog, nil
 }
 
+// Close frees the program's copy of its code without waiting for the garbage collector.
+// The processes that it has started carry on, but it can start no more.
+func (prog *Program) Close() { prog.code.Close() }
+
 func newMemoryFile() (*os.File, error) {
 	fd, err := unix.MemfdCreate(processName, unix.MFD_CLOEXEC)
 	if err != nil {

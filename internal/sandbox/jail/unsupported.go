@@ -25,6 +25,7 @@ type Program struct{}
 type Process struct{ Regs Registers }
 
 func (*Program) Start() (*Process, error)                     { return nil, Probe() }
+func (*Program) Close()                                       {}
 func (*Process) Resume() (Stop, error)                        { return 0, Probe() }
 func (*Process) Floats() (FloatRegisters, error)              { return FloatRegisters{}, Probe() }
 func (*Process) SetFloats(FloatRegisters) error               { return Probe() }
