@@ -41,7 +41,7 @@ type Bundle struct {
 	Size        uint64   `json:"size"`
 	Platforms   []string `json:"platforms,omitempty"`
 	MemoryBytes uint64   `json:"memoryBytes"`
-	StepMs      int64    `json:"stepMs"`
+	StepMs      uint64   `json:"stepMs"`
 	DiskBytes   uint64   `json:"diskBytes"`
 }
 
@@ -57,7 +57,7 @@ func specOf(p *pb.Spec) *Spec {
 		s.Layout = &Layout{l.StretchStates, l.FingerprintBytes}
 	}
 	if b := p.GetBundle(); b != nil {
-		s.Bundle = &Bundle{b.Size, b.Platforms, b.MemoryBytes, b.StepMs, b.DiskBytes}
+		s.Bundle = &Bundle{b.Size, b.Platforms, b.MemoryBytes, uint64(b.StepMs), b.DiskBytes}
 	}
 	return s
 }
@@ -73,7 +73,7 @@ func (s *Spec) proto() *pb.Spec {
 		p.Layout = &pb.Layout{StretchStates: l.StretchStates, FingerprintBytes: l.FingerprintBytes}
 	}
 	if b := s.Bundle; b != nil {
-		p.Bundle = &pb.Bundle{Size: b.Size, Platforms: b.Platforms, MemoryBytes: b.MemoryBytes, StepMs: b.StepMs, DiskBytes: b.DiskBytes}
+		p.Bundle = &pb.Bundle{Size: b.Size, Platforms: b.Platforms, MemoryBytes: b.MemoryBytes, StepMs: int64(b.StepMs), DiskBytes: b.DiskBytes}
 	}
 	return p
 }

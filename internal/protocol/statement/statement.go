@@ -10,7 +10,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"time"
 
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -135,15 +134,6 @@ func ofJob(kind Kind, batch, job string, spec *pb.Spec, r *pb.Result, atMs int64
 }
 
 func formatTime(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format(time.RFC3339Nano) }
-
-// Encode returns the statement as the log holds it: one line of JSON, with its line break.
-func (s *Statement) Encode() []byte {
-	line, err := json.Marshal(s)
-	if err != nil {
-		panic(fmt.Sprintf("statement: %v", err)) // no field has a value that JSON cannot hold
-	}
-	return append(line, '\n')
-}
 
 // Decode is the inverse of [Statement.Encode]. It refuses any other spelling, since
 // other programs might read that differently.

@@ -2,6 +2,7 @@ package statement
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
 	"testing"
 
@@ -39,8 +40,10 @@ func TestStatementsNeverChangeTheirBytes(t *testing.T) {
 		OfUnstarted("mon", []byte{24}, Unstarted{3, 25}, "why", 26),
 	} {
 		all = append(all, s.Encode()...)
-		if _, err := Decode(s.Encode()); err != nil {
-			t.Errorf("%v: %s", err, s.Encode())
+		decoded, err := Decode(s.Encode())
+		got, _ := json.Marshal(decoded)
+		if want, _ := json.Marshal(s); !bytes.Equal(got, want) {
+			t.Errorf("%s came back as %s: %v", want, got, err)
 		}
 	}
 	if want, _ := os.ReadFile("testdata/statements.jsonl"); !bytes.Equal(all, want) {
