@@ -2,6 +2,7 @@ package image
 
 import (
 	"bytes"
+	"debug/elf"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -43,12 +44,14 @@ func (o *Object) pin(unpinned []Instruction) ([]Instruction, error) {
 			continue
 		}
 		s.Data = bytes.Clone(s.Data)
-		findings := sweep(s.Data)
+		from, to := o.instructionsIn(s)
+		findings := sweep(s.Data[from:to])
 		if len(unpinned)+len(findings) >= maxFindings {
 			return nil, errors.New("it has millions of instructions that cannot be pinned, such as those of AVX-512")
 		}
 		for _, found := range findings {
-			code, addr := s.Data[found.offset:], s.DataAddr+uint64(found.offset)
+			at := from + uint64(found.offset)
+			code, addr := s.Data[at:], s.DataAddr+at
 			switch found.name {
 			case "cpuid":
 				copy(code, PinnedCPUID)
@@ -65,6 +68,22 @@ func (o *Object) pin(unpinned []Instruction) ([]Instruction, error) {
 		o.code = slices.Insert(o.code, 0, clocks)
 	}
 	return unpinned, nil
+}
+
+// instructionsIn returns the part of a segment's data that runs from its first section of
+// code to its last. Some linkers put constants around that, which must not be rewritten.
+func (o *Object) instructionsIn(s *Segment) (from, to uint64) {
+	data := Span{s.DataAddr, uint64(len(s.Data))}
+	from = data.Size
+	for _, section := range o.sections {
+		if addr := o.Base + section.Addr; elf.SectionFlag(section.Flags)&elf.SHF_EXECINSTR != 0 && data.Holds(addr, section.Size) {
+			from, to = min(from, addr-data.Addr), max(to, addr-data.Addr+section.Size)
+		}
+	}
+	if from >= to { // the file has no table of sections
+		return 0, data.Size
+	}
+	return from, to
 }
 
 type finding struct {

@@ -108,6 +108,23 @@ func TestItWritesWhatItWouldOutsideTheJail(t *testing.T) {
 	}
 }
 
+// gold and older versions of ld put constants in the same segment as the code.
+func TestConstantsBesideTheCodeAreNotRewritten(t *testing.T) {
+	jailtest.Require(t, jail.Probe())
+	b, err := Gather(jailtest.Compile(t, "testdata/table.c", "-Wl,-z,noseparate-code"), nil, "advance", 200/steps, memoryBytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := Load(b, memoryBytes, time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := start(t, p, newJob(chunk.Map{}))
+	if err := finish(m); err != nil || read(t, m, "stdout") != "41487 41487 " {
+		t.Errorf("it printed %q, and the error is %v", read(t, m, "stdout"), err)
+	}
+}
+
 func TestARestoredRunCannotBeToldFromTheFirst(t *testing.T) {
 	_, p := compile(t)
 	store := chunk.Map{}
