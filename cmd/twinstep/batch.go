@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,10 +27,10 @@ const (
 
 func submitCommand(a *cli.App) *cobra.Command {
 	var (
-		name     string
-		wait     bool
-		deadline time.Duration
-		options  pb.BatchOptions
+		name, dir string
+		wait      bool
+		deadline  time.Duration
+		options   pb.BatchOptions
 	)
 	command := &cobra.Command{
 		Use:   "submit FILE --batch NAME",
@@ -38,17 +39,22 @@ func submitCommand(a *cli.App) *cobra.Command {
 again changes nothing, not even the batch's options: if you give others, it warns you.
 Another file under that name is refused.
 
+With --out it also waits, and saves the outputs as "twinstep results --out" does. It exits
+0 only once DIR has every job's output, no recall is open and there is no alarm. If it is
+interrupted, the same command carries on, so a workflow engine can run it as one step.
+
 The file ("-" for standard input) has one job per line. "input" is text that only
 the program reads. "input_file" names a file instead, relative to the batch file.
 
   {"name": "m00001", "program": "ocean", "steps": 200000, "input": "nx=16 ny=16 seed=7 wind=100"}`,
 		Example: `  twinstep submit night.jsonl --batch mon --deadline 8h
-  twinstep submit check.jsonl --batch check --priority 1 --wait`,
+  twinstep submit check.jsonl --batch check --priority 1 --wait --out outputs`,
 		Args: cli.Arguments("FILE"),
 	}
 	flags := command.Flags()
 	flags.StringVar(&name, "batch", "", "the batch's `NAME` (required)")
 	flags.BoolVar(&wait, "wait", false, "then wait for every job's outcome; exit 3 unless all are accepted")
+	flags.StringVar(&dir, "out", "", "then wait, and save each accepted output in `DIR`")
 	flags.DurationVar(&deadline, "deadline", 0, "end the jobs that are left after this long as unresolved")
 	flags.Int32Var(&options.Priority, "priority", 0, "go ahead of batches with a lower `NUMBER`")
 	flags.Float64Var(&options.TrustedShare, "trusted-share", 0, "also run this `SHARE` of the jobs, 0 to 1, on a trusted worker")
@@ -61,11 +67,19 @@ the program reads. "input_file" names a file instead, relative to the batch file
 			return cli.BadInput(errors.New("--deadline must be at least 1ms"))
 		case !(0 <= share && share <= 1):
 			return cli.BadInput(errors.New("--trusted-share must be from 0 to 1"))
+		case flags.Changed("out"):
+			if err := os.MkdirAll(dir, 0o777); err != nil { // better known now than in the morning
+				return cli.BadInput(fmt.Errorf("--out: %w", err))
+			}
 		}
 		options.DeadlineAfterMs = deadline.Milliseconds()
 		b, err := submitFile(ctx, c, args[0], name, &options)
 		if err != nil {
 			return cli.WithHint(err, client.ErrExists, "Choose another name for --batch, or see `twinstep status %s`.", name)
+		}
+		if dir != "" {
+			terminal.Note("%s The batch carries on if you stop waiting.", describeSubmission(b, &options))
+			return awaitOutputs(ctx, a, command, c, b, dir)
 		}
 		return submitted(ctx, a, command, c, b, &options, wait)
 	})
@@ -100,11 +114,15 @@ func warnOfKeptOptions(b *pb.Batch, asked *pb.BatchOptions) (warned bool) {
 	return warned
 }
 
-func submitted(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch, asked *pb.BatchOptions, wait bool) error {
-	news := fmt.Sprintf("Submitted %s as %s.", terminal.Count(b.Jobs, "job"), b.Name)
+func describeSubmission(b *pb.Batch, asked *pb.BatchOptions) string {
 	if warnOfKeptOptions(b, asked) {
-		news = fmt.Sprintf("%s is unchanged, with %s.", b.Name, terminal.Count(b.Jobs, "job"))
+		return fmt.Sprintf("%s is unchanged, with %s.", b.Name, terminal.Count(b.Jobs, "job"))
 	}
+	return fmt.Sprintf("Submitted %s as %s.", terminal.Count(b.Jobs, "job"), b.Name)
+}
+
+func submitted(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch, asked *pb.BatchOptions, wait bool) error {
+	news := describeSubmission(b, asked)
 	switch {
 	case wait:
 		terminal.Note("%s The batch carries on if you stop waiting.", news)
@@ -190,7 +208,8 @@ Once it has found the batch, it sits out an outage of half an hour, unless
 	})
 }
 
-func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch) (err error) {
+// follow shows a batch's progress, and returns it once it is settled.
+func follow(ctx context.Context, command *cobra.Command, c *client.Client, b *pb.Batch) (_ *pb.Batch, err error) {
 	if !command.Flags().Changed("timeout") {
 		c.Timeout = waitTimeout
 	}
@@ -208,6 +227,25 @@ func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Cl
 		bar.Update(b, waiting)
 	}
 	terminal.EraseProgress()
+	return b, err
+}
+
+// awaitOutputs waits for a batch and saves its outputs. It waits again if a result
+// has been recalled in between.
+func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch, dir string) error {
+	for {
+		if _, err := follow(ctx, command, c, b); err != nil {
+			return err
+		}
+		err := download(ctx, a, c, b.Name, dir, false)
+		if missing, ok := errors.AsType[*client.IncompleteError](err); !ok || missing.Recalled == 0 {
+			return err
+		}
+	}
+}
+
+func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch) error {
+	b, err := follow(ctx, command, c, b)
 	if err != nil {
 		return err
 	}

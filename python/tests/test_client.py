@@ -198,6 +198,29 @@ class Files(Case):
         self.assertEqual([r.sha256 for r in client.results("river-tue")], [line["sha256"] for line in rig.lines("results", "river-tue")])
         self.assertRaisesRegex(twinstep.Invalid, "each a Path", client.submit, "bad", [Job("x", "river", 1, files=["common"])])
 
+    def test_netcdf_outputs_open_as_one_dataset_with_the_parameters_as_coordinates(self):
+        import xarray
+
+        subprocess.run(["make", "-s", "-C", ROOT / "examples", f"BUILD={rig.dir}", rig.dir / "ebm"], check=True)
+        rig.run("program", "add", "ebm", "ebm", "--function", "advance", "--every", "20")
+        namelist = "&RUN NSTEPS=240, NSAVE=120, CO2=%s, ISEED=%s /\n"
+        (rig.dir / "co2.jsonl").write_text(rig.run("sweep", "ebm", namelist % ("{280,1120}", "{9..11}"), "--as-file", "ebm.nml", "--steps", "12"))
+        rig.run("submit", "co2.jsonl", "--batch", "co2", "--wait")
+        (rig.dir / "ebm.nml").write_text(namelist % (1120, 10))
+        subprocess.run([rig.dir / "ebm"], cwd=rig.dir, check=True, stdout=subprocess.DEVNULL)
+        expected, client = xarray.load_dataset(rig.dir / "ebm.nc").tas.values.tolist(), self.connect()
+
+        runs = client.dataset("co2", grid=True)
+        self.assertEqual((runs.CO2.values.tolist(), runs.ISEED.values.tolist()), ([280, 1120], [9, 10, 11]))
+        self.assertEqual(runs.tas.sel(CO2=1120, ISEED=10).values.tolist(), expected)
+        self.assertNotEqual(runs.tas.sel(CO2=280, ISEED=10).values.tolist(), expected)
+        self.assertEqual(runs.tas.units, "degC")
+        member = client.dataset("co2", "ebm.nc").sel(job="CO2=1120,ISEED=10")
+        self.assertEqual((member.CO2, member.ISEED, member.tas.values.tolist()), (1120, 10, expected))
+        numbered = {result.name: {"member": i} for i, result in enumerate(client.results("co2"))}
+        self.assertEqual(client.dataset("co2", parameters=numbered, grid=True).sizes["member"], 6)
+        self.assertRaises(twinstep.NotFound, client.dataset, "co2", "other.nc")
+
 
 class Failover(Case):
     def test_a_wait_outlives_the_leader_that_it_was_asking(self):

@@ -7,13 +7,14 @@ import io
 import numbers
 import os
 import secrets
+import tempfile
 import time
 import warnings
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path, PureWindowsPath
 
-from . import files
+from . import ensemble, files
 from .cluster import Cluster, Unmet
 from .errors import Damaged, Incomplete, Invalid, NotFound, Unavailable
 from .files import File, Output
@@ -241,6 +242,20 @@ class Client:
         if recalled and not partial:
             raise Incomplete(f"{recalled} outputs of {batch} are being checked again; wait() for it")
         return paths
+
+    def dataset(
+        self, batch: str, file: str = "**/*.nc", *, grid: bool = False, parameters: Mapping[str, Mapping[str, object]] | None = None,
+        preprocess: Callable | None = None, partial: bool = False,
+    ):
+        """Returns one NetCDF file of each job, together as an xarray.Dataset in memory.
+
+        file is a name or a pattern. The dataset has a dimension "job", and along it a coordinate for each
+        parameter. With grid, each parameter is a dimension instead. Parameters are read from names such as
+        "seed=7,wind=100", unless you give them by job. preprocess gets each job's dataset before it is
+        loaded, and may return a part of it. As in download, a missing output raises Incomplete unless partial is true.
+        """
+        with tempfile.TemporaryDirectory(prefix="twinstep-") as directory:
+            return ensemble.combine(self.download(batch, directory, partial=partial), file, parameters, grid, preprocess)
 
     def _call(self, method, request):
         return self._cluster.on_any(lambda node: node.call(method, request), self.timeout_s)

@@ -94,6 +94,8 @@ file descriptors.`,
 			return cli.BadInput(errors.New("--workers must be at least 1"))
 		}
 		confess := func(_ string, m cheat.Misdeed) { terminal.WriteJSON(os.Stdout, m) }
+		ctx, stop := cli.Interruptible(ctx)
+		defer stop()
 		logs := cli.Logging{Level: slog.LevelWarn}
 		return crowd.Crowd{Members: crowd.Honest(name, workers), Dir: dir, Pace: pace, Confess: confess, Log: logs.Logger()}.Run(ctx, c)
 	})

@@ -1,0 +1,61 @@
+"""The NetCDF files of many jobs, as one xarray dataset."""
+
+import math
+
+from .errors import Invalid, NotFound
+
+
+def combine(outputs, file, parameters, grid, preprocess):
+    """outputs are the jobs' folders. See Client.dataset for the rest."""
+    import xarray  # which the rest of the client does not need
+
+    if not outputs:
+        raise NotFound("no job has an output")
+    given = {path: parameters[path.name] if parameters else _parameters_in(path.name) for path in outputs}
+    names = list(given[outputs[0]])
+    if odd := [path.name for path in outputs if set(given[path]) != set(names)]:
+        raise Invalid(f"{odd[0]} has other parameters than {outputs[0].name}: pass parameters=")
+    columns = {name: [given[path][name] for path in outputs] for name in names}
+    if not parameters:
+        columns = {name: _numbers_if_all_are(texts) for name, texts in columns.items()}
+    if grid and (not names or len(set(zip(*columns.values()))) < len(outputs)):
+        raise Invalid("a grid needs jobs that differ in their parameters: pass parameters=")
+
+    members = []
+    for path in outputs:
+        with xarray.open_dataset(_netcdf_file(path, file)) as member:
+            members.append((preprocess(member) if preprocess else member).load())
+    if taken := [name for name in ["job", *names] if name in members[0].variables or name in members[0].dims]:
+        raise Invalid(f"the files already have something called {taken[0]}: rename it with preprocess=")
+    # Members whose axes differ are an error, and never padded with NaN.
+    dataset = xarray.concat(members, "job", data_vars="all", coords="different", compat="equals", join="exact", combine_attrs="drop_conflicts")
+    jobs = [path.name for path in outputs]
+    dataset = dataset.assign_coords({name: ("job", values) for name, values in columns.items()})
+    if not grid:
+        return dataset.assign_coords(job=jobs).sortby(names or "job")
+    if len(names) == 1:
+        return dataset.swap_dims(job=names[0]).sortby(names)
+    return dataset.set_index(job=names).unstack("job").sortby(names)
+
+
+def _parameters_in(job):
+    """Reads a name such as `twinstep sweep` gives: seed=7,wind=100."""
+    return dict(part.split("=", 1) for part in job.split(",") if "=" in part)
+
+
+def _numbers_if_all_are(texts):
+    for number in (int, float):
+        try:
+            values = [number(text) for text in texts]
+        except ValueError:
+            continue
+        if all(map(math.isfinite, values)):
+            return values
+    return texts
+
+
+def _netcdf_file(output, pattern):
+    found = sorted(output.glob(pattern)) if output.is_dir() else []
+    if len(found) != 1:
+        raise NotFound(f"{len(found)} files of {output.name} match {pattern}, and exactly one must")
+    return found[0]
