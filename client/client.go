@@ -78,6 +78,20 @@ func New(token string) (*Client, error) {
 	return c, nil
 }
 
+// WithToken returns a client that reaches the same nodes with another token of the same
+// cluster. It ignores the addresses in that token, so the token may come from anyone.
+func (c *Client) WithToken(token string) (*Client, error) {
+	t, err := identity.ParseToken(token)
+	if err != nil {
+		return nil, &failure{ErrInvalid, err.Error()}
+	}
+	if t.Pin != c.token.Pin {
+		return nil, &failure{ErrDenied, "the token is for another cluster"}
+	}
+	t.Nodes = c.token.Nodes
+	return New(t.String())
+}
+
 // Close drops the client's connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 

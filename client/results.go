@@ -3,10 +3,13 @@ package client
 import (
 	"context"
 	"fmt"
+	"io"
 	"iter"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -51,6 +54,29 @@ func (c *Client) Outputs(ctx context.Context, batch string) iter.Seq2[Output, er
 			}
 		}
 	}
+}
+
+// WriteOutput writes one accepted job's output, once it has been checked against its
+// digest. That of an executable is a tar archive. It refuses an output that has an alarm.
+func (c *Client) WriteOutput(ctx context.Context, w io.Writer, batch, job string) error {
+	r, err := read(ctx, c, (*node).GetJob, &pb.GetJobRequest{Batch: batch, Job: job, Output: true})
+	if err != nil {
+		return err
+	}
+	output := r.Job.GetResult().GetOutput()
+	if !content.Valid(output) {
+		return ErrDamaged
+	}
+	disk, release, err := c.Blobs(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	data, err := pack.Bytes(disk, output)
+	if err == nil {
+		_, err = io.Copy(w, data)
+	}
+	return err
 }
 
 func (c *Client) resultPages(ctx context.Context, request *pb.ListResultsRequest) iter.Seq2[[]*pb.JobResult, error] {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,6 +41,7 @@ Another file under that name is refused.
 With --out it also waits, and saves the outputs as "twinstep results --out" does. It exits
 0 only once DIR has every job's output, no recall is open and there is no alarm. If it is
 interrupted, the same command carries on, so a workflow engine can run it as one step.
+A new DIR appears only once the download has ended.
 
 The file ("-" for standard input) has one job per line. "input" is text that only
 the program reads. "input_file" names a file instead, relative to the batch file.
@@ -68,7 +68,7 @@ the program reads. "input_file" names a file instead, relative to the batch file
 		case !(0 <= share && share <= 1):
 			return cli.BadInput(errors.New("--trusted-share must be from 0 to 1"))
 		case flags.Changed("out"):
-			if err := os.MkdirAll(dir, 0o777); err != nil { // better known now than in the morning
+			if err := checkOutputFolder(dir); err != nil { // better known now than in the morning
 				return cli.BadInput(fmt.Errorf("--out: %w", err))
 			}
 		}
@@ -77,7 +77,7 @@ the program reads. "input_file" names a file instead, relative to the batch file
 		if err != nil {
 			return cli.WithHint(err, client.ErrExists, "Choose another name for --batch, or see `twinstep status %s`.", name)
 		}
-		if dir != "" {
+		if flags.Changed("out") {
 			terminal.Note("%s The batch carries on if you stop waiting.", describeSubmission(b, &options))
 			return awaitOutputs(ctx, a, command, c, b, dir)
 		}
@@ -228,20 +228,6 @@ func follow(ctx context.Context, command *cobra.Command, c *client.Client, b *pb
 	}
 	terminal.EraseProgress()
 	return b, err
-}
-
-// awaitOutputs waits for a batch and saves its outputs. It waits again if a result
-// has been recalled in between.
-func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch, dir string) error {
-	for {
-		if _, err := follow(ctx, command, c, b); err != nil {
-			return err
-		}
-		err := download(ctx, a, c, b.Name, dir, false)
-		if missing, ok := errors.AsType[*client.IncompleteError](err); !ok || missing.Recalled == 0 {
-			return err
-		}
-	}
 }
 
 func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch) error {

@@ -1,10 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -45,11 +49,56 @@ it cannot pass for this batch's output.`,
 		if dir == "" {
 			return show.Results.Print(a.Out, c.Results(ctx, args[0]))
 		}
-		return download(ctx, a, c, args[0], dir, alarmed)
+		return download(ctx, a, c, args[0], dir, dir, alarmed)
 	})
 }
 
-func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir string, alarmed bool) error {
+// checkOutputFolder reports whether dir can be written to or made. It does not make it.
+func checkOutputFolder(dir string) error {
+	if dir == "" {
+		return errors.New("it is empty")
+	}
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		dir = filepath.Dir(filepath.Clean(dir))
+	}
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return err
+	}
+	probe, err := os.MkdirTemp(dir, ".partial-")
+	if err != nil {
+		return err
+	}
+	return os.Remove(probe)
+}
+
+// awaitOutputs waits for a batch and saves its outputs. It waits again if a result
+// has been recalled in between.
+func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch, dir string) (err error) {
+	// To a workflow engine, a folder that a killed command has left is a finished step.
+	draft := dir
+	if _, err := os.Stat(dir); err != nil {
+		draft = filepath.Join(filepath.Dir(filepath.Clean(dir)), ".partial-"+rand.Text())
+		defer os.RemoveAll(draft)
+	}
+	for recalled := true; recalled; {
+		if _, err := follow(ctx, command, c, b); err != nil {
+			return err
+		}
+		err = download(ctx, a, c, b.Name, draft, dir, false)
+		missing, incomplete := errors.AsType[*client.IncompleteError](err)
+		if err != nil && !incomplete {
+			return err
+		}
+		recalled = incomplete && missing.Recalled > 0
+	}
+	if draft != dir {
+		return cmp.Or(os.Rename(draft, dir), err)
+	}
+	return err
+}
+
+// download saves a batch's outputs in dir, which people will know as shownDir.
+func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir, shownDir string, alarmed bool) error {
 	ctx, stop := cli.Interruptible(ctx) // to leave no partial file
 	defer stop()
 	var missing *client.IncompleteError
@@ -66,7 +115,7 @@ func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir stri
 			ours[r.GetName()] = true
 		}
 	}
-	if err := show.Downloads(a.Out, results, dir, alarmed); err != nil {
+	if err := show.Downloads(a.Out, results, shownDir, alarmed); err != nil {
 		return err
 	}
 	warnOfOtherFiles(dir, batch, ours)

@@ -1,6 +1,7 @@
 """A real cluster on loopback, for the tests. It needs Go."""
 
 import json
+import os
 import random
 import socket
 import subprocess
@@ -58,7 +59,7 @@ class Rig:
 
     def run(self, *arguments):
         command = [self.binary, *arguments]
-        return subprocess.check_output(command, cwd=self.dir, env={"TWINSTEP_TOKEN": self.token}, text=True)
+        return subprocess.check_output(command, cwd=self.dir, env={"TWINSTEP_TOKEN": self.token, "PATH": os.environ["PATH"]}, text=True)
 
     def lines(self, *arguments):
         return [json.loads(line) for line in self.run(*arguments, "--json").splitlines()]

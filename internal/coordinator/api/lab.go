@@ -105,7 +105,16 @@ func (s Lab) ListVerdicts(ctx context.Context, req *pb.ListVerdictsRequest) (*pb
 
 func (s Lab) GetJob(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobResponse, error) {
 	resp := pb.GetJobResponse{Workers: map[uint32]string{}}
-	return &resp, browseJob(ctx, s.Ledger, req.Batch, req.Job, func(r ledger.Reader, _ *ledgerpb.Batch, job *ledgerpb.Job) error {
+	return &resp, browseJob(ctx, s.Ledger, req.Batch, req.Job, func(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job) error {
+		switch {
+		case !req.Output:
+		case job.Result.GetOutput() == nil || job.Alarm:
+			return apierror.Precondition("%s has not been accepted, or its output has an alarm", job.Name)
+		case b.DroppedMs != 0:
+			return errDropped("outputs", b)
+		default:
+			job.Result.Output.Inline = ledger.ReadOutput(r, job)
+		}
 		resp.Job = publicJob(job)
 		for _, a := range job.Attempts {
 			resp.Workers[a.Worker] = ledger.ReadWorker(r, a.Worker).Name

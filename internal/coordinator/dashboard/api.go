@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -25,6 +26,7 @@ const callTimeout = 4 * time.Second
 type api struct {
 	cluster *client.Client
 	fleet   census
+	reports reports
 }
 
 type object = map[string]any
@@ -33,7 +35,7 @@ func (a *api) handler() http.Handler {
 	mux := http.NewServeMux()
 	for name, call := range map[string]func(context.Context, url.Values) (any, error){
 		"batches": a.batches, "waits": a.waits, "jobs": a.jobs, "job": a.job, "verdicts": a.verdicts,
-		"owners": a.owners, "workers": a.workers, "nodes": a.nodes, "alarms": a.alarms, "program": a.program,
+		"owners": a.owners, "workers": a.workers, "nodes": a.nodes, "alarms": a.alarms, "program": a.program, "report": a.report,
 	} {
 		mux.HandleFunc("/api/"+name, func(w http.ResponseWriter, r *http.Request) {
 			ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
@@ -47,7 +49,8 @@ func (a *api) handler() http.Handler {
 			json.NewEncoder(w).Encode(reply)
 		})
 	}
-	mux.HandleFunc("/api/evidence", a.evidence)
+	mux.Handle("/api/evidence", file(a.evidence))
+	mux.Handle("/api/output", file(a.output))
 	return mux
 }
 
@@ -112,7 +115,9 @@ func (a *api) program(ctx context.Context, q url.Values) (any, error) {
 }
 
 func (a *api) verdicts(ctx context.Context, q url.Values) (any, error) {
-	found, err := a.cluster.FindVerdicts(ctx, &pb.FindVerdictsRequest{Batch: q.Get("batch"), Worker: uint32(number(q, "worker")), Page: page(q)})
+	found, err := a.cluster.FindVerdicts(ctx, &pb.FindVerdictsRequest{
+		Batch: q.Get("batch"), Worker: uint32(number(q, "worker")), Kinds: client.VerdictKinds(q.Get("kind")), Page: page(q),
+	})
 	return record{found}, err
 }
 
@@ -135,13 +140,34 @@ func (a *api) nodes(ctx context.Context, _ url.Values) (any, error) {
 	return nodes, nil
 }
 
-// evidence streams the file, which holds a whole state and so may be very large.
-func (a *api) evidence(w http.ResponseWriter, r *http.Request) {
-	verdict, _ := strconv.ParseUint(r.URL.Query().Get("verdict"), 10, 64)
+func (a *api) evidence(ctx context.Context, w io.Writer, q url.Values) error {
+	verdict, _ := strconv.ParseUint(q.Get("verdict"), 10, 64)
+	return a.cluster.WriteEvidence(ctx, w, verdict)
+}
+
+func (a *api) output(ctx context.Context, w io.Writer, q url.Values) error {
+	return a.cluster.WriteOutput(ctx, w, q.Get("batch"), q.Get("job"))
+}
+
+// A file is streamed, because it may hold a whole state and so be very large.
+type file func(context.Context, io.Writer, url.Values) error
+
+func (write file) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := a.cluster.WriteEvidence(r.Context(), w, verdict); errors.Is(err, client.ErrNotFound) {
-		refuse(w, err)
-	} else if err != nil {
+	body := &begunWriter{Writer: w}
+	if err := write(r.Context(), body, r.URL.Query()); err != nil && body.begun {
 		panic(http.ErrAbortHandler) // half a file must not pass for a whole one
+	} else if err != nil {
+		refuse(w, err)
 	}
+}
+
+type begunWriter struct {
+	io.Writer
+	begun bool
+}
+
+func (w *begunWriter) Write(p []byte) (int, error) {
+	w.begun = true
+	return w.Writer.Write(p)
 }

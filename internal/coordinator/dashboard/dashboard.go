@@ -1,14 +1,14 @@
 // Package dashboard is the dashboard: a few static files, and the read-only API that
 // they call.
 //
-// It runs on the viewer's machine, not on the coordinators. Their certificates
-// come from a private CA, which a browser would warn of, and a page served by one
-// node would die with it. Here the browser talks to loopback, and package client
-// does the pinning and the failover.
+// It is a process of its own, and no part of a coordinator. Their certificates come
+// from a private CA, which a browser would warn of, and a page served by one node
+// would die with it. Here package client does the pinning and the failover.
 //
-// So the token never reaches the browser. A link carries a key instead, which is
-// good for reading only, and only while this process lives. The page sends it in
-// a header: a cookie would also go to every other port of this machine.
+// A browser holds a key and never keeps a token. The key is good for reading only, and
+// only while this process lives. The page sends it in a header, because a cookie would
+// also go to every other port of the same host. One viewer on loopback gets the key in
+// a link. The members of a team each log in for theirs, over TLS (team.go).
 package dashboard
 
 import (
@@ -36,12 +36,14 @@ var assets embed.FS
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
-// A Dashboard shows one cluster to whoever has its link.
+// A Dashboard shows one cluster to whoever has its link, or to a team.
 type Dashboard struct {
 	listener net.Listener
-	api      *api
-	key      string
-	ticket   atomic.Pointer[string] // until it is used
+	team     *team // if set, the fields below are not
+
+	api    *api
+	key    string
+	ticket atomic.Pointer[string] // until it is used
 }
 
 // Listen takes a port on loopback, or any free one if port is zero.
@@ -54,7 +56,12 @@ func Listen(c *client.Client, port uint16) (*Dashboard, error) {
 }
 
 // Link returns the address that opens the dashboard.
-func (d *Dashboard) Link() string { return fmt.Sprintf("http://%s/#key=%s", d.listener.Addr(), d.key) }
+func (d *Dashboard) Link() string {
+	if d.team != nil {
+		return fmt.Sprintf("https://%s/", d.team.address)
+	}
+	return fmt.Sprintf("http://%s/#key=%s", d.listener.Addr(), d.key)
+}
 
 // OneTimeLink returns a link that works once. It is for a browser's command line,
 // which other users of the machine can read.
@@ -72,10 +79,16 @@ func (d *Dashboard) Serve(ctx context.Context) error {
 	}
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(files))
-	mux.Handle("GET /api/", d.withKey(d.api.handler()))
-	mux.HandleFunc("GET /enter/{ticket}", d.enter)
+	handler := harden(mux)
+	if d.team != nil {
+		d.team.handle(mux)
+	} else {
+		mux.Handle("GET /api/", d.withKey(d.api.handler()))
+		mux.HandleFunc("GET /enter/{ticket}", d.enter)
+		handler = onlyAsLocalhost(handler)
+	}
 
-	server := &http.Server{Handler: harden(mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10}
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(d.listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
@@ -83,7 +96,7 @@ func (d *Dashboard) Serve(ctx context.Context) error {
 	return nil
 }
 
-func harden(next http.Handler) http.Handler {
+func onlyAsLocalhost(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Another site can point its own name at loopback. The port may differ,
 		// as it does through an SSH tunnel.
@@ -91,6 +104,12 @@ func harden(next http.Handler) http.Handler {
 			http.Error(w, "The dashboard answers only as localhost.", http.StatusMisdirectedRequest)
 			return
 		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func harden(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
 		w.Header().Set("X-Content-Type-Options", "nosniff")

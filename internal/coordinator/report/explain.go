@@ -252,7 +252,7 @@ func (e explainer) alarms() (lines []Line) {
 
 func (e explainer) exposure() (lines []Line) {
 	if e.OnTwoOwners > 0 {
-		text := fmt.Sprintf("%s on the word of two owners, and could be wrong only if those two colluded or failed in the same way.",
+		text := fmt.Sprintf("%s on the word of two owners. Such a result can be wrong only if both colluded or failed in the same way.",
 			count(e.OnTwoOwners, "result rests", "results rest"))
 		lines = append(lines, Line{Text: text})
 	}

@@ -922,9 +922,12 @@ func (x *ListVerdictsResponse) GetNextPage() []byte {
 }
 
 type GetJobRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Batch         string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	Job           string                 `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Job   string                 `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	// Include its output, if that is small enough to be inline. It is a "failed_precondition"
+	// if the job has none, if it has an alarm, or if it has been dropped.
+	Output        bool `protobuf:"varint,3,opt,name=output,proto3" json:"output,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -971,6 +974,13 @@ func (x *GetJobRequest) GetJob() string {
 		return x.Job
 	}
 	return ""
+}
+
+func (x *GetJobRequest) GetOutput() bool {
+	if x != nil {
+		return x.Output
+	}
+	return false
 }
 
 type GetJobResponse struct {
@@ -2156,10 +2166,11 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x05kinds\x18\x03 \x03(\x0e2\x18.twinstep.v1.VerdictKindR\x05kinds\"e\n" +
 	"\x14ListVerdictsResponse\x120\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x14.twinstep.v1.VerdictR\bverdicts\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"7\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"O\n" +
 	"\rGetJobRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
-	"\x03job\x18\x02 \x01(\tR\x03job\"\xe6\x01\n" +
+	"\x03job\x18\x02 \x01(\tR\x03job\x12\x16\n" +
+	"\x06output\x18\x03 \x01(\bR\x06output\"\xe6\x01\n" +
 	"\x0eGetJobResponse\x12\"\n" +
 	"\x03job\x18\x01 \x01(\v2\x10.twinstep.v1.JobR\x03job\x12B\n" +
 	"\aworkers\x18\x02 \x03(\v2(.twinstep.v1.GetJobResponse.WorkersEntryR\aworkers\x120\n" +

@@ -8,6 +8,11 @@ export function takeKey() {
   }
 }
 
+// Only a team's dashboard is served over TLS, and only it has a login.
+export const forTeam = location.protocol === "https:";
+
+export const hasKey = () => localStorage.getItem("key") !== null;
+
 export class Refusal extends Error {
   constructor(status, text) {
     super(text);
@@ -18,15 +23,24 @@ export class Refusal extends Error {
 // search drops what is empty, so that one view has one address.
 export const search = (query) => new URLSearchParams(Object.entries(query).filter(([, value]) => value));
 
-async function call(name, query) {
-  const key = localStorage.getItem("key");
-  if (!key) throw new Refusal(401, "no key");
-  const response = await fetch(`api/${name}?${search(query)}`, { headers: { Authorization: `Bearer ${key}` } }).catch(() => {
+async function request(path, options) {
+  const response = await fetch(path, { headers: { Authorization: `Bearer ${localStorage.getItem("key")}` }, ...options }).catch(() => {
     throw new Refusal(0, "the dashboard's process has stopped, or lost the cluster");
   });
   if (!response.ok) throw new Refusal(response.status, (await response.text()).trim());
   return response;
 }
+
+async function call(name, query) {
+  if (!hasKey()) throw new Refusal(401, "no key");
+  return request(`api/${name}?${search(query)}`);
+}
+
+export async function logIn(token) {
+  localStorage.setItem("key", await (await request("login", { method: "POST", body: token })).text());
+}
+
+export const logOut = () => request("logout", { method: "POST" }).finally(() => localStorage.removeItem("key"));
 
 // Protobuf's JSON writes 64-bit numbers as strings.
 const wide = /Ms$|^(steps|step|firstState|lastState|size|stateBytes|vouched|term|applied)$/;
@@ -43,10 +57,11 @@ export async function programName(digest) {
   return programNames.get(digest);
 }
 
-export async function saveEvidence(verdict) {
+// save downloads what a call returns, as a file with the given name.
+export async function save(name, query, fileName) {
   const link = document.createElement("a");
-  link.href = URL.createObjectURL(await (await call("evidence", { verdict })).blob());
-  link.download = `${verdict}.evidence`;
+  link.href = URL.createObjectURL(await (await call(name, query)).blob());
+  link.download = fileName;
   link.click();
   setTimeout(() => URL.revokeObjectURL(link.href), 60_000);
 }

@@ -2,7 +2,7 @@
 // its query. A page is a function that fetches what it needs and returns elements,
 // and it is called again every second while the tab is in view.
 
-import { get, saveEvidence, takeKey } from "./api.js";
+import { forTeam, get, hasKey, logOut, save, takeKey } from "./api.js";
 import { h, show } from "./dom.js";
 import { alarms, banner } from "./pages/alarms.js";
 import { batch, batches } from "./pages/batches.js";
@@ -10,6 +10,7 @@ import { coordinators, health } from "./pages/coordinators.js";
 import { dispute } from "./pages/dispute.js";
 import { fleet, owner, worker } from "./pages/fleet.js";
 import { job } from "./pages/job.js";
+import { login } from "./pages/login.js";
 import { verdicts } from "./pages/verdicts.js";
 import { address, notice } from "./parts.js";
 import { sentence } from "./words.js";
@@ -40,7 +41,8 @@ async function drawPage() {
     page = await sections[section][name](query);
   } catch (error) {
     if (error.status === undefined) throw error;
-    if (error.status === 401) page = message("This page needs its key", "Run ", h("code", "twinstep dashboard"), " with your token, and open the link that it prints.");
+    if (error.status === 401 && forTeam) page = login();
+    else if (error.status === 401) page = message("This page needs its key", "Run ", h("code", "twinstep dashboard"), " with your token, and open the link that it prints.");
     else if (error.status === 403) page = message("The cluster refuses this token", sentence(error.message));
     else if (error.status === 404) page = message("Not found", sentence(error.message));
     else trouble = notice("warn", "This page is out of date.", sentence(error.message), " Still trying.");
@@ -49,14 +51,16 @@ async function drawPage() {
   show($("#trouble"), trouble);
   if (page || drawn !== hash) show($("main"), page);
   drawn = hash;
+  $("#logout").hidden = !forTeam || !hasKey() || Boolean($("form.login"));
   for (const tab of document.querySelectorAll("nav a")) tab.ariaCurrent = tab.hash === address(section) ? "page" : null;
   document.title = [$("h1")?.textContent, "twinstep"].filter(Boolean).join(" · ");
 }
 
 const drawHealth = async () => show($("#health"), await get("nodes").then(health, () => null));
 
-// An outage takes no alarm away.
-const drawAlarms = () => get("alarms").then((found) => show($("#alarms"), banner(found)), () => {});
+// An outage takes no alarm away. The end of a session does.
+const drawAlarms = () =>
+  get("alarms").then((found) => show($("#alarms"), banner(found)), (error) => error.status === 401 && show($("#alarms"), null));
 
 // A slow answer delays the next question, so a busy cluster is asked less.
 async function repeat(draw, gapMs) {
@@ -71,20 +75,22 @@ addEventListener("hashchange", async () => {
   takeKey();
   const arriving = !drawn?.startsWith(`#/${route().name}?`);
   await drawPage();
-  const box = $("input");
+  const box = $("input[type=search]");
   if (box) box.value = route().query.find ?? "";
   if (arriving) scrollTo(0, 0);
 });
 
 addEventListener("input", ({ target }) => {
+  if (target.type !== "search") return; // a token must never get into the address
   const { name, query } = route();
   history.replaceState(null, "", address(name, { ...query, find: target.value, filter: "", page: "" }));
   drawPage();
 });
 
 addEventListener("click", ({ target }) => {
-  const verdict = target.closest("[data-evidence]")?.dataset.evidence;
-  if (verdict) saveEvidence(verdict).catch((error) => alert(`The evidence was not saved: ${error.message}.`));
+  const { call, query, file } = target.closest("[data-file]")?.dataset ?? {};
+  if (file) save(call, JSON.parse(query), file).catch((error) => alert(`${file} was not saved: ${error.message}.`));
+  if (target.id === "logout") logOut().finally(() => location.reload());
 });
 
 takeKey();

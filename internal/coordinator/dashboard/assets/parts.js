@@ -50,6 +50,15 @@ export const pager = (page, query, nextPage) =>
     query.page && link(page, { ...query, page: "" }, "First page"),
     nextPage && link(page, { ...query, page: nextPage }, "Next page →"));
 
+// download is a button that saves what a call returns: see app.js.
+export const download = (label, call, query, file) =>
+  h("button", { "data-call": call, "data-query": JSON.stringify(query), "data-file": file }, label);
+
+// tabs links to the same page with each value of one part of its query.
+export const tabs = (page, query, part, titles, current) =>
+  h(".tabs", Object.entries(titles).map(([value, title]) =>
+    h("a", { href: address(page, { ...query, [part]: value }), "aria-current": value === (current ?? "") }, title)));
+
 // finder is a search box. What is typed goes into the address as "find": see app.js.
 export const finder = (query, placeholder) =>
   h("input", { type: "search", value: query.find, placeholder, "aria-label": placeholder, spellcheck: "false" });

@@ -57,14 +57,20 @@ export class Cluster {
   list = async (...args) => (await this.do(...args, "--json")).split("\n").filter(Boolean).map((line) => JSON.parse(line));
 
   spawn(name, ...args) {
-    const child = spawn(this.binary, args, { ...this.options, stdio: ["ignore", name === "dashboard" ? "pipe" : "ignore", "ignore"] });
+    const child = spawn(this.binary, args, { ...this.options, stdio: ["ignore", args[0] === "dashboard" ? "pipe" : "ignore", "ignore"] });
     this.children.set(name, child);
     return child;
   }
 
-  async dashboard() {
-    const [line] = await once(this.spawn("dashboard", "dashboard").stdout, "data");
+  async dashboard(name = "dashboard", ...flags) {
+    const [line] = await once(this.spawn(name, "dashboard", ...flags).stdout, "data");
     return line.toString().trim();
+  }
+
+  async teamDashboard() {
+    const certificate = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=team -keyout team.key -out team.pem";
+    await run("openssl", certificate.split(" "), { cwd: this.dir });
+    return this.dashboard("team", "--listen", "127.0.0.1:0", "--tls-cert", "team.pem", "--tls-key", "team.key");
   }
 
   async hire(name, owner, misbehave = "") {

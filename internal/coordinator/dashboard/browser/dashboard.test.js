@@ -5,6 +5,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { chromium } from "playwright-core";
@@ -24,7 +25,7 @@ const cluster = new Cluster();
 let browser, page, link, origin, problems = [];
 
 async function newPage() {
-  const fresh = await browser.newPage({ viewport: { width: 1200, height: 800 }, deviceScaleFactor: process.env.SCREENSHOTS ? 2 : 1 });
+  const fresh = await browser.newPage({ ignoreHTTPSErrors: true, viewport: { width: 1200, height: 800 }, deviceScaleFactor: process.env.SCREENSHOTS ? 2 : 1 });
   fresh.on("console", (m) => ["error", "warning"].includes(m.type()) && problems.push(m.text()));
   fresh.on("pageerror", (error) => problems.push(error.stack));
   fresh.on("dialog", (dialog) => problems.push(`a dialog: ${dialog.message()}`));
@@ -36,6 +37,11 @@ const see = (text, on = page) => on.getByText(text).first().waitFor();
 const follow = (name) => page.getByRole("link", { name, exact: true }).first().click();
 const titled = (name) => page.getByRole("heading", { level: 1, name }).waitFor();
 const rows = (n) => page.waitForFunction((n) => document.querySelectorAll("tbody tr").length === n, n);
+
+async function downloaded(button) {
+  const [download] = await Promise.all([page.waitForEvent("download"), page.getByRole("button", { name: button }).click()]);
+  return download.path();
+}
 
 // visit loads a page afresh, so that nothing of the last one can pass for it.
 async function visit(name, query = {}) {
@@ -130,6 +136,27 @@ test("a batch's jobs are paged, searched and filtered", async () => {
   await inspect("batches");
 });
 
+test("the report names those at fault, and the faults can be listed without the drift", async () => {
+  await cluster.do("wait", "monday");
+  const [{ headline }] = await cluster.list("report", "monday"), faults = await cluster.list("verdicts", "monday", "--kind", "fault");
+  await visit("batch", { batch: "monday" });
+  await page.locator(".report h2", { hasText: headline }).waitFor();
+  for (const v of faults) await see(`${v.owner}/${v.worker} was convicted`);
+  await inspect("report");
+  await follow("See the verdicts");
+  await follow("Faults");
+  await page.getByRole("heading", { name: "Faults" }).waitFor();
+  await rows(faults.length);
+  await follow("Drift");
+  await rows((await cluster.list("verdicts", "monday", "--kind", "drift")).length);
+});
+
+test("a job's output can be downloaded", async () => {
+  await cluster.do("results", "first", "--out", "first");
+  await visit("job", { batch: "first", job: "plain" });
+  assert.deepEqual(readFileSync(await downloaded("Download the output")), readFileSync(join(cluster.dir, "first/plain")));
+});
+
 test("each verdict leads to its dispute, and to evidence that verifies", async () => {
   const verdicts = await cluster.list("verdicts");
   for (const kind of ["wrong-step", "bad-proof"]) assert.ok(verdicts.some((v) => v.kind === kind), kind);
@@ -207,7 +234,7 @@ test("jobs that were not accepted are listed with their reasons", async () => {
   await until("a verdict", async () => (await cluster.list("verdicts", "doomed")).length > 0);
   await cluster.do("cancel", "doomed");
   await visit("batch", { batch: "doomed" });
-  await see("Stopped early.");
+  await see("The batch was cancelled by admin.");
   await follow("Not accepted");
   await rows(25);
   await inspect("stopped");
@@ -234,6 +261,57 @@ test("an alarm is shown above every page", async () => {
   await inspect("alarms");
   await follow("heist");
   await see("This output is wrong. Do not use it.");
+  await visit("batch", { batch: "rigged" });
+  await see("No. 1 accepted output is wrong.");
+  await inspect("report-alarm");
+  await follow("See the job.");
+  await see("This output is wrong.");
+  assert.equal(await page.getByRole("button", { name: "Download the output" }).count(), 0);
+});
+
+test("a team logs in over TLS, and each member sees only their own lab", async (t) => {
+  const own = { page, origin };
+  t.after(async () => {
+    await page.close();
+    ({ page, origin } = own);
+  });
+  await cluster.submit("ice:floes", ["f1"], 1000);
+  await cluster.do("cancel", "ice:floes");
+  const token = await cluster.do("token", "create", "--role", "reader", "--lab", "ice", "--holder", "anna");
+  await own.page.goto("about:blank");
+  origin = new URL(await cluster.teamDashboard()).origin;
+  page = await newPage();
+  const logIn = async (text) => {
+    await page.getByLabel("Token").fill(text);
+    await page.getByRole("button", { name: "Log in" }).click();
+  };
+  const statusWith = (key) => page.evaluate(async (key) => (await fetch("api/batches", { headers: { Authorization: `Bearer ${key}` } })).status, key);
+
+  await visit("batches");
+  await titled("Log in");
+  await logIn(await cluster.do("owner", "add", "olaf"));
+  await see("role does not allow this");
+  await inspect("login");
+  await logIn(token);
+  await see("ice:floes");
+  const stored = await page.evaluate(() => ({ ...localStorage }));
+  assert.ok(!JSON.stringify([stored, page.url()]).includes(token));
+  assert.doesNotMatch(await page.locator("body").innerText(), /monday|rigged|is wrong/);
+  await inspect("team");
+  await visit("batch", { batch: "monday" });
+  await titled("Not found");
+
+  assert.equal(await statusWith(stored.key), 200);
+  await page.getByRole("button", { name: "Log out" }).click();
+  await titled("Log in");
+  assert.equal(await statusWith(stored.key), 401);
+
+  await logIn(token);
+  await titled("Not found");
+  await cluster.do("token", "revoke", (await cluster.list("token", "list")).find(({ holder }) => holder === "anna").id);
+  await see("The token has been revoked.");
+  await page.goto("about:blank");
+  forgiveFailedRequests();
 });
 
 // The coordinators refuse such names, but the page must not count on that.
@@ -241,7 +319,7 @@ test("hostile names and errors are shown as text on every page", async () => {
   const [v] = await cluster.list("verdicts", "monday"), { batch, job, attempt } = v;
   const hostile = (value) => (typeof value === "string" ? markup : value);
   const edit = (field, value) => {
-    if (/^(name|owner|worker|batch|job|audit|auditJob|error|reason|stopped|address|\d+)$/.test(field)) return hostile(value);
+    if (/^(name|owner|worker|batch|job|text|headline|command|audit|auditJob|error|reason|stopped|address|\d+)$/.test(field)) return hostile(value);
     return field === "inline" ? btoa(markup) : value;
   };
   const pages = {

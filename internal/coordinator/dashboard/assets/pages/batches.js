@@ -2,12 +2,13 @@
 
 import { get } from "../api.js";
 import { h } from "../dom.js";
-import { address, badge, card, figure, finder, heading, link, notice, pager, table, tiles } from "../parts.js";
+import { badge, card, figure, finder, heading, link, notice, pager, table, tabs, tiles } from "../parts.js";
 import { clock, count, duration, number, percent, rate, sentence, unitOf } from "../words.js";
 import { jobState } from "./job.js";
+import { report } from "./report.js";
 import { verdictTable } from "./verdicts.js";
 
-const latestVerdicts = 5;
+const latestFaults = 5;
 
 const ended = (b) => b.accepted + b.bothWrong + b.unresolved;
 
@@ -63,7 +64,7 @@ function time(b) {
 }
 
 export async function batches(query) {
-  const [{ all, nextPage }, { verdicts }] = await Promise.all([find({ page: query.page }), get("verdicts")]);
+  const [{ all, nextPage }, { verdicts }] = await Promise.all([find({ page: query.page }), get("verdicts", { kind: "fault" })]);
   return [
     heading([], "Batches"),
     card("", "",
@@ -77,29 +78,15 @@ export async function batches(query) {
         ["Time", (b) => [time(b), h(".note", rate(b.throughput.rate))], ".number.wide"],
       ], ["No batches yet. ", h("code", "twinstep submit --help"), " shows how to make one."]),
       pager("batches", query, nextPage)),
-    verdicts.length > 0 && card("Latest verdicts", link("verdicts", {}, "See all"), verdictTable(verdicts.slice(0, latestVerdicts))),
+    verdicts.length > 0 && card("Latest faults", link("verdicts", { kind: "fault" }, "See all"), verdictTable(verdicts.slice(0, latestFaults))),
   ];
-}
-
-function standing(b) {
-  if (b.alarms) return notice("bad", `${count(b.alarms, "accepted output is", "accepted outputs are")} wrong.`, link("alarms", {}, "See the alarms."));
-  if (b.wait) return notice("warn", "This batch is waiting.", sentence(b.wait));
-  if (b.wrongTraces) return notice("warn", `${count(b.wrongTraces, "accepted run")} went wrong on the way to the right output.`, "Those who vouched are suspended.");
-  if (b.openRecalls) return notice("warn", `${count(b.openRecalls, "accepted result is", "accepted results are")} being checked again.`, "One who vouched was wrong elsewhere.");
-  if (b.stopped) return notice("warn", "Stopped early.", sentence(b.stopped));
-  if (b.accepted === b.jobs && b.audit) return notice("good", "The audit found nothing.", "Every trusted replay matches what was accepted.");
-  if (b.accepted === b.jobs) return notice("good", "Every job is accepted.", "Two owners agreed on each result, and every run that differed was refuted.");
-  return b.endedMs > 0 && ended(b) > b.accepted && notice("warn", `${count(ended(b) - b.accepted, "job")} ended with no result.`,
-    link("batch", { batch: b.name, filter: "JOB_FILTER_NOT_ACCEPTED" }, "See which, and why."));
 }
 
 const filters = { "": "All", JOB_FILTER_OPEN: "In progress", JOB_FILTER_DISPUTED: "Disputed", JOB_FILTER_NOT_ACCEPTED: "Not accepted" };
 
 function jobs(query, found) {
-  const tabs = Object.entries(filters).map(([filter, title]) =>
-    h("a", { href: address("batch", { batch: query.batch, filter }), "aria-current": filter === (query.filter ?? "") }, title));
   const owners = (job) => job.result?.reason || (job.result?.owners ?? [...new Set(job.attempts.map((a) => a.owner))]).join(", ");
-  return card("Jobs", h(".controls", h(".tabs", tabs), finder(query, "Name starts with…")),
+  return card("Jobs", h(".controls", tabs("batch", { batch: query.batch }, "filter", filters, query.filter), finder(query, "Name starts with…")),
     table(found.jobs, [
       ["Job", (job) => link("job", { batch: query.batch, job: job.name }, job.name), ".name"],
       ["State", (job) => badge(jobState(job))],
@@ -118,7 +105,8 @@ export async function batch(query) {
     heading([link("batches", {}, "Batches")], b.name, badge(state(b)),
       Boolean(b.options?.priority) && h("span.note", `priority ${b.options.priority}`),
       b.droppedMs > 0 && h("span.note", `outputs dropped at ${clock(b.droppedMs)}`)),
-    h("", standing(b)),
+    h("", b.wait && notice("warn", "This batch is waiting.", sentence(b.wait))),
+    await report(query.batch, b),
     tiles(
       ["Ended", share(b), `${number(ended(b))} of ${count(b.jobs, "job")}`],
       ["Rate", rate(b.throughput.rate), b.endedMs ? "over the whole batch" : "of late"],

@@ -2,7 +2,7 @@
 
 import { get, Refusal } from "../api.js";
 import { h } from "../dom.js";
-import { badge, card, heading, link, toneOf } from "../parts.js";
+import { badge, card, download, heading, link, toneOf } from "../parts.js";
 import { count, duration, hex, number, percent, word } from "../words.js";
 import { sidesOf, verdictOf, workerLink } from "./job.js";
 
@@ -58,7 +58,7 @@ function verdictCard(v) {
       " The run does not count, and nobody is blamed."))
       : h(".foot",
         h("p", "Anyone can check this, with no cluster and no trust in it: ", h("code", `twinstep verify ${v.id}.evidence`)),
-        h("button", { "data-evidence": v.id }, "Download the evidence")));
+        download("Download the evidence", "evidence", { verdict: v.id }, `${v.id}.evidence`)));
 }
 
 function title(d, verdicts) {

@@ -2,7 +2,7 @@
 
 import { get, programName } from "../api.js";
 import { h } from "../dom.js";
-import { badge, card, facts, heading, link, notice, toneOf } from "../parts.js";
+import { badge, card, download, facts, heading, link, notice, toneOf } from "../parts.js";
 import { clock, count, duration, hex, number, percent, sentence, text, word } from "../words.js";
 import { verdictTable } from "./verdicts.js";
 
@@ -97,12 +97,17 @@ function inputFile({ name, from, outputOf, pack }) {
   return h("", h("code", name), h("span.note", origin));
 }
 
+const downloads = (batch, { name, result }) => [
+  download("Download the output", "output", { batch, job: name }, result.files ? `${name}.tar` : name),
+];
+
 export async function job(query) {
   const story = await get("job", query), { job } = story, { input, args, files } = job.spec;
   const isExecutable = job.spec.bundle?.diskBytes > 0, written = job.result?.files;
   return [
     heading([link("batches", {}, "Batches"), link("batch", { batch: query.batch }, query.batch)], job.name, badge(jobState(job))),
     h("", outcome(job)),
+    h(".downloads", job.result?.output && !job.alarm && downloads(query.batch, job)),
     card(job.drawn ? "Attempts (drawn for a trusted replay)" : "Attempts",
       h(".keys", h("span.key.plain.queued", "queued on the worker"), h("span.key.plain", "running")), timeline(story, query)),
     story.verdicts.length > 0 && card("Verdicts", "", verdictTable(story.verdicts)),

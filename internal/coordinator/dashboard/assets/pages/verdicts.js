@@ -2,7 +2,7 @@
 
 import { get } from "../api.js";
 import { h } from "../dom.js";
-import { badge, card, heading, link, pager, table } from "../parts.js";
+import { badge, card, heading, link, pager, table, tabs } from "../parts.js";
 import { clock, number, word } from "../words.js";
 
 export const verdictTable = (all) => table(all, [
@@ -15,10 +15,12 @@ export const verdictTable = (all) => table(all, [
   ["Issued", (v) => clock(v.issuedMs), ".number.wide"],
 ], "No verdicts.");
 
+const kinds = { "": "All", fault: "Faults", drift: "Drift" };
+
 export async function verdicts(query) {
   const found = await get("verdicts", query), { batch } = query;
   return [
     heading(batch ? [link("batches", {}, "Batches"), link("batch", { batch }, batch)] : [], "Verdicts"),
-    card("", "", verdictTable(found.verdicts), pager("verdicts", query, found.nextPage)),
+    card(kinds[query.kind] ?? "All", tabs("verdicts", { batch }, "kind", kinds, query.kind), verdictTable(found.verdicts), pager("verdicts", query, found.nextPage)),
   ];
 }

@@ -1,0 +1,19 @@
+// Whether a batch can be trusted. The sentences are those of `twinstep report`.
+
+import { get } from "../api.js";
+import { h } from "../dom.js";
+import { link } from "../parts.js";
+
+const tones = { yes: "good", no: "bad", "not-yet": "busy", "check-first": "warn", partly: "warn" };
+
+export async function report(batch, b) {
+  const changes = [b.alarms, b.endedMs, b.openRecalls > 0, b.recalls];
+  const { answer, headline, next, sections } = await get("report", { batch, changes: changes.join() });
+  const line = ({ text, command, job, grave }) =>
+    h("p", { tone: grave && "bad" }, text,
+      job && [" ", link("job", { batch, job }, "See the job.")],
+      command && [" ", h("code.command", command)]);
+  return h("section.card.report",
+    h(".answer", { tone: tones[answer] }, !b.audit && h(".note", "Can this batch be trusted?"), h("h2", headline), line(next)),
+    h("dl.facts", sections.map(({ title, lines }) => [h("dt", title), h("dd", lines.map(line))])));
+}
