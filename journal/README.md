@@ -10,6 +10,6 @@ one won. What failed stays in. Figures from the study that came before the code 
 | **The record** | [the ledger](ledger.md), [the log engine](log-engine.md), [the vote gate](vote-gate.md), [growing](growing.md), [snapshots](snapshots.md), [slow disks](slow-disks.md), [damaged disks](damaged-disks.md), [blobs](blobs.md), [outages](outages.md), [receipts](receipts.md) |
 | **The fleet** | [dispatch](dispatch.md), [stragglers](stragglers.md), [taking turns](taking-turns.md), [vanished workers](vanished-workers.md), [workers that come and go](removed-workers.md), [the transport](transport.md), [tapes](tapes.md), [programs](programs.md), [step functions in the jail](step-functions.md), [long runs](long-runs.md) |
 | **Speed** | [scale](scale.md), [separate machines](separate-machines.md) |
-| **People** | [the client](client.md), [the dashboard](dashboard.md), [operations](operations.md), [silent answers](silent-answers.md) |
+| **People** | [the client](client.md), [the dashboard](dashboard.md), [keeping labs apart](labs.md), [the report and the accounts](report-and-accounts.md), [operations](operations.md), [silent answers](silent-answers.md) |
 | **The code** | [packages](packages.md) |
 | **Does it hold?** | [the simulator](simulator.md), [an exhaustive search](search.md), [drills](drills.md), [a review](review.md), [an independent check](independent-check.md), [the promises](promises.md) |

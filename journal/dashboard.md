@@ -85,3 +85,10 @@ client's. The drawings are elements placed by percentages, not SVG, so that thei
 
 Looking at the screenshots found what no assertion had: labels hidden under the marker of a dispute's first states, two units
 on one axis, "200,001 states narrowed to 200,001" for a bad proof, and an amber that passed for red.
+
+## Later: one address for a team
+
+A team wanted one address instead of a process for each person. The reasons above against serving it from the coordinators still hold, so the same
+command listens with TLS and a certificate of the lab's own. It could have used its own token for everyone and filtered what each may see. Instead each
+login gets a client with that person's token. Then the dashboard has no rules about labs or revocation that could differ from the coordinators'.
+A token names its cluster's addresses, and the login ignores them, or anyone could make the process dial any host.

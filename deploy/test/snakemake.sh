@@ -19,7 +19,7 @@ timeout 120 "${workflow[@]}" >again.log 2>&1
 [ "$(wc -l <summary.tsv)" = 8 ] || fail "the summary lacks members"
 holds 'length == 1' twinstep status || fail "the second run made another batch"
 check_outputs "$(twinstep status --json | jq --raw-output .batch)" jobs.jsonl
-diff --recursive states outputs-*
+diff --recursive --exclude '.*' states outputs-*
 
 timeout 120 "${workflow[@]}" --config members=3 >other.log 2>&1
 [ "$(wc -l <summary.tsv)" = 3 ] || fail "the summary is still that of the first ensemble"

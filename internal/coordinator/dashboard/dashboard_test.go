@@ -1,8 +1,12 @@
 package dashboard_test
 
 import (
+	"errors"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/twinstep/twinstep/client"
@@ -76,5 +80,26 @@ func TestAOneTimeLinkGivesUpTheKeyOnce(t *testing.T) {
 		if got := request(t, "GET", c.link, "", "").Header.Get("Location"); got != c.want {
 			t.Errorf("visit %d leads to %q, want %q", i, got, c.want)
 		}
+	}
+}
+
+func TestALoginNeverDialsTheAddressesInItsToken(t *testing.T) {
+	var dialled atomic.Bool
+	lure := httptest.NewUnstartedServer(nil)
+	lure.Config.ConnState = func(net.Conn, http.ConnState) { dialled.Store(true) }
+	lure.Start()
+	defer lure.Close()
+
+	c, err := client.New(identity.Token{Nodes: []string{"127.0.0.1:1"}}.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	luring := identity.Token{Nodes: []string{lure.Listener.Addr().String()}}
+	if other, err := c.WithToken(luring.String()); err != nil || other.Nodes(t.Context())[0].Err == nil || dialled.Load() {
+		t.Errorf("got %v; dialled: %v", err, dialled.Load())
+	}
+	luring.Pin[0]++
+	if _, err := c.WithToken(luring.String()); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("another cluster's token got %v", err)
 	}
 }

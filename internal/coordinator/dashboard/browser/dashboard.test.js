@@ -294,17 +294,17 @@ test("a team logs in over TLS, and each member sees only their own lab", async (
   await inspect("login");
   await logIn(token);
   await see("ice:floes");
-  const stored = await page.evaluate(() => ({ ...localStorage }));
-  assert.ok(!JSON.stringify([stored, page.url()]).includes(token));
+  const key = await page.evaluate(() => localStorage.getItem("key"));
+  assert.ok(!JSON.stringify([await page.context().storageState(), page.url()]).includes(token));
   assert.doesNotMatch(await page.locator("body").innerText(), /monday|rigged|is wrong/);
   await inspect("team");
   await visit("batch", { batch: "monday" });
   await titled("Not found");
 
-  assert.equal(await statusWith(stored.key), 200);
+  assert.equal(await statusWith(key), 200);
   await page.getByRole("button", { name: "Log out" }).click();
   await titled("Log in");
-  assert.equal(await statusWith(stored.key), 401);
+  assert.equal(await statusWith(key), 401);
 
   await logIn(token);
   await titled("Not found");

@@ -1,0 +1,48 @@
+# The report and the accounts
+
+## The problem
+
+A night with three convictions and 37 drifts showed "DISPUTES 0" and a green page. Nothing said whether the results could be used. The only
+measure of an owner's work was a count of jobs since it had enrolled, whatever their size, and including those that had proved wrong.
+
+## Counters or a scan
+
+Both could be kept as counters that each entry updates, or be summed from the jobs' records when somebody asks. We built only the scan.
+Counters for each worker, program and day would add two writes to every job. And "this result rests on a worker that has since been
+quarantined" changes without any change to the job, so no counter could hold it.
+
+After `drill load` had run 40,000 jobs on 300 workers, `twinstep report` and `twinstep accounts` each took 0.19 to 0.21 s, in three runs on a busy
+machine. The accounts came to exactly 80,000 runs. A month of such nights should take about 6 s. All that a job costs for this is one date in each of its runs' records.
+
+The dashboard asks every second, so it keeps a report for twenty times as long as it took, unless an alarm or a recall has come since.
+
+## The answer
+
+There are five answers and not two, because each has its own next step. A conviction alone leaves the answer at "yes": the wrong run was thrown
+out, which is the system working. What lowers it is a result that rests on such a worker and that nobody has repeated. An audit that finds nothing
+leaves no mark on the job, so the report also reads later audits. Otherwise it would ask for the same audit for ever.
+
+## The unit
+
+| unit | why not |
+| --- | --- |
+| the time that a worker reports | It can report anything. |
+| the time from grant to commitment | A worker earns more by sleeping. |
+| the referee's time for a step | It differs between nodes and days, so the same job would earn different sums. |
+| jobs, or steps | A step of a 4 by 4 ocean would earn what a step of a 1,024 by 1,024 one does. |
+| **steps times the size of the state** | Chosen. The lab's job fixes both. |
+
+An executable's declared state is only a digest, so its steps count for one each, whatever its input. That is a weakness when one executable runs on
+grids of very different sizes.
+
+## A result that proves wrong after it was paid
+
+Leaving alarmed jobs out of the sum would change January's statement in February, after the money has gone. So we do as a bookkeeper does.
+The entry stays, and a reversal is dated when the run was refuted. It is the refutation that counts, and not the alarm. A lie that
+faded before the output gets no alarm but is reversed, and a job that inherits an alarm from its input is not.
+
+## A wrong guess about `submit --out`
+
+We first made the folder before waiting, so that a bad path would fail in the evening. The test kills Snakemake during the wait. Its next run
+took the empty folder for a finished step, and wrote a summary of no members with no error. Now the path is only tested in the evening, and
+the folder gets its name when the download has ended.
