@@ -51,6 +51,7 @@ func (a *api) handler() http.Handler {
 	}
 	mux.Handle("/api/evidence", file(a.evidence))
 	mux.Handle("/api/output", file(a.output))
+	mux.Handle("/api/receipt", file(a.receipt))
 	return mux
 }
 
@@ -147,6 +148,14 @@ func (a *api) evidence(ctx context.Context, w io.Writer, q url.Values) error {
 
 func (a *api) output(ctx context.Context, w io.Writer, q url.Values) error {
 	return a.cluster.WriteOutput(ctx, w, q.Get("batch"), q.Get("job"))
+}
+
+func (a *api) receipt(ctx context.Context, w io.Writer, q url.Values) error {
+	r, err := a.cluster.Receipt(ctx, q.Get("batch"), q.Get("job"))
+	if err == nil {
+		_, err = w.Write(r.Text)
+	}
+	return err
 }
 
 // A file is streamed, because it may hold a whole state and so be very large.

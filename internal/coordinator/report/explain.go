@@ -75,7 +75,7 @@ func (e explainer) lost() uint32 { return e.batch.BothWrong + e.batch.Unresolved
 func (e explainer) answer() (Answer, string, Line) {
 	switch b := e.batch; {
 	case b.Alarms > 0:
-		return No, fmt.Sprintf("No. %s wrong.", count(b.Alarms, "accepted output is", "accepted outputs are")), Line{
+		return No, fmt.Sprintf("No, because %s wrong.", count(b.Alarms, "accepted output is", "accepted outputs are")), Line{
 			Text: "Delete any copy of what is listed under Alarms, and whatever you made from it. Then run it again.", Command: e.command("retry"),
 		}
 	case e.unended() > 0:
@@ -85,7 +85,7 @@ func (e explainer) answer() (Answer, string, Line) {
 		return NotYet, fmt.Sprintf("Not yet. %s being checked again.", count(b.OpenRecalls, "result is", "results are")),
 			Line{Text: "A worker or an owner that vouched for them was found wrong on another job.", Command: e.command("wait")}
 	case b.Accepted == 0:
-		return No, "No. No job has a result.", Line{Text: "The reasons are below.", Command: e.command("results")}
+		return No, "No, because no job has a result.", Line{Text: "The reasons are below.", Command: e.command("results")}
 	case e.Doubtful > 0:
 		return CheckFirst, fmt.Sprintf("Check %s first.", count(e.Doubtful, "result", "results")), Line{
 			Text: "No output is known to be wrong, but a worker or an owner that vouched here has been found wrong or taken off work, " +

@@ -151,10 +151,13 @@ test("the report names those at fault, and the faults can be listed without the 
   await rows((await cluster.list("verdicts", "monday", "--kind", "drift")).length);
 });
 
-test("a job's output can be downloaded", async () => {
+test("a job's output can be downloaded, with a receipt that verifies it", async () => {
   await cluster.do("results", "first", "--out", "first");
   await visit("job", { batch: "first", job: "plain" });
-  assert.deepEqual(readFileSync(await downloaded("Download the output")), readFileSync(join(cluster.dir, "first/plain")));
+  const output = await downloaded("Download the output");
+  assert.deepEqual(readFileSync(output), readFileSync(join(cluster.dir, "first/plain")));
+  await cluster.do("verify", await downloaded("Download the receipt"), "--output", output);
+  await inspect("downloads");
 });
 
 test("each verdict leads to its dispute, and to evidence that verifies", async () => {
@@ -262,7 +265,7 @@ test("an alarm is shown above every page", async () => {
   await follow("heist");
   await see("This output is wrong. Do not use it.");
   await visit("batch", { batch: "rigged" });
-  await see("No. 1 accepted output is wrong.");
+  await see("No, because 1 accepted output is wrong.");
   await inspect("report-alarm");
   await follow("See the job.");
   await see("This output is wrong.");

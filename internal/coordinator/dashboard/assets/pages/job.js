@@ -99,6 +99,7 @@ function inputFile({ name, from, outputOf, pack }) {
 
 const downloads = (batch, { name, result }) => [
   download("Download the output", "output", { batch, job: name }, result.files ? `${name}.tar` : name),
+  download("Download the receipt", "receipt", { batch, job: name }, `${name}.receipt`),
 ];
 
 export async function job(query) {
