@@ -32,7 +32,7 @@ The node remembers that in memory. If it restarts in between, the client starts 
 upload for each lab that uses the same file. Jobs with small inputs and outputs touch none of this.
 
 One such route is still open. A worker need not send a state that the node already has. So an owner who knows the digest of an output, and runs
-a job whose states have that size, could commit to it, be convicted, and find it in the evidence. The threat model lists this.
+a job whose states have that size, could name it in an answer, be convicted, and find it in the evidence. The threat model lists this.
 
 ## Who did it
 

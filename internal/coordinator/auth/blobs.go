@@ -32,7 +32,13 @@ func (g *Guard) AuthorizeBlob(r *http.Request, d blob.Digest, upload bool, size 
 		return "", fmt.Errorf("an input has at most %d bytes", int64(maxInputBytes))
 	}
 	c, err := g.admit(r, rule)
-	named := func(d blob.Digest) bool { return g.named(c.Token, d) }
+	named := func(d blob.Digest) (named bool) {
+		if c.Owner() == "" {
+			return g.named(c.Token, d)
+		}
+		g.inOwnersTurn(r.Context(), c.Owner(), func() { named = g.named(c.Token, d) })
+		return named
+	}
 	switch {
 	case err != nil:
 		return "", err

@@ -77,7 +77,6 @@ func (g *Guard) Procedures(next http.Handler) http.Handler {
 func (g *Guard) Procedure(rule Rule, next http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		next := next
 		c, err := g.admit(r, rule)
 		if c.Token != nil {
 			if g.takeTurn(c.Token) {
@@ -90,10 +89,12 @@ func (g *Guard) Procedure(rule Rule, next http.Handler) http.Handler {
 			refusals.Write(w, r, err)
 			return
 		}
+		serve := func() { next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, c))) }
 		if rule.ownersInTurn && c.Owner() != "" {
-			next = g.inOwnersTurn(c.Owner(), next)
+			g.inOwnersTurn(r.Context(), c.Owner(), serve)
+		} else {
+			serve()
 		}
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, c)))
 	})
 }
 

@@ -91,17 +91,19 @@ func (g *Guard) takeTurn(token *pb.Token) bool {
 	return g.requests.Take(token.Id, requestsPerToken)
 }
 
-// inOwnersTurn has one owner's calls wait for each other.
-func (g *Guard) inOwnersTurn(owner string, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		for !g.readingOwners.Take(owner, 1) {
-			if !notify.Sleep(r.Context(), 100*time.Millisecond) {
-				return
-			}
+// inOwnersTurn runs one of an owner's reads, unless ctx ends first. Owners are not trusted, so
+// their reads wait for each other, and each is followed by a rest in proportion to its cost.
+func (g *Guard) inOwnersTurn(ctx context.Context, owner string, read func()) {
+	const restPerCost = 3
+	for !g.readingOwners.Take(owner, 1) {
+		if !notify.Sleep(ctx, 50*time.Millisecond) {
+			return
 		}
-		defer g.readingOwners.Return(owner)
-		next.ServeHTTP(w, r)
-	})
+	}
+	defer func(began time.Time) {
+		time.AfterFunc(restPerCost*time.Since(began), func() { g.readingOwners.Return(owner) })
+	}(time.Now())
+	read()
 }
 
 // InTurn bounds the submissions and audits that are in memory at once. No one

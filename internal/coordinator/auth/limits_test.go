@@ -2,6 +2,7 @@ package auth
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/blobsync"
@@ -42,4 +43,20 @@ func TestOneTokensRequestsDoNotCrowdOutAnothers(t *testing.T) {
 			t.Errorf("%s got %d turns, want %d", token.Id, taken, most)
 		}
 	}
+}
+
+func TestAnOwnersReadsTakeAQuarterOfTheTimeAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, began := NewGuard(nil, ""), time.Now()
+		g.inOwnersTurn(t.Context(), "north", func() { time.Sleep(time.Second) })
+		g.inOwnersTurn(t.Context(), "south", func() {})
+		if took := time.Since(began); took != time.Second {
+			t.Errorf("another owner had to wait until %v", took)
+		}
+		g.inOwnersTurn(t.Context(), "north", func() {})
+		if took := time.Since(began); took < 4*time.Second {
+			t.Errorf("the same owner was served after %v", took)
+		}
+		synctest.Wait()
+	})
 }
