@@ -188,7 +188,9 @@ func (t *timing) countVotes(fleetWeight float64) {
 	below := 0.0 // of two equal halves, the faster one counts
 	for _, v := range votes {
 		if below += v.weight; below >= 0.49*fleetWeight && fleetWeight > 0 {
-			t.typical = v.pace
+			// Without the floor, cheats with half the weight could make every honest worker
+			// look so slow that it lost its own weight, and with it its vote.
+			t.typical = max(v.pace, t.referee/unknownSlowness)
 			break
 		}
 	}

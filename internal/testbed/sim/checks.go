@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
@@ -82,12 +83,15 @@ func (w *world) checkPairs(e ledger.Entry, changes ledger.Changes) {
 	}
 }
 
+// retestAfter is how often every worker takes its admission test again.
+const retestAfter = 6 * time.Hour
+
 // checkTests objects to an honest machine being kept busy with admission tests.
 func (w *world) checkTests(p *ledgerpb.Proposal) {
-	const tooMany = 100
+	tooMany := 100 + int(w.now/retestAfter)
 	for _, c := range p.Commands {
 		if id := c.GetTested().GetWorker(); id != 0 && w.honest(id) {
-			if w.log.tests[id]++; w.log.tests[id] == tooMany {
+			if w.log.tests[id]++; w.log.tests[id] >= tooMany {
 				w.fail(fmt.Errorf("worker %d is tested over and over", id))
 			}
 		}
