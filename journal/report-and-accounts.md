@@ -13,6 +13,8 @@ quarantined" changes without any change to the job, so no counter could hold it.
 
 After `drill load` had run 40,000 jobs on 300 workers, `twinstep report` and `twinstep accounts` each took 0.19 to 0.21 s, in three runs on a busy
 machine. The accounts came to exactly 80,000 runs. A month of such nights should take about 6 s. All that a job costs for this is one date in each of its runs' records.
+Run alternately on six cores of a busy machine, `drill load --workers 200 --jobs 20000` gave 5,940, 5,614 and 5,862 jobs a second before labs and accounts
+(fb4e0b6), and 5,818, 5,526 and 5,648 with them (9788766). That is 2 to 4% less in each pair, and no more than the spread between runs.
 
 The dashboard asks every second, so it keeps a report for twenty times as long as it took, unless an alarm or a recall has come since.
 
