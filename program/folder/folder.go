@@ -164,7 +164,7 @@ func (f *Folder) List(dir string) ([]string, error) {
 	consider := func(name string) {
 		if below, ok := rebase(name, dir, "."); ok && below != "." {
 			first, _, _ := strings.Cut(below, "/")
-			inside[path.Join(dir, first)] = true
+			inside[join(dir, first)] = true
 		}
 	}
 	for _, m := range append([]mounted{{Mount{Name: ".", From: "."}, f.own}}, f.mounts...) {

@@ -2,7 +2,6 @@ package folder
 
 import (
 	"io/fs"
-	"path"
 	"strings"
 	"unicode"
 )
@@ -37,8 +36,16 @@ func rebase(name, from, to string) (string, bool) {
 	case name == from:
 		return to, true
 	case from == ".":
-		return path.Join(to, name), true
+		return join(to, name), true
 	}
 	rest, ok := strings.CutPrefix(name, from+"/")
-	return path.Join(to, rest), ok
+	return join(to, rest), ok
+}
+
+// join is [path.Join] for names that are already clean, which it need not read.
+func join(dir, name string) string {
+	if dir == "." {
+		return name
+	}
+	return dir + "/" + name
 }
