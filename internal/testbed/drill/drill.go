@@ -143,6 +143,7 @@ func (r *rehearsal) check(ctx context.Context) error {
 	}
 	r.Say("The five promises held: %d outputs equal a local replay, %d verdicts fit a confession and their evidence, and no line changed in %d readings.",
 		outputs, verdicts, looks)
+	r.Say("The receipt log only grew, in %d comparisons of its checkpoints.", len(record.Checkpoints))
 	return nil
 }
 
