@@ -1,0 +1,47 @@
+# Rationing work by owner
+
+## The problem
+
+A worker got as much work as the slots that it claimed. Two colluding machines among 42 claimed 1,024 slots each, and had 500 of 540 wrong
+outputs accepted. An owner whose fresh names gave every job back left 524 of 540 jobs unresolved in 45 s. Each limit that we had was on a
+worker's name, and names are free.
+
+## The choice
+
+An owner has a **window**: the attempts that it may run at once. Owners are registered by the operator, so they cannot be multiplied (3e53189).
+
+    window = (start + 4 × confirmed) × (1 − share lost) − lost
+
+`start` is what the operator declared, or 32. `confirmed` is the number of slots whose results other owners have lately confirmed, and `lost`
+the runs that lately came to nothing. Both fade within about two run times, so nobody can save up a window and spend it in one wave.
+`confirmed` fades only while the cluster is busy, so an owner keeps its window from one night to the next.
+
+## How fast should it open?
+
+A small start is safe and slow. Blind pairing makes it slower, since a result is confirmed two run times after its grant. These are modelled real
+nights with **no** owner declared, one seed each (`go test ./internal/testbed/night -full -run RealNight -v`). The limit is 1.15.
+
+| start | memory, in runs | growth | other change | ratio | lies exposed |
+| --- | --- | --- | --- | --- | --- |
+| 16 | 3 | 4 | the first version | 1.18 | |
+| 32 | 2 | 4 | at 3e53189 | 1.19 | |
+| **32** | **2** | **4** | **slow workers leave a batch's last runs to others (fcc6a89)** | **1.137** | 270 |
+| 32 | 2 | 4 | and 8 unconfirmed results a slot, not 4 | 1.163 | 271 |
+| 32 | 2 | 6 | and 8 unconfirmed results a slot | 1.136 | 270 |
+| 64 | 2 | 4 | | 1.122 | 523 |
+
+With every owner declared the ratio was 1.06. The rows without a commit differ from fcc6a89 only in constants of `reputation/window.go`.
+
+We took the miss of 1.19 for a slow start, and were wrong: a good part of it was at the end of the night. A start of 64 gains one more point, and
+doubles what a new hostile owner can spoil, so we stayed at 32.
+
+## What failed
+
+- **Colluders confirmed each other in an instant.** The first version credited each confirmed result as one run. Two liars who committed at once
+  widened their windows without limit, and had 7,414 of 8,000 wrong outputs accepted. Now a result earns no more than twice the time for which the leader
+  saw it held, and its slot stays taken for most of a run time, however soon it commits.
+- **A window for the owner alone** lets one broken machine use up the window of a large honest owner. So each worker has one too.
+
+## What is left
+
+A fleet with no declared owners wastes part of its first hour. `status` says so, with the command that lifts it.
