@@ -29,7 +29,15 @@ type yard struct {
 
 func newYard(t *testing.T) *yard {
 	y := &yard{Table: NewTable(func(err error) { t.Helper(); t.Fatal(err) }), t: t}
-	// Whatever a test does must survive a restart.
+	// Whatever a test does must survive a restart. A small ledger is checked after every entry.
+	y.Applied = func(e ledger.Entry, _ ledger.Changes) {
+		if len(y.Store) > 100 {
+			return
+		}
+		if got, want := inMemory(ledger.Load(y.Store)), inMemory(y.Ledger); got != want {
+			t.Fatalf("after %v a restart gives\n%s\nin place of\n%s", e.Proposal, got, want)
+		}
+	}
 	t.Cleanup(func() {
 		for i, w := range ledger.Load(y.Store).Workers() {
 			if live := y.Workers()[i]; !proto.Equal(w.Worker, live.Worker) || w.Suspicion() != live.Suspicion() {

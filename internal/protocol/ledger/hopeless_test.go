@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -128,5 +129,17 @@ func TestAnotherBatchsRunsDoNotKeepAHopelessOneGoing(t *testing.T) {
 	}
 	if c.stopped() == "" || ledger.ReadBatch(c.Store, "b").Stopped != "" {
 		t.Errorf("got %q", c.stopped())
+	}
+}
+
+func TestOneWorkersClaimOfAFailureDoesNotOutweighAFinishedRun(t *testing.T) {
+	c := newCrashingBatch(t, func(index int) bool { return index > 0 })
+	c.Do(Command(&ledgerpb.Fail{Attempt: c.start(0).Id, InProgram: true}))
+	runOn(c.Table, c.job(0), c.ada)
+	for index := 1; index <= 20; index++ {
+		c.crash(index)
+	}
+	if c.stopped() != "" {
+		t.Error(c.stopped())
 	}
 }

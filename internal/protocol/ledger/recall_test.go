@@ -12,7 +12,6 @@ import (
 )
 
 // A plot is a yard in which two colluders have had two wrong results accepted.
-// Every entry is also checked against a restart.
 type plot struct {
 	*yard
 	bonnie, clyde, north, pool *ledger.Worker
@@ -24,11 +23,6 @@ func newPlot(t *testing.T, nature Nature) plot {
 	p := plot{yard: newYard(t)}
 	p.bonnie, p.clyde = p.join("bonnie", "b", colluder), p.join("clyde", "c", colluder)
 	p.north, p.pool = p.join("north", "n", truthful), p.join(ledger.Referee, "pool", truthful)
-	p.Applied = func(e ledger.Entry, _ ledger.Changes) {
-		if got, want := inMemory(ledger.Load(p.Store)), inMemory(p.Ledger); got != want {
-			t.Fatalf("after %v a restart gives\n%s\nin place of\n%s", e.Proposal, got, want)
-		}
-	}
 	p.play(nature, p.bonnie, p.clyde)
 	p.play(nature, p.bonnie, p.clyde)
 	return p
@@ -274,7 +268,7 @@ func TestAnOwnerThatWasResumedIsSuspendedAgainByItsNextWrongResult(t *testing.T)
 	}
 }
 
-// The plot checks that a restart finds the batch's count as it is in memory.
+// The yard checks that a restart finds the batch's count as it is in memory.
 func TestARecallCanEndWhileItsJobStaysOpen(t *testing.T) {
 	p := newPlot(t, Lasting)
 	id := ledger.JobID{Batch: p.play(Lasting, p.join("bonnie", "honest", truthful), p.north).Batch}
@@ -305,6 +299,63 @@ func TestAnotherRootNeverConfirmsAResultWhoseHoldersAllHaveVerdicts(t *testing.T
 	commands(p.Grant(id, p.north.Id))
 	job := p.Job(id)
 	if commands(p.Run(ledger.Held{Attempt: job.Attempts[2], Job: job})); !ledger.Recalled(job) {
+		t.Error(Describe(job))
+	}
+}
+
+func TestAnAcceptedJobThatFailsOnATrustedReplayGetsAnAlarm(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.catchBonnie()
+	p.Do(p.Grant(ledger.JobID{Batch: 1}, p.pool.Id))
+	// The auditor knows that the toy does not fail, so this entry goes past it.
+	fail := Command(&ledgerpb.Fail{Attempt: p.Horizon() - 1, InProgram: true})
+	if p.Apply(p.Store, ledger.Entry{Proposal: &ledgerpb.Proposal{Commands: []*ledgerpb.Command{fail}}}); !p.job(1).Alarm {
+		t.Error(Describe(p.job(1)))
+	}
+}
+
+func TestAReplayInARecallLosesItsWeightWithItsWorkersTrust(t *testing.T) {
+	p := newPlot(t, Lasting)
+	mole := p.join("lab", "mole", Player{Kind: Lie, Step: 300, Seed: 9})
+	p.measure(mole, pb.Action_ACTION_TRUST)
+	p.catchBonnie()
+	for batch := range uint32(2) {
+		p.Do(p.Grant(ledger.JobID{Batch: batch + 1}, mole.Id))
+	}
+	committed, running := p.commit(p.Job(ledger.JobID{Batch: 1})).Attempts[2], p.Job(ledger.JobID{Batch: 2}).Attempts[2]
+	if p.measure(mole, pb.Action_ACTION_UNTRUST); committed.Owner != "lab" || running.State == ledger.Granted {
+		t.Errorf("its attempts are %v and %v", committed, running)
+	}
+}
+
+func TestAResultIsRecalledEvenInTheEntryThatAcceptsIt(t *testing.T) {
+	p := newPlot(t, Lasting)
+	open := func(second *ledger.Worker) *ledgerpb.Job {
+		id := ledger.JobID{Batch: p.play(Lasting, p.bonnie).Batch}
+		p.Do(p.Grant(id, second.Id))
+		return p.commit(p.Job(id))
+	}
+	wrong, disputed := open(p.clyde), open(p.north)
+	answer := func(job *ledgerpb.Job, i int) *ledgerpb.Command {
+		return p.Answer(ledger.Held{Attempt: job.Attempts[i], Job: job})
+	}
+	for disputed.Attempts[0].Question.Kind != pb.QuestionKind_QUESTION_KIND_STEP {
+		p.Do(answer(disputed, 0), answer(disputed, 1))
+	}
+	if p.Do(answer(wrong, 1), answer(disputed, 0), answer(disputed, 1)); !ledger.Recalled(p.job(wrong.Batch)) {
+		t.Error(Describe(p.job(wrong.Batch)))
+	}
+}
+
+func TestOwnersWithDifferentRootsDoNotAddUpToClearAResult(t *testing.T) {
+	p := newPlot(t, Forgetful)
+	p.catchBonnie()
+	id := ledger.JobID{Batch: 1}
+	p.again(1, p.north)
+	p.Do(p.Grant(id, p.join("south", "s", truthful).Id))
+	p.finish(p.Job(id))
+	p.Do(p.Grant(id, p.join("east", "e", Player{Kind: Lie, Step: 300, Seed: 9}).Id))
+	if job := p.commit(p.Job(id)); !ledger.Recalled(job) {
 		t.Error(Describe(job))
 	}
 }

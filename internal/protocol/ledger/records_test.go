@@ -19,6 +19,10 @@ func length[K, V any](items func(func(K, V) bool)) (n int) {
 func TestARevokedTokenStaysRevokedThroughARestart(t *testing.T) {
 	y := newYard(t)
 	w := y.join("north", "n", truthful)
+	if ledger.Load(y.Store).TokenByID(w.Token) == nil {
+		t.Error("a restart loses a new token")
+	}
+	y.do(&ledgerpb.Rate{Owner: "north", Confirmed: 1})
 	y.do(&ledgerpb.RevokeTokens{Id: w.Token})
 	if restarted := ledger.Load(y.Store); !restarted.CutOff(restarted.Worker(w.Id)) {
 		t.Error("its worker is believed again")
@@ -152,5 +156,29 @@ func TestAWorkerIsAdmittedOnlyWhileItsLatestTestsPass(t *testing.T) {
 		if y.do(test); w.Admitted(toy) != passed {
 			t.Errorf("after a test that passed: %t, it is %v", passed, w.Worker)
 		}
+	}
+}
+
+// A thief with the join token could otherwise sign a bad proof for an honest root.
+func TestANewKeyIsNeverAskedAboutARootThatTheOldOneCommitted(t *testing.T) {
+	y := newYard(t)
+	w := y.join("north", "n", truthful)
+	job := y.commit(y.start(w))
+	y.enrol("north", "n", "a thief's key", w.Token)
+	y.Do(y.Grant(ledger.IDOf(job), y.join("rogue", "r", liar).Id))
+	if y.commit(job); ledger.Awaited(job.Attempts[0]) {
+		t.Error(Describe(job))
+	}
+}
+
+func TestAFailedCheckRefutesOnlyTheRootThatWasChecked(t *testing.T) {
+	y := newYard(t)
+	early := Player{Kind: Lie, Step: 1}
+	job := y.commit(y.start(y.join("bonnie", "b", early), y.join("clyde", "c", early)))
+	delivery := y.Answer(ledger.Held{Attempt: job.Attempts[1], Job: job})
+	y.Do(y.Grant(ledger.IDOf(job), y.join(ledger.Referee, "pool", truthful).Id))
+	y.commit(job)
+	if y.Do(delivery); job.Attempts[0].Refuted == nil || job.Attempts[2].Refuted != nil {
+		t.Error(Describe(job))
 	}
 }
