@@ -9,7 +9,7 @@ one won. What failed stays in. Figures from the study that came before the code 
 | **The game** | [the dispute game](dispute-game.md), [the commitment](commitment.md), [judging in absence](absence.md), [recalls](recall.md), [states with files](files.md), [the fingerprint](fingerprint.md), [the referee's share](referees-share.md), [drift](drift.md), [standing](standing.md) |
 | **The record** | [the ledger](ledger.md), [the log engine](log-engine.md), [the vote gate](vote-gate.md), [growing](growing.md), [snapshots](snapshots.md), [slow disks](slow-disks.md), [damaged disks](damaged-disks.md), [blobs](blobs.md), [outages](outages.md), [receipts](receipts.md) |
 | **The scheduler** | [windows](windows.md), [blind pairing](blind-pairing.md), [the draw](draw.md), [leases and hedges](leases.md), [suspicion](suspicion.md). The scheduler that they replaced: [dispatch](dispatch.md), [stragglers](stragglers.md), [taking turns](taking-turns.md), [vanished workers](vanished-workers.md) |
-| **The fleet** | [workers that come and go](removed-workers.md), [the transport](transport.md), [tapes](tapes.md), [programs](programs.md), [step functions in the jail](step-functions.md), [long runs](long-runs.md) |
+| **The fleet** | [workers that come and go](removed-workers.md), [the transport](transport.md), [tapes](tapes.md), [programs](programs.md), [the jail](jail.md), [unmodified models](unmodified-models.md), [step functions in the jail](step-functions.md), [long runs](long-runs.md) |
 | **Speed** | [scale](scale.md), [separate machines](separate-machines.md) |
 | **People** | [the client](client.md), [the dashboard](dashboard.md), [keeping labs apart](labs.md), [the report and the accounts](report-and-accounts.md), [operations](operations.md), [silent answers](silent-answers.md) |
 | **The code** | [packages](packages.md), [the floor plan](floor-plan.md) |
