@@ -139,7 +139,9 @@ func TestARefutedOutputGetsItsAlarmEvenIfItsRecallIsCancelled(t *testing.T) {
 	if job.Alarm || job.Attempts[0].Refuted == nil {
 		t.Fatal(Describe(job))
 	}
-	p.do(&ledgerpb.Stop{Batch: 1, Recalls: true})
+	if p.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); !ledger.Recalled(p.job(2)) {
+		t.Fatal("the recall of another batch was cancelled")
+	}
 	p.do(&ledgerpb.Stop{Batch: 2, Recalls: true})
 	if !job.Alarm || p.job(2).Alarm || ledger.Recalled(p.job(2)) {
 		t.Error(Describe(job), Describe(p.job(2)))
@@ -357,5 +359,23 @@ func TestOwnersWithDifferentRootsDoNotAddUpToClearAResult(t *testing.T) {
 	p.Do(p.Grant(id, p.join("east", "e", Player{Kind: Lie, Step: 300, Seed: 9}).Id))
 	if job := p.commit(p.Job(id)); !ledger.Recalled(job) {
 		t.Error(Describe(job))
+	}
+}
+
+func TestAFaultRecallsResultsEvenAtAStepThatAcceptanceChecks(t *testing.T) {
+	p := newPlot(t, Lasting)
+	if p.play(Lasting, p.join("bonnie", "clumsy", Player{Kind: Lie, Step: 1}), p.north); !ledger.Recalled(p.job(1)) {
+		t.Error(Describe(p.job(1)))
+	}
+}
+
+func TestAFailedCheckOfADrawnStretchRecallsWhatItsHoldersVouchedFor(t *testing.T) {
+	p := newPlot(t, Lasting)
+	id := ledger.JobID{Batch: p.play(Lasting, p.bonnie).Batch}
+	p.Do(p.Grant(id, p.clyde.Id))
+	a := p.commit(p.Job(id)).Attempts[1]
+	p.do(&ledgerpb.Answered{Attempt: a.Id, Serial: a.Serial, Finding: &pb.Finding{FailedCheck: &pb.Steps{First: 190, Last: 210}}})
+	if !ledger.Recalled(p.job(1)) || inMemory(ledger.Load(p.Store)) != inMemory(p.Ledger) {
+		t.Error("the result is not recalled, or a restart forgets how far the recall went")
 	}
 }
