@@ -31,8 +31,17 @@ So a blob's record lists the labs whose batches or programs have named it, and a
 The node remembers that in memory. If it restarts in between, the client starts over, as it already did for a lost upload. The cost is one
 upload for each lab that uses the same file. Jobs with small inputs and outputs touch none of this.
 
-One such route is still open. A worker need not send a state that the node already has. So an owner who knows the digest of an output, and runs
-a job whose states have that size, could name it in an answer, be convicted, and find it in the evidence. The threat model lists this.
+Workers had such a route too. A worker did not have to send a state that the node already had. So an owner who knew the digest of an output, and ran
+a job whose states had that size, could name it in an answer, be convicted, and find it in the evidence.
+
+We thought of checking only the answers that become evidence. But the referee also runs a program on the states that an answer names, and its output
+and its error go to the job's lab. So the rule for labs now holds for workers: an answer is examined only if the worker has sent every byte of its states
+and its chunks. A state that is new to the node was always sent in full, so an ordinary delivery costs what it did. The extra upload comes when the node has
+the state already, as when both sides of a dispute open the same one.
+
+The node remembers an upload in memory, for as long as a question that was open at the time stays open. An answer that names anything else counts as lost,
+like one whose state never arrived. We did not use a list of the latest few uploads: a worker uploads again only on a new stream, so forgetting
+one too early would make an honest worker time out.
 
 ## Who did it
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/api"
 	"github.com/twinstep/twinstep/internal/coordinator/auth"
+	"github.com/twinstep/twinstep/internal/coordinator/fleet"
 	"github.com/twinstep/twinstep/internal/coordinator/monitor"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/limit"
@@ -108,7 +109,7 @@ func (n *node) procedures() http.Handler {
 
 func (n *node) blobs() http.Handler {
 	forNodes, forOthers := n.blobSync.ForNodes(), n.blobSync.ForOthers(n.authorizeBlob)
-	forOthers.Progress, forOthers.Senders = n.fleet.Uploading, n.guard
+	forOthers.Progress, forOthers.Senders = n.fleet.Uploading, senders{n.guard, n.fleet}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if peer, ok := identity.PeerOf(r.TLS); ok && !peer.IsWorker() {
 			auth.RecogniseNode(r.Context(), peer.Node)
@@ -117,6 +118,21 @@ func (n *node) blobs() http.Handler {
 			forOthers.ServeHTTP(w, r)
 		}
 	})
+}
+
+// senders passes news of uploads to the guard, which knows the tokens, and to the fleet, which knows the workers.
+type senders struct {
+	tokens  *auth.Guard
+	workers *fleet.Fleet
+}
+
+func (s senders) MustSend(uploader string, d blob.Digest) bool {
+	return s.tokens.MustSend(uploader, d) || s.workers.MustSend(uploader, d)
+}
+
+func (s senders) HasSent(uploader string, d blob.Digest) {
+	s.tokens.HasSent(uploader, d)
+	s.workers.HasSent(uploader, d)
 }
 
 func (n *node) authorizeBlob(r *http.Request, d blob.Digest, upload bool, size int64) (uploader string, err error) {

@@ -197,7 +197,7 @@ func (a *attendee) hear(report *pb.Report) []nodeside.Answer {
 // on our side, the answer counts as lost and the worker sends it again.
 func (a *attendee) examine(ctx context.Context, answer nodeside.Answer) {
 	defer limit.Hold(ctx, proto.Size(answer.Answer))()
-	finding, err := a.fleet.referee.Judge(ctx, answer, a.peer.Certificate)
+	finding, err := a.judge(ctx, answer)
 	if err == nil {
 		a.fleet.outbox.add(answer.Found(finding))
 		return
@@ -208,6 +208,13 @@ func (a *attendee) examine(ctx context.Context, answer nodeside.Answer) {
 	case a.dropped <- answer:
 	case <-ctx.Done():
 	}
+}
+
+func (a *attendee) judge(ctx context.Context, answer nodeside.Answer) (*pb.Finding, error) {
+	if !a.hasSentBlobsOf(answer.Answer) {
+		return nil, errors.New("it names a blob that the worker has not sent to this node")
+	}
+	return a.fleet.referee.Judge(ctx, answer, a.peer.Certificate)
 }
 
 func (a *attendee) orders() (orders *pb.Orders, next time.Time, err error) {

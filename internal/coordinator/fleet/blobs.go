@@ -24,7 +24,6 @@ func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Di
 		return "", err
 	}
 	var worker uint32
-	var owed []question
 	var isInput bool
 	f.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		w := l.WorkerNamed(peer.Owner, peer.Name)
@@ -40,10 +39,6 @@ func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Di
 		}
 		for _, h := range w.Held {
 			isInput = isInput || isInputOf(h.Job.Spec, d) || bytes.Equal(h.Job.Spec.Program, d[:])
-			q := question{h.Id, h.Serial, int64(h.Job.Spec.StateBytes), int64(trace.MaxPackBytes(h.Job.Spec))}
-			if ledger.Awaited(h.Attempt) && q.creditBytes() > 0 {
-				owed = append(owed, q)
-			}
 		}
 	})
 	if worker == 0 {
@@ -57,10 +52,26 @@ func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Di
 		return "", errors.New("that is no input of yours")
 	case upload && f.attendees.find(worker) == nil:
 		return "", apierror.Unavailable("upload to the node that you attend")
-	case upload && !account.mayUpload(d, size, owed):
+	case upload && !f.mayUpload(worker, d, size):
 		return "", errors.New("no such state was asked for")
 	}
 	return strconv.Itoa(int(worker)), nil
+}
+
+// mayUpload holds the ledger still until the account has seen the worker's questions.
+// An older list, coming late, would make it forget an upload that is still needed.
+func (f *Fleet) mayUpload(worker uint32, d blob.Digest, size int64) (may bool) {
+	f.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
+		var owed []question
+		for _, h := range l.Worker(worker).Held {
+			q := question{h.Id, h.Serial, int64(h.Job.Spec.StateBytes), int64(trace.MaxPackBytes(h.Job.Spec))}
+			if ledger.Awaited(h.Attempt) && q.creditBytes() > 0 {
+				owed = append(owed, q)
+			}
+		}
+		may = f.account(worker).mayUpload(d, size, owed)
+	})
+	return may
 }
 
 func isInputOf(spec *pb.Spec, d blob.Digest) bool {
@@ -69,10 +80,43 @@ func isInputOf(spec *pb.Spec, d blob.Digest) bool {
 
 // Uploading takes an upload's progress as a sign of life, if AuthorizeBlob named the uploader.
 func (f *Fleet) Uploading(uploader string, _ blob.Digest, _ int64) {
-	if id, err := strconv.ParseUint(uploader, 10, 32); err == nil {
-		if a := f.attendees.find(uint32(id)); a != nil {
+	if id, isWorker := workerOf(uploader); isWorker {
+		if a := f.attendees.find(id); a != nil {
 			a.uploading.Store(true)
 			a.wake()
 		}
 	}
+}
+
+// An owner may read the blobs in the evidence against its worker, and a digest is no
+// secret. So an answer may name only blobs whose every byte the worker has sent, even
+// if this node had them already.
+
+// MustSend reports whether an uploader is a worker that has yet to show that it has a blob's bytes.
+func (f *Fleet) MustSend(uploader string, d blob.Digest) bool {
+	id, isWorker := workerOf(uploader)
+	return isWorker && !f.account(id).hasSent(d)
+}
+
+// HasSent notes that an upload is complete.
+func (f *Fleet) HasSent(uploader string, d blob.Digest) {
+	if id, isWorker := workerOf(uploader); isWorker {
+		f.account(id).noteSent(d)
+	}
+}
+
+func workerOf(uploader string) (id uint32, isWorker bool) {
+	n, err := strconv.ParseUint(uploader, 10, 32)
+	return uint32(n), err == nil
+}
+
+// hasSentBlobsOf reports whether the worker has uploaded every blob that its answer names.
+func (a *attendee) hasSentBlobsOf(answer *pb.Answer) bool {
+	if a.peer.Owner == ledger.Referee {
+		return true // the node's own pool writes straight to the store
+	}
+	unsent := func(c *pb.Content) bool {
+		return content.IsBlob(c) && (!content.Valid(c) || !a.account.hasSent(content.Digest(c)))
+	}
+	return !slices.ContainsFunc(answer.States, unsent) && !unsent(answer.Chunks)
 }

@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -41,9 +42,12 @@ type account struct {
 	effort *rate.Limiter
 
 	mu          sync.Mutex
-	credited    map[question]bool
+	credited    map[question]uint64 // the value of sends when each was first seen
 	creditBytes int64
 	uploads     []upload // the latest, which are paid for
+
+	sends uint64                 // counts the uploads that have been completed
+	sent  map[blob.Digest]uint64 // the number of each blob's latest, while an answer may still name it
 }
 
 type upload struct {
@@ -69,7 +73,7 @@ func (q question) creditBytes() int64 {
 
 func (f *Fleet) account(id uint32) *account {
 	return f.accounts.Of(id, func() *account {
-		return &account{effort: rate.NewLimiter(reportsPerSecond, reportsPerSecond)}
+		return &account{effort: rate.NewLimiter(reportsPerSecond, reportsPerSecond), sent: map[blob.Digest]uint64{}}
 	})
 }
 
@@ -85,14 +89,19 @@ func (a *account) charge(reports int) {
 func (a *account) mayUpload(d blob.Digest, size int64, owed []question) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	credited, most := map[question]bool{}, int64(0)
+	credited, most := map[question]uint64{}, int64(0)
+	oldest := a.sends
 	for _, q := range owed {
-		if !a.credited[q] {
+		since, known := a.credited[q]
+		if !known {
+			since = a.sends
 			a.creditBytes += q.creditBytes()
 		}
-		credited[q] = true
+		credited[q], oldest = since, min(oldest, since)
 		most += q.creditBytes()
 	}
+	// What was sent before any of these questions came was for other answers.
+	maps.DeleteFunc(a.sent, func(_ blob.Digest, number uint64) bool { return number <= oldest })
 	a.credited, a.creditBytes = credited, min(a.creditBytes, most)
 	switch {
 	case !slices.ContainsFunc(owed, func(q question) bool { return q.stateBytes == size || size <= q.packBytes }):
@@ -105,6 +114,19 @@ func (a *account) mayUpload(d blob.Digest, size int64, owed []question) bool {
 	a.creditBytes -= max(size, leastChargeBytes)
 	a.uploads = append(a.uploads[max(0, len(a.uploads)-2*StatesPerAnswer*len(owed)):], upload{d, size})
 	return true
+}
+
+func (a *account) noteSent(d blob.Digest) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.sends++
+	a.sent[d] = a.sends
+}
+
+func (a *account) hasSent(d blob.Digest) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.sent[d] != 0
 }
 
 func recogniseWorker(ctx context.Context, id uint32, owner string) {

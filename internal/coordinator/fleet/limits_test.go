@@ -35,3 +35,25 @@ func TestAnHonestWorkerNeverRunsOutOfUploads(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUploadIsRememberedForAsLongAsItsQuestionIsOpen(t *testing.T) {
+	const size = 1 << 20
+	account, slow := new(Fleet).account(1), question{stateBytes: size}
+	send := func(n int, owed ...question) {
+		if !account.mayUpload(digestNumber(n), size, owed) {
+			t.Fatalf("upload %d was refused", n)
+		}
+		account.noteSent(digestNumber(n))
+	}
+	send(0, slow)
+	for n := 1; n < 1000; n++ {
+		send(n, slow, question{attempt: uint64(n), stateBytes: size})
+	}
+	if !account.hasSent(digestNumber(0)) {
+		t.Error("later uploads have pushed out one whose answer is still owed")
+	}
+	send(1000, question{attempt: 1000, stateBytes: size})
+	if len(account.sent) != 1 {
+		t.Errorf("%d uploads are remembered for one question", len(account.sent))
+	}
+}
