@@ -89,20 +89,37 @@ of lies ends with all of them flagged. The best play is timid: **nine pawns and 
 once. If it wins, it is never exposed. If it loses, the gang has lost next to nothing, and the accomplice, who has nearly all of the gang's weight, is
 still beyond doubt. So the gang gets one gamble for each owner that the operator has registered, at the full odds.
 
-HUNDRED
+In 100 separate nights of 40,000 jobs (8061966), that gang left 88 wrong outputs without an alarm, and had 810 lies exposed. That is **0.88 a night, and
+0.11 for each exposed lie**, where the limits were 2 and 0.15. The worst night had 3, and 43 had none. Declared sizes made little difference: 48 to 400
+with them, and 40 to 410 without. No night had a false alarm, an unresolved job or an honest attempt timed out.
 
 ## Sabotage
 
 Ten owners with a tenth of the fleet tried 15 ways to do damage (`sabotage_test.go`): blaming the program, using up leases, stretching them, claiming
-to be slow or fast, withholding outputs, lying in silence, and setting off recalls. SABOTAGE
+to be slow or fast, withholding outputs, lying in silence, and setting off recalls. The worst ratio to the honest machines' ideal was 1.06, and the worst
+trusted share 0.36% (697e3ff). None raised a false alarm, had an honest attempt timed out, or kept an honest machine from half of its work.
+
+## The real night
+
+40,000 runs of 15 minutes, on 3,000 slots of which 5% leave each hour and 2% are hostile:
+
+| scheduler | sizes declared | defaults |
+| --- | --- | --- |
+| the old one, with nobody hostile | | 1.06 |
+| the old one | the simulation had not ended after nine minutes | |
+| the new one, as it first landed (3e53189) | 1.06 | 1.19 |
+| the new one (697e3ff) | 1.07 | 1.154 |
+
+The limit is 1.15. With the defaults, five owners of about 270 slots each start with small windows. At 3e53189 they were 9%, 16%, 28%, 45%, 68% and 91% busy in
+the first six run times, which cost 7% of the night.
 
 ## What is left
 
 - **The first draws of a fleet with few, large, undeclared owners.** Before anything is confirmed, every owner has the same weight. Against five
   honest owners, ten hostile ones got 56 wrong outputs for 144 exposed lies in 50 small batches, which is 0.39 for each. With sizes declared it was 12 for 188.
 - **A declared size is believed until the owner has shown its speed.** Many slow slots had odds of 27% in the first two run times, and a fair share after.
-  In the lab's fleet with no sizes declared, small owners had 15% to 18% while the large ones' windows grew. We found no gamble that made more than
-  0.17 for each exposed lie of the first, or anything of the second. `NoHour` fails on these hours, and we have left its limit as it is.
+  In the lab's fleet with no sizes declared, small owners had 15% to 18% while the large ones' windows grew. Pawns that lied at the start got
+  0.17 for each exposed lie from the first, in ten small nights. `NoHour` failed on such hours when it was last run whole, and we have left its limit as it is.
 - **Credit can be saved over several nights.** Every night here starts with none.
 - The toy's lies never fade, so nothing here tries for the one kind of false alarm that the threat model admits.
 
