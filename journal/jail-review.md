@@ -57,8 +57,7 @@ Seen in a test:
 
 From reading:
 
-- **A coordinator runs a program whatever memory it is allowed**, up to 1 TiB, and counts none of a step function's when it decides how many to run at once. Killing the
-  process does not free its memory until the parent has closed it too. A node should refuse a limit that it cannot afford, as a worker does.
+- **Not all of a node's runs of a program share one budget of memory** ([below](#a-limit-on-memory)). Killing the process does not free its memory until the parent has closed it too.
 - **An examination has no limit on its whole time.** Colluders can deliver a state whose steps each take nearly 5 s. The last 64 are re-run twice, which is ten minutes,
   and a sampled stretch has up to 512. It needs a deadline that follows from the job's usual speed.
 - **The index of a run's chunks grows in the parent's memory**, by about 100 bytes a chunk, and only their bytes are limited. A submitter who makes tiny chunks for an hour could use gigabytes.
@@ -66,3 +65,16 @@ From reading:
 - **A kernel that punishes split locks with sleep** lets a step take far longer than its processor time. This machine does not detect them.
 
 AMD's processors, an ordinary user, older kernels and side channels were not tried.
+
+## A limit on memory
+
+A coordinator ran a program whatever memory it was allowed, up to 1 TiB. It also counted none of a step function's limit when it decided how many to run
+at once: in a test with 16 cores, it let in 16 that were allowed 512 MiB each.
+
+Now `program add` refuses a limit above a quarter of the node's memory, and says what to do. We refuse it there, and not when an answer comes, because
+a job that no node will referee could never end.
+
+We did not count every step function's limit. Most keep the default of 256 MiB and touch little of it, and they would all have gone into the line for
+large jobs, seven at a time on any node. So only a limit above the default counts. The same test now lets in three of 512 MiB, or one of 8 GiB.
+
+Trusted replays and the checks of a submission have bounds on their number, but not on their memory. That is still open.

@@ -93,3 +93,12 @@ func TestASubmitterAddsNativeCodeWhichRunsOnlyIfEveryNodeCanRefereeIt(t *testing
 		t.Errorf("workers may be granted %v", builds)
 	}
 }
+
+func TestAProgramThatMayUseMoreMemoryThanANodeCanSpareIsRefused(t *testing.T) {
+	r := newRig(t, 1)
+	code := must(os.ReadFile("../../program/wasm/testdata/ocean.wasm"))
+	_, err := r.AddProgram(r.ctx, "greedy", client.Program{Builds: map[string][]byte{"wasm": code}, MemoryBytes: 1 << 40})
+	if err == nil || !strings.Contains(err.Error(), "--memory-mib") {
+		t.Errorf("adding it: %v", err)
+	}
+}

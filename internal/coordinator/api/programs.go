@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/pbnjay/memory"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
@@ -69,10 +70,25 @@ func (s Lab) checkProgram(ctx context.Context, req *pb.AddProgramRequest) (*bund
 	if err != nil {
 		return nil, apierror.Invalid("%w", err)
 	}
+	if err := checkMemory(b.MemoryBytes, memory.TotalMemory()); err != nil {
+		return nil, err
+	}
 	if err := s.Referee.CheckBuilds(ctx, b); err != nil {
 		return nil, apierror.Invalid("%w", err)
 	}
 	return b, nil
+}
+
+// checkMemory refuses a limit that the node could not afford. It may have to referee
+// the program and replay it at the same time, beside its own work. nodeBytes is zero
+// if the system does not say.
+func checkMemory(limitBytes, nodeBytes uint64) error {
+	mostBytes := max(nodeBytes/4, bundle.DefaultLimits.MemoryBytes)
+	if nodeBytes == 0 || limitBytes <= mostBytes {
+		return nil
+	}
+	return apierror.Invalid("the program may use %d MiB of memory, but coordinators run it too, and this one can spare %d MiB: "+
+		"lower --memory-mib, or ask the operator for coordinators with %d MiB or more", limitBytes>>20, mostBytes>>20, 4*limitBytes>>20)
 }
 
 func (s Lab) ListPrograms(ctx context.Context, req *pb.ListProgramsRequest) (*pb.ListProgramsResponse, error) {

@@ -96,7 +96,7 @@ func (s *stock) wants(spec *pb.Spec) bool {
 	if s.setting != nil || time.Now().Before(s.retryAt) {
 		return false
 	}
-	dear := resources.DataBytes(spec) > maxMediumBytes // and so one will do
+	dear := memoryBytes(spec) > maxMediumBytes // and so one will do
 	return s.lacks(spec) || !dear && (len(s.tests) < testsPerProgram || time.Now().After(s.refreshAt))
 }
 

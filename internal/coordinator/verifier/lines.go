@@ -8,10 +8,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Jobs are told apart by the memory that their data take, as package resources counts it.
+// Jobs are told apart by their memory, as memoryBytes counts it.
 const (
 	maxSmallBytes  = 256 << 10
 	maxMediumBytes = 32 << 20
@@ -40,15 +42,26 @@ func newLines() lines {
 
 func halfOf(cores int64) int64 { return (cores + 1) / 2 }
 
+// memoryBytes returns the memory that a job counts for. A step function with no more than
+// the default limit counts only for its data, since most touch little else and would
+// crowd the large line. One that has asked for more is taken at its word.
+func memoryBytes(spec *pb.Spec) int64 {
+	size := resources.DataBytes(spec) // which includes an executable's limit
+	if limit := spec.GetBundle().GetMemoryBytes(); !trace.Chunked(spec) && limit > bundle.DefaultLimits.MemoryBytes {
+		size += limit
+	}
+	return int64(size)
+}
+
 func (l lines) enterToSetTest(ctx context.Context, spec *pb.Spec) (leave func(), err error) {
-	if resources.DataBytes(spec) > maxMediumBytes {
+	if memoryBytes(spec) > maxMediumBytes {
 		return l.enter(ctx, spec)
 	}
 	return func() { l.tests.Release(1) }, l.tests.Acquire(ctx, 1)
 }
 
 func (l lines) enter(ctx context.Context, spec *pb.Spec) (leave func(), err error) {
-	memory := int64(resources.DataBytes(spec))
+	memory := memoryBytes(spec)
 	if memory <= maxMediumBytes {
 		line := l.medium
 		if memory <= maxSmallBytes {
@@ -58,7 +71,9 @@ func (l lines) enter(ctx context.Context, spec *pb.Spec) (leave func(), err erro
 	}
 	weight := min(max(memory, largeLineBytes/halfOf(int64(runtime.GOMAXPROCS(0)))), largeLineBytes)
 	return func() {
-		debug.FreeOSMemory() // or the next job's states would come on top of this one's garbage
+		if resources.DataBytes(spec) > maxMediumBytes {
+			debug.FreeOSMemory() // or the next job's states would come on top of this one's garbage
+		}
 		l.large.Release(weight)
 	}, l.large.Acquire(ctx, weight)
 }
