@@ -59,7 +59,7 @@ From reading:
 
 - **Not all of a node's runs of a program share one budget of memory** ([below](#a-limit-on-memory)). Killing the process does not free its memory until the parent has closed it too.
 - **An examination has no limit on its whole time.** Colluders can deliver a state whose steps each take nearly 5 s. The last 64 are re-run twice, which is ten minutes,
-  and a sampled stretch has up to 512. It needs a deadline that follows from the job's usual speed.
+  and a sampled stretch has up to 512. They can no longer take every place that way ([below](#slow-answers)).
 - **The index of a run's chunks grows in the parent's memory**, by about 100 bytes a chunk, and only their bytes are limited. A submitter who makes tiny chunks for an hour could use gigabytes.
 - **Tables inside a section of code**, as in hand-written assembly, are still told from instructions by a guess, which can be wrong either way.
 - **A kernel that punishes split locks with sleep** lets a step take far longer than its processor time. This machine does not detect them.
@@ -78,3 +78,18 @@ We did not count every step function's limit. Most keep the default of 256 MiB a
 large jobs, seven at a time on any node. So only a limit above the default counts. The same test now lets in three of 512 MiB, or one of 8 GiB.
 
 Trusted replays and the checks of a submission have bounds on their number, but not on their memory. That is still open.
+
+## Slow answers
+
+The referee's lines were first come, first served. So one owner's slow answers could take every place, and its next ones stood ahead of everybody else's.
+
+The review asked for a deadline, taken from the referee's timing of the job's first steps. We did not build it. A model can be far slower late in a run than at its
+start, and the referee cannot tell that from a hostile state. A deadline would cut off every delivery of such a job, and the job would end unresolved.
+
+We limit places instead, which can only delay an answer. An answer needs a pass to join a line. Each owner has one pass of its own, and all owners share as many more as the
+line has places, less three. So two owners leave a place free however much they send, and their backlog waits outside the line.
+
+A fixed share for each owner, such as a quarter, would leave half of the referee idle in a fleet of two owners. With passes that fleet loses one place in each line, and a fleet of three loses none.
+An owner that sends nearly all the answers loses two. On a line of three places or fewer, each owner has one answer examined at a time.
+
+Slow answers still waste the places that they hold. The threat model lists the cases in which colluders can hold all of them.

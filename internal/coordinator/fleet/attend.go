@@ -214,7 +214,7 @@ func (a *attendee) judge(ctx context.Context, answer nodeside.Answer) (*pb.Findi
 	if !a.hasSentBlobsOf(answer.Answer) {
 		return nil, errors.New("it names a blob that the worker has not sent to this node")
 	}
-	return a.fleet.referee.Judge(ctx, answer, a.peer.Certificate)
+	return a.fleet.referee.Judge(ctx, answer, a.peer)
 }
 
 func (a *attendee) orders() (orders *pb.Orders, next time.Time, err error) {

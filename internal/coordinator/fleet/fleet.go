@@ -17,6 +17,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
+	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/limit"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
@@ -37,7 +38,7 @@ type Ledger interface {
 
 // A Referee judges answers, and has the admission tests.
 type Referee interface {
-	Judge(ctx context.Context, answer nodeside.Answer, certificate []byte) (*pb.Finding, error)
+	Judge(ctx context.Context, answer nodeside.Answer, from identity.Peer) (*pb.Finding, error)
 	Tests() []nodeside.Test
 }
 

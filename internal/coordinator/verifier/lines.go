@@ -27,16 +27,25 @@ const (
 // lines are where answers wait for the referee. There are three, since a job may
 // keep the referee for a millisecond, a second or many minutes.
 type lines struct {
-	small, medium, large *semaphore.Weighted
+	small, medium, large *line
 	// Admission tests on all but large jobs. A program may hang in one.
 	tests *semaphore.Weighted
+
+	passes *passes
 }
+
+type line struct {
+	*semaphore.Weighted
+	size int64
+}
+
+func newLine(size int64) *line { return &line{semaphore.NewWeighted(size), size} }
 
 func newLines() lines {
 	cores := int64(runtime.GOMAXPROCS(0))
 	return lines{
-		small: semaphore.NewWeighted(cores), medium: semaphore.NewWeighted(halfOf(cores)),
-		large: semaphore.NewWeighted(largeLineBytes), tests: semaphore.NewWeighted(testsAtOnce),
+		small: newLine(cores), medium: newLine(halfOf(cores)), large: newLine(largeLineBytes),
+		tests: semaphore.NewWeighted(testsAtOnce), passes: new(passes),
 	}
 }
 
@@ -60,20 +69,41 @@ func (l lines) enterToSetTest(ctx context.Context, spec *pb.Spec) (leave func(),
 	return func() { l.tests.Release(1) }, l.tests.Acquire(ctx, 1)
 }
 
-func (l lines) enter(ctx context.Context, spec *pb.Spec) (leave func(), err error) {
-	memory := memoryBytes(spec)
-	if memory <= maxMediumBytes {
-		line := l.medium
-		if memory <= maxSmallBytes {
-			line = l.small
+// enterFor is enter for an answer from one of an owner's workers.
+func (l lines) enterFor(owner string) func(context.Context, *pb.Spec) (leave func(), err error) {
+	return func(ctx context.Context, spec *pb.Spec) (func(), error) {
+		line, weight := l.lineOf(spec)
+		handBack, err := l.passes.take(ctx, owner, line, line.size/weight)
+		if err != nil {
+			return nil, err
 		}
-		return func() { line.Release(1) }, line.Acquire(ctx, 1)
+		leave, err := l.enter(ctx, spec)
+		if err != nil {
+			handBack()
+			return nil, err
+		}
+		return func() { leave(); handBack() }, nil
 	}
-	weight := min(max(memory, largeLineBytes/halfOf(int64(runtime.GOMAXPROCS(0)))), largeLineBytes)
+}
+
+func (l lines) enter(ctx context.Context, spec *pb.Spec) (leave func(), err error) {
+	line, weight := l.lineOf(spec)
 	return func() {
 		if resources.DataBytes(spec) > maxMediumBytes {
 			debug.FreeOSMemory() // or the next job's states would come on top of this one's garbage
 		}
-		l.large.Release(weight)
-	}, l.large.Acquire(ctx, weight)
+		line.Release(weight)
+	}, line.Acquire(ctx, weight)
+}
+
+// lineOf returns a job's line, and how much of it the job takes.
+func (l lines) lineOf(spec *pb.Spec) (_ *line, weight int64) {
+	switch memory := memoryBytes(spec); {
+	case memory <= maxSmallBytes:
+		return l.small, 1
+	case memory <= maxMediumBytes:
+		return l.medium, 1
+	default:
+		return l.large, min(max(memory, largeLineBytes/l.medium.size), largeLineBytes)
+	}
 }

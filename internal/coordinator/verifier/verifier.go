@@ -3,7 +3,7 @@
 // It judges workers' answers ([Verifier.Judge]), and sets the admission tests that a
 // worker must pass before its runs of a program count (admission.go). Both first
 // wait for room (lines.go), which bounds the memory and the cores that a fleet can
-// make a node use.
+// make a node use. No one owner can take all of that room (passes.go).
 package verifier
 
 import (
@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
+	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
@@ -115,13 +116,13 @@ func (b *Verifier) sit(ctx context.Context, spec *pb.Spec, enter func(context.Co
 
 // Judge examines an answer. Every blob that its finding names is durable, so the
 // finding may go straight to the log.
-func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, certificate []byte) (*pb.Finding, error) {
-	s, err := b.sit(ctx, answer.Task.Spec, b.lines.enter)
+func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, from identity.Peer) (*pb.Finding, error) {
+	s, err := b.sit(ctx, answer.Task.Spec, b.lines.enterFor(from.Owner))
 	if err != nil {
 		return nil, err
 	}
 	defer func() { s.leave() }()
-	c := referee.Case{Job: s.job(answer.Task), Ask: answer.Ask, Answer: answer.Answer, Certificate: certificate, Load: b.blobs.ReadUpload}
+	c := referee.Case{Job: s.job(answer.Task), Ask: answer.Ask, Answer: answer.Answer, Certificate: from.Certificate, Load: b.blobs.ReadUpload}
 	finding, output, err := s.program.Examine(ctx, c)
 	if finding.GetUnavailable() && !answer.Unavailable && len(answer.Task.Spec.Files) > 0 {
 		// A chunk may be missing because this node's copy of an input has rotted.

@@ -1,0 +1,48 @@
+package verifier
+
+import (
+	"context"
+
+	"github.com/twinstep/twinstep/internal/network/limit"
+)
+
+// keptPlaces in each line can be had only with an owner's own pass. Three
+// leave one over when two owners collude.
+const keptPlaces = 3
+
+// passes keep a few owners from filling a line with answers that are slow to examine.
+// An answer needs a pass to join a line. Each owner has one of its own, and all owners
+// share the rest.
+type passes struct {
+	// A channel holds one item for each pass that is in use.
+	own    limit.Accounts[ownersLine, chan struct{}]
+	shared limit.Accounts[sizedLine, chan struct{}]
+}
+
+type ownersLine struct {
+	owner string
+	line  *line
+}
+
+// A sizedLine is a line as it is for jobs of one size, of which it has room for so many.
+type sizedLine struct {
+	line   *line
+	places int64
+}
+
+// take waits for the owner's own pass or a shared one, whichever is free first.
+func (p *passes) take(ctx context.Context, owner string, l *line, places int64) (handBack func(), err error) {
+	own := *p.own.Of(ownersLine{owner, l}, func() *chan struct{} { return new(make(chan struct{}, 1)) })
+	var shared chan struct{} // nil, and so never ready, if there are none
+	if places > keptPlaces {
+		shared = *p.shared.Of(sizedLine{l, places}, func() *chan struct{} { return new(make(chan struct{}, places-keptPlaces)) })
+	}
+	select {
+	case own <- struct{}{}:
+		return func() { <-own }, nil
+	case shared <- struct{}{}:
+		return func() { <-shared }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
