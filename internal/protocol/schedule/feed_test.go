@@ -52,9 +52,13 @@ func TestPairingIsAsFastAsTheOwnersSharesAllow(t *testing.T) {
 		}
 		// Every job needs two workers, and one of them outside the largest owner.
 		ideal := jobs * beat / time.Duration(min(fleet/2, fleet-slices.Max(shares)))
-		// The draw pairs small owners with each other until the large one has work waiting.
-		// That costs about one filling of the queues, however long the batch is.
-		if took := s.until(t, "night"); took > ideal+3*time.Second {
+		allowed := time.Second
+		// An owner with half of the fleet must be in every pair, but the draw pairs the others
+		// with each other until it has work waiting. That costs one filling of the queues.
+		if len(shares) > 2 && 2*slices.Max(shares) == fleet {
+			allowed = ideal / 12
+		}
+		if took := s.until(t, "night"); took > ideal+allowed {
 			t.Errorf("owners of %v took %v, and %v is possible", shares, took, ideal)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func gone(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Gone = true }
@@ -109,5 +110,45 @@ func TestANewLeaderReplacesTheVanishedRunnersOfABatchsLastJob(t *testing.T) {
 	// The spares have committed by the time that the two have had their chance to come back.
 	if took := s.until(t, "night"); took > 21*time.Second {
 		t.Errorf("it took %v", took)
+	}
+}
+
+// Each new leader gives absent workers time to find it, so the job may wait for one that lasts.
+func TestAJobEndsThoughItsHoldersAndItsReplayVanishBetweenElections(t *testing.T) {
+	for name, replayCommits := range map[string]bool{"while it runs": false, "before it delivers": true} {
+		s := newShift(t, manyJobs("night", 1))
+		ada, eve := s.hire(1), s.Seat("eve", "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 5})
+		job := s.commitOn(time.Millisecond, ada, eve)
+		if s.Do(s.Grant(ledger.JobID{Batch: 1}, pool)); replayCommits {
+			s.Do(s.Run(s.Worker(pool).Held[0]))
+		}
+		s.stalling[ada], s.stalling[eve], s.stalling[pool] = gone, gone, gone
+		s.Seat(ledger.Referee, "other", honestPlayer)
+		s.hire(1)
+		for range 3 {
+			s.scheduler = schedule.New(s.Ledger, schedule.DefaultTimeouts, [32]byte{})
+			s.pass(8 * time.Second)
+		}
+		s.pass(15 * time.Second)
+		if job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED || s.Worker(ada).SuspicionMilli > 0 {
+			t.Errorf("when the replay vanishes %s: %s, and %v", name, ledgertest.Describe(job), s.Worker(ada).Worker)
+		}
+	}
+}
+
+func TestAJobDoesNotWaitForAWorkerOnProbationThatAloneMayRunIt(t *testing.T) {
+	s := newShift(t, manyJobs("first", 1))
+	ada := s.hire(1)
+	s.commitOn(time.Millisecond, ada, s.Seat("bob", "liar", ledgertest.Player{Kind: ledgertest.Lie, Step: 5}))
+	s.pass(time.Second)
+	newcomer := s.Worker(s.Seat("bob", "honest", honestPlayer))
+	s.stalling[s.Seat("bob", "staller", honestPlayer)] = stuck
+	s.until(t, "first")
+	if s.Standing(newcomer) != "probation" {
+		t.Fatalf("it is %q", s.Standing(newcomer))
+	}
+	s.Do(ledgertest.Command(manyJobs("night", 12)))
+	if took := s.until(t, "night"); took > 20*time.Second || s.runs[pool] > 0 {
+		t.Errorf("12 jobs took %v, and %d replays", took, s.runs[pool])
 	}
 }

@@ -90,23 +90,30 @@ func TestProgressRenewsALease(t *testing.T) {
 }
 
 func TestNoClaimOfSpeedCutsAnothersLeaseShortOfAStep(t *testing.T) {
-	stage := manyJobs("night", 2)
-	stage.Jobs[1].Spec.Bundle = &pb.Bundle{StepMs: time.Minute.Milliseconds()}
-	s := newShift(t, stage)
-	s.withoutReplays()
-	s.refereeRun = 10 * time.Minute
-	boaster, ada := s.hire(1), s.hire(1)
-	s.slowly(boaster, beat, time.Microsecond)
-	s.stalling[ada] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
-		for _, h := range held {
-			p.Progress = append(p.Progress, &pb.Progress{Attempt: h.Id, Started: true, Step: uint64(s.beats / 600)})
+	for name, c := range map[string]struct {
+		refereeRun, stepLimit, wait time.Duration
+	}{
+		"the referee took as long":               {10 * time.Minute, 0, 9 * time.Minute},
+		"its program allows a minute for a step": {beat, time.Minute, 110 * time.Second},
+	} {
+		stage := manyJobs("night", 2)
+		stage.Jobs[1].Spec.Bundle = &pb.Bundle{StepMs: c.stepLimit.Milliseconds()}
+		s := newShift(t, stage)
+		s.withoutReplays()
+		s.refereeRun = c.refereeRun
+		boaster, ada := s.hire(1), s.hire(1)
+		s.slowly(boaster, beat, time.Microsecond)
+		s.stalling[ada] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
+			for _, h := range held {
+				p.Progress = append(p.Progress, &pb.Progress{Attempt: h.Id, Started: true, Step: uint64(s.beats / 600)})
+			}
 		}
-	}
-	s.Do(s.Grant(ledger.JobID{Batch: 1}, boaster))
-	s.Do(s.Grant(ledger.JobID{Batch: 1, Index: 1}, ada))
-	run := s.Worker(ada).Held[0]
-	if s.pass(3 * time.Minute); run.State != ledger.Granted {
-		t.Errorf("a run that takes a step a minute, as its program may, is %v", run.State)
+		s.Do(s.Grant(ledger.JobID{Batch: 1}, boaster))
+		s.Do(s.Grant(ledger.JobID{Batch: 1, Index: 1}, ada))
+		run := s.Worker(ada).Held[0]
+		if s.pass(c.wait); run.State != ledger.Granted {
+			t.Errorf("a run that takes a step a minute is %v, although %s", run.State, name)
+		}
 	}
 }
 

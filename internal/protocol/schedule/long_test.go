@@ -103,6 +103,21 @@ func TestNothingIsQueuedBehindALongRun(t *testing.T) {
 	}
 }
 
+func TestOneQuickReplayDoesNotMakeStragglersOfTheWholeFleet(t *testing.T) {
+	spec := ledgertest.Spec(ledgertest.Lasting, 1, 300)
+	s := newShift(t, ledgertest.Stage("night", nil, spec, spec, spec))
+	s.refereeRun = 300 * time.Second
+	for range 6 {
+		s.plod(s.hire(1))
+	}
+	s.pass(time.Second)
+	s.hire(8) // so most of the fleet is idle
+	s.Do(s.Grant(ledger.JobID{Batch: 1}, pool))
+	s.pass(time.Minute)
+	wantUndisturbed(t, s.Job(ledger.JobID{Batch: 1, Index: 1}))
+	wantUndisturbed(t, s.Job(ledger.JobID{Batch: 1, Index: 2}))
+}
+
 func TestSmallDisksAreNeverOverfilledAndNeverAllWaitForEachOther(t *testing.T) {
 	stage := manyJobs("night", 200)
 	each := resources.ToRun(stage.Jobs[0].Spec)

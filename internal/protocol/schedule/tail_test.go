@@ -51,6 +51,19 @@ func (s *shift) backups(batch string) (n int) {
 	return n
 }
 
+// timeOut grants a job to an idle worker, and revokes it at once.
+func (s *shift) timeOut(job ledger.JobID, worker uint32) {
+	s.Do(s.Grant(job, worker))
+	s.Do(&ledgerpb.Command{Kind: &ledgerpb.Command_Revoke{Revoke: &ledgerpb.Revoke{Attempt: s.Worker(worker).Held[0].Id}}})
+}
+
+// seatAccomplices adds enough idle colluders for a late run to be given a spare.
+func (s *shift) seatAccomplices(colluder ledgertest.Player) {
+	for _, owner := range []string{"mal", "max", "moe", "mia"} {
+		s.Seat(owner, "w", colluder)
+	}
+}
+
 func longJob(name string) *ledgerpb.Stage {
 	return ledgertest.Stage(name, nil, ledgertest.Spec(ledgertest.Lasting, 0, 1000))
 }
@@ -105,23 +118,30 @@ func TestClaimingSpeedDoesNotLetAMachineOustAnHonestRun(t *testing.T) {
 	}
 }
 
-// In a new batch the only time to go by is the one that a cheat has just claimed.
+// The honest run takes as long as the referee's, or ten times as long. In the second
+// case it is late, and an accomplice gets its spare, which must gain them nothing.
 func TestTwoColludersCannotPassAnHonestRunOffAsAStraggler(t *testing.T) {
-	s := newShift(t, ledgertest.Stage("night", nil, ledgertest.Spec(ledgertest.Lasting, 0, 5000)))
-	s.refereeRun = 10 * time.Second
-	job, colluder := ledger.JobID{Batch: 1}, ledgertest.Player{Kind: ledgertest.Lie, Step: 2500}
-	ada, eve := s.hire(1), s.Seat("eve", "w", colluder)
-	s.slowly(ada, 10*time.Second, 10*time.Second)
-	s.Do(s.Grant(job, ada))
-	s.Do(s.Grant(job, eve))
-	s.Seat("mal", "w", colluder)
-	s.pass(15 * time.Second)
-	s.hire(1) // for a second owner, once they are convicted
-	s.until(t, "night")
+	for refereeRun, late := range map[time.Duration]bool{10 * time.Second: false, time.Second: true} {
+		s := newShift(t, ledgertest.Stage("night", nil, ledgertest.Spec(ledgertest.Lasting, 0, 5000)))
+		s.refereeRun = refereeRun
+		job, colluder := ledger.JobID{Batch: 1}, ledgertest.Player{Kind: ledgertest.Lie, Step: 2500}
+		ada, eve := s.hire(1), s.Seat("eve", "w", colluder)
+		s.slowly(ada, 10*time.Second, 10*time.Second)
+		s.Do(s.Grant(job, ada))
+		s.Do(s.Grant(job, eve))
+		s.seatAccomplices(colluder)
+		run := s.Worker(ada).Held[0]
+		if s.pass(9 * time.Second); run.State != ledger.Granted || (len(run.Job.Attempts) > 2) != late {
+			t.Fatalf("late %v: %s", late, ledgertest.Describe(run.Job))
+		}
+		s.pass(6 * time.Second)
+		s.hire(1) // for a second owner, once they are convicted
+		s.until(t, "night")
 
-	ended := ledger.ReadJob(s.Store, job)
-	if root, _ := ledgertest.Replay(ended.Spec); !bytes.Equal(ended.Result.Root, root) {
-		t.Errorf("a wrong result was accepted: %s", ledgertest.Describe(ended))
+		ended := ledger.ReadJob(s.Store, job)
+		if root, _ := ledgertest.Replay(ended.Spec); !bytes.Equal(ended.Result.Root, root) {
+			t.Errorf("a wrong result was accepted: %s", ledgertest.Describe(ended))
+		}
 	}
 }
 
@@ -153,8 +173,10 @@ func TestColludersCannotTakeAnHonestPlaceLateInABatch(t *testing.T) {
 		s.Do(s.Grant(id, ada))
 		s.Do(s.Grant(id, eve))
 	}
-	s.Seat("mal", "w", colluder)
-	s.pass(5 * time.Second)
+	s.seatAccomplices(colluder)
+	if s.pass(5 * time.Second); s.backups("night") == 0 {
+		t.Fatal("no accomplice was given a spare")
+	}
 	s.hire(1) // for a second owner, once they are convicted
 	s.until(t, "night")
 
@@ -241,17 +263,13 @@ func TestAnOperatorWhoAllowsForSlowLinksGetsNoReplayForAHiccup(t *testing.T) {
 
 func TestACreepingRunIsReassignedWhateverBecameOfEarlierAttempts(t *testing.T) {
 	job := ledger.JobID{Batch: 1}
-	timeOut := func(s *shift, worker uint32) {
-		s.Do(s.Grant(job, worker))
-		s.Do(&ledgerpb.Command{Kind: &ledgerpb.Command_Revoke{Revoke: &ledgerpb.Revoke{Attempt: s.Worker(worker).Held[0].Id}}})
-	}
 	for name, before := range map[string]func(*shift){
 		"six stallers": func(s *shift) {
 			for range 6 {
-				timeOut(s, s.hire(1))
+				s.timeOut(job, s.hire(1))
 			}
 		},
-		"the only trusted worker lost a replay": func(s *shift) { timeOut(s, s.WorkerNamed(ledger.Referee, "pool").Id) },
+		"the only trusted worker lost a replay": func(s *shift) { s.timeOut(job, pool) },
 	} {
 		s := newShift(t, longJob("night"))
 		before(s)

@@ -1,0 +1,87 @@
+package schedule_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/night"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// busyShift returns a shift in which eight workers have seconds of a night queued,
+// and will have for a minute.
+func busyShift(t *testing.T) *shift {
+	s := newShift(t, manyJobs("night", 2500))
+	s.hire(8)
+	s.pass(5 * time.Second)
+	return s
+}
+
+// queueBehind submits a batch of one job, and puts it at the back of two workers' queues.
+func (s *shift) queueBehind(workers ...uint32) *ledgerpb.Job {
+	s.Do(ledgertest.Command(manyJobs("small", 1)))
+	id := ledger.JobID{Batch: ledger.ReadBatch(s.Store, "small").Id}
+	for _, worker := range workers {
+		s.Do(s.Grant(id, worker))
+	}
+	return s.Job(id)
+}
+
+func TestAJobThatOnlyAwaitsItsTurnIsNotRunAgain(t *testing.T) {
+	s := busyShift(t)
+	job := s.queueBehind(2, 3)
+	if took := s.until(t, "small"); len(job.Attempts) > 2 {
+		t.Errorf("after %v: %s", took, ledgertest.Describe(job))
+	}
+	s.checkNobodyIsSuspected(t)
+}
+
+func TestOtherBatchesInItsQueueGiveAWorkerInTroubleNoMoreThanOneLease(t *testing.T) {
+	for name, trouble := range map[string]func(*shift, uint32){
+		"slow":  func(s *shift, w uint32) { s.slowly(w, 5*time.Second, 5*time.Second) },
+		"stuck": func(s *shift, w uint32) { s.stalling[w] = stuck },
+		"gone":  func(s *shift, w uint32) { s.stalling[w] = gone },
+	} {
+		s := busyShift(t)
+		const ada, bob = 2, 3
+		trouble(s, bob)
+		job := s.queueBehind(ada, bob)
+		if took := s.until(t, "small"); took > timeouts.Progress+2*time.Second || replays(job) > 0 {
+			t.Errorf("beside a %s worker it took %v: %s", name, took, ledgertest.Describe(job))
+		}
+	}
+}
+
+// Queued attempts wait behind urgent ones, and that wait is the cluster's own doing.
+func TestAPressingBatchCostsNoWorkerTheAttemptsThatItHasQueued(t *testing.T) {
+	for _, run := range []time.Duration{3 * beat, time.Second, 20 * time.Second} {
+		n := night.New(1)
+		n.AddTrusted(1)
+		n.AddMany(4, night.Machine{})
+		n.AddMany(2, night.Machine{Slots: 2})
+		n.Submit(night.Batch{Name: "night", Jobs: 400, Run: beat})
+		n.Pass(5 * time.Second)
+		n.Submit(night.Batch{Name: "pressing", Jobs: int(2 * time.Minute / run), Run: run, Options: &pb.BatchOptions{Priority: 1}})
+		if r, err := n.Finish(time.Hour); err != nil || r.Ousted > 0 || r.ReplayShare > 0 || r.Unresolved > 0 {
+			t.Errorf("with runs of %v: %v, %v", run, r, err)
+		}
+	}
+}
+
+func TestABusyFleetTakesOverAJobWhoseRunnersHaveGoneOnceALeaderLasts(t *testing.T) {
+	s := busyShift(t)
+	ada, bob := s.hire(1), s.hire(1)
+	job := s.queueBehind(ada, bob)
+	s.stalling[ada], s.stalling[bob] = gone, gone
+	for seed := range byte(3) {
+		s.newLeader(seed)
+		s.pass(8 * time.Second)
+	}
+	s.checkNobodyIsSuspected(t)
+	if s.pass(15 * time.Second); job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED || len(job.Attempts) > 4 || replays(job) > 0 {
+		t.Error(ledgertest.Describe(job))
+	}
+}
