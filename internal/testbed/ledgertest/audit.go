@@ -63,7 +63,7 @@ func (au *Auditor) Deed(attempt uint64) Deed {
 func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.Changes) error {
 	for _, changed := range changes.Jobs {
 		job := ledger.ReadJob(store, ledger.IDOf(changed))
-		if err := errors.Join(au.checkResult(store, job), checkAlarm(job), au.checkAttempts(l, store, job), checkRounds(job), checkStatement(store, job)); err != nil {
+		if err := errors.Join(au.checkResult(store, job), checkAlarm(job), au.checkRecall(job), au.checkAttempts(l, store, job), checkRounds(job), checkStatement(store, job)); err != nil {
 			return fmt.Errorf("%w, in %s", err, Describe(job))
 		}
 	}
@@ -161,6 +161,24 @@ func checkAlarm(job *ledgerpb.Job) error {
 	return nil
 }
 
+// checkRecall extends promise 2 to recalls. Once an honest worker has run the job again,
+// a wrong result is never confirmed, and a wrong output is refuted only with an alarm.
+func (au *Auditor) checkRecall(job *ledgerpb.Job) error {
+	ended := job.Recall == pb.Recall_RECALL_CONFIRMED || job.Recall == pb.Recall_RECALL_REFUTED
+	if !ended || job.Alarm || !slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
+		return a.State == ledger.Committed && au.Deed(a.Id).Honest()
+	}) {
+		return nil
+	}
+	switch root, output := Replay(job.Spec); {
+	case job.Recall == pb.Recall_RECALL_CONFIRMED && !bytes.Equal(root, job.Result.Root):
+		return errors.New("promise 2: a wrong result was confirmed over an honest worker")
+	case !content.Names(job.Result.Output, output):
+		return errors.New("promise 2: a wrong output was refuted, and has no alarm")
+	}
+	return nil
+}
+
 func (au *Auditor) checkAttempts(l *ledger.Ledger, store ledger.Reader, job *ledgerpb.Job) error {
 	for _, a := range job.Attempts {
 		live := a.State == ledger.Granted || a.State == ledger.Committed
@@ -225,8 +243,11 @@ func (au *Auditor) checkVerdict(store ledger.Reader, v *pb.Verdict) error {
 }
 
 func checkRounds(job *ledgerpb.Job) error {
-	met := map[[2]uint64]bool{}
+	met, ruled := map[[2]uint64]bool{}, 0
 	for _, d := range job.Disputes {
+		if d.State == pb.DisputeState_DISPUTE_STATE_RULED {
+			ruled++
+		}
 		pair := [2]uint64{min(d.Left, d.Right), max(d.Left, d.Right)}
 		if met[pair] {
 			return fmt.Errorf("promise 5: attempts %d and %d are in a second dispute", d.Left, d.Right)
@@ -236,6 +257,15 @@ func checkRounds(job *ledgerpb.Job) error {
 			return fmt.Errorf("promise 5: a dispute over %d steps is in round %d", job.Spec.Steps, len(d.Rounds))
 		}
 	}
+	// A dispute in which one side evades is abandoned, and may leave both in play.
+	for _, a := range job.Attempts {
+		if a.Verdict != 0 {
+			ruled--
+		}
+	}
+	if ruled > 0 {
+		return errors.New("a dispute was ruled, and put neither side out of play")
+	}
 	return nil
 }
 
@@ -244,6 +274,7 @@ func (au *Auditor) Close(l *ledger.Ledger, store ledger.Reader) error {
 	if open := l.OpenJobs(); len(open) > 0 {
 		return fmt.Errorf("promise 4: a job is still open: %s", Describe(l.Job(open[0])))
 	}
+	wrong := map[string]uint32{} // by owner, the accepted roots that it held and that are wrong
 	for _, b := range ledger.ReadBatches(store, nil) {
 		ended := map[pb.Outcome]uint32{}
 		for _, job := range ledger.ReadJobs(store, b, nil) {
@@ -254,10 +285,20 @@ func (au *Auditor) Close(l *ledger.Ledger, store ledger.Reader) error {
 				return fmt.Errorf("%w, in %s", err, Describe(job))
 			}
 			ended[job.Result.Outcome]++
+			for _, a := range job.Attempts {
+				if a.State == ledger.Committed && bytes.Equal(a.Root, job.Result.Root) && !au.Deed(a.Id).Honest() {
+					wrong[l.Worker(a.Worker).Owner]++
+				}
+			}
 		}
 		if b.Accepted != ended[pb.Outcome_OUTCOME_ACCEPTED] || b.BothWrong != ended[pb.Outcome_OUTCOME_BOTH_WRONG] ||
 			b.Unresolved != ended[pb.Outcome_OUTCOME_UNRESOLVED] || b.OpenDisputes+b.OpenRecalls != 0 || l.Batch(b.Id) != nil {
 			return fmt.Errorf("promise 4: the jobs ended as %v, and their batch says {%v}", ended, b)
+		}
+	}
+	for _, o := range ledger.ReadOwners(store, nil) {
+		if o.WrongResults > wrong[o.Name] {
+			return fmt.Errorf("promise 3: %s was suspended for %d wrong results, and had %d", o.Name, o.WrongResults, wrong[o.Name])
 		}
 	}
 	blame := map[[2]string]uint32{}
