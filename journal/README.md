@@ -13,4 +13,4 @@ one won. What failed stays in. Figures from the study that came before the code 
 | **Speed** | [scale](scale.md), [separate machines](separate-machines.md) |
 | **People** | [the client](client.md), [the dashboard](dashboard.md), [keeping labs apart](labs.md), [the report and the accounts](report-and-accounts.md), [operations](operations.md), [silent answers](silent-answers.md) |
 | **The code** | [packages](packages.md), [the floor plan](floor-plan.md) |
-| **Does it hold?** | [the simulator](simulator.md), [an exhaustive search](search.md), [drills](drills.md), [attacks on the scheduler](attacks.md), [a review](review.md), [a review of the jail](jail-review.md), [an independent check](independent-check.md), [the promises](promises.md) |
+| **Does it hold?** | [the simulator](simulator.md), [an exhaustive search](search.md), [mutations](mutations.md), [drills](drills.md), [attacks on the scheduler](attacks.md), [a review](review.md), [a review of the jail](jail-review.md), [an independent check](independent-check.md), [the promises](promises.md) |

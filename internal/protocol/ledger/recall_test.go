@@ -379,3 +379,12 @@ func TestAFailedCheckOfADrawnStretchRecallsWhatItsHoldersVouchedFor(t *testing.T
 		t.Error("the result is not recalled, or a restart forgets how far the recall went")
 	}
 }
+
+func TestCancellingABatchEndsItsRecallsAndGivesItsOtherJobsNone(t *testing.T) {
+	m := newMill(t, 10)
+	m.expose("cloud", Lie)
+	disputed, recalled := m.Job(ledger.JobID{Batch: 1}), m.work(m.join("cloud", "good", truthful), 1)
+	if m.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); ledger.Recalled(recalled) || disputed.Recall != pb.Recall_RECALL_UNSPECIFIED {
+		t.Error(Describe(recalled), Describe(disputed))
+	}
+}
