@@ -210,3 +210,24 @@ there, would add 0.4 more. At `790f358` they used 2.4 cores in all at 745 jobs/s
   of 40,000, so the check was against other jobs. With the reference run on the right ones, all 4,000 matched.
 - A rehearsal with hundreds of sleeping workers on one busy machine told nothing. The script gave many of them the same
   name, and the rogues, who did not sleep, took a large share of the work.
+
+## 100 workers on a lab's own build
+
+The same night at `b016479`, with the new scheduler, and with the model as `examples/build/ocean` in the jail. **One run.** The workers' links lost 5% of packets
+each way. The leader lost its power after about 80 s, and was started again 10 s later. No owner's size was declared. This time the five rogues shared
+the cores of five honest workers. The VMs were AMD EPYC.
+
+| | |
+| --- | --- |
+| time | 212.0 s, of which the download took 4.4 s |
+| **ratio** | **1.254**, so the limit of 1.25 was narrowly missed (ideal 169.1 s; by summed speed 167.9 s, and 1.263) |
+| outputs equal to the reference's | 40,000 of 40,000 |
+| results read before the cut that changed | 0 of 11,406 |
+| lies and flips confessed, and convicted | 2 and 2; the evidence verified |
+| runs summed in the wrong order, and ruled to be drift | 195 and 195 |
+| mute runs, and those refuted in their absence | 35 and 35 |
+| results recalled, and confirmed | 358 and 358 |
+| jobs settled by a trusted replay | 0 |
+| honest workers blamed or under suspicion at the end | 0 |
+
+On the one worker that we looked at, the jailed runs took 187 s of processor time, and the worker itself 7 s.

@@ -10,7 +10,7 @@ worker's name, and names are free.
 
 An owner has a **window**: the attempts that it may run at once. Owners are registered by the operator, so they cannot be multiplied (3e53189).
 
-    window = (start + 4 × confirmed) × (1 − share lost) − lost
+    window = (start + 6 × confirmed) × (1 − share lost) − lost
 
 `start` is what the operator declared, or 32. `confirmed` is the number of slots whose results other owners have lately confirmed, and `lost`
 the runs that lately came to nothing. Both fade within about two run times, so nobody can save up a window and spend it in one wave.
@@ -19,21 +19,23 @@ the runs that lately came to nothing. Both fade within about two run times, so n
 ## How fast should it open?
 
 A small start is safe and slow. Blind pairing makes it slower, since a result is confirmed two run times after its grant. These are modelled real
-nights with **no** owner declared, one seed each (`go test ./internal/testbed/night -full -run RealNight -v`). The limit is 1.15.
+nights with **no** owner declared, one seed each at first (`go test ./internal/testbed/night -full -run RealNight -v`). The limit is 1.15.
 
-| start | memory, in runs | growth | other change | ratio | lies exposed |
+| start | memory, in runs | growth | code | ratio | lies exposed |
 | --- | --- | --- | --- | --- | --- |
 | 16 | 3 | 4 | the first version | 1.18 | |
-| 32 | 2 | 4 | at 3e53189 | 1.19 | |
-| **32** | **2** | **4** | **slow workers leave a batch's last runs to others (fcc6a89)** | **1.137** | 270 |
-| 32 | 2 | 4 | and 8 unconfirmed results a slot, not 4 | 1.163 | 271 |
-| 32 | 2 | 6 | and 8 unconfirmed results a slot | 1.136 | 270 |
-| 64 | 2 | 4 | | 1.122 | 523 |
+| 32 | 2 | 4 | 3e53189 | 1.19 | |
+| 32 | 2 | 4 | and slow workers leave a batch's last runs to others | 1.137 | 270 |
+| 32 | 2 | 4 | that, with 8 unconfirmed results for each slot and not 4 | 1.163 | 271 |
+| 64 | 2 | 4 | the same as the third row | 1.122 | 523 |
+| 32 | 2 | 4 | cec3aa4, which has the final [draw](draw.md); two seeds | 1.154, 1.146 | 272, 268 |
+| 48 | 2 | 4 | the same | 1.144, 1.129 | 398, 392 |
+| **32** | **2** | **6** | the same | **1.138, 1.124** | 269, 267 |
 
-With every owner declared the ratio was 1.06. The rows without a commit differ from fcc6a89 only in constants of `reputation/window.go`.
+With every owner declared the ratio was 1.06 to 1.07. The rows differ only in constants of `reputation/window.go`, where the code is the same.
 
-We took the miss of 1.19 for a slow start, and were wrong: a good part of it was at the end of the night. A start of 64 gains one more point, and
-doubles what a new hostile owner can spoil, so we stayed at 32.
+We took the miss of 1.19 for a slow start, and were partly wrong: some of it was at the end of the night. A larger start lets each new hostile owner
+spoil more, as the last column shows. Faster growth does not, since it has to be earned. So we kept 32 and raised the growth.
 
 ## What failed
 
@@ -44,4 +46,6 @@ doubles what a new hostile owner can spoil, so we stayed at 32.
 
 ## What is left
 
-A fleet with no declared owners wastes part of its first hour. `status` says so, with the command that lifts it.
+- A window counts runs of under 2 s as parts of a slot, since several are queued on each. So on a batch of 400 brief jobs, one new owner that
+  lied and kept silent had 311 of them in dispute at once. No output was wrong, and the batch took 33 s in place of 8.
+- A fleet with no declared owners wastes part of its first hour. `status` says so, with the command that lifts it.

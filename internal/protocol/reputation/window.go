@@ -8,7 +8,7 @@ const (
 	DefaultSlots = 32
 
 	// A window grows by this many slots for each slot whose results are confirmed.
-	growth = 4
+	growth = 6
 	// A record remembers about this many run times.
 	memoryRuns = 2
 	// Each slot of a window may have this many results that await confirmation.
