@@ -17,7 +17,7 @@ The budget was a tenth of the rate of `drill load`, where a job has about 100 µ
 | **`Apply` appends the statement in the entry that decides it** (4576526) | The tree is then a function of the Raft log, like everything else, and needs no recovery code. |
 
 Any node signs a checkpoint when it is asked, from committed state. The key is derived from the CA's, and Ed25519 is deterministic, so all
-nodes give the same bytes and no checkpoint is stored. The right edge of the tree is in memory, so a job costs one write of 64 bytes of hashes on average, and no read.
+nodes give the same bytes and no checkpoint is stored. The right edge of the tree is in memory, so a job adds 64 bytes of hashes on average, and reads nothing.
 
 A stopped batch may have a million jobs that never started. One statement covers them all, by their positions and the batch's digest.
 
@@ -31,7 +31,7 @@ A statement is about 1.4 KB, so we store only its hash, and write it again from 
 | writing one statement | time | allocations |
 | --- | --- | --- |
 | `encoding/json` (4576526) | 6.3 µs | 14 |
-| **by hand** (2ea5bcc) | 2.5 µs | 5 |
+| **by hand** (6787921) | 2.5 µs | 5 |
 
 These are three alternating runs of `go test -bench Encode ./internal/protocol/statement`, on a busy machine. Speed was the smaller reason. `encoding/json` has changed how it escapes
 characters before, and nodes that were built with different versions of Go would then sign different trees, with no error.
@@ -39,6 +39,22 @@ characters before, and nodes that were built with different versions of Go would
 Three details of the records would have broken old receipts. A worker's key changes when it enrols again, and the referee's at every start, so each attempt keeps the key
 that signed it. A recall can change an attempt's owner, so the attempt also keeps the owner under which it vouched. Certificates have random signatures and are not
 in the ledger at all, so the node makes new ones for the logged keys. The simulator's auditor now rebuilds a job's statement after every change to the job, and compares it with the log.
+
+## What it costs
+
+**The first version missed the budget.** `drill load --workers 3000 --jobs 100000`, timed alternately on an idle machine with 32 cores, in jobs/s:
+
+| pair | 1 | 2 | 3 | 4 | 5 | 6 | median |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| without receipts (8c76865) | 8,947 | 9,108 | 9,185 | 9,320 | 7,336 | 8,265 | 9,028 |
+| with them (4576526, and the writer by hand) | 8,084 | 8,113 | 8,210 | 7,162 | 7,383 | 7,373 | 7,734 |
+
+That is 14% by the medians, and 10 to 11% in the four pairs where the host was quiet, which are all but the fourth and fifth. We had guessed 4%, from the time that it takes to write and hash
+a statement. It is about 12 µs a job, so most of it must be elsewhere. The candidates are one more write to the store for each job, and the 250 bytes or more of signatures, keys and path that
+now go through the Raft log and into the job's record.
+
+Since then the hashes are stored in pages of 128, which takes one write for 64 jobs, and statements reuse one buffer. **That has not been timed on an idle machine.** If it is not enough, the next
+step is to keep each key once for its worker, not in every attempt.
 
 ## Workers sign a root, not an output
 

@@ -33,7 +33,7 @@ type Ledger struct {
 	byName   map[workerName]*Worker
 	owners   map[string]*ledgerpb.Owner
 	tokens   map[string]*pb.Token
-	logEdge  logEdge
+	logTail  logTail
 }
 
 // JobID places a job in its batch.
@@ -97,7 +97,7 @@ func Load(r Reader) *Ledger {
 	if c := get[ledgerpb.Counters](r, counters.key()); c != nil {
 		l.counters = c
 	}
-	l.logEdge.load(r, l.counters.Statements)
+	l.logTail.load(r, l.counters.Statements)
 	for _, owner := range scan[ledgerpb.Owner](r, owners.key(), nil) {
 		l.owners[owner.Name] = owner
 	}
@@ -234,6 +234,7 @@ func (t *tx) save() Changes {
 	for _, owner := range t.dirtyOwners.items {
 		put(t.store, owners.key().name(owner.Name), owner)
 	}
+	t.logTail.save(t.store)
 	put(t.store, counters.key(), t.counters)
 	return Changes{Jobs: t.dirtyJobs.items, Workers: t.told.items, Blobs: t.blobs}
 }

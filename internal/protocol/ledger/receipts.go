@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -16,40 +17,68 @@ import (
 // crash can no more change it than it can change a result. Only hashes are stored. A
 // statement is written again from the records, out of fields that never change.
 
-// logEdge has, for each level, the hash of the latest complete subtree. That is all
-// that the next statement needs, so logging reads nothing from the store.
-type logEdge [63]tlog.Hash
+// The hashes are numbered as package tlog numbers them, and stored in pages. A write to
+// the store costs more than a statement does, and an entry often ends hundreds of jobs.
+const hashesPerPage = 128
 
-func (e *logEdge) load(r Reader, size int64) {
+// A logTail is all that the next statement needs, so logging reads nothing from the store.
+type logTail struct {
+	edge    [63]tlog.Hash // for each level, the latest complete subtree
+	page    []byte        // the last, which is not full
+	pages   int64         // before it
+	unsaved bool
+	buffer  []byte // for one statement
+}
+
+func (l *logTail) load(r Reader, size int64) {
 	for level := range bits.Len64(uint64(size)) {
-		e[level] = readLogHash(r, level, size>>level-1)
+		l.edge[level] = readLogHash(r, tlog.StoredHashIndex(level, size>>level-1))
+	}
+	l.pages = tlog.StoredHashCount(size) / hashesPerPage
+	page, _ := r.Get(logPage(l.pages))
+	l.page = slices.Clone(page)
+}
+
+func (l *logTail) add(w Writer, hash tlog.Hash) {
+	l.page, l.unsaved = append(l.page, hash[:]...), true
+	if len(l.page) == hashesPerPage*tlog.HashSize {
+		l.save(w)
+		l.page, l.pages = l.page[:0], l.pages+1
+	}
+}
+
+func (l *logTail) save(w Writer) {
+	if l.unsaved {
+		w.Set(logPage(l.pages), slices.Clone(l.page))
+		l.unsaved = false
 	}
 }
 
 // log appends a statement, and returns its place.
 func (t *tx) log(s *statement.Statement) *int64 {
-	index := t.counters.Statements
+	index, l := t.counters.Statements, &t.logTail
 	t.counters.Statements++
-	hash := tlog.RecordHash(s.Encode())
+	l.buffer = s.EncodeIn(l.buffer)
+	hash := tlog.RecordHash(l.buffer)
 	completed := bits.TrailingZeros64(uint64(index + 1))
-	stored := make([]byte, 0, (completed+1)*tlog.HashSize)
 	for level := range completed {
-		stored = append(stored, hash[:]...)
-		hash, t.logEdge[level] = tlog.NodeHash(t.logEdge[level], hash), hash
+		l.add(t.store, hash)
+		hash, l.edge[level] = tlog.NodeHash(l.edge[level], hash), hash
 	}
-	t.logEdge[completed] = hash
-	t.store.Set(logHashes.key().u64(uint64(index)), append(stored, hash[:]...))
+	l.add(t.store, hash)
+	l.edge[completed] = hash
 	return &index
 }
 
-// readLogHash returns the hash of the nth complete subtree of a level.
-func readLogHash(r Reader, level int, n int64) tlog.Hash {
-	k := logHashes.key().u64(uint64((n+1)<<level - 1))
-	stored, _ := r.Get(k)
-	if len(stored) < (level+1)*tlog.HashSize {
+func logPage(n int64) key { return logHashes.key().u64(uint64(n)) }
+
+func readLogHash(r Reader, index int64) tlog.Hash {
+	k, at := logPage(index/hashesPerPage), int(index%hashesPerPage)*tlog.HashSize
+	page, _ := r.Get(k)
+	if len(page) < at+tlog.HashSize {
 		panic(fmt.Sprintf("ledger: record %x is damaged or missing", []byte(k)))
 	}
-	return tlog.Hash(stored[level*tlog.HashSize:])
+	return tlog.Hash(page[at:])
 }
 
 // ReadLog returns the size of the receipt log, and the hashes from which package tlog
@@ -57,8 +86,7 @@ func readLogHash(r Reader, level int, n int64) tlog.Hash {
 func ReadLog(r Reader) (size int64, hashes tlog.HashReader) {
 	return get[ledgerpb.Counters](r, counters.key()).GetStatements(), tlog.HashReaderFunc(func(indexes []int64) (found []tlog.Hash, _ error) {
 		for _, index := range indexes {
-			level, n := tlog.SplitStoredHashIndex(index)
-			found = append(found, readLogHash(r, level, n))
+			found = append(found, readLogHash(r, index))
 		}
 		return found, nil
 	})

@@ -1,7 +1,10 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
+
+	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
@@ -180,5 +183,30 @@ func TestAFailedCheckRefutesOnlyTheRootThatWasChecked(t *testing.T) {
 	y.commit(job)
 	if y.Do(delivery); job.Attempts[0].Refuted == nil || job.Attempts[2].Refuted != nil {
 		t.Error(Describe(job))
+	}
+}
+
+func TestTheReceiptLogGoesOnFromARestartAtAnySize(t *testing.T) {
+	y := newYard(t)
+	var want []tlog.Hash
+	wanted := tlog.HashReaderFunc(func(indexes []int64) (found []tlog.Hash, _ error) {
+		for _, index := range indexes {
+			found = append(found, want[index])
+		}
+		return found, nil
+	})
+	for n := range int64(200) {
+		y.Ledger = ledger.Load(y.Store)
+		y.do(Stage(fmt.Sprint("night-", n), nil, Spec(Lasting, 0, 5)))
+		y.do(&ledgerpb.Stop{Batch: uint32(n + 1)})
+		b := ledger.ReadBatchByID(y.Store, uint32(n+1))
+		s, _ := ledger.ReadStatement(y.Store, b, ledger.ReadJob(y.Store, ledger.JobID{Batch: b.Id}))
+		added, _ := tlog.StoredHashes(n, s.Encode(), wanted)
+		want = append(want, added...)
+
+		root, _ := tlog.TreeHash(ledger.ReadLog(y.Store))
+		if wantRoot, _ := tlog.TreeHash(n+1, wanted); root != wantRoot {
+			t.Fatalf("the root is wrong after %d statements", n+1)
+		}
 	}
 }

@@ -58,7 +58,7 @@ const (
 	alarms      table = '!' // batch, index → Alarm
 	users       table = 'u' // batch, index, and those of a job that uses its output
 	history     table = 'H' // number → HistoryEntry
-	logHashes   table = 'L' // statement → its hash, and those of the subtrees that it completes
+	logHashes   table = 'L' // page → hashes of the receipt log
 
 	// The indexes of index.go.
 	milestones  table = 'm' // batch, jobs ended → Milestone

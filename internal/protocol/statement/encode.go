@@ -9,9 +9,12 @@ import (
 //
 // It is spelled out here because encoding/json does not promise the same bytes from one
 // version of Go to the next, and because every node does this for every job, in turn.
-func (s *Statement) Encode() []byte {
+func (s *Statement) Encode() []byte { return s.EncodeIn(nil) }
+
+// EncodeIn is [Statement.Encode] that overwrites a buffer, to save allocating one.
+func (s *Statement) EncodeIn(buffer []byte) []byte {
 	subject := s.Subject[0]
-	l := make(line, 0, 1536).open("", '{').text("_type", s.Type)
+	l := line(buffer[:0]).open("", '{').text("_type", s.Type)
 	l = l.open("subject", '[').open("", '{').text("name", subject.Name).open("digest", '{')
 	l = l.optionalHex("sha256", subject.Digest.SHA256).optionalHex("dirHash", subject.Digest.DirHash).close("}}]")
 	l = l.text("predicateType", string(s.Kind)).open("predicate", '{').text("batch", s.Batch).optionalText("job", s.Job)
