@@ -195,13 +195,16 @@ func (c *checker) outputs(ctx context.Context) error {
 		return err
 	}
 	for i, r := range results {
-		switch owners := strings.Split(r.Owners, ","); {
+		owners := strings.Split(r.Owners, ",")
+		anyHonest := slices.ContainsFunc(owners, func(owner string) bool { return !slices.Contains(c.colluders, owner) })
+		// Colluders' output may have an alarm, and then the client does not download it.
+		download, downloaded := c.batch.Downloads[r.Job]
+		switch {
 		case replays[i] == "":
-		case len(owners) > 1 && !slices.ContainsFunc(owners, func(owner string) bool { return !slices.Contains(c.colluders, owner) }):
-		case r.SHA256 != replays[i]:
+		case anyHonest && r.SHA256 != replays[i]:
 			c.broken(NeverWrong, "%s was accepted as %s, but a replay gives %s", r.Job, r.SHA256, replays[i])
-		case c.batch.Downloads[r.Job] != replays[i]:
-			c.broken(NeverWrong, "the download of %s is missing, or differs from a replay", r.Job)
+		case (anyHonest || downloaded) && download != r.SHA256:
+			c.broken(NeverWrong, "the download of %s is missing, or is not the output that was accepted", r.Job)
 		case len(slices.Compact(slices.Sorted(slices.Values(owners)))) < 2:
 			c.broken(NeverWrong, "%s was accepted on the word of %q alone", r.Job, r.Owners)
 		}

@@ -73,6 +73,34 @@ func TestARecordThatKeepsThePromisesPasses(t *testing.T) {
 	}
 }
 
+func TestColludersExcuseOnlyAWrongOutputThatRestsOnThemAlone(t *testing.T) {
+	const wrong = "a wrong digest"
+	for _, c := range []struct {
+		owners, download string
+		passes           bool
+	}{
+		{"eve,mallory", wrong, true},
+		{"eve,mallory", "", true}, // it has an alarm
+		{"eve,north", wrong, false},
+		{"eve,mallory,north", wrong, false},
+		{"eve,eve", wrong, false},
+		{"eve", wrong, false},
+		{"eve,mallory", "yet another digest", false},
+	} {
+		r := goodRecord(t)
+		r.Colluders = []string{"eve", "mallory"}
+		b := r.Batches[0]
+		result := &b.Looks[1].Results[1]
+		result.Owners, result.SHA256, b.Downloads[result.Job] = c.owners, wrong, c.download
+		if c.download == "" {
+			delete(b.Downloads, result.Job)
+		}
+		if err := Check(t.Context(), r); (err == nil) != c.passes {
+			t.Errorf("%+v: the check gives %v", c, err)
+		}
+	}
+}
+
 func TestEachKindOfViolationIsCaughtAndPutDownToItsPromise(t *testing.T) {
 	// In each case, early is the first look, and last the second.
 	type parts struct {

@@ -13,8 +13,8 @@ type Record struct {
 	Batches []*Batch `json:"batches"`
 	// Confessions are by worker name. An honest worker has none.
 	Confessions map[string][]cheat.Misdeed `json:"confessions"`
-	// Colluders are owners that act together. Nothing is promised of a result
-	// that rests on them alone.
+	// Colluders are owners that act together. A result that rests on them alone
+	// may differ from a replay.
 	Colluders []string `json:"colluders,omitempty"`
 	// Checkpoints link every checkpoint of the receipt log that was seen to the next.
 	Checkpoints []Link `json:"checkpoints"`
