@@ -86,6 +86,15 @@ func TestAWorkerKeepsToTheBuildThatItWasGranted(t *testing.T) {
 	if root := must(after.Run(t.Context(), a.job, new(trace.MemoryFile), nil)); !bytes.Equal(root, a.root) {
 		t.Error("it ran the build that it now prefers")
 	}
+	restarted := *a
+	restarted.by = after
+	if f := restarted.finding(before, stepQuestion(500)); f.Ruling != nil || f.Unavailable {
+		t.Errorf("for an answer from its old trace file, the finding is %v", f)
+	}
+	must(0, a.traceFile.Truncate(a.traceFile.Size()*3/4))
+	if root := must(after.Run(t.Context(), a.job, a.traceFile, nil)); !bytes.Equal(root, a.root) {
+		t.Error("it carried on from a checkpoint with the other build")
+	}
 	a = l.run(after, a.job)
 	if _, err := before.Run(t.Context(), a.job, a.traceFile, nil); !errors.Is(err, ErrNoBuild) {
 		t.Errorf("without the build, the error is %v", err)

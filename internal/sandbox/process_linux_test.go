@@ -122,9 +122,13 @@ func TestAChildIsConfinedBeforeItCompiles(t *testing.T) {
 func TestNativeCodeGetsNoFilesSocketsOrNeighbours(t *testing.T) {
 	l := newLab(t, map[string][]byte{bundle.Native: executableOf(t, rogueSource)})
 	instance := l.machine()
-	for _, deed := range []string{"files", "sockets", "murder"} {
+	for deed, want := range map[string]string{
+		"files":   "/etc/passwd: No such file or directory",
+		"sockets": "socket: Function not implemented",
+		"murder":  "it raised signal 9", // at itself, since the jail has no other process
+	} {
 		_, err := instance.Run(t.Context(), l.job(instance, deed, 9), new(trace.MemoryFile), nil)
-		if !errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), "at step 3") {
+		if !errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), "at step 3") || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: the error is %v", deed, err)
 		}
 	}

@@ -72,6 +72,20 @@ func TestAnInterruptedRunOutlastsALaggingNodeAndGoesFirst(t *testing.T) {
 	}
 }
 
+// A restored cluster may give out the same id for the same job, and choose another build.
+func TestNoTraceOfOneBuildIsUsedForAnAttemptThatWasGrantedAnother(t *testing.T) {
+	s := offline(t, 2)
+	s.found(1)
+	s.names[s.Interrupted(task(2), &pb.Progress{Step: 50})] = "unfinished 2"
+	s.connect()
+	orders := run(3, 1, 2)
+	for _, task := range orders.Tasks {
+		task.Platform = "wasm"
+	}
+	s.orders(orders)
+	s.expect("run 1, run 2, free found 1, free unfinished 2")
+}
+
 func TestADrainingWorkerStaysToHandOverALargeState(t *testing.T) {
 	s, _ := withTraces(t, 1)
 	orders := ask(2, 1, 1)
