@@ -80,6 +80,11 @@ Two things make the miss. A run of the gyre takes 1.08 to 1.19 times as long as 
 file calls while the model defines its NetCDF files, and at up to 100 µs each on these VMs they take 2 s. Over half are `lseek`, which a stub could answer. The larger loss is idle slots. Admission takes 15 to 20 s, and
 a small batch loses most of one more run at its end. That does not explain all of it in the longer batches. We suspected the disk that each attempt sets aside, 4.2 GB where a worker's whole folder held 0.7, but a small model with the same limits ran no slower for it.
 
+We tried that again with the gyre itself, at `cec3aa4`: 40 jobs on each of two VMs, one with default workers and one with `--disk 200GB`. Both had ended 15 jobs after five
+minutes. The second ended with a ratio of 1.33. Its slots were 90% in use, and its runs took 1.19 times the bare 36 s. The first VM's bare time rose from 32 to 51 s meanwhile, and we cut it off
+at 480 s with 33 jobs, so it has no ratio. In the middle of the batch no core was idle: the workers' own processes took about 7% of the machine, and the coordinators 5%. The modelled scheduler gives such
+fleets a ratio of 1.00 to 1.11 for 36 jobs or more. So we now think that the cost of commitment and of the referee on the same cores matters more than idle slots.
+
 ## What we got wrong
 
 - **We blamed the breakpoint for MITgcm's slowness.** With it armed, hit or absent, 15 runs of each could not be told apart. The time was in system calls. We replaced the breakpoint anyway, for short time steps.
