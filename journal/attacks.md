@@ -93,6 +93,10 @@ In 100 separate nights of 40,000 jobs (8061966), that gang left 88 wrong outputs
 0.11 for each exposed lie**, where the limits were 2 and 0.15. The worst night had 3, and 43 had none. Declared sizes made little difference: 48 to 400
 with them, and 40 to 410 without. No night had a false alarm, an unresolved job or an honest attempt timed out.
 
+The same seeds at 6ce58a4, where windows grow faster, were worse: 112 wrong outputs for 786 exposed lies. That is **1.12 a night and 0.14 for each**, and the
+worst night had 4. The difference is in the nights with declared sizes, which had 68 to 380, or 0.18; the others had 44 to 406. That is nearly three standard
+deviations above the first result, so it may not be chance. We have not found a cause.
+
 ## Sabotage
 
 Ten owners with a tenth of the fleet tried 15 ways to do damage (`sabotage_test.go`): blaming the program, using up leases, stretching them, claiming
