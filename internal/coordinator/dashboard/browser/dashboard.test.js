@@ -170,7 +170,10 @@ test("each verdict leads to its dispute, and to evidence that verifies", async (
     await follow(`No. ${v.id}`);
     const card = page.locator(".card", { hasText: `Verdict ${v.id}: ${v.worker}` });
     await card.waitFor();
-    assert.equal(await page.locator(".round").count(), v.rounds);
+    // A forger can also give itself away outside any dispute, with an output or as a witness.
+    const [{ disputes }] = await cluster.list("job", v.batch, v.job);
+    const disputed = disputes.some((d) => d.state === "ruled" && [d.left, d.right].includes(String(v.attempt)));
+    assert.equal(await page.locator(".round").count(), disputed || v.kind !== "bad-proof" ? v.rounds : 0);
     assert.equal(await card.locator(".hash code").count(), v.kind === "bad-proof" ? 0 : 3);
     if (v.kind !== "bad-proof") assert.equal(await page.locator(".step").last().innerText(), `step ${v.step.toLocaleString("en")}`);
     await inspect(`dispute-${v.worker}`);

@@ -96,7 +96,7 @@ export async function dispute({ batch, job: name, dispute, attempt }) {
     card(first === last ? "The first round" : `From ${count(size(first), "state")} to ${number(size(last))}, in ${took}`,
       first !== last && h(".keys", h("span.key.good", "the two runs agree"), h("span.key.busy", "they first differ in here")),
       h(".body", funnel(d.rounds, verdicts.length > 0 ? toneOf(word(verdicts[0].ruling.kind)) : "busy")),
-      word(d.state) === "abandoned" && h(".foot", h("p", "A side fell silent or had lost its trace. Silence is never blame: a trusted replay settles the job."))),
+      word(d.state) === "abandoned" && h(".foot", h("p", "A side fell silent or had lost its trace. Silence is never blame: the referee re-runs the section where the two runs part."))),
     verdicts.map(verdictCard),
   ];
 }
