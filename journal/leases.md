@@ -33,7 +33,7 @@ A lease is too long to wait for at the end of a batch. There an idle worker runs
 
 So a hedge saves the run that would follow a timeout, and does not save the lease itself. It is better not to give a batch's last runs to slow
 or failing workers at all. Our first rule for that let a slow worker spend its owner's ticket, and `volunteers` had a ratio of 1.35. In the model of
-that workload, leaving the ticket to the owner's best worker took the median from 1.16 to 1.08 (fcc6a89).
+that workload, leaving the ticket to the owner's best worker took the median from 1.16 to 1.08 (fcc6a89). The real workload then had 1.15, in one run (b257561).
 
 No trusted replay races a slow run any more. `small_batches` and `silent` now need none, where 10% and 1.5% of their jobs did.
 

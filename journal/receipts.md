@@ -53,7 +53,9 @@ That is 14% by the medians, and 10 to 11% in the four pairs where the host was q
 a statement. It is about 12 µs a job, so most of it must be elsewhere. The candidates are one more write to the store for each job, and the 250 bytes or more of signatures, keys and path that
 now go through the Raft log and into the job's record.
 
-Since then the hashes are stored in pages of 128, which takes one write for 64 jobs, and statements reuse one buffer. **That has not been timed on an idle machine.** If it is not enough, the next
+Since then the hashes are stored in pages of 128, which takes one write for 64 jobs, and statements reuse one buffer. That change was not timed by itself. Timed alternately with 3160071, the whole
+system kept 73.5% of its rate before it (6ce58a4: 7,085, 7,538 and 7,690 against 9,762, 10,253 and 11,002), and 77.4% after it (bf41e4a: 7,552, 7,426 and 8,093 against 9,144, 9,755 and 9,927).
+**That misses the 80% that we meant to keep.** The next
 step is to keep each key once for its worker, not in every attempt.
 
 ## Workers sign a root, not an output
