@@ -25,7 +25,7 @@ const (
 type tab struct {
 	held atomic.Int64 // by handlers
 	// Bytes off the socket that no handler has read. They include framing, so the
-	// count starts afresh whenever every body is being waited on.
+	// count starts afresh whenever every body is being waited on, or the last has ended.
 	unread          atomic.Int64
 	bodies, awaited atomic.Int32
 }
@@ -36,7 +36,8 @@ func (t *tab) bytes() int64 {
 
 func (v *visit) Read(p []byte) (int, error) {
 	n, err := v.Conn.Read(p)
-	if v.awaited.Load() >= v.bodies.Load() {
+	// With no body at all, these bytes may be those of a request whose handler has yet to start.
+	if awaited := v.awaited.Load(); awaited > 0 && awaited >= v.bodies.Load() {
 		v.unread.Store(0)
 	}
 	v.unread.Add(int64(n))
@@ -154,6 +155,8 @@ func (b *meteredBody) digest() { b.tab.held.Add(-b.kept.Swap(0)) }
 
 func (b *meteredBody) end() {
 	b.ended.Store(true)
-	b.tab.bodies.Add(-1)
+	if b.tab.bodies.Add(-1) == 0 {
+		b.tab.unread.Store(0)
+	}
 	b.digest()
 }

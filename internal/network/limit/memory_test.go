@@ -70,6 +70,23 @@ func TestBytesCountWhetherOrNotTheHandlerReadsThem(t *testing.T) {
 	}
 }
 
+type talkative struct{ net.Conn }
+
+func (talkative) Read(p []byte) (int, error) { return len(p), nil }
+
+func TestBytesCountEvenIfTheyComeBeforeTheirHandlerStarts(t *testing.T) {
+	limiter := &ConnLimiter{Listener: pipes{}, MaxStrangers: 1, StrangerStay: time.Hour, MaxBytes: 1 << 30}
+	conn, _ := limiter.Accept()
+	v := conn.(*visit)
+	v.Conn = talkative{v.Conn}
+	for range 3 {
+		v.Read(make([]byte, 1000))
+	}
+	if v.tab.bytes() != connectionBytes+3000 {
+		t.Errorf("it is charged %d", v.tab.bytes())
+	}
+}
+
 func TestALongStreamIsChargedOnlyForWhatItHasInHand(t *testing.T) {
 	limiter := &ConnLimiter{Listener: pipes{}, MaxStrangers: 1, StrangerStay: time.Hour, MaxBytes: 1 << 30}
 	conn, _ := limiter.Accept()
