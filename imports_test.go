@@ -24,6 +24,9 @@ var importRules = []importRule{{
 	why:  "the protocol depends on nothing else of ours but the schemas and the program interface",
 	from: `^internal/protocol/`, to: `^(internal|client|cmd|program/)`, except: `^(internal/protocol/|program/(chunk|folder|internal/fingerprint)$)`, indirect: true,
 }, {
+	why:  "the roster knows nothing of jobs",
+	from: `^internal/protocol/roster$`, to: `^internal/protocol/(ledger|referee|trace|schedule)`, indirect: true,
+}, {
 	why:  "only the commands that rehearse faults use the test tools",
 	from: `^(internal/(coordinator|network|notify|sandbox|storage|worker)|client|program)`, to: `^internal/testbed/`,
 }, {

@@ -2,9 +2,8 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"iter"
-	"strings"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -12,20 +11,32 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Audit has accepted jobs replayed on trusted workers, and returns the batch of
-// replays, which it names unless the request does. Wait for that batch: its
-// Alarms counts the replays whose output differs, and its WrongTraces those that
-// differ only on the way there.
-func (c *Client) Audit(ctx context.Context, request *pb.AuditRequest) (*pb.Batch, error) {
-	if request.Name == "" {
-		request = proto.CloneOf(request)
-		request.Name = "audit-" + time.Now().UTC().Format("20060102-") + strings.ToLower(rand.Text()[:8])
+// Audit recalls accepted jobs for a trusted replay each. It yields how they stand again and
+// again, the last time when none is open. The audit carries on if the caller stops.
+// Unless the request has a seed, each call draws another share.
+func (c *Client) Audit(ctx context.Context, request *pb.AuditRequest) iter.Seq2[*pb.AuditResponse, error] {
+	return func(yield func(*pb.AuditResponse, error) bool) {
+		request := proto.CloneOf(request)
+		if request.Seed == 0 {
+			request.Seed = rand.Uint64()
+		}
+		for began := time.Now(); ; {
+			asked := time.Now()
+			// The node may have a million jobs to read, as for the largest submission.
+			r, err := call(ctx, c, shape{write: true, bytes: 16 * pageBytes}, func(ctx context.Context, n *node) (*pb.AuditResponse, error) {
+				return n.Audit(ctx, request)
+			})
+			if !yield(r, err) || err != nil || r.Open == 0 {
+				return
+			}
+			request.AsOf = r.AsOf
+			// Asking may cost the node much, so it takes a tenth of the time at most.
+			select {
+			case <-time.After(max(watchInterval(began), 10*time.Since(asked))):
+			case <-ctx.Done():
+			}
+		}
 	}
-	// The node may have a million jobs to log, as for the largest submission.
-	r, err := call(ctx, c, shape{write: true, bytes: 16 * pageBytes}, func(ctx context.Context, n *node) (*pb.AuditResponse, error) {
-		return n.Audit(ctx, request)
-	})
-	return r.GetAudit(), err
 }
 
 // Alarms yields the alarms on a batch, or on every batch if the name is empty.

@@ -2,11 +2,16 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 
+	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/storage/backup"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -17,17 +22,40 @@ const backupBytes = 1 << 40
 // A Manifest describes a backup.
 type Manifest = backup.Manifest
 
+// A PoorerBackupError means that a backup may lack something that an earlier one holds.
+// It was saved under a new name, and replaced nothing.
+type PoorerBackupError struct {
+	Reason  string
+	SavedAs string
+}
+
+func (e *PoorerBackupError) Error() string {
+	return fmt.Sprintf("%s, so it has replaced nothing, and was saved as %s", e.Reason, e.SavedAs)
+}
+
 // Backup saves the ledger, with every write confirmed before the call, and every
 // blob that it names. It needs an operator's token. The file gets its name, and
 // replaces an earlier one, only once it is synced, and has been read back and checked.
+// If it lacks a blob or the outputs of a batch that was dropped meanwhile, or the earlier
+// one has more outcomes or is another cluster's, the error is a [*PoorerBackupError].
 func (c *Client) Backup(ctx context.Context, path string) (Manifest, error) {
+	// If a node fails, the next try takes a later image of the ledger. That has all that the
+	// first image had, unless a batch was dropped between the two. Only a drop changes this count.
+	dropped := 0
+	for b, err := range c.Batches(ctx) {
+		if err != nil {
+			return Manifest{}, err
+		} else if b.DroppedMs != 0 {
+			dropped++
+		}
+	}
 	return call(ctx, c, shape{write: true, bytes: backupBytes}, func(ctx context.Context, n *node) (Manifest, error) {
-		manifest, err := n.saveBackup(ctx, path)
+		manifest, err := n.saveBackup(ctx, path, dropped)
 		return manifest, ownFault(err)
 	})
 }
 
-func (n *node) saveBackup(ctx context.Context, path string) (Manifest, error) {
+func (n *node) saveBackup(ctx context.Context, path string, droppedAtStart int) (Manifest, error) {
 	partial, err := os.CreateTemp(filepath.Dir(path), ".partial-")
 	if err != nil {
 		return Manifest{}, err
@@ -41,20 +69,53 @@ func (n *node) saveBackup(ctx context.Context, path string) (Manifest, error) {
 		return Manifest{}, err
 	}
 	manifest, err := backup.Check(partial)
-	if err == nil {
+	if errors.Is(err, format.ErrOtherVersion) {
+		return Manifest{}, &failure{err, err.Error()}
+	} else if err == nil {
 		err = errors.Join(partial.Sync(), partial.Close())
 	}
-	if err == nil {
-		err = os.Rename(partial.Name(), path)
-	}
 	if err != nil {
+		return Manifest{}, err
+	}
+	if reason := poorerThan(path, manifest, droppedAtStart); reason != "" {
+		path = fmt.Sprintf("%s.incomplete-%s-%.4s", path, manifest.Taken.Format("20060102T150405Z"), rand.Text())
+		poorer := &PoorerBackupError{reason, path}
+		err = &failure{poorer, poorer.Error()}
+	}
+	if err := os.Rename(partial.Name(), path); err != nil {
 		return Manifest{}, err
 	}
 	if dir, err := os.Open(filepath.Dir(path)); err == nil {
 		dir.Sync() // for the name's sake; not every system can
 		dir.Close()
 	}
-	return manifest, nil
+	return manifest, err
+}
+
+// poorerThan returns why a new backup must not replace the file at path, or "".
+func poorerThan(path string, m Manifest, droppedAtStart int) string {
+	if m.LostBlobs > 0 {
+		return fmt.Sprintf("the backup is incomplete: no node has %d of its %d blobs", m.LostBlobs, m.LostBlobs+m.Blobs)
+	}
+	if m.DroppedBatches > droppedAtStart {
+		return "the backup is incomplete: it lacks the outputs of a batch that was dropped after the backup was asked for"
+	}
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return ""
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	switch earlier, err := backup.Describe(file); {
+	case errors.Is(err, format.ErrOtherVersion), err == nil && earlier.CA != m.CA:
+		return fmt.Sprintf("the backup holds nothing of %s, which is from another cluster or another version of twinstep", path)
+	case err == nil && earlier.Statements > m.Statements:
+		// A cluster that has lost its disks starts afresh, and its next backup is of nothing.
+		return fmt.Sprintf("the backup has fewer outcomes than %s (%d against %d), as if the cluster had lost data", path, m.Statements, earlier.Statements)
+	}
+	return ""
 }
 
 func (n *node) streamBackup(ctx context.Context, w io.Writer) error {
@@ -67,6 +128,9 @@ func (n *node) streamBackup(ctx context.Context, w io.Writer) error {
 		if _, err := w.Write(stream.Msg().Data); err != nil {
 			return err
 		}
+	}
+	if connect.CodeOf(stream.Err()) == connect.CodeDataLoss {
+		return nil // the manifest says how much
 	}
 	return stream.Err()
 }

@@ -18,8 +18,15 @@ const (
 // Ended returns how many of a batch's jobs have their outcome.
 func Ended(b *pb.Batch) uint32 { return b.Accepted + b.BothWrong + b.Unresolved }
 
-// Settled reports whether every job of a batch has its outcome, and no recall is open.
+// Settled reports whether there is nothing to wait for: every job of a batch has its
+// outcome, and no recall is open, of its own jobs or of those that they were built on.
 func Settled(b *pb.Batch) bool { return Ended(b) >= b.Jobs && b.OpenRecalls == 0 }
+
+// Whole reports whether every output of a batch can be used: each job is accepted, and
+// none has an alarm, a lost output, or a recall that is open or blocked.
+func Whole(b *pb.Batch) bool {
+	return b.Accepted == b.Jobs && b.Alarms+b.LostOutputs+b.OpenRecalls+b.BlockedRecalls == 0
+}
 
 // Batches yields every batch.
 func (c *Client) Batches(ctx context.Context) iter.Seq2[*pb.Batch, error] {
@@ -41,35 +48,50 @@ func (c *Client) Batch(ctx context.Context, name string) (*pb.Batch, error) {
 	return r.Batches[0], nil
 }
 
-// Watch yields a batch again and again, the last time when it is [Settled].
+// Watch yields a batch again and again, the last time when it is [Settled] or paused.
 func (c *Client) Watch(ctx context.Context, name string) iter.Seq2[*pb.Batch, error] {
 	return func(yield func(*pb.Batch, error) bool) {
 		for began := time.Now(); ; {
 			b, err := c.Batch(ctx, name)
-			if !yield(b, err) || err != nil || Settled(b) {
+			if !yield(b, err) || err != nil || Settled(b) || b.Paused != "" {
 				return
 			}
-			// The end is noticed at most about 1% late.
 			select {
-			case <-time.After(min(max(time.Since(began)/100, minWatchInterval), maxWatchInterval)):
+			case <-time.After(watchInterval(began)):
 			case <-ctx.Done():
 			}
 		}
 	}
 }
 
-// Wait returns a batch once every job has its outcome, whatever that is, and no
-// recall is open.
+// watchInterval lets the end of a wait be noticed at most about 1% late.
+func watchInterval(began time.Time) time.Duration {
+	return min(max(time.Since(began)/100, minWatchInterval), maxWatchInterval)
+}
+
+// Wait returns a batch once it is [Settled] or paused. That need not mean that it is [Whole].
 func (c *Client) Wait(ctx context.Context, name string) (b *pb.Batch, err error) {
 	for b, err = range c.Watch(ctx, name) {
 	}
 	return b, err
 }
 
-// Cancel ends a batch's remaining jobs as unresolved, and gives up its open recalls.
-// Results so far are kept.
+// Cancel ends a batch's remaining jobs as unresolved, and gives up checking its recalled
+// results. Results so far are kept.
 func (c *Client) Cancel(ctx context.Context, name string) (*pb.Batch, error) {
 	r, err := write(ctx, c, (*node).Cancel, &pb.CancelRequest{Batch: name})
+	return r.GetBatch(), err
+}
+
+// Pause keeps a batch from starting more jobs. Those that have started run to their end.
+func (c *Client) Pause(ctx context.Context, name string) (*pb.Batch, error) {
+	r, err := write(ctx, c, (*node).Pause, &pb.PauseRequest{Batch: name, Paused: true})
+	return r.GetBatch(), err
+}
+
+// Resume lets a paused batch go on.
+func (c *Client) Resume(ctx context.Context, name string) (*pb.Batch, error) {
+	r, err := write(ctx, c, (*node).Pause, &pb.PauseRequest{Batch: name})
 	return r.GetBatch(), err
 }
 

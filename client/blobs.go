@@ -28,18 +28,21 @@ func (c *Client) Fetch(ctx context.Context, of *pb.Content) ([]byte, error) {
 	})
 }
 
-// save is Fetch into a file. A blob is streamed, and gets its name only once it
-// has been checked. Nothing is synced: the cluster still has it.
+// save is Fetch into a file. A blob is streamed. The file gets its name only once it
+// is whole and has been checked. Nothing is synced: the cluster still has it.
 func (c *Client) save(ctx context.Context, of *pb.Content, path string) error {
 	if !content.IsBlob(of) {
 		data, err := inline(of)
 		if err != nil {
 			return err
 		}
-		return os.WriteFile(path, data, 0o666)
+		return replaceFile(path, func(w io.Writer) error {
+			_, err := w.Write(data)
+			return err
+		})
 	}
 	_, err := call(ctx, c, shape{bytes: of.Size}, func(ctx context.Context, n *node) (struct{}, error) {
-		return struct{}{}, ownFault(n.saveBlob(ctx, of, path))
+		return struct{}{}, ownFault(replaceFile(path, func(w io.Writer) error { return n.getBlob(ctx, of, w) }))
 	})
 	return err
 }
@@ -61,13 +64,14 @@ func inline(c *pb.Content) ([]byte, error) {
 	return c.Inline, nil
 }
 
-func (n *node) saveBlob(ctx context.Context, c *pb.Content, path string) error {
+// replaceFile leaves the file at path as it is, unless write succeeds.
+func replaceFile(path string, write func(io.Writer) error) error {
 	partial, err := os.Create(filepath.Join(filepath.Dir(path), ".partial-"+rand.Text()))
 	if err != nil {
 		return err
 	}
 	defer os.Remove(partial.Name())
-	if err := n.getBlob(ctx, c, partial); err != nil {
+	if err := write(partial); err != nil {
 		partial.Close()
 		return err
 	}
@@ -81,7 +85,11 @@ func (n *node) getBlob(ctx context.Context, c *pb.Content, w io.Writer) error {
 	if !content.Valid(c) {
 		return ErrDamaged
 	}
-	return blobError(transfer.Download(ctx, n.web, n.url, content.Digest(c), int64(c.Size), w))
+	err := transfer.Download(ctx, n.web, n.url, content.Digest(c), int64(c.Size), w)
+	if errors.Is(err, transfer.ErrMissing) {
+		return ErrLost
+	}
+	return blobError(err)
 }
 
 func (n *node) putBlob(ctx context.Context, c *pb.Content, data io.ReaderAt) error {

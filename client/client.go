@@ -15,12 +15,14 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
 
@@ -48,6 +50,11 @@ type Client struct {
 	transport *http.Transport
 	nodes     []*node
 	preferred atomic.Int32 // the index of the node that answered last
+
+	// From the nodes that have served its calls.
+	mu         sync.Mutex
+	commitment string
+	addresses  []string
 }
 
 // New returns a client for the cluster that issued token. It connects on first use.
@@ -56,7 +63,7 @@ func New(token string) (*Client, error) {
 	if err != nil {
 		return nil, &failure{ErrInvalid, err.Error()}
 	}
-	c := &Client{Timeout: DefaultTimeout, token: t}
+	c := &Client{Timeout: DefaultTimeout, token: t, addresses: t.Nodes}
 	c.transport = &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
@@ -95,39 +102,76 @@ func (c *Client) WithToken(token string) (*Client, error) {
 // Close drops the client's connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
+// CheckVersion returns an error unless this program computes the same states and roots as the
+// node that served the latest call. Otherwise a run here says nothing about the cluster's results.
+func (c *Client) CheckVersion() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return format.Commitment.Check("the cluster", c.commitment)
+}
+
+// Addresses returns the cluster's addresses, as a node last told them or as the token has
+// them. A cluster never shrinks, so a shorter list never replaces a longer one.
+func (c *Client) Addresses() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.addresses
+}
+
+// learn takes in the header of the response that ended a call. It is nil if the call sent no request.
+func (c *Client) learn(header *http.Header) {
+	if header == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.commitment = header.Get(identity.CommitmentHeader)
+	if told := identity.ParseNodes(header.Get(identity.NodesHeader)); len(told) >= len(c.addresses) {
+		c.addresses = told
+	}
+}
+
 // A node is one coordinator.
 type node struct {
 	address string
 	url     string
 	web     *http.Client
+	*bearer
 	twinstepv1connect.LabServiceClient
 	twinstepv1connect.OperatorServiceClient
 	twinstepv1connect.OverviewServiceClient
 }
 
 func (c *Client) nodeAt(address string) *node {
-	web := &http.Client{Transport: bearer{c.transport, "Bearer " + c.token.Secret.String()}}
+	b := &bearer{transport: c.transport, authorization: "Bearer " + c.token.Secret.String()}
+	web := &http.Client{Transport: b}
 	options := connect.WithClientOptions(
 		connect.WithAcceptCompression("gzip", nil, nil), // states and digests do not shrink
 		connect.WithReadMaxBytes(maxMessageBytes),
 	)
 	url := "https://" + address
 	return &node{
-		address: address, url: url, web: web,
+		address: address, url: url, web: web, bearer: b,
 		LabServiceClient:      twinstepv1connect.NewLabServiceClient(web, url, options),
 		OperatorServiceClient: twinstepv1connect.NewOperatorServiceClient(web, url, options),
 		OverviewServiceClient: twinstepv1connect.NewOverviewServiceClient(web, url, options),
 	}
 }
 
-// bearer sends requests with the token's secret.
+// bearer sends requests with the token's secret, and keeps what the node says of itself.
 type bearer struct {
 	transport     *http.Transport
 	authorization string
+	header        atomic.Pointer[http.Header] // of the latest response
 }
 
-func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
+func (b *bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set("Authorization", b.authorization)
-	return b.transport.RoundTrip(r)
+	response, err := b.transport.RoundTrip(r)
+	if err == nil {
+		header := response.Header.Clone()
+		b.header.Store(&header)
+	}
+	return response, err
 }

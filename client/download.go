@@ -25,9 +25,12 @@ type IncompleteError struct {
 	Jobs        int // in the batch
 	Unended     int
 	NotAccepted int
-	// Alarmed outputs have been shown to be wrong. Recalled ones were saved, but are
-	// being checked again.
-	Alarmed, Recalled int
+	// Alarmed outputs have been shown to be wrong. Recalled ones were saved, but they or
+	// what they were built on are being checked again. Blocked ones were saved too, and wait
+	// for a check that cannot be made at present.
+	Alarmed, Recalled, Blocked int
+	// Lost outputs are on no node. The cluster computes them again if it can.
+	Lost int
 
 	// Stale counts the files that already had the name of one of those jobs.
 	// They were moved into StaleDir.
@@ -45,6 +48,12 @@ func (e *IncompleteError) Error() string {
 	}
 	if e.Recalled > 0 {
 		parts = append(parts, fmt.Sprintf("%d of %d outputs are recalled, and may yet prove wrong", e.Recalled, e.Jobs))
+	}
+	if e.Blocked > 0 {
+		parts = append(parts, fmt.Sprintf("%d of %d outputs wait for a recall that cannot be made at present, and may be wrong", e.Blocked, e.Jobs))
+	}
+	if e.Lost > 0 {
+		parts = append(parts, fmt.Sprintf("%d of %d outputs are lost from storage", e.Lost, e.Jobs))
 	}
 	return strings.Join(parts, "; ")
 }
@@ -67,35 +76,44 @@ func (c *Client) DownloadWithAlarms(ctx context.Context, batch, dir string) iter
 }
 
 func (c *Client) download(ctx context.Context, batch, dir string, alarmed bool) iter.Seq2[*pb.JobResult, error] {
-	wanted := func(r *pb.JobResult) bool { return accepted(r) && (alarmed || !r.Alarm) }
+	wanted := func(r *pb.JobResult) bool { return accepted(r) && !r.Lost && (alarmed || !r.Alarm) }
 	return each(func(yield func([]*pb.JobResult, error) bool) {
 		var missing IncompleteError
 		for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true, AlarmedOutputs: alarmed, Unended: true}) {
 			var ended []*pb.JobResult
 			if err == nil {
-				ended, err = missing.note(jobs, wanted, dir)
+				err = checkNames(jobs)
 			}
 			if err == nil {
-				err = c.saveAll(ctx, ended, wanted, dir)
+				err = c.saveAll(ctx, jobs, wanted, dir)
+			}
+			if err == nil {
+				ended, err = missing.note(jobs, wanted, dir)
 			}
 			if !yield(ended, err) || err != nil {
 				return
 			}
 		}
-		if missing.Unended+missing.NotAccepted+missing.Alarmed+missing.Recalled > 0 {
+		if missing.Unended+missing.NotAccepted+missing.Alarmed+missing.Recalled+missing.Blocked+missing.Lost > 0 {
 			yield(nil, &missing)
 		}
 	})
+}
+
+// The coordinators check names too, but this disk is not theirs.
+func checkNames(jobs []*pb.JobResult) error {
+	for _, job := range jobs {
+		if err := batchfile.CheckJobName(job.Name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // note counts the jobs that have no output, and clears their names in dir. It
 // returns the jobs that have ended.
 func (e *IncompleteError) note(jobs []*pb.JobResult, wanted func(*pb.JobResult) bool, dir string) (ended []*pb.JobResult, err error) {
 	for _, job := range jobs {
-		// The coordinators check names too, but this disk is not theirs.
-		if err := batchfile.CheckJobName(job.Name); err != nil {
-			return nil, err
-		}
 		e.Jobs++
 		if job.Result != nil {
 			ended = append(ended, job)
@@ -107,6 +125,10 @@ func (e *IncompleteError) note(jobs []*pb.JobResult, wanted func(*pb.JobResult) 
 			e.NotAccepted++
 		case job.Alarm:
 			e.Alarmed++
+		case job.Lost:
+			e.Lost++
+		case job.RecallBlocked:
+			e.Blocked++
 		case job.Recalled:
 			e.Recalled++
 		}
@@ -147,7 +169,9 @@ func (c *Client) saveAll(ctx context.Context, results []*pb.JobResult, wanted fu
 				if !wanted(r) {
 					continue
 				}
-				if err := c.saveOutput(ctx, r.Result, filepath.Join(dir, r.Name)); err != nil {
+				if err := c.saveOutput(ctx, r.Result, filepath.Join(dir, r.Name)); errors.Is(err, ErrLost) {
+					r.Lost = true // this download is the first to find that out
+				} else if err != nil {
 					return fmt.Errorf("the output of %s: %w", r.Name, err)
 				}
 			}

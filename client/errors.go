@@ -27,6 +27,9 @@ var (
 	ErrUnavailable = errors.New("cluster unavailable")
 	// ErrDamaged means that bytes do not match their digest.
 	ErrDamaged = errors.New("the bytes do not match their digest")
+	// ErrLost means that no node has the bytes. If they are an output, the cluster
+	// computes them again, and [Client.Wait] waits for that.
+	ErrLost = errors.New("the bytes are lost from storage")
 )
 
 // A JobError says why one job, and so its whole batch, was refused. It is a
@@ -78,7 +81,7 @@ func final(err error) error {
 
 // hopeless reports whether the node that gave err would only give it again.
 func hopeless(err error) bool {
-	return errors.Is(err, identity.ErrWrongCluster) || errors.Is(err, ErrDamaged) ||
+	return errors.Is(err, identity.ErrWrongCluster) || errors.Is(err, ErrDamaged) || errors.Is(err, ErrLost) ||
 		connect.CodeOf(err) == connect.CodeUnimplemented
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/retry"
 )
 
@@ -93,6 +94,7 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 		case a := <-answers:
 			if a.err == nil {
 				c.preferred.Store(int32(a.node))
+				c.learn(c.nodes[a.node].header.Load())
 				return a.value, nil
 			}
 			if err := ctx.Err(); err != nil {
@@ -106,7 +108,9 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 				since = time.Now() // a long transfer that breaks deserves a second go
 			}
 			t.running, t.hopeless, t.err = false, hopeless(a.err), cause(a.err)
-			if !anyTry(tries, func(t *try) bool { return !t.hopeless }) {
+			// A node that calls a blob lost has asked the others, so one try at each is enough.
+			lost := anyTry(tries, func(t *try) bool { return errors.Is(t.err, ErrLost) })
+			if !anyTry(tries, func(t *try) bool { return !t.hopeless && !(lost && t.err != nil) }) {
 				return none, c.unavailable("no coordinator can serve this", tries)
 			}
 			timer.Reset(betweenPasses.Pause(failures / len(tries)))
@@ -132,7 +136,7 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 				t.running = true
 				t.engaged.Store(false)
 				running.Go(func() {
-					ctx, cancel := s.watch(ctx, t, &taker)
+					ctx, cancel := s.watch(ctx, t, &taker, c.Addresses())
 					defer cancel()
 					value, err := do(ctx, c.nodes[i])
 					taker.CompareAndSwap(t, nil)
@@ -145,12 +149,13 @@ func call[T any](ctx context.Context, c *Client, s shape, do func(context.Contex
 }
 
 // watch returns the context of one try.
-func (s shape) watch(ctx context.Context, t *try, taker *atomic.Pointer[try]) (context.Context, context.CancelFunc) {
+func (s shape) watch(ctx context.Context, t *try, taker *atomic.Pointer[try], knownNodes []string) (context.Context, context.CancelFunc) {
 	trace := &httptrace.ClientTrace{GotFirstResponseByte: func() { t.engaged.Store(true) }}
 	if s.write {
 		var info connect.CallInfo
 		ctx, info = connect.NewClientContext(ctx)
 		info.RequestHeader().Set("Expect", "100-continue")
+		info.RequestHeader().Set(identity.KnownNodesHeader, identity.FormatNodes(knownNodes))
 		trace.Got1xxResponse = func(code int, _ textproto.MIMEHeader) error {
 			if code == http.StatusContinue && !taker.CompareAndSwap(nil, t) {
 				return errOvertaken

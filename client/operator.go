@@ -99,10 +99,36 @@ func (c *Client) CreateToken(ctx context.Context, role pb.Role, holder string, l
 // CreateLabToken is [Client.CreateToken] for a submitter or a reader that reaches
 // only one lab's batches and programs.
 func (c *Client) CreateLabToken(ctx context.Context, lab string, role pb.Role, holder string, lifetime time.Duration) (string, error) {
+	return c.createToken(ctx, &pb.CreateTokenRequest{Role: role, Holder: holder, Lab: lab}, lifetime)
+}
+
+// AddOwner is [Client.CreateToken] for a join token, and puts the owner in a party. If that
+// is "", a new owner is a party by itself, and a known one stays where it is.
+func (c *Client) AddOwner(ctx context.Context, owner, party string, lifetime time.Duration) (string, error) {
+	return c.createToken(ctx, &pb.CreateTokenRequest{Role: pb.Role_ROLE_JOIN, Holder: owner, Party: party}, lifetime)
+}
+
+// An Invitation lets volunteers join a party.
+type Invitation struct {
+	Party string
+	// Slots is the party's weight. It may be nil if the party exists.
+	Slots *uint32
+	// Uses is how many volunteers may join. Zero is for 50,000.
+	Uses uint32
+	// Lifetime is how long they may join for. Zero is for ever.
+	Lifetime time.Duration
+}
+
+// Invite returns one token that many volunteers can give to their workers.
+func (c *Client) Invite(ctx context.Context, i Invitation) (string, error) {
+	return c.createToken(ctx, &pb.CreateTokenRequest{Role: pb.Role_ROLE_INVITATION, Holder: i.Party, Slots: i.Slots, MaxUses: i.Uses}, i.Lifetime)
+}
+
+func (c *Client) createToken(ctx context.Context, request *pb.CreateTokenRequest, lifetime time.Duration) (string, error) {
 	token := c.token
 	token.Secret = identity.NewSecret()
 	digest := token.Secret.Digest()
-	request := &pb.CreateTokenRequest{SecretDigest: digest[:], Role: role, Holder: holder, Lab: lab, ExpiresAfterMs: lifetime.Milliseconds()}
+	request.SecretDigest, request.ExpiresAfterMs = digest[:], lifetime.Milliseconds()
 	if _, err := write(ctx, c, (*node).CreateToken, request); err != nil {
 		return "", err
 	}

@@ -56,8 +56,9 @@ func (c *Client) Outputs(ctx context.Context, batch string) iter.Seq2[Output, er
 	}
 }
 
-// WriteOutput writes one accepted job's output, once it has been checked against its
-// digest. That of an executable is a tar archive. It refuses an output that has an alarm.
+// WriteOutput writes one job's output, once it has been checked against its digest. That of
+// an executable is a tar archive. If the executable failed, it has the files that were
+// written until then. WriteOutput refuses an output that has an alarm.
 func (c *Client) WriteOutput(ctx context.Context, w io.Writer, batch, job string) error {
 	r, err := read(ctx, c, (*node).GetJob, &pb.GetJobRequest{Batch: batch, Job: job, Output: true})
 	if err != nil {
@@ -77,6 +78,16 @@ func (c *Client) WriteOutput(ctx context.Context, w io.Writer, batch, job string
 		_, err = io.Copy(w, data)
 	}
 	return err
+}
+
+// SaveOutput is like [Client.WriteOutput], but saves the output as [Client.Download] does.
+// It replaces whatever is at the path.
+func (c *Client) SaveOutput(ctx context.Context, batch, job, path string) error {
+	r, err := read(ctx, c, (*node).GetJob, &pb.GetJobRequest{Batch: batch, Job: job, Output: true})
+	if err != nil {
+		return err
+	}
+	return c.saveOutput(ctx, r.Job.GetResult(), path)
 }
 
 func (c *Client) resultPages(ctx context.Context, request *pb.ListResultsRequest) iter.Seq2[[]*pb.JobResult, error] {

@@ -34,6 +34,14 @@ func (c *Client) Owners(ctx context.Context) iter.Seq2[*pb.OwnerStatus, error] {
 	}))
 }
 
+// Parties yields every party, with its weight.
+func (c *Client) Parties(ctx context.Context) iter.Seq2[*pb.Party, error] {
+	return each(pages(ctx, func(ctx context.Context, page []byte) ([]*pb.Party, []byte, error) {
+		r, err := read(ctx, c, (*node).ListParties, &pb.ListPartiesRequest{Page: page})
+		return r.GetParties(), r.GetNextPage(), err
+	}))
+}
+
 // SuspendOwner takes all work from an owner's workers, and stops their word
 // from counting, or lifts that.
 func (c *Client) SuspendOwner(ctx context.Context, owner string, suspended bool) error {
@@ -47,8 +55,7 @@ func (c *Client) LimitOwner(ctx context.Context, owner string, workers uint32) e
 	return err
 }
 
-// DeclareOwner says how many slots an owner has, so that it is given that much work from
-// the start. Zero restores the default.
+// DeclareOwner says how many slots an owner adds to its party's weight. Zero takes it out.
 func (c *Client) DeclareOwner(ctx context.Context, owner string, slots uint32) error {
 	_, err := write(ctx, c, (*node).SetOwner, &pb.SetOwnerRequest{Name: owner, Slots: &slots})
 	return err
@@ -63,9 +70,16 @@ func (c *Client) Tokens(ctx context.Context) iter.Seq2[*pb.Token, error] {
 }
 
 // RevokeToken revokes the token with that id, for good. Workers that enrolled
-// with it are cut off until they enrol with another.
+// with it are barred until they enrol with another.
 func (c *Client) RevokeToken(ctx context.Context, id string) error {
 	_, err := write(ctx, c, (*node).RevokeTokens, &pb.RevokeTokensRequest{Which: &pb.RevokeTokensRequest_Id{Id: id}})
+	return err
+}
+
+// CloseInvitation has the invitation with that id expire now. Unlike [Client.RevokeToken],
+// it leaves the volunteers that have joined at work.
+func (c *Client) CloseInvitation(ctx context.Context, id string) error {
+	_, err := write(ctx, c, (*node).RevokeTokens, &pb.RevokeTokensRequest{Which: &pb.RevokeTokensRequest_Id{Id: id}, KeepVolunteers: true})
 	return err
 }
 

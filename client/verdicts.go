@@ -36,6 +36,9 @@ func (c *Client) WriteEvidence(ctx context.Context, w io.Writer, verdict uint64)
 	if err != nil {
 		return err
 	}
+	if err := c.CheckVersion(); err != nil { // or the file would claim a version that it does not have
+		return err
+	}
 	disk, release, err := c.Blobs(ctx)
 	if err != nil {
 		return err

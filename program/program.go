@@ -28,7 +28,12 @@ var ErrRefused = errors.New("input refused")
 // nothing of the program, which may well run elsewhere.
 var ErrUnfit = errors.New("this machine cannot run the program")
 
-// A Program starts instances. It is safe for concurrent use.
+// ErrUnrepeatable marks a failure of the program that another machine might not meet,
+// such as a step that runs out of time. Every other error of starting or stepping,
+// except [ErrUnfit], is the job's result: workers commit to it, and can be judged by it.
+var ErrUnrepeatable = errors.New("the failure may depend on the machine")
+
+// A Program starts instances. One that is built in must be safe for concurrent use.
 type Program interface {
 	// StateSize checks an input cheaply, and returns the size of its states.
 	StateSize(input []byte) (int, error)

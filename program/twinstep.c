@@ -47,7 +47,7 @@ struct request {
 
 /* yield stops the process with a result, and returns twinstep's next request. */
 static struct request *yield(uint64_t result) {
-	const uint64_t version = 0x317473206e697774; /* "twin st1" */
+	const uint64_t version = 0x327473206e697774; /* "twin st2" */
 	struct request *next;
 	__asm__ volatile("int3" : "=a"(next) : "a"(result), "d"(version) : "memory");
 	return next;
@@ -61,11 +61,10 @@ __attribute__((target("avx,aes"))) static uint64_t fingerprint(const __m128i *st
 #pragma GCC unroll 8
 		for (int i = 0; i < 8; i++)
 			lanes[i] = _mm_aesenc_si128(lanes[i], state[i]);
-	__m128i all = lanes[0];
-#pragma GCC unroll 8
-	for (int i = 1; i < 8; i++)
-		all = _mm_aesenc_si128(_mm_aesenc_si128(all, zero), lanes[i]);
-	all = _mm_aesenc_si128(_mm_aesenc_si128(all, zero), zero);
+#define FOLD(a, b) _mm_aesenc_si128(_mm_aesenc_si128(a, zero), b)
+	__m128i low = FOLD(FOLD(lanes[0], lanes[1]), FOLD(lanes[2], lanes[3]));
+	__m128i high = FOLD(FOLD(lanes[4], lanes[5]), FOLD(lanes[6], lanes[7]));
+	__m128i all = FOLD(FOLD(low, high), zero);
 	return _mm_cvtsi128_si64(_mm_aesenc_si128(all, zero));
 }
 

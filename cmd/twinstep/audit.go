@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -21,17 +22,17 @@ func auditCommand(a *cli.App) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "audit [BATCH [JOB]]",
 		Short: "Replay accepted jobs on trusted workers",
-		Long: `Replays the accepted jobs that meet all that you specify, and exits 1 if any replay
-differs. That means that two owners colluded, and suspends both. If the output differs
-too, the job gets an alarm. No result is rewritten.
-It also exits 1 if it ends before every replay has run, as when it is cancelled.
+		Long: `Recalls the accepted jobs that meet all that you specify, for a trusted replay each, and
+exits 1 if any replay differs. That means that two parties colluded, and suspends the owners
+who vouched. If the output differs too, the job gets an alarm. No result is rewritten.
+It also exits 1 if it ends before every replay has run.
 
-A job whose large input has been dropped cannot be replayed. An audit of its batch is
-refused; one of a worker or an owner goes on, and says how many it left out.
+An audit uses trusted workers when nothing else needs them, and carries on if you stop
+waiting. Until it ends, status counts its jobs as recalls of their batches, wait waits for
+them, and cancel gives them up. A job that has been replayed before is not replayed again.
 
-An audit is a batch of its own, which uses trusted workers when nothing else needs
-them. It carries on if you stop waiting; status, wait, results and cancel all take
-its name.`,
+A job cannot be replayed once its large input has gone with a dropped batch. The audit
+goes on without it, and says how many it left out.`,
 		Example: `  twinstep audit mon --share 0.01
   twinstep audit mon m00017
   twinstep audit --worker north-cloud/n17   # what it vouched for, in every batch`,
@@ -41,16 +42,21 @@ its name.`,
 	flags.StringVar(&request.Worker, "worker", "", "only jobs that this `WORKER` vouched for")
 	flags.StringVar(&request.Owner, "owner", "", "only jobs that a worker of this `OWNER` vouched for")
 	flags.Float64Var(&share, "share", 1, "draw this `SHARE` of them at random")
-	flags.StringVar(&request.Name, "name", "", "the audit's own `NAME` (default audit-DATE-RANDOM)")
 	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
 		args = append(args, "", "")
 		request.Batch, request.Job, request.Share = args[0], args[1], &share
-		audit, err := c.Audit(ctx, &request)
-		if err != nil {
-			return cli.WithHint(err, client.ErrExists, "Choose another --name, or leave it out.")
+		var audit *pb.AuditResponse
+		for latest, err := range c.Audit(ctx, &request) {
+			if err != nil {
+				return err
+			}
+			if audit == nil && latest.Open > 0 {
+				terminal.Note("Replaying %s. That carries on if you stop waiting.", terminal.Count(latest.Open, "job"))
+				sitOutOutages(command, c)
+			}
+			audit = latest
 		}
-		terminal.Note("Replaying %s as %s. That carries on if you stop waiting.", terminal.Count(audit.Jobs, "job"), audit.Name)
-		return await(ctx, a, command, c, audit)
+		return cmp.Or(show.Audit(a.Out, audit), auditError(audit))
 	})
 }
 
@@ -60,20 +66,16 @@ func alarmed(n uint32, status int, remedy string) error {
 }
 
 // auditError returns what is amiss with an audit that has ended, or nil.
-func auditError(command *cobra.Command, audit *pb.Batch) error {
-	status := cli.ExitFailed
-	if command.Name() == "wait" { // which has one status for every batch that falls short
-		status = cli.ExitNotAccepted
-	}
+func auditError(audit *pb.AuditResponse) error {
 	switch {
 	case audit.Alarms > 0:
-		return alarmed(audit.Alarms, status, fmt.Sprintf("`twinstep alarms` names the jobs and who vouched. `twinstep results %s --out DIR` has the true outputs.", audit.Name))
+		return alarmed(audit.Alarms, cli.ExitFailed, "`twinstep alarms` names the jobs and who vouched, and `twinstep retry BATCH` runs them again.")
 	case audit.WrongTraces > 0:
-		return cli.Exit(fmt.Errorf("%s went wrong on the way to the right output", terminal.Count(audit.WrongTraces, "accepted run")), status,
+		return cli.Exit(fmt.Errorf("%s went wrong on the way to the right output", terminal.Count(audit.WrongTraces, "accepted run")), cli.ExitFailed,
 			"Those who vouched are suspended, and `twinstep owners` names them.")
-	case audit.Accepted < audit.Jobs:
-		return cli.Exit(fmt.Errorf("%d of %s not replayed", audit.Jobs-audit.Accepted, terminal.Count(audit.Jobs, "job")), status,
-			fmt.Sprintf("`twinstep results %s` gives the reason for each. To check them, start another audit, under a new name.", audit.Name))
+	case audit.Confirmed < audit.Jobs:
+		return cli.Exit(fmt.Errorf("%d of %s not replayed", audit.Jobs-audit.Confirmed, terminal.Count(audit.Jobs, "job")), cli.ExitFailed,
+			"Their batch was cancelled, or their recalls are blocked: `twinstep status` says which. To check them, start another audit.")
 	}
 	return nil
 }

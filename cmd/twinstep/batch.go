@@ -13,6 +13,8 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/draw"
+	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -26,10 +28,10 @@ const (
 
 func submitCommand(a *cli.App) *cobra.Command {
 	var (
-		name, dir string
-		wait      bool
-		deadline  time.Duration
-		options   pb.BatchOptions
+		name, dir         string
+		wait              bool
+		deadline, runTime time.Duration
+		options           pb.BatchOptions
 	)
 	command := &cobra.Command{
 		Use:   "submit FILE --batch NAME",
@@ -58,6 +60,8 @@ the program reads. "input_file" names a file instead, relative to the batch file
 	flags.DurationVar(&deadline, "deadline", 0, "end the jobs that are left after this long as unresolved")
 	flags.Int32Var(&options.Priority, "priority", 0, "go ahead of batches with a lower `NUMBER`")
 	flags.Float64Var(&options.TrustedShare, "trusted-share", 0, "also run this `SHARE` of the jobs, 0 to 1, on a trusted worker")
+	flags.Float64Var(&options.DrawShare, "draw-share", 0, "draw each checker among this `SHARE` of the declared slots, 0.1 to 1 (default 0.5): more is safer, and slower")
+	flags.DurationVar(&runTime, "run-time", 0, "expect a run to take at least this long, if its first steps are no guide")
 	flags.BoolVar(&options.BothAtOnce, "both-at-once", false, "run each job's two attempts together: twice as fast for a small batch, but colluders can tell when they hold both")
 	command.MarkFlagRequired("batch")
 
@@ -72,7 +76,7 @@ the program reads. "input_file" names a file instead, relative to the batch file
 				return cli.BadInput(fmt.Errorf("--out: %w", err))
 			}
 		}
-		options.DeadlineAfterMs = deadline.Milliseconds()
+		options.DeadlineAfterMs, options.RunMs = deadline.Milliseconds(), runTime.Milliseconds()
 		b, err := submitFile(ctx, c, args[0], name, &options)
 		if err != nil {
 			return cli.WithHint(err, client.ErrExists, "Choose another name for --batch, or see `twinstep status %s`.", name)
@@ -103,6 +107,7 @@ func warnOfKeptOptions(b *pb.Batch, asked *pb.BatchOptions) (warned bool) {
 	differ("--priority", b.Options.GetPriority(), asked.Priority)
 	differ("--deadline", deadline(b.Options), deadline(asked))
 	differ("--trusted-share", b.Options.GetTrustedShare(), asked.TrustedShare)
+	differ("--draw-share", cmp.Or(b.Options.GetDrawShare(), draw.DefaultShare), cmp.Or(asked.DrawShare, draw.DefaultShare))
 	differ("--both-at-once", b.Options.GetBothAtOnce(), asked.BothAtOnce)
 	switch {
 	case asked.TrustedShare > b.Options.GetTrustedShare():
@@ -192,8 +197,10 @@ func waitCommand(a *cli.App) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "wait BATCH",
 		Short: "Wait until every job of a batch has its outcome",
-		Long: `Waits until every job has its outcome and no recall of one is open. It exits 3
-unless all were accepted and none has an alarm. If the batch is stuck, it says why.
+		Long: `Waits until every job has its outcome and no recall is open, of its own jobs or of those
+that they were built on. It exits 3 unless all were accepted, none has an alarm or a lost
+output, and no recall is blocked. If the batch is stuck, it says why.
+If the batch is paused, it says why and exits 3.
 Once it has found the batch, it sits out an outage of half an hour, unless
 --timeout says otherwise.`,
 		Example: `  twinstep wait mon && twinstep results mon --out outputs`,
@@ -208,11 +215,15 @@ Once it has found the batch, it sits out an outage of half an hour, unless
 	})
 }
 
-// follow shows a batch's progress, and returns it once it is settled.
-func follow(ctx context.Context, command *cobra.Command, c *client.Client, b *pb.Batch) (_ *pb.Batch, err error) {
+func sitOutOutages(command *cobra.Command, c *client.Client) {
 	if !command.Flags().Changed("timeout") {
 		c.Timeout = waitTimeout
 	}
+}
+
+// follow shows a batch's progress, and returns it once it is settled.
+func follow(ctx context.Context, command *cobra.Command, c *client.Client, b *pb.Batch) (_ *pb.Batch, err error) {
+	sitOutOutages(command, c)
 	var bar show.Progress
 	waiting, askedAt, ended := "", time.Now(), client.Ended(b)
 	for b, err = range c.Watch(ctx, b.Name) {
@@ -237,21 +248,28 @@ func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Cl
 	}
 	if a.Out.JSON {
 		err = show.Batches.Print(a.Out, show.These(b))
-	} else {
+	} else if b.Paused == "" {
 		a.Out.Line("%s ended after %s: %s.", b.Name, terminal.Between(b.SubmittedMs, b.EndedMs), show.Tally(b))
 	}
-	if err == nil && b.Audit {
-		return auditError(command, b)
-	}
-	if err == nil && b.Alarms > 0 {
+	switch {
+	case err != nil || client.Whole(b):
+		return err
+	case b.Paused != "":
+		return paused(b)
+	case b.Alarms > 0:
 		return alarmed(b.Alarms, cli.ExitNotAccepted,
 			fmt.Sprintf("`twinstep alarms %s` names the jobs and who vouched, and `twinstep retry %[1]s` runs them again.", b.Name))
-	}
-	if err == nil && b.Accepted < b.Jobs {
+	case b.Accepted < b.Jobs:
 		return cli.Exit(fmt.Errorf("%d of %s not accepted", b.Jobs-b.Accepted, terminal.Count(b.Jobs, "job")), cli.ExitNotAccepted,
 			fmt.Sprintf("`twinstep results %s` gives the reason for each, and `twinstep retry %[1]s` runs them again.", b.Name))
 	}
-	return err
+	return cli.Exit(errors.New(show.Unsettled(b)), cli.ExitNotAccepted, fmt.Sprintf("`twinstep report %s` says what to do.", b.Name))
+}
+
+// paused is the error that ends the wait for a paused batch.
+func paused(b *pb.Batch) error {
+	return cli.Exit(fmt.Errorf("%s is paused, with %s not started: %s", b.Name, terminal.Count(b.Jobs-b.Started, "job"), b.Paused), cli.ExitNotAccepted,
+		fmt.Sprintf("`twinstep resume %s` runs the rest, and `twinstep cancel %[1]s` gives them up.", b.Name))
 }
 
 // whyWaiting returns what holds a batch up, or "". The wait goes on even if no node can say.
@@ -266,11 +284,18 @@ func cancelCommand(a *cli.App) *cobra.Command {
 	return a.Listing(&cobra.Command{
 		Use:     "cancel BATCH",
 		Short:   "End a batch's remaining jobs as unresolved",
-		Long:    "Ends the jobs that have no outcome yet as unresolved, for good, and gives up the\nopen recalls. Results so far are kept.",
+		Long:    "Ends the jobs that have no outcome yet as unresolved, for good, and gives up checking\nthe results that are recalled or audited. Results so far are kept.",
 		Example: `  twinstep cancel mon`,
 		Args:    cli.Arguments("BATCH"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
+		before, err := c.Batch(ctx, args[0])
+		if err != nil {
+			return err
+		}
 		b, err := c.Cancel(ctx, args[0])
+		if err == nil && before.OpenRecalls+before.BlockedRecalls > before.LostOutputs {
+			terminal.Note("Warning: its recalled results are no longer checked, and may be wrong. See `twinstep report %s`.", b.Name)
+		}
 		if err == nil && client.Ended(b) < b.Jobs {
 			b, err = c.Wait(ctx, args[0]) // a large batch ends in instalments
 		}
@@ -285,6 +310,46 @@ func cancelCommand(a *cli.App) *cobra.Command {
 	})
 }
 
+func pauseCommand(a *cli.App) *cobra.Command {
+	return a.Listing(&cobra.Command{
+		Use:   "pause BATCH",
+		Short: "Start no more jobs of a batch for now",
+		Long: `Starts no more jobs of a batch until it is resumed. The jobs that have started run to
+their end, and a deadline goes on counting. "twinstep wait" exits 3 on a paused batch.
+
+A batch of 100 jobs or more begins with 20 that are drawn at random. It pauses by
+itself if all of those fail, unless it is a retry. Other jobs start while those 20 run,
+so more than 20 may have started by then.`,
+		Example: `  twinstep pause mon`,
+		Args:    cli.Arguments("BATCH"),
+	}, func(ctx context.Context, c *client.Client, args []string) error {
+		b, err := c.Pause(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if b.Paused == "" {
+			return fmt.Errorf("%s has no job left to start", b.Name)
+		}
+		return show.Batches.Print(a.Out, show.These(b))
+	})
+}
+
+func resumeCommand(a *cli.App) *cobra.Command {
+	return a.Listing(&cobra.Command{
+		Use:     "resume BATCH",
+		Short:   "Let a paused batch go on",
+		Long:    "Lets a paused batch go on. It will not pause by itself a second time.",
+		Example: `  twinstep resume mon && twinstep wait mon`,
+		Args:    cli.Arguments("BATCH"),
+	}, func(ctx context.Context, c *client.Client, args []string) error {
+		b, err := c.Resume(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return show.Batches.Print(a.Out, show.These(b))
+	})
+}
+
 func retryCommand(a *cli.App) *cobra.Command {
 	var (
 		name string
@@ -296,7 +361,12 @@ func retryCommand(a *cli.App) *cobra.Command {
 		Long: `Makes a new batch of the jobs of an ended one that are both-wrong or unresolved,
 or have an alarm. They keep their names, inputs and version of the program. The batch keeps its priority and
 trusted share, and has no deadline. Repeating the command changes nothing. A batch of that
-name that has these jobs already keeps its own options, and you are warned if they differ.`,
+name that has these jobs already keeps its own options, and you are warned if they differ.
+
+An alarm is passed on to the jobs that were built on the wrong output, and retry follows it.
+It first retries the earlier batches whose wrong outputs this one was built on, and afterwards
+the later ones that were built on this. Each becomes BATCH-retry, and is given the new outputs.
+So the command waits between them. If it is interrupted, the same command carries on.`,
 		Example: `  twinstep retry mon --wait
   twinstep results mon-retry --out outputs    # beside those of mon`,
 		Args: cli.Arguments("BATCH"),
@@ -309,15 +379,29 @@ name that has these jobs already keeps its own options, and you are warned if th
 		if err != nil {
 			return err
 		}
-		b, err := c.Retry(ctx, args[0], cmp.Or(name, args[0]+"-retry"))
-		switch {
-		case err != nil:
-			return cli.WithHint(err, client.ErrExists, "Choose another name with --batch.")
-		case b == nil:
-			terminal.Note("Every job of %s was accepted and none was run wrongly, so there is nothing to retry.", args[0])
-			return nil
+		name = cmp.Or(name, args[0]+"-retry")
+		var made []*pb.Batch
+		for b, err := range c.Retry(ctx, args[0], name) {
+			if err != nil {
+				return cli.WithHint(err, client.ErrExists, "Choose another name with --batch.")
+			}
+			sitOutOutages(command, c)
+			asked := b.Options
+			if made = append(made, b); labs.Short(b.Name) == labs.Short(name) {
+				asked = &pb.BatchOptions{Priority: ended.Options.GetPriority(), TrustedShare: ended.Options.GetTrustedShare(), DrawShare: ended.Options.GetDrawShare()}
+			}
+			if wait { // but only once the whole chain has been submitted
+				terminal.Note("%s The batch carries on if you stop waiting.", describeSubmission(b, asked))
+			} else if err := submitted(ctx, a, command, c, b, asked, false); err != nil {
+				return err
+			}
 		}
-		inherited := &pb.BatchOptions{Priority: ended.Options.GetPriority(), TrustedShare: ended.Options.GetTrustedShare()}
-		return submitted(ctx, a, command, c, b, inherited, wait)
+		if made == nil {
+			terminal.Note("Every job of %s was accepted and none was run wrongly, so there is nothing to retry.", args[0])
+		}
+		for i := 0; wait && i < len(made); i++ {
+			err = cmp.Or(err, await(ctx, a, command, c, made[i]))
+		}
+		return err
 	})
 }

@@ -15,9 +15,12 @@ func dropCommand(a *cli.App) *cobra.Command {
 	return a.Listing(&cobra.Command{
 		Use:   "drop BATCH",
 		Short: "Delete an old batch's outputs, and keep its record",
-		Long: `Deletes, for good, the outputs of a batch that has ended, and the large inputs that no
-other batch and no evidence needs. Its outcomes, digests, verdicts and evidence stay, and
-results prints the same lines as before.
+		Long: `Deletes, for good, the outputs of a batch that has ended, unless a later batch uses them.
+Its outcomes, digests, verdicts and evidence stay, and results prints the same lines as before.
+
+Its results can still be recalled. So its large inputs are kept until a day after the batch
+ended, and for as long as a recall needs them. Then they go too, unless another batch or
+evidence needs them.
 
 The space comes back in the background. What was stored in the last two hours stays
 on disk until it is that old.`,

@@ -15,7 +15,7 @@ import (
 
 const nativeHint = "Try it on Linux on x86-64, where ptrace is allowed."
 
-// childCommand is the child process in which a WebAssembly module runs.
+// childCommand is the child process that loads and runs a lab's program.
 func childCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:    sandbox.ChildCommand + " [MISBEHAVIOUR]",

@@ -128,8 +128,10 @@ func TestLargeStatesGoThroughADisputeInBoundedMemoryWhileSmallJobsFlow(t *testin
 		said, err := cluster.Workers()[0].Misdeeds()
 		return len(said) > 0, err
 	}))
-	hire(local.Worker{Name: "north"})
-	hire(local.Worker{Name: "south"})
+	for _, name := range []string{"north", "south"} {
+		hire(local.Worker{Name: name})
+		must(c.DeclareOwner(ctx, name, 4)) // only they have room for the large jobs, so they must hold the weight for a draw
+	}
 	for _, name := range []string{"east", "west"} {
 		hire(local.Worker{Name: name, MemoryBytes: 101e6})
 	}

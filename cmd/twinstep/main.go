@@ -31,7 +31,7 @@ func rootCommand(a *cli.App) *cobra.Command {
 	root := &cobra.Command{
 		Use:   "twinstep",
 		Short: "Run batch jobs on machines that nobody trusts, and accept only correct results",
-		Long: `twinstep runs each job on workers of two different owners. When they disagree,
+		Long: `twinstep runs each job on workers of two different parties. When they disagree,
 it finds the first step where they part, re-runs that one step, and names the
 worker at fault, with evidence that anyone can check.`,
 		Example: `  twinstep demo                                     # see it all happen, on this machine
@@ -53,10 +53,10 @@ worker at fault, with evidence that anyone can check.`,
 	heading("For a lab:",
 		sweepCommand(a), watch(submitCommand(a)), watch(statusCommand(a)), watch(waitCommand(a)), watch(reportCommand(a)),
 		watch(resultsCommand(a)), receiptCommand(a), checkpointCommand(a), dashboardCommand(a),
-		cancelCommand(a), retryCommand(a), jobCommand(a), verdictsCommand(a), evidenceCommand(a), programCommand(a), runCommand(a))
+		pauseCommand(a), resumeCommand(a), cancelCommand(a), retryCommand(a), jobCommand(a), verdictsCommand(a), evidenceCommand(a), programCommand(a), runCommand(a))
 	heading("For a worker's owner:", workerCommand(a), accountsCommand(a))
 	heading("For the operator:",
-		initCommand(a), coordinatorCommand(), clusterCommand(a), tokenCommand(a), ownerCommand(a), ownersCommand(a),
+		initCommand(a), coordinatorCommand(), clusterCommand(a), tokenCommand(a), ownerCommand(a), ownersCommand(a), partiesCommand(a),
 		workersCommand(a), auditCommand(a), alarmsCommand(a), historyCommand(a), dropCommand(a),
 		backupCommand(a), restoreCommand(a), drills.Drill(a), profileCommand(a))
 	const forAnyone = "For anyone:"

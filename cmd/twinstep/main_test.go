@@ -46,7 +46,7 @@ func TestScripts(t *testing.T) {
 		},
 		Condition: condition,
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"exits": exits, "until": until, "capture": capture, "write": write, "series": series, "accepted": accepted, "now": now,
+			"exits": exits, "until": until, "capture": capture, "write": write, "series": series, "accepted": accepted, "now": now, "rot": rot,
 		},
 	})
 }
@@ -128,4 +128,15 @@ func series(ts *testscript.TestScript, _ bool, args []string) {
 		text = fmt.Appendf(text, args[2]+"\n", i)
 	}
 	ts.Check(os.WriteFile(ts.MkAbs(args[0]), text, 0o600))
+}
+
+// rot DIR DIGEST overwrites every blob in a node's store with zeros, except the one named.
+func rot(ts *testscript.TestScript, _ bool, args []string) {
+	paths, err := filepath.Glob(filepath.Join(ts.MkAbs(args[0]), "??", "*"))
+	ts.Check(err)
+	for _, path := range paths {
+		if filepath.Base(path) != args[1] {
+			ts.Check(os.WriteFile(path, make([]byte, len(ts.ReadFile(path))), 0o600))
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 )
@@ -20,13 +21,15 @@ func programCommand(a *cli.App) *cobra.Command {
 }
 
 func programAddCommand(a *cli.App) *cobra.Command {
-	var limits programLimits
+	check := executableCheck{say: terminal.Note, takeAdvice: func(string) bool { return false }}
+	limits := &check.limits
 	command := a.Listing(&cobra.Command{
 		Use:   "add NAME FILE...",
 		Short: "Store a program, for jobs to name",
 		Long: `With --function, stores an ordinary executable for Linux on x86-64, with the shared
 libraries that it uses on this machine. Workers run it in a jail. "program check" says
-what to give as --every.
+what to give as --every. First it makes that check, on the job that --arg, --file and
+--input describe. This also runs the executable OUTSIDE the jail, with your rights.
 
 Otherwise it stores the builds of a program that is written to twinstep.h: a WebAssembly
 module, an executable that is linked statically with twinstep.c, or both. They must give
@@ -34,7 +37,7 @@ the same bits.
 
 The builds and the limits together have one digest. A job that says NAME is pinned,
 when it is submitted, to the version added last; one that says NAME@DIGEST chooses.`,
-		Example: `  twinstep program add gyre build/mitgcmuv --function forward_step --every 20
+		Example: `  twinstep program add gyre build/mitgcmuv --function forward_step --every 20 --file input
   twinstep program add ice ice.wasm
   twinstep program add ice ice ice.wasm`,
 		Args: cobra.MinimumNArgs(2),
@@ -43,13 +46,18 @@ when it is submitted, to the version added last; one that says NAME@DIGEST choos
 		if err != nil {
 			return err
 		}
+		if limits.function != "" {
+			if err := check.beforeAdding(ctx, args[1:]); err != nil {
+				return err
+			}
+		}
 		added, err := c.AddProgram(ctx, args[0], client.Program{Builds: b.Builds, MemoryBytes: b.MemoryBytes, StepLimit: limits.step, DiskBytes: b.DiskBytes})
 		if err != nil {
 			return err
 		}
 		return show.Programs.Print(a.Out, show.These(added))
 	})
-	limits.addFlags(command)
+	check.addFlags(command)
 	return command
 }
 

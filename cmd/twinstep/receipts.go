@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/storage/receipt"
 )
 
@@ -80,6 +81,15 @@ the last checkpoint under $XDG_STATE_HOME/twinstep, or ~/.local/state/twinstep.`
 	})
 }
 
+// unverified words a failure of `verify`. A file of another version may well be sound.
+func unverified(name string, err error) error {
+	if errors.Is(err, format.ErrOtherVersion) {
+		return cli.Exit(fmt.Errorf("cannot check %s: %w", name, err), cli.ExitFailed,
+			"That says nothing for or against it. Check it with the version of twinstep that its cluster ran.")
+	}
+	return fmt.Errorf("%s proves nothing: %w", name, err)
+}
+
 // verifyReceipt is the half of `verify` that is for receipts.
 func verifyReceipt(a *cli.App, file io.Reader, name, output string, checkCA func(identity.Pin) error) error {
 	text, err := io.ReadAll(io.LimitReader(file, receipt.MaxBytes))
@@ -88,7 +98,7 @@ func verifyReceipt(a *cli.App, file io.Reader, name, output string, checkCA func
 	}
 	r, err := receipt.Verify(text)
 	if err != nil {
-		return fmt.Errorf("%s proves nothing: %w", name, err)
+		return unverified(name, err)
 	}
 	if err := checkCA(r.Checkpoint.CA); err != nil {
 		return err

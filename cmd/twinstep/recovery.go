@@ -23,14 +23,21 @@ func backupCommand(a *cli.App) *cobra.Command {
 		Short: "Save a running cluster's ledger and blobs",
 		Long: `Saves everything that was confirmed before it started, while the cluster carries on.
 FILE is replaced only once the new backup has been read back and checked. It holds
-every input and output, but no key: keep the directory from init as well.`,
+every input and output, but no key: keep the directory from init as well.
+
+If the new backup lacks a blob, or FILE has more outcomes or is from another cluster or
+version, this exits 1 and leaves FILE as it is. What could be saved is then in
+FILE.incomplete-TIME. The same holds if a node fails, so that the backup must begin
+again, and a batch was dropped meanwhile. So let a backup end before you drop a batch.`,
 		Example: `  twinstep backup "twinstep-$(date +%F).tar" --token-file config/admin.token`,
 		Args:    cli.Arguments("FILE"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		ctx, stop := cli.Interruptible(ctx)
 		defer stop()
 		manifest, err := c.Backup(ctx, args[0])
-		if err == nil {
+		if _, poorer := errors.AsType[*client.PoorerBackupError](err); poorer {
+			return cli.Exit(err, cli.ExitFailed, "Keep the earlier backups: they may hold the only copy of what is missing. See docs/recovery.md.")
+		} else if err == nil {
 			describeBackup(a, "Saved and checked", manifest)
 		}
 		return err
@@ -60,6 +67,9 @@ empty directories. Whatever happened after the backup is forgotten.`,
 				return fmt.Errorf("cannot restore %s: %w", args[0], err)
 			}
 			describeBackup(a, "Restored", manifest)
+			if manifest.LostBlobs > 0 {
+				terminal.Note("Warning: it lacks %s that no node had. The log of the node that made it names them.", terminal.Count(manifest.LostBlobs, "blob"))
+			}
 			a.Out.Line("Start one node on %s, and every other on an empty directory.", dataDir)
 			return nil
 		},
@@ -72,7 +82,4 @@ empty directories. Whatever happened after the backup is forgotten.`,
 func describeBackup(a *cli.App, done string, m client.Manifest) {
 	a.Out.Line("%s the cluster %s as of %s: a ledger of %.1f MB, and %s of %.1f MB.",
 		done, m.CA, m.Taken.Format(time.RFC3339), float64(m.LedgerBytes)/1e6, terminal.Count(m.Blobs, "blob"), float64(m.BlobBytes)/1e6)
-	if m.LostBlobs > 0 {
-		terminal.Note("Warning: it lacks %s that no node had. The log of the node that made it names them.", terminal.Count(m.LostBlobs, "blob"))
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
@@ -57,16 +58,22 @@ func (s *site) hire(name, misbehave string) *local.Process {
 	return p
 }
 
-// twinstep runs a command as the operator, and returns all that it printed.
+// try runs a command as the operator, and returns all that it printed.
+func (s *site) try(args ...string) (string, error) {
+	cmd := exec.CommandContext(s.t.Context(), "twinstep", args...)
+	cmd.Dir, cmd.Env = s.dir, append(os.Environ(), cli.TokenVariable+"="+s.Token, "XDG_STATE_HOME="+s.dir)
+	output, err := cmd.CombinedOutput()
+	return string(output), err
+}
+
+// twinstep is try for a command that must succeed.
 func (s *site) twinstep(args ...string) string {
 	s.t.Helper()
-	cmd := exec.CommandContext(s.t.Context(), "twinstep", args...)
-	cmd.Dir, cmd.Env = s.dir, append(os.Environ(), cli.TokenVariable+"="+s.Token)
-	output, err := cmd.CombinedOutput()
+	output, err := s.try(args...)
 	if err != nil {
 		s.t.Fatalf("twinstep %v: %v\n%s", args, err, output)
 	}
-	return string(output)
+	return output
 }
 
 func (s *site) submit(w *promise.Witness, name string, jobs, side int) *promise.Batch {
@@ -173,6 +180,23 @@ func TestARestoreBringsBackEveryResultBlobAndPieceOfEvidence(t *testing.T) {
 	s.must(s.Coordinators[1].Wipe()) // the others must have it all by now
 	s.run("after", blobSide)
 	s.checkPromises()
+}
+
+func TestARestoredClusterFreesWhatIsDropped(t *testing.T) {
+	s := newSite(t, 1)
+	s.run("large", blobSide)
+	s.twinstep("backup", "backup.tar") // which has its own pin on the blobs in it
+	node := s.Coordinators[0]
+	s.must(node.Wipe())
+	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	digest := s.witness.Record().Batches[0].Last().Results[0].SHA256
+	path := filepath.Join(node.Disk(), "blobs", digest[:2], digest)
+	s.must(os.Chtimes(path, time.Time{}, time.Now().Add(-24*time.Hour)), node.Start())
+	s.twinstep("drop", "large")
+	s.must(s.Until(t.Context(), "the output to be deleted", func() (bool, error) {
+		_, err := os.Stat(path)
+		return err != nil, nil
+	}))
 }
 
 func TestAttemptsThatARestoreNumbersAgainBlameNobody(t *testing.T) {
@@ -289,14 +313,28 @@ func TestALostMajorityIsRebuiltFromTheSurvivorOnlyOnTheOperatorsWord(t *testing.
 	s.checkPromises()
 }
 
-func TestABlobThatEveryNodeHasLostDoesNotStopABackupOfTheRest(t *testing.T) {
+func TestABackupThatLacksABlobFailsAndSavesTheRestBesideTheEarlierOne(t *testing.T) {
 	s := newSite(t, 1)
 	s.run("large", blobSide)
+	s.twinstep("backup", "backup.tar")
+	s.north.Kill() // so that nobody computes the output again
+	s.south.Kill()
 	s.Coordinators[0].Kill()
 	look := s.witness.Record().Batches[0].Last()
 	digest := look.Results[0].SHA256
 	s.must(os.Remove(filepath.Join(s.Coordinators[0].Disk(), "blobs", digest[:2], digest)), s.Coordinators[0].Start())
-	if output := s.twinstep("backup", "backup.tar"); !strings.Contains(output, "lacks 1 blob") || !strings.Contains(output, "and 3 blobs") {
+	if output, err := s.try("backup", "backup.tar"); err == nil || !strings.Contains(output, "no node has 1 of its 4 blobs") {
+		t.Error(output, err)
+	}
+
+	if output := s.twinstep("restore", "backup.tar", "--data", "earlier"); !strings.Contains(output, "and 4 blobs") {
+		t.Error(output)
+	}
+	rest, _ := filepath.Glob(filepath.Join(s.dir, "backup.tar.incomplete-*"))
+	if len(rest) != 1 {
+		t.Fatalf("the rest was saved as %v", rest)
+	}
+	if output := s.twinstep("restore", rest[0], "--data", "rest"); !strings.Contains(output, "lacks 1 blob") || !strings.Contains(output, "and 3 blobs") {
 		t.Error(output)
 	}
 }

@@ -22,7 +22,7 @@ func reportCommand(a *cli.App) *cobra.Command {
 		Short: "Say whether a batch can be trusted, and why",
 		Long: `Gives a plain answer, and then the reasons: what was accepted, who was convicted or
 refuted, what was recalled, which outputs have an alarm, and how much still rests on
-two owners not colluding. With --json, "answer" is one of:
+two parties not colluding. With --json, "answer" is one of:
 
   yes          every job is accepted, and nothing is known against any result
   partly       the same, but some jobs have no result

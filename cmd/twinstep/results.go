@@ -34,8 +34,9 @@ With --out, it saves each accepted output that has no alarm as DIR/NAME, checked
 against its digest. For an executable that is a folder of the files that it wrote,
 and the digest is that of what sha256sum prints for them, sorted by name.
 People then see only the jobs that fell short; --json still lists all.
-It exits 3 if a job has no output, because it has not ended, was not accepted or has
-an alarm. It also exits 3 while an output that it saved is being checked again.
+It exits 3 if a job has no output, because it has not ended, was not accepted, has
+an alarm or is lost. It also exits 3 while an output that it saved, or one that it was
+built on, has a recall that is open or blocked.
 An older file with such a job's name is moved into a hidden folder in DIR, so that
 it cannot pass for this batch's output.`,
 		Example: `  twinstep results mon --out outputs
@@ -72,7 +73,7 @@ func checkOutputFolder(dir string) error {
 }
 
 // awaitOutputs waits for a batch and saves its outputs. It waits again if a result
-// has been recalled in between.
+// has been recalled in between, or the download is the first to find an output lost.
 func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch, dir string) (err error) {
 	// To a workflow engine, a folder that a killed command has left is a finished step.
 	draft := dir
@@ -81,15 +82,17 @@ func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *cl
 		defer os.RemoveAll(draft)
 	}
 	for recalled := true; recalled; {
-		if _, err := follow(ctx, command, c, b); err != nil {
+		if b, err = follow(ctx, command, c, b); err != nil {
 			return err
+		} else if b.Paused != "" {
+			return paused(b)
 		}
 		err = download(ctx, a, c, b.Name, draft, dir, false)
 		missing, incomplete := errors.AsType[*client.IncompleteError](err)
 		if err != nil && !incomplete {
 			return err
 		}
-		recalled = incomplete && missing.Recalled > 0
+		recalled = incomplete && (missing.Recalled > 0 || missing.Lost > int(b.LostOutputs))
 	}
 	if draft != dir {
 		return cmp.Or(os.Rename(draft, dir), err)
@@ -126,7 +129,10 @@ func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir, sho
 		terminal.Note("Moved %s into %s, since %s has no output of the same name.", terminal.Count(missing.Stale, "older file"), missing.StaleDir, batch)
 	}
 	hint := fmt.Sprintf("`twinstep retry %s` runs those jobs again.", batch)
-	if missing.Unended+missing.Recalled > 0 {
+	if missing.Blocked > 0 {
+		hint = fmt.Sprintf("`twinstep report %s` says what to do.", batch)
+	}
+	if missing.Unended+missing.Recalled+missing.Lost > 0 {
 		hint = fmt.Sprintf("Run `twinstep wait %s`, and then this command again.", batch)
 	}
 	return cli.Exit(missing, cli.ExitNotAccepted, hint)
@@ -143,16 +149,36 @@ func warnOfOtherFiles(dir, batch string, ours map[string]bool) {
 }
 
 func jobCommand(a *cli.App) *cobra.Command {
-	return a.Listing(&cobra.Command{
-		Use:     "job BATCH JOB",
-		Short:   "Tell one job's story: who ran it, who disagreed, and how it ended",
-		Example: `  twinstep job mon m00417`,
-		Args:    cli.Arguments("BATCH", "JOB"),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
+	var out string
+	command := &cobra.Command{
+		Use:   "job BATCH JOB",
+		Short: "Tell one job's story: who ran it, who disagreed, and how it ended",
+		Long: `Tells one job's story. With --out it also saves the job's output. If an executable
+has failed, that is the folder of the files that it wrote until then.`,
+		Example: `  twinstep job mon m00417
+  twinstep job mon m00418 --out crashed`,
+		Args: cli.Arguments("BATCH", "JOB"),
+	}
+	command.Flags().StringVar(&out, "out", "", "save the job's output, or the files of a job that failed, at `PATH`")
+	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
+		if err := checkUnused(out); err != nil {
+			return err
+		}
 		r, err := c.Job(ctx, args[0], args[1])
 		if err != nil {
 			return cli.WithHint(err, client.ErrNotFound, "`twinstep status` lists the batches, and `twinstep results BATCH` the jobs that have ended.")
 		}
-		return show.Story(a.Out, args[0], r)
+		if err := show.Story(a.Out, args[0], r); err != nil || out == "" {
+			return err
+		}
+		return c.SaveOutput(ctx, args[0], args[1], filepath.Clean(out))
 	})
+}
+
+// checkUnused keeps a mistyped --out, such as the folder of the inputs, from being replaced.
+func checkUnused(path string) error {
+	if inside, _ := os.ReadDir(path); len(inside) > 0 {
+		return cli.BadInput(fmt.Errorf("--out: %s is not empty", path))
+	}
+	return nil
 }

@@ -89,9 +89,11 @@ func (t *trial) readInput() ([]byte, error) {
 }
 
 // builds returns, by platform, those among the files that may run here. The name
-// of a built-in program will do for a file. It describes them in spec.
+// of a built-in program will do, if there is no such file. It describes them in spec.
 func (t *trial) builds(ctx context.Context, h *sandbox.Sandbox, files []string, spec *pb.Spec) (map[string]sandbox.Runner, error) {
-	if digest, ok := builtin.ByName(files[0]); ok && len(files) == 1 {
+	info, err := os.Stat(files[0])
+	isFile := err == nil && !info.IsDir() || t.limits.function != ""
+	if digest, ok := builtin.ByName(files[0]); ok && len(files) == 1 && !isFile {
 		runner, err := h.Open(&pb.Spec{Program: digest}, nil)
 		return map[string]sandbox.Runner{"this binary": runner}, err
 	}
@@ -123,7 +125,7 @@ func refusedIsBadInput(err error) error {
 }
 
 func programCheckCommand(a *cli.App) *cobra.Command {
-	var t trial
+	var t executableCheck
 	command := &cobra.Command{
 		Use:   "check FILE... --input TEXT",
 		Short: "Find hidden state and nondeterminism before a night does",
@@ -131,8 +133,10 @@ func programCheckCommand(a *cli.App) *cobra.Command {
 sums, and compares every state, between the builds too. It names the first step that
 differs. It needs no cluster.
 
-With --function it tries an unmodified executable in the jail, says what commitment
-will cost and what to give as --every, and warns of instructions that cannot be pinned.`,
+With --function it tries an unmodified executable in the jail, and says what to give as
+--every. Then it runs the job as a worker would, and once more OUTSIDE the jail, with your
+rights. It compares their times and their files, and shows where those differ. It exits 1
+unless further runs show that each difference comes from the clock, the processor or chance.`,
 		Example: `  twinstep program check build/ebm --function advance --file ebm.nml
   twinstep program check ice.wasm --input 'floes=100 seed=1'
   twinstep program check ice.wasm ice --input-file arctic.bin --steps 50`,
@@ -141,6 +145,14 @@ will cost and what to give as --every, and warns of instructions that cannot be 
 	t.addFlags(command)
 	command.Flags().Uint64Var(&t.steps, "steps", 1000, "take this many steps")
 	command.RunE = func(cmd *cobra.Command, files []string) error {
+		if t.limits.function != "" {
+			t.takeAdvice = func(flag string) bool { return !cmd.Flags().Changed(flag) }
+			t.say = func(format string, args ...any) {
+				a.Out.Line(format, args...)
+				a.Out.Flush() // the next run may take a while
+			}
+			return t.run(cmd.Context(), files)
+		}
 		if t.steps < 2 || t.steps > sandbox.MaxCheckedSteps {
 			return cli.BadInput(fmt.Errorf("--steps must be from 2 to %d", sandbox.MaxCheckedSteps))
 		}
@@ -149,9 +161,6 @@ will cost and what to give as --every, and warns of instructions that cannot be 
 			return err
 		}
 		defer release()
-		if t.limits.function != "" {
-			return tryExecutable(cmd.Context(), a, builds, job, &t.limits)
-		}
 		err = sandbox.Check(cmd.Context(), builds, job, t.steps)
 		if flaw, ok := errors.AsType[*sandbox.Flaw](err); ok {
 			return cli.Exit(err, cli.ExitFailed, flaw.Cause)
@@ -175,7 +184,8 @@ func runCommand(a *cli.App) *cobra.Command {
 		Short: "Replay one job on this machine",
 		Long: `Fetches a job's program and input, runs it here to its end or to --steps, and prints
 the SHA-256 of that state. It exits 1 if the cluster accepted another output. For an
-executable it prints the SHA-256 of its files' listing, as results does.
+executable it prints the SHA-256 of its files' listing, as results does. If an
+executable fails, --out gets the files that it wrote until then.
 
 With --program it runs a job of your own, and needs no cluster.`,
 		Example: `  twinstep run mon m00001
@@ -230,6 +240,9 @@ func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name strin
 	if err != nil {
 		return err
 	}
+	if err := c.CheckVersion(); err != nil {
+		return err
+	}
 	spec := found.Job.Spec
 	accepted, _ := content.OfResult(found.Job.Result)
 	if stopEarly && t.steps > spec.Steps {
@@ -251,12 +264,14 @@ func replay(ctx context.Context, a *cli.App, c *client.Client, batch, name strin
 	}
 	defer release()
 	digest, err := walk(ctx, a, runner, trace.Job{Task: &pb.Task{Spec: spec}, Input: input, Disk: disk}, out)
+	const hint = "Run `twinstep program check` on this machine, and then `twinstep audit` to have the cluster replay it."
 	switch {
+	case err == nil && content.Failed(found.Job.Result) && spec.Steps >= found.Job.Result.GetFailedStep():
+		return cli.Exit(errors.New("the job has run to its end here, but the cluster says that it fails"), cli.ExitFailed, hint)
 	case err != nil || accepted == nil:
 		return err
 	case digest != hex.EncodeToString(accepted):
-		return cli.Exit(fmt.Errorf("the cluster accepted another output, %x", accepted), cli.ExitFailed,
-			"Run `twinstep program check` on this machine, and then `twinstep audit` to have the cluster replay it.")
+		return cli.Exit(fmt.Errorf("the cluster accepted another output, %x", accepted), cli.ExitFailed, hint)
 	}
 	terminal.Note("That is the output that the cluster accepted.")
 	return nil
@@ -270,6 +285,9 @@ func walk(ctx context.Context, a *cli.App, runner sandbox.Runner, job trace.Job,
 	}
 	if err != nil {
 		return "", err
+	}
+	if end.Failure != "" {
+		return "", errors.New(end.Failure)
 	}
 	if digest = fmt.Sprintf("%x", sha256.Sum256(end.State)); end.Files != nil {
 		digest = hex.EncodeToString(end.Files.Sha256)
@@ -288,9 +306,8 @@ func saveEnding(end sandbox.Ending, disk pack.Disk, path string) error {
 	if end.Files == nil {
 		return os.WriteFile(path, end.State, 0o666)
 	}
-	// A mistyped path, such as the folder of the inputs, must not be replaced.
-	if inside, _ := os.ReadDir(path); len(inside) > 0 {
-		return cli.BadInput(fmt.Errorf("--out: %s is not empty", path))
+	if err := checkUnused(path); err != nil {
+		return err
 	}
 	output, err := pack.Bytes(disk, end.Output)
 	if err != nil {

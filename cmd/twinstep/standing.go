@@ -81,12 +81,12 @@ func ownerActions(a *cli.App) []*cobra.Command {
 			func(ctx context.Context, c *client.Client, args []string) error {
 				return c.SuspendOwner(ctx, args[0], true)
 			}),
-		action("resume", "Lift a suspension", "That may be one that a wrong result brought about. It also ends the recall of the owner's\nnew results. Holds on single workers stay as they are.", "%s may work again.",
+		action("resume", "Lift a suspension", "That may be one that a wrong result brought about. It also ends the doubt about the\nowner's party. Holds on single workers stay as they are.", "%s may work again.",
 			func(ctx context.Context, c *client.Client, args []string) error {
 				return c.SuspendOwner(ctx, args[0], false)
 			}),
 		action("revoke", "Revoke all of an owner's join tokens",
-			"Its workers are cut off at once, until they enrol with a new token from `twinstep owner add`.",
+			"Its workers are barred at once, until they enrol with a new token from `twinstep owner add`.",
 			"The tokens of %s are revoked.",
 			func(ctx context.Context, c *client.Client, args []string) error {
 				return c.RevokeOwnerTokens(ctx, args[0])
@@ -107,30 +107,12 @@ func ownersCommand(a *cli.App) *cobra.Command {
 	return a.Listing(&cobra.Command{
 		Use:   "owners",
 		Short: "List the owners and their standing",
-		Long: `Sums up each owner's workers. FAULTS are proved, and convict a worker. DRIFTS are
-honest numerical differences, and too many bench it. SUSPICION is what timeouts earn,
-and a suspect worker gets less work. Only faults are blame.
-
-HELD-BACK is how many of the SLOTS that an owner offers get no work yet. An owner earns
-more as others confirm its results, or at once with ` + "`twinstep owner add NAME --slots N`.",
+		Long: `Sums up each owner's workers, and counts those that are LIMITED or BARRED. FAULTS are
+proved, and bar a worker. DRIFTS are honest numerical differences, and SUSPICION is what
+timeouts earn. Too much of either limits a worker. Only faults are blame.`,
 		Example: `  twinstep owners`,
 		Args:    cli.Arguments(),
 	}, func(ctx context.Context, c *client.Client, _ []string) error {
-		var held *pb.OwnerStatus
-		err := show.Owners.Print(a.Out, func(yield func(*pb.OwnerStatus, error) bool) {
-			for owner, err := range c.Owners(ctx) {
-				if err == nil && show.HeldBack(owner) > 0 {
-					held = owner
-				}
-				if !yield(owner, err) {
-					return
-				}
-			}
-		})
-		if held != nil {
-			terminal.Note("Slots are held back until their owner's results are confirmed. If %s really has %d, run `twinstep owner add %[1]s --slots %[2]d`.",
-				held.Owner.GetName(), held.OnlineSlots)
-		}
-		return err
+		return show.Owners.Print(a.Out, c.Owners(ctx))
 	})
 }

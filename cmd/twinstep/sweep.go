@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -8,9 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func sweepCommand(a *cli.App) *cobra.Command {
@@ -24,9 +28,9 @@ func sweepCommand(a *cli.App) *cobra.Command {
 		Files []batchfile.File `json:"files,omitempty"`
 	}
 	var (
-		arguments, paths []string
-		asFile, after    string
-		asArgs           bool
+		arguments, paths, taken []string
+		asFile, after           string
+		asArgs                  bool
 	)
 	command := &cobra.Command{
 		Use:   "sweep PROGRAM INPUT --steps N",
@@ -42,68 +46,123 @@ Each job is named after its values, such as seed=7,wind=100.
 
 An executable gets INPUT on its standard input, unless --as-file or --as-args says
 otherwise. With --after, each job is also given the output of the job of the same
-name in an earlier batch.`,
+name in an earlier batch. With --take it gets only the files that you name, and NAME=FILE
+renames one. If there is a token, --after also asks the cluster which of the earlier
+jobs have failed. It leaves those out, and names each on standard error.`,
 		Example: `  twinstep sweep ocean 'nx=16 ny=16 seed={1..50} wind={50,100}' --steps 200000 |
     twinstep submit - --batch winds --wait
-  twinstep sweep gyre "$(cat data.template)" --as-file data --file input/ --after mon --steps 720`,
+  twinstep sweep gyre "$(cat data.template)" --as-file data --file input/ --steps 720 \
+    --after mon --take restart.in=restart.out`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 2 {
 				return errors.New("INPUT is one argument: put it in single quotes")
 			}
 			return cli.Arguments("PROGRAM", "INPUT")(cmd, args)
 		},
-		RunE: func(_ *cobra.Command, args []string) error {
-			if job.Steps < 1 {
-				return cli.BadInput(errors.New("--steps must be at least 1"))
-			}
-			jobs, err := batchfile.Sweep(args[1])
-			if err != nil {
+	}
+	// write leaves out the jobs that have a reason among the failures.
+	write := func(args []string, failures map[string]string) error {
+		if job.Steps < 1 {
+			return cli.BadInput(errors.New("--steps must be at least 1"))
+		}
+		jobs, err := batchfile.Sweep(args[1])
+		if err != nil {
+			return cli.BadInput(err)
+		}
+		// Half a sweep, piped to submit, would pass for a whole one.
+		for name := range jobs {
+			if err := batchfile.CheckJobName(name); err != nil {
 				return cli.BadInput(err)
 			}
-			// Half a sweep, piped to submit, would pass for a whole one.
-			for name := range jobs {
-				if err := batchfile.CheckJobName(name); err != nil {
-					return cli.BadInput(err)
-				}
+		}
+		job.Program = args[0]
+		var shared []batchfile.File
+		for _, path := range paths {
+			f := batchfile.ParseFile(path)
+			if f.Path, err = filepath.Abs(f.Path); err != nil { // the batch file may be kept anywhere
+				return err
 			}
-			job.Program = args[0]
-			var shared []batchfile.File
-			for _, path := range paths {
-				f := batchfile.ParseFile(path)
-				if f.Path, err = filepath.Abs(f.Path); err != nil { // the batch file may be kept anywhere
-					return err
-				}
-				shared = append(shared, f)
+			shared = append(shared, f)
+		}
+		for name, input := range jobs {
+			job.Name, job.Args, job.Files = name, slices.Clip(arguments), slices.Clip(shared)
+			if reason, failed := failures[name]; failed {
+				terminal.Note("Leaving out %s, which has no output in %s: %s", name, after, reason)
+				continue
 			}
-			for name, input := range jobs {
-				job.Name, job.Args, job.Files = name, slices.Clip(arguments), slices.Clip(shared)
-				if after != "" {
-					job.Files = append(job.Files, batchfile.File{OutputOf: after + "/" + name})
-				}
-				switch {
-				case asFile != "":
-					input = strings.TrimSuffix(input, "\n") + "\n" // which a shell's $(...) has dropped
-					job.Files = append(job.Files, batchfile.File{Name: asFile, Text: &input})
-				case asArgs:
-					job.Args = append(job.Args, strings.Fields(input)...)
-				default:
-					job.Input = input
-				}
-				if err := terminal.WriteJSON(a.Out, job); err != nil {
-					return err
-				}
+			if after != "" {
+				job.Files = append(job.Files, inherited(after+"/"+name, taken)...)
 			}
-			return nil
-		},
+			switch {
+			case asFile != "":
+				input = strings.TrimSuffix(input, "\n") + "\n" // which a shell's $(...) has dropped
+				job.Files = append(job.Files, batchfile.File{Name: asFile, Text: &input})
+			case asArgs:
+				job.Args = append(job.Args, strings.Fields(input)...)
+			default:
+				job.Input = input
+			}
+			if err := terminal.WriteJSON(a.Out, job); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	a.Remote(command, func(ctx context.Context, c *client.Client, args []string) error {
+		failures, err := failuresOf(ctx, c, after)
+		if err != nil {
+			return err
+		}
+		return write(args, failures)
+	})
+	withCluster := command.RunE
+	command.RunE = func(cmd *cobra.Command, args []string) error {
+		switch {
+		case after == "" && len(taken) > 0:
+			return cli.BadInput(errors.New("--take goes with --after"))
+		case after != "" && a.HasToken():
+			return withCluster(cmd, args)
+		}
+		return write(args, nil)
 	}
 	command.Flags().Uint64Var(&job.Steps, "steps", 0, "run each job for `N` steps (required)")
 	addFileFlags(command, &arguments, &paths)
 	command.Flags().StringVar(&asFile, "as-file", "", "give INPUT to each job as a file with this `NAME`")
 	command.Flags().BoolVar(&asArgs, "as-args", false, "give the words of INPUT to each job as arguments")
 	command.Flags().StringVar(&after, "after", "", "give each job the output of its namesake in this `BATCH`")
+	command.Flags().StringArrayVar(&taken, "take", nil, "with --after, give it only this file or directory of that output, as `[NAME=]FILE` (repeatable)")
 	command.MarkFlagsMutuallyExclusive("as-file", "as-args")
 	command.MarkFlagRequired("steps")
 	return command
+}
+
+// inherited returns the files that a job takes from an earlier job's output.
+func inherited(outputOf string, taken []string) (files []batchfile.File) {
+	for _, flag := range taken {
+		f := batchfile.ParseFile(flag)
+		files = append(files, batchfile.File{Name: cmp.Or(f.Name, f.Path), OutputOf: outputOf, From: f.Path})
+	}
+	if files == nil {
+		return []batchfile.File{{OutputOf: outputOf}}
+	}
+	return files
+}
+
+// failuresOf returns, by name, why jobs of a batch have ended with no output. A batch file
+// may be written ahead of time, so the batch need not exist.
+func failuresOf(ctx context.Context, c *client.Client, batch string) (map[string]string, error) {
+	failures := map[string]string{}
+	for job, err := range c.Results(ctx, batch) {
+		if errors.Is(err, client.ErrNotFound) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if job.Result.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
+			failures[job.Name] = job.Result.Reason
+		}
+	}
+	return failures, nil
 }
 
 func addFileFlags(command *cobra.Command, arguments, paths *[]string) {

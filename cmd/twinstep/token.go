@@ -85,18 +85,24 @@ func tokenListCommand(a *cli.App) *cobra.Command {
 }
 
 func tokenRevokeCommand(a *cli.App) *cobra.Command {
-	return a.Remote(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "revoke TOKEN-ID",
 		Short: "Revoke a token for good",
-		Long: `Revokes a token on every node at once. Workers that enrolled with a join token are
-cut off, until they enrol with another. The token in admin.token can be revoked too,
-but one operator token that never expires must remain.`,
+		Long: `Revokes a token on every node at once. Workers that enrolled with a join token or an
+invitation are barred, until they enrol with another. The token in admin.token can be
+revoked too, but one operator token that never expires must remain.`,
 		Args: cli.Arguments("TOKEN-ID"),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
-		if err := c.RevokeToken(ctx, args[0]); err != nil {
+	}
+	keep := command.Flags().Bool("keep-volunteers", false, "for an invitation: admit no more volunteers, but let those who have joined go on")
+	return a.Remote(command, func(ctx context.Context, c *client.Client, args []string) error {
+		revoke, done := c.RevokeToken, "Token %s is revoked."
+		if *keep {
+			revoke, done = c.CloseInvitation, "Invitation %s has expired, and its volunteers stay."
+		}
+		if err := revoke(ctx, args[0]); err != nil {
 			return cli.WithHint(err, client.ErrNotFound, "`twinstep token list` shows the ids.")
 		}
-		a.Out.Line("Token %s is revoked.", args[0])
+		a.Out.Line(done, args[0])
 		return nil
 	})
 }

@@ -2,55 +2,137 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 )
 
-// tryExecutable is `program check` for an unmodified executable. Such a program can
-// hide no state, so the questions are whether it runs in the jail, and at what cost.
-func tryExecutable(ctx context.Context, a *cli.App, builds map[string]sandbox.Runner, job trace.Job, limits *programLimits) error {
-	const (
-		patience     = 10 * time.Second
-		checkedSteps = 3
-	)
-	t, err := sandbox.Try(ctx, builds[bundle.Native], job, patience)
+// An executableCheck is what `program check` and `program add` do with an unmodified executable.
+// Such a program can hide no state. The questions are whether it runs in the jail, at what
+// cost, and whether it gives the same files there as outside (compare.go).
+type executableCheck struct {
+	trial
+	patience time.Duration
+	jailOnly bool
+
+	// takeAdvice says, by the name of its flag, whether the check may choose a setting itself.
+	takeAdvice func(flag string) bool
+	say        func(format string, args ...any)
+}
+
+func (c *executableCheck) addFlags(command *cobra.Command) {
+	c.trial.addFlags(command)
+	command.Flags().DurationVar(&c.patience, "trial-time", 30*time.Second, "with --function: compare the job with a run outside the jail only if it ends within this time")
+	command.Flags().BoolVar(&c.jailOnly, "jail-only", false, "with --function: do not run the executable outside the jail")
+}
+
+// beforeAdding is run, except that a failure stops the adding only if the lab has described a job.
+// Most programs cannot run without arguments or files, and not every machine has the jail.
+func (c *executableCheck) beforeAdding(ctx context.Context, files []string) error {
+	err := c.run(ctx, files)
+	givenJob := len(c.arguments)+len(c.paths) > 0 || c.input != "" || c.inputFile != ""
+	switch {
+	case errors.Is(err, sandbox.ErrNoBuild):
+		c.say("Warning: it is added without a check, because %v.", err)
+	case err != nil && !givenJob:
+		c.say("Warning: it is added, but with no arguments, files or input its check failed: %v. Use --arg, --file and --input to check it on a short job.", err)
+	default:
+		return err
+	}
+	return nil
+}
+
+func (c *executableCheck) run(ctx context.Context, files []string) error {
+	t, err := c.measure(ctx, files)
 	if err != nil {
 		return err
 	}
-	every := t.Every()
-	if t.Exited {
-		a.Out.Line("It ran in the jail to its exit, and called %s %d times, at %v a call.", limits.function, t.Calls, rounded(t.Call))
-	} else {
-		a.Out.Line("It ran in the jail for its first %d calls of %s, at %v a call.", t.Calls, limits.function, rounded(t.Call))
+	c.advise(t)
+	if c.takeAdvice("every") {
+		c.limits.every = t.Every()
 	}
-	a.Out.Line("Its state holds %s of memory, and committing to that takes %v a step.", humanize.IBytes(t.MemoryBytes), rounded(t.Commitment))
-	a.Out.Line("Add it with --every %d --memory-mib %d. Commitment then costs %.1f%%, and a step takes %v.",
-		every, t.Limit>>20, 100*t.Overhead(every), rounded(t.Call*time.Duration(every)))
-	if t.Exited {
-		a.Out.Line(`This job then has "steps": %d.`, (t.Calls+every-1)/every)
-	} else {
-		a.Out.Line(`A job's "steps" are then its number of calls divided by %d, rounded up.`, every)
+	if c.takeAdvice("memory-mib") {
+		c.limits.memoryMiB = uint32(t.Limit >> 20)
 	}
-	if step := t.Call * time.Duration(every); 3*step > limits.step {
-		a.Out.Line("Warning: a slower machine could pass --step-limit %v. Give it at least %v.", limits.step, (5 * step).Round(time.Second))
+	c.warn(t)
+
+	job, builds, release, err := c.load(ctx, files)
+	if err != nil {
+		return err
 	}
-	if t.Unpinned != nil {
-		a.Out.Line("Warning: %v, which the jail cannot pin. Machines may disagree on such a step, and nobody is ever blamed for it.", t.Unpinned)
+	defer release()
+	steps := t.Steps(c.limits.every)
+	if t.Exited && time.Duration(steps)*t.Commitment < c.patience {
+		return c.compare(ctx, files[0], builds[bundle.Native], job, t)
 	}
-	job.Task.Spec.Partial = true // these runs stop short of its exit
-	steps := min(checkedSteps, (t.Calls-1)/limits.every)
+	const checkedSteps = 3
+	job.Task.Spec.Partial, steps = true, min(checkedSteps, steps-1) // these runs stop short of its exit
 	if err := sandbox.Check(ctx, builds, job, steps); err != nil {
 		return err
 	}
-	a.Out.Line("Every state was the same, over %s: run twice, and restored.", terminal.Count(steps, "step"))
+	c.say("Every state was the same, over %s: run twice, and restored.", terminal.Count(steps, "step"))
+	c.say("Warning: its files were not compared with a run outside the jail, because a whole run takes over %v. Give it a shorter job, or raise --trial-time.", c.patience)
 	return nil
+}
+
+func (c *executableCheck) measure(ctx context.Context, files []string) (*whole.Trial, error) {
+	job, builds, release, err := c.load(ctx, files)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	t, err := sandbox.Try(ctx, builds[bundle.Native], job, c.patience)
+	if err != nil {
+		return nil, failedInJail(err)
+	}
+	return t, nil
+}
+
+func failedInJail(err error) error {
+	return cli.WithHint(fmt.Errorf("in the jail, %w", err), trace.ErrProgram,
+		"Its limits are --step-limit, --memory-mib and --disk-mib. docs/port-your-model.md has the other reasons, and what to do.")
+}
+
+func (c *executableCheck) advise(t *whole.Trial) {
+	if t.Exited {
+		c.say("It ran in the jail to its exit, and called %s %d times, at %v a call.", c.limits.function, t.Calls, rounded(t.Call))
+	} else {
+		c.say("It ran in the jail for its first %d calls of %s, at %v a call.", t.Calls, c.limits.function, rounded(t.Call))
+	}
+	every := t.Every()
+	c.say("Its state holds %s of memory, and committing to that takes %v a step.", humanize.IBytes(t.MemoryBytes), rounded(t.Commitment))
+	c.say("Add it with --every %d --memory-mib %d. A step then takes %v.", every, t.Limit>>20, rounded(t.Call*time.Duration(every)))
+}
+
+func (c *executableCheck) warn(t *whole.Trial) {
+	every := c.limits.every
+	if t.Exited {
+		c.say(`With --every %d, this job has "steps": %d.`, every, t.Steps(every))
+	} else {
+		c.say(`With --every %d, a job's "steps" are its number of calls divided by %[1]d, rounded up.`, every)
+	}
+	// A volunteer's machine may be this many times slower, and the advice leaves more room than that.
+	const slower, advised = 3, 5
+	if longest := t.LongestStep(every); slower*longest > c.limits.step {
+		c.say("Warning: its longest step, counting its start-up and its exit, takes %v here. On a slower machine it could pass --step-limit %v and fail. Give it at least %v.",
+			rounded(longest), c.limits.step, (advised*longest).Truncate(time.Second)+time.Second)
+	}
+	if t.ReadClock {
+		c.say("Warning: it reads a clock, or one of its libraries does. The jail's clock is the same in every run, so the times and dates that it writes are not real, and members of an ensemble that seed themselves from the clock will all be alike.")
+	}
+	if t.AskedForRandomness {
+		c.say("Warning: it asks for random numbers, or one of its libraries does. The jail gives the same ones in every run, so members of an ensemble that seed themselves will all be alike. Give each its own seed, in an argument or a file.")
+	}
 }
 
 // rounded keeps two significant digits.

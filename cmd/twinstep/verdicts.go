@@ -136,7 +136,7 @@ the jail, where it can make no system call. --wasm-only refuses native code.`,
 			return cli.Exit(fmt.Errorf("cannot check %s: %w", args[0], err), cli.ExitFailed, nativeHint)
 		}
 		if err != nil {
-			return fmt.Errorf("%s proves nothing: %w", args[0], err)
+			return unverified(args[0], err)
 		}
 		if err := checkCA(proof.CA); err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 	"github.com/twinstep/twinstep/internal/testbed/lossy"
@@ -34,10 +35,13 @@ func workerCommand(a *cli.App) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "worker --data DIR",
 		Short: "Lend this machine to a cluster",
-		Long: `Runs jobs until it is stopped. It needs a join token, and only dials out. The same
-token and --name enrol again after the disk is lost. SIGTERM lets it finish the runs
-in hand; Ctrl-C, or a second SIGTERM, stops it at once. Started again on the same
-directory, it resumes each run from its last checkpoint.
+		Long: `Runs jobs until it is stopped. It needs a join token or an invitation, and only dials
+out. The same token and --name enrol again after the disk is lost. An invitation is
+exchanged for a join token of your own, in DIR/owner.token. Keep a copy: it reads your
+account, and adds machines to it, this one too if its disk is lost.
+
+SIGTERM lets it finish the runs in hand; Ctrl-C, or a second SIGTERM, stops it at once.
+Started again on the same directory, it resumes each run from its last checkpoint.
 
 The machine's own work comes first: unless told otherwise, the worker runs at a low
 priority, within half of the memory and half of the free disk. It logs what it has done
@@ -48,8 +52,8 @@ that it could not finish, and exits with status 0 when it is no longer needed. I
 not idle while it keeps the trace of a job that is still open.
 
 To rehearse faults, --misbehave takes KIND[:key=value,...]. The kinds are lie, flip,
-lazy, badproof, badoutput, mute, stall, slow and reorder; the keys are rate, step,
-seed and factor. The worker then confesses each misdeed on standard output.`,
+lazy, fail, badproof, badoutput, mute, stall, slow and reorder; the keys are rate,
+step, seed and factor. The worker then confesses each misdeed on standard output.`,
 		Example: `  twinstep worker --data ~/.twinstep --token-file join.token
   twinstep worker --data "$TMPDIR/twinstep" --time-limit 8h --idle-exit 10m --nice 0
   twinstep worker --name liar --data /tmp/liar --misbehave lie:rate=0.1,seed=7`,
@@ -110,8 +114,10 @@ seed and factor. The worker then confesses each misdeed on standard output.`,
 		}
 		if err = work(cmd.Context(), config); errors.Is(err, worker.ErrReplaced) {
 			return cli.Exit(err, cli.ExitBadInput, "Two workers cannot share a name. Give each its own --name, or leave that flag out.")
+		} else if errors.Is(err, format.ErrOtherVersion) {
+			return cli.Exit(err, cli.ExitFailed, "Ask the operator which version of twinstep to install. Nothing is held against this worker.")
 		}
-		return cli.WithHint(err, worker.ErrRefused, "Ask the operator for a join token from `twinstep owner add`. A name that has enrolled before needs the token that it used then.")
+		return cli.WithHint(err, worker.ErrRefused, "Ask the operator for a join token from `twinstep owner add`, or for an invitation. A name that has enrolled before needs the token that it used then.")
 	}
 	return command
 }

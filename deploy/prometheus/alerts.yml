@@ -19,11 +19,20 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No node leads, so nothing is accepted. See `twinstep cluster status`."}
 
-      - alert: TooFewOwners
-        expr: max(twinstep_owners_online) < 2 and max(twinstep_jobs_left) > 0
+      - alert: TooFewParties
+        expr: max(twinstep_parties_online) < 2 and max(twinstep_jobs_left) > 0
         for: 10m
         labels: {severity: page}
-        annotations: {summary: "Jobs are waiting, and fewer than two owners can work. See `twinstep owners`."}
+        annotations: {summary: "Jobs are waiting, and fewer than two parties can work. See `twinstep parties`."}
+
+      - alert: TooLittleWeight
+        expr: max(twinstep_batches_short_of_weight) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            Jobs are waiting, because the parties that are online hold too few of the declared slots for a draw.
+            `twinstep status` names the largest that is missing. If it has left, run `twinstep owner add NAME --slots 0`.
 
       - alert: DiskFilling
         expr: twinstep_node_disk_free_bytes / twinstep_node_disk_size_bytes < 0.1
@@ -71,6 +80,18 @@ groups:
         expr: twinstep_node_rebuilt == 1 and time() - process_start_time_seconds < 86400
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} found its ledger damaged, and rebuilt it from the others. Check its hardware."}
+
+      - alert: RecallsBlocked
+        expr: max(twinstep_recalls_blocked) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Results that are in doubt cannot be checked, mostly for want of a third party. See `twinstep status`."}
+
+      - alert: BlobsLost
+        expr: max(twinstep_blobs_lost) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "No node has some outputs, inputs or programs, and the jobs that need them are parked. See `twinstep status`."}
 
       - alert: BlobsMissing
         expr: twinstep_node_missing_blobs > 0

@@ -24,17 +24,17 @@ tests:
         exp_samples: [{labels: '{alertname="WrongResultAccepted"}', value: 1}]
       - {expr: ALERTS, eval_time: 50h}
 
-  - name: one owner is too few only while there is work
+  - name: one party is too few only while there is work
     interval: 1m
     input_series:
       - {series: twinstep_node_leader, values: 1x60}
-      - {series: twinstep_owners_online, values: 1x60}
+      - {series: twinstep_parties_online, values: 1x60}
       - {series: twinstep_jobs_left, values: 0x30 9x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 29m}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 45m
-        exp_samples: [{labels: '{alertname="TooFewOwners"}', value: 1}]
+        exp_samples: [{labels: '{alertname="TooFewParties"}', value: 1}]
 
   - name: a bucket that is down pages, though the outage moves between nodes
     interval: 1m

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
+	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	api "github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
@@ -61,6 +62,9 @@ func TestEachCredentialOpensOnlyItsOwnDoors(t *testing.T) {
 		"a revoked token":  {with(revoked), nothing},
 		"a join token": {with(r.token(pb.Role_ROLE_JOIN, "north", 0)), func(_, m string) bool {
 			return slices.Contains([]string{"Enrol", "ListWorkers", "ListOwners", "ListVerdicts", "GetEvidence", "ListAccounts"}, m)
+		}},
+		"an invitation": {with(must(identity.ParseToken(must(r.Invite(r.ctx, client.Invitation{Party: "home", Slots: new(uint32(1))}))))), func(_, m string) bool {
+			return m == "Enrol"
 		}},
 		"a certificate": {r.puppet("south").web, func(_, m string) bool { return m == "Attend" }},
 		"a reader":      {with(r.token(pb.Role_ROLE_READER, "r", 0)), func(s, m string) bool { return s != "PeerService" && reads(m) }},

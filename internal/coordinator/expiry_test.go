@@ -60,7 +60,7 @@ func TestAWorkerThatIsGoneExpiresAndReturnsWithItsRecord(t *testing.T) {
 	defer r.visit(honest)()
 	defer r.visit(liar)()
 	r.until("both are back", func() bool { return r.listed("honest").GetState() == "active" && r.listed("liar") != nil })
-	if honest, liar := r.listed("honest"), r.listed("liar"); honest.Worker.Vouched != 1 || liar.State != "convicted" {
+	if honest, liar := r.listed("honest"), r.listed("liar"); honest.Worker.Vouched != 1 || liar.Reason != "convicted" {
 		t.Errorf("they came back as {%v} and {%v}", honest, liar)
 	}
 }

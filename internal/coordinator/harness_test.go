@@ -20,6 +20,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 	"github.com/twinstep/twinstep/internal/testbed/local"
@@ -170,7 +171,13 @@ func (r *rig) puppet(owner string) *puppet {
 	return must(r.enrol(r.token(pb.Role_ROLE_JOIN, owner, 0), owner))
 }
 
-func (p *puppet) dial() { p.stream = must(api.NewFleetServiceClient(p.web, p.url()).Attend(p.ctx)) }
+func (p *puppet) dial() { p.dialAs(format.Commitment.Version) }
+
+func (p *puppet) dialAs(commitment string) {
+	ctx, call := connect.NewClientContext(p.ctx)
+	call.RequestHeader().Set(identity.CommitmentHeader, commitment)
+	p.stream = must(api.NewFleetServiceClient(p.web, p.url()).Attend(ctx))
+}
 
 // say sends a report, and returns the first orders that have heard it.
 func (p *puppet) say(report *pb.Report) (*pb.Orders, error) {
@@ -235,4 +242,11 @@ func (r *rig) flush(name string) {
 	p := r.puppet(name)
 	p.await("it is tested", func(o *pb.Orders) bool { return len(o.Probes) > 0 })
 	p.await("it is admitted", func(o *pb.Orders) bool { return len(o.Probes) == 0 })
+}
+
+// last returns the last thing that a sequence yields.
+func last[T any](all iter.Seq2[T, error]) (item T, err error) {
+	for item, err = range all {
+	}
+	return item, err
 }

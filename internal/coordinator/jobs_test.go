@@ -57,8 +57,8 @@ func TestBlobsCarryAJobThroughADisputeToEvidenceAndAcceptance(t *testing.T) {
 		t.Errorf("the evidence proves %+v", proof)
 	}
 
-	audit := must(r.Wait(r.ctx, must(r.Audit(r.ctx, &pb.AuditRequest{Owner: "south"})).Name))
-	if audit.Accepted != 1 || audit.Alarms != 0 {
+	audit := must(last(r.Audit(r.ctx, &pb.AuditRequest{Owner: "south"})))
+	if audit.Confirmed != 1 || audit.Alarms != 0 {
 		t.Errorf("the audit is %v", audit)
 	}
 }
@@ -85,8 +85,8 @@ func TestAuditsFindColludersAndATrustedShareStopsThem(t *testing.T) {
 	must(r.TakeAction(r.ctx, pool, pb.Action_ACTION_REINSTATE))
 	results := collect(r.Results(r.ctx, "open"))
 
-	audit := func(request *pb.AuditRequest) *pb.Batch {
-		return must(r.Wait(r.ctx, must(r.Audit(r.ctx, request)).Name))
+	audit := func(request *pb.AuditRequest) *pb.AuditResponse {
+		return must(last(r.Audit(r.ctx, request)))
 	}
 	// A flipped bit can fade, and then only the trace is wrong.
 	var wrong uint32
@@ -126,10 +126,10 @@ func TestAuditsFindColludersAndATrustedShareStopsThem(t *testing.T) {
 			t.Errorf("job %d was not accepted with the true output", i)
 		}
 	}
-	if b := audit(&pb.AuditRequest{Batch: "guarded"}); b.Accepted != jobs || b.Alarms != 0 {
+	if b := audit(&pb.AuditRequest{Batch: "guarded"}); b.Confirmed != jobs || b.Alarms != 0 {
 		t.Errorf("the audit of the guarded batch is %v", b)
 	}
-	if _, err := r.Audit(r.ctx, &pb.AuditRequest{Batch: "open", Owner: "north"}); !errors.Is(err, client.ErrNotFound) {
+	if _, err := last(r.Audit(r.ctx, &pb.AuditRequest{Batch: "open", Owner: "north"})); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("auditing an owner where it vouched for nothing got %v", err)
 	}
 }

@@ -60,7 +60,7 @@ func (r *rig) fillLab(ice *client.Client) (alarmed string, verdict uint64) {
 	alarmed = must(ice.Submit(r.ctx, "secret-alarmed", oceanJob("secret-job", 400_000, "nx=4 ny=4 seed=1 wind=100"), nil)).Name
 	must(ice.Wait(r.ctx, alarmed))
 	act("referee/node-1", pb.Action_ACTION_REINSTATE)
-	must(ice.Wait(r.ctx, must(ice.Audit(r.ctx, &pb.AuditRequest{Name: "secret-audit", Batch: alarmed})).Name))
+	must(last(ice.Audit(r.ctx, &pb.AuditRequest{Batch: alarmed})))
 
 	r.hire("north", "")
 	r.hire("rogue", "lie:step=123")
@@ -107,9 +107,9 @@ func TestNoRoleOfOneLabReachesAnotherLab(t *testing.T) {
 			`{"name": "secret-copy", "bundle": ` + blob(model.Digest, model.Bundle.Size) + `}`,
 		},
 		"LabService/Audit": {
-			`{"name": "secret-a", "batch": "ice:secret-mon"}`, `{"name": "secret-b", "owner": "north"}`, `{"name": "secret-c", "worker": "north"}`,
-			`{"name": "ice:secret-d", "batch": "secret-mon"}`,
+			`{"batch": "ice:secret-mon"}`, `{"owner": "north"}`, `{"worker": "north"}`, `{"batch": "secret-mon"}`,
 		},
+		"LabService/Pause":        {batch, `{"batch": "secret-mon", "paused": true}`},
 		"LabService/Cancel":       {batch, `{"batch": "secret-mon"}`},
 		"LabService/Retry":        {`{"batch": "` + alarmed + `", "name": "secret-again"}`},
 		"LabService/ListBatches":  {batch, all},
@@ -132,7 +132,7 @@ func TestNoRoleOfOneLabReachesAnotherLab(t *testing.T) {
 
 		// These are about the fleet, which the labs share.
 		"OperatorService/GetNode": nil, "OperatorService/ListWorkers": nil, "OperatorService/ListOwners": nil,
-		"FleetService/Enrol": nil,
+		"OperatorService/ListParties": nil, "FleetService/Enrol": nil,
 		// So is the receipt log, of which this shows only the size and some hashes.
 		"LabService/GetCheckpoint": nil,
 	}

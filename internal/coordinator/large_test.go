@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
@@ -65,14 +64,12 @@ func TestADropFreesWhatNothingElseNeedsAndChangesNoResult(t *testing.T) {
 		must(r.Wait(r.ctx, batch))
 	}
 	results := collect(r.Results(r.ctx, "old"))
-	kept := [][]byte{[]byte(disputed), []byte(shared), trueOutput(shared, 200)}
-	freed := [][]byte{[]byte(own), trueOutput(own, 300), trueOutput(shared, 300), trueOutput(disputed, 300)}
+	kept := [][]byte{[]byte(disputed), []byte(shared), trueOutput(shared, 200), []byte(own)} // a recall may need the last
+	freed := [][]byte{trueOutput(own, 300), trueOutput(shared, 300), trueOutput(disputed, 300)}
 	r.until("every node has every blob", func() bool {
 		return !slices.ContainsFunc(append(kept, freed...), func(data []byte) bool { return len(r.copies(data)) < 3 })
 	})
-	for _, path := range r.blobFiles("*") {
-		must(0, os.Chtimes(path, time.Time{}, time.Now().Add(-24*time.Hour)))
-	}
+	r.ageBlobs()
 	must(0, os.Remove(r.copies(kept[2])[0])) // and is missed at the same stocktaking
 
 	must(r.DropOutputs(r.ctx, "disputed"))
@@ -97,22 +94,14 @@ func TestADropFreesWhatNothingElseNeedsAndChangesNoResult(t *testing.T) {
 	must(evidence.Verify(r.ctx, &file, referee.By(ocean.Program{})))
 }
 
-func TestAnAuditOfAnOwnerCountsTheJobsWhoseInputsWereDropped(t *testing.T) {
+func TestADroppedBatchCanStillBeAuditedForADay(t *testing.T) {
 	r := newRig(t, 1)
 	r.hire("north", "")
 	r.hire("south", "")
-	runAndDrop := func(batch string, inputs ...string) {
-		r.submit(batch, nil, 10, inputs...)
-		must(r.Wait(r.ctx, batch))
-		must(r.DropOutputs(r.ctx, batch))
-	}
-	request := &pb.AuditRequest{Owner: "north"}
-	runAndDrop("large", largeInput(1))
-	if _, err := r.Audit(r.ctx, request); err == nil || !strings.Contains(err.Error(), "dropped") {
-		t.Errorf("with nothing left to replay: %v", err)
-	}
-	runAndDrop("mixed", largeInput(2), "nx=8 ny=8 seed=1 wind=100")
-	if audit := must(r.Wait(r.ctx, must(r.Audit(r.ctx, request)).Name)); audit.Accepted != 1 || audit.LeftOut != 2 {
+	r.submit("night", nil, 10, largeInput(2), "nx=8 ny=8 seed=1 wind=100")
+	must(r.Wait(r.ctx, "night"))
+	must(r.DropOutputs(r.ctx, "night"))
+	if audit := must(last(r.Audit(r.ctx, &pb.AuditRequest{Owner: "north"}))); audit.Confirmed != 2 || audit.LeftOut != 0 {
 		t.Errorf("the audit is %v", audit)
 	}
 }
@@ -154,6 +143,9 @@ func TestABatchThatFitsNoWorkerWaitsWithoutHoldingUpOthers(t *testing.T) {
 	}
 	r.hire("east", "")
 	r.hire("west", "")
+	for _, owner := range []string{"east", "west"} { // so that they hold enough of the weight for a draw
+		must(0, r.DeclareOwner(r.ctx, owner, 3))
+	}
 	must(r.Wait(r.ctx, "large"))
 	for _, result := range collect(r.Results(r.ctx, "large")) {
 		if owners := result.Result.Owners; !slices.Equal(owners, []string{"east", "west"}) {

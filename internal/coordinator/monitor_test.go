@@ -44,7 +44,7 @@ func TestMetricsTellOfACheatAndNameNobody(t *testing.T) {
 	_, metrics := r.get("/metrics", r.token(pb.Role_ROLE_READER, "prometheus", 0).String())
 	for _, want := range []string{
 		`jobs_ended_total{outcome="accepted"} 1`, `jobs_left 0`, `verdicts_total{kind="fault"} 1`,
-		`workers{standing="convicted"} 1`, `node_leader 1`, `node_ready 1`,
+		`workers{standing="barred"} 1`, `node_leader 1`, `node_ready 1`,
 	} {
 		if !strings.Contains(metrics, "\ntwinstep_"+want+"\n") {
 			t.Errorf("no %s in:\n%s", want, metrics)

@@ -50,10 +50,10 @@ func (r *rig) sitOutOutage(batch, text string) {
 	time.Sleep(3 * shortTimeout)
 }
 
-// wantNobodySuspected waits for a batch of one job, which should need no more than its two runs.
+// wantNobodySuspected waits for a batch, whose first job should need no more than its two runs.
 func (r *rig) wantNobodySuspected(batch string) {
 	r.t.Helper()
-	if b := must(r.Wait(r.ctx, batch)); b.Accepted != 1 {
+	if b := must(r.Wait(r.ctx, batch)); b.Accepted != b.Jobs {
 		r.t.Errorf("the batch is %v", b)
 	}
 	attempts := r.job(batch, "j0").Attempts
@@ -87,7 +87,8 @@ func TestAnInputThatCannotBeServedIsReportedAndHeldAgainstNobody(t *testing.T) {
 	must(r.TakeAction(r.ctx, "north", pb.Action_ACTION_DRAIN))
 	must(r.TakeAction(r.ctx, "south", pb.Action_ACTION_DRAIN))
 
-	r.submit("night", nil, 20, largeInput(1))
+	// No run times out until the referee has timed one of its batch, so there is a job that it can always time.
+	r.submit("night", nil, 20, largeInput(1), "nx=64 ny=64 seed=2 wind=100")
 	down.Store(true)
 	for _, path := range r.blobFiles("*") {
 		must(0, os.Remove(path))

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/backup"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/replica"
@@ -52,7 +53,10 @@ func unpack(dataDir string, from io.Reader) (backup.Manifest, error) {
 	if err != nil {
 		return backup.Manifest{}, err
 	}
-	return backup.Read(from, func(image io.Reader) error { return replica.Restore(filepath.Join(dataDir, ledgerDir), image) }, store.Put)
+	restoreLedger := func(image io.Reader) error {
+		return replica.Restore(filepath.Join(dataDir, ledgerDir), ledger.StateVersion, image)
+	}
+	return backup.Read(from, restoreLedger, store.Put)
 }
 
 func refuseHalfRestored(dataDir string) error {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,12 +16,14 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"github.com/twinstep/twinstep/internal/coordinator/api"
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/auth"
 	"github.com/twinstep/twinstep/internal/coordinator/fleet"
 	"github.com/twinstep/twinstep/internal/coordinator/monitor"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/limit"
 	"github.com/twinstep/twinstep/internal/network/transfer"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/proto/twinstep/ledger/ledgerpbconnect"
@@ -61,8 +64,27 @@ func (n *node) routes() http.Handler {
 	nodes := identity.FormatNodes(n.cfg.Nodes)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(identity.NodesHeader, nodes)
+		w.Header().Set(identity.CommitmentHeader, format.Commitment.Version)
+		if err := n.checkClusterSize(r); err != nil {
+			connect.NewErrorWriter().Write(w, r, err)
+			return
+		}
 		mux.ServeHTTP(w, r)
 	})
+}
+
+// checkClusterSize refuses a caller who knows that nodes have been added after those that this one lists.
+//
+// A copy of a lone node from before its cluster grew is a whole cluster by itself. If it cannot
+// hear the other nodes, only its callers can tell it that what it confirms would be lost.
+// Nobody's claim changes anything but the answer to that very request, so a false one gains nothing.
+func (n *node) checkClusterSize(r *http.Request) error {
+	known, own := identity.ParseNodes(r.Header.Get(identity.KnownNodesHeader)), n.cfg.Nodes
+	if len(known) > len(own) && slices.Equal(known[:len(own)], own) {
+		return apierror.Unavailable("the cluster has grown to %d nodes, but the configuration of node %d lists %d: "+
+			"it has yet to be restarted with the new one, or is a copy from before", len(known), n.cfg.Node, len(own))
+	}
+	return nil
 }
 
 // handleGRPCTools adds the standard services that gRPC's tools look for. Health is

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bytes"
 	"errors"
+	"io"
 	"strings"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/ocean"
 	"github.com/twinstep/twinstep/program/wasm"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -200,7 +202,7 @@ func (m poisoned) Step() error {
 
 func (m poisoned) StepWith([]byte) (bool, error) { return true, m.Step() }
 
-func TestAHostileStateBringsNoVerdictAndNoFailure(t *testing.T) {
+func TestAHostileStateHarmsOnlyItsMaker(t *testing.T) {
 	real := must(wasm.Compile(wasmOf("rogue"), testLimits.MemoryBytes))
 	defer real.Close()
 	bothWays(t, "rogue", rogueSource, func(t *testing.T, l *lab) {
@@ -208,7 +210,9 @@ func TestAHostileStateBringsNoVerdictAndNoFailure(t *testing.T) {
 		job := l.job(judge, "nothing", 20)
 		for poison, effect := range map[byte]string{1: "loop", 2: "bomb", 3: "trap"} {
 			p := poisoner{real, poison}
-			if f := l.run(local{trace.Honest(p), p}, job).finding(judge, stepQuestion(10)); !f.Unavailable || f.Ruling != nil || f.Failure == "" {
+			f := l.run(local{trace.Honest(p), p}, job).finding(judge, stepQuestion(10))
+			// To go on from a state on which the program fails is a wrong step. A loop proves nothing.
+			if effect != "loop" && !wrongStep(f) || effect == "loop" && (!f.Unavailable || f.Ruling != nil || f.Failure == "") {
 				t.Errorf("%s: the finding is %v", effect, f)
 			}
 		}
@@ -216,4 +220,38 @@ func TestAHostileStateBringsNoVerdictAndNoFailure(t *testing.T) {
 			t.Errorf("afterwards, an honest delivery gives %v", f)
 		}
 	})
+}
+
+// forgetful is the ocean with a pointer outside its state, which a restore does not bring back.
+type forgetful struct{ ocean.Program }
+
+type forgetfulInstance struct {
+	program.Instance
+	restored bool
+}
+
+func (p forgetful) Start(job program.Job) (program.Instance, error) {
+	m, err := p.Program.Start(job)
+	return &forgetfulInstance{Instance: m}, err
+}
+
+func (m *forgetfulInstance) Restore(from io.Reader) error {
+	m.restored = true
+	return m.Instance.Restore(from)
+}
+
+func (m *forgetfulInstance) Step() error {
+	if m.restored {
+		return errors.New("it crashed")
+	}
+	return m.Instance.Step()
+}
+
+// The referee would take that crash for the true state, and an honest worker's step for wrong.
+func TestACrashThatComesOnlyAfterARestoreIsAFlaw(t *testing.T) {
+	runner := local{trace.Honest(forgetful{}), forgetful{}}
+	err := Check(t.Context(), map[string]Runner{"any": runner}, trace.Job{Input: []byte("nx=2 ny=2 seed=7 wind=100")}, 10)
+	if _, flawed := errors.AsType[*Flaw](err); !flawed {
+		t.Errorf("got %v", err)
+	}
 }

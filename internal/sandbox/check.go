@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -71,7 +72,7 @@ func (c *checker) check() error {
 		return err
 	}
 	if err := c.repeat(Walk{}, "when it is run again",
-		"It may use an instruction that the jail cannot pin, such as rdrand."); err != nil {
+		"It may hide an instruction such as rdrand from the jail."); err != nil {
 		return err
 	}
 	// Hidden state that a step sets shows at once, and what builds up shows later.
@@ -97,11 +98,16 @@ func (c *checker) record() (err error) {
 func (c *checker) restore(step uint64) error {
 	cause := "Something outside the state lasts from step to step: a static, a SAVE, or a generator's seed."
 	if trace.Chunked(c.job.Task.GetSpec()) {
-		cause = "It may use an instruction whose result cannot be pinned, such as rdrand."
+		cause = "It may hide an instruction such as rdrand from the jail."
 	}
 	w := c.origin
 	w.MoveAt = step
-	return c.repeat(w, fmt.Sprint("when it is restored from state ", step), cause)
+	when := fmt.Sprint("when it is restored from state ", step)
+	err := c.repeat(w, when, cause)
+	if errors.Is(err, trace.ErrProgram) { // which the first run did not
+		return &Flaw{c.platform, step + 1, fmt.Sprintf("or later %s (%v)", when, err), cause}
+	}
+	return err
 }
 
 func (c *checker) walk(w Walk) (hashes []byte, err error) {

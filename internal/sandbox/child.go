@@ -13,9 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -24,20 +21,17 @@ import (
 // call [Serve] when it is given that.
 const ChildCommand = "sandbox-child"
 
-const (
-	// The largest state, and some room for what goes with one.
-	maxResultBytes  = 1<<30 + 1<<20
-	maxRequestBytes = 1 << 20
-)
+// maxMessageBytes bounds all that a child sends but states.
+const maxMessageBytes = 16 << 20
 
 // A child is the parent's end of one such process.
 type child struct {
 	*wire
 	cmd    *exec.Cmd
-	from   io.Closer // the pipe from it
+	from   io.Closer // what it writes to
 	said   func([]byte)
 	output lastWords
-	copied []byte // for copying to the trace file
+	buffer []byte // for its requests, and for what it reads
 }
 
 func startChild(cfg Config) (*child, error) {
@@ -47,7 +41,7 @@ func startChild(cfg Config) (*child, error) {
 			return nil, fmt.Errorf("%w: %w", program.ErrUnfit, err)
 		}
 	}
-	c := &child{said: cfg.Said, copied: make([]byte, bufferBytes)}
+	c := &child{said: cfg.Said, buffer: make([]byte, numberBytes+bufferBytes)}
 	c.cmd = &exec.Cmd{
 		Path: path, Args: append([]string{os.Args[0], ChildCommand}, cfg.ChildArgs...),
 		// One processor for the program and one for its guard. No token.
@@ -59,9 +53,9 @@ func startChild(cfg Config) (*child, error) {
 			c.cmd.Env = append(c.cmd.Env, name+"="+value)
 		}
 	}
-	out, outErr := c.cmd.StdinPipe()
-	in, inErr := c.cmd.StdoutPipe()
-	if err := errors.Join(outErr, inErr, c.cmd.Start()); err != nil {
+	defer slackenTimers()()
+	in, out, err := startConnected(c.cmd)
+	if err != nil {
 		return nil, fmt.Errorf("%w: starting a process: %w", program.ErrUnfit, err)
 	}
 	c.wire, c.from = newWire(in, out), in
@@ -79,21 +73,23 @@ func (c *child) end() {
 
 // services are what a child may ask for during one operation. Each may be nil.
 type services struct {
-	traceFile trace.File
-	progress  func(step uint64)
-	load      func(*pb.Content) ([]byte, error)
+	files
+	progress func(step uint64)
+	load     func(*pb.Content) ([]byte, error)
+	// stateBytes is the size of the states that it may send.
+	stateBytes uint64
 }
 
-// A broken is an error of the pipe, which means that the child is gone.
+// A broken is an error of the wire, which means that the child is gone.
 type broken struct{ error }
 
 // call does one operation. After an error, the child is of no more use.
-func (c *child) call(ctx context.Context, op kind, fields [][]byte, s services) ([][]byte, error) {
+func (c *child) call(ctx context.Context, op kind, fields [][]byte, s *services) ([][]byte, error) {
 	stop := context.AfterFunc(ctx, func() { c.cmd.Process.Kill() })
 	for _, f := range fields {
 		c.queue(field, f)
 	}
-	c.send(op, nil) // if the child has gone, its last frames may still say why
+	c.send(op) // if the child has gone, its last frames may still say why
 	results, err := c.attend(s)
 	if !stop() {
 		return nil, ctx.Err()
@@ -104,31 +100,33 @@ func (c *child) call(ctx context.Context, op kind, fields [][]byte, s services) 
 	return results, err
 }
 
-// attend grants the child's requests until its operation ends.
-func (c *child) attend(s services) (results [][]byte, err error) {
+// attend grants the child's requests until its operation ends. A bug may have let the
+// program take the child over, so nothing that it sends is trusted to be well formed.
+func (c *child) attend(s *services) (results [][]byte, err error) {
 	for {
 		k, size, err := c.next()
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, broken{err}
-		case k == writeTraceFile && s.traceFile != nil:
-			if err := c.copyTo(s.traceFile, size); err != nil {
-				return nil, err
-			}
-			continue
-		case size > maxResultBytes || k != field && size > maxRequestBytes || len(results) > maxFields:
-			return nil, errGarbled
 		}
-		data, err := c.read(size)
+		var data []byte
 		switch {
-		case err != nil:
+		case size > s.stateBytes+maxMessageBytes || len(results) > maxFields:
+			return nil, errGarbled
+		case k == field || size > uint64(len(c.buffer)):
+			data = make([]byte, size)
+		default:
+			data = c.buffer[:size]
+		}
+		if _, err := io.ReadFull(c.in, data); err != nil {
 			return nil, broken{err}
-		case k == field:
+		}
+		switch k {
+		case field:
 			results = append(results, data)
-		case k == done:
+		case done:
 			return results, nil
-		case k == refused || k == programFailed || k == machineFailed:
-			return nil, failure{k, strings.ToValidUTF8(string(data), "?")}
+		case failed:
+			return nil, failureIn(data)
 		default:
 			if err := c.grant(k, data, s); err != nil {
 				return nil, err
@@ -137,21 +135,7 @@ func (c *child) attend(s services) (results [][]byte, err error) {
 	}
 }
 
-func (c *child) copyTo(traceFile trace.File, size uint64) error {
-	for size > 0 {
-		piece := c.copied[:min(size, bufferBytes)]
-		if _, err := io.ReadFull(c.in, piece); err != nil {
-			return broken{err}
-		}
-		if _, err := traceFile.Write(piece); err != nil {
-			return fmt.Errorf("writing the trace file: %w", err)
-		}
-		size -= uint64(len(piece))
-	}
-	return nil
-}
-
-func (c *child) grant(k kind, request []byte, s services) error {
+func (c *child) grant(k kind, request []byte, s *services) error {
 	switch {
 	case k == heartbeat:
 	case k == progressed:
@@ -160,30 +144,28 @@ func (c *child) grant(k kind, request []byte, s services) error {
 		}
 	case k == said && c.said != nil:
 		c.said(request)
-	case k == truncateTraceFile && s.traceFile != nil:
-		return s.traceFile.Truncate(int64(numberIn(request)))
-	case k == readTraceFile && s.traceFile != nil && len(request) == 16:
-		piece := c.copied[:min(numberIn(request[8:]), bufferBytes)]
-		n, _ := s.traceFile.ReadAt(piece, int64(numberIn(request)))
-		c.send(field, piece[:n])
 	case k == loadBlob && s.load != nil:
-		name := new(pb.Content)
-		if proto.Unmarshal(request, name) != nil || len(name.Sha256) != len(trace.Hash{}) {
-			return errGarbled
+		name, err := contentIn(request)
+		if err != nil {
+			return err
 		}
 		data, err := s.load(name)
 		if err != nil {
 			return err
 		}
 		c.send(field, data)
+	case k == readFile:
+		c.send(field, s.read(request, c.buffer))
 	default:
-		return errGarbled
+		if err := s.change(k, request); err != nil {
+			return fmt.Errorf("%w: %w", program.ErrUnfit, err)
+		}
 	}
 	return nil
 }
 
-// postMortem says why a child went without a word. A module cannot end its process,
-// so that is the machine's trouble.
+// postMortem says why a child went without a word. A program cannot end it, and
+// it reports its own panics and limits, so that is the machine's trouble.
 func (c *child) postMortem() error {
 	c.cmd.Process.Kill()
 	c.cmd.Wait()

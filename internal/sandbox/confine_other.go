@@ -3,4 +3,5 @@
 package sandbox
 
 // confine does nothing here, so a module is held only by WebAssembly's own sandbox.
-func confine() {}
+// There is no jail on such a machine, and so no native build.
+func confine(bool) error { return nil }

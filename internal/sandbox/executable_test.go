@@ -13,7 +13,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func TestAnUnmodifiedExecutableConvictsOnlyOnStepsThatArePinned(t *testing.T) {
+func TestAnUnmodifiedExecutableConvictsOnEveryStep(t *testing.T) {
 	jailtest.Require(t, jail.Probe())
 	limits := bundle.Limits{MemoryBytes: 16 << 20, StepMs: 10_000, DiskBytes: 1 << 20}
 	path := jailtest.Compile(t, "jail/whole/testdata/model.c", "-static", "-lm")
@@ -27,7 +27,7 @@ func TestAnUnmodifiedExecutableConvictsOnlyOnStepsThatArePinned(t *testing.T) {
 	honest := l.run(judge, job)
 	for misdeed, want := range map[string]*pb.Ruling{
 		"lie:step=1":  {Kind: fault, Step: 1},
-		"lie:step=3":  {Kind: pb.VerdictKind_VERDICT_KIND_DRIFT, Step: 3},
+		"lie:step=3":  {Kind: fault, Step: 3},
 		"lie:step=10": {Kind: fault, Step: 10},
 		"flip:step=6": {Kind: fault, Step: 6},
 		"lazy:step=8": {Kind: fault, Step: 8},

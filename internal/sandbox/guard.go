@@ -14,12 +14,24 @@ import (
 )
 
 const (
-	tick            = 20 * time.Millisecond
-	ticksAHeartbeat = 50
-	ticksACleanup   = 100
+	// The guard looks this often. A module can fill memory at full speed. Native code is held
+	// to its limit by the jail, so there the guard watches only our own code, and can disturb it less.
+	moduleTick, nativeTick = 20 * time.Millisecond, 250 * time.Millisecond
+
+	heartbeatGap, cleanupGap = time.Second, 2 * time.Second
 
 	// For the child's own needs, and the stack of a module.
 	spareBytes = 128 << 20
+	// No operation holds more copies of a state than this.
+	stateCopies = 8
+	// An executable's folder and tables may take 150 MiB, and garbage as much again.
+	folderBytes = 256 << 20
+	// The index of a run's chunks takes less than this part of their size, unless they are tiny.
+	indexShare = 256
+
+	// The jail ends a slow step itself, with a better reason. For a native build, the guard's
+	// limit on time is there to catch a loop in our own code, and comes this much later.
+	jailsHeadStart = 5 * time.Second
 )
 
 // A guard ends the child when one call into the program goes on too long, or the
@@ -29,7 +41,8 @@ const (
 // is overloaded, suspended or stopped makes no program fail.
 type guard struct {
 	bundle.Limits
-	wire *wire
+	wire   *wire
+	native bool
 
 	crossings atomic.Uint64 // into the program and out, so odd while inside
 	cleanup   atomic.Bool   // is due
@@ -45,37 +58,48 @@ func (g *guard) leave() {
 	}
 }
 
-// watch guards one operation, which needs so much memory beside the program's own.
+// watch guards one operation on a job.
 //
 // Go cannot interrupt a module. A collection that began during an endless loop
-// would wait for it for ever, with the guard stopped too. So garbage is collected
-// only between calls.
-func (g *guard) watch(extraBytes uint64) (stop func()) {
-	percent, over := debug.SetGCPercent(-1), make(chan struct{})
-	limit := time.Duration(g.StepMs) * time.Millisecond
-	go g.patrol(over, bounds{
-		bytes: residentBytes() + g.MemoryBytes + extraBytes + spareBytes, time: limit,
+// would wait for it for ever, with the guard stopped too. So a module's garbage is
+// collected only between calls.
+func (g *guard) watch(job trace.Job) (stop func()) {
+	spec, limit := job.Task.GetSpec(), time.Duration(g.StepMs)*time.Millisecond
+	b := bounds{
+		bytes: residentBytes() + g.MemoryBytes + uint64(len(job.Input)) + stateCopies*spec.GetStateBytes() + spareBytes, time: limit,
 		tooLarge: fmt.Sprintf("it needs more than its %d MiB of memory", g.MemoryBytes>>20),
 		tooSlow:  fmt.Sprintf("one step took more than its %v, and may never end", limit),
-	})
+	}
+	if trace.Chunked(spec) {
+		// A submitter may declare any amount of disk, so the index has a second bound.
+		b.bytes += folderBytes + min(uint64(trace.MaxFileBytes(spec))/indexShare, g.MemoryBytes)
+	}
+	over := make(chan struct{})
+	if g.native {
+		b.time += jailsHeadStart
+		go g.patrol(over, b)
+		return func() { close(over) }
+	}
+	percent := debug.SetGCPercent(-1)
+	go g.patrol(over, b)
 	return func() {
 		close(over)
 		debug.SetGCPercent(percent)
 	}
 }
 
-// watchCompiler guards the compiling of a module. A small one can be written to cost
-// the compiler minutes and gigabytes, so that has the program's own limit on memory.
-func (g *guard) watchCompiler(codeBytes int) (stop func()) {
-	// Real modules take about a second for each megabyte.
-	const leastBytes, mostBytes, leastTime, timePerByte = 32 << 20, 1 << 30, 5 * time.Second, 10 * time.Microsecond
-	memory, limit := min(max(g.MemoryBytes, leastBytes), mostBytes), leastTime+time.Duration(codeBytes)*timePerByte
+// watchLoading guards the compiling of a module, or the reading of an executable. A small
+// file can be written to cost minutes and gigabytes, so that has the program's own limit on memory.
+func (g *guard) watchLoading(codeBytes int) (stop func()) {
+	// Real modules take about a second for each megabyte. An executable's code is copied to be rewritten.
+	const leastBytes, mostBytes, codeCopies, leastTime, timePerByte = 32 << 20, 1 << 30, 4, 5 * time.Second, 10 * time.Microsecond
+	memory, limit := min(max(g.MemoryBytes, leastBytes)+codeCopies*uint64(codeBytes), mostBytes), leastTime+time.Duration(codeBytes)*timePerByte
 	over := make(chan struct{})
 	g.enter()
 	go g.patrol(over, bounds{
 		bytes: residentBytes() + memory, time: limit,
-		tooLarge: fmt.Sprintf("compiling it needs more than %d MiB of memory", memory>>20),
-		tooSlow:  fmt.Sprintf("compiling it takes more than %v", limit.Round(time.Second)),
+		tooLarge: fmt.Sprintf("loading it needs more than %d MiB of memory", memory>>20),
+		tooSlow:  fmt.Sprintf("loading it takes more than %v", limit.Round(time.Second)),
 	})
 	return func() {
 		g.leave()
@@ -92,37 +116,40 @@ type bounds struct {
 }
 
 func (g *guard) patrol(over <-chan struct{}, b bounds) {
+	tick := moduleTick
+	if g.native {
+		tick = nativeTick
+	}
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	var call uint64
 	var used time.Duration // when this call was first seen
-	for ticks := 1; ; ticks++ {
+	for watched := tick; ; watched += tick {
 		select {
 		case <-over:
 			return
 		case <-ticker.C:
 		}
-		if ticks%ticksAHeartbeat == 0 && g.wire.send(heartbeat, nil) != nil {
+		if watched%heartbeatGap == 0 && g.wire.send(heartbeat) != nil {
 			os.Exit(1)
 		}
-		if ticks%ticksACleanup == 0 {
+		if watched%cleanupGap == 0 && !g.native {
 			g.cleanup.Store(true)
 		}
 		if now := g.crossings.Load(); now != call || now%2 == 0 {
 			call, used = now, processorTime()
 		}
 		switch {
-		case call%2 == 0:
 		case residentBytes() > b.bytes:
 			g.halt(b.tooLarge)
-		case processorTime()-used > b.time:
+		case call%2 == 1 && processorTime()-used > b.time:
 			g.halt(b.tooSlow)
 		}
 	}
 }
 
 func (g *guard) halt(reason string) {
-	g.wire.send(programFailed, fmt.Appendf(nil, "%v: %s", trace.ErrProgram, reason))
+	g.wire.fail(fmt.Errorf("%w: %s", trace.ErrProgram, reason))
 	os.Exit(1)
 }
 
@@ -144,7 +171,20 @@ func (p guardedProgram) Start(job program.Job) (program.Instance, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &guardedInstance{m, p.guard}, nil
+	guarded := &guardedInstance{m, p.guard}
+	if batching, ok := m.(batcher); ok {
+		return struct {
+			*guardedInstance
+			batcher
+		}{guarded, batching}, nil
+	}
+	return guarded, nil
+}
+
+// A batcher's methods take no step themselves, so they need no guard.
+type batcher interface {
+	program.Planner
+	program.Marker
 }
 
 type guardedInstance struct {

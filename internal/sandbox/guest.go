@@ -25,7 +25,7 @@ type guest struct {
 
 // A build is a program's code for one platform.
 type build struct {
-	loadable
+	*remote
 	Platform string
 
 	checking sync.Mutex
@@ -33,22 +33,11 @@ type build struct {
 	flaw     *Flaw // what that found
 }
 
-type loadable interface {
-	Runner
-	// load returns an error unless the code is a whole program.
-	load(context.Context) error
-}
-
 func (h *Sandbox) newGuest(digest string, b *bundle.Bundle) *guest {
 	g := &guest{host: h, digest: digest, platforms: b.Platforms(), builds: map[string]*build{}}
 	for _, platform := range slices.Backward(h.cfg.Platforms()) {
 		if code := b.Builds[platform]; code != nil {
-			g.build = &build{Platform: platform}
-			if platform == bundle.Wasm {
-				g.build.loadable = &module{h, b.Limits, code}
-			} else {
-				g.build.loadable = h.newJailed(code, b.Limits)
-			}
+			g.build = &build{remote: &remote{h, b.Limits, code}, Platform: platform}
 			g.builds[platform] = g.build
 		}
 	}

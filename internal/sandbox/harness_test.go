@@ -37,6 +37,9 @@ func proverOf(p program.Program, misbehave []string) trace.Prover {
 	if len(misbehave) == 0 {
 		return trace.Honest(p)
 	}
+	if bug, ok := strings.CutPrefix(misbehave[0], "bug:"); ok {
+		return trace.Honest(buggy{p, bug})
+	}
 	return must(cheat.Parse(misbehave[0])).Prover(p, func(cheat.Misdeed) {}, cheat.Sleep)
 }
 

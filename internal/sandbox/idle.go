@@ -9,7 +9,7 @@ import (
 
 const maxIdleTime = 30 * time.Second
 
-// idleChildren spares starting a process, and compiling a module, for each operation.
+// idleChildren spares starting a process, and loading a build, for each operation.
 type idleChildren struct {
 	mu      sync.Mutex
 	waiting []*idleChild // the oldest first
@@ -18,15 +18,15 @@ type idleChildren struct {
 
 type idleChild struct {
 	*child
-	module *module
+	build  *remote
 	expiry *time.Timer
 }
 
 // take returns a child that is still alive, or nil.
-func (p *idleChildren) take(m *module) *child {
+func (p *idleChildren) take(b *remote) *child {
 	for {
-		c := p.remove(func(c *idleChild) bool { return c.module == m })
-		if c == nil || c.send(heartbeat, nil) == nil {
+		c := p.remove(func(c *idleChild) bool { return c.build == b })
+		if c == nil || c.send(heartbeat) == nil {
 			return c
 		}
 		c.end()
@@ -47,14 +47,14 @@ func (p *idleChildren) remove(matches func(*idleChild) bool) *child {
 	return nil
 }
 
-func (p *idleChildren) put(m *module, c *child) {
+func (p *idleChildren) put(b *remote, c *child) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.closed {
 		c.end()
 		return
 	}
-	idle := &idleChild{child: c, module: m}
+	idle := &idleChild{child: c, build: b}
 	idle.expiry = time.AfterFunc(maxIdleTime, func() {
 		if c := p.remove(func(c *idleChild) bool { return c == idle }); c != nil {
 			c.end()

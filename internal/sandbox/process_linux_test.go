@@ -3,7 +3,9 @@ package sandbox
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -20,10 +22,18 @@ import (
 func runOn(l *lab, input string, steps uint64, progress func(*child)) (root [][]byte, err error) {
 	g := l.machine().(*guest)
 	job := l.job(g, input, steps)
-	c := must(g.loadable.(*module).spawn(l.t.Context()))
+	c := must(g.spawn(l.t.Context()))
 	defer c.end()
 	return c.call(l.t.Context(), runOp, [][]byte{encode(job.Task), job.Input, number(0)},
-		services{traceFile: new(trace.MemoryFile), progress: func(uint64) { progress(c) }})
+		&services{files: files{trace: new(trace.MemoryFile)}, progress: func(uint64) { progress(c) }})
+}
+
+func childrenOf(pid int) (pids []string) {
+	for _, thread := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))) {
+		list, _ := os.ReadFile(thread)
+		pids = append(pids, strings.Fields(string(list))...)
+	}
+	return pids
 }
 
 func TestAChildThatTheMachineKillsIsNotTheProgramsFailure(t *testing.T) {
@@ -36,13 +46,9 @@ func TestAChildThatTheMachineKillsIsNotTheProgramsFailure(t *testing.T) {
 
 func TestAJailedProcessThatTheMachineKillsIsNotTheProgramsFailure(t *testing.T) {
 	l := newLab(t, map[string][]byte{bundle.Native: executableOf(t, oceanSource)})
-	machine := l.machine()
-	_, err := machine.Run(t.Context(), l.job(machine, smallSea, 1<<30), new(trace.MemoryFile), func(uint64) {
-		// Progress is reported on the thread that started the process.
-		for _, pid := range strings.Fields(string(must(os.ReadFile("/proc/thread-self/children")))) {
-			if line, _ := os.ReadFile("/proc/" + pid + "/maps"); bytes.Contains(line, []byte("twinstep-jail")) {
-				syscall.Kill(must(strconv.Atoi(pid)), syscall.SIGKILL)
-			}
+	_, err := runOn(l, smallSea, 1<<30, func(c *child) {
+		for _, pid := range childrenOf(c.cmd.Process.Pid) {
+			syscall.Kill(must(strconv.Atoi(pid)), syscall.SIGKILL)
 		}
 	})
 	if !errors.Is(err, program.ErrUnfit) || errors.Is(err, trace.ErrProgram) {
@@ -72,12 +78,12 @@ func TestAChildInAnEndlessStepEndsWithItsParent(t *testing.T) {
 	l := newLab(t, map[string][]byte{bundle.Wasm: wasmOf("rogue")}).patient()
 	g := l.machine().(*guest)
 	job := l.job(g, "loop", 9)
-	c := must(g.loadable.(*module).spawn(t.Context()))
+	c := must(g.spawn(t.Context()))
 	defer c.end()
 	for _, f := range [][]byte{encode(job.Task), job.Input, number(0)} {
 		c.queue(field, f)
 	}
-	must(0, c.send(runOp, nil))
+	must(0, c.send(runOp))
 	for k := field; k != heartbeat; { // by when it is in its loop
 		var size uint64
 		var err error
@@ -111,7 +117,7 @@ func TestAChildIsConfinedBeforeItCompiles(t *testing.T) {
 	}
 	c := must(startChild(Config{}))
 	defer c.end()
-	if _, err := c.call(t.Context(), loadOp, [][]byte{[]byte("{}"), nil}, services{}); !errors.Is(err, trace.ErrProgram) {
+	if _, err := c.call(t.Context(), loadOp, [][]byte{[]byte("{}"), nil, nil}, new(services)); !errors.Is(err, trace.ErrProgram) {
 		t.Fatalf("an empty module gives %v", err)
 	}
 	if filters(strconv.Itoa(c.cmd.Process.Pid)) == filters("self") {
@@ -124,10 +130,10 @@ func TestNativeCodeGetsNoFilesSocketsOrNeighbours(t *testing.T) {
 	instance := l.machine()
 	for deed, want := range map[string]string{
 		"files":   "/etc/passwd: No such file or directory",
-		"sockets": "socket: Function not implemented",
+		"sockets": "a program has no network",
 		"murder":  "it raised signal 9", // at itself, since the jail has no other process
 	} {
-		_, err := instance.Run(t.Context(), l.job(instance, deed, 9), new(trace.MemoryFile), nil)
+		_, err := instance.Walk(t.Context(), Walk{Job: l.job(instance, deed, 9)})
 		if !errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), "at step 3") || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: the error is %v", deed, err)
 		}

@@ -4,14 +4,41 @@ package sandbox
 
 import (
 	"bytes"
+	"io"
 	"os"
+	"os/exec"
 	"runtime"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// startConnected starts a process, and returns the other ends of its standard output and input.
+// They are one socket, which holds three times as much as a pipe and so needs fewer wake-ups.
+func startConnected(cmd *exec.Cmd) (in io.ReadCloser, out io.Writer, err error) {
+	syscall.ForkLock.RLock() // no other child may inherit it
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
+	if err == nil {
+		unix.CloseOnExec(ends[0])
+		unix.CloseOnExec(ends[1])
+	}
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return nil, nil, err
+	}
+	unix.SetNonblock(ends[0], true)
+	ours, theirs := os.NewFile(uintptr(ends[0]), "the child"), os.NewFile(uintptr(ends[1]), "the parent")
+	defer theirs.Close()
+	cmd.Stdin, cmd.Stdout = theirs, theirs
+	if err := cmd.Start(); err != nil {
+		ours.Close()
+		return nil, nil, err
+	}
+	return ours, ours, nil
+}
 
 func usage() (u unix.Rusage) {
 	unix.Getrusage(unix.RUSAGE_SELF, &u)

@@ -1,10 +1,20 @@
 package sandbox
 
 import (
+	"errors"
+	"io"
+	"os/exec"
 	"time"
 
 	"golang.org/x/sys/windows"
 )
+
+// startConnected starts a process, and returns the other ends of its standard output and input.
+func startConnected(cmd *exec.Cmd) (in io.ReadCloser, out io.Writer, err error) {
+	out, outErr := cmd.StdinPipe()
+	in, inErr := cmd.StdoutPipe()
+	return in, out, errors.Join(outErr, inErr, cmd.Start())
+}
 
 // On Windows only a module's own memory is bounded, and not that of its compiler.
 func residentBytes() uint64 { return 0 }

@@ -1,17 +1,19 @@
 // Package sandbox runs programs for workers, referees and the command line, and
 // keeps them from harming the process that asked.
 //
-// A built-in program runs in this process. A native build runs in the jail, with this
-// process as its supervisor (jailed.go).
+// A built-in program is our own code, and runs in this process. Any other comes from a
+// stranger, as do the states that it is restored from. So it is loaded and run by a child,
+// which is this same binary (see [Serve]). The child has no key, can open no file or socket
+// (confine_linux.go), and has limits on its memory and time (guard.go). It runs a
+// WebAssembly module itself. It runs a native build in the jail, whose system calls it answers.
 //
-// A WebAssembly module runs in a child, which is this same binary (see [Serve]),
-// because Go can neither interrupt a module nor bound its compiler. A step can take a
-// microsecond, and a word with another process takes tens, so the child does whole
-// operations: a run, an answer, an examination. It never has a key.
+// A step can take a microsecond, and a word with another process takes tens, so the child
+// does whole operations: a run, an answer, an examination (remote.go and serve.go). It
+// reads and writes their files through its parent (files.go).
 //
-// An error wraps [trace.ErrProgram] only if the program did it: by a trap, a crash,
-// or passing one of its limits. A process that the machine kills or stops is the
-// machine's trouble.
+// An error wraps [trace.ErrProgram] only if the job brought it about: by a trap, a crash,
+// passing one of its limits, or making our own code in the child panic. A process that the
+// machine kills or stops is the machine's trouble.
 package sandbox
 
 import (
@@ -29,6 +31,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/native"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -53,6 +56,8 @@ type Runner interface {
 type Config struct {
 	// WasmOnly turns the jail off, and with it all native builds.
 	WasmOnly bool
+	// Experiment changes the jail of unmodified executables. Only the check of a program sets it.
+	Experiment image.Experiment
 
 	// ChildArgs tell a child which prover to use, and Said gets what that says.
 	ChildArgs []string
@@ -97,8 +102,8 @@ type Sandbox struct {
 
 const maxRecent = 8
 
-// New returns a sandbox, which has started nothing yet. prover is for all programs
-// but modules, whose child has its own.
+// New returns a sandbox, which has started nothing yet. prover is for the built-in
+// programs. A child has its own.
 func New(cfg Config, prover func(program.Program) trace.Prover) *Sandbox {
 	return &Sandbox{cfg: cfg, prover: prover}
 }

@@ -126,9 +126,19 @@ func TestAHostileProgramFailsClearlyAndSpoilsNoOtherJob(t *testing.T) {
 			if deed != "loop" { // which alone should come near the limit on a step
 				instance = l.patient().machine()
 			}
-			_, err := instance.Run(t.Context(), l.job(instance, deed, 9), new(trace.MemoryFile), nil)
-			if !errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), want[0]) {
+			job, traceFile := l.job(instance, deed, 9), new(trace.MemoryFile)
+			_, err := instance.Run(t.Context(), job, traceFile, nil)
+			// Only the loop depends on the machine. The others are results.
+			if (deed == "loop") != errors.Is(err, trace.ErrProgram) {
 				t.Errorf("%s: the error is %v", deed, err)
+			}
+			if reason := fmt.Sprint(err, " at step 3: ", trace.ReadFailure(job.Task.Spec, traceFile)); !strings.Contains(reason, want[0]) {
+				t.Errorf("%s: the reason is %s", deed, reason)
+			}
+			if err == nil {
+				if f := l.run(instance, job).finding(instance, referee.Delivery(job.Task.Spec, true, 0)); f.GetFailedStep() != 3 {
+					t.Errorf("%s: its delivery gives %v", deed, f)
+				}
 			}
 			if again := l.run(instance, fine.job); !bytes.Equal(again.root, fine.root) {
 				t.Errorf("after %s, another job has another root", deed)
@@ -182,7 +192,7 @@ func TestCompilingAModuleIsBounded(t *testing.T) {
 	h := New(Config{}, trace.Honest)
 	defer h.Close()
 	_, err := h.Builds(t.Context(), &bundle.Bundle{Limits: testLimits, Builds: map[string][]byte{bundle.Wasm: costlyModule(12_000)}})
-	if !errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), "compiling it") {
+	if !errors.Is(err, trace.ErrProgram) || !strings.Contains(err.Error(), "loading it") {
 		t.Errorf("the error is %v", err)
 	}
 }

@@ -8,7 +8,10 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"path"
+	"runtime"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
@@ -16,8 +19,8 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/wasm"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -28,8 +31,6 @@ func Serve(prover func(p program.Program, say io.Writer) trace.Prover) error {
 	// The first two often go to a whole group of processes. The parent may want to drain.
 	// A broken pipe is noticed where it is written to.
 	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGPIPE)
-	residentBytes() // opens its file, which the process cannot do once it is confined
-	confine()
 	s := &server{wire: newWire(os.Stdin, os.Stdout), prover: prover}
 	var fields [][]byte
 	for {
@@ -54,13 +55,12 @@ type server struct {
 	*wire
 	prover func(program.Program, io.Writer) trace.Prover
 	guard  *guard
-	local  local
+	*loaded
 }
 
 func (s *server) finish(results [][]byte, err error) {
 	if err != nil {
-		f := failureOf(err)
-		s.send(f.kind, []byte(f.text))
+		s.fail(err)
 		return
 	}
 	for i := range results {
@@ -71,38 +71,29 @@ func (s *server) finish(results [][]byte, err error) {
 			debug.FreeOSMemory()
 		}
 	}
-	s.send(done, nil)
+	s.send(done)
 }
 
-func (s *server) load(limits, code []byte) error {
-	s.guard = &guard{wire: s.wire}
-	if err := json.Unmarshal(limits, &s.guard.Limits); err != nil {
-		return err
-	}
-	stop := s.guard.watchCompiler(len(code))
-	compiled, err := wasm.Compile(code, s.guard.MemoryBytes)
-	stop()
-	if err != nil {
-		return fmt.Errorf("%w to load: %w", trace.ErrProgram, err)
-	}
-	p := guardedProgram{compiled, s.guard}
-	s.local = local{s.prover(p, sayer{s.wire}), p}
-	return nil
-}
-
-// do is the other end of [module.call].
-func (s *server) do(op kind, fields [][]byte) ([][]byte, error) {
+// do is the other end of [remote.call].
+//
+// A panic is a bug of ours, which this job's code or states have brought out. It would
+// come again on any machine, so it counts as the job's failure and not as this machine's.
+// The parent then ends this process, so nothing relies on what the panic has left.
+func (s *server) do(op kind, fields [][]byte) (_ [][]byte, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("%w: it brought out a bug in twinstep, which should be reported: panic in %s: %.200s", trace.ErrProgram, panicSite(), fmt.Sprint(cause))
+		}
+	}()
 	if op == loadOp {
-		return nil, s.load(fields[0], fields[1])
+		return nil, s.load(fields[0], fields[1], image.Experiment(fields[2]))
 	}
-	job := trace.Job{Task: new(pb.Task), Input: fields[1]}
+	job := trace.Job{Task: new(pb.Task), Input: fields[1], Disk: &farDisk{wire: s.wire}}
 	if err := proto.Unmarshal(fields[0], job.Task); err != nil {
 		return nil, err
 	}
-	traceFile, more := &farTraceFile{s.wire, int64(numberIn(fields[2]))}, fields[3:]
-	// More than any operation holds. The limit is there to stop a bomb.
-	const stateCopies = 8
-	defer s.guard.watch(uint64(len(job.Input)) + stateCopies*job.Task.GetSpec().GetStateBytes())()
+	traceFile, more := s.farTrace(fields[2]), fields[3:]
+	defer s.guard.watch(job)()
 
 	ctx := context.Background() // the parent cancels by killing
 	switch ask, answer := new(pb.Ask), new(pb.Answer); op {
@@ -125,29 +116,40 @@ func (s *server) do(op kind, fields [][]byte) ([][]byte, error) {
 		f, output, err := s.local.Examine(ctx, referee.Case{Job: job, Ask: ask, Answer: answer, Certificate: more[2], Load: s.loadBlob})
 		return [][]byte{encode(f), output}, err
 	case walkOp:
-		var options walkOptions
-		if err := json.Unmarshal(more[0], &options); err != nil {
+		w := Walk{Job: job, From: more[1], Hashes: traceFile}
+		if err := json.Unmarshal(more[0], &w); err != nil {
 			return nil, err
 		}
-		w := Walk{Job: job, From: more[1], FromStep: options.FromStep, MoveAt: options.MoveAt, WithSums: options.WithSums}
-		if options.Hashes {
-			w.Hashes = traceFile
-		}
 		last, err := s.local.Walk(ctx, w)
-		return [][]byte{last.State}, err
+		return [][]byte{last.State, encode(&pb.Finding{Output: last.Output, Files: last.Files, Failure: last.Failure})}, err
+	case tryOp:
+		trial, err := s.try(job, time.Duration(numberIn(more[0])))
+		return [][]byte{trial}, err
 	}
 	return nil, errGarbled
 }
 
+// panicSite names the line that has panicked. It must be called by a deferred function.
+func panicSite() string {
+	const ownFrames, searched = 3, 8 // its own are runtime.Callers, this function and the deferred one
+	callers := make([]uintptr, searched)
+	for frames := runtime.CallersFrames(callers[:runtime.Callers(ownFrames, callers)]); ; {
+		if f, more := frames.Next(); !more || !strings.HasPrefix(f.Function, "runtime.") {
+			return fmt.Sprintf("%s (%s:%d)", path.Base(f.Function), path.Base(f.File), f.Line)
+		}
+	}
+}
+
 // reporter passes progress on, and with it the trace file so far. Waking the parent as
-// often as a run reports would cost a busy machine too much.
+// often as a run reports would cost a busy machine too much, so the gaps double as the run goes on.
 func (s *server) reporter() func(step uint64) {
-	const gap = 50 * time.Millisecond
+	const firstGap, longestGap = 50 * time.Millisecond, time.Second
 	var last time.Time
+	gap := firstGap / 2
 	return func(step uint64) {
 		if time.Since(last) >= gap {
 			s.send(progressed, number(step))
-			last = time.Now()
+			last, gap = time.Now(), min(2*gap, longestGap)
 		}
 	}
 }
@@ -164,38 +166,3 @@ func (s *server) loadBlob(c *pb.Content) ([]byte, error) {
 type sayer struct{ *wire }
 
 func (s sayer) Write(p []byte) (int, error) { return len(p), s.send(said, p) }
-
-// A farTraceFile is the parent's trace file. Writes and cuts need no answer: if one fails,
-// the parent ends the operation itself.
-type farTraceFile struct {
-	*wire
-	size int64
-}
-
-func (t *farTraceFile) Size() int64 { return t.size }
-
-func (t *farTraceFile) Write(p []byte) (int, error) {
-	t.queue(writeTraceFile, p)
-	t.size += int64(len(p))
-	return len(p), nil
-}
-
-func (t *farTraceFile) Truncate(size int64) error {
-	t.size = min(t.size, size)
-	return t.send(truncateTraceFile, number(uint64(size)))
-}
-
-func (t *farTraceFile) ReadAt(p []byte, offset int64) (n int, err error) {
-	for n < len(p) {
-		t.send(readTraceFile, append(number(uint64(offset)+uint64(n)), number(uint64(len(p)-n))...))
-		_, size, err := t.next()
-		if err != nil || size == 0 {
-			return n, io.EOF
-		}
-		if _, err := io.ReadFull(t.in, p[n:][:size]); err != nil {
-			return n, err
-		}
-		n += int(size)
-	}
-	return n, nil
-}

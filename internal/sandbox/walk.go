@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 
 	"github.com/zeebo/xxh3"
 
@@ -18,15 +17,15 @@ import (
 // hashBytes is what a [Walk] writes for each state.
 const hashBytes = 8
 
-// A Walk is plain steps, up to the last of a job.
+// A Walk is plain steps, up to the last of a job. A child gets its options as JSON.
 type Walk struct {
-	Job trace.Job
+	Job trace.Job `json:"-"`
 	// From, unless it is empty, is state FromStep, and the walk starts there.
-	From     []byte
+	From     []byte `json:"-"`
 	FromStep uint64
 	// Hashes, unless it is nil, gets a hash of each state that the walk makes, and
 	// of the sums that came with it. Such a walk does not return its last state.
-	Hashes trace.File
+	Hashes trace.File `json:"-"`
 	// WithSums takes each step a second time, with the sums that the first gave.
 	WithSums bool
 	// The walk moves to a fresh instance after state MoveAt, unless that is 0.
@@ -41,6 +40,8 @@ type Ending struct {
 	// As in a [pb.Finding], if the walk was to pack files. The job's disk has the pack.
 	Output *pb.Content
 	Files  *pb.Files
+	// Failure says why the program failed, if it did and there are files all the same.
+	Failure string
 }
 
 func (l local) Walk(ctx context.Context, w Walk) (end Ending, err error) {
@@ -61,7 +62,11 @@ func (l local) Walk(ctx context.Context, w Walk) (end Ending, err error) {
 
 // walk takes one instance up to state last.
 func (l local) walk(ctx context.Context, w Walk, last uint64, output bool) (end Ending, err error) {
-	m, err := trace.Start(l.program, w.Job)
+	p := l.program
+	if w.WithSums {
+		p = steppingTwice{p}
+	}
+	m, err := trace.Start(p, w.Job)
 	if err != nil {
 		return end, err
 	}
@@ -75,24 +80,26 @@ func (l local) walk(ctx context.Context, w Walk, last uint64, output bool) (end 
 		return err
 	}
 	if len(w.From) > 0 {
-		err = m.Restore(bytes.NewReader(w.From))
+		err = m.Restore(w.FromStep, w.From)
 	} else {
 		err = hash(nil)
 	}
 	if err != nil {
 		return end, err
 	}
-	if w.WithSums {
-		m = &twice{Instance: m}
-	}
-	program.Expect(m, program.Plan{Steps: last - w.FromStep})
-	for s := w.FromStep + 1; s <= last; s++ {
+	m.Expect(program.Plan{Steps: last - w.FromStep})
+	for s := w.FromStep + 1; s <= last && m.End() == nil; s++ {
 		if err := m.Step(); err != nil {
-			return end, fmt.Errorf("%w at step %d: %w", trace.ErrProgram, s, err)
+			return end, err
 		}
 		if err := errors.Join(hash(m.Sums()), ctx.Err()); err != nil {
 			return end, err
 		}
+	}
+	if failure := m.Err(); failure != nil && !output {
+		return end, failure
+	} else if failure != nil {
+		end.Failure = failure.Error()
 	}
 	if w.Hashes != nil && w.MoveAt == 0 && !output {
 		return end, nil
@@ -102,6 +109,13 @@ func (l local) walk(ctx context.Context, w Walk, last uint64, output bool) (end 
 		end.Output, end.Files, err = pack.Output(w.Job.Disk, m.Files())
 	}
 	return end, err
+}
+
+type steppingTwice struct{ program.Program }
+
+func (p steppingTwice) Start(job program.Job) (program.Instance, error) {
+	m, err := p.Program.Start(job)
+	return &twice{Instance: m}, err
 }
 
 // twice is an instance that steps as a worker's does when it rebuilds a state.

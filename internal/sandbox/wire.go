@@ -5,12 +5,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/chunk"
 )
 
 // Parent and child are one binary, and exchange frames: a kind, a size, and so
@@ -27,28 +29,33 @@ const (
 	replyOp
 	examineOp
 	walkOp
+	tryOp
 
 	// Of the child's requests, only the first two are answered, with a field. If
 	// the parent cannot grant one, it ends the child.
-	readTraceFile // an offset and a size
-	loadBlob
-	writeTraceFile
+	loadBlob // a Content
+	readFile // a handle, an offset and a size
+	// The next two give the next handle to a file of the job's disk. The trace file has handle 0.
+	openBlob // a Content
+	newDraft
+	writeFile // a handle, and the bytes
+	keepDraft // a handle, and a Content
 	truncateTraceFile
 	progressed
 	said
 	heartbeat // lets the child notice that the parent has died
 
 	done
-	// In place of done, with a message.
-	refused
-	programFailed
-	machineFailed
+	failed // in place of done, with a [failure]
 )
 
 const (
-	frameHeadBytes = 9
-	bufferBytes    = 64 << 10
+	numberBytes    = 8
+	frameHeadBytes = 1 + numberBytes
 	maxFields      = 8
+
+	// Waking another process costs as much as copying 100 KB, so files cross in pieces of this size.
+	bufferBytes = 256 << 10
 )
 
 var errGarbled = errors.New("the program's process is talking nonsense")
@@ -66,16 +73,22 @@ func newWire(in io.Reader, out io.Writer) *wire {
 	return &wire{in: bufio.NewReaderSize(in, bufferBytes), out: bufio.NewWriterSize(out, bufferBytes)}
 }
 
-// queue leaves any error for the next send to return.
-func (w *wire) queue(k kind, data []byte) {
+// queue makes one frame of the parts. It leaves any error for the next send to return.
+func (w *wire) queue(k kind, parts ...[]byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.out.Write(binary.LittleEndian.AppendUint64(append(w.out.AvailableBuffer(), byte(k)), uint64(len(data))))
-	w.out.Write(data)
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	w.out.Write(binary.LittleEndian.AppendUint64(append(w.out.AvailableBuffer(), byte(k)), uint64(size)))
+	for _, part := range parts {
+		w.out.Write(part)
+	}
 }
 
-func (w *wire) send(k kind, data []byte) error {
-	w.queue(k, data)
+func (w *wire) send(k kind, parts ...[]byte) error {
+	w.queue(k, parts...)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.out.Flush()
@@ -96,10 +109,13 @@ func (w *wire) read(size uint64) ([]byte, error) {
 func number(n uint64) []byte { return binary.LittleEndian.AppendUint64(nil, n) }
 
 func numberIn(data []byte) uint64 {
-	var padded [8]byte
+	var padded [numberBytes]byte
 	copy(padded[:], data)
 	return binary.LittleEndian.Uint64(padded[:])
 }
+
+// afterNumber returns what follows the number that data begins with.
+func afterNumber(data []byte) []byte { return data[min(numberBytes, len(data)):] }
 
 // encode is for messages that have been decoded or made here, and so can be encoded.
 func encode(m proto.Message) []byte {
@@ -109,29 +125,44 @@ func encode(m proto.Message) []byte {
 
 // A failure is an error that has crossed the wire.
 type failure struct {
-	kind kind
-	text string
+	text  string
+	wraps uint64 // a bit for each of the causes
 }
 
-func failureOf(err error) failure {
-	switch {
-	case errors.Is(err, program.ErrUnfit):
-	case errors.Is(err, trace.ErrProgram):
-		return failure{programFailed, err.Error()}
-	case errors.Is(err, program.ErrRefused):
-		return failure{refused, err.Error()}
+// causes are the errors that a parent can tell apart.
+var causes = []error{program.ErrUnfit, trace.ErrProgram, program.ErrRefused, chunk.ErrMissing}
+
+// fail sends an error in place of a result. It counts as the machine's trouble unless it is
+// plainly the program's doing, and never as both.
+func (w *wire) fail(err error) {
+	var bits uint64
+	byProgram := !errors.Is(err, program.ErrUnfit) && (errors.Is(err, trace.ErrProgram) || errors.Is(err, program.ErrRefused))
+	for i, cause := range causes {
+		wraps := errors.Is(err, cause)
+		switch cause {
+		case program.ErrUnfit:
+			wraps = !byProgram
+		case trace.ErrProgram, program.ErrRefused:
+			wraps = wraps && byProgram
+		}
+		if wraps {
+			bits |= 1 << i
+		}
 	}
-	return failure{machineFailed, err.Error()}
+	w.send(failed, number(bits), []byte(err.Error()))
+}
+
+func failureIn(frame []byte) failure {
+	return failure{strings.ToValidUTF8(string(afterNumber(frame)), "?"), numberIn(frame)}
 }
 
 func (f failure) Error() string { return f.text }
 
-func (f failure) Unwrap() error {
-	switch f.kind {
-	case refused:
-		return program.ErrRefused
-	case programFailed:
-		return trace.ErrProgram
+func (f failure) Unwrap() (wrapped []error) {
+	for i, cause := range causes {
+		if f.wraps&(1<<i) != 0 {
+			wrapped = append(wrapped, cause)
+		}
 	}
-	return program.ErrUnfit
+	return wrapped
 }

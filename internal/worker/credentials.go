@@ -27,13 +27,18 @@ type credentials struct {
 	enrolment   string
 	key         ed25519.PrivateKey
 	certificate []byte // DER, or nil
+	// own becomes the volunteer's own join token, if the worker was given an invitation.
+	own identity.Token
 }
 
-const enrolmentHeader = "Enrolment"
+const (
+	enrolmentHeader = "Enrolment"
+	ownTokenFile    = "owner.token"
+)
 
 // loadCredentials returns what is on disk, or a new key if that is not whole.
 func loadCredentials(cfg Config) *credentials {
-	c := &credentials{path: filepath.Join(cfg.Dir, "identity.pem")}
+	c := &credentials{path: filepath.Join(cfg.Dir, "identity.pem"), own: loadOwnToken(cfg)}
 	data, _ := os.ReadFile(c.path)
 	pair, _ := tls.X509KeyPair(data, data)
 	var saved bool
@@ -51,6 +56,18 @@ func loadCredentials(cfg Config) *credentials {
 		c.certificate = pair.Certificate[0]
 	}
 	return c
+}
+
+// loadOwnToken returns the token that an earlier invitation to this cluster was exchanged
+// for, or one with a new secret.
+func loadOwnToken(cfg Config) identity.Token {
+	own := cfg.Token
+	own.Secret = identity.NewSecret()
+	text, _ := os.ReadFile(filepath.Join(cfg.Dir, ownTokenFile))
+	if saved, err := identity.ParseToken(string(text)); err == nil && saved.Pin == own.Pin {
+		own.Secret = saved.Secret
+	}
+	return own
 }
 
 // defaultName stays the same for as long as the worker's directory and its host do.
@@ -77,18 +94,22 @@ func (c *credentials) save() error {
 	var text bytes.Buffer
 	pem.Encode(&text, &pem.Block{Type: "PRIVATE KEY", Headers: map[string]string{enrolmentHeader: c.stamp(c.certificate)}, Bytes: keyDER})
 	pem.Encode(&text, &pem.Block{Type: "CERTIFICATE", Bytes: c.certificate})
+	return replaceFile(c.path, text.Bytes())
+}
 
-	draft := c.path + ".new"
+// replaceFile writes a secret, so that a crash leaves either the old file or the new one.
+func replaceFile(path string, data []byte) error {
+	draft := path + ".new"
 	f, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = text.WriteTo(f)
+	_, err = f.Write(data)
 	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		os.Remove(draft)
 		return err
 	}
-	return os.Rename(draft, c.path)
+	return os.Rename(draft, path)
 }
 
 func (c *credentials) forTLS() *tls.Certificate {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
@@ -87,17 +89,43 @@ func (d *dialer) dial(ctx context.Context, node string) (Link, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := d.checkNode(ctx, conn, node); err != nil {
+		conn.Close()
+		return nil, err
+	}
 	d.close()
 	d.blobs.Store(&blobRoute{"https://" + node, &http.Client{Transport: transport}})
 
 	ctx, call := connect.NewClientContext(ctx)
 	call.RequestHeader().Set(identity.VersionHeader, identity.Version())
+	call.RequestHeader().Set(identity.CommitmentHeader, format.Commitment.Version)
+	call.RequestHeader().Set(identity.KnownNodesHeader, d.told)
 	stream, err := fleetAt(node, wholeMessages{conn}).Attend(ctx)
 	if err != nil {
 		conn.Close()
 		return nil, err
 	}
 	return &nodeLink{d, node, conn, stream}, nil
+}
+
+// checkNode asks a node for its format before the worker offers it any slots. An
+// early build would not refuse the worker, but grant it work and then time it out.
+func (d *dialer) checkNode(ctx context.Context, conn http.RoundTripper, node string) error {
+	ctx, cancel := context.WithTimeout(ctx, d.timeout())
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+node+"/livez", nil)
+	if err != nil {
+		return err
+	}
+	response, err := conn.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	response.Body.Close()
+	if err := format.Commitment.Check("the coordinator", response.Header.Get(identity.CommitmentHeader)); err != nil {
+		return fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return nil
 }
 
 func (d *dialer) enrol(ctx context.Context, node string) error {
@@ -111,7 +139,8 @@ func (d *dialer) enrol(ctx context.Context, node string) error {
 	ctx, call := connect.NewClientContext(ctx)
 	call.RequestHeader().Set("Authorization", "Bearer "+d.cfg.Token.Secret.String())
 	key, signature := identity.SignEnrolment(d.credentials.key, d.cfg.Token.Secret, d.credentials.name)
-	response, err := fleetAt(node, conn).Enrol(ctx, &pb.EnrolRequest{Name: d.credentials.name, Key: key, Signature: signature})
+	request := &pb.EnrolRequest{Name: d.credentials.name, Key: key, Signature: signature, OwnSecret: d.credentials.own.Secret[:]}
+	response, err := fleetAt(node, conn).Enrol(ctx, request)
 	if err != nil {
 		switch connect.CodeOf(err) {
 		case connect.CodeUnauthenticated, connect.CodePermissionDenied, connect.CodeInvalidArgument, connect.CodeAlreadyExists:
@@ -121,10 +150,22 @@ func (d *dialer) enrol(ctx context.Context, node string) error {
 	}
 	d.credentials.certificate = response.Certificate
 	d.cfg.Log.Info("enrolled", "name", d.credentials.name, "owner", response.Owner)
+	if response.Invited {
+		d.keepOwnToken()
+	}
 	if err := d.credentials.save(); err != nil {
 		d.cfg.Log.Warn("cannot save the worker's key, so it will enrol again at its next start", "error", err)
 	}
 	return nil
+}
+
+func (d *dialer) keepOwnToken() {
+	path := filepath.Join(d.cfg.Dir, ownTokenFile)
+	if err := replaceFile(path, []byte(d.credentials.own.String()+"\n")); err != nil {
+		d.cfg.Log.Warn("cannot save your own token, so your account will be lost with this directory", "error", err)
+		return
+	}
+	d.cfg.Log.Info("you have joined as a volunteer; keep a copy of your own token, which reads your account and adds machines to it", "file", path)
 }
 
 func (d *dialer) transport(certificate *tls.Certificate) *http.Transport {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
@@ -37,6 +39,7 @@ type cluster struct {
 	token   identity.Token
 	blobs   []*blob.Store // by node
 	reports chan *pb.Report
+	header  http.Header // of every response; set it before a worker starts
 
 	mu         sync.Mutex
 	orders     *pb.Orders
@@ -53,6 +56,7 @@ func newCluster(t testing.TB, nodes int) *cluster {
 	c := &cluster{
 		t: t, ca: must(identity.NewCA()), reports: make(chan *pb.Report, 4096),
 		orders: &pb.Orders{}, changed: make(chan struct{}), deaf: map[int]bool{},
+		header: http.Header{identity.CommitmentHeader: {format.Commitment.Version}},
 	}
 	c.token = identity.Token{Pin: c.ca.Pin(), Secret: identity.NewSecret()}
 	for i := range nodes {
@@ -71,6 +75,7 @@ func newCluster(t testing.TB, nodes int) *cluster {
 		}
 		server := &http.Server{TLSConfig: api, ErrorLog: log.New(io.Discard, "", 0)}
 		server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			maps.Copy(w.Header(), c.header)
 			mux.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), requestKey{}, r)))
 		})
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
@@ -71,6 +72,7 @@ func (w *worker) compute(ctx context.Context, a workerside.Run, from *tracestore
 		return nil, err
 	}
 	c := &pb.Commitment{Attempt: a.Task.Attempt, Root: root, Outline: outline, RunUs: uint64(traceFile.ran().Microseconds())}
+	c.Failure = trace.ReadFailure(a.Task.Spec, traceFile)
 	trace.SignCommitment(w.key, a.Task, c)
 	return traceFile.Seal(a.Task, c)
 }
@@ -120,6 +122,9 @@ func (w *worker) reply(ctx context.Context, a workerside.Reply, from *tracestore
 	if err != nil {
 		w.cfg.Log.Warn("cannot answer the referee", "attempt", a.Ask.Attempt, "error", err)
 		answer, states = &pb.Answer{Unavailable: true}, nil
+		if errors.Is(err, trace.ErrProgram) {
+			answer.Excuse = strings.ToValidUTF8(err.Error(), "?")
+		}
 	}
 	answer.Attempt, answer.Serial = a.Ask.Attempt, a.Ask.Serial
 	trace.SignAnswer(w.key, a.Task, a.Ask, answer)
@@ -128,7 +133,7 @@ func (w *worker) reply(ctx context.Context, a workerside.Reply, from *tracestore
 	}
 	return func(time.Time) {
 		w.tally.answers++
-		if w.planner.Replied(a.ID, answer, states) && content.IsBlob(answer.Chunks) {
+		if w.planner.Replied(a.ID, answer, states) && len(content.PackBlobs(answer)) > 0 {
 			w.freeSpool(a.Trace)
 			w.spools[a.Trace] = disk
 		} else {
@@ -160,8 +165,10 @@ func (w *worker) upload(ctx context.Context, a workerside.Upload, disk *spool.Sp
 			err = w.up.Upload(ctx, c, bytes.NewReader(a.Bytes[i]))
 		}
 	}
-	if err == nil && content.IsBlob(a.Chunks) {
-		err = w.uploadChunks(ctx, a.Chunks, disk)
+	for _, c := range a.Packs {
+		if err == nil {
+			err = w.uploadPack(ctx, c, disk)
+		}
 	}
 	if err != nil && ctx.Err() == nil {
 		w.cfg.Log.Warn("cannot upload a state; will try again", "error", err)
@@ -169,15 +176,15 @@ func (w *worker) upload(ctx context.Context, a workerside.Upload, disk *spool.Sp
 	return func(now time.Time) { w.planner.Uploaded(now, a.ID, err == nil) }
 }
 
-func (w *worker) uploadChunks(ctx context.Context, c *pb.Content, disk *spool.Spool) error {
+func (w *worker) uploadPack(ctx context.Context, c *pb.Content, disk *spool.Spool) error {
 	if disk == nil {
 		return errors.New("its trace is gone")
 	}
-	chunks, err := disk.Open(c)
+	data, err := disk.Open(c)
 	if err != nil {
 		return err
 	}
-	return w.up.Upload(ctx, c, chunks)
+	return w.up.Upload(ctx, c, data)
 }
 
 // prepare finds a task's program and its input.

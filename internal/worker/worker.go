@@ -202,6 +202,9 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 
 	var found []*tracestore.Trace
 	w.traceStore, found = tracestore.Open(filepath.Join(cfg.Dir, "traces"))
+	if n := w.traceStore.Unreadable; n > 0 {
+		cfg.Log.Info("deleted traces that were cut short, damaged, or written by another version of twinstep", "files", n)
+	}
 	w.traceStore.Frugal = cfg.DiskBytes != 0 && !cfg.DiskIsAmple
 	for _, t := range found {
 		if t.Commitment == nil {

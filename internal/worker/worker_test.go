@@ -17,6 +17,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob"
@@ -136,15 +137,15 @@ func TestAWorkerThatCannotWriteGivesAttemptsBackUntilItCan(t *testing.T) {
 	c.commit(task)
 }
 
-func TestAProgramsFailureIsReportedAsItsOwn(t *testing.T) {
+func TestAProgramsFailureIsCommittedWithItsReason(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1)
 	c.start(worker.Config{Dir: t.TempDir()})
 	task, _ := oceanTask(1, 16, 10)
 	task.Spec.Input = content.Of([]byte("nonsense"))
 	c.order(&pb.Orders{Run: []uint64{1}, Tasks: []*pb.Task{task}})
-	if failure := await(c, 1, (*pb.Report).GetFailures); !failure.InProgram {
-		t.Errorf("the failure is %v", failure)
+	if commitment := await(c, 1, (*pb.Report).GetCommitments); !strings.Contains(commitment.Failure, "input refused") {
+		t.Errorf("the commitment is %v", commitment)
 	}
 }
 
@@ -302,5 +303,17 @@ func TestADrainingWorkerDeliversItsRunAndLeavesNothingBehind(t *testing.T) {
 	<-ended
 	if err, left := stop(), must(os.ReadDir(filepath.Join(dir, "traces"))); err != nil || len(left) > 0 {
 		t.Errorf("the worker left %v, and ended with %v", left, err)
+	}
+}
+
+func TestAWorkerOffersNoSlotsToACoordinatorOfAnotherVersion(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.header.Del(identity.CommitmentHeader) // as in an early build, which would refuse nobody
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err := worker.Run(ctx, worker.Config{Token: c.token, Dir: t.TempDir()})
+	if !errors.Is(err, format.ErrOtherVersion) || len(c.reports) > 0 {
+		t.Errorf("it sent %d reports, and ended with %v", len(c.reports), err)
 	}
 }

@@ -80,7 +80,7 @@ func (f *Folder) Remove(name string) error {
 			return ErrNotEmpty
 		}
 	}
-	switch input, err := f.input(name); {
+	switch input, _, err := f.input(name); {
 	case err != nil:
 		return err
 	case input != nil:
@@ -90,8 +90,8 @@ func (f *Folder) Remove(name string) error {
 }
 
 // take returns the contents of a file, for the job to change or move.
-func (f *Folder) take(e *entry, own bool) *chunk.Array {
-	if own {
+func (f *Folder) take(e *entry, mount uint64) *chunk.Array {
+	if mount == 0 {
 		return e.contents
 	}
 	ref, _ := e.contents.Save(false) // an input has no changes, so this cannot fail
@@ -100,7 +100,7 @@ func (f *Folder) take(e *entry, own bool) *chunk.Array {
 
 // Rename moves a file, in place of any file of the new name.
 func (f *Folder) Rename(from, to string) error {
-	e, own, err := f.lookUpFile(from)
+	e, mount, err := f.lookUpFile(from)
 	if err != nil || from == to {
 		return err
 	}
@@ -110,19 +110,23 @@ func (f *Folder) Rename(from, to string) error {
 	if err := f.Remove(from); err != nil {
 		return err
 	}
-	return f.put(to, &entry{to, file, f.take(e, own)})
+	f.read |= mount
+	return f.put(to, &entry{to, file, f.take(e, mount)})
 }
 
 // edit applies a change to a file. newSize gives the size that it will then have.
 func (f *Folder) edit(name string, newSize func(old uint64) uint64, change func(*chunk.Array) error) error {
-	e, own, err := f.lookUpFile(name)
+	e, mount, err := f.lookUpFile(name)
 	if err != nil {
 		return err
 	}
-	if own {
+	if newSize(e.contents.Size()) > 0 {
+		f.read |= mount
+	}
+	if mount == 0 {
 		err = f.own.set(name, e)
 	} else {
-		e = &entry{name, file, f.take(e, own)}
+		e = &entry{name, file, f.take(e, mount)}
 		err = f.put(name, e)
 	}
 	if err != nil {

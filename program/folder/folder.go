@@ -42,8 +42,11 @@ const (
 	// MaxEntries bounds the files and directories that a job makes, and those of one input.
 	MaxEntries = 1 << 16
 
+	// MaxMounts bounds the inputs of a job. Its state has one bit for each.
+	MaxMounts = 64
+
 	// StateBytes is the size of what [Folder.Save] returns.
-	StateBytes = len(chunk.Digest{}) + 3*8
+	StateBytes = len(chunk.Digest{}) + 4*8
 
 	// Written bytes wait in memory until there are this many.
 	maxHeldBytes = 32 << 20
@@ -67,12 +70,14 @@ type Folder struct {
 	usedBytes   uint64 // by the files in own
 	entries     uint64
 	fingerprint uint64 // of all changes so far
+	read        uint64 // the bits of the mounts whose contents the job has used
 	heldBytes   int    // at least those that wait in memory
 }
 
 type mounted struct {
 	Mount
 	*index
+	bit uint64
 }
 
 // New returns a folder that holds only the mounts. Where they overlap, the last one
@@ -80,12 +85,12 @@ type mounted struct {
 func New(store chunk.Store, mounts []Mount, maxBytes uint64) *Folder {
 	f := &Folder{store: store, maxBytes: min(maxBytes, chunk.MaxArrayBytes), own: openIndex(store, empty)}
 	indexes, loadedBytes := map[chunk.Digest]*index{}, new(int)
-	for _, m := range slices.Backward(mounts) {
+	for i, m := range slices.Backward(mounts) {
 		if indexes[m.Root] == nil {
 			indexes[m.Root] = openIndex(store, m.Root)
 			indexes[m.Root].loadedBytes = loadedBytes
 		}
-		f.mounts = append(f.mounts, mounted{m, indexes[m.Root]})
+		f.mounts = append(f.mounts, mounted{m, indexes[m.Root], 1 << i})
 	}
 	return f
 }
@@ -94,49 +99,48 @@ func (f *Folder) newEntry(name string, k kind) *entry {
 	return &entry{name, k, chunk.Open(f.store, chunk.Ref{})}
 }
 
-// input returns what the mounts have under a name, or nil.
-func (f *Folder) input(name string) (*entry, error) {
+// input returns what the mounts have under a name, or nil, and the bit of the mount that has it.
+func (f *Folder) input(name string) (e *entry, mount uint64, err error) {
 	if isScratch(name) {
-		return nil, nil
+		return nil, 0, nil
 	}
 	for _, m := range f.mounts {
 		theirs, inside := rebase(name, m.Name, m.From)
 		if _, above := rebase(m.Name, name, "."); inside && theirs == "." || above && !inside {
-			return f.newEntry(name, directory), nil
+			return f.newEntry(name, directory), m.bit, nil
 		}
 		if inside {
 			if e, err := m.find(theirs); e != nil || err != nil {
-				return e, err
+				return e, m.bit, err
 			}
 		}
 	}
-	return nil, nil
+	return nil, 0, nil
 }
 
-// lookUp returns the entry that the job sees under a name, and whether that is its own.
-func (f *Folder) lookUp(name string) (e *entry, own bool, err error) {
+// lookUp returns the entry that the job sees under a name, and the bit of the mount that
+// it is from. That is zero if the entry is the job's own.
+func (f *Folder) lookUp(name string) (e *entry, mount uint64, err error) {
 	if name == "." {
-		return f.newEntry(name, directory), false, nil
+		return f.newEntry(name, directory), 0, nil
 	}
 	if !usableName(name) {
-		return nil, false, ErrBadName
+		return nil, 0, ErrBadName
 	}
 	if e, err = f.own.find(name); e == nil && err == nil {
-		e, err = f.input(name)
-	} else {
-		own = true
+		e, mount, err = f.input(name)
 	}
 	if err == nil && (e == nil || e.kind == removed) {
 		err = ErrNotExist
 	}
-	return e, own, err
+	return e, mount, err
 }
 
-func (f *Folder) lookUpFile(name string) (e *entry, own bool, err error) {
-	if e, own, err = f.lookUp(name); err == nil && e.kind != file {
+func (f *Folder) lookUpFile(name string) (e *entry, mount uint64, err error) {
+	if e, mount, err = f.lookUp(name); err == nil && e.kind != file {
 		err = ErrIsDir
 	}
-	return e, own, err
+	return e, mount, err
 }
 
 // Info describes a file or a directory.
@@ -167,14 +171,14 @@ func (f *Folder) List(dir string) ([]string, error) {
 			inside[join(dir, first)] = true
 		}
 	}
-	for _, m := range append([]mounted{{Mount{Name: ".", From: "."}, f.own}}, f.mounts...) {
+	for _, m := range append([]mounted{{Mount: Mount{Name: ".", From: "."}, index: f.own}}, f.mounts...) {
 		entries, err := m.all()
 		if err != nil {
 			return nil, err
 		}
 		consider(m.Name)
 		for _, e := range entries {
-			if name, ok := rebase(e.name, m.From, m.Name); ok && !isScratch(e.name) {
+			if name, ok := rebase(e.name, m.From, m.Name); ok && isScratch(e.name) == isScratch(dir) {
 				consider(name)
 			}
 		}
@@ -200,9 +204,12 @@ func (f *Folder) isDir(name string) error {
 
 // ReadAt reads from a file. It returns less than all of p only at the file's end, which is no error.
 func (f *Folder) ReadAt(name string, p []byte, offset uint64) (int, error) {
-	e, _, err := f.lookUpFile(name)
-	if err != nil || offset >= e.contents.Size() {
+	e, mount, err := f.lookUpFile(name)
+	if err != nil {
 		return 0, err
+	}
+	if f.read |= mount; offset >= e.contents.Size() {
+		return 0, nil
 	}
 	n, err := e.contents.ReadAt(p, int64(offset))
 	if err == io.EOF {
@@ -210,6 +217,10 @@ func (f *Folder) ReadAt(name string, p []byte, offset uint64) (int, error) {
 	}
 	return n, err
 }
+
+// MountsRead has bit i set if the job has read, moved or changed a file of mount i. To
+// look a file up, or to replace it, does not count.
+func (f *Folder) MountsRead() uint64 { return f.read }
 
 // Fingerprint is a cheap hash of all the changes that have been made.
 func (f *Folder) Fingerprint() uint64 { return f.fingerprint }
@@ -224,7 +235,7 @@ func (f *Folder) Save(keep bool) ([]byte, error) {
 		f.heldBytes = 0
 	}
 	state := slices.Clone(f.own.root.digest[:])
-	for _, n := range []uint64{f.usedBytes, f.entries, f.fingerprint} {
+	for _, n := range []uint64{f.usedBytes, f.entries, f.fingerprint, f.read} {
 		state = binary.LittleEndian.AppendUint64(state, n)
 	}
 	return state, nil
@@ -236,7 +247,7 @@ func (f *Folder) Restore(state []byte) error {
 		return fmt.Errorf("a folder's state has %d bytes, not %d", StateBytes, len(state))
 	}
 	f.own, f.heldBytes = openIndex(f.store, chunk.Digest(state)), 0
-	for i, n := range []*uint64{&f.usedBytes, &f.entries, &f.fingerprint} {
+	for i, n := range []*uint64{&f.usedBytes, &f.entries, &f.fingerprint, &f.read} {
 		*n = binary.LittleEndian.Uint64(state[len(empty)+8*i:])
 	}
 	return nil

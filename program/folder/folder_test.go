@@ -173,3 +173,22 @@ func FuzzHostileStatesEndInErrors(f *testing.F) {
 		}
 	})
 }
+
+func TestTheStateSaysWhichInputsTheJobHasUsed(t *testing.T) {
+	store := chunk.Map{}
+	root := inputs(store, map[string]string{"restart": "yesterday"})
+	var mounts []Mount
+	for _, name := range []string{"read", "moved", "added-to", "looked-up", "replaced", "emptied", "removed"} {
+		mounts = append(mounts, Mount{Name: name, Root: root, From: "restart"})
+	}
+	f := New(store, mounts, 1<<20)
+	must(f.Stat("looked-up"))
+	must(0, errors.Join(f.Rename("moved", "new"), f.WriteAt("added-to", []byte("!"), 9), f.Create("replaced"), f.Truncate("emptied", 0), f.Remove("removed")))
+	for _, name := range []string{"read", "replaced", "emptied"} {
+		read(f, name)
+	}
+	restored := New(store, mounts, 1<<20)
+	if must(0, restored.Restore(must(f.Save(true)))); restored.MountsRead() != 0b111 {
+		t.Errorf("got %b", restored.MountsRead())
+	}
+}

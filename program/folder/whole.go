@@ -18,16 +18,20 @@ func Build(store chunk.Store, files map[string]chunk.Ref, dirs []string) (root c
 		entries[name] = &entry{name, file, chunk.Open(store, ref)}
 		dirs = append(dirs, path.Dir(name))
 	}
+	// A stranger's names can have hundreds of directories each, so the limit is checked on the way.
 	for _, dir := range dirs {
 		for ; dir != "."; dir = path.Dir(dir) {
 			if _, taken := files[dir]; taken || dir == "/" {
 				return root, fmt.Errorf("%s cannot be a directory", dir)
 			}
+			if entries[dir] != nil {
+				break // and so are those above it
+			}
 			entries[dir] = &entry{dir, directory, chunk.Open(store, chunk.Ref{})}
 		}
-	}
-	if len(entries) > MaxEntries {
-		return root, fmt.Errorf("there are %d files and directories, and the limit is %d", len(entries), MaxEntries)
+		if len(entries) > MaxEntries {
+			return root, fmt.Errorf("there are more than %d files and directories, which is the limit", MaxEntries)
+		}
 	}
 	x := openIndex(store, empty)
 	for _, name := range slices.Sorted(maps.Keys(entries)) {

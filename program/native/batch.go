@@ -131,7 +131,7 @@ func (m *batching) refill() (batched bool, err error) {
 	status, err := p.resume()
 	if failure, ok := errors.AsType[*jail.Failure](err); ok && failure.OutOfTime {
 		p.request.steps = 1
-		p.jailed.Allow(p.supervisor.stepLimit)
+		p.jailed.Allow(p.executable.stepLimit)
 		status, err = p.resume()
 	}
 	if errors.Is(err, program.ErrUnfit) {

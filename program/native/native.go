@@ -9,35 +9,27 @@
 package native
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sys/cpu"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/internal/abi"
 )
 
 // Probe returns nil if this machine can run native programs, or else says why not.
-func Probe() error {
-	if err := jail.Probe(); err != nil || cpu.X86.HasAES {
-		return err
-	}
-	return fmt.Errorf("%w: native programs need a processor with AES-NI", program.ErrUnfit)
-}
+func Probe() error { return whole.Probe() }
 
-// An Executable is a loaded program. It is safe for concurrent use.
+// An Executable is a [program.Program]. Only the goroutine that starts a process can
+// control it, so an executable and all its instances belong to one goroutine.
 type Executable struct {
 	image     *image.Image
 	stepLimit time.Duration
-	usual     func() (*layout, error) // for the inputs and states that fit usualRoom
-	idle      chan func(*supervisor)  // on which idle supervisors wait for work
+	spare     *process // one that is ready to be used again, or nil
 }
 
 const howToLink = "a model that is written to twinstep.h must be linked with twinstep.c and -static; any other needs --function"
@@ -49,36 +41,12 @@ func Load(code []byte, memoryBytes uint64, stepLimit time.Duration) (*Executable
 	if err != nil {
 		return nil, fmt.Errorf("%w (%s)", err, howToLink)
 	}
-	return newExecutable(img, stepLimit), nil
-}
-
-func newExecutable(img *image.Image, stepLimit time.Duration) *Executable {
-	e := &Executable{image: img, stepLimit: stepLimit, idle: make(chan func(*supervisor))}
-	e.usual = keep(func() (*layout, error) { return e.layOut(usualRoom) })
-	return e
-}
-
-// Strict returns the same program, except that it crashes on any instruction whose
-// result can differ between machines.
-func (e *Executable) Strict() *Executable { return newExecutable(e.image.Strict(), e.stepLimit) }
-
-// keep is like [sync.OnceValues], but tries again after an error.
-func keep[T any](create func() (*T, error)) func() (*T, error) {
-	var mu sync.Mutex
-	var kept *T
-	return func() (_ *T, err error) {
-		mu.Lock()
-		defer mu.Unlock()
-		if kept == nil {
-			kept, err = create()
-		}
-		return kept, err
-	}
+	return &Executable{image: img, stepLimit: stepLimit}, nil
 }
 
 // Check starts the program, and returns an error unless it has all its functions.
-func (e *Executable) Check(ctx context.Context) error {
-	p, err := (&supervisor{Executable: e, ctx: ctx}).start(usualRoom)
+func (e *Executable) Check() error {
+	p, err := e.take(usualRoom)
 	if err != nil {
 		return fmt.Errorf("%w (%s)", err, howToLink)
 	}
@@ -86,18 +54,20 @@ func (e *Executable) Check(ctx context.Context) error {
 	return nil
 }
 
-func (s *supervisor) StateSize(input []byte) (int, error) {
-	p, err := s.take(roomFor(input))
+// StateSize implements [program.Program].
+func (e *Executable) StateSize(input []byte) (int, error) {
+	p, err := e.take(roomFor(input))
 	if err != nil {
 		return 0, err
 	}
 	return abi.SizeOf(p, input)
 }
 
-func (s *supervisor) Start(job program.Job) (program.Instance, error) {
+// Start implements [program.Program].
+func (e *Executable) Start(job program.Job) (program.Instance, error) {
 	needed := roomFor(job.Input)
 	for range 2 { // The first try finds the size of a state that is too large for the usual room.
-		p, err := s.take(needed)
+		p, err := e.take(needed)
 		if err != nil {
 			return nil, err
 		}

@@ -3,12 +3,12 @@ package native
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -24,14 +24,13 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// counter returns the program of a supervisor that is the test's own goroutine.
-func counter(t *testing.T, stepLimit time.Duration) *supervisor {
+func counter(t *testing.T, stepLimit time.Duration) *Executable {
 	jailtest.Require(t, Probe())
 	return supervise(t, must(os.ReadFile(jailtest.Compile(t, "testdata/counter.c", "../twinstep.c", "-static", "-I.."))), stepLimit)
 }
 
-func supervise(t *testing.T, code []byte, stepLimit time.Duration) *supervisor {
-	s := &supervisor{Executable: must(Load(code, 16<<20, stepLimit)), ctx: context.Background()}
+func supervise(t *testing.T, code []byte, stepLimit time.Duration) *Executable {
+	s := must(Load(code, 16<<20, stepLimit))
 	t.Cleanup(func() {
 		if s.spare != nil {
 			s.spare.jailed.Close()
@@ -63,7 +62,9 @@ func TestNothingPassesFromOneUseOfAProcessToTheNext(t *testing.T) {
 		}
 		m.Close()
 	}
-	used.jailed.Kill()
+	// A process is a child of the thread that started it.
+	spare := strings.TrimSpace(string(must(os.ReadFile("/proc/thread-self/children"))))
+	must(0, must(os.FindProcess(must(strconv.Atoi(spare)))).Kill())
 	if _, err := s.StateSize([]byte("8")); err != nil {
 		t.Errorf("after the spare process was killed, the error is %v", err)
 	}
@@ -185,7 +186,7 @@ func TestALargeInputLeavesNoCopyOfTheCodeBehind(t *testing.T) {
 func TestAForgedBatchDoesNotCrashTheSupervisor(t *testing.T) {
 	jailtest.Require(t, Probe())
 	const forger = "" +
-		"\x48\xba" + "twin st1" + // mov $version, %rdx
+		"\x48\xba" + "twin st2" + // mov $version, %rdx
 		"\xb8\x07\x00\x00\x00\xcc" + // it has the three functions
 		"\xb8\x10\x00\x00\x00\xcc" + // its states have 16 bytes
 		"\x31\xc0\xcc" + // it has started

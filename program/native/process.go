@@ -2,7 +2,6 @@ package native
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"time"
 	"unsafe"
@@ -26,16 +25,15 @@ type request struct {
 }
 
 // version is in rdx whenever twinstep.c stops the process.
-const version = 0x317473206e697774
+const version = 0x327473206e697774
 
 // A process is an [abi.Instance] in the jail.
 type process struct {
 	*layout
-	supervisor *supervisor
+	executable *Executable
 	jailed     *jail.Process
 	kernel     *kernel.Kernel
-	release    func() bool // from the context that would kill it
-	fresh      *snapshot   // nil if it is used only once
+	fresh      *snapshot // nil if it is used only once
 	failed     bool
 
 	functions uint64 // a bit for each that it has
@@ -46,26 +44,21 @@ type process struct {
 }
 
 // start returns a process that has reached the main function of twinstep.c.
-func (s *supervisor) start(r room) (_ *process, err error) {
-	p := &process{supervisor: s}
-	if r == usualRoom {
-		p.layout, err = s.usual()
-	} else if p.layout, err = s.layOut(r); err == nil {
-		defer p.layout.Close() // it serves only this process
-	}
-	if err == nil {
-		p.jailed, err = p.layout.Start()
-	}
-	if err != nil {
+func (e *Executable) start(r room) (_ *process, err error) {
+	p := &process{executable: e}
+	if p.layout, err = e.layOut(r); err != nil {
 		return nil, err
 	}
-	p.release = context.AfterFunc(s.ctx, p.jailed.Kill)
+	defer p.layout.Close() // it serves only this process
+	if p.jailed, err = p.layout.Start(); err != nil {
+		return nil, err
+	}
 	p.batchArea, _ = p.jailed.Memory(p.areas[batchArea].Addr, batchBytes)
 	p.request = (*request)(unsafe.Pointer(&p.batchArea[0]))
 	p.kernel = kernel.New(p.image, p.jailed, kernel.Config{Args: []string{"--in-the-jail"}})
 
 	if err = p.kernel.Boot(&p.jailed.Regs); err == nil {
-		p.jailed.Allow(max(s.stepLimit, time.Second))
+		p.jailed.Allow(max(e.stepLimit, time.Second))
 		p.functions, err = p.resume()
 	}
 	if err == nil {
@@ -109,7 +102,7 @@ func (p *process) Has(f abi.Func) bool { return p.functions>>f&1 != 0 }
 
 func (p *process) Call(f abi.Func, a, b, c uint64) (uint64, error) {
 	p.post(request{function: uint64(f), a: a, b: b, c: c})
-	p.jailed.Allow(p.supervisor.stepLimit)
+	p.jailed.Allow(p.executable.stepLimit)
 	return p.resume()
 }
 

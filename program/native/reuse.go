@@ -2,85 +2,40 @@ package native
 
 import (
 	"bytes"
-	"context"
-	"time"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
-	"github.com/twinstep/twinstep/program"
 )
 
-const (
-	maxIdleTime = 10 * time.Second
-	// A process that has touched more memory than this is not kept. Starting another
-	// costs little beside what it did.
-	maxKeptBytes = 4 << 20
-)
-
-// A supervisor is a goroutine with a process to spare.
-//
 // Starting a process and its C library takes 5 ms, which is 30 times what the referee
 // spends on accepting a small job. So a process is set back to how it was at the start
-// of main, and used again. It can be controlled only by the goroutine that started it.
-type supervisor struct {
-	*Executable
-	ctx   context.Context // of the work in hand
-	spare *process
-}
+// of main, and used again.
 
-// Use calls work on another goroutine, and waits for it. The program and its
-// instances are for that goroutine alone, and are killed if ctx ends.
-func (e *Executable) Use(ctx context.Context, work func(program.Program)) {
-	done := make(chan struct{})
-	task := func(s *supervisor) {
-		defer close(done)
-		s.ctx = ctx
-		work(s)
-	}
-	select {
-	case e.idle <- task:
-	default:
-		go e.supervise(task)
-	}
-	<-done
-}
-
-func (e *Executable) supervise(task func(*supervisor)) {
-	s := &supervisor{Executable: e}
-	timeout := time.NewTimer(maxIdleTime)
-	for task(s); s.spare != nil; task(s) {
-		timeout.Reset(maxIdleTime)
-		select {
-		case task = <-e.idle:
-		case <-timeout.C:
-			s.spare.jailed.Close()
-			return
-		}
-	}
-}
+// A process that has touched more memory than this is not kept. Starting another
+// costs little beside what it did.
+const maxKeptBytes = 4 << 20
 
 // take returns a process that is at the start of main.
-func (s *supervisor) take(r room) (*process, error) {
-	if p := s.spare; p != nil && r == usualRoom {
-		s.spare = nil
+func (e *Executable) take(r room) (*process, error) {
+	if p := e.spare; p != nil && r == usualRoom {
+		e.spare = nil
 		// This also finds a process that the machine has killed meanwhile.
 		if p.jailed.SetFloats(p.fresh.floats) == nil {
-			p.release = context.AfterFunc(s.ctx, p.jailed.Kill)
 			return p, nil
 		}
 		p.jailed.Close()
 	}
-	p, err := s.start(r)
+	p, err := e.start(r)
 	if err == nil && r == usualRoom {
 		p.fresh = p.snapshot()
 	}
 	return p, err
 }
 
-// Close keeps the process as its supervisor's spare, if it can.
+// Close keeps the process as its executable's spare, if it can.
 func (p *process) Close() {
-	if p.release() && p.supervisor.spare == nil && !p.failed && p.fresh != nil && p.reset() {
-		p.supervisor.spare = p
+	if p.executable.spare == nil && !p.failed && p.fresh != nil && p.reset() {
+		p.executable.spare = p
 	} else {
 		p.jailed.Close()
 	}

@@ -45,6 +45,16 @@ static uint64_t aes128(const void *state, size_t size) {
 	return _mm_aesenc_si128(_mm_aesenc_si128(a[0], zero), zero)[0];
 }
 
+/* The same lanes, folded in pairs. This is the one in use. */
+static uint64_t aes128_pairs(const void *state, size_t size) {
+	__m128i a[8] = {0}, zero = {0};
+	for (const __m128i *w = state, *end = w + (size + 127) / 128 * 8; w < end; w += 8)
+		_Pragma("GCC unroll 8") for (int i = 0; i < 8; i++) a[i] = _mm_aesenc_si128(a[i], w[i]);
+#define FOLD(a, b) _mm_aesenc_si128(_mm_aesenc_si128(a, zero), b)
+	__m128i all = FOLD(FOLD(FOLD(a[0], a[1]), FOLD(a[2], a[3])), FOLD(FOLD(a[4], a[5]), FOLD(a[6], a[7])));
+	return _mm_aesenc_si128(FOLD(all, zero), zero)[0];
+}
+
 /* Eight lanes of 64 bits, in vectors of so many bytes. Each lane has a sum a of its words,
  * and a second value b that takes in a after each word. */
 #define SUM(name, bytes, second, both) \
@@ -74,8 +84,8 @@ SUM(shift512, 64, (b ^ b >> 29) + a, a + 2 * b)
 static struct {
 	const char *name;
 	uint64_t (*of)(const void *, size_t);
-} all[] = {ENTRY(none), ENTRY(xxh3), ENTRY(crc32c), ENTRY(aes128), ENTRY(aes256), ENTRY(plain), ENTRY(fletcher), ENTRY(fletcher_apart),
-           ENTRY(add_xor), ENTRY(shift128), ENTRY(shift256), ENTRY(shift512)};
+} all[] = {ENTRY(none), ENTRY(xxh3), ENTRY(crc32c), ENTRY(aes128), ENTRY(aes128_pairs), ENTRY(aes256), ENTRY(plain), ENTRY(fletcher),
+           ENTRY(fletcher_apart), ENTRY(add_xor), ENTRY(shift128), ENTRY(shift256), ENTRY(shift512)};
 enum { count = sizeof all / sizeof *all, turns = 301 };
 
 static double now(void) {

@@ -112,6 +112,7 @@ class Batches(Case):
             self.addCleanup(rig.run, "workers", "reinstate", worker)
         for owner in ("bonnie", "clyde"):
             rig.hire(owner, "--misbehave", "lie:seed=7,step=200000")
+            rig.run("owner", "add", owner, "--slots", "100")  # so that each is drawn to check the other
         self.run_batch(client, "rigged", [Job("a", "ocean", 400000, "nx=4 ny=4 seed=1 wind=100")])
         client.download("rigged", rig.dir / "rigged")
         self.assertRaises(subprocess.CalledProcessError, rig.run, "audit", "rigged")
@@ -123,6 +124,18 @@ class Batches(Case):
         with self.assertWarnsRegex(UserWarning, "were moved"):
             self.assertRaises(twinstep.Incomplete, client.download, "rigged", rig.dir / "rigged")
         self.assertFalse((rig.dir / "rigged/a").exists())
+
+    def test_a_lost_output_is_left_out_until_it_has_been_computed_again(self):
+        client, folder = self.connect(), rig.dir / "rotten"
+        self.run_batch(client, "rotten", ocean(2, size=65))
+        digest = next(client.results("rotten")).sha256
+        copies = lambda: list(rig.dir.glob(f"*/blobs/*/{digest}"))
+        until("every node has it", lambda: len(copies()) == len(list(rig.dir.glob("*/blobs"))))
+        for copy in copies():
+            copy.write_bytes(bytes(copy.stat().st_size))
+        self.assertRaisesRegex(twinstep.Incomplete, "1 of 2 jobs", client.download, "rotten", folder)
+        until("it is back", lambda: copies() and client.status("rotten").whole)
+        self.assertEqual(len(client.download("rotten", folder)), 2)
 
     def test_steps_are_never_rounded(self):
         client = self.connect()
@@ -197,6 +210,14 @@ class Files(Case):
             (common / "restart.out").rename(common / "restart.in")
         self.assertEqual([r.sha256 for r in client.results("river-tue")], [line["sha256"] for line in rig.lines("results", "river-tue")])
         self.assertRaisesRegex(twinstep.Invalid, "each a Path", client.submit, "bad", [Job("x", "river", 1, files=["common"])])
+
+        (common / "restart.in").write_text("not a number")
+        client.submit("river-broken", [Job(f"m{i}", "river", 20, args=["20", "1"], files=[common]) for i in range(200)])
+        with self.assertWarnsRegex(UserWarning, "paused: 20 jobs drawn at random have all failed"):
+            self.assertFalse(client.wait("river-broken", progress=False).done)
+        self.assertIn("out/series", next(client.failed_files("river-broken"))[1])
+        self.assertIsNone(client.resume("river-broken").paused)
+        client.cancel("river-broken")
 
     def test_netcdf_outputs_open_as_one_dataset_with_the_parameters_as_coordinates(self):
         import xarray

@@ -1,6 +1,7 @@
 """The client, and the records that it takes and returns."""
 
 import base64
+import contextlib
 import functools
 import hashlib
 import io
@@ -16,7 +17,7 @@ from pathlib import Path, PureWindowsPath
 
 from . import ensemble, files
 from .cluster import Cluster, Unmet
-from .errors import Damaged, Incomplete, Invalid, NotFound, Unavailable
+from .errors import Damaged, Incomplete, Invalid, Lost, NotFound, Unavailable
 from .files import File, Output
 from .identity import Token
 from .inputs import MAX_INLINE_BYTES, Input
@@ -55,8 +56,14 @@ class Batch:
     open_disputes: int
     #: Accepted outputs that have since been shown to be wrong.
     alarms: int
-    #: Accepted outputs that are being checked again.
+    #: Accepted jobs that are being run again, or were built on one that is being checked again.
     open_recalls: int
+    #: Those whose recall cannot be made at present, mostly for want of a third party.
+    blocked_recalls: int
+    #: Accepted outputs that no node has. They are recalled, to compute them again.
+    lost_outputs: int
+    #: Why it starts no more jobs until it is resumed, or None.
+    paused: str | None
 
     @property
     def ended(self) -> int:
@@ -65,6 +72,11 @@ class Batch:
     @property
     def done(self) -> bool:
         return self.ended == self.jobs and self.open_recalls == 0
+
+    @property
+    def whole(self) -> bool:
+        """Whether every output can be used."""
+        return self.accepted == self.jobs and self.alarms + self.open_recalls + self.blocked_recalls + self.lost_outputs == 0
 
 
 @dataclass(frozen=True)
@@ -120,7 +132,7 @@ class Client:
 
     def submit(
         self, batch: str, jobs: Iterable[Job], *, priority: int = 0, deadline_s: float | None = None, trusted_share: float = 0,
-        both_at_once: bool = False,
+        both_at_once: bool = False, draw_share: float = 0, run_s: float = 0,
     ) -> Batch:
         """Durably stores all of the jobs, or none.
 
@@ -128,6 +140,8 @@ class Client:
         A repeat with other options warns that the batch keeps its own.
         A large input is uploaded once, however many jobs share it.
         both_at_once is twice as fast for a small batch, but lets colluders tell when they hold both attempts.
+        draw_share is the share of the declared slots among which each checker is drawn; 0 means one half.
+        run_s is the least that a run is expected to take.
         """
         if deadline_s is not None and deadline_s < 0.001:
             raise Invalid("deadline_s must be at least 0.001")
@@ -150,7 +164,10 @@ class Client:
                 raise Invalid(f"the args of {job.name} must be a list of strings")
             messages[-1].update(args=list(job.args), files=[files.mount(item, pack_of) for item in job.files])
         blobs.update((pack.sha256, pack) for pack in packs.values() if pack.is_blob)
-        options = {"priority": priority, "deadlineAfterMs": round(1000 * (deadline_s or 0)), "trustedShare": trusted_share, "bothAtOnce": both_at_once}
+        options = {
+            "priority": priority, "deadlineAfterMs": round(1000 * (deadline_s or 0)), "trustedShare": trusted_share, "bothAtOnce": both_at_once,
+            "drawShare": draw_share, "runMs": round(1000 * run_s),
+        }
 
         def send(node):
             for blob in blobs.values():
@@ -172,12 +189,17 @@ class Client:
         return self._status(batch, self.timeout_s)
 
     def wait(self, batch: str, *, progress: bool = True) -> Batch:
-        """Returns once every job has its outcome, whatever that is, and no recall is open."""
+        """Returns once every job has its outcome, whatever that is, and no recall is open. See Batch.whole.
+
+        It also returns, with a warning, if the batch is paused.
+        """
         bar, began, status = Progress(), time.monotonic(), self.status(batch)
         while True:
             if progress:
                 bar.show(status)
-            if status.done:
+            if status.paused:
+                warnings.warn(f"{batch} is paused: {status.paused}", stacklevel=2)
+            if status.done or status.paused:
                 return status
             time.sleep(min(max((time.monotonic() - began) / 100, _MIN_POLL_S), _MAX_POLL_S))
             status = self._status(batch, max(self.timeout_s, _WAIT_TIMEOUT_S))
@@ -185,6 +207,14 @@ class Client:
     def cancel(self, batch: str) -> Batch:
         """Ends the jobs that have no outcome yet as unresolved. Results so far are kept."""
         return _batch(self._call("Cancel", {"batch": batch})["batch"])
+
+    def pause(self, batch: str) -> Batch:
+        """Starts no more jobs of the batch until it is resumed. Those that have started run to their end."""
+        return _batch(self._call("Pause", {"batch": batch, "paused": True})["batch"])
+
+    def resume(self, batch: str) -> Batch:
+        """Lets a paused batch go on."""
+        return _batch(self._call("Pause", {"batch": batch})["batch"])
 
     def results(self, batch: str) -> Iterator[Result]:
         """Yields the jobs that have ended so far."""
@@ -204,13 +234,21 @@ class Client:
                 self._fetch(result, output, file)
                 yield result.name, files.read(file, result.sha256) if output.is_files else file.getvalue()
 
+    def failed_files(self, batch: str) -> Iterator[tuple[str, dict[str, bytes]]]:
+        """Yields the name of each job whose executable failed, and the files that it wrote until then."""
+        for result, output in self._results(batch, outputs=True):
+            if result.outcome == "unresolved" and output.is_files and not result.alarm:
+                file = io.BytesIO()
+                self._fetch(result, output, file)
+                yield result.name, files.read(file, result.sha256)
+
     def download(self, batch: str, directory: str | os.PathLike, *, partial: bool = False) -> list[Path]:
         """Streams each accepted output to directory/NAME, which appears only once it is checked.
 
         An executable's output is a folder of the files that it wrote.
-        If a job has no output, or one with an alarm, this saves the others and raises Incomplete,
+        If a job has no output, or one that is lost or has an alarm, this saves the others and raises Incomplete,
         unless partial is true. An older file with that job's name is moved into a hidden folder.
-        It also raises Incomplete while an output that it saved is being checked again.
+        It also raises Incomplete while an output that it saved, or one that it was built on, has a recall pending.
         """
         directory, paths, missing, recalled = Path(directory), [], 0, 0
         directory.mkdir(parents=True, exist_ok=True)
@@ -223,13 +261,14 @@ class Client:
                     raise Invalid(f"the job name {name!r} is unsafe as a file name")
                 result, output = _result(record) if "result" in record else (None, None)
                 if result and result.outcome == "accepted" and not result.alarm:
-                    recalled += record.get("recalled", False)
-                    with draft.open("w+b") as file:
-                        self._fetch(result, output, file)
-                        if output.is_files:
-                            files.save(file, result.sha256, directory / name)
-                    paths.append(directory / name if output.is_files else draft.replace(directory / name))
-                    continue
+                    with contextlib.suppress(Lost):
+                        with draft.open("w+b") as file:
+                            self._fetch(result, output, file)
+                            if output.is_files:
+                                files.save(file, result.sha256, directory / name)
+                        paths.append(directory / name if output.is_files else draft.replace(directory / name))
+                        recalled += record.get("recalled", False)
+                        continue
                 missing += 1
                 if os.path.lexists(directory / name):
                     stale.mkdir(exist_ok=True)
@@ -238,9 +277,9 @@ class Client:
         finally:
             draft.unlink(missing_ok=True)
         if missing and not partial:
-            raise Incomplete(f"{missing} of {missing + len(paths)} jobs of {batch} have not ended, were not accepted, or have an alarm")
+            raise Incomplete(f"{missing} of {missing + len(paths)} jobs of {batch} have not ended, were not accepted, have an alarm, or are lost")
         if recalled and not partial:
-            raise Incomplete(f"{recalled} outputs of {batch} are being checked again; wait() for it")
+            raise Incomplete(f"{recalled} outputs of {batch} have a recall that is open or blocked; wait() for it, and see its blocked_recalls")
         return paths
 
     def dataset(
@@ -298,8 +337,8 @@ def _steps(job):
 
 
 def _batch(record):
-    counts = ("jobs", "accepted", "bothWrong", "unresolved", "openDisputes", "alarms", "openRecalls")
-    return Batch(record["name"], *(record.get(count, 0) for count in counts))
+    counts = ("jobs", "accepted", "bothWrong", "unresolved", "openDisputes", "alarms", "openRecalls", "blockedRecalls", "lostOutputs")
+    return Batch(record["name"], *(record.get(count, 0) for count in counts), record.get("paused"))
 
 
 def _result(record):

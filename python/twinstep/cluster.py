@@ -8,7 +8,7 @@ import random
 import time
 
 from . import identity
-from .errors import Damaged, Denied, Error, Exists, Invalid, NotFound, Unavailable
+from .errors import Damaged, Denied, Error, Exists, Invalid, Lost, NotFound, Unavailable
 
 _CONNECT_TIMEOUT_S = 3
 # A paused node keeps its connections open, so only silence gives it away. A node
@@ -61,7 +61,9 @@ class Node:
         """Makes one call of the API, in Connect's JSON."""
         body = json.dumps(request).encode()
         path = "/twinstep.v1.LabService/" + method
-        response = self._request("POST", path, body, {"Content-Type": "application/json"}, work_bytes + len(body))
+        # A node that lists only the first of these is a copy from before the cluster grew, and refuses the call.
+        headers = {"Content-Type": "application/json", "Twinstep-Known-Nodes": ",".join(self._token.nodes)}
+        response = self._request("POST", path, body, headers, work_bytes + len(body))
         answer = response.read(_MAX_MESSAGE_BYTES)
         if response.getheader("Content-Type") != "application/json":
             raise Unavailable(f"{response.status} {response.reason}")
@@ -86,7 +88,10 @@ class Node:
 
     def download(self, sha256, size, file):
         """Writes a blob over whatever the file held."""
-        response = _check(self._request("GET", "/blobs/" + sha256, work_bytes=size), 200)
+        response = self._request("GET", "/blobs/" + sha256, work_bytes=size)
+        if response.status == 404:  # the node has asked the others
+            raise Lost("the output is lost from storage")
+        _check(response, 200)
         file.seek(0)
         file.truncate()
         digest = hashlib.sha256()

@@ -26,8 +26,12 @@ class Unavailable(Error):
 
 
 class Incomplete(Error):
-    """Some jobs have no output, because they have not ended or were not accepted."""
+    """Some jobs have no output, because they have not ended or were not accepted, or have one that is in question."""
 
 
 class Damaged(Error):
     """Bytes do not match their digest."""
+
+
+class Lost(Error):
+    """No node has an output. The cluster computes it again if it can, and wait() waits for that."""

@@ -1,67 +1,78 @@
 package api
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"crypto/sha256"
-	"fmt"
+	"iter"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
-	"github.com/twinstep/twinstep/internal/protocol/content"
-	"github.com/twinstep/twinstep/internal/protocol/labs"
+	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
+const (
+	// A job is in memory while it waits for its replay, so audits may not open more than this.
+	maxOpenJobs = 100_000
+	// This keeps an entry of an audit as short as one of a submission.
+	auditedPerEntry = 1024
+)
+
 func (s Lab) Audit(ctx context.Context, req *pb.AuditRequest) (*pb.AuditResponse, error) {
-	var err error
-	switch req.Name, err = newName(ctx, "audit", req.Name); {
-	case err != nil:
-		return nil, err
+	switch {
 	case req.Batch == "" && (req.Job != "" || req.Worker == "" && req.Owner == ""):
 		return nil, apierror.Invalid("an audit needs a batch, a job and its batch, a worker or an owner")
 	case req.Share != nil && !(*req.Share > 0 && *req.Share <= 1):
 		return nil, apierror.Invalid("the share to audit is above 0, and 1 at most")
 	}
-	if req.Batch != "" {
-		req.Batch = labs.Of(req.Name).FullName(req.Batch)
+	a, err := s.chooseForAudit(ctx, req)
+	switch {
+	case err != nil:
+		return nil, err
+	case a.Jobs == 0 && a.LeftOut > 0:
+		return nil, apierror.Precondition("no job that fits can be replayed, because the large input of each has been dropped")
+	case a.Jobs == 0:
+		return nil, apierror.NotFound("no accepted job fits that, so there is nothing to audit")
+	case req.AsOf != 0:
+		return a.AuditResponse, nil
 	}
-	scope := scopeOf(req)
-	if readBatch(s.Ledger, req.Name) == nil {
-		jobs, leftOut, err := s.chooseForAudit(ctx, req)
-		if err != nil {
-			return nil, err
-		}
-		header := describe(&pb.SubmitRequest{Batch: req.Name}, jobs)
-		header.Audit, header.LeftOut, header.Digest = true, leftOut, append(scope, header.Digest...)
-		if err := s.stage(ctx, header, jobs); err != nil {
-			return nil, err
-		}
-	}
-	switch audit := readBatch(s.Ledger, req.Name); {
-	case audit == nil:
-		return nil, apierror.Unavailable("another audit named %q got in the way", req.Name)
-	case !audit.Audit:
-		return nil, apierror.Exists("batch %q already exists", req.Name)
-	case !bytes.HasPrefix(audit.Digest, scope):
-		return nil, apierror.Exists("audit %q already exists, and is about other jobs", req.Name)
-	default:
-		return &pb.AuditResponse{Audit: publicBatch(audit)}, nil
-	}
+	return a.AuditResponse, s.startAudit(ctx, a)
 }
 
-// scopeOf digests what a request asks. An audit's digest starts with it, since its
-// jobs cannot tell a repeat from another question: they may be drawn at random.
-func scopeOf(req *pb.AuditRequest) []byte {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %v", req.Batch, req.Job, req.Worker, req.Owner, cmp.Or(req.GetShare(), 1)))
-	return digest[:]
+// An audit is the jobs that a request chooses.
+type audit struct {
+	*pb.AuditResponse
+	request *pb.AuditRequest
+	workers map[uint32]bool // whose word is in question, or nil for all
+	batches map[uint32]*ledgerpb.Batch
+	// The chosen jobs that no trusted worker has replayed or is about to, by batch.
+	unchecked map[uint32][]uint32
+}
+
+func (s Lab) startAudit(ctx context.Context, a *audit) error {
+	var open int
+	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { open = len(l.OpenJobs()) })
+	unchecked := a.Jobs - a.Open - a.Confirmed - a.WrongTraces - a.Alarms
+	if unchecked > 0 && open+int(unchecked) > maxOpenJobs {
+		return apierror.Precondition("that is too much to audit at once; take a share, or wait for other audits to end")
+	}
+	for _, batch := range slices.Sorted(maps.Keys(a.unchecked)) {
+		entry := askedOfBatch(ctx, "audit", a.batches[batch])
+		for jobs := range slices.Chunk(a.unchecked[batch], auditedPerEntry) {
+			command := &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_Audit{Audit: &ledgerpb.Audit{Batch: batch, Jobs: jobs}}}
+			if err := s.Ledger.ProposeNow(ctx, command); err != nil {
+				return err
+			}
+			entry = nil
+		}
+	}
+	a.Open += unchecked
+	return nil
 }
 
 // underAudit returns the workers whose word a request is about, or nil for all.
@@ -85,82 +96,84 @@ func (s Lab) underAudit(req *pb.AuditRequest) (workers map[uint32]bool, err erro
 	return workers, err
 }
 
-// chooseForAudit reads only the batch that is named, or those in which the
-// workers vouched, and does so on a snapshot: nothing waits for it.
-func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (jobs []*ledgerpb.StagedJob, leftOut uint32, err error) {
+// chooseForAudit reads only the batch that is named, or the jobs that the workers vouched
+// for, and does so on a snapshot: nothing waits for it.
+func (s Lab) chooseForAudit(ctx context.Context, req *pb.AuditRequest) (*audit, error) {
 	workers, err := s.underAudit(req)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	sizeBytes := 0
-	consider := func(b *ledgerpb.Batch, job *ledgerpb.Job) error {
-		if job.GetResult().GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED || req.Share != nil && rand.Float64() >= *req.Share ||
-			workers != nil && !slices.ContainsFunc(ledger.Vouchers(job), func(id uint32) bool { return workers[id] }) {
-			return ctx.Err()
+	a := &audit{&pb.AuditResponse{AsOf: req.AsOf}, req, workers, map[uint32]*ledgerpb.Batch{}, map[uint32][]uint32{}}
+	return a, browseBatchOrAll(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
+		if a.AsOf == 0 {
+			a.AsOf, _ = ledger.ReadLog(r)
 		}
-		if b.DroppedMs != 0 && len(content.InputBlobs(job.Spec)) > 0 {
-			if req.Batch == "" {
-				leftOut++
-				return nil // the rest of the worker's work can still be audited
+		switch {
+		case req.Job != "":
+			a.consider(ctx, r, ledger.ReadJobNamed(r, b, req.Job))
+		case b != nil:
+			for _, job := range ledger.ReadJobs(r, b, nil) {
+				a.consider(ctx, r, job)
 			}
-			return errDropped("large inputs", b)
-		}
-		staged := &ledgerpb.StagedJob{Name: job.Name, Spec: job.Spec, Audited: &ledgerpb.Audited{Batch: job.Batch, Index: job.Index}}
-		if req.Batch == "" {
-			staged.Name = fmt.Sprintf("%d-%d", job.Batch, job.Index) // names differ only within a batch
-		}
-		jobs, sizeBytes = append(jobs, staged), sizeBytes+proto.Size(staged)
-		if len(jobs) > batchfile.MaxJobs || sizeBytes > MaxSubmitBytes {
-			return apierror.Invalid("that is too much for one audit; take a batch at a time, or a share")
-		}
-		return nil
-	}
-	considerAll := func(r ledger.Reader, b *ledgerpb.Batch) error {
-		if !labs.Of(req.Name).Reaches(b.Name) {
-			return nil // the audit's lab will be able to read the outputs
-		}
-		if req.Job != "" {
-			return consider(b, ledger.ReadJobNamed(r, b, req.Job))
-		}
-		for _, job := range ledger.ReadJobs(r, b, nil) {
-			if err := consider(b, job); err != nil {
-				return err
+		default:
+			for job := range vouchedForBy(r, workers) {
+				a.consider(ctx, r, job)
 			}
 		}
-		return nil
-	}
-	if req.Batch != "" {
-		err = browseBatch(ctx, s.Ledger, req.Batch, considerAll)
-	} else {
-		err = s.Ledger.Browse(func(r ledger.Reader) error {
-			for _, id := range batchesOf(r, workers) {
-				if err := considerAll(r, ledger.ReadBatchByID(r, id)); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	switch {
-	case err != nil || len(jobs) > 0:
-		return jobs, leftOut, err
-	case leftOut > 0:
-		return nil, 0, apierror.Precondition("no job that fits can be replayed, because the large input of each has been dropped")
-	}
-	return nil, 0, apierror.NotFound("no accepted job fits that, so there is nothing to audit")
+		return ctx.Err()
+	})
 }
 
-func batchesOf(r ledger.Reader, workers map[uint32]bool) (ids []uint32) {
-	seen := map[uint32]bool{}
-	for worker := range workers {
-		for _, id := range ledger.ReadVouchedBatches(r, worker) {
-			if !seen[id] {
-				seen[id], ids = true, append(ids, id)
+// vouchedForBy yields each job that one of the workers has vouched for, once.
+func vouchedForBy(r ledger.Reader, workers map[uint32]bool) iter.Seq[*ledgerpb.Job] {
+	return func(yield func(*ledgerpb.Job) bool) {
+		seen := map[ledger.JobID]bool{}
+		for worker := range workers {
+			for at := ledger.ReadWorker(r, worker).Latest; at != nil; {
+				job := ledger.ReadJob(r, ledger.JobID{Batch: at.Batch, Index: at.Index})
+				if !seen[ledger.IDOf(job)] && !yield(job) {
+					return
+				}
+				seen[ledger.IDOf(job)], at = true, job.Attempts[at.Attempt].EarlierOfWorker
 			}
 		}
 	}
-	slices.Sort(ids)
-	return ids
+}
+
+func (a *audit) consider(ctx context.Context, r ledger.Reader, job *ledgerpb.Job) {
+	if !ledger.Agreed(job) || job.GetOutcomeStatement() >= a.AsOf || !a.chooses(job) {
+		return
+	}
+	if a.batches[job.Batch] == nil {
+		a.batches[job.Batch] = ledger.ReadBatchByID(r, job.Batch)
+	}
+	b := a.batches[job.Batch]
+	if !labOf(ctx).Reaches(b.Name) {
+		return
+	}
+	switch replayed := report.Replayed(r, job); {
+	case job.Alarm:
+		a.Alarms++
+	case job.Audited && ledger.Recalled(job):
+		a.Open++
+	case replayed && job.OverturnedMs != 0:
+		a.WrongTraces++
+	case replayed:
+		a.Confirmed++
+	case !ledger.InputsKept(b, job):
+		a.LeftOut++
+		return
+	default:
+		a.unchecked[b.Id] = append(a.unchecked[b.Id], job.Index)
+	}
+	a.Jobs++
+}
+
+func (a *audit) chooses(job *ledgerpb.Job) bool {
+	if a.request.Share != nil && rand.New(rand.NewPCG(a.request.Seed, uint64(job.GetOutcomeStatement()))).Float64() >= *a.request.Share {
+		return false
+	}
+	return a.workers == nil || slices.ContainsFunc(ledger.Vouchers(job), func(id uint32) bool { return a.workers[id] })
 }
 
 func (s Lab) ListAlarms(ctx context.Context, req *pb.ListAlarmsRequest) (*pb.ListAlarmsResponse, error) {

@@ -20,25 +20,43 @@ import (
 const backupPieceBytes = 256 << 10
 
 func (s Operator) Backup(ctx context.Context, _ *pb.BackupRequest, stream *connect.ServerStream[pb.BackupResponse]) error {
-	pieces := bufio.NewWriterSize(backupStream{stream}, backupPieceBytes)
-	file := backup.NewWriter(pieces)
 	manifest := backup.Manifest{CA: s.Config.CA.Pin().String(), Taken: time.Now().UTC().Truncate(time.Second)}
-	err := s.Ledger.Backup(ctx, file, func(r ledger.Reader) error {
+	unpin, err := s.Blobs.Pin(ctx)
+	if err != nil {
+		return err
+	}
+	defer unpin()
+	pieces := bufio.NewWriterSize(backupStream{stream}, backupPieceBytes)
+	file, err := backup.NewWriter(pieces)
+	if err != nil {
+		return err
+	}
+	err = s.Ledger.Backup(ctx, file, func(r ledger.Reader) error {
+		manifest.Statements, _ = ledger.ReadLog(r)
+		for _, b := range ledger.ReadBatches(r, nil) {
+			if b.DroppedMs != 0 {
+				manifest.DroppedBatches++
+			}
+		}
 		for c := range ledger.ReadBlobs(r) {
-			// What every node has lost must not keep the rest from being saved.
-			if err := s.backUpBlob(ctx, file, c); errors.Is(err, transfer.ErrMissing) {
+			// What every node has lost must not keep the rest from being saved. But if the blob has been
+			// dropped since, no node was meant to fetch it again, and the caller's next try will not need it.
+			if err := s.backUpBlob(ctx, file, c); errors.Is(err, transfer.ErrMissing) && s.Blobs.Names(content.Digest(c)) {
 				s.Log.Error("no node has a blob that the ledger names", "sha256", fmt.Sprintf("%x", c.Sha256))
 				manifest.LostBlobs++
 			} else if err != nil {
 				return err
 			}
 		}
-		return file.Finish(manifest)
+		return errors.Join(file.Finish(manifest), pieces.Flush())
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		return apierror.Unavailable("node %d cannot make a backup: %w", s.Config.Node, err)
+	case manifest.LostBlobs > 0:
+		return connect.NewError(connect.CodeDataLoss, errors.New("the backup lacks blobs that no node has"))
 	}
-	return pieces.Flush()
+	return nil
 }
 
 func (s Operator) backUpBlob(ctx context.Context, file *backup.Writer, c *pb.Content) error {
@@ -47,7 +65,11 @@ func (s Operator) backUpBlob(ctx context.Context, file *backup.Writer, c *pb.Con
 		return err
 	}
 	defer data.Close()
-	return file.Blob(content.Digest(c), int64(c.Size), data)
+	info, err := data.Stat()
+	if err != nil {
+		return err
+	}
+	return file.Blob(content.Digest(c), info.Size(), data)
 }
 
 type backupStream struct {

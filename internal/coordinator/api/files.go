@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/program/folder"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -19,7 +21,6 @@ import (
 
 // Bounds on what goes into the record of one job, and so into each of its tasks.
 const (
-	maxMounts           = 64
 	maxArgsBytes        = 16 << 10
 	maxInlineMountBytes = 4 * content.MaxInlineBytes
 )
@@ -35,7 +36,19 @@ type fileChecker struct {
 	whole  map[packRoot]bool // the packs that have been read through
 }
 
-type packRoot struct{ pack, root string }
+// A packRoot is all that a caller says of a pack, so that no part of it goes unchecked.
+type packRoot struct {
+	pack, root string
+	size       uint64
+}
+
+func (s Lab) newFileChecker(ctx context.Context, batch string) *fileChecker {
+	return &fileChecker{
+		lab: labs.Of(batch), checkUpload: func(c *pb.Content) error { return s.checkUpload(ctx, c) },
+		ledger: s.Ledger, disk: func() *spool.Spool { return s.Blobs.Spool(ctx) },
+		repeat: readBatch(s.Ledger, batch) != nil, whole: map[packRoot]bool{},
+	}
+}
 
 // give adds a job's arguments and files to its spec.
 func (c *fileChecker) give(spec *pb.Spec, job *pb.NewJob) error {
@@ -45,8 +58,8 @@ func (c *fileChecker) give(spec *pb.Spec, job *pb.NewJob) error {
 		return fmt.Errorf("%s is a step function, which takes an input but no arguments or files", job.Program)
 	case len(args) > maxArgsBytes || strings.ContainsRune(args, 0):
 		return fmt.Errorf("its arguments are over %d bytes, or have a zero byte", maxArgsBytes)
-	case len(job.Files) > maxMounts:
-		return fmt.Errorf("it lists over %d inputs: list their directory instead", maxMounts)
+	case len(job.Files) > folder.MaxMounts:
+		return fmt.Errorf("it lists over %d inputs: list their directory instead", folder.MaxMounts)
 	}
 	inlineBytes := 0
 	for _, m := range job.Files {
@@ -77,7 +90,7 @@ func (c *fileChecker) check(m *pb.Mount) (err error) {
 	if !content.Valid(m.Pack) || len(m.Root) != sha256.Size {
 		return fmt.Errorf("the pack of %s is malformed", m.Name)
 	}
-	key := packRoot{string(m.Pack.Sha256), string(m.Root)}
+	key := packRoot{string(m.Pack.Sha256), string(m.Root), m.Pack.Size}
 	if m.OutputOf == "" && !c.whole[key] {
 		if err := c.checkUpload(m.Pack); err != nil {
 			return err
@@ -100,6 +113,9 @@ func (c *fileChecker) check(m *pb.Mount) (err error) {
 	}
 	if err = pack.CheckMount(disk, m); errors.Is(err, folder.ErrNotExist) {
 		return fmt.Errorf("%s has no file %s", cmp.Or(m.OutputOf, "the pack of "+m.Name), m.From)
+	}
+	if m.OutputOf != "" && errors.Is(err, blob.ErrLost) {
+		return fmt.Errorf("the output of %s is lost; wait for its batch, which computes it again", m.OutputOf)
 	}
 	return err
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/auth"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/receipt"
@@ -25,11 +25,12 @@ type Lab struct {
 	Issuer *receipt.Issuer
 	Blobs  interface {
 		ReadUpload(*pb.Content) ([]byte, error)
+		Size(blob.Digest) (uint64, error)
 		Spool(context.Context) *spool.Spool
 		Spread(context.Context, *pb.Content) error
 	}
 	Referee interface {
-		Program(context.Context, *pb.Spec) (sandbox.Runner, error)
+		StateSizer(context.Context, *pb.Spec) (func(ctx context.Context, input []byte) (int, error), error)
 		CheckBuilds(context.Context, *bundle.Bundle) error
 	}
 	Guard interface {
@@ -50,17 +51,34 @@ func (s Lab) Cancel(ctx context.Context, req *pb.CancelRequest) (*pb.CancelRespo
 	return &pb.CancelResponse{Batch: publicBatch(readBatch(s.Ledger, b.Name))}, nil
 }
 
+func (s Lab) Pause(ctx context.Context, req *pb.PauseRequest) (*pb.PauseResponse, error) {
+	b, err := findBatch(ctx, s.Ledger, req.Batch)
+	if err != nil {
+		return nil, err
+	}
+	entry, pause := askedOfBatch(ctx, "resume", b), &ledgerpb.Pause{Batch: b.Id}
+	if req.Paused {
+		entry.Action, pause.Reason = "pause", entry.Holder+" asked for it"
+	}
+	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_Pause{Pause: pause}}); err != nil {
+		return nil, err
+	}
+	return &pb.PauseResponse{Batch: publicBatch(readBatch(s.Ledger, b.Name))}, nil
+}
+
 func (s Lab) ListBatches(ctx context.Context, req *pb.ListBatchesRequest) (*pb.ListBatchesResponse, error) {
 	var resp pb.ListBatchesResponse
-	add := func(b *ledgerpb.Batch) int {
-		resp.Batches = append(resp.Batches, publicBatch(b))
-		return proto.Size(b)
-	}
-	if req.Batch != "" {
-		return &resp, browseBatch(ctx, s.Ledger, req.Batch, func(_ ledger.Reader, b *ledgerpb.Batch) error { add(b); return nil })
-	}
-	return &resp, s.Ledger.Browse(func(r ledger.Reader) error {
-		resp.NextPage = fillPage(visibleBatches(ctx, ledger.ReadBatches(r, req.Page)), add)
+	return &resp, browseBatchOrAll(ctx, s.Ledger, req.Batch, func(r ledger.Reader, only *ledgerpb.Batch) error {
+		recalls := report.NewRecalls(r)
+		add := func(b *ledgerpb.Batch) int {
+			resp.Batches = append(resp.Batches, judgedBatch(recalls, b))
+			return proto.Size(b)
+		}
+		if only != nil {
+			add(only)
+		} else {
+			resp.NextPage = fillPage(visibleBatches(ctx, ledger.ReadBatches(r, req.Page)), add)
+		}
 		return nil
 	})
 }
@@ -71,6 +89,7 @@ func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.L
 		if req.Outputs && b.DroppedMs != 0 {
 			return errDropped("outputs", b)
 		}
+		recalls := report.NewRecalls(r).In(b)
 		resp.NextPage = fillPage(ledger.ReadJobs(r, b, req.Page), func(job *ledgerpb.Job) int {
 			if job.Result == nil && !req.Unended {
 				return 0
@@ -78,7 +97,11 @@ func (s Lab) ListResults(ctx context.Context, req *pb.ListResultsRequest) (*pb.L
 			if req.Outputs && job.Result.GetOutput() != nil && (!job.Alarm || req.AlarmedOutputs) {
 				job.Result.Output.Inline = ledger.ReadOutput(r, job)
 			}
-			result := &pb.JobResult{Name: job.Name, Result: job.Result, Alarm: job.Alarm, Recalled: ledger.Recalled(job)}
+			hold := recalls.Holds[job.Index]
+			result := &pb.JobResult{
+				Name: job.Name, Result: job.Result, Alarm: job.Alarm,
+				Recalled: hold != report.Free, RecallBlocked: hold == report.Blocked, Lost: recalls.Lost[job.Index],
+			}
 			if len(job.Attempts) > 0 {
 				result.StartedMs = job.Attempts[0].GrantedMs
 			}
@@ -109,7 +132,7 @@ func (s Lab) GetJob(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobRespo
 		switch {
 		case !req.Output:
 		case job.Result.GetOutput() == nil || job.Alarm:
-			return apierror.Precondition("%s has not been accepted, or its output has an alarm", job.Name)
+			return apierror.Precondition("%s has no output, or its output has an alarm", job.Name)
 		case b.DroppedMs != 0:
 			return errDropped("outputs", b)
 		default:

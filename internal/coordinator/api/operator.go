@@ -10,6 +10,8 @@ import (
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/roster"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -23,6 +25,8 @@ type Operator struct {
 		Backup(ctx context.Context, w io.Writer, also func(ledger.Reader) error) error
 	}
 	Blobs interface {
+		Pin(context.Context) (unpin func(), err error)
+		Names(blob.Digest) bool
 		OpenBlob(context.Context, *pb.Content) (*os.File, error)
 	}
 	Leader Leader
@@ -58,12 +62,9 @@ func (s Operator) ListWorkers(ctx context.Context, req *pb.ListWorkersRequest) (
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		for _, status := range resp.Workers {
 			w := l.Worker(status.Worker.Id)
-			status.State, status.Running = l.Standing(w), uint32(len(w.Queue()))
-			switch {
-			case status.State != "":
-			case status.Slots > 0:
-				status.State = "active"
-			default:
+			standing := w.Standing()
+			status.State, status.Reason, status.Running = standing.State, standing.Reason, uint32(len(w.Queue()))
+			if standing.State == roster.Active && status.Slots == 0 {
 				status.State = "offline"
 			}
 		}

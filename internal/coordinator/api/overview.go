@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/throughput"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -41,17 +42,14 @@ func (s Overview) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.
 
 func (s Overview) FindBatches(ctx context.Context, req *pb.FindBatchesRequest) (*pb.FindBatchesResponse, error) {
 	var resp pb.FindBatchesResponse
-	add := func(r ledger.Reader, b *ledgerpb.Batch) {
-		resp.Batches = append(resp.Batches, &pb.BatchProgress{Batch: publicBatch(b), Throughput: throughput.Of(b, ledger.ReadMilestones(r, b), time.Now().UnixMilli())})
-	}
-	if req.Batch != "" {
-		return &resp, browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error { add(r, b); return nil })
-	}
-	return &resp, s.Ledger.Browse(func(r ledger.Reader) error {
-		var batches []*ledgerpb.Batch
-		batches, resp.NextPage = fillScreen(visibleBatches(ctx, ledger.FindBatches(r, req.Page)))
+	return &resp, browseBatchOrAll(ctx, s.Ledger, req.Batch, func(r ledger.Reader, only *ledgerpb.Batch) error {
+		batches, recalls := []*ledgerpb.Batch{only}, report.NewRecalls(r)
+		if only == nil {
+			batches, resp.NextPage = fillScreen(visibleBatches(ctx, ledger.FindBatches(r, req.Page)))
+		}
 		for _, b := range batches {
-			add(r, b)
+			pace := throughput.Of(b, ledger.ReadMilestones(r, b), time.Now().UnixMilli())
+			resp.Batches = append(resp.Batches, &pb.BatchProgress{Batch: judgedBatch(recalls, b), Throughput: pace})
 		}
 		return nil
 	})

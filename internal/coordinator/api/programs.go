@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pbnjay/memory"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
@@ -18,7 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -70,8 +69,8 @@ func (s Lab) checkProgram(ctx context.Context, req *pb.AddProgramRequest) (*bund
 	if err != nil {
 		return nil, apierror.Invalid("%w", err)
 	}
-	if err := checkMemory(b.MemoryBytes, memory.TotalMemory()); err != nil {
-		return nil, err
+	if err := checkMemory(&pb.Spec{Bundle: b.Describe(req.Bundle.Size)}, config.PoolMemoryBytes()); err != nil {
+		return nil, apierror.Invalid("%w", err)
 	}
 	if err := s.Referee.CheckBuilds(ctx, b); err != nil {
 		return nil, apierror.Invalid("%w", err)
@@ -79,16 +78,15 @@ func (s Lab) checkProgram(ctx context.Context, req *pb.AddProgramRequest) (*bund
 	return b, nil
 }
 
-// checkMemory refuses a limit that the node could not afford. It may have to referee
-// the program and replay it at the same time, beside its own work. nodeBytes is zero
-// if the system does not say.
-func checkMemory(limitBytes, nodeBytes uint64) error {
-	mostBytes := max(nodeBytes/4, bundle.DefaultLimits.MemoryBytes)
-	if nodeBytes == 0 || limitBytes <= mostBytes {
+// checkMemory refuses a job that the node could not afford to replay, since such a job
+// might never end. A program that is being added counts as a job with no input.
+func checkMemory(spec *pb.Spec, poolBytes uint64) error {
+	needed := resources.ToRun(spec).MemoryBytes()
+	if needed <= poolBytes {
 		return nil
 	}
-	return apierror.Invalid("the program may use %d MiB of memory, but coordinators run it too, and this one can spare %d MiB: "+
-		"lower --memory-mib, or ask the operator for coordinators with %d MiB or more", limitBytes>>20, mostBytes>>20, 4*limitBytes>>20)
+	return fmt.Errorf("a coordinator may have to replay it, which takes %d MiB of memory, and this one can spare %d MiB: "+
+		"lower --memory-mib or the size of the state, or ask the operator for coordinators with %d MiB or more", needed>>20, poolBytes>>20, 2*needed>>20)
 }
 
 func (s Lab) ListPrograms(ctx context.Context, req *pb.ListProgramsRequest) (*pb.ListProgramsResponse, error) {
@@ -125,7 +123,7 @@ type programsNamed struct {
 
 type pinned struct {
 	*pb.Program
-	sandbox.Runner
+	stateSize func(ctx context.Context, input []byte) (int, error)
 }
 
 // resolve finds the program that a job names, and makes sure that it can be refereed.
@@ -152,11 +150,11 @@ func (s Lab) resolve(ctx context.Context, reference string, known programsNamed)
 		return nil, err
 	}
 	spec := &pb.Spec{Program: chosen.Digest, Bundle: chosen.Bundle}
-	runner, err := s.Referee.Program(ctx, spec)
+	stateSize, err := s.Referee.StateSizer(ctx, spec)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %v", errProgramLost, err)
 	}
-	known.byReference[reference] = &pinned{chosen, runner}
+	known.byReference[reference] = &pinned{chosen, stateSize}
 	return known.byReference[reference], nil
 }
 

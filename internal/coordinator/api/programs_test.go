@@ -1,18 +1,20 @@
 package api
 
-import "testing"
+import (
+	"testing"
 
-func TestAProgramMayUseAQuarterOfANodesMemoryAndAlwaysTheDefault(t *testing.T) {
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func TestAJobIsRefusedIfANodeCouldNotAffordToReplayIt(t *testing.T) {
+	const poolMiB = 1900
 	for _, c := range []struct {
-		programMiB, nodeMiB uint64
-		allowed             bool
-	}{
-		{256, 3800, true}, {950, 3800, true}, {951, 3800, false},
-		{256, 512, true}, {257, 512, false},
-		{4096, 0, true}, // the node cannot tell how much it has
-	} {
-		if err := checkMemory(c.programMiB<<20, c.nodeMiB<<20); (err == nil) != c.allowed {
-			t.Errorf("%d MiB on a node with %d: %v", c.programMiB, c.nodeMiB, err)
+		programMiB, stateMiB, codeMiB uint64
+		allowed                       bool
+	}{{950, 0, 0, true}, {951, 0, 0, false}, {256, 300, 0, true}, {256, 400, 0, false}, {256, 300, 66, false}} {
+		spec := &pb.Spec{Bundle: &pb.Bundle{MemoryBytes: c.programMiB << 20, Size: c.codeMiB << 20}, StateBytes: c.stateMiB << 20}
+		if err := checkMemory(spec, poolMiB<<20); (err == nil) != c.allowed {
+			t.Errorf("%+v: %v", c, err)
 		}
 	}
 }

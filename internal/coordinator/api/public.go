@@ -1,6 +1,8 @@
 package api
 
 import (
+	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -14,10 +16,18 @@ func publicBatch(b *ledgerpb.Batch) *pb.Batch {
 	}
 	return &pb.Batch{
 		Id: b.Id, Name: b.Name, Options: b.Options, Jobs: b.Jobs, Started: b.Started, Accepted: b.Accepted,
-		BothWrong: b.BothWrong, Unresolved: b.Unresolved, OpenDisputes: b.OpenDisputes, Failed: b.Failed,
-		SubmittedMs: b.SubmittedMs, EndedMs: b.EndedMs, Stopped: b.Stopped, DroppedMs: b.DroppedMs, Audit: b.Audit,
-		Alarms: b.Alarms, LeftOut: b.LeftOut, WrongTraces: b.WrongTraces, OpenRecalls: b.OpenRecalls, Recalls: b.Recalls,
+		BothWrong: b.BothWrong, Unresolved: b.Unresolved, OpenDisputes: b.OpenDisputes, Failed: b.Failed, Paused: b.Paused,
+		SubmittedMs: b.SubmittedMs, EndedMs: b.EndedMs, Stopped: b.Stopped, DroppedMs: b.DroppedMs,
+		Alarms: b.Alarms, OpenRecalls: b.OpenRecalls, Recalls: b.Recalls, Odds: b.Odds,
 	}
+}
+
+// judgedBatch is publicBatch with all the recalls that bear on the batch, inherited ones too.
+func judgedBatch(recalls *report.Recalls, b *ledgerpb.Batch) *pb.Batch {
+	public, in := publicBatch(b), recalls.In(b)
+	public.OpenRecalls, public.BlockedRecalls = in.Count(report.Open), in.Count(report.Blocked)
+	public.RecalledSources, public.LostOutputs = recalls.Sources(in), uint32(len(in.Lost))
+	return public
 }
 
 func publicJob(job *ledgerpb.Job) *pb.Job {
@@ -25,9 +35,15 @@ func publicJob(job *ledgerpb.Job) *pb.Job {
 	for _, a := range job.Attempts {
 		attempts = append(attempts, publicAttempt(a))
 	}
+	var awaited []string
+	for _, d := range job.Draws {
+		if ledger.Owed(d) {
+			awaited = append(awaited, d.Party)
+		}
+	}
 	return &pb.Job{
 		Batch: job.Batch, Index: job.Index, Name: job.Name, Spec: job.Spec, Attempts: attempts, Disputes: job.Disputes,
-		Drawn: job.Drawn, Result: job.Result, Recall: job.Recall, Alarm: job.Alarm,
+		Drawn: job.NeedsReplay, Result: job.Result, Recall: job.Recall, Alarm: job.Alarm, AwaitedParties: awaited,
 	}
 }
 
@@ -35,7 +51,7 @@ func publicAttempt(a *ledgerpb.Attempt) *pb.Attempt {
 	return &pb.Attempt{
 		Id: a.Id, Worker: a.Worker, Owner: a.Owner, State: a.State, GrantedMs: a.GrantedMs, EndedMs: a.EndedMs, Root: a.Root,
 		Error: a.Error, Serial: a.Serial, Silent: a.Silent, Refuted: a.Refuted, Verdict: a.Verdict,
-		VerdictKind: a.VerdictKind, RunUs: a.RunUs, Covers: a.Covers,
+		VerdictKind: a.VerdictKind, RunUs: a.RunUs, Late: a.Late, Failure: a.Failure,
 	}
 }
 
@@ -47,9 +63,10 @@ func publicWorker(w *ledgerpb.Worker) *pb.Worker {
 	}
 }
 
-func publicOwner(o *ledgerpb.Owner) *pb.Owner {
+func publicOwner(o *ledgerpb.Owner, party *ledgerpb.Party) *pb.Owner {
 	return &pb.Owner{
 		Name: o.Name, Suspended: o.Suspended, Workers: o.Workers, MaxWorkers: o.MaxWorkers, Slots: o.Slots,
-		WrongResults: o.WrongResults, SharedWrongRoots: o.SharedWrongRoots, RecallsDue: uint32(max(0, -o.Credit)),
+		WrongResults: o.WrongResults, SharedWrongRoots: o.SharedWrongRoots, RecallsDue: party.Doubt,
+		Party: o.Party, Withdrawn: o.Withdrawn,
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -23,7 +24,7 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 		}
 		size, hashes := ledger.ReadLog(r)
 		text, err := s.Issuer.Receipt(statement, index, size, hashes)
-		resp.Receipt, resp.Recalled = string(text), ledger.Recalled(job)
+		resp.Receipt, resp.Recalled = string(text), report.NewRecalls(r).In(b).Holds[job.Index] != report.Free
 		return err
 	})
 }

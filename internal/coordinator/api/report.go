@@ -14,7 +14,7 @@ func (s Lab) GetReport(ctx context.Context, req *pb.GetReportRequest) (*pb.GetRe
 	var resp pb.GetReportResponse
 	return &resp, browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
 		resp.Report = report.Gather(r, b)
-		resp.Report.Batch = publicBatch(b)
+		resp.Report.Batch = judgedBatch(report.NewRecalls(r), b)
 		return nil
 	})
 }

@@ -2,9 +2,10 @@ package api
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
-	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -18,36 +19,101 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 	if err != nil {
 		return nil, err
 	}
-	var jobs []*ledgerpb.StagedJob
-	var options pb.BatchOptions
+	var old *ledgerpb.Batch
+	var plan retryPlan
 	err = browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
-		switch {
+		switch old = b; {
 		case name == b.Name:
 			return apierror.Invalid("a retry is a new batch, and needs a name of its own")
 		case !labs.Of(name).Reaches(b.Name):
 			return apierror.Invalid("a retry of %s cannot belong to another lab", b.Name)
-		case b.Audit:
-			return apierror.Invalid("%s is an audit; start another audit instead", b.Name)
+		case b.Paused != "":
+			return apierror.Precondition("%s is paused; resume it or cancel it first", b.Name)
 		case ledger.Working(b):
 			return apierror.Precondition("%s is still running; wait for it or cancel it first", b.Name)
 		}
-		options.Priority, options.TrustedShare = b.Options.GetPriority(), b.Options.GetTrustedShare()
-		for _, job := range ledger.FindJobs(r, b, pb.JobFilter_JOB_FILTER_NOT_ACCEPTED, nil) {
-			if b.DroppedMs != 0 && len(content.InputBlobs(job.Spec)) > 0 {
-				return errDropped("large inputs", b)
-			}
-			for _, m := range job.Spec.Files {
-				if _, source := ledger.ReadSource(r, m); source != nil && ledger.Alarmed(r, ledger.IDOf(source)) {
-					return apierror.Precondition("%s was built on the output of %s, which has an alarm; submit it again on a sound one", job.Name, m.OutputOf)
-				}
-			}
-			jobs = append(jobs, &ledgerpb.StagedJob{Name: job.Name, Spec: job.Spec})
-		}
-		return nil
+		plan, err = planRetry(r, labs.Of(name), b)
+		return err
 	})
-	if err != nil || len(jobs) == 0 {
-		return &pb.RetryResponse{}, err
+	if err != nil || plan.needs != "" || len(plan.jobs) == 0 {
+		return &pb.RetryResponse{Needs: plan.needs}, err
 	}
-	batch, err := s.enter(ctx, describe(&pb.SubmitRequest{Batch: name, Options: &options}, jobs), jobs)
-	return &pb.RetryResponse{Batch: publicBatch(batch)}, err
+	files := s.newFileChecker(ctx, name)
+	for _, m := range plan.redirected {
+		if err := files.check(m); err != nil {
+			return nil, apierror.Precondition("%w", err)
+		}
+	}
+	options := &pb.BatchOptions{
+		Priority: old.Options.GetPriority(), TrustedShare: old.Options.GetTrustedShare(), DrawShare: old.Options.GetDrawShare(), RunMs: old.Options.GetRunMs(),
+	}
+	header := describe(&pb.SubmitRequest{Batch: name, Options: options}, plan.jobs)
+	header.RetryOf = old.Id
+	batch, err := s.enter(ctx, header, plan.jobs)
+	return &pb.RetryResponse{Batch: publicBatch(batch), Heirs: plan.heirs}, err
+}
+
+type retryPlan struct {
+	jobs []*ledgerpb.StagedJob
+	// Their mounts that now name the retry of a wrong output, and have yet to be filled in.
+	redirected []*pb.Mount
+	// As in a RetryResponse.
+	needs string
+	heirs []string
+}
+
+func planRetry(r ledger.Reader, lab labs.Lab, b *ledgerpb.Batch) (plan retryPlan, err error) {
+	retries := map[uint32][]*ledgerpb.Batch{} // by the batch that they repeat
+	for _, other := range ledger.ReadBatches(r, nil) {
+		if other.RetryOf != 0 && lab.Reaches(other.Name) {
+			retries[other.RetryOf] = append(retries[other.RetryOf], other)
+		}
+	}
+	heirs := map[uint32]bool{}
+	for _, job := range ledger.ReadJobs(r, b, nil) {
+		if sound(job) {
+			continue
+		}
+		if !ledger.InputsKept(b, job) {
+			return plan, errDropped("large inputs", b)
+		}
+		for _, m := range job.Spec.Files {
+			batch, source := ledger.ReadSource(r, m)
+			if !source.GetAlarm() {
+				continue
+			}
+			if batch, source = replacement(r, retries, batch, source); !sound(source) {
+				return retryPlan{needs: batch.Name}, nil
+			}
+			m.OutputOf = batch.Name + "/" + source.Name
+			plan.redirected = append(plan.redirected, m)
+		}
+		for _, user := range ledger.ReadUsers(r, ledger.IDOf(job)) {
+			heirs[user.Batch] = true
+		}
+		plan.jobs = append(plan.jobs, &ledgerpb.StagedJob{Name: job.Name, Spec: job.Spec})
+	}
+	for _, id := range slices.Sorted(maps.Keys(heirs)) {
+		// A submission that was never finished leaves its jobs among the users.
+		if heir := ledger.ReadBatchByID(r, id); heir != nil && ledger.Whole(heir) && lab.Reaches(heir.Name) {
+			plan.heirs = append(plan.heirs, heir.Name)
+		}
+	}
+	return plan, nil
+}
+
+// replacement follows a job through the retries of its batch, and through theirs. It returns
+// the first run of it that is sound or, if there is none, the last that there is.
+func replacement(r ledger.Reader, retries map[uint32][]*ledgerpb.Batch, b *ledgerpb.Batch, job *ledgerpb.Job) (*ledgerpb.Batch, *ledgerpb.Job) {
+	for queue := slices.Clone(retries[b.Id]); len(queue) > 0 && !sound(job); queue = queue[1:] {
+		if again := ledger.ReadJobNamed(r, queue[0], job.Name); again != nil {
+			b, job = queue[0], again
+			queue = append(queue, retries[b.Id]...)
+		}
+	}
+	return b, job
+}
+
+func sound(job *ledgerpb.Job) bool {
+	return job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && !job.Alarm
 }

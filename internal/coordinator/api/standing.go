@@ -4,14 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/reputation"
+	"github.com/twinstep/twinstep/internal/protocol/roster"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -67,7 +66,7 @@ func (s Operator) TakeAction(ctx context.Context, req *pb.TakeActionRequest) (re
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { w = proto.CloneOf(l.Worker(c.Worker).Worker) })
 	switch {
 	case req.Action == pb.Action_ACTION_TRUST && !w.Trusted:
-		err = errors.New("a worker that is convicted, quarantined, suspended or cut off cannot be trusted")
+		err = errors.New("a worker that is barred cannot be trusted")
 	case req.Action == pb.Action_ACTION_UNTRUST && w.Trusted:
 		err = errors.New("the coordinators' own pool is always trusted; drain or quarantine it instead")
 	case req.Action == pb.Action_ACTION_REINSTATE && w.Faults != c.Faults:
@@ -80,6 +79,9 @@ func (s Operator) TakeAction(ctx context.Context, req *pb.TakeActionRequest) (re
 
 func (s Operator) SetOwner(ctx context.Context, req *pb.SetOwnerRequest) (resp *pb.SetOwnerResponse, err error) {
 	if s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { err = checkOwner(l, req.Name) }); err != nil {
+		return nil, err
+	}
+	if err := checkSlots(req.GetSlots()); err != nil {
 		return nil, err
 	}
 	set := &ledgerpb.SetOwner{Name: req.Name, Suspended: req.Suspended, MaxWorkers: req.MaxWorkers, Slots: req.Slots}
@@ -111,15 +113,14 @@ func (s Operator) ListOwners(ctx context.Context, req *pb.ListOwnersRequest) (*p
 		listed := map[string]*pb.OwnerStatus{}
 		resp.NextPage = fillPage(ledger.ReadOwners(r, req.Page), func(owner *ledgerpb.Owner) int {
 			if owner.Name != ledger.Referee && seesOwner(ctx, owner.Name) {
-				window := ledger.RecordOf(owner).Window(reputation.Start(owner.Slots))
-				listed[owner.Name] = &pb.OwnerStatus{Owner: publicOwner(owner), WindowSlots: uint32(math.Ceil(max(window, 0)))}
+				listed[owner.Name] = &pb.OwnerStatus{Owner: publicOwner(owner, l.Party(owner.Party).Party)}
 				resp.Owners = append(resp.Owners, listed[owner.Name])
 			}
 			return proto.Size(owner)
 		})
 		for _, w := range l.Workers() {
 			if status := listed[w.Owner]; status != nil {
-				addStanding(status, w)
+				addStanding(status, w, w.Standing())
 				if l.MayWork(w) && !w.Trusted {
 					status.OnlineSlots += present[w.Id]
 				}
@@ -129,17 +130,16 @@ func (s Operator) ListOwners(ctx context.Context, req *pb.ListOwnersRequest) (*p
 	return &resp, nil
 }
 
-func addStanding(sum *pb.OwnerStatus, w *ledger.Worker) {
+func addStanding(sum *pb.OwnerStatus, w *ledger.Worker, standing roster.Standing) {
 	sum.Vouched += w.Vouched
 	sum.Faults += w.Faults
 	sum.SuspicionMilli += uint64(w.SuspicionMilli)
 	sum.Drifts += w.Drifts
-	if w.Hold == pb.Hold_HOLD_CONVICTED {
-		sum.Convicted++
-	} else if w.Suspect() {
-		sum.Suspect++
-	}
-	if w.Benched() {
-		sum.Benched++
+	switch {
+	case w.Removed:
+	case standing.State == roster.Barred:
+		sum.Barred++
+	case standing.State == roster.Limited:
+		sum.Limited++
 	}
 }

@@ -8,30 +8,33 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/auth"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/draw"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/blob"
-	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/program"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// MaxSubmitBytes bounds a submission, and the jobs of an audit.
+// MaxSubmitBytes bounds a submission.
 const MaxSubmitBytes = 128 << 20
 
 const maxSteps = 1 << 40
@@ -63,18 +66,24 @@ func (s Lab) enter(ctx context.Context, header *ledgerpb.Batch, jobs []*ledgerpb
 	switch {
 	case batch == nil:
 		return nil, apierror.Unavailable("another submission named %q got in the way, or an output that it uses has just been dropped or had an alarm", header.Name)
-	case batch.Audit || !bytes.Equal(batch.Digest, header.Digest):
+	case !bytes.Equal(batch.Digest, header.Digest):
 		return nil, apierror.Exists("batch %q already exists with other jobs", header.Name)
 	}
 	return batch, nil
 }
 
 func checkBatch(req *pb.SubmitRequest) error {
+	const maxRunTime = 30 * 24 * time.Hour
+	drawShare := cmp.Or(req.Options.GetDrawShare(), draw.DefaultShare)
 	switch share := req.Options.GetTrustedShare(); {
 	case len(req.Jobs) == 0 || len(req.Jobs) > batchfile.MaxJobs:
 		return fmt.Errorf("a batch has 1 to %d jobs, not %d", batchfile.MaxJobs, len(req.Jobs))
 	case !(share >= 0 && share <= 1):
 		return errors.New("the trusted share lies between 0 and 1")
+	case !(drawShare >= draw.LeastShare && drawShare <= 1):
+		return fmt.Errorf("the draw's share lies between %v and 1", draw.LeastShare)
+	case req.Options.GetRunMs() < 0 || req.Options.GetRunMs() > maxRunTime.Milliseconds():
+		return errors.New("the run time lies between 0 and 30 days")
 	case req.Options.GetDeadlineAfterMs() < 0:
 		return errors.New("the deadline has passed already")
 	}
@@ -85,16 +94,13 @@ func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob) ([]
 	staged := make([]*ledgerpb.StagedJob, len(jobs))
 	names := make(map[string]bool, len(jobs))
 	sizes, programs := stateSizes{}, programsNamed{labs.Of(batch), map[string]*pinned{}}
-	files := &fileChecker{
-		lab: labs.Of(batch), checkUpload: func(c *pb.Content) error { return s.checkUpload(ctx, c) },
-		ledger: s.Ledger, disk: func() *spool.Spool { return s.Blobs.Spool(ctx) },
-		repeat: readBatch(s.Ledger, batch) != nil, whole: map[packRoot]bool{},
-	}
+	files := s.newFileChecker(ctx, batch)
 	s.askSizesAhead(ctx, jobs, programs, sizes)
+	poolBytes := config.PoolMemoryBytes()
 	for i, job := range jobs {
 		spec, err := s.specify(ctx, job, programs, sizes)
 		if err == nil {
-			err = files.give(spec, job)
+			err = cmp.Or(checkMemory(spec, poolBytes), files.give(spec, job))
 		}
 		folded := strings.ToLower(job.Name) // as some file systems do
 		if names[folded] {
@@ -132,7 +138,10 @@ type sharedInput struct {
 // word with another process, and the fleet is idle meanwhile. It stops at the first
 // error, which the jobs' checks then meet in their order.
 func (s Lab) askSizesAhead(ctx context.Context, jobs []*pb.NewJob, programs programsNamed, sizes stateSizes) {
-	const atOnce, jobsEach = 8, 256
+	// A check may take 256 MiB. With one for each 2 GiB of the pool's memory, four
+	// submissions together take a quarter of the node's.
+	const mostAtOnce, poolBytesEach, jobsEach = 8, 2 << 30, 256
+	atOnce := min(mostAtOnce, max(1, int(config.PoolMemoryBytes()/poolBytesEach)))
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(atOnce, runtime.GOMAXPROCS(0)))
@@ -144,7 +153,7 @@ func (s Lab) askSizesAhead(ctx context.Context, jobs []*pb.NewJob, programs prog
 		if err != nil || job.GetInputBlob() != nil || content.IsBlob(input) {
 			return err
 		}
-		size, err := p.StateSize(ctx, job.GetInput())
+		size, err := p.stateSize(ctx, job.GetInput())
 		if err == nil {
 			mu.Lock()
 			defer mu.Unlock()
@@ -190,17 +199,26 @@ func (s Lab) specify(ctx context.Context, job *pb.NewJob, programs programsNamed
 			return nil, err
 		}
 	}
-	size, err := p.StateSize(ctx, input)
+	size, err := p.stateSize(ctx, input)
 	spec.StateBytes, sizes[shared] = uint64(size), uint64(size)
 	return spec, err
 }
 
-// checkUpload treats a blob as missing if the caller may know no more than its digest.
+// checkUpload is the gate for every blob that a caller names. It treats a blob as missing if
+// the caller may know no more than its digest. It refuses any size but the stored one, because
+// the ledger keeps one size for each digest, which every other lab's jobs then rely on.
 func (s Lab) checkUpload(ctx context.Context, c *pb.Content) error {
-	if content.IsBlob(c) && !s.Guard.MayName(auth.CallerOf(ctx).Token, content.Digest(c)) {
+	if !content.IsBlob(c) {
+		return nil
+	}
+	if !s.Guard.MayName(auth.CallerOf(ctx).Token, content.Digest(c)) {
 		return transfer.ErrMissing
 	}
-	return nil
+	size, err := s.Blobs.Size(content.Digest(c))
+	if err == nil && size != c.Size {
+		err = fmt.Errorf("%w: the blob %x has %d bytes, not %d", transfer.ErrMismatch, c.Sha256, size, c.Size)
+	}
+	return err
 }
 
 func (s Lab) readUpload(ctx context.Context, c *pb.Content) ([]byte, error) {
@@ -217,9 +235,6 @@ func describe(req *pb.SubmitRequest, jobs []*ledgerpb.StagedJob) *ledgerpb.Batch
 	var line []byte
 	for _, job := range jobs {
 		line = append(append(line[:0], job.Name...), 0)
-		if job.Audited != nil {
-			line = binary.BigEndian.AppendUint32(line, job.Audited.Batch)
-		}
 		line = append(append(line, job.Spec.Program...), job.Spec.Input.Sha256...)
 		for _, arg := range job.Spec.Args {
 			line = fmt.Appendf(line, "%q", arg)
@@ -236,8 +251,27 @@ func describe(req *pb.SubmitRequest, jobs []*ledgerpb.StagedJob) *ledgerpb.Batch
 	return batch
 }
 
-// stage logs the jobs, longest first so that the night ends on short ones. If
-// the node dies midway, nobody has seen the batch, and a retry completes it.
+// putInOrder sorts jobs as they will start. A large batch begins with the random sample by
+// which the ledger judges it. The rest go longest first, so that the night ends on short ones.
+//
+// The batch's digest seeds the sample, so that another node can complete a submission.
+func putInOrder(jobs []*ledgerpb.StagedJob, digest []byte) {
+	if len(jobs) >= ledger.MinJobsToSample {
+		random := rand.New(rand.NewChaCha8([sha256.Size]byte(digest)))
+		for range ledger.SampleJobs {
+			i := random.IntN(len(jobs))
+			drawn := jobs[i]
+			copy(jobs[1:], jobs[:i])
+			jobs[0], jobs = drawn, jobs[1:]
+		}
+	}
+	slices.SortStableFunc(jobs, func(a, b *ledgerpb.StagedJob) int {
+		return cmp.Compare(schedule.Work(b.Spec), schedule.Work(a.Spec))
+	})
+}
+
+// stage logs the jobs. If the node dies midway, nobody has seen the batch, and a
+// retry completes it.
 func (s Lab) stage(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.StagedJob) error {
 	durable := map[blob.Digest]bool{}
 	for _, job := range jobs {
@@ -257,9 +291,7 @@ func (s Lab) stage(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.
 			durable[content.Digest(input)] = true
 		}
 	}
-	slices.SortStableFunc(jobs, func(a, b *ledgerpb.StagedJob) int {
-		return cmp.Compare(schedule.Work(b.Spec), schedule.Work(a.Spec))
-	})
+	putInOrder(jobs, batch.Digest)
 	for first := 0; first < len(jobs); {
 		count := ledger.Fitting(jobs[first:])
 		stage := &ledgerpb.Stage{Batch: batch, First: uint32(first), Jobs: jobs[first : first+count]}

@@ -27,11 +27,12 @@ func (s Operator) CreateToken(ctx context.Context, req *pb.CreateTokenRequest) (
 	if len(req.SecretDigest) != sha256.Size || req.ExpiresAfterMs < 0 || req.ExpiresAfterMs > maxLifetimeMs {
 		return nil, apierror.Invalid("a token needs the SHA-256 of its secret, and a lifetime of up to a century")
 	}
-	if err := identity.CheckName("owner", req.Holder); err != nil {
-		return nil, apierror.Invalid("%w", err)
+	if err := checkHolder("owner", req.Holder); err != nil {
+		return nil, err
 	}
-	if req.Holder == ledger.Referee {
-		return nil, apierror.Invalid("the name %q is kept for trusted replays", ledger.Referee)
+	commands, err := s.partyCommands(ctx, req)
+	if err != nil {
+		return nil, err
 	}
 	if req.Lab != "" {
 		if req.Role != pb.Role_ROLE_SUBMITTER && req.Role != pb.Role_ROLE_READER {
@@ -41,17 +42,31 @@ func (s Operator) CreateToken(ctx context.Context, req *pb.CreateTokenRequest) (
 			return nil, apierror.Invalid("%w", err)
 		}
 	}
-	token := &pb.Token{SecretDigest: req.SecretDigest, Role: req.Role, Holder: req.Holder, Lab: req.Lab}
+	token := &pb.Token{SecretDigest: req.SecretDigest, Role: req.Role, Holder: req.Holder, Lab: req.Lab, MaxUses: req.MaxUses}
 	if req.ExpiresAfterMs > 0 {
 		token.ExpiresMs = time.Now().UnixMilli() + req.ExpiresAfterMs
 	}
 	role := strings.ToLower(strings.TrimPrefix(req.Role.String(), "ROLE_"))
 	entry := asked(ctx, "create "+role+" token", fmt.Sprintf("%.8x for %s", req.SecretDigest, req.Holder))
-	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_AddToken{AddToken: token}}); err != nil {
+	commands = append(commands, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_AddToken{AddToken: token}})
+	if err := s.Ledger.ProposeNow(ctx, commands...); err != nil {
 		return nil, err
 	}
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { token = proto.CloneOf(l.Token(req.SecretDigest)) })
+	if token == nil {
+		return nil, apierror.Precondition("%s was registered as a party that is not invited just now", req.Holder)
+	}
 	return &pb.CreateTokenResponse{Token: token}, nil
+}
+
+func checkHolder(kind, name string) error {
+	if err := identity.CheckName(kind, name); err != nil {
+		return apierror.Invalid("%w", err)
+	}
+	if name == ledger.Referee {
+		return apierror.Invalid("the name %q is kept for trusted replays", ledger.Referee)
+	}
+	return nil
 }
 
 // recordAdmin puts the first token, which only the configuration knows, in the
@@ -85,18 +100,23 @@ func (s Operator) RevokeTokens(ctx context.Context, req *pb.RevokeTokensRequest)
 	if err := s.recordAdmin(ctx); err != nil {
 		return nil, err
 	}
-	revoke := &ledgerpb.RevokeTokens{Id: req.GetId(), Owner: req.GetOwner()}
+	revoke := &ledgerpb.RevokeTokens{Id: req.GetId(), Owner: req.GetOwner(), KeepVolunteers: req.KeepVolunteers}
 	entry := asked(ctx, "revoke tokens", cmp.Or(revoke.Id, revoke.Owner))
+	if revoke.KeepVolunteers {
+		entry.Action = "close invitation"
+	}
 	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_RevokeTokens{RevokeTokens: revoke}}); err != nil {
 		return nil, err
 	}
 	s.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		switch token := l.TokenByID(revoke.Id); {
+		case revoke.KeepVolunteers && token.GetRole() != pb.Role_ROLE_INVITATION:
+			err = apierror.Invalid("only an invitation has volunteers to keep")
 		case revoke.Owner != "":
 			err = checkOwner(l, revoke.Owner)
 		case token == nil:
 			err = apierror.NotFound("there is no token %q", revoke.Id)
-		case !token.Revoked:
+		case !token.Revoked && !revoke.KeepVolunteers:
 			err = apierror.Precondition("that would leave no operator token that never expires; create another first")
 		}
 	})

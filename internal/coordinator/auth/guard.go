@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -10,12 +11,14 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/limit"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/roster"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -80,7 +83,7 @@ func (g *Guard) Procedure(rule Rule, next http.Handler) http.Handler {
 		c, err := g.admit(r, rule)
 		if c.Token != nil {
 			if g.takeTurn(c.Token) {
-				defer g.requests.Return(c.Token.Id)
+				defer g.requests.Return(quotaOf(c.Token))
 			} else {
 				err = apierror.Unavailable("this token is making too many requests")
 			}
@@ -91,7 +94,7 @@ func (g *Guard) Procedure(rule Rule, next http.Handler) http.Handler {
 		}
 		serve := func() { next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, c))) }
 		if rule.ownersInTurn && c.Owner() != "" {
-			g.inOwnersTurn(r.Context(), c.Owner(), serve)
+			g.inOwnersTurn(r.Context(), cmp.Or(c.Token.Invitation, c.Owner()), serve)
 		} else {
 			serve()
 		}
@@ -139,14 +142,14 @@ func (g *Guard) admit(r *http.Request, rule Rule) (Caller, error) {
 		err = errors.New("this cluster does not know the token")
 	case token.Revoked:
 		err = errors.New("the token has been revoked")
-	case ledger.Expired(token, time.Now().UnixMilli()):
+	case roster.Expired(token, time.Now().UnixMilli()):
 		err = errors.New("the token has expired")
 	case !slices.Contains(rule.roles, token.Role):
 		return Caller{}, connect.NewError(connect.CodePermissionDenied, errors.New("the token's role does not allow this"))
 	case rule.everyLab && token.Lab != "":
 		return Caller{}, connect.NewError(connect.CodePermissionDenied, errors.New("this is about every lab, and the token is for one"))
 	default:
-		if token.Role != pb.Role_ROLE_JOIN { // a fleet shares one, and enrolling is brief
+		if !enrols(token) { // a fleet shares one, and enrolling is brief
 			limit.Recognised(r.Context(), limit.Holder{Name: "token " + token.Id, Party: "token " + token.Id, Connections: connectionsPerToken})
 		}
 		return Caller{Token: token}, nil
@@ -168,7 +171,7 @@ func (g *Guard) token(secret identity.Secret) (token *pb.Token) {
 	digest := secret.Digest()
 	g.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		if t := l.Token(digest[:]); t != nil {
-			token = &pb.Token{Id: t.Id, SecretDigest: t.SecretDigest, Role: t.Role, Holder: t.Holder, Lab: t.Lab, ExpiresMs: t.ExpiresMs, Revoked: t.Revoked}
+			token = proto.CloneOf(t)
 		}
 	})
 	if token == nil && hex.EncodeToString(digest[:]) == g.adminDigest {

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -83,10 +84,18 @@ func RecogniseNode(ctx context.Context, node int) {
 	limit.Recognised(ctx, limit.Holder{Name: fmt.Sprint("node ", node), Connections: connectionsPerToken, Exempt: true})
 }
 
+func enrols(token *pb.Token) bool {
+	return token.Role == pb.Role_ROLE_JOIN || token.Role == pb.Role_ROLE_INVITATION
+}
+
+// quotaOf returns the id of the token whose bounds a request counts against. Volunteers
+// share those of their invitation, or a stranger could have more by taking more names.
+func quotaOf(token *pb.Token) string { return cmp.Or(token.Invitation, token.Id) }
+
 // takeTurn counts a request against its token. The caller returns it to g.requests.
 func (g *Guard) takeTurn(token *pb.Token) bool {
-	if token.Role == pb.Role_ROLE_JOIN {
-		return g.account(token.Id).enrolments.Allow() && g.requests.Take(token.Id, enrolmentsPerToken)
+	if id := quotaOf(token); enrols(token) {
+		return g.account(id).enrolments.Allow() && g.requests.Take(id, enrolmentsPerToken)
 	}
 	return g.requests.Take(token.Id, requestsPerToken)
 }

@@ -43,6 +43,7 @@ var (
 // rules lists every procedure. One that is missing is open to nobody.
 var rules = map[string]Rule{
 	twinstepv1connect.LabServiceSubmitProcedure:       maySubmit,
+	twinstepv1connect.LabServicePauseProcedure:        maySubmit,
 	twinstepv1connect.LabServiceCancelProcedure:       maySubmit,
 	twinstepv1connect.LabServiceRetryProcedure:        maySubmit,
 	twinstepv1connect.LabServiceListBatchesProcedure:  mayRead,
@@ -71,6 +72,7 @@ var rules = map[string]Rule{
 	twinstepv1connect.OperatorServiceTakeActionProcedure:    MayOperate,
 	twinstepv1connect.OperatorServiceRemoveWorkersProcedure: MayOperate,
 	twinstepv1connect.OperatorServiceListOwnersProcedure:    mayReadOrOwn,
+	twinstepv1connect.OperatorServiceListPartiesProcedure:   mayRead,
 	twinstepv1connect.OperatorServiceSetOwnerProcedure:      MayOperate,
 
 	twinstepv1connect.OverviewServiceListWaitsProcedure:    mayRead,
@@ -79,7 +81,7 @@ var rules = map[string]Rule{
 	twinstepv1connect.OverviewServiceFindJobsProcedure:     mayRead,
 	twinstepv1connect.OverviewServiceFindVerdictsProcedure: mayRead,
 
-	twinstepv1connect.FleetServiceEnrolProcedure:  {roles: []pb.Role{pb.Role_ROLE_JOIN}},
+	twinstepv1connect.FleetServiceEnrolProcedure:  {roles: []pb.Role{pb.Role_ROLE_JOIN, pb.Role_ROLE_INVITATION}},
 	twinstepv1connect.FleetServiceAttendProcedure: {worker: true},
 
 	ledgerpbconnect.PeerServiceRelayProcedure:       {node: true},

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
@@ -27,6 +28,7 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	"github.com/twinstep/twinstep/internal/storage/spool"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -36,10 +38,12 @@ type Ledger interface {
 	Browse(func(ledger.Reader) error) error
 	CatchUp(context.Context) error
 	Status() replica.Status
+	ProposeNow(context.Context, ...*ledgerpb.Command) error
 }
 
 // A Syncer is one node's blobs.
 type Syncer struct {
+	node     uint32
 	ledger   Ledger
 	log      *slog.Logger
 	outages  *outage.Tracker
@@ -48,7 +52,11 @@ type Syncer struct {
 	inBucket bool
 	freed    notify.Notifier // the ledger has ceased to name some
 
+	suspects  sync.Map // the digests of blobs that may be lost, and since when
+	suspected notify.Notifier
+
 	bucketDown atomic.Bool
+	backups    sync.Map // the numbers of those that this node is writing
 }
 
 // Open opens the blobs in dir. The client is for reaching the other nodes.
@@ -63,7 +71,11 @@ func Open(dir string, cfg *config.Config, l Ledger, client *http.Client, outages
 			others = append(others, cfg.URL(i+1))
 		}
 	}
-	d := &Syncer{ledger: l, log: log, outages: outages, store: store, cluster: blob.NewCluster(store, others, client, log), inBucket: cfg.Bucket != nil, freed: notify.New()}
+	d := &Syncer{
+		node: uint32(cfg.Node), ledger: l, log: log, outages: outages, store: store,
+		cluster: blob.NewCluster(store, others, client, log), inBucket: cfg.Bucket != nil, freed: notify.New(),
+	}
+	d.suspected, d.cluster.OnMissing = notify.New(), d.suspectLoss
 	if d.inBucket {
 		bucket, err := cfg.OpenBucket()
 		if err != nil {
@@ -78,7 +90,7 @@ func Open(dir string, cfg *config.Config, l Ledger, client *http.Client, outages
 func (d *Syncer) Run(ctx context.Context) error { return d.cluster.Run(ctx) }
 
 // Want is for a blob that the ledger has begun to name.
-func (d *Syncer) Want(c *pb.Content) { d.cluster.Want(content.Digest(c), int64(c.Size)) }
+func (d *Syncer) Want(c *pb.Content) { d.cluster.Want(content.Digest(c)) }
 
 // Forget is for a blob that the ledger has ceased to name.
 func (d *Syncer) Forget(c *pb.Content) {
@@ -116,7 +128,15 @@ func (d *Syncer) ForOthers(authorize func(r *http.Request, digest blob.Digest, u
 }
 
 func (d *Syncer) fetch(ctx context.Context, c *pb.Content) error {
-	return d.outages.Watch(ctx, outage.Fetching(c.Sha256), c.Size, func() error { return d.cluster.Fetch(ctx, content.Digest(c), int64(c.Size)) })
+	err := d.outages.Watch(ctx, outage.Fetching(c.Sha256), c.Size, func() error { return d.cluster.Fetch(ctx, content.Digest(c)) })
+	if !errors.Is(err, blob.ErrLost) {
+		return err
+	}
+	if d.isLost(content.Digest(c)) { // so the caller should not keep trying, even if a node is silent
+		return fmt.Errorf("blob %x: %w: %w", c.Sha256, blob.ErrLost, transfer.ErrMissing)
+	}
+	d.suspectLoss(content.Digest(c))
+	return err
 }
 
 // OpenBlob opens a blob that the ledger names, wherever it has to come from.
@@ -129,7 +149,7 @@ func (d *Syncer) OpenBlob(ctx context.Context, c *pb.Content) (*os.File, error) 
 			}
 		}
 	}
-	return d.cluster.Open(ctx, content.Digest(c), int64(c.Size))
+	return d.cluster.Open(ctx, content.Digest(c))
 }
 
 // Read returns content that the ledger names.
@@ -145,6 +165,20 @@ func (d *Syncer) Read(ctx context.Context, c *pb.Content) ([]byte, error) {
 func (d *Syncer) ReadUpload(c *pb.Content) ([]byte, error) {
 	f, err := d.store.Open(content.Digest(c))
 	return readAll(f, c, err)
+}
+
+// Size returns the size of a blob that has been sent to this node, or that the ledger names.
+func (d *Syncer) Size(digest blob.Digest) (uint64, error) {
+	if named := d.named(digest); named != nil {
+		return named.Size, nil
+	}
+	f, err := d.store.OpenUnchecked(digest)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	size, err := f.Seek(0, io.SeekEnd)
+	return uint64(size), err
 }
 
 func readAll(f *os.File, c *pb.Content, err error) ([]byte, error) {

@@ -7,6 +7,7 @@ import (
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 )
 
@@ -34,16 +35,27 @@ func (d *Syncer) TakeInventory(ctx context.Context) {
 	}
 }
 
+// keeps reports whether the ledger names a blob, or a backup that is being written may need it.
+func (d *Syncer) keeps(digest blob.Digest) (keep bool) {
+	d.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
+		if keep = ledger.ReadBlob(r, digest[:]) != nil; !keep && ledger.Pinned(r, time.Now().UnixMilli()) {
+			keep = true
+			d.freed.Notify() // so that the blob is deleted soon after the backup ends
+		}
+	})
+	return keep
+}
+
 // countBlobs needs a ledger that has every entry from before caughtUp.
 func (d *Syncer) countBlobs(ctx context.Context, caughtUp time.Time) error {
-	if err := d.cluster.Sweep(ctx, d.Names, caughtUp.Add(-OrphanAge)); err != nil {
+	if err := d.cluster.Sweep(ctx, d.keeps, caughtUp.Add(-OrphanAge)); err != nil {
 		return err
 	}
 	if d.inBucket {
 		if d.ledger.Status().State != replica.Leader {
 			return nil // any node could, and one is enough
 		}
-		return d.cluster.SweepBucket(ctx, d.Names, caughtUp.Add(-OrphanAge))
+		return d.cluster.SweepBucket(ctx, d.keeps, caughtUp.Add(-OrphanAge))
 	}
 	return d.ledger.Browse(func(snapshot ledger.Reader) error {
 		for c := range ledger.ReadBlobs(snapshot) {

@@ -16,6 +16,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/pbnjay/memory"
+
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/blob"
@@ -201,6 +203,20 @@ func (c *Config) ReplicaAddresses() []string {
 
 // URL is that of a node's API.
 func (c *Config) URL(node int) string { return "https://" + c.Nodes[node-1] }
+
+// PoolMemoryBytes bounds the memory of all the trusted replays that a node runs at once. It
+// is half of the machine's, but always enough for a program with the default limit.
+func PoolMemoryBytes() uint64 {
+	const leastBytes = 1 << 30
+	return max(memory.TotalMemory()/2, leastBytes)
+}
+
+// RefereeMemoryBytes bounds the memory of all the large jobs whose answers a node examines at once.
+// It is a quarter of the machine's, which leaves as much beside it and the trusted replays.
+func RefereeMemoryBytes() uint64 {
+	const leastBytes = 2 << 30
+	return max(memory.TotalMemory()/4, leastBytes)
+}
 
 // PoolSlots is ReplaySlots, or its default.
 func (c *Config) PoolSlots() int {

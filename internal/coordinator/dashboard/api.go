@@ -35,7 +35,8 @@ func (a *api) handler() http.Handler {
 	mux := http.NewServeMux()
 	for name, call := range map[string]func(context.Context, url.Values) (any, error){
 		"batches": a.batches, "waits": a.waits, "jobs": a.jobs, "job": a.job, "verdicts": a.verdicts,
-		"owners": a.owners, "workers": a.workers, "nodes": a.nodes, "alarms": a.alarms, "program": a.program, "report": a.report,
+		"parties": a.parties, "owners": a.owners, "workers": a.workers,
+		"nodes": a.nodes, "alarms": a.alarms, "program": a.program, "report": a.report,
 	} {
 		mux.HandleFunc("/api/"+name, func(w http.ResponseWriter, r *http.Request) {
 			ctx, cancel := context.WithTimeout(r.Context(), callTimeout)

@@ -60,9 +60,8 @@ type tally struct {
 	Faults         uint32 `json:"faults"`
 	SuspicionMilli uint64 `json:"suspicionMilli"`
 	Drifts         uint32 `json:"drifts"`
-	Convicted      uint32 `json:"convicted"`
-	Suspect        uint32 `json:"suspect"`
-	Benched        uint32 `json:"benched"`
+	Barred         uint32 `json:"barred"`
+	Limited        uint32 `json:"limited"`
 }
 
 func (t *tally) add(w *pb.WorkerStatus) {
@@ -74,12 +73,10 @@ func (t *tally) add(w *pb.WorkerStatus) {
 	t.SuspicionMilli += uint64(w.Worker.GetSuspicionMilli())
 	t.Drifts += w.Worker.GetDrifts()
 	switch w.State {
-	case "convicted":
-		t.Convicted++
-	case "suspect":
-		t.Suspect++
-	case "benched":
-		t.Benched++
+	case "barred":
+		t.Barred++
+	case "limited":
+		t.Limited++
 	}
 }
 
@@ -91,7 +88,7 @@ func tallyOf(w *pb.WorkerStatus) tally {
 
 // worstFirst goes by what seldom changes, so that rows stay put between refreshes.
 func worstFirst(a, b tally) int {
-	return cmp.Or(cmp.Compare(b.Faults, a.Faults), cmp.Compare(b.Suspect, a.Suspect), cmp.Compare(b.Benched, a.Benched),
+	return cmp.Or(cmp.Compare(b.Faults, a.Faults), cmp.Compare(b.Barred, a.Barred), cmp.Compare(b.Limited, a.Limited),
 		cmp.Compare(b.Workers, a.Workers), cmp.Compare(a.Name, b.Name))
 }
 
@@ -117,6 +114,24 @@ func (a *api) owners(ctx context.Context, q url.Values) (any, error) {
 	}
 	owners, next := screen(slices.SortedFunc(maps.Values(byOwner), worstFirst), q)
 	return object{"total": total, "count": len(byOwner), "owners": owners, "nextPage": next}, err
+}
+
+// parties lists the heaviest first, since they matter most in a draw.
+func (a *api) parties(ctx context.Context, q url.Values) (any, error) {
+	var parties []*pb.Party
+	for p, err := range a.cluster.Parties(ctx) {
+		if err != nil {
+			return nil, err
+		}
+		parties = append(parties, p)
+	}
+	slices.SortStableFunc(parties, func(a, b *pb.Party) int { return cmp.Compare(b.Weight, a.Weight) })
+	shown, next := screen(parties, q)
+	records := []record{}
+	for _, p := range shown {
+		records = append(records, record{p})
+	}
+	return object{"count": len(parties), "parties": records, "nextPage": next}, nil
 }
 
 func (a *api) workers(ctx context.Context, q url.Values) (any, error) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/limit"
 	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -34,6 +36,11 @@ var (
 
 // Attend implements the procedure of that name.
 func (f *Fleet) Attend(ctx context.Context, stream *connect.BidiStream[pb.Report, pb.Orders]) error {
+	// A worker of another format would compute other roots. It is refused before the leader
+	// hears of it, so it is granted nothing, and can earn neither suspicion nor blame.
+	if err := format.Commitment.Check("this worker", stream.RequestHeader().Get(identity.CommitmentHeader)); err != nil {
+		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%w; install the cluster's version, %s", err, identity.Version()))
+	}
 	return f.attend(ctx, auth.CallerOf(ctx).Peer, identity.CleanVersion(stream.RequestHeader().Get(identity.VersionHeader)), stream)
 }
 
@@ -48,6 +55,7 @@ type attendee struct {
 	fleet    *Fleet
 	peer     identity.Peer
 	worker   uint32
+	party    string          // when it connected
 	notifier notify.Notifier // its orders may have changed
 	end      context.CancelCauseFunc
 
@@ -65,11 +73,11 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, 
 	if !f.ledger.Ready() || !f.ledger.Status().InTouch {
 		return apierror.Unavailable("node %d is not in touch with the log", f.cfg.Node)
 	}
-	id, err := f.recognise(ctx, peer)
+	id, party, err := f.recognise(ctx, peer)
 	if err != nil {
 		return err
 	}
-	recogniseWorker(ctx, id, peer.Owner)
+	recogniseWorker(ctx, id, party)
 	account := f.account(id)
 	if !account.effort.AllowN(time.Now(), streamReports) || !f.streams.Take(id, streamsPerWorker) {
 		return apierror.Unavailable("this worker is asking too much of node %d", f.cfg.Node)
@@ -83,7 +91,7 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	a := &attendee{
-		fleet: f, peer: peer, worker: id, notifier: notify.New(), end: cancel,
+		fleet: f, peer: peer, worker: id, party: party, notifier: notify.New(), end: cancel,
 		conversation: nodeside.New(id, peer.Key), dropped: make(chan nodeside.Answer), account: account,
 	}
 	f.attendees.join(a)
@@ -131,29 +139,29 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, 
 	return apierror.Unavailable("no report for %v", quietFor)
 }
 
-// recognise returns the id of the worker that a certificate names, provided
+// recognise returns the id and the party of the worker that a certificate names, provided
 // that its key is still the one enrolled.
-func (f *Fleet) recognise(ctx context.Context, peer identity.Peer) (id uint32, err error) {
+func (f *Fleet) recognise(ctx context.Context, peer identity.Peer) (id uint32, party string, err error) {
 	lookUp := func(l *ledger.Ledger, _ ledger.Reader) {
 		if w := l.WorkerNamed(peer.Owner, peer.Name); enrolled(l, w, peer.Key) {
-			id = w.Id
+			id, party = w.Id, w.Party()
 		}
 	}
 	if f.ledger.View(lookUp); id != 0 {
-		return id, nil
+		return id, party, nil
 	}
 	if err := f.ledger.CatchUp(ctx); err != nil { // it may have enrolled elsewhere a moment ago
-		return 0, err
+		return 0, "", err
 	}
 	if f.ledger.View(lookUp); id == 0 {
-		return 0, errEnrolAgain
+		return 0, "", errEnrolAgain
 	}
-	return id, nil
+	return id, party, nil
 }
 
 // enrolled reports whether key speaks for w.
 func enrolled(l *ledger.Ledger, w *ledger.Worker, key ed25519.PublicKey) bool {
-	return w != nil && bytes.Equal(w.Key, key) && !l.CutOff(w)
+	return w != nil && bytes.Equal(w.Key, key) && !w.Revoked()
 }
 
 func (a *attendee) receive(ctx context.Context, stream link) <-chan *pb.Report {
@@ -214,7 +222,7 @@ func (a *attendee) judge(ctx context.Context, answer nodeside.Answer) (*pb.Findi
 	if !a.hasSentBlobsOf(answer.Answer) {
 		return nil, errors.New("it names a blob that the worker has not sent to this node")
 	}
-	return a.fleet.referee.Judge(ctx, answer, a.peer)
+	return a.fleet.referee.Judge(ctx, answer, a.peer, a.party)
 }
 
 func (a *attendee) orders() (orders *pb.Orders, next time.Time, err error) {
@@ -233,7 +241,7 @@ func (a *attendee) stillWelcome(l *ledger.Ledger) error {
 	switch w := l.Worker(a.worker); {
 	case !bytes.Equal(w.Key, a.peer.Key):
 		return errReplaced
-	case l.CutOff(w):
+	case w.Revoked():
 		return errEnrolAgain
 	case w.Removed:
 		return apierror.Unavailable("this worker was taken for gone; connect again")

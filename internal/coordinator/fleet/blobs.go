@@ -11,40 +11,37 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // AuthorizeBlob lets a worker read only the inputs and programs of its own
-// attempts and tests, and write only the states and chunks that it has been asked for.
+// attempts and tests, and write only the states and packs that it has been asked for.
 func (f *Fleet) AuthorizeBlob(ctx context.Context, peer identity.Peer, d blob.Digest, upload bool, size int64) (string, error) {
 	if err := f.ledger.CatchUp(ctx); err != nil {
 		return "", err
 	}
 	var worker uint32
+	var party string
 	var isInput bool
 	f.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		w := l.WorkerNamed(peer.Owner, peer.Name)
 		if !enrolled(l, w, peer.Key) {
 			return
 		}
-		worker = w.Id
-		isInput = l.MayWork(w) && slices.ContainsFunc(f.referee.Tests(), func(t nodeside.Test) bool {
-			return isInputOf(t.Probe.Spec, d)
-		})
-		if a := f.attendees.find(worker); a != nil && bytes.Equal(a.probe.Load().GetSpec().GetProgram(), d[:]) {
-			isInput = true
+		worker, party = w.Id, w.Party()
+		if a := f.attendees.find(worker); a != nil {
+			isInput = isInputOf(a.probe.Load().GetSpec(), d)
 		}
 		for _, h := range w.Held {
-			isInput = isInput || isInputOf(h.Job.Spec, d) || bytes.Equal(h.Job.Spec.Program, d[:])
+			isInput = isInput || isInputOf(h.Job.Spec, d)
 		}
 	})
 	if worker == 0 {
 		return "", errEnrolAgain
 	}
-	recogniseWorker(ctx, worker, peer.Owner)
+	recogniseWorker(ctx, worker, party)
 	switch account := f.account(worker); {
 	case account.effort.Wait(ctx) != nil:
 		return "", apierror.Unavailable("this worker is asking too much of node %d", f.cfg.Node)
@@ -74,8 +71,10 @@ func (f *Fleet) mayUpload(worker uint32, d blob.Digest, size int64) (may bool) {
 	return may
 }
 
+// isInputOf reports whether a blob is a job's program, or one of its inputs.
 func isInputOf(spec *pb.Spec, d blob.Digest) bool {
-	return slices.ContainsFunc(content.InputBlobs(spec), func(c *pb.Content) bool { return bytes.Equal(c.Sha256, d[:]) })
+	return bytes.Equal(spec.GetProgram(), d[:]) ||
+		slices.ContainsFunc(content.InputBlobs(spec), func(c *pb.Content) bool { return bytes.Equal(c.Sha256, d[:]) })
 }
 
 // Uploading takes an upload's progress as a sign of life, if AuthorizeBlob named the uploader.
@@ -118,5 +117,5 @@ func (a *attendee) hasSentBlobsOf(answer *pb.Answer) bool {
 	unsent := func(c *pb.Content) bool {
 		return content.IsBlob(c) && (!content.Valid(c) || !a.account.hasSent(content.Digest(c)))
 	}
-	return !slices.ContainsFunc(answer.States, unsent) && !unsent(answer.Chunks)
+	return !slices.ContainsFunc(answer.States, unsent) && !slices.ContainsFunc(content.PackBlobs(answer), unsent)
 }

@@ -38,7 +38,7 @@ type Ledger interface {
 
 // A Referee judges answers, and has the admission tests.
 type Referee interface {
-	Judge(ctx context.Context, answer nodeside.Answer, from identity.Peer) (*pb.Finding, error)
+	Judge(ctx context.Context, answer nodeside.Answer, from identity.Peer, party string) (*pb.Finding, error)
 	Tests() []nodeside.Test
 }
 
@@ -50,7 +50,7 @@ type Fleet struct {
 	outages *outage.Tracker
 	log     *slog.Logger
 
-	attendees  roster
+	attendees  attendance
 	lanes      [lanes]lane
 	outbox     *outbox
 	heartbeats *heartbeats

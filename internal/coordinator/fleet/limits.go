@@ -60,7 +60,7 @@ type question struct {
 	attempt    uint64
 	serial     uint32
 	stateBytes int64
-	// The most that a pack of chunks may have, or zero if the job has none.
+	// The most that an answer's packs may have, or zero if the job has none.
 	packBytes int64
 }
 
@@ -129,6 +129,8 @@ func (a *account) hasSent(d blob.Digest) bool {
 	return a.sent[d] != 0
 }
 
-func recogniseWorker(ctx context.Context, id uint32, owner string) {
-	limit.Recognised(ctx, limit.Holder{Name: fmt.Sprint("worker ", id), Party: "owner " + owner, Connections: connectionsPerWorker})
+// recogniseWorker counts a connection against its worker and that worker's party. To count
+// by owner would give a volunteer a share for each of its names.
+func recogniseWorker(ctx context.Context, id uint32, party string) {
+	limit.Recognised(ctx, limit.Holder{Name: fmt.Sprint("worker ", id), Party: "party " + party, Connections: connectionsPerWorker})
 }

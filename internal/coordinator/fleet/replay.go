@@ -25,7 +25,7 @@ type Blobs interface {
 
 // RunReplays is this node's share of the pool for trusted replays. It is an
 // ordinary worker, owned by the referee and attending this node through a pipe,
-// so a replay is leased, disputed and delivered like any other attempt.
+// so a replay is granted, disputed and delivered like any other attempt.
 func (f *Fleet) RunReplays(ctx context.Context, dir string, blobs Blobs) error {
 	public, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
@@ -43,7 +43,7 @@ func (f *Fleet) RunReplays(ctx context.Context, dir string, blobs Blobs) error {
 	}
 	err = worker.RunOn(ctx, worker.Config{
 		Name: up.peer.Name, Dir: dir, Slots: f.cfg.PoolSlots(), Log: f.log.With("in", "replays"),
-		Programs: f.cfg.Programs,
+		Programs: f.cfg.Programs, MemoryBytes: config.PoolMemoryBytes() + worker.OwnBytes,
 	}, key, up)
 	if ctx.Err() != nil {
 		return nil

@@ -108,7 +108,13 @@ func (l *Leadership) leading(f func(*schedule.Scheduler, ledger.Reader)) (term u
 // Dispatch plans, waits until the plan is applied, and plans again. So a plan
 // never has to allow for another in flight, and a slow log slows the grants.
 func (l *Leadership) Dispatch(ctx context.Context) {
-	for last := time.Now(); l.notifier.Wait(ctx, schedule.MaxTick/2); {
+	const restAfterEmptyPlan = 5 * time.Millisecond
+	var restUntil time.Time
+	for last := time.Now(); l.notifier.Wait(ctx, notify.UntilBeat(schedule.MaxTick/2)); {
+		// The rest comes after the wait, which usually covers it, so an idle node wakes only once.
+		if rest := time.Until(restUntil); rest > 0 {
+			notify.Sleep(ctx, rest)
+		}
 		began := time.Now()
 		var plan []*ledgerpb.Command
 		term, _ := l.leading(func(d *schedule.Scheduler, r ledger.Reader) {
@@ -120,7 +126,7 @@ func (l *Leadership) Dispatch(ctx context.Context) {
 		})
 		last = began
 		if len(plan) == 0 {
-			notify.Sleep(ctx, 5*time.Millisecond)
+			restUntil = time.Now().Add(restAfterEmptyPlan)
 			continue
 		}
 		if err := l.ledger.ProposeIn(ctx, term, plan...); err != nil {
@@ -129,12 +135,14 @@ func (l *Leadership) Dispatch(ctx context.Context) {
 	}
 }
 
-// Census returns the slots of each worker that is online, and how many batches are
-// held up. It fails unless this node leads.
-func (l *Leadership) Census() (present map[uint32]uint32, heldUp int, err error) {
+// Census returns the slots of each worker that is online, how many batches are held up, and
+// how many of those lack the weight for a draw. It fails unless this node leads.
+func (l *Leadership) Census() (present map[uint32]uint32, heldUp, shortOfWeight int, err error) {
 	var reasons map[string]string
-	_, err = l.leading(func(d *schedule.Scheduler, r ledger.Reader) { present, reasons = d.Present(), d.Waits(r) })
-	return present, len(l.withOutages(reasons)), err
+	_, err = l.leading(func(d *schedule.Scheduler, r ledger.Reader) {
+		present, reasons, shortOfWeight = d.Present(), d.Waits(r), d.ShortOfWeight(r)
+	})
+	return present, len(l.withParked(l.withOutages(reasons))), shortOfWeight, err
 }
 
 // timeouts returns the scheduler's defaults, with what the node's file overrides.

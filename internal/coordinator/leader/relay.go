@@ -145,6 +145,6 @@ func (p peer) ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsRes
 	if err != nil {
 		return nil, err
 	}
-	resp.Reasons = p.withOutages(resp.Reasons)
+	resp.Reasons = p.withParked(p.withOutages(resp.Reasons))
 	return &resp, nil
 }

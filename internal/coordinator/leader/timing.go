@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,20 +16,29 @@ import (
 // A Timer returns how long a whole run of a job would take the referee.
 type Timer func(context.Context, *pb.Spec) (time.Duration, error)
 
-// TimeBatches times a job of each batch while this node leads, until ctx ends. Leases
+// TimeBatches times a few jobs of each batch while this node leads, until ctx ends. Deadlines
 // rest on that timing, because it is the only one that no worker has a say in.
 func (l *Leadership) TimeBatches(ctx context.Context, timer Timer) {
 	var timing sync.WaitGroup
 	defer timing.Wait()
-	var inHand sync.Map // by job
-	for l.untimed.Wait(ctx, time.Minute) {
+	var inHand sync.Map // the cancel function of each job
+	for l.untimed.Wait(ctx, time.Second) {
 		var jobs []*ledgerpb.Job
 		l.leading(func(s *schedule.Scheduler, _ ledger.Reader) { jobs = s.Untimed() })
+		// A job may hang. Once its batch has been cancelled, it must not keep its place at the referee.
+		for job, cancel := range inHand.Range {
+			if !slices.Contains(jobs, job.(*ledgerpb.Job)) {
+				cancel.(context.CancelFunc)()
+			}
+		}
 		for _, job := range jobs {
-			if _, busy := inHand.LoadOrStore(job, true); busy {
+			if _, busy := inHand.Load(job); busy {
 				continue
 			}
+			ctx, cancel := context.WithCancel(ctx)
+			inHand.Store(job, cancel)
 			timing.Go(func() {
+				defer cancel()
 				defer inHand.Delete(job)
 				run, err := timer(ctx, job.Spec)
 				if err == nil {

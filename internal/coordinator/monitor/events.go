@@ -32,13 +32,14 @@ type eventLog struct {
 	lastVerdict uint64
 	unended     map[uint32]bool // by batch: whether its start has been told
 	owners      map[string]ownerNews
+	inDoubt     map[string]bool // by party
 
 	faultLines     *rate.Limiter
 	faults, drifts int // that got no line, since countedAt
 	countedAt      time.Time
 }
 
-// LogEvents logs batches, verdicts and owners in doubt as they come, until ctx ends.
+// LogEvents logs batches, verdicts and parties in doubt as they come, until ctx ends.
 func (m *Monitor) LogEvents(ctx context.Context) {
 	for !m.Ledger.Ready() {
 		if !notify.Sleep(ctx, 10*time.Millisecond) {
@@ -53,6 +54,7 @@ func (m *Monitor) LogEvents(ctx context.Context) {
 			ended := c.tellSubmissions(r)
 			c.tellVerdicts(r, time.Now())
 			c.tellOwners(r)
+			c.tellParties(r)
 			for _, b := range ended {
 				c.tellEnd(b)
 			}
@@ -68,7 +70,10 @@ func newEventLog(log *slog.Logger, l *ledger.Ledger, r ledger.Reader) *eventLog 
 			c.unended[b.Id] = ledger.Whole(b.Batch)
 		}
 	}
-	c.owners = map[string]ownerNews{}
+	c.owners, c.inDoubt = map[string]ownerNews{}, map[string]bool{}
+	for _, p := range l.Parties() {
+		c.inDoubt[p.Name] = p.Doubt > 0
+	}
 	for _, owner := range ledger.ReadOwners(r, nil) {
 		c.owners[owner.Name] = newsOf(owner)
 	}
@@ -126,11 +131,10 @@ func (c *eventLog) tellEnd(b *ledgerpb.Batch) {
 // ownerNews is what the log has last said of an owner.
 type ownerNews struct {
 	wrongResults, sharedWrongRoots uint32
-	inDoubt                        bool
 }
 
 func newsOf(owner *ledgerpb.Owner) ownerNews {
-	return ownerNews{owner.WrongResults, owner.SharedWrongRoots, owner.Credit < 0}
+	return ownerNews{owner.WrongResults, owner.SharedWrongRoots}
 }
 
 func (c *eventLog) tellOwners(r ledger.Reader) {
@@ -140,10 +144,17 @@ func (c *eventLog) tellOwners(r ledger.Reader) {
 			c.log.Error("an owner vouched for a wrong result, and is suspended; see `twinstep alarms`", "owner", owner.Name, "times", now.wrongResults)
 		case now.sharedWrongRoots > before.sharedWrongRoots:
 			c.log.Warn("an owner committed the same wrong root as another, and may be colluding", "owner", owner.Name, "times", now.sharedWrongRoots)
-		case now.inDoubt && !before.inDoubt:
-			c.log.Warn("an owner is wrong too often for bad hardware, so its results are recalled", "owner", owner.Name)
 		}
 		c.owners[owner.Name] = newsOf(owner)
+	}
+}
+
+func (c *eventLog) tellParties(r ledger.Reader) {
+	for _, p := range ledger.ReadParties(r, nil) {
+		if p.Doubt > 0 && !c.inDoubt[p.Name] {
+			c.log.Warn("a party was found wrong in a job that it started, so the results that it starts are recalled for a while", "party", p.Name)
+		}
+		c.inDoubt[p.Name] = p.Doubt > 0
 	}
 }
 

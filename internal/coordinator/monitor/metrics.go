@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"cmp"
 	"net/http"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/roster"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 )
 
@@ -65,17 +65,18 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 }
 
 func (g gauges) collectBatches(s series) {
-	var accepted, bothWrong, unresolved, alarms, running, left, disputes, recalls float64
+	var accepted, bothWrong, unresolved, alarms, running, left, disputes, recalls, blocked, lost float64
 	err := g.Ledger.Browse(func(r ledger.Reader) error {
 		for _, b := range ledger.ReadBatches(r, nil) {
-			if b.Audit {
-				continue
-			}
 			accepted, bothWrong, unresolved = accepted+float64(b.Accepted), bothWrong+float64(b.BothWrong), unresolved+float64(b.Unresolved)
 			alarms, disputes = alarms+float64(b.Alarms), disputes+float64(b.OpenDisputes)
 			recalls += float64(b.OpenRecalls)
-			running, left = running+oneIf(ledger.Running(b)), left+float64(b.Jobs-b.Accepted-b.BothWrong-b.Unresolved)
+			running, left = running+oneIf(ledger.Starting(b)), left+float64(b.Jobs-b.Accepted-b.BothWrong-b.Unresolved)
 		}
+		for _, recall := range ledger.ReadPendingRecalls(r, 0) {
+			blocked += oneIf(recall.Blocked)
+		}
+		lost = float64(len(ledger.ReadLost(r)))
 		return nil
 	})
 	if err != nil {
@@ -87,14 +88,14 @@ func (g gauges) collectBatches(s series) {
 	s.gauge("batches_running", "Batches that have jobs left.", running)
 	s.gauge("disputes_open", "Disputes in play.", disputes)
 	s.gauge("recalls_open", "Accepted results that are being checked again.", recalls)
+	s.gauge("recalls_blocked", "Recalls that cannot be made at present, mostly for want of a third party.", blocked)
+	s.gauge("blobs_lost", "Outputs, inputs and programs of which no node has a sound copy.", lost)
 	s.gauge("alarms", "Accepted outputs that have been shown to be wrong.", alarms)
 }
 
 func (g gauges) collectFleet(s series) {
 	verdicts := map[string]float64{"fault": 0, "drift": 0}
-	standings := map[string]float64{
-		"good": 0, "probation": 0, "suspect": 0, "benched": 0, "convicted": 0, "drained": 0, "quarantined": 0, "suspended": 0, "revoked": 0,
-	}
+	standings := map[string]float64{roster.Active: 0, roster.Limited: 0, roster.Barred: 0}
 	var shared float64
 	g.Ledger.View(func(l *ledger.Ledger, r ledger.Reader) {
 		for _, owner := range ledger.ReadOwners(r, nil) {
@@ -103,8 +104,8 @@ func (g gauges) collectFleet(s series) {
 		var faults, drifts float64
 		for _, w := range l.Workers() {
 			faults, drifts = faults+float64(w.Faults), drifts+float64(w.Drifts)
-			if standing := l.Standing(w); !w.Removed && (standing != "" || w.Owner != ledger.Referee) {
-				standings[cmp.Or(standing, "good")]++
+			if state := w.Standing().State; !w.Removed && (state != roster.Active || w.Owner != ledger.Referee) {
+				standings[state]++
 			}
 		}
 		verdicts["fault"], verdicts["drift"] = faults, drifts
@@ -116,21 +117,22 @@ func (g gauges) collectFleet(s series) {
 
 // collectLeader adds what only the leader knows.
 func (g gauges) collectLeader(s series) {
-	present, heldUp, err := g.Leader.Census()
+	present, heldUp, shortOfWeight, err := g.Leader.Census()
 	if err != nil {
 		return
 	}
-	slots, owners := 0.0, map[string]bool{}
+	slots, parties := 0.0, map[string]bool{}
 	g.Ledger.View(func(l *ledger.Ledger, _ ledger.Reader) {
 		for id, n := range present {
 			if w := l.Worker(id); w != nil && w.Owner != ledger.Referee && l.MayWork(w) {
-				slots, owners[w.Owner] = slots+float64(n), true
+				slots, parties[w.Party()] = slots+float64(n), true
 			}
 		}
 	})
 	s.gauge("slots_online", "Slots of the workers that are online and may work. From the leader only.", slots)
-	s.gauge("owners_online", "Owners of those workers. A result needs two. From the leader only.", float64(len(owners)))
+	s.gauge("parties_online", "Parties of those workers. A result needs two. From the leader only.", float64(len(parties)))
 	s.gauge("batches_held_up", "Batches for which status gives a reason. From the leader only.", float64(heldUp))
+	s.gauge("batches_short_of_weight", "Batches that wait because too few parties are online for a draw. From the leader only.", float64(shortOfWeight))
 }
 
 type series chan<- prometheus.Metric

@@ -41,7 +41,7 @@ type Monitor struct {
 	Outages interface{ Summary() string }
 	Leader  interface {
 		// Census fails unless this node leads.
-		Census() (present map[uint32]uint32, heldUp int, err error)
+		Census() (present map[uint32]uint32, heldUp, shortOfWeight int, err error)
 	}
 }
 

@@ -2,10 +2,12 @@ package report
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -52,11 +54,6 @@ type explainer struct {
 func Explain(r *pb.BatchReport) Summary {
 	e := explainer{r, r.Batch}
 	var s Summary
-	if e.batch.Audit {
-		s.Answer, s.Headline, s.Next = e.answerForAudit()
-		s.Sections = []Section{{"Replayed", e.results()}}
-		return s
-	}
 	s.Answer, s.Headline, s.Next = e.answer()
 	s.Sections = []Section{
 		{"Results", e.results()}, {"Wrong runs", e.wrongRuns()}, {"Recalls", e.recalls()}, {"Alarms", e.alarms()}, {"Collusion", e.exposure()},
@@ -78,12 +75,19 @@ func (e explainer) answer() (Answer, string, Line) {
 		return No, fmt.Sprintf("No, because %s wrong.", count(b.Alarms, "accepted output is", "accepted outputs are")), Line{
 			Text: "Delete any copy of what is listed under Alarms, and whatever you made from it. Then run it again.", Command: e.command("retry"),
 		}
+	case b.Paused != "":
+		return NotYet, "Not yet. The batch is paused.", Line{Text: "It was paused because " + strings.TrimSuffix(b.Paused, ".") + ".", Command: e.command("resume")}
 	case e.unended() > 0:
 		return NotYet, fmt.Sprintf("Not yet. %s not ended.", count(e.unended(), "job has", "jobs have")),
 			Line{Text: "No accepted output has been found wrong so far.", Command: e.command("wait")}
 	case b.OpenRecalls > 0:
-		return NotYet, fmt.Sprintf("Not yet. %s being checked again.", count(b.OpenRecalls, "result is", "results are")),
-			Line{Text: "A worker or an owner that vouched for them was found wrong on another job.", Command: e.command("wait")}
+		return NotYet, fmt.Sprintf("Not yet. %s for a recall.", count(b.OpenRecalls, "result waits", "results wait")),
+			Line{Text: "Recalls are further runs of accepted jobs. They are explained below.", Command: e.command("wait")}
+	case b.BlockedRecalls > b.LostOutputs:
+		return CheckFirst, fmt.Sprintf("Check %s first.", count(b.BlockedRecalls-b.LostOutputs, "result", "results")), Line{
+			Text:    "Their recall cannot be made at present. It goes on by itself once a third party has a worker. An audit also settles it.",
+			Command: "twinstep audit " + append(b.RecalledSources, b.Name)[0],
+		}
 	case b.Accepted == 0:
 		return No, "No, because no job has a result.", Line{Text: "The reasons are below.", Command: e.command("results")}
 	case e.Doubtful > 0:
@@ -92,14 +96,32 @@ func (e explainer) answer() (Answer, string, Line) {
 				"and nobody has repeated its run. An audit settles it.",
 			Command: e.auditOfDoubtful(),
 		}
+	case e.BuiltOnDoubtful > 0:
+		return CheckFirst, fmt.Sprintf("Check what %s built on first.", count(e.BuiltOnDoubtful, "result was", "results were")), Line{
+			Text: fmt.Sprintf("No output is known to be wrong, but a worker or an owner that vouched in %s has been found wrong or taken off work, "+
+				"and nobody has repeated its run. An audit settles it.", strings.Join(e.DoubtfulSources, " and ")),
+			Command: "twinstep audit " + e.DoubtfulSources[0],
+		}
+	case b.LostOutputs > 0:
+		return Partly, fmt.Sprintf("Partly. %s lost.", count(b.LostOutputs, "output is", "outputs are")), Line{
+			Text: "Nothing is known against any result, but a lost output cannot be computed again while an input or the program is lost too. " +
+				"Submit the same file again, or add the same program again, to upload it.",
+			Command: e.command("results"),
+		}
 	case e.lost() > 0:
 		return Partly, fmt.Sprintf("Partly. %s no result.", count(e.lost(), "job has", "jobs have")), Line{
 			Text: fmt.Sprintf("The %s be used.", count(b.Accepted, "accepted result can", "accepted results can")), Command: e.command("retry"),
 		}
 	}
-	reason := "Two owners agreed on each result, and no run differed."
+	if e.Unread != nil {
+		return Yes, fmt.Sprintf("Yes, but %s from an earlier job.", count(e.Unread.Jobs, "job never opened what it was given", "jobs never opened what they were given")), Line{
+			Text:    "Every output is what the program computes, but it may have begun from the start again. If it looks for a file under another name, rename the file.",
+			Command: "twinstep sweep --help",
+		}
+	}
+	reason := "Two parties agreed on each result, and no run differed."
 	if slices.ContainsFunc(e.Workers, func(w *pb.WorkerReport) bool { return len(w.Faults) > 0 || w.Refuted+w.Drifts > 0 }) {
-		reason = "Two owners agreed on each result. Some runs differed: they were thrown out, and are listed below."
+		reason = "Two parties agreed on each result. Some runs differed: they were thrown out, and are listed below."
 	}
 	return Yes, "Yes. Every job is accepted.", Line{Text: reason}
 }
@@ -114,26 +136,10 @@ func (e explainer) auditOfDoubtful() string {
 	return e.command("audit")
 }
 
-func (e explainer) answerForAudit() (Answer, string, Line) {
-	switch b := e.batch; {
-	case b.Alarms > 0:
-		return No, fmt.Sprintf("This audit found %s.", count(b.Alarms, "wrong output", "wrong outputs")),
-			Line{Text: "Those who vouched are suspended. The audit's own outputs are the true ones.", Command: "twinstep alarms"}
-	case e.unended() > 0:
-		return NotYet, "This audit has not ended.", Line{Text: "It has found no wrong output so far.", Command: e.command("wait")}
-	case b.WrongTraces > 0:
-		return Partly, fmt.Sprintf("%s went wrong on the way to the right output.", count(b.WrongTraces, "accepted run", "accepted runs")),
-			Line{Text: "Those who vouched are suspended.", Command: "twinstep owners"}
-	case e.lost() > 0:
-		return Partly, fmt.Sprintf("This audit did not replay %s.", count(e.lost(), "job", "jobs")), Line{Text: "It found nothing wrong with the rest."}
-	}
-	return Yes, "The audit found nothing.", Line{Text: "Every trusted replay matches what was accepted."}
-}
-
 func (e explainer) results() []Line {
 	b := e.batch
 	text := fmt.Sprintf("%s of %s accepted", number(b.Accepted), count(b.Jobs, "job", "jobs"))
-	if b.Alarms > 0 && !b.Audit {
+	if b.Alarms > 0 {
 		text += fmt.Sprintf(". With the wrong outputs left out, %s", count(e.OnTrustedReplay+e.OnThreeOwners+e.OnTwoOwners, "remains", "remain"))
 	}
 	lines := []Line{{Text: text + "."}}
@@ -149,8 +155,16 @@ func (e explainer) results() []Line {
 	if rest > 0 {
 		lines = append(lines, Line{Text: count(rest, "more has", "more have") + " no result, for other reasons.", Command: e.command("results")})
 	}
+	if u := e.Unread; u != nil {
+		lines = append(lines, Line{Job: u.FirstJob, Text: fmt.Sprintf("%s never opened an input that came from an earlier job. %s did not open %s.",
+			count(u.Jobs, "job", "jobs"), u.FirstJob, u.Reason)})
+	}
 	if e.CancelledBy != "" {
 		lines = append(lines, Line{Text: fmt.Sprintf("The batch was cancelled by %s.", e.CancelledBy)})
+	}
+	if b.LostOutputs > 0 {
+		text := count(b.LostOutputs, "output is", "outputs are") + " lost from storage. Such a job is run again, and its output is checked against the accepted digest."
+		lines = append(lines, Line{Text: text, Command: e.command("results")})
 	}
 	if b.DroppedMs != 0 {
 		lines = append(lines, Line{Text: "The operator has dropped the outputs, so they can no longer be downloaded."})
@@ -214,11 +228,15 @@ func explainWorker(w *pb.WorkerReport) (line Line, worthALine bool) {
 }
 
 func (e explainer) recalls() []Line {
-	recalled := e.RecallsConfirmed + e.RecallsWithAlarm + e.RecallsWithWrongTrace + e.RecallsUnchecked + e.batch.OpenRecalls
+	recalled := e.RecallsConfirmed + e.RecallsWithAlarm + e.RecallsWithWrongTrace + e.RecallsUnchecked + e.batch.OpenRecalls + e.batch.BlockedRecalls
 	if recalled == 0 {
 		return []Line{{Text: "No result was recalled."}}
 	}
-	lines := []Line{{Text: count(recalled, "result was", "results were") + " recalled for one more run, because a worker or an owner that vouched was found wrong."}}
+	lines := []Line{{Text: count(recalled, "result was", "results were") + " recalled. That happens when a worker or an owner that vouched " +
+		"is found wrong elsewhere, in an audit, and when an output is lost."}}
+	if sources := e.batch.RecalledSources; len(sources) > 0 {
+		lines = append(lines, Line{Text: fmt.Sprintf("That counts the jobs that were built on recalled results of %s.", strings.Join(sources, " and "))})
+	}
 	add := func(n uint32, one, many string, grave bool) {
 		if n > 0 {
 			lines = append(lines, Line{Text: count(n, one, many), Grave: grave})
@@ -227,15 +245,18 @@ func (e explainer) recalls() []Line {
 	add(e.RecallsWithAlarm, "turned out to be wrong, and has an alarm.", "turned out to be wrong, and have alarms.", true)
 	add(e.RecallsWithWrongTrace, "went wrong on the way, but its output is right.", "went wrong on the way, but their outputs are right.", true)
 	add(e.RecallsConfirmed, "was confirmed.", "were confirmed.", false)
-	add(e.RecallsUnchecked, "was not run again: there was no other owner, or the batch was cancelled.",
-		"were not run again: there was no other owner, or the batch was cancelled.", false)
+	add(e.RecallsUnchecked, "was not checked, because the batch was cancelled.", "were not checked, because the batch was cancelled.", false)
 	add(e.batch.OpenRecalls, "is still being checked.", "are still being checked.", false)
+	add(e.batch.BlockedRecalls, "cannot be checked at present.", "cannot be checked at present.", false)
 	return lines
 }
 
 func (e explainer) alarms() (lines []Line) {
 	for _, alarm := range e.Alarms {
 		text := fmt.Sprintf("The output of %s is wrong: %s.", alarm.Job, alarm.Reason)
+		if content.Failed(alarm.Accepted) {
+			text = fmt.Sprintf("The failure of %s is false: %s.", alarm.Job, alarm.Reason)
+		}
 		if len(alarm.Workers) > 0 {
 			text += fmt.Sprintf(" %s vouched for it.", strings.Join(alarm.Workers, " and "))
 		}
@@ -252,7 +273,7 @@ func (e explainer) alarms() (lines []Line) {
 
 func (e explainer) exposure() (lines []Line) {
 	if e.OnTwoOwners > 0 {
-		text := fmt.Sprintf("%s on the word of two owners. Such a result can be wrong only if both colluded or failed in the same way.",
+		text := fmt.Sprintf("%s on the word of two parties. Such a result can be wrong only if both colluded or failed in the same way.",
 			count(e.OnTwoOwners, "result rests", "results rest"))
 		lines = append(lines, Line{Text: text})
 	}
@@ -261,19 +282,48 @@ func (e explainer) exposure() (lines []Line) {
 		lines = append(lines, Line{Text: text, Command: e.command("audit", "--share", e.shareToAudit())})
 	}
 	if e.OnThreeOwners > 0 {
-		lines = append(lines, Line{Text: count(e.OnThreeOwners, "result was", "results were") + " also confirmed by a third owner."})
+		lines = append(lines, Line{Text: count(e.OnThreeOwners, "result was", "results were") + " also confirmed by a third party."})
 	}
 	if e.OnTrustedReplay > 0 {
 		lines = append(lines, Line{Text: count(e.OnTrustedReplay, "result was", "results were") + " replayed on a trusted worker, which rules collusion out."})
 	}
-	if e.OnTwoOwners == 0 && e.unended() == 0 {
-		lines = append(lines, Line{Text: "No usable result rests on two owners alone."})
+	if e.Ancestors > 0 {
+		text := fmt.Sprintf("The batch was built on %s, of which %s on two parties. It is only as sound as they are.",
+			count(e.Ancestors, "earlier result", "earlier results"), count(e.AncestorsOnTwoOwners, "rests", "rest"))
+		if e.MoreAncestors {
+			text += " The chain goes back further. This report counts the alarms and recalls of the older results too, but did not look at their workers."
+		}
+		lines = append(lines, Line{Text: text})
+	}
+	if e.OnTwoOwners+e.AncestorsOnTwoOwners == 0 && e.unended() == 0 {
+		lines = append(lines, Line{Text: "No usable result rests on two parties alone."})
 	}
 	if e.batch.Options.GetBothAtOnce() {
 		return append(lines, Line{Text: "This batch opted out of blind pairing (--both-at-once), so two colluders could tell when they held " +
 			"both runs of a job, and lie with little risk."})
 	}
-	return append(lines, Line{Text: "Pairing was blind: a job's first worker had to commit before the second was chosen, so a lie risked meeting an honest owner."})
+	return append(lines, e.odds()...)
+}
+
+// odds states the chance that colluders had in this batch's draws.
+func (e explainer) odds() []Line {
+	odds := e.batch.Odds
+	if odds == nil {
+		return []Line{{Text: "No checker has been drawn."}}
+	}
+	slots := uint32(min(odds.LeastWeight, math.MaxUint32))
+	text := fmt.Sprintf("Each checker was drawn after the result that it checked was logged, among at least %s. ", count(slots, "declared slot", "declared slots"))
+	if slots == 1 {
+		text += "With so few, a party could tell who would check it: the results are safe only if no two parties collude."
+	} else {
+		text += fmt.Sprintf("So a liar's accomplices had a chance of at most 1 in %s of checking it, for each slot of theirs.", number(slots))
+	}
+	lines := []Line{{Text: text}}
+	if odds.SecondDraws > 0 {
+		lines = append(lines, Line{Text: fmt.Sprintf("%s of its %s followed one that came to nothing. Each draw that was missed had to be made up for by another that agreed.",
+			number(odds.SecondDraws), count(odds.Draws, "draw", "draws"))})
+	}
+	return lines
 }
 
 // shareToAudit suggests about a hundred replays, which would very likely find a lie in one job in twenty.

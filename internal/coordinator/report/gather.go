@@ -8,6 +8,7 @@ package report
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -19,30 +20,38 @@ import (
 // maxListed keeps a list short enough to read. Commands list the rest.
 const maxListed = 10
 
+// maxAncestors bounds the time and memory of a report on a long chain. It is ten full nights.
+// Alarms and recalls are followed from any distance all the same.
+const maxAncestors = 400_000
+
 type gatherer struct {
 	*pb.BatchReport
-	store      ledger.Reader
-	audited    map[uint32]bool // by the job's index: an audit has replayed it
-	workers    map[uint32]*pb.WorkerReport
+	store   ledger.Reader
+	workers map[uint32]*pb.WorkerReport
+	// The party of each of those workers. It is "" for all invited parties, which count as one.
+	voices     map[uint32]string
 	shortfalls map[string]*pb.Shortfall
 	pairs      map[[2]string]uint32
 }
 
 // Gather returns the facts about a batch, other than the batch's own record.
 func Gather(r ledger.Reader, b *ledgerpb.Batch) *pb.BatchReport {
-	g := gatherer{
-		BatchReport: &pb.BatchReport{}, store: r, audited: auditedJobs(r, b),
-		workers: map[uint32]*pb.WorkerReport{}, shortfalls: map[string]*pb.Shortfall{}, pairs: map[[2]string]uint32{},
-	}
+	g, earlier := newGatherer(r), ancestry{newGatherer(r), map[string]bool{}, map[uint32]bool{}}
 	for _, job := range ledger.ReadJobs(r, b, nil) {
 		g.noteWrongRuns(job)
 		g.noteRecall(job)
 		if job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED {
 			g.noteAccepted(job)
+			g.noteUnread(job)
+			if earlier.builtOnDoubtful(job, max(1, maxAncestors/b.Jobs)) && !job.Alarm {
+				g.BuiltOnDoubtful++
+			}
 		} else if job.Result != nil {
 			g.noteShortfall(job)
 		}
 	}
+	g.Ancestors, g.AncestorsOnTwoOwners = uint32(len(earlier.doubtful)), earlier.OnTwoOwners
+	g.DoubtfulSources, g.MoreAncestors = batchNames(r, earlier.sources), earlier.MoreAncestors
 	g.rank()
 	for _, alarm := range ledger.ReadAlarms(r, b, nil) {
 		if g.Alarms = append(g.Alarms, alarm); len(g.Alarms) == maxListed {
@@ -57,31 +66,60 @@ func Gather(r ledger.Reader, b *ledgerpb.Batch) *pb.BatchReport {
 	return g.BatchReport
 }
 
-// auditedJobs looks through later audits, because a replay that finds nothing wrong
-// leaves no mark on the job that it repeats.
-func auditedJobs(r ledger.Reader, b *ledgerpb.Batch) map[uint32]bool {
-	replayed := map[uint32]bool{}
-	for _, later := range ledger.FindBatches(r, nil) {
-		if later.Id <= b.Id {
-			break
-		}
-		if !later.Audit {
-			continue
-		}
-		for _, replay := range ledger.ReadJobs(r, later, nil) {
-			if replay.Audited.GetBatch() == b.Id && replay.Result.GetRoot() != nil {
-				replayed[replay.Audited.Index] = true
-			}
-		}
+func newGatherer(r ledger.Reader) gatherer {
+	return gatherer{
+		BatchReport: &pb.BatchReport{}, store: r,
+		workers: map[uint32]*pb.WorkerReport{}, voices: map[uint32]string{}, shortfalls: map[string]*pb.Shortfall{}, pairs: map[[2]string]uint32{},
 	}
-	return replayed
+}
+
+// An ancestry judges the earlier jobs that a batch was built on, by the rules for the
+// batch's own. Their records outlive any drop.
+type ancestry struct {
+	gatherer
+	doubtful map[string]bool // by BATCH/JOB: it is doubtful, or was built on one that is
+	sources  map[uint32]bool // the batches that have doubtful results
+}
+
+// builtOnDoubtful reports whether an ancestor of a job is doubtful, up to so many
+// generations back. It reads each ancestor once.
+func (a ancestry) builtOnDoubtful(job *ledgerpb.Job, generations uint32) (found bool) {
+	for _, m := range job.Spec.Files {
+		switch _, known := a.doubtful[m.OutputOf]; {
+		case known || m.OutputOf == "":
+		case generations == 0 || len(a.doubtful) >= maxAncestors:
+			a.MoreAncestors = true
+		default:
+			_, source := ledger.ReadSource(a.store, m)
+			own := a.noteAccepted(source)
+			if own {
+				a.sources[source.Batch] = true
+			}
+			a.doubtful[m.OutputOf] = a.builtOnDoubtful(source, generations-1) || own
+		}
+		found = found || a.doubtful[m.OutputOf]
+	}
+	return found
+}
+
+// Replayed reports whether a trusted worker has run an accepted job to its end. The job
+// has an alarm if the output differed.
+func Replayed(r ledger.Reader, job *ledgerpb.Job) bool {
+	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
+		agrees := a.SameOutput || bytes.Equal(a.Root, job.Result.Root)
+		return a.Owner == ledger.Referee && agrees && ledger.ReadWorker(r, a.Worker).Trusted
+	})
 }
 
 func (g gatherer) worker(id uint32) *pb.WorkerReport {
 	if g.workers[id] == nil {
 		record := ledger.ReadWorker(g.store, id)
 		w := &pb.WorkerReport{Owner: record.Owner, Name: record.Name}
-		switch owner := ledger.ReadOwner(g.store, record.Owner); {
+		owner := ledger.ReadOwner(g.store, record.Owner)
+		if !ledger.ReadParty(g.store, owner.GetParty()).GetInvited() {
+			g.voices[id] = owner.GetParty()
+		}
+		switch {
 		case record.Hold == pb.Hold_HOLD_CONVICTED:
 			w.Standing = "convicted"
 		case record.Hold == pb.Hold_HOLD_QUARANTINED:
@@ -92,6 +130,23 @@ func (g gatherer) worker(id uint32) *pb.WorkerReport {
 		g.workers[id] = w
 	}
 	return g.workers[id]
+}
+
+// noteUnread counts a job that has ignored an earlier job's output. Most likely it looked
+// for a restart file under another name, and silently began from the start again.
+func (g gatherer) noteUnread(job *ledgerpb.Job) {
+	for i, m := range job.Spec.Files {
+		if m.OutputOf == "" || job.Result.Files.GetMountsRead()&(1<<i) != 0 {
+			continue
+		}
+		what := "any file of " + m.OutputOf
+		if m.From != "." {
+			what = fmt.Sprintf("%s, which is %s of %s", m.Name, m.From, m.OutputOf)
+		}
+		g.Unread = cmp.Or(g.Unread, &pb.Shortfall{Reason: what, FirstJob: job.Name})
+		g.Unread.Jobs++
+		return
+	}
 }
 
 func (g gatherer) noteWrongRuns(job *ledgerpb.Job) {
@@ -120,23 +175,22 @@ func (g gatherer) noteRecall(job *ledgerpb.Job) {
 	}
 }
 
-func (g gatherer) noteAccepted(job *ledgerpb.Job) {
+// noteAccepted counts what a result rests on, and reports whether there is a reason to
+// check it that no recall has taken up.
+func (g gatherer) noteAccepted(job *ledgerpb.Job) (doubtful bool) {
 	var vouchers []*pb.WorkerReport
-	var believed []string // owners
+	var believed []string // parties
 	for _, id := range ledger.Vouchers(job) {
 		w := g.worker(id)
 		w.Vouched++
-		if vouchers = append(vouchers, w); w.Standing == "" && !slices.Contains(believed, w.Owner) {
-			believed = append(believed, w.Owner)
+		if vouchers = append(vouchers, w); w.Standing == "" && !slices.Contains(believed, g.voices[id]) {
+			believed = append(believed, g.voices[id])
 		}
 	}
-	replayed := slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
-		return a.Owner == ledger.Referee && bytes.Equal(a.Root, job.Result.Root)
-	})
 	owners := job.Result.Owners
 	switch {
 	case job.Alarm:
-	case replayed || g.audited[job.Index]: // had its output differed, there would be an alarm
+	case Replayed(g.store, job):
 		g.OnTrustedReplay++
 	case job.Recall == pb.Recall_RECALL_CONFIRMED, job.Recall == pb.Recall_RECALL_REFUTED, len(believed) > 2:
 		g.OnThreeOwners++
@@ -145,13 +199,14 @@ func (g gatherer) noteAccepted(job *ledgerpb.Job) {
 		if len(owners) == 2 {
 			g.pairs[[2]string(owners)]++
 		}
-		if job.Recall == pb.Recall_RECALL_UNCHECKED || len(believed) < 2 && !ledger.Recalled(job) {
+		if doubtful = (job.Unchecked || len(believed) < 2) && !job.Doubted && !job.Audited; doubtful {
 			g.Doubtful++
 			for _, w := range vouchers {
 				w.Doubtful++
 			}
 		}
 	}
+	return doubtful
 }
 
 func (g gatherer) noteShortfall(job *ledgerpb.Job) {

@@ -27,6 +27,14 @@ func TestTheAnswerIsTheWorstThatApplies(t *testing.T) {
 	}
 }
 
+func TestEverySectionHasALineBeforeAnyJobHasStarted(t *testing.T) {
+	for _, section := range report.Explain(&pb.BatchReport{Batch: &pb.Batch{Jobs: 1}}).Sections {
+		if len(section.Lines) == 0 {
+			t.Errorf("%s is empty, and the dashboard cannot show that", section.Title)
+		}
+	}
+}
+
 func TestDriftTakesOneLineAfterTheFaults(t *testing.T) {
 	r := &pb.BatchReport{Batch: &pb.Batch{Jobs: 40_000, Accepted: 40_000, Options: &pb.BatchOptions{BothAtOnce: true}}}
 	for i := range 37 {
@@ -89,5 +97,23 @@ func TestEachRunFallsIntoExactlyOnePeriod(t *testing.T) {
 		if len(accounts) != c.want || c.want > 0 && accounts[0].Confirmed.Steps != 50 {
 			t.Errorf("%+v: got %v", c, accounts)
 		}
+	}
+}
+
+func TestTwoVolunteersAreOneVoice(t *testing.T) {
+	table := NewTable(func(err error) { t.Error(err) })
+	ada, bob := table.Seat("ada", "a", Player{Kind: Honest}), table.Seat("bob", "b", Player{Kind: Honest})
+	north := table.Seat("north", "n", Player{Kind: Honest})
+	table.Do(Command(Stage("night", nil, Spec(Lasting, 1, 50))))
+	table.Do(table.Grant(ledger.JobID{Batch: 1}, ada))
+	table.Do(table.Grant(ledger.JobID{Batch: 1}, bob))
+	for owner, party := range map[string]string{"ada": "home", "bob": "club"} {
+		table.Do(Command(&ledgerpb.SetInvited{Party: party, Slots: 1}), Command(&ledgerpb.SetOwner{Name: owner, Party: &party}))
+	}
+	for _, w := range []uint32{ada, bob} {
+		table.Do(table.Run(table.Worker(w).Held[0]))
+	}
+	if r := report.Gather(table.Store, accept(table, "night", north)); r.OnTwoOwners != 1 {
+		t.Errorf("got %v", r)
 	}
 }

@@ -21,6 +21,8 @@ import (
 
 const (
 	testsPerProgram = 8
+	// A test is meant to take the first of these, and one of several steps is given up after the second.
+	testTime, maxTestTime = time.Second / 2, 2 * time.Second
 	// A test is replaced this often, unless tests are so dear that this would
 	// take over a hundredth of a core.
 	refreshAfter = 20 * time.Second
@@ -36,51 +38,92 @@ func (b *Verifier) Restock() { b.restock.Notify() }
 type stock struct {
 	tests     []nodeside.Test
 	refreshAt time.Time
-	setting   chan *nodeside.Test // while one is being set; it gets nil if that fails
-	began     time.Time
 	retryAt   time.Time
+	setting   *setting // nil unless a test is being set
+}
+
+// A sample is the job on which a test is to be set.
+type sample struct {
+	spec  *pb.Spec
+	batch uint32
+}
+
+// A setting is a test that is being set.
+type setting struct {
+	sample
+	began  time.Time
+	cancel context.CancelFunc
+	done   chan *nodeside.Test // gets nil if that fails
 }
 
 // SetTests keeps tests in stock until ctx ends, and calls announce when there is one
 // that a worker may be waiting for. It sets each program's tests apart, so that one
 // that hangs delays no other.
 func (b *Verifier) SetTests(ctx context.Context, announce func()) {
-	var setting sync.WaitGroup
-	defer setting.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
 	r, stocks := newRand(), map[string]*stock{}
 	for b.restock.Wait(ctx, time.Second) {
 		samples := b.sampleJobs(r)
-		maps.DeleteFunc(stocks, func(program string, s *stock) bool {
-			return samples[program] == nil && (s.setting == nil || len(s.setting) > 0)
-		})
+		for digest := range samples {
+			stocks[digest] = cmp.Or(stocks[digest], new(stock))
+		}
 		var tests []nodeside.Test
 		news := false
-		for _, digest := range slices.Sorted(maps.Keys(samples)) {
-			s, spec := cmp.Or(stocks[digest], new(stock)), samples[digest]
-			stocks[digest] = s
+		for _, digest := range slices.Sorted(maps.Keys(stocks)) {
+			s, job := stocks[digest], samples[digest]
+			b.ledger.View(func(l *ledger.Ledger, _ ledger.Reader) { s.forgetStale(l) })
 			news = s.collect() || news
 			tests = append(tests, s.tests...)
-			if !s.wants(spec) {
+			if job == nil && s.setting == nil && len(s.tests) == 0 {
+				delete(stocks, digest)
+			}
+			if job == nil || !s.wants(job.spec) {
 				continue
 			}
-			set := make(chan *nodeside.Test, 1)
-			s.setting, s.began = set, time.Now()
-			setting.Go(func() {
+			ctx, cancel := context.WithCancel(ctx)
+			done := make(chan *nodeside.Test, 1)
+			s.setting = &setting{sample: *job, began: time.Now(), cancel: cancel, done: done}
+			running.Go(func() {
 				defer b.restock.Notify()
-				test, err := b.newTest(ctx, spec)
-				if err != nil && ctx.Err() == nil {
-					b.log.Warn("cannot set an admission test", "error", err)
-				}
-				if errors.Is(err, program.ErrUnfit) {
-					b.outages.Failed(outage.Running(spec.Program), err)
-				}
-				set <- test
+				defer cancel()
+				done <- b.setTest(ctx, job)
 			})
 		}
 		b.tests.Store(&tests)
 		if news {
 			announce()
 		}
+	}
+}
+
+// setTest returns nil if it fails.
+func (b *Verifier) setTest(ctx context.Context, job *sample) *nodeside.Test {
+	test, err := b.newTest(ctx, job.spec)
+	switch {
+	case err == nil:
+		test.Batch = job.batch
+	case ctx.Err() == nil:
+		b.log.Warn("cannot set an admission test", "error", err)
+		// An input may have rotted. No worker would find that out, since none is admitted yet.
+		if errors.Is(err, program.ErrUnfit) && b.mendInputs(ctx, job.spec) == nil {
+			b.outages.Failed(outage.Running(job.spec.Program), err)
+		}
+	}
+	return test
+}
+
+// forgetStale removes all that came from jobs which are parked, or whose batch has no more work. Their
+// inputs may be gone, and a job that hangs must not keep the corrected batch from getting a test.
+func (s *stock) forgetStale(l *ledger.Ledger) {
+	stale := func(job sample) bool {
+		b := l.Batch(job.batch)
+		return b == nil || !ledger.Working(b.Batch) || l.Parked(job.spec)
+	}
+	s.tests = slices.DeleteFunc(s.tests, func(t nodeside.Test) bool { return stale(sample{t.Probe.Spec, t.Batch}) })
+	if s.setting != nil && stale(s.setting.sample) {
+		s.setting.cancel()
+		s.setting = nil
 	}
 }
 
@@ -103,15 +146,15 @@ func (s *stock) wants(spec *pb.Spec) bool {
 // collect takes in the test that was being set, if it is ready, and reports
 // whether some worker may have been waiting for it.
 func (s *stock) collect() (awaited bool) {
-	if len(s.setting) == 0 {
+	if s.setting == nil || len(s.setting.done) == 0 {
 		return false
 	}
-	test := <-s.setting
-	s.setting, s.refreshAt = nil, time.Now().Add(max(refreshAfter, 100*time.Since(s.began)))
+	test, took := <-s.setting.done, time.Since(s.setting.began)
+	s.setting, s.refreshAt = nil, time.Now().Add(max(refreshAfter, 100*took))
 	// A test of no steps is kept only for want of any other.
 	stepless := func(t nodeside.Test) bool { return t.Probe.Spec.Steps == 0 }
 	if test == nil || stepless(*test) && len(s.tests) > 0 && !stepless(s.tests[0]) {
-		s.retryAt = time.Now().Add(max(time.Second, 10*time.Since(s.began)))
+		s.retryAt = time.Now().Add(max(time.Second, 10*took))
 		return false
 	}
 	if !stepless(*test) {
@@ -124,8 +167,8 @@ func (s *stock) collect() (awaited bool) {
 
 // sampleJobs draws a job for each program of each running batch, and returns each
 // program's smallest, so that a batch of large jobs shuts no small worker out.
-func (b *Verifier) sampleJobs(r *rand.Rand) map[string]*pb.Spec {
-	samples := map[string]*pb.Spec{}
+func (b *Verifier) sampleJobs(r *rand.Rand) map[string]*sample {
+	samples := map[string]*sample{}
 	b.ledger.View(func(l *ledger.Ledger, store ledger.Reader) {
 		batches := l.Batches()
 		r.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
@@ -134,10 +177,13 @@ func (b *Verifier) sampleJobs(r *rand.Rand) map[string]*pb.Spec {
 			lacking := func(program []byte) bool { return !drawn[string(program)] }
 			// Nearly always the first job read will do.
 			for i, from := uint32(0), r.Uint32N(batch.Jobs); ledger.Working(batch.Batch) && i < batch.Jobs && slices.ContainsFunc(batch.Programs, lacking); i++ {
-				spec := ledger.ReadJob(store, ledger.JobID{Batch: batch.Id, Index: (from + i) % batch.Jobs}).Spec
-				program := string(spec.Program)
-				if other := samples[program]; other == nil || resources.DataBytes(spec) < resources.DataBytes(other) {
-					samples[program] = spec
+				job := ledger.ReadJob(store, ledger.JobID{Batch: batch.Id, Index: (from + i) % batch.Jobs})
+				spec, program := job.Spec, string(job.Spec.Program)
+				if l.Parked(spec) || !ledger.InputsKept(batch.Batch, job) {
+					break // the next draw may do better, and a search could read the whole batch
+				}
+				if other := samples[program]; other == nil || resources.DataBytes(spec) < resources.DataBytes(other.spec) {
+					samples[program] = &sample{spec, batch.Id}
 				}
 				drawn[program] = true
 			}
@@ -147,25 +193,33 @@ func (b *Verifier) sampleJobs(r *rand.Rand) map[string]*pb.Spec {
 }
 
 func (b *Verifier) newTest(ctx context.Context, spec *pb.Spec) (*nodeside.Test, error) {
-	s, err := b.sit(ctx, spec, b.lines.enterToSetTest)
+	s, err := b.sit(ctx, spec, b.lines.toSetTest(spec))
 	if err != nil {
 		return nil, err
 	}
 	defer s.leave()
-	// A test is sized by its states, and a lab's model may take seconds over a small one.
-	const timeout, fewSteps = 3 * time.Second, 8
-	hurried := ctx
-	if spec.Bundle != nil && spec.Steps > fewSteps {
-		var cancel func()
-		hurried, cancel = context.WithTimeout(ctx, timeout)
-		defer cancel()
-	}
-	test, err := nodeside.NewTest(hurried, s.program, s.job(&pb.Task{Spec: spec}), newRand())
-	if errors.Is(err, context.DeadlineExceeded) {
-		test, err = nodeside.NewTest(ctx, s.program, s.job(&pb.Task{Spec: trace.Beginning(spec, fewSteps)}), newRand())
-	}
+	test, err := newShortTest(ctx, s.program, s.job(&pb.Task{Spec: spec}))
 	if err != nil {
 		return nil, err
 	}
 	return &test, nil
+}
+
+// newShortTest sets a test that takes about testTime, or one step if that is longer. No job
+// of a new program starts until a test has been set and sat, so the whole fleet waits for both.
+func newShortTest(ctx context.Context, prover trace.Prover, job trace.Job) (nodeside.Test, error) {
+	began := time.Now()
+	oneStep, err := nodeside.NewTest(ctx, prover, job, 1, newRand())
+	affordable := uint64(testTime / max(time.Since(began), 1))
+	if err != nil || oneStep.Probe.Spec.Steps == 0 || affordable < 2 {
+		return oneStep, err
+	}
+	// Later steps may be far slower than the first, or may fail.
+	hurried, cancel := context.WithTimeout(ctx, maxTestTime)
+	defer cancel()
+	longer, err := nodeside.NewTest(hurried, prover, job, affordable, newRand())
+	if errors.Is(err, context.DeadlineExceeded) || err == nil && longer.Probe.Spec.Steps == 0 {
+		return oneStep, ctx.Err()
+	}
+	return longer, err
 }

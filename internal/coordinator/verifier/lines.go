@@ -2,34 +2,34 @@ package verifier
 
 import (
 	"context"
-	"runtime"
-	"runtime/debug"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Jobs are told apart by their memory, as memoryBytes counts it.
+// Work is told apart by its memory, as memoryBytes counts it.
 const (
 	maxSmallBytes  = 256 << 10
 	maxMediumBytes = 32 << 20
-	// The large jobs under examination take this much in all, unless one alone
-	// takes more.
-	largeLineBytes = 2 << 30
 
 	testsAtOnce = 4
 )
 
 // lines are where answers wait for the referee. There are three, since a job may
-// keep the referee for a millisecond, a second or many minutes.
+// keep the referee for a millisecond, a second or many minutes. Each has a place for every core.
 type lines struct {
-	small, medium, large *line
+	small, medium *line
+	// Its size is in bytes. Its jobs take that much memory in all, unless one alone takes more.
+	large *line
 	// Admission tests on all but large jobs. A program may hang in one.
 	tests *semaphore.Weighted
+	// One input at a time is checked for the programs that are [greedy].
+	greedyChecks *semaphore.Weighted
 
 	passes *passes
 }
@@ -41,43 +41,63 @@ type line struct {
 
 func newLine(size int64) *line { return &line{semaphore.NewWeighted(size), size} }
 
-func newLines() lines {
-	cores := int64(runtime.GOMAXPROCS(0))
+func newLines(cores, memoryBytes int64) lines {
 	return lines{
-		small: newLine(cores), medium: newLine(halfOf(cores)), large: newLine(largeLineBytes),
-		tests: semaphore.NewWeighted(testsAtOnce), passes: new(passes),
+		small: newLine(cores), medium: newLine(cores), large: newLine(memoryBytes),
+		tests: semaphore.NewWeighted(testsAtOnce), greedyChecks: semaphore.NewWeighted(1), passes: new(passes),
 	}
 }
 
-func halfOf(cores int64) int64 { return (cores + 1) / 2 }
+// memoryToExamine returns the memory that an answer counts for. One for which no program runs
+// takes the same whatever the size of its job, and should not wait behind those that take minutes.
+func memoryToExamine(spec *pb.Spec, q *pb.Question) int64 {
+	switch {
+	case referee.RunsProgram(q):
+		return memoryBytes(spec)
+	case q.GetKind() == pb.QuestionKind_QUESTION_KIND_DELIVERY:
+		return maxMediumBytes // its output is read in pieces
+	}
+	return maxSmallBytes
+}
 
 // memoryBytes returns the memory that a job counts for. A step function with no more than
 // the default limit counts only for its data, since most touch little else and would
 // crowd the large line. One that has asked for more is taken at its word.
 func memoryBytes(spec *pb.Spec) int64 {
 	size := resources.DataBytes(spec) // which includes an executable's limit
-	if limit := spec.GetBundle().GetMemoryBytes(); !trace.Chunked(spec) && limit > bundle.DefaultLimits.MemoryBytes {
-		size += limit
+	if greedy(spec) {
+		size += spec.Bundle.MemoryBytes
 	}
 	return int64(size)
 }
 
-func (l lines) enterToSetTest(ctx context.Context, spec *pb.Spec) (leave func(), err error) {
-	if memoryBytes(spec) > maxMediumBytes {
-		return l.enter(ctx, spec)
-	}
-	return func() { l.tests.Release(1) }, l.tests.Acquire(ctx, 1)
+// greedy reports whether a program is a step function that has asked for more than the default limit on memory.
+func greedy(spec *pb.Spec) bool {
+	return !trace.Chunked(spec) && spec.GetBundle().GetMemoryBytes() > bundle.DefaultLimits.MemoryBytes
 }
 
-// enterFor is enter for an answer from one of an owner's workers.
-func (l lines) enterFor(owner string) func(context.Context, *pb.Spec) (leave func(), err error) {
-	return func(ctx context.Context, spec *pb.Spec) (func(), error) {
-		line, weight := l.lineOf(spec)
-		handBack, err := l.passes.take(ctx, owner, line, line.size/weight)
+// An entrance waits for a place, and returns the way to leave it.
+type entrance func(context.Context) (leave func(), err error)
+
+// toSetTest is the entrance for a run of a job's first steps.
+func (l lines) toSetTest(spec *pb.Spec) entrance {
+	if memory := memoryBytes(spec); memory > maxMediumBytes {
+		return l.toUse(memory)
+	}
+	return func(ctx context.Context) (func(), error) {
+		return func() { l.tests.Release(1) }, l.tests.Acquire(ctx, 1)
+	}
+}
+
+// toJudge is the entrance for an answer from one of a party's workers.
+func (l lines) toJudge(party string, memory int64) entrance {
+	return func(ctx context.Context) (func(), error) {
+		line, weight := l.lineOf(memory)
+		handBack, err := l.passes.take(ctx, party, line, line.size/weight)
 		if err != nil {
 			return nil, err
 		}
-		leave, err := l.enter(ctx, spec)
+		leave, err := l.toUse(memory)(ctx)
 		if err != nil {
 			handBack()
 			return nil, err
@@ -86,24 +106,21 @@ func (l lines) enterFor(owner string) func(context.Context, *pb.Spec) (leave fun
 	}
 }
 
-func (l lines) enter(ctx context.Context, spec *pb.Spec) (leave func(), err error) {
-	line, weight := l.lineOf(spec)
-	return func() {
-		if resources.DataBytes(spec) > maxMediumBytes {
-			debug.FreeOSMemory() // or the next job's states would come on top of this one's garbage
-		}
-		line.Release(weight)
-	}, line.Acquire(ctx, weight)
+func (l lines) toUse(memory int64) entrance {
+	line, weight := l.lineOf(memory)
+	return func(ctx context.Context) (func(), error) {
+		return func() { line.Release(weight) }, line.Acquire(ctx, weight)
+	}
 }
 
-// lineOf returns a job's line, and how much of it the job takes.
-func (l lines) lineOf(spec *pb.Spec) (_ *line, weight int64) {
-	switch memory := memoryBytes(spec); {
+// lineOf returns the line for work that takes so much memory, and how much of the line it takes.
+func (l lines) lineOf(memory int64) (_ *line, weight int64) {
+	switch cores := l.small.size; {
 	case memory <= maxSmallBytes:
 		return l.small, 1
 	case memory <= maxMediumBytes:
 		return l.medium, 1
 	default:
-		return l.large, min(max(memory, largeLineBytes/l.medium.size), largeLineBytes)
+		return l.large, min(max(memory, l.large.size/cores), l.large.size)
 	}
 }

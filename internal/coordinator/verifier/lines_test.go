@@ -2,27 +2,26 @@ package verifier
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/referee"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// onCores runs a test on the lines of a node with so many cores, under a fake clock.
-func onCores(t *testing.T, cores int, test func(*testing.T, lines)) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
-	synctest.Test(t, func(t *testing.T) { test(t, newLines()) })
+// onCores runs a test on the lines of a node with so many cores and 2 GiB for them, under a fake clock.
+func onCores(t *testing.T, cores int64, test func(*testing.T, lines)) {
+	synctest.Test(t, func(t *testing.T) { test(t, newLines(cores, 2<<30)) })
 }
 
 // fill takes places until there is none left, and returns the ways to leave them.
-func fill(t *testing.T, spec *pb.Spec, enter func(context.Context, *pb.Spec) (func(), error)) (exits []func()) {
+func fill(t *testing.T, enter entrance) (exits []func()) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
 	for {
-		leave, err := enter(ctx, spec)
+		leave, err := enter(ctx)
 		if err != nil {
 			return exits
 		}
@@ -34,12 +33,12 @@ func TestAStepFunctionThatIsAllowedMuchMemoryIsALargeJob(t *testing.T) {
 	for memoryMiB, want := range map[uint64]struct{ answers, tests int }{256: {16, 4}, 512: {3, 3}, 8192: {1, 1}} {
 		spec := &pb.Spec{Steps: 9, StateBytes: 64, Bundle: &pb.Bundle{MemoryBytes: memoryMiB << 20}}
 		onCores(t, 16, func(t *testing.T, l lines) {
-			if got := len(fill(t, spec, l.enter)); got != want.answers {
+			if got := len(fill(t, l.toUse(memoryBytes(spec)))); got != want.answers {
 				t.Errorf("with %d MiB, %d answers are examined at once", memoryMiB, got)
 			}
 		})
 		onCores(t, 16, func(t *testing.T, l lines) {
-			if got := len(fill(t, spec, l.enterToSetTest)); got != want.tests {
+			if got := len(fill(t, l.toSetTest(spec))); got != want.tests {
 				t.Errorf("with %d MiB, %d tests are set at once", memoryMiB, got)
 			}
 		})
@@ -52,24 +51,24 @@ func TestTwoOwnersCannotTakeEveryPlaceInALine(t *testing.T) {
 		places int
 	}{
 		"small":  {&pb.Spec{StateBytes: 64}, 16},
-		"medium": {&pb.Spec{StateBytes: 1 << 20}, 8},
+		"medium": {&pb.Spec{StateBytes: 1 << 20}, 16},
 		"large":  {&pb.Spec{StateBytes: 64, Bundle: &pb.Bundle{MemoryBytes: 400 << 20}}, 5},
 	} {
 		onCores(t, 16, func(t *testing.T, l lines) {
 			for range 2 { // the second time shows that every place and pass came back
-				held := append(fill(t, c.spec, l.enterFor("bonnie")), fill(t, c.spec, l.enterFor("clyde"))...)
-				honest := fill(t, c.spec, l.enterFor("north"))
+				held := append(fill(t, l.toJudge("bonnie", memoryBytes(c.spec))), fill(t, l.toJudge("clyde", memoryBytes(c.spec)))...)
+				honest := fill(t, l.toJudge("north", memoryBytes(c.spec)))
 				if len(held) != c.places-1 || len(honest) != 1 {
 					t.Errorf("in the %s line, two owners took %d places and left %d", name, len(held), len(honest))
 				}
-				if late := fill(t, c.spec, l.enterFor("south")); len(late) > 0 {
+				if late := fill(t, l.toJudge("south", memoryBytes(c.spec))); len(late) > 0 {
 					t.Errorf("the %s line has grown", name)
 				}
 				for _, leave := range append(held, honest...) {
 					leave()
 				}
 			}
-			if len(fill(t, c.spec, l.enterFor("south"))) != c.places-2 {
+			if len(fill(t, l.toJudge("south", memoryBytes(c.spec)))) != c.places-2 {
 				t.Errorf("an owner that gave up waiting in the %s line has lost its pass", name)
 			}
 		})
@@ -83,17 +82,41 @@ func TestAnOwnersBacklogDoesNotWaitAheadOfOtherOwners(t *testing.T) {
 		defer answers.Wait()
 		for range 100 {
 			answers.Go(func() {
-				leave, _ := l.enterFor("bonnie")(t.Context(), &pb.Spec{})
+				leave, _ := l.toJudge("bonnie", 0)(t.Context())
 				time.Sleep(slow)
 				leave()
 			})
 		}
 		synctest.Wait()
 		began := time.Now()
-		leave, _ := l.enterFor("north")(t.Context(), &pb.Spec{})
+		leave, _ := l.toJudge("north", 0)(t.Context())
 		leave()
 		if waited := time.Since(began); waited > slow {
 			t.Errorf("it waited for %v", waited)
+		}
+	})
+}
+
+// executable is a job with a limit of 176 MiB.
+var executable = &pb.Spec{Steps: 99, StateBytes: 40, Bundle: &pb.Bundle{MemoryBytes: 176 << 20, DiskBytes: 1 << 20}}
+
+func TestLargeJobsUseAllTheCoresThatThereIsMemoryFor(t *testing.T) {
+	for _, c := range []struct{ cores, memoryMiB, want int64 }{{8, 8192, 8}, {64, 65536, 64}, {64, 2048, 11}, {8, 100, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			if got := len(fill(t, newLines(c.cores, c.memoryMiB<<20).toUse(memoryBytes(executable)))); int64(got) != c.want {
+				t.Errorf("%+v: %d are examined at once", c, got)
+			}
+		})
+	}
+}
+
+func TestAnswersThatRunNoProgramDoNotWaitForThoseThatDo(t *testing.T) {
+	onCores(t, 8, func(t *testing.T, l lines) {
+		fill(t, l.toUse(memoryToExamine(executable, referee.Delivery(executable, true, 0))))
+		for _, q := range []*pb.Question{referee.Delivery(executable, false, 0), referee.Opening(executable)} {
+			if got := len(fill(t, l.toUse(memoryToExamine(executable, q)))); got != 8 {
+				t.Errorf("%d answers to {%v} are examined at once", got, q)
+			}
 		}
 	})
 }

@@ -5,42 +5,24 @@ import (
 	"errors"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// timeFor is how much of a run is timed, unless its steps take longer than that.
-const timeFor = 15 * time.Millisecond
-
-// Time estimates how long a whole run of a job would take on this node, from its
-// first steps. The program's start is left out, unless the run ends that soon.
+// Time estimates how long a whole run of a job would take on this node.
 func (b *Verifier) Time(ctx context.Context, spec *pb.Spec) (time.Duration, error) {
-	s, err := b.sit(ctx, spec, b.lines.enterToSetTest)
+	s, err := b.sit(ctx, spec, b.lines.toSetTest(spec))
 	if err != nil {
 		return 0, err
 	}
 	defer s.leave()
-	running, stop := context.WithCancel(ctx)
-	defer stop()
-	var first uint64
-	var estimate time.Duration
-	began := time.Now()
-	firstAt := began
-	_, err = s.program.Run(running, s.job(&pb.Task{Spec: spec}), trace.ForRootOnly(), func(step uint64) {
-		switch {
-		case first == 0:
-			first, firstAt = step, time.Now()
-		case estimate == 0 && step > first && time.Since(firstAt) >= timeFor:
-			const longest = float64(365 * 24 * time.Hour)
-			estimate = time.Duration(min(longest, float64(time.Since(firstAt))*float64(spec.Steps)/float64(step-first)))
-			stop()
+	return referee.Time(ctx, spec.Steps, time.Now, func(ctx context.Context, progress func(uint64)) error {
+		_, err := s.program.Run(ctx, s.job(&pb.Task{Spec: spec}), trace.ForRootOnly(), progress)
+		if errors.Is(err, program.ErrUnfit) { // an input may have rotted
+			err = errors.Join(err, b.mendInputs(ctx, spec))
 		}
+		return err
 	})
-	switch {
-	case estimate > 0:
-		return estimate, nil
-	case err == nil, errors.Is(err, trace.ErrProgram):
-		return time.Since(began), nil
-	}
-	return 0, err
 }

@@ -3,7 +3,8 @@
 // It judges workers' answers ([Verifier.Judge]), and sets the admission tests that a
 // worker must pass before its runs of a program count (admission.go). Both first
 // wait for room (lines.go), which bounds the memory and the cores that a fleet can
-// make a node use. No one owner can take all of that room (passes.go).
+// make a node use. No one party can take all of that room (passes.go), and nothing that
+// a stranger asks for can keep it for ever (limits.go).
 package verifier
 
 import (
@@ -13,10 +14,14 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/notify"
@@ -63,13 +68,13 @@ type Verifier struct {
 
 // New returns a verifier with no tests in stock.
 func New(h *sandbox.Sandbox, blobs Blobs, l Ledger, outages *outage.Tracker, log *slog.Logger) *Verifier {
-	b := &Verifier{sandbox: h, blobs: blobs, ledger: l, outages: outages, log: log, lines: newLines(), restock: notify.New()}
+	lines := newLines(int64(runtime.GOMAXPROCS(0)), int64(config.RefereeMemoryBytes()))
+	b := &Verifier{sandbox: h, blobs: blobs, ledger: l, outages: outages, log: log, lines: lines, restock: notify.New()}
 	b.tests.Store(new([]nodeside.Test))
 	return b
 }
 
-// Program returns the program of a job.
-func (b *Verifier) Program(ctx context.Context, spec *pb.Spec) (sandbox.Runner, error) {
+func (b *Verifier) program(ctx context.Context, spec *pb.Spec) (sandbox.Runner, error) {
 	return b.sandbox.Open(spec, func(c *pb.Content) ([]byte, error) { return b.blobs.Read(ctx, c) })
 }
 
@@ -78,6 +83,9 @@ func (b *Verifier) CheckBuilds(ctx context.Context, builds *bundle.Bundle) error
 	_, err := b.sandbox.Builds(ctx, builds)
 	return err
 }
+
+// A state and an input of up to this size are left to the garbage collector.
+const maxGarbageBytes = 8 << 20
 
 // A sitting is a job that has its place in the verifier, until it leaves.
 type sitting struct {
@@ -97,12 +105,19 @@ func (s sitting) leave() {
 }
 
 // sit waits in a line, and only then loads what the job needs.
-func (b *Verifier) sit(ctx context.Context, spec *pb.Spec, enter func(context.Context, *pb.Spec) (func(), error)) (s sitting, err error) {
-	if s.exit, err = enter(ctx, spec); err != nil {
+func (b *Verifier) sit(ctx context.Context, spec *pb.Spec, enter entrance) (s sitting, err error) {
+	leave, err := enter(ctx)
+	if err != nil {
 		return sitting{}, err
 	}
+	s.exit = func() {
+		if spec.StateBytes+spec.Input.GetSize() > maxGarbageBytes {
+			debug.FreeOSMemory() // or the next job's states would come on top of this one's garbage
+		}
+		leave()
+	}
 	s.disk = b.blobs.Spool(ctx)
-	if s.program, err = b.Program(ctx, spec); err == nil {
+	if s.program, err = b.program(ctx, spec); err == nil {
 		s.input, err = b.blobs.Read(ctx, spec.Input)
 	} else if ctx.Err() == nil {
 		b.outages.Failed(outage.Running(spec.Program), err)
@@ -116,14 +131,36 @@ func (b *Verifier) sit(ctx context.Context, spec *pb.Spec, enter func(context.Co
 
 // Judge examines an answer. Every blob that its finding names is durable, so the
 // finding may go straight to the log.
-func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, from identity.Peer) (*pb.Finding, error) {
-	s, err := b.sit(ctx, answer.Task.Spec, b.lines.enterFor(from.Owner))
+func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, from identity.Peer, party string) (*pb.Finding, error) {
+	enter := b.lines.toJudge(party, memoryToExamine(answer.Task.Spec, answer.Ask.Question))
+	c := referee.Case{Ask: answer.Ask, Answer: answer.Answer, Certificate: from.Certificate, Load: b.blobs.ReadUpload}
+	if referee.RunsProgram(answer.Ask.Question) {
+		return b.judgeByRunning(ctx, answer, c, enter)
+	}
+	leave, err := enter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	disk := b.blobs.Spool(ctx)
+	defer disk.Close()
+	c.Job = trace.Job{Task: answer.Task, Disk: disk}
+	finding, _, err := referee.Examine(ctx, nil, c)
+	if err != nil {
+		return nil, err
+	}
+	return finding, b.secure(ctx, answer.Answer, finding, nil, disk)
+}
+
+// judgeByRunning is Judge for an answer that takes the program and the job's inputs.
+func (b *Verifier) judgeByRunning(ctx context.Context, answer nodeside.Answer, c referee.Case, enter entrance) (*pb.Finding, error) {
+	s, err := b.sit(ctx, answer.Task.Spec, enter)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { s.leave() }()
-	c := referee.Case{Job: s.job(answer.Task), Ask: answer.Ask, Answer: answer.Answer, Certificate: from.Certificate, Load: b.blobs.ReadUpload}
-	finding, output, err := s.program.Examine(ctx, c)
+	c.Job = s.job(answer.Task)
+	finding, output, err := examine(ctx, s.program.Examine, c, answer.Held)
 	if finding.GetUnavailable() && !answer.Unavailable && len(answer.Task.Spec.Files) > 0 {
 		// A chunk may be missing because this node's copy of an input has rotted.
 		if err := b.mendInputs(ctx, answer.Task.Spec); err != nil {
@@ -132,7 +169,7 @@ func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, from ident
 		s.disk.Close()
 		s.disk = b.blobs.Spool(ctx)
 		c.Job = s.job(answer.Task)
-		finding, output, err = s.program.Examine(ctx, c)
+		finding, output, err = examine(ctx, s.program.Examine, c, answer.Held)
 	}
 	if errors.Is(err, program.ErrUnfit) {
 		b.findCause(ctx, s, answer, err)
@@ -144,10 +181,7 @@ func (b *Verifier) Judge(ctx context.Context, answer nodeside.Answer, from ident
 		b.log.Error("cannot judge an answer, so nobody is blamed; try `twinstep program check`",
 			"attempt", answer.Task.Attempt, "program", hex.EncodeToString(answer.Task.Spec.Program), "reason", finding.Failure)
 	}
-	if err := b.secure(ctx, finding, output, s.disk); err != nil {
-		return nil, err
-	}
-	return finding, nil
+	return finding, b.secure(ctx, answer.Answer, finding, output, s.disk)
 }
 
 // findCause is for an answer on which the program's process failed. A hostile state can
@@ -174,15 +208,15 @@ func (b *Verifier) mendInputs(ctx context.Context, spec *pb.Spec) error {
 	return nil
 }
 
-// secure makes the blobs that a finding names durable.
-func (b *Verifier) secure(ctx context.Context, f *pb.Finding, output []byte, disk pack.Disk) error {
-	evidence := f.Ruling.GetEvidence()
+// secure makes the blobs that a finding names durable. The store already has the answer's own.
+func (b *Verifier) secure(ctx context.Context, answer *pb.Answer, f *pb.Finding, output []byte, disk pack.Disk) error {
+	evidence, uploaded := f.Ruling.GetEvidence(), content.PackBlobs(answer)
 	if len(output) > 0 {
 		disk = pack.MemoryDisk{string(f.Output.GetSha256()): output}
 	}
 	made := []*pb.Content{f.Output, evidence.GetChunks()}
 	for _, c := range made {
-		if !content.IsBlob(c) {
+		if !content.IsBlob(c) || slices.ContainsFunc(uploaded, func(u *pb.Content) bool { return proto.Equal(u, c) }) {
 			continue
 		}
 		data, err := pack.Bytes(disk, c)

@@ -9,6 +9,10 @@ import (
 // cluster has now. A token lists those that it had when the token was made.
 const NodesHeader = "Twinstep-Nodes"
 
+// KnownNodesHeader is on a write, and on a worker's stream. It lists the addresses that the
+// caller knows the cluster to have, so that a node from before the cluster grew can refuse it.
+const KnownNodesHeader = "Twinstep-Known-Nodes"
+
 // FormatNodes returns the value of a [NodesHeader].
 func FormatNodes(nodes []string) string { return strings.Join(nodes, ",") }
 

@@ -9,6 +9,10 @@ import (
 // VersionHeader is on a worker's stream, and has its [Version].
 const VersionHeader = "Twinstep-Version"
 
+// CommitmentHeader is on a worker's stream and on every response of a node. It has the
+// version of their commitment format, and each refuses the other unless those are the same.
+const CommitmentHeader = "Twinstep-Commitment"
+
 // Version is the tag or the commit that the go command stamped on this binary.
 var Version = sync.OnceValue(func() string {
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {

@@ -83,3 +83,16 @@ func OfResult(r *pb.Result) (digest []byte, size uint64) {
 	}
 	return r.GetOutput().GetSha256(), r.GetOutput().GetSize()
 }
+
+// Failed reports whether a result, which may be nil, is an agreed failure of the program.
+func Failed(r *pb.Result) bool { return r != nil && r.FailedStep != nil }
+
+// PackBlobs returns those of an answer's packs that are blobs.
+func PackBlobs(a *pb.Answer) (blobs []*pb.Content) {
+	for _, c := range []*pb.Content{a.GetChunks(), a.GetOutput()} {
+		if IsBlob(c) {
+			blobs = append(blobs, c)
+		}
+	}
+	return blobs
+}

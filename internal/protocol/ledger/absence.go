@@ -84,11 +84,12 @@ func (t *tx) witnessed(h Held, hash []byte) {
 // refute records that the referee has computed some steps differently from an attempt.
 func (t *tx) refute(h Held, steps *pb.Steps) {
 	h.Refuted = steps
-	if wouldPass(h.Job.Spec, steps) {
+	if referee.MayMiss(h.Job.Spec, steps) {
 		t.expose(h)
 	}
 	if holdsAccepted(h.Job, h.Attempt) {
 		t.overturn(h.Job)
+		t.recall(h.Job) // until it is known whether the output is wrong too
 		t.suspendVoucher(h.Attempt)
 	}
 }

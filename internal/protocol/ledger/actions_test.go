@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/roster"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -80,7 +81,7 @@ func TestAnUntrustedWorkersReplayNoLongerOverrulesAnyone(t *testing.T) {
 func TestSilenceMakesAWorkerSuspectAndGoodWorkClearsIt(t *testing.T) {
 	y := newYard(t)
 	w, partner, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful)
-	for y.Standing(w) == "" {
+	for w.Standing().State == roster.Active {
 		job := y.commit(y.start(w, y.join("rogue", fmt.Sprint("r", y.jobs), liar)))
 		y.NowMs += 10_000
 		y.do(&ledgerpb.Silence{Attempt: job.Attempts[0].Id, Serial: job.Attempts[0].Serial})
@@ -88,7 +89,7 @@ func TestSilenceMakesAWorkerSuspectAndGoodWorkClearsIt(t *testing.T) {
 			t.Fatalf("after %d silences it is %v", y.jobs, w.Worker)
 		}
 	}
-	y.want(w, "suspect")
+	y.want(w, "timeouts")
 	y.finish(y.start(w, partner))
 	y.want(w, "")
 	if w.Faults+w.Drifts > 0 {
@@ -99,9 +100,10 @@ func TestSilenceMakesAWorkerSuspectAndGoodWorkClearsIt(t *testing.T) {
 func TestBlamingTheProgramCostsSuspicionUnlessItIsTrue(t *testing.T) {
 	y := newYard(t)
 	w, pool := y.join("north", "n", truthful), y.join(ledger.Referee, "pool", truthful)
-	y.do(Stage("broken", nil, Spec(Failing, 1, 20)))
+	y.do(Stage("broken", nil, Spec(Endless, 1, 20)))
 	y.jobs++
 	y.Do(y.Grant(ledger.JobID{Batch: 1}, w.Id))
+	y.Do(y.Grant(ledger.JobID{Batch: 1}, y.join("south", "s", truthful).Id))
 	if job := y.finish(y.commit(y.Job(ledger.JobID{Batch: 1})), pool); job.Result == nil || w.SuspicionMilli > 0 {
 		t.Fatalf("it is %v after %v", w.Worker, job)
 	}
@@ -109,7 +111,7 @@ func TestBlamingTheProgramCostsSuspicionUnlessItIsTrue(t *testing.T) {
 	for range 200 {
 		y.do(&ledgerpb.Fail{Attempt: y.start(w).Attempts[0].Id, InProgram: true})
 	}
-	y.want(w, "suspect")
+	y.want(w, "timeouts")
 }
 
 // TestBenchingGoesByDriftRate logs the figures that the journal quotes.
@@ -127,10 +129,10 @@ func TestBenchingGoesByDriftRate(t *testing.T) {
 			if job := y.finish(y.start(w, partner)); job.Result == nil || ledger.Recalled(job) {
 				y.finish(job, third)
 			}
-			if w.Benched() {
+			if w.Drifting() {
 				benched++
 			}
-			for w.Benched() {
+			for w.Drifting() {
 				y.do(&ledgerpb.Tested{Worker: w.Id, Program: []byte("toy"), Passed: true, AfterMs: w.Admissions[0].TestedMs})
 			}
 		}
@@ -143,16 +145,20 @@ func TestBenchingGoesByDriftRate(t *testing.T) {
 
 func TestAnAuditNeverRestsOnWorkersThatHaveLostTheirTrust(t *testing.T) {
 	y := newYard(t)
-	stage := Stage("audit", nil, Spec(Lasting, 1, 50))
-	stage.Batch.Audit, stage.Jobs[0].Audited = true, &ledgerpb.Audited{}
-	y.do(stage)
+	y.play(Lasting, y.join("east", "e", truthful), y.join("west", "w", truthful))
+	var moles []*ledger.Worker
 	for _, owner := range []string{"north", "south"} {
-		w := y.join(owner, "w", truthful)
-		y.measure(w, pb.Action_ACTION_TRUST)
-		runOn(y.Table, theJob, w.Id)
-		y.measure(w, pb.Action_ACTION_UNTRUST)
+		moles = append(moles, y.join(owner, "w", truthful))
 	}
-	if job := y.finish(y.Job(theJob)); job.Result != nil || !y.Needs(job).Replay {
+	y.audit(1)
+	y.measure(moles[0], pb.Action_ACTION_TRUST)
+	y.again(1, moles[0])
+	y.measure(moles[0], pb.Action_ACTION_UNTRUST)
+	y.audit(1)
+	y.measure(moles[1], pb.Action_ACTION_TRUST)
+	y.Do(y.Grant(theJob, moles[1].Id))
+	y.measure(moles[1], pb.Action_ACTION_UNTRUST)
+	if job := y.finish(y.Job(theJob)); !ledger.Recalled(job) || !y.Needs(job).Replay {
 		t.Errorf("got %s", Describe(job))
 	}
 }
@@ -171,28 +177,18 @@ func TestAnAuditRaisesOneAlarmForAWrongResultAndRewritesNothing(t *testing.T) {
 		y.finish(y.Job(id), pair...)
 	}
 	store := maps.Clone(y.Store)
-	if got := ledger.ReadVouchedBatches(y.Store, a.Id); !slices.Equal(got, []uint32{1}) || ledger.ReadVouchedBatches(y.Store, pool.Id) != nil {
-		t.Fatalf("it vouched in batches %v", got)
+	audit := &ledgerpb.Audit{Batch: 1, Jobs: []uint32{0, 1}}
+	y.do(audit)
+	for i := range specs {
+		id := ledger.JobID{Batch: 1, Index: uint32(i)}
+		y.Do(y.Grant(id, y.join("third", fmt.Sprint(i), truthful).Id))
+		if job := y.Job(id); len(job.Attempts) > 2 || y.Needs(job) != (ledger.Need{Replay: true, Background: true}) {
+			t.Fatalf("an audit wants only a trusted worker: %v", job)
+		}
+		y.finish(y.Job(id), pool)
 	}
-
-	for n, name := range []string{"audit", "again"} {
-		stage := Stage(name, nil, specs...)
-		stage.Batch.Audit = true
-		for i, job := range stage.Jobs {
-			job.Audited = &ledgerpb.Audited{Batch: 1, Index: uint32(i)}
-		}
-		y.do(stage)
-		for i := range specs {
-			id := ledger.JobID{Batch: uint32(2 + n), Index: uint32(i)}
-			y.Do(y.Grant(id, north.Id))
-			if job := y.Job(id); len(job.Attempts) > 0 || y.Needs(job) != (ledger.Need{Replay: true}) {
-				t.Fatalf("an audit wants only a trusted worker: %v", job)
-			}
-			y.finish(y.Job(id), pool)
-		}
-		if audit := ledger.ReadBatch(y.Store, name); audit.Accepted != 2 || audit.Alarms != 1 {
-			t.Fatalf("the audit is %v", audit)
-		}
+	if y.do(audit); len(y.OpenJobs()) > 0 {
+		t.Fatal("jobs that have been replayed are replayed again")
 	}
 
 	var alarms []*pb.Alarm

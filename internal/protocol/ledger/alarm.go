@@ -22,6 +22,21 @@ func Alarmed(r Reader, id JobID) bool {
 	return raised
 }
 
+// condemn raises an alarm on a recalled job whose own run has been shown to be wrong.
+// Nothing is left to check then, so its recall ends.
+func (t *tx) condemn(job *ledgerpb.Job, reason string) {
+	t.overturn(job)
+	t.confirm(job, t.recheckers(job))
+	job.Doubted, job.Audited = false, false
+	t.reconsider(job)
+	alarm := &pb.Alarm{Reason: reason}
+	for _, id := range Vouchers(job) {
+		alarm.Workers = append(alarm.Workers, t.Worker(id).Owner+"/"+t.Worker(id).Name)
+	}
+	t.store.Set(notAccepted.key().job(IDOf(job)), nil)
+	t.raiseAlarm(IDOf(job), alarm)
+}
+
 // raiseAlarm gives a job its alarm, unless it has one, and passes that on to the
 // jobs that use its output. It fills in the names, the accepted result and the time.
 func (t *tx) raiseAlarm(id JobID, alarm *pb.Alarm) {
@@ -44,14 +59,15 @@ func (t *tx) raiseAlarm(id JobID, alarm *pb.Alarm) {
 		job.AlarmStatement = t.log(statement.OfAlarm(job.Spec, alarm))
 		put(t.store, jobs.key().job(id), job)
 
-		prefix := users.key().job(id)
-		for k := range t.store.Scan(prefix, prefix.end()) {
-			user := JobID{decodeID(k[len(prefix):][:4]), decodeID(k[len(prefix)+4:])}
-			source := b.Name + "/" + job.Name
+		source := b.Name + "/" + job.Name
+		for _, user := range ReadUsers(t.store, id) {
 			queue = append(queue, pending{user, &pb.Alarm{BuiltOn: source, Reason: "it was built on " + source + ", which has an alarm"}})
 		}
 	}
 }
+
+// ReadUsers returns the jobs that were given a job's output. The list outlives any drop.
+func ReadUsers(r Reader, id JobID) []JobID { return readJobIDs(r, users.key().job(id)) }
 
 // ReadSource returns the job whose output a mount is, and its batch, or nil.
 func ReadSource(r Reader, m *pb.Mount) (*ledgerpb.Batch, *ledgerpb.Job) {
@@ -63,11 +79,10 @@ func ReadSource(r Reader, m *pb.Mount) (*ledgerpb.Batch, *ledgerpb.Job) {
 	return b, ReadJobNamed(r, b, name)
 }
 
-// sources returns the jobs whose outputs a job uses. A replay for an audit has none:
-// it must be run whatever it was built on, and nobody takes its output for a result.
+// sources returns the jobs whose outputs a job uses.
 func (t *tx) sources(job *ledgerpb.StagedJob) (ids []JobID) {
 	for _, m := range job.Spec.GetFiles() {
-		if m.OutputOf != "" && job.Audited == nil {
+		if m.OutputOf != "" {
 			_, source := ReadSource(t.store, m)
 			ids = append(ids, JobID{source.GetBatch(), source.GetIndex()})
 		}
@@ -98,5 +113,5 @@ func ReadAlarms(r Reader, b *ledgerpb.Batch, page []byte) iter.Seq2[[]byte, *pb.
 func sameOutput(a, b *pb.Result) bool {
 	first, _ := content.OfResult(a)
 	second, _ := content.OfResult(b)
-	return bytes.Equal(first, second)
+	return bytes.Equal(first, second) && content.Failed(a) == content.Failed(b) && a.GetFailedStep() == b.GetFailedStep()
 }

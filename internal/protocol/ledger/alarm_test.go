@@ -8,7 +8,6 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
-	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -40,10 +39,8 @@ func TestAnAlarmReachesEveryJobThatWasBuiltOnTheOutput(t *testing.T) {
 	// These have not even started, and the first is reached in two ways.
 	y.do(Stage("wed", nil, builtOn("tue/tue0", "mon/mon0"), builtOn("tue/tue1", "tue/tue0"), builtOn("tue/tue1")))
 
-	audit := Stage("audit", nil, wrong)
-	audit.Batch.Audit, audit.Jobs[0].Audited = true, &ledgerpb.Audited{Batch: 1}
-	y.do(audit)
-	run("audit", 0, pool)
+	y.audit(1)
+	run("mon", 0, pool)
 	var got []string
 	for _, alarm := range ledger.ReadAlarms(y.Store, nil, nil) {
 		got = append(got, fmt.Sprint(alarm.Job, "<", alarm.BuiltOn))

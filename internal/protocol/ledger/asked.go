@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"iter"
 
 	"google.golang.org/protobuf/proto"
@@ -9,29 +10,34 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// doAndRecord carries out a command that a person asked for, and records who did in the
-// same entry. A command that was refused or had been done already leaves no record.
-func (t *tx) doAndRecord(command *ledgerpb.Command) {
-	dirty := func() int { return len(t.dirtyBatches.items) + len(t.dirtyWorkers.items) + len(t.dirtyOwners.items) }
-	store, before := &watchedWriter{Writer: t.store}, dirty()
-	t.store = store
-	t.do(command)
-	t.store = store.Writer
-	if store.written || dirty() > before {
-		entry := proto.CloneOf(command.Asked)
-		entry.AtMs = t.nowMs
-		t.counters.History++
-		put(t.store, history.key().u64(t.counters.History), entry)
+// recordAsked adds to the history who asked for an entry's commands. The caller has
+// seen them change a record, so what was refused, or had been done already, is left out.
+func (t *tx) recordAsked(commands []*ledgerpb.Command) {
+	for _, command := range commands {
+		if wasAsked(command) {
+			entry := proto.CloneOf(command.Asked)
+			entry.AtMs = t.nowMs
+			t.counters.History++
+			put(t.store, history.key().u64(t.counters.History), entry)
+		}
 	}
+	put(t.store, counters.key(), t.counters)
 }
 
+func wasAsked(command *ledgerpb.Command) bool { return command.Asked != nil }
+
+// A watchedWriter notes whether any record gets a new value. That a record was
+// written says nothing: a command that is refused may write one back as it was.
 type watchedWriter struct {
 	Writer
-	written bool
+	changed bool
 }
 
 func (w *watchedWriter) Set(key, value []byte) {
-	w.written = true
+	if !w.changed {
+		before, found := w.Get(key)
+		w.changed = !found || !bytes.Equal(before, value)
+	}
 	w.Writer.Set(key, value)
 }
 

@@ -27,7 +27,7 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 		return
 	}
 	id := JobID{c.Batch, c.Index}
-	if Running(b.Batch) && c.Index == b.Started && c.Index < b.Jobs {
+	if Starting(b.Batch) && c.Index == b.Started && c.Index < b.Jobs {
 		b.Started++
 		t.dirtyBatches.add(b)
 		t.store.Set(openJobs.key().job(id), nil)
@@ -35,15 +35,20 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 		t.reconsider(t.jobs[id])
 	}
 	job, w := t.jobs[id], t.Worker(c.Worker)
-	if job == nil || job.Result != nil && !Recalled(job) || len(job.Attempts) != int(c.After) || len(job.Attempts) >= MaxAttempts ||
-		w == nil || !t.MayWork(w) || !t.hasPlace(job, w, c.Covers) {
+	if job == nil || len(job.Attempts) != int(c.After) || len(job.Attempts) >= MaxAttempts || w == nil || !t.MayWork(w) {
+		return
+	}
+	owed := owedBy(job, w.Party())
+	if len(owed) == 0 && !t.hasFreePlace(job, w) {
 		return
 	}
 	t.counters.Attempt++
 	a := &ledgerpb.Attempt{
-		Id: t.counters.Attempt, Worker: w.Id, Owner: w.Party(), State: Granted, Urgent: c.Urgent, GrantedMs: t.nowMs,
-		Platform: c.Platform,
-		Covers:   c.Covers, ExpectedMs: c.ExpectedMs,
+		Id: t.counters.Attempt, Worker: w.Id, Owner: w.speaksFor(), Party: w.Party(), State: Granted, Urgent: c.Urgent, GrantedMs: t.nowMs,
+		Platform: c.Platform, SinceMs: t.ClockMs(), AllowedMs: c.AllowedMs,
+	}
+	for _, d := range owed {
+		d.Attempt, a.Drawn = a.Id, a.Drawn || d.Bounded
 	}
 	job.Attempts = append(job.Attempts, a)
 	t.hold(Held{a, job})
@@ -62,21 +67,24 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 	if !ok {
 		return
 	}
-	// The draw comes with the second commitment, when it is too late for a
-	// pair to choose honesty.
+	// A job is picked for a trusted replay at its second commitment, when it is too late
+	// for a pair to choose honesty.
 	b := t.batches[h.Job.Batch]
 	if count(h.Job.Attempts, committed) == 1 && t.rand.Float64() < b.Options.GetTrustedShare() {
-		h.Job.Drawn = true
+		h.Job.NeedsReplay = true
 	}
 	t.keepOutline(h.Job, c)
 	h.State, h.Root, h.EndedMs = Committed, c.Root, t.nowMs
-	h.Key, h.Signature = c.Key, c.Signature
+	h.Key, h.Signature, h.Failure = c.Key, c.Signature, c.Failure
 	h.RunUs = min(c.RunUs, uint64(max(0, t.nowMs-h.GrantedMs)+1)*1000) // no claim can stretch a timeout
 	for _, other := range h.Job.Attempts {
 		// The next check of a root might not look where an earlier one failed.
 		if other.Refuted != nil && !differ(other, h.Attempt) && h.Refuted == nil {
 			t.refute(h, other.Refuted)
 		}
+	}
+	for _, d := range h.Job.Draws { // nobody need take its place now
+		d.Lapsed = d.Lapsed || h.Late && Owed(d) && !d.Bounded
 	}
 	t.told.add(h.Worker)
 	t.reconsider(h.Job)
@@ -90,12 +98,23 @@ func (t *tx) fail(c *ledgerpb.Fail) {
 	h.Error = c.Error
 	if c.InProgram {
 		t.takeBack(h, failed)
+		t.stakeReplay(h.Job)
 	} else {
 		t.takeBack(h, cancelled)
 	}
-	// Giving work back costs a little, or a worker could pick its jobs. So does
-	// blaming the program, until that is borne out.
+	// Giving work back costs a little, or a worker could pick its jobs.
 	t.suspectOfOutage(h.Attempt, reputation.ForGivingBack)
+}
+
+// miss has a job go on without a run that has passed its deadline. The run may be the
+// job's only honest one, so it is not taken back: if it ends with another root, that
+// root is heard, even after the job was accepted. A miss brings no suspicion, because
+// the deadline rests on an estimate that may be far too short for this job.
+func (t *tx) miss(c *ledgerpb.Miss) {
+	if h, ok := t.running(c.Attempt); ok && !h.Late {
+		h.Late = true
+		t.reconsider(h.Job)
+	}
 }
 
 func (t *tx) revoke(c *ledgerpb.Revoke) {
@@ -117,7 +136,7 @@ func (l *Ledger) open(job *ledgerpb.Job) {
 	l.jobs[IDOf(job)] = job
 	l.batches[job.Batch].openJobs++
 	for _, a := range job.Attempts {
-		if underWay(a) || committed(a) && !a.Released {
+		if granted(a) || committed(a) && !a.Released {
 			l.hold(Held{a, job})
 		}
 	}
@@ -180,7 +199,10 @@ func (w *Worker) Queue() []Held {
 	return append(urgent, rest...)
 }
 
-func underWay(a *ledgerpb.Attempt) bool { return a.State == Granted }
+func granted(a *ledgerpb.Attempt) bool { return a.State == Granted }
+
+// underWay reports whether an attempt is running, and its job waits for it.
+func underWay(a *ledgerpb.Attempt) bool { return granted(a) && !a.Late }
 
 func committed(a *ledgerpb.Attempt) bool { return a.State == Committed }
 

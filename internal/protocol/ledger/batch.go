@@ -12,7 +12,7 @@ import (
 )
 
 // A Batch is live from its first staged job until its last job closes, and again
-// while it has recalls or is being dropped.
+// while it has open recalls.
 type Batch struct {
 	*ledgerpb.Batch
 	openJobs int
@@ -45,12 +45,15 @@ func (l *Ledger) OpenJobs() []JobID {
 }
 
 func (t *tx) stage(c *ledgerpb.Stage) {
+	if slices.ContainsFunc(c.Jobs, t.unfounded) {
+		return
+	}
 	b := t.staging(c)
-	if b == nil || c.First != b.Staged || len(c.Jobs) > int(b.Jobs-b.Staged) || slices.ContainsFunc(c.Jobs, t.unfounded) {
+	if b == nil || c.First != b.Staged || len(c.Jobs) > int(b.Jobs-b.Staged) {
 		return
 	}
 	for _, staged := range c.Jobs {
-		job := &ledgerpb.Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec, Audited: staged.Audited}
+		job := &ledgerpb.Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec}
 		put(t.store, jobs.key().job(IDOf(job)), job)
 		t.store.Set(jobNames.key().u32(b.Id).name(job.Name), encodeID(job.Index))
 		for _, c := range content.InputBlobs(job.Spec) {
@@ -58,6 +61,7 @@ func (t *tx) stage(c *ledgerpb.Stage) {
 		}
 		for _, source := range t.sources(staged) {
 			t.store.Set(users.key().job(source).job(IDOf(job)), nil)
+			b.BuiltOnOthers = true
 		}
 		b.Staged++
 	}
@@ -86,7 +90,7 @@ func (t *tx) staging(c *ledgerpb.Stage) *Batch {
 	t.counters.Batch++
 	b := &Batch{Batch: &ledgerpb.Batch{
 		Id: t.counters.Batch, Name: c.Batch.Name, Digest: c.Batch.Digest,
-		Options: c.Batch.Options, Programs: c.Batch.Programs, Jobs: c.Batch.Jobs, Audit: c.Batch.Audit, LeftOut: c.Batch.LeftOut,
+		Options: c.Batch.Options, Programs: c.Batch.Programs, Jobs: c.Batch.Jobs, RetryOf: c.Batch.RetryOf,
 	}}
 	t.batches[b.Id] = b
 	t.store.Set(name, encodeID(b.Id))
@@ -135,6 +139,7 @@ func (t *tx) stop(b *Batch, reason string) {
 			t.end(job, &pb.Result{Outcome: pb.Outcome_OUTCOME_UNRESOLVED, Reason: b.Stopped})
 		}
 	}
+	b.Paused = ""
 	t.tally(b)
 }
 
@@ -151,7 +156,7 @@ func (t *tx) saveBatch(b *Batch) {
 		return // discarded
 	}
 	put(t.store, batches.key().u32(b.Id), b.Batch)
-	if b.EndedMs != 0 && b.openJobs == 0 && !Pruning(b.Batch) {
+	if b.EndedMs != 0 && b.openJobs == 0 {
 		t.retire(b)
 	}
 }

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"crypto/sha256"
+	"slices"
 	"testing"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
@@ -86,6 +87,23 @@ func TestAboutOneDeliveryInSixteenHasAStretchDrawnAtRandomRerun(t *testing.T) {
 	}
 }
 
+func TestAJobCannotLeaveTheSampleByNotAnswering(t *testing.T) {
+	y := newYard(t)
+	north, south := y.join("north", "n", truthful), y.join("south", "s", truthful)
+	sampled := func(a *ledgerpb.Attempt) bool { return len(a.Question.GetReruns()) == 3 }
+	for dodges := 0; dodges < 3; {
+		job := y.commit(y.start(north, south))
+		if i := slices.IndexFunc(job.Attempts, sampled); i >= 0 {
+			dodges++
+			y.do(&ledgerpb.Answered{Attempt: job.Attempts[i].Id, Serial: job.Attempts[i].Serial, Finding: &pb.Finding{Unavailable: true}})
+			if other := job.Attempts[1-i]; !sampled(other) {
+				t.Fatalf("its other holder is asked {%v}", other.Question)
+			}
+		}
+		y.finish(job)
+	}
+}
+
 func TestAClaimedRunTimeIsNoLongerThanTheAttemptHasExisted(t *testing.T) {
 	y := newYard(t)
 	job := y.start(y.join("north", "n", truthful))
@@ -144,8 +162,13 @@ func TestEveryRecordKeepsItsBlobsForAsLongAsItNeedsThem(t *testing.T) {
 
 	y.do(&ledgerpb.Drop{Batch: 1})
 	y.do(&ledgerpb.Drop{Batch: 1})
-	want("after a drop", false, "calm input", "calm files", "calm output")
+	want("after a drop", false, "calm output")
+	want("while a recall may need them", true, "calm input", "calm files")
+	y.NowMs += dayMs
+	y.do(&ledgerpb.Drop{Batch: 1})
+	want("a day after a drop", false, "calm input", "calm files")
 	want("after a drop of another batch", true, "shared files", "disputed input", "disputed files", "disputed output")
+	y.do(&ledgerpb.Drop{Batch: 2})
 	y.do(&ledgerpb.Drop{Batch: 2})
 	y.do(&ledgerpb.Drop{Batch: 99})
 	want("for the evidence of a verdict", true, "disputed input")

@@ -9,40 +9,34 @@ import (
 
 // This file has what follows when two owners are found to hold the same wrong root.
 
-// condemn raises an alarm on an open job whose own run has been shown to be wrong.
-func (t *tx) condemn(job *ledgerpb.Job, alarm *pb.Alarm) {
-	t.overturn(job)
-	if Recalled(job) {
-		t.endRecall(job, recallRefuted)
-	}
-	for _, id := range Vouchers(job) {
-		alarm.Workers = append(alarm.Workers, t.Worker(id).Owner+"/"+t.Worker(id).Name)
-	}
-	t.store.Set(notAccepted.key().job(IDOf(job)), nil) // so that a retry runs it again
-	t.raiseAlarm(IDOf(job), alarm)
-}
-
 // suspendVoucher stops the owner of an attempt whose root was accepted and is wrong,
 // until the operator decides. To stop only the worker would leave it its other names.
 func (t *tx) suspendVoucher(a *ledgerpb.Attempt) {
-	owner := t.Worker(a.Worker).owner
+	owner := t.Owner(t.Worker(a.Worker).Owner)
 	if owner.Name == Referee {
 		return
 	}
 	owner.WrongResults++
-	t.doubt(owner)
-	if !owner.Suspended || owner.WrongResults == 1 {
-		t.setOwner(&ledgerpb.SetOwner{Name: owner.Name, Suspended: new(true)})
-		t.recallFrom(owner.LatestOfAll, recalledOnSuspension, (*ledgerpb.Attempt).GetEarlierOfAll)
+	t.dirtyOwners.add(owner)
+	if owner.Suspended && owner.WrongResults > 1 {
+		return
+	}
+	t.setOwner(&ledgerpb.SetOwner{Name: owner.Name, Suspended: new(true)})
+	// Every wrong result has a party that is not invited, whose list finds the others.
+	// So the results of a volunteer's fellows are left alone.
+	if p := t.PartyOf(owner.Name); !p.Invited {
+		t.doubt(p, t.nowMs)
+		t.recallFrom(p.Latest, recalledOfParty, 0, (*ledgerpb.Attempt).GetEarlierOfParty, anyVoucher)
 	}
 }
 
-// restsOnColluders reports whether every owner that vouched for a job is suspended for
-// a wrong result. Such a job is likelier to be wrong than right.
+// restsOnColluders reports whether every owner that vouched for a job is suspended for a
+// wrong result, or is a volunteer, whose name proves nothing. Such a job may well be wrong.
 func (l *Ledger) restsOnColluders(job *ledgerpb.Job) bool {
 	return !slices.ContainsFunc(job.Result.Owners, func(name string) bool {
-		owner := l.owners[name]
-		return !owner.GetSuspended() || owner.WrongResults == 0
+		owner := l.Owner(name)
+		proven := owner.GetSuspended() && owner.WrongResults > 0
+		return !proven && !l.Invited(owner.GetParty())
 	})
 }
 
@@ -68,15 +62,16 @@ func sharersOfWrongRoots(job *ledgerpb.Job) (sharers []*ledgerpb.Attempt) {
 	return sharers
 }
 
-// warnOf counts shared wrong roots against their owners, for the operator to see.
+// warnOf counts shared wrong roots against their owners, for the operator to see. No
+// hardware explains one, so it puts a party in doubt even if that party was the checker.
 func (t *tx) warnOf(sharers []*ledgerpb.Attempt) {
 	for _, a := range sharers {
-		if owner := t.Worker(a.Worker).owner; owner.Name != Referee {
+		if owner := t.Owner(t.Worker(a.Worker).Owner); owner.Name != Referee {
 			owner.SharedWrongRoots++
 			t.dirtyOwners.add(owner)
-			if a.Exposed {
-				t.doubt(owner)
-			}
+		}
+		if p := t.Party(a.Party); p != nil && !p.Invited && a.Exposed {
+			t.doubt(p, a.EndedMs)
 		}
 	}
 }

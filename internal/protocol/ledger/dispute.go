@@ -32,7 +32,7 @@ func available(a *ledgerpb.Attempt) bool {
 func (t *tx) ask(a *ledgerpb.Attempt, purpose ledgerpb.Purpose, q *pb.Question) {
 	t.withdraw(a)
 	a.Serial++
-	a.Question, a.Purpose = q, purpose
+	a.Question, a.Purpose, a.SinceMs = q, purpose, t.ClockMs()
 }
 
 func (t *tx) withdraw(a *ledgerpb.Attempt) {
@@ -91,8 +91,12 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 		t.badProof(h, f.Ruling)
 	case f.GetFailure() != "":
 		// The worker did answer, so it earns no suspicion.
-		h.Silent, h.Error = true, "the referee could not judge its answer: "+f.Failure
+		h.Silent = true
 		t.breakOff(h, pb.DisputeState_DISPUTE_STATE_ABANDONED)
+		t.noteUnanswerable(h, "the referee could not judge its answer: "+f.Failure)
+	case f.GetExcuse() != "":
+		t.fallSilent(h)
+		t.noteUnanswerable(h, "it could not answer the referee: "+f.Excuse)
 	case f == nil || f.Unavailable:
 		t.fallSilent(h)
 	case h.Purpose == disputing:
@@ -112,7 +116,7 @@ func (t *tx) answered(c *ledgerpb.Answered) {
 				t.refute(Held{a, h.Job}, f.FailedCheck)
 			}
 		}
-	case f.Output != nil:
+	case f.Output != nil || f.FailedStep != nil:
 		t.withdraw(h.Attempt)
 		t.delivered(h.Job, h.Attempt, f)
 	default:
@@ -175,7 +179,7 @@ func (t *tx) weigh(h Held, f *pb.Finding) {
 	t.rule(right, onRight, len(d.Rounds))
 	// A latecomer must not be able to throw away the job of one who came before.
 	preceded := slices.ContainsFunc(h.Job.Attempts, func(a *ledgerpb.Attempt) bool {
-		return a.Id < max(left.Id, right.Id) && (underWay(a) || stands(h.Job, a))
+		return a.Id < max(left.Id, right.Id) && (granted(a) || stands(h.Job, a))
 	})
 	if isFault(onLeft) && isFault(onRight) && !preceded {
 		t.end(h.Job, &pb.Result{
@@ -211,20 +215,21 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 	h.Verdict, h.VerdictKind = t.counters.Verdict, ruling.Kind
 	t.indexVerdict(h)
 	w := t.Worker(h.Worker)
-	if isFault(ruling) || wouldPass(h.Job.Spec, &pb.Steps{First: ruling.Step, Last: ruling.Step}) {
-		t.expose(h)
-	}
 	if isFault(ruling) {
 		put(t.store, evidence.key().u64(h.Verdict), ruling.Evidence)
 		for _, state := range evidenceContent(ruling) {
 			t.useBlob(state, t.batches[h.Job.Batch].Name)
 		}
-		t.convict(w)
+		t.edit.Convict(w.Member)
 	} else {
-		t.noteDrift(w, h.Job.Spec.Program)
+		t.edit.Drifted(w.Member, h.Job.Spec.Program)
 		if q := referee.SpotCheck(h.Job.Spec, ruling.Step, t.rand.Uint64()); q != nil {
 			t.ask(h.Attempt, spotCheck, q)
 		}
+	}
+	// This follows the conviction, so that recalls which ended on the worker's word open again.
+	if isFault(ruling) || referee.MayMiss(h.Job.Spec, &pb.Steps{First: ruling.Step, Last: ruling.Step}) {
+		t.expose(h)
 	}
 	put(t.store, verdicts.key().u32(h.Job.Batch).u64(h.Verdict), &pb.Verdict{
 		Id: h.Verdict, Batch: t.batches[h.Job.Batch].Name, Job: h.Job.Name, Attempt: h.Id,

@@ -3,60 +3,81 @@ package ledger
 import (
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
+// A drop gives up a batch's outputs at once, and its inputs and outlines only when no
+// recall can need them any more. So a drop never shields a wrong result, on which later
+// jobs may have been built. No job's record changes.
+
 // prunedPerEntry keeps an entry of a drop as short as one of a submission.
 const prunedPerEntry = 256
 
-// Pruning reports whether a batch has been dropped, and still names blobs that
-// it has no need of. It stays live meanwhile, so any leader can carry on.
-func Pruning(b *ledgerpb.Batch) bool { return b.DroppedMs != 0 && b.Pruned < b.Jobs }
-
-// drop gives up the outputs of a batch whose jobs have all closed. No job's
-// record changes, so results and verdicts read as they did.
-func (t *tx) drop(c *ledgerpb.Drop) {
-	b := t.batches[c.Batch]
-	if b == nil {
-		b = t.beginDrop(c.Batch)
-	}
-	if b == nil || !Pruning(b.Batch) {
-		return
-	}
-	// The store cannot be written while it is scanned.
-	var unneeded []*pb.Content
-	last := min(b.Pruned+prunedPerEntry, b.Jobs)
-	for k, data := range t.store.Scan(jobs.key().job(JobID{b.Id, b.Pruned}), jobs.key().job(JobID{b.Id, last})) {
-		job := decode[ledgerpb.Job](k, data)
-		unneeded = append(unneeded, job.GetResult().GetOutput())
-		for _, m := range job.Spec.Files {
-			unneeded = append(unneeded, m.Pack)
-		}
-		if !slices.ContainsFunc(job.Attempts, atFault) { // or its evidence needs the input
-			unneeded = append(unneeded, job.Spec.Input)
-		}
-	}
-	for _, c := range unneeded {
-		t.releaseBlob(c)
-	}
-	b.Pruned = last
-	t.dirtyBatches.add(b)
+// InputsKept reports whether a job of b can still be run.
+func InputsKept(b *ledgerpb.Batch, job *ledgerpb.Job) bool {
+	return job.Index >= b.PrunedInputs || len(content.InputBlobs(job.Spec)) == 0
 }
 
-// beginDrop brings a batch back from history, unless it was dropped before.
-func (t *tx) beginDrop(id uint32) *Batch {
-	record := ReadBatchByID(t.store, id)
-	if record == nil || record.DroppedMs != 0 {
-		return nil
+// NextDrop returns a dropped batch that has more blobs to give up now, or zero.
+func NextDrop(r Reader, nowMs int64) uint32 {
+	for id := range scanIndex(r, dropping.key(), nil) {
+		if b := ReadBatchByID(r, decodeID(id)); b.PrunedOutputs < b.Jobs || beyondRecall(r, b, nowMs) {
+			return b.Id
+		}
 	}
-	record.DroppedMs = t.nowMs
-	for _, prefix := range []key{outputs.key().u32(id), outlines.key().u32(id)} {
-		t.store.DeleteRange(prefix, prefix.end())
+	return 0
+}
+
+func beyondRecall(r Reader, b *ledgerpb.Batch, nowMs int64) bool {
+	_, live := r.Get(liveBatches.key().u32(b.Id))
+	return nowMs-b.EndedMs >= recallWithinMs && !live && readJobIDs(r, pendingRecalls.key().u32(b.Id)) == nil
+}
+
+// drop begins to drop a batch whose jobs have all closed, or takes its drop further.
+func (t *tx) drop(c *ledgerpb.Drop) {
+	b := t.batchRecord(c.Batch)
+	if b == nil || b.DroppedMs == 0 && t.batches[b.Id] != nil {
+		return
 	}
-	t.store.Set(liveBatches.key().u32(id), nil)
-	t.batches[id] = &Batch{Batch: record}
-	return t.batches[id]
+	if b.DroppedMs == 0 {
+		b.DroppedMs = t.nowMs
+		t.store.DeleteRange(outputs.key().u32(b.Id), outputs.key().u32(b.Id).end())
+		t.store.Set(dropping.key().u32(b.Id), nil)
+	}
+	switch {
+	case b.PrunedOutputs < b.Jobs:
+		t.prune(b, &b.PrunedOutputs, func(job *ledgerpb.Job) []*pb.Content { return []*pb.Content{job.Result.GetOutput()} })
+	case b.PrunedInputs < b.Jobs && beyondRecall(t.store, b, t.nowMs):
+		if t.prune(b, &b.PrunedInputs, unneededInputs); b.PrunedInputs == b.Jobs {
+			t.store.DeleteRange(outlines.key().u32(b.Id), outlines.key().u32(b.Id).end())
+			t.store.Delete(dropping.key().u32(b.Id))
+		}
+	}
+}
+
+// prune releases some blobs of each of the next few jobs of b, and advances next past them.
+func (t *tx) prune(b *ledgerpb.Batch, next *uint32, blobsOf func(*ledgerpb.Job) []*pb.Content) {
+	first := *next
+	*next = min(first+prunedPerEntry, b.Jobs)
+	// This comes first, because releasing a lost blob may bring the batch back from the store.
+	put(t.store, batches.key().u32(b.Id), b)
+	for index := first; index < *next; index++ {
+		for _, c := range blobsOf(t.findJob(JobID{b.Id, index})) {
+			t.releaseBlob(c)
+		}
+	}
+}
+
+func unneededInputs(job *ledgerpb.Job) (inputs []*pb.Content) {
+	for _, m := range job.Spec.Files {
+		inputs = append(inputs, m.Pack)
+	}
+	if !slices.ContainsFunc(job.Attempts, atFault) { // or its evidence needs the input
+		inputs = append(inputs, job.Spec.Input)
+	}
+	return inputs
 }
 
 func atFault(a *ledgerpb.Attempt) bool {

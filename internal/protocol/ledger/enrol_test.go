@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/roster"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -124,7 +125,7 @@ func (y *yard) convict(owner, name string) *ledger.Worker {
 
 func (y *yard) want(w *ledger.Worker, standing string) {
 	y.t.Helper()
-	if got := y.Standing(w); got != standing {
+	if got := w.Standing().Reason; got != standing {
 		y.t.Fatalf("%s is %q, want %q", w.Name, got, standing)
 	}
 }
@@ -143,36 +144,23 @@ func TestEnrollingAgainDoesNotWashAConviction(t *testing.T) {
 	}
 }
 
-func TestANewNameServesItsOwnersProbationWithGoodWork(t *testing.T) {
+func TestANewNameGetsNoWorkForAnOwnerWhoseWorkersAreAllConvicted(t *testing.T) {
 	y := newYard(t)
 	y.convict("rogue", "first")
-	w, partner := y.join("rogue", "second", truthful), y.join("north", "n", truthful)
-	third := y.join("south", "s", truthful) // for the recalls
-	for range 19 {
-		y.want(w, "probation")
-		y.finish(y.finish(y.start(w, partner)), third)
+	w := y.join("rogue", "second", truthful)
+	if y.want(w, "no-weight"); y.MayStart(w.Party()) {
+		t.Fatal("it may start a job")
 	}
+	y.do(&ledgerpb.SetOwner{Name: "rogue", Slots: new(uint32(1))})
 	y.want(w, "")
-
-	y.NowMs += 31 * 24 * 60 * 60 * 1000
-	y.want(y.join("rogue", "next month", truthful), "")
 }
 
 func TestOneBadWorkerDoesNotCondemnALargeOwner(t *testing.T) {
 	y := newYard(t)
-	partner, early := y.join("north", "n", truthful), y.join("cloud", "early", truthful)
+	early := y.join("cloud", "early", truthful)
 	y.convict("cloud", "bad")
 	y.want(early, "")
-	var late []*ledger.Worker
-	for i := range 1000 {
-		late = append(late, y.join("cloud", fmt.Sprint("late", i), truthful))
-	}
-	y.want(late[999], "probation")          // names that have done nothing count for nothing
-	third := y.join("south", "s", truthful) // for the recalls
-	for _, w := range late[:5] {
-		y.finish(y.finish(y.start(w, partner)), third)
-	}
-	y.want(late[999], "")
+	y.want(y.join("cloud", "late", truthful), "")
 }
 
 func TestANewKeyCannotSpeakForTheOldKeysAttempts(t *testing.T) {
@@ -208,7 +196,7 @@ func TestAStolenTokenReachesOnlyTheWorkersThatEnrolledWithIt(t *testing.T) {
 	w := y.join("north", "n", truthful)
 	own, other := w.Token, y.token(pb.Role_ROLE_JOIN, "north", "another", y.NowMs+1000)
 	theft := &ledgerpb.Enrol{Owner: "north", Name: "n", Key: []byte("thief"), Token: other}
-	if y.do(theft); string(w.Key) != "n" || !errors.Is(y.MayEnrol(theft, y.NowMs), ledger.ErrNameTaken) {
+	if y.do(theft); string(w.Key) != "n" || !errors.Is(y.MayEnrol(theft, y.NowMs), roster.ErrNameTaken) {
 		t.Fatalf("the worker is now %v", w.Worker)
 	}
 	if y.enrol("south", "n", "thief", y.joinToken("south")) == w {

@@ -1,118 +1,121 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
-	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// An attempt is exposed when it is found at fault, or found wrong where the checks
-// before acceptance do not look. With an accomplice for a partner it would have been
-// accepted, so others like it may have been. This file decides which results are
-// recalled for that. journal/recall.md has the odds behind the constants.
+// Colluders get a wrong result accepted only by a gamble. One of them commits a false root,
+// and hopes that the party that is drawn to check it is an accomplice. That is nearly always
+// a job's first root. The party that was drawn risks nothing, and can start nothing.
+//
+// The draw bounds the chance that a gamble is won. This file bounds how many there are. A
+// lost gamble is exposed, and puts its party in doubt. A result is recalled if it rests on
+// a check of a party in doubt, so that party can win nothing more by one draw. An invited
+// party is always in doubt, because its volunteers can take a fresh name for every gamble.
+// Doubt is not blame, and it costs no runs while other parties start the jobs.
+//
+// journal/doubt.md has the figures behind the constants.
 
 const (
-	// Bad hardware explains one exposure for this many of an owner's accepted results.
-	resultsPerExcuse = 1000
-	maxExcuses       = 3
+	// A lost gamble puts a party in doubt for this many of its accepted results.
+	resultsPerGamble = 2500
 
-	// Each exposure recalls this many results, the latest first, and the next one goes
-	// on from there. So a wave of lies is searched as deeply as it is wide.
-	recalledPerExposure = 256
-	// An owner that is suspended for a wrong result has this many looked at again.
-	recalledOnSuspension = 4096
+	// An exposure recalls this many of its worker's latest results.
+	recalledOfWorker = 256
+	// A suspension recalls this many of its party's latest results.
+	recalledOfParty = 4096
 	// No recall goes further back than this.
 	recallWithinMs = 24 * 60 * 60 * 1000
 )
 
-// beyondDoubt reports whether bad hardware explains an owner's exposures. Until it
-// does again, each new result of the owner is recalled as soon as it is accepted.
-func beyondDoubt(owner *ledgerpb.Owner) bool { return owner.Credit >= 0 }
-
-// wouldPass reports whether a trace that first goes wrong in these steps could pass
-// the checks before acceptance. Honest drift nearly always shows too early for that.
-func wouldPass(spec *pb.Spec, steps *pb.Steps) bool {
-	layout, _ := trace.LayoutOf(spec)
-	return steps.Last > layout.Stretch(0).Last && steps.First < layout.Ending().First
-}
-
-// expose recalls the results that rest on an attempt's worker and, if the worker's
-// owner has no excuse left, those that rest on the owner. Names cost an owner nothing,
-// so only the owner's count can stop one that takes a new name for each lie.
+// expose follows the discovery that an attempt is at fault, or is wrong where the checks
+// before acceptance do not look. Others like it may have been accepted.
 func (t *tx) expose(h Held) {
-	if h.Exposed {
+	// A false root that comes after acceptance cannot be accepted, so it starts no recalls.
+	// Otherwise parties could take turns to lie in recalls or in late runs, and keep a batch from ending.
+	if h.Exposed || h.Job.Recall != pb.Recall_RECALL_UNSPECIFIED || h.Late && h.EndedMs >= h.Job.Result.GetEndedMs() && h.Job.Result != nil {
 		return
 	}
 	h.Exposed = true
-	w, depth := t.Worker(h.Worker), recalledPerExposure
-	if h.Job.Recall != pb.Recall_RECALL_UNSPECIFIED {
-		// A lie in a recall is no gamble. If it recalled more, owners could take turns
-		// to lie in each other's recalls, and keep a batch from ending.
-		depth = 0
-	}
-	w.Latest = t.recallFrom(w.Latest, depth, (*ledgerpb.Attempt).GetEarlierOfWorker)
-	t.dirtyWorkers.add(w)
-	// A broken machine spoils many runs at once, and once it is convicted it can spoil no more.
-	if w.Hold == pb.Hold_HOLD_CONVICTED || w.Owner == Referee {
-		return
-	}
-	t.dirtyOwners.add(w.owner)
-	if w.owner.Credit -= resultsPerExcuse; !beyondDoubt(w.owner) {
-		w.owner.Credit = max(w.owner.Credit, -resultsPerExcuse)
-		w.owner.Latest = t.recallFrom(w.owner.Latest, depth, (*ledgerpb.Attempt).GetEarlierOfOwner)
+	w := t.Worker(h.Worker)
+	t.recallFrom(w.Latest, recalledOfWorker, 0, (*ledgerpb.Attempt).GetEarlierOfWorker, anyVoucher)
+	if p := t.PartyOf(w.Owner); p != nil && !p.Invited && wasChecked(h) {
+		t.doubt(p, h.EndedMs)
 	}
 }
 
-// doubt puts an owner in doubt whatever its credit, for something that no hardware explains.
-func (t *tx) doubt(owner *ledgerpb.Owner) {
-	owner.Credit = -resultsPerExcuse
-	t.dirtyOwners.add(owner)
-	owner.Latest = t.recallFrom(owner.Latest, recalledPerExposure, (*ledgerpb.Attempt).GetEarlierOfOwner)
+// wasChecked reports whether a party was drawn to check an attempt's root, so that a lie
+// would have been a gamble. The order of the grants does not tell, because an accomplice
+// can hold an earlier attempt and decide later what to make of it. In a job that had no
+// draws, the first attempt that committed stands in.
+func wasChecked(h Held) bool {
+	if len(h.Job.Draws) == 0 {
+		return h.Job.Attempts[slices.IndexFunc(h.Job.Attempts, committed)] == h.Attempt
+	}
+	return slices.ContainsFunc(h.Job.Draws, func(d *ledgerpb.Draw) bool { return d.Checks == h.Id })
 }
 
-// noteVoucher remembers that an accepted result rests on an attempt. The lists run
-// through records that are written anyway, so a job that goes well costs no more writes.
-func (t *tx) noteVoucher(job *ledgerpb.Job, a *ledgerpb.Attempt) {
-	w := t.Worker(a.Worker)
-	if a.Listed || w.Owner == Referee {
-		return
+// doubt puts a party in doubt, as from when it committed the root with which it lost a
+// gamble. So it gains nothing by making many at once, or by dragging out a dispute.
+//
+// The search has no limit of depth, since the party could bury the gambles that it won under
+// honest results. It goes on from where it last stopped, so one doubt reads each result once.
+func (t *tx) doubt(p *Party, sinceMs int64) {
+	if p.Doubt == 0 {
+		p.Unsearched = p.Latest
 	}
-	a.Listed, a.EarlierOfWorker, a.EarlierOfOwner = true, w.Latest, w.owner.Latest
-	w.Latest = &ledgerpb.Voucher{Batch: job.Batch, Index: job.Index, Attempt: uint32(slices.Index(job.Attempts, a))}
-	a.EarlierOfAll, w.owner.LatestOfAll, w.owner.Latest = w.owner.LatestOfAll, w.Latest, w.Latest
-	w.owner.Credit = min(w.owner.Credit+1, maxExcuses*resultsPerExcuse)
-	t.dirtyWorkers.add(w)
-	t.dirtyOwners.add(w.owner)
+	p.Unsearched = t.recallFrom(p.Unsearched, math.MaxInt, sinceMs, (*ledgerpb.Attempt).GetEarlierOfParty, wasChecked)
+	p.Doubt = resultsPerGamble
+	t.dirtyParties.add(p)
 }
+
+func anyVoucher(Held) bool { return true }
 
 // noteAccepted follows the acceptance of a job on the word of these attempts.
 func (t *tx) noteAccepted(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 	for _, a := range vouchers {
-		if owner := t.Worker(a.Worker).Owner; trusted(a) && owner != Referee {
-			job.TrustedOwners = append(job.TrustedOwners, owner)
+		// A gamble that began in doubt stays in doubt, however long its acceptance is put off.
+		if p := t.Party(a.Party); p != nil && (p.InDoubt() || a.Id < p.DoubtHorizon) && wasChecked(Held{a, job}) {
+			t.recall(job)
 		}
-	}
-	if slices.ContainsFunc(vouchers, func(a *ledgerpb.Attempt) bool { return !beyondDoubt(t.Worker(a.Worker).owner) }) {
-		t.recall(job)
-	}
-	for _, a := range vouchers {
 		t.noteVoucher(job, a)
 	}
 }
 
-// recallFrom recalls the results at the head of a list of vouchers, and returns the rest.
-func (t *tx) recallFrom(at *ledgerpb.Voucher, depth int, earlier func(*ledgerpb.Attempt) *ledgerpb.Voucher) *ledgerpb.Voucher {
-	for n := 0; n < depth && at != nil; n++ {
+// noteVoucher remembers that an accepted result rests on an attempt. The lists run
+// through records that are written anyway, so a job that goes well costs few more writes.
+func (t *tx) noteVoucher(job *ledgerpb.Job, a *ledgerpb.Attempt) {
+	w := t.Worker(a.Worker)
+	p := t.PartyOf(w.Owner)
+	if a.Listed || p == nil {
+		return
+	}
+	a.Listed, a.EarlierOfWorker, a.EarlierOfParty = true, w.Latest, p.Latest
+	w.Latest = &ledgerpb.Voucher{Batch: job.Batch, Index: job.Index, Attempt: uint32(slices.Index(job.Attempts, a)), AtMs: t.nowMs}
+	if p.Latest = w.Latest; p.Doubt > 0 {
+		p.Doubt, p.DoubtHorizon = p.Doubt-1, t.Horizon()
+	}
+	t.dirtyWorkers.add(w)
+	t.dirtyParties.add(p)
+}
+
+// recallFrom searches a list of vouchers, from the latest back, and recalls the results of
+// those that it picks. It stops at a depth or at a time, whichever comes first, and returns
+// the rest of the list.
+func (t *tx) recallFrom(at *ledgerpb.Voucher, depth int, sinceMs int64, earlier func(*ledgerpb.Attempt) *ledgerpb.Voucher, pick func(Held) bool) *ledgerpb.Voucher {
+	for sinceMs = max(sinceMs, t.nowMs-recallWithinMs+1); depth > 0 && at != nil && at.AtMs >= sinceMs; depth-- {
 		job := t.findJob(JobID{at.Batch, at.Index})
 		if job == nil {
 			return nil
 		}
-		if t.nowMs-job.Result.EndedMs < recallWithinMs {
+		h := Held{job.Attempts[at.Attempt], job}
+		if at = earlier(h.Attempt); pick(h) {
 			t.recall(job)
 		}
-		at = earlier(job.Attempts[at.Attempt])
 	}
 	return at
 }

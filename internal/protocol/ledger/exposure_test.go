@@ -8,6 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // A mill has one long batch, whose jobs one owner's workers share with north's.
@@ -20,7 +21,7 @@ type mill struct {
 func newMill(t *testing.T, jobs int) *mill {
 	m := &mill{yard: newYard(t)}
 	m.north, m.south = m.join("north", "n", truthful), m.join("south", "s", truthful)
-	stage := Stage("night", nil)
+	stage := Stage("night", &pb.BatchOptions{})
 	for i := range jobs {
 		stage.Jobs = append(stage.Jobs, &ledgerpb.StagedJob{Name: fmt.Sprint(i), Spec: Spec(Lasting, uint16(i), 400)})
 	}
@@ -32,15 +33,29 @@ func newMill(t *testing.T, jobs int) *mill {
 // work has w and north run so many jobs, one after another.
 func (m *mill) work(w *ledger.Worker, jobs int) (last *ledgerpb.Job) {
 	for range jobs {
-		id := ledger.JobID{Batch: 1, Index: m.next}
-		m.next++
-		m.Do(m.Grant(id, w.Id))
-		last = m.finish(m.commit(m.Job(id)), m.north)
+		last = m.finish(m.begin(w), m.north)
 	}
 	return last
 }
 
-// expose has a new worker of the owner caught in a lie that acceptance would have missed.
+// check has w confirm so many jobs that north started.
+func (m *mill) check(w *ledger.Worker, jobs int) (last *ledgerpb.Job) {
+	for range jobs {
+		last = m.finish(m.begin(m.north), w)
+	}
+	return last
+}
+
+// begin has w commit the first root of the next job.
+func (m *mill) begin(w *ledger.Worker) *ledgerpb.Job {
+	id := ledger.JobID{Batch: 1, Index: m.next}
+	m.next++
+	m.NowMs++
+	m.Do(m.Grant(id, w.Id))
+	return m.commit(m.Job(id))
+}
+
+// expose has a new worker of the owner lose a gamble.
 func (m *mill) expose(owner, kind string) {
 	m.work(m.join(owner, fmt.Sprint("liar", m.next), Player{Kind: kind, Step: 200}), 1)
 }
@@ -52,54 +67,102 @@ func (m *mill) wantRecalls(want uint32, why string) {
 	}
 }
 
-func TestEachExposureRecallsOnlySoManyResultsAndEachResultOnce(t *testing.T) {
-	m := newMill(t, 310)
-	m.work(m.join("cloud", "good", truthful), 300)
-	for _, want := range []uint32{256, 300, 300} {
-		m.expose("cloud", Mute)
-		m.wantRecalls(want, "after another exposure")
+// flaky has a new worker do three jobs well, and flip a bit in the fourth. work
+// starts so many runs of a job before the worker's.
+func (m *mill) flaky(owner string, work func(*ledger.Worker, int) *ledgerpb.Job, runsBefore uint64) {
+	w := m.join(owner, "flaky", truthful)
+	work(w, 3)
+	m.Cast(m.Horizon()+runsBefore, Player{Kind: Flip, Step: 200})
+	if work(w, 1); w.Faults == 0 {
+		m.t.Fatal("it was not convicted")
 	}
 }
 
-func TestResultsOfMoreThanADayAgoAreNotRecalled(t *testing.T) {
-	m := newMill(t, 10)
-	w := m.join("cloud", "good", truthful)
-	m.work(w, 3)
-	m.NowMs += (24 * time.Hour).Milliseconds()
-	m.work(w, 2)
-	m.expose("cloud", Lie)
-	m.wantRecalls(2, "a day later")
+func TestAnExposureRecallsItsWorkersResultsAndNotItsPartysEarlierOnes(t *testing.T) {
+	m := newMill(t, 60)
+	m.work(m.join("cloud", "good", truthful), 20)
+	m.flaky("cloud", m.work, 0)
+	m.wantRecalls(3, "for one flaky machine")
 }
 
-func TestBadHardwareExplainsOneExposureInAThousandResults(t *testing.T) {
-	m := newMill(t, 2100)
+func TestAnExposureRecallsOnlySoManyOfAWorkersResultsAndNoneOlderThanADay(t *testing.T) {
+	for _, c := range []struct{ old, recent, want int }{{0, 300, 256}, {3, 2, 2}} {
+		m := newMill(t, 310)
+		w := m.join("cloud", "c", truthful)
+		m.work(w, c.old)
+		m.NowMs += (24 * time.Hour).Milliseconds()
+		m.work(w, c.recent)
+		m.Cast(m.Horizon(), colluder)
+		m.work(w, 1)
+		m.wantRecalls(uint32(c.want), fmt.Sprint("with ", c))
+	}
+}
+
+func TestAWrongCheckIsNoGamble(t *testing.T) {
+	m := newMill(t, 60)
+	if m.flaky("cloud", m.check, 1); m.PartyOf("cloud").InDoubt() {
+		t.Error("its party is in doubt")
+	}
+}
+
+func TestOnlyTheResultsThatAPartyInDoubtStartsAreRecalled(t *testing.T) {
+	m := newMill(t, 2510)
 	good := m.join("cloud", "good", truthful)
-	m.work(good, 1000)
 	m.expose("cloud", Flip)
+	m.work(good, 3)
+	m.check(good, 2496)
+	m.wantRecalls(3, "while it is in doubt")
+	heldBack := m.begin(good)
 	m.work(good, 1)
-	m.wantRecalls(0, "with an excuse")
-
-	m.expose("cloud", Flip)
-	m.wantRecalls(256, "with none left")
-	m.work(good, 1010)
-	m.wantRecalls(256+999, "once the owner has worked off its doubt")
+	m.work(good, 2)
+	m.wantRecalls(4, "once it has worked off its doubt")
+	m.finish(heldBack, m.north)
+	m.wantRecalls(5, "for a job that it began in doubt")
 }
 
-func TestAConvictedMachineCostsItsOwnerOneExcuseHoweverManyRunsItSpoilt(t *testing.T) {
-	m := newMill(t, 1010)
-	m.work(m.join("cloud", "good", truthful), 1000)
-	broken := m.join("cloud", "broken", Player{Kind: Flip, Step: 200})
-	var spoilt []*ledgerpb.Job
-	for ; len(spoilt) < 3; m.next++ {
-		id := ledger.JobID{Batch: 1, Index: m.next}
-		m.Do(m.Grant(id, broken.Id))
-		spoilt = append(spoilt, m.commit(m.Job(id)))
+func TestDoubtReachesBackToTheStartOfTheGambleThatWasLost(t *testing.T) {
+	m := newMill(t, 20)
+	good, accomplice := m.join("cloud", "good", truthful), m.join("east", "e", colluder)
+	m.work(good, 2)
+	var lost, won []*ledgerpb.Job
+	for i := range 2 { // each gamble under a name of its own
+		lost = append(lost, m.begin(m.join("cloud", fmt.Sprint("loser", i), colluder)))
+		won = append(won, m.finish(m.begin(m.join("cloud", fmt.Sprint("winner", i), colluder)), accomplice))
+		m.check(good, 2)
 	}
-	for _, job := range spoilt {
-		m.finish(job, m.north)
+	m.finish(lost[1], m.north)
+	m.wantRecalls(1, "after the later gamble was lost")
+	m.finish(lost[0], m.north)
+	if m.wantRecalls(2, "after the earlier one was"); !ledger.Recalled(m.Job(ledger.IDOf(won[0]))) {
+		t.Error(Describe(won[0]))
 	}
-	if m.wantRecalls(0, "for one broken machine"); broken.Faults != 3 {
-		t.Errorf("it is %v", broken.Worker)
+}
+
+func TestAConvictionElsewhereDoesNotExcuseALostGamble(t *testing.T) {
+	m := newMill(t, 10)
+	w := m.join("cloud", "c", colluder)
+	gamble := m.begin(w)
+	m.check(w, 1)
+	if m.finish(gamble, m.north); !m.PartyOf("cloud").InDoubt() {
+		t.Error("its party is not in doubt")
+	}
+}
+
+func TestACheckBecomesAGambleWhenTheFirstRootIsThrownAway(t *testing.T) {
+	m := newMill(t, 10)
+	job := m.finish(m.begin(m.join("pawn", "p", Player{Kind: Throw})), m.join("cloud", "c", colluder))
+	if m.finish(job, m.north); !m.PartyOf("cloud").InDoubt() {
+		t.Error(Describe(job))
+	}
+}
+
+func TestPartiesThatShareAWrongRootAreBothInDoubt(t *testing.T) {
+	m := newMill(t, 10)
+	job := m.begin(m.join("cloud", "bad", colluder))
+	m.Do(m.Grant(ledger.IDOf(job), m.join("east", "bad", colluder).Id))
+	m.Do(m.Grant(ledger.IDOf(job), m.join(ledger.Referee, "pool", truthful).Id))
+	if m.finish(m.finish(job), m.south); !m.PartyOf("cloud").InDoubt() || !m.PartyOf("east").InDoubt() || m.Owner("east").SharedWrongRoots != 1 {
+		t.Error(Describe(job))
 	}
 }
 
@@ -113,21 +176,6 @@ func TestTheOperatorCanEndAnOwnersDoubt(t *testing.T) {
 	m.wantRecalls(2, "after the owner was resumed")
 }
 
-func TestAnOwnerInDoubtRechecksOnlyIfAllOthersAreInDoubtToo(t *testing.T) {
-	m := newMill(t, 10)
-	m.expose("cloud", Lie)
-	m.expose("east", Lie)
-	east := m.join("east", "good", truthful)
-	job := m.work(m.join("cloud", "good", truthful), 1)
-	if m.finish(job, east); !ledger.Recalled(job) || len(job.Attempts) != 2 {
-		t.Fatalf("while south is beyond doubt: %s", Describe(job))
-	}
-	m.expose("south", Lie)
-	if m.finish(job, east); ledger.Recalled(job) {
-		t.Fatalf("with nobody beyond doubt: %s", Describe(job))
-	}
-}
-
 func TestAHostileOwnerCannotUseUpARecall(t *testing.T) {
 	m := newMill(t, 10)
 	m.expose("cloud", Lie)
@@ -138,5 +186,72 @@ func TestAHostileOwnerCannotUseUpARecall(t *testing.T) {
 	}
 	if !m.Needs(job).Replay || ledger.Recalled(m.finish(job, m.join(ledger.Referee, "pool", truthful))) {
 		t.Fatalf("want a trusted replay to end the recall of %s", Describe(job))
+	}
+}
+
+// blind returns a job of a new batch that pairs by the draw, once the workers have been granted it.
+func (m *mill) blind(workers ...*ledger.Worker) *ledgerpb.Job {
+	m.jobs = max(m.jobs, 1) + 1
+	m.do(Stage(fmt.Sprint("blind", m.jobs), &pb.BatchOptions{}, Spec(Lasting, uint16(m.jobs), 400)))
+	id := ledger.JobID{Batch: m.jobs}
+	for _, w := range workers {
+		m.Do(m.Grant(id, w.Id))
+	}
+	return m.Job(id)
+}
+
+// drawFor has w drawn to check the root of an attempt, and granted the job.
+func (m *mill) drawFor(job *ledgerpb.Job, checked *ledgerpb.Attempt, w *ledger.Worker) {
+	m.Apply(m.Store, ledger.Entry{NowMs: m.NowMs, Seed: FirstWins(), Proposal: &ledgerpb.Proposal{
+		Commands: []*ledgerpb.Command{Command(RiggedDraw(m.Ledger, job, checked, w.Party()))},
+	}})
+	m.do(&ledgerpb.Grant{Batch: job.Batch, After: uint32(len(job.Attempts)), Worker: w.Id})
+	if job.Attempts[len(job.Attempts)-1].Worker != w.Id {
+		m.t.Fatalf("%s was not granted %s", w.Name, Describe(job))
+	}
+}
+
+// An accomplice keeps its root in the job, and would let it fall if the draw were won.
+func TestASecondRootGamblesOnceAPartyIsDrawnToCheckIt(t *testing.T) {
+	m := newMill(t, 1)
+	job := m.commit(m.blind(m.join("front", "f", truthful)))
+	m.drawFor(job, job.Attempts[0], m.join("cloud", "c", colluder))
+	m.commit(job)
+	m.do(&ledgerpb.Silence{Attempt: job.Attempts[0].Id, Serial: job.Attempts[0].Serial})
+	m.do(&ledgerpb.Silence{Attempt: job.Attempts[1].Id, Serial: job.Attempts[1].Serial})
+	m.drawFor(job, job.Attempts[1], m.north)
+	if m.finish(job); job.Attempts[1].Refuted == nil || !m.PartyOf("cloud").InDoubt() {
+		t.Error(Describe(job))
+	}
+}
+
+// A clean party takes the first attempt and lets it go late. It repeats the lie of the
+// party that starts the job again, but only where an accomplice has been drawn.
+func TestAPartyInDoubtCannotGambleBehindAnEarlierGrant(t *testing.T) {
+	m := newMill(t, 1)
+	liar := m.join("cloud", "c", colluder)
+	m.expose("cloud", Lie)
+	job := m.blind(m.join("front", "f", colluder))
+	m.do(&ledgerpb.Miss{Attempt: job.Attempts[0].Id})
+	m.drawFor(job, nil, liar)
+	m.Do(m.Run(ledger.Held{Attempt: job.Attempts[1], Job: job}))
+	m.drawFor(job, job.Attempts[1], m.join("east", "e", colluder))
+	if m.finish(job); len(job.Result.GetOwners()) != 3 || !ledger.Recalled(job) {
+		t.Error(Describe(job))
+	}
+}
+
+func TestDraggingOutALostGambleHidesNoneThatWasWonMeanwhile(t *testing.T) {
+	const meanwhile = 4100
+	m := newMill(t, meanwhile+3)
+	first, second := m.join("cloud", "first", colluder), m.join("cloud", "second", colluder)
+	earlier := m.begin(first)
+	won := m.finish(m.begin(m.join("cloud", "lucky", colluder)), m.join("front", "f", colluder))
+	later := m.begin(second)
+	m.check(m.join("cloud", "good", truthful), meanwhile)
+	m.finish(later, m.north)
+	m.wantRecalls(0, "for a gamble that came after the win")
+	if m.finish(earlier, m.north); m.Job(ledger.IDOf(won)) == nil {
+		t.Error("it is not recalled:", Describe(won))
 	}
 }

@@ -35,6 +35,11 @@ func ReadBatches(r Reader, page []byte) iter.Seq2[[]byte, *ledgerpb.Batch] {
 	}
 }
 
+// ReadBatchByID returns a batch, or nil.
+func ReadBatchByID(r Reader, id uint32) *ledgerpb.Batch {
+	return get[ledgerpb.Batch](r, batches.key().u32(id))
+}
+
 // ReadJob returns a job's record, started or not, or nil.
 func ReadJob(r Reader, id JobID) *ledgerpb.Job { return get[ledgerpb.Job](r, jobs.key().job(id)) }
 

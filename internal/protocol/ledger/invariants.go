@@ -14,26 +14,26 @@ import (
 // binary, and a wrong result that was handed out cannot.
 func (t *tx) assertInvariants() {
 	for _, job := range t.dirtyJobs.items {
-		if broken := brokenInvariant(job, t.jobs[IDOf(job)] != nil); broken != "" {
+		if broken := t.brokenInvariant(job, t.jobs[IDOf(job)] != nil); broken != "" {
 			panic(fmt.Sprintf("ledger: job %d of batch %d %s", job.Index, job.Batch, broken))
 		}
 	}
 	for _, b := range t.dirtyBatches.items {
 		// The counts are unsigned, so this also notices one that has gone below zero.
-		if b.Accepted+b.BothWrong+b.Unresolved > b.Jobs || b.OpenRecalls > b.Accepted || b.openJobs == 0 && b.OpenDisputes+b.OpenRecalls > 0 {
+		if b.Accepted+b.BothWrong+b.Unresolved > b.Jobs || b.OpenRecalls > b.Accepted+b.Failed || b.openJobs == 0 && b.OpenDisputes+b.OpenRecalls > 0 {
 			panic(fmt.Sprintf("ledger: the counts of batch %d do not add up: %v", b.Id, b.Batch))
 		}
 	}
 }
 
-func brokenInvariant(job *ledgerpb.Job, open bool) string {
-	accepted := job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED
+func (l *Ledger) brokenInvariant(job *ledgerpb.Job, open bool) string {
+	accepted := job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED || Agreed(job)
 	switch {
-	case accepted && job.Audited == nil && len(job.Result.Owners) < 2:
-		return "is accepted on one owner's word"
+	case accepted && !l.hasIndependentPair(job.Attempts, (*ledgerpb.Attempt).GetVouchedAs):
+		return "is accepted without the word of two independent parties"
 	case accepted && !HasRoot(job, job.Result.Root):
 		return "is accepted with a root that nobody committed"
-	case accepted && !Recalled(job) && job.Recall != recallUnchecked && !overturned(job) && !job.Alarm && challenged(job):
+	case accepted && challenged(job) && !knownToBeChallenged(job, open):
 		return "is accepted while another root stands"
 	case !accepted && job.Recall != pb.Recall_RECALL_UNSPECIFIED:
 		return "is recalled, and was never accepted"
@@ -44,7 +44,7 @@ func brokenInvariant(job *ledgerpb.Job, open bool) string {
 		switch {
 		case questioned(a) && (!committed(a) || a.Released || a.Silent):
 			return "puts a question to an attempt that cannot answer"
-		case underWay(a) && !open:
+		case granted(a) && !open:
 			return "has closed with an attempt running"
 		case a.Purpose == disputing && disputeOf(Held{a, job}) == nil:
 			return "has an attempt in a dispute that is over"
@@ -54,4 +54,9 @@ func brokenInvariant(job *ledgerpb.Job, open bool) string {
 		return "has closed with a dispute open"
 	}
 	return ""
+}
+
+// knownToBeChallenged reports whether a root other than the accepted one has been, or is being, dealt with.
+func knownToBeChallenged(job *ledgerpb.Job, open bool) bool {
+	return recallPending(job) || job.Unchecked || overturned(job) || job.Alarm || open && hasLateChallenger(job)
 }

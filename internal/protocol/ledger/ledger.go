@@ -13,26 +13,27 @@ package ledger
 
 import (
 	"math/rand/v2"
+	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/roster"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // StateVersion numbers the rules. Raise it with any change to what Apply makes of a
 // command, so that nodes with different rules refuse each other instead of parting.
-const StateVersion = 11
+const StateVersion = 12
 
 // A Ledger is not safe for concurrent use. The records that it hands out are
 // its own: read them, and only until the next Apply.
 type Ledger struct {
+	*roster.Roster
 	counters *ledgerpb.Counters
 	batches  map[uint32]*Batch
 	jobs     map[JobID]*ledgerpb.Job
 	attempts map[uint64]Held // running or committed, in an open job
 	workers  []*Worker       // by id, from 1
-	byName   map[workerName]*Worker
-	owners   map[string]*ledgerpb.Owner
-	tokens   map[string]*pb.Token
+	lost     map[string]bool // blobs, by digest
 	logTail  logTail
 }
 
@@ -86,26 +87,20 @@ type BlobChange struct {
 // Load rebuilds the ledger from a store, which may be empty.
 func Load(r Reader) *Ledger {
 	l := &Ledger{
+		Roster:   roster.Load(ReadTokens(r, nil), ReadParties(r, nil), ReadOwners(r, nil), ReadWorkers(r, nil)),
 		counters: &ledgerpb.Counters{},
 		batches:  map[uint32]*Batch{},
 		jobs:     map[JobID]*ledgerpb.Job{},
 		attempts: map[uint64]Held{},
-		byName:   map[workerName]*Worker{},
-		owners:   map[string]*ledgerpb.Owner{},
-		tokens:   map[string]*pb.Token{},
+		lost:     map[string]bool{},
 	}
 	if c := get[ledgerpb.Counters](r, counters.key()); c != nil {
 		l.counters = c
 	}
 	l.logTail.load(r, l.counters.Statements)
-	for _, owner := range scan[ledgerpb.Owner](r, owners.key(), nil) {
-		l.owners[owner.Name] = owner
-	}
-	for _, token := range scan[pb.Token](r, tokens.key(), nil) {
-		l.tokens[token.Id] = token
-	}
-	for _, worker := range scan[ledgerpb.Worker](r, workers.key(), nil) {
-		l.addWorker(worker)
+	l.addWorkers()
+	for _, digest := range ReadLost(r) {
+		l.lost[string(digest)] = true
 	}
 	for k := range r.Scan(liveBatches.key(), liveBatches.key().end()) {
 		batch := get[ledgerpb.Batch](r, batches.key().bytes(k[1:]))
@@ -125,29 +120,50 @@ func (l *Ledger) Apply(w Writer, e Entry) Changes {
 	if term := e.Proposal.Term; term != 0 && term != e.Term {
 		return Changes{} // decided by a leader that has since been deposed
 	}
-	t := &tx{Ledger: l, store: w, nowMs: e.NowMs, rand: rand.New(rand.NewChaCha8(e.Seed))}
+	watched := &watchedWriter{Writer: w}
+	if slices.ContainsFunc(e.Proposal.Commands, wasAsked) {
+		w = watched
+	}
+	t := &tx{Ledger: l, store: w, nowMs: e.NowMs, rand: rand.New(rand.NewChaCha8(e.Seed)), lostOrFound: map[string]bool{}}
+	t.edit = roster.Editor{Roster: l.Roster, NowMs: e.NowMs, Changed: t.rosterChanged, Review: t.review}
 	for _, command := range e.Proposal.Commands {
-		if command.Asked != nil {
-			t.doAndRecord(command)
-		} else {
-			t.do(command)
-		}
-		for len(t.unsettled) > 0 {
-			job := t.unsettled[0]
-			t.unsettled = t.unsettled[1:]
-			t.settle(job)
-		}
+		t.do(command)
+		t.settleAll()
+	}
+	// These look at many jobs, so they wait for the end of the entry.
+	if len(t.lostOrFound) > 0 {
+		t.reviewParking()
+	}
+	for t.settleAll(); t.recallsStale; t.settleAll() {
+		t.recallsStale = false
+		t.reviewRecalls()
 	}
 	t.assertInvariants()
-	return t.save()
+	changes := t.save()
+	if watched.changed {
+		t.recordAsked(e.Proposal.Commands)
+	}
+	return changes
+}
+
+func (t *tx) settleAll() {
+	for len(t.unsettled) > 0 {
+		job := t.unsettled[0]
+		t.unsettled = t.unsettled[1:]
+		t.settle(job)
+	}
 }
 
 // tx is the ledger in the middle of one entry.
 type tx struct {
 	*Ledger
+	edit  roster.Editor
 	store Writer
 	nowMs int64
 	rand  *rand.Rand
+
+	recallsStale bool            // a change may have blocked or unblocked some
+	lostOrFound  map[string]bool // blobs, by digest
 
 	unsettled    []*ledgerpb.Job
 	closed       map[JobID]*ledgerpb.Job
@@ -155,6 +171,7 @@ type tx struct {
 	dirtyBatches orderedSet[*Batch]
 	dirtyWorkers orderedSet[*Worker]
 	dirtyOwners  orderedSet[*ledgerpb.Owner]
+	dirtyParties orderedSet[*Party]
 	told         orderedSet[uint32]
 	blobs        []BlobChange
 }
@@ -166,32 +183,45 @@ func (t *tx) do(command *ledgerpb.Command) {
 	case *ledgerpb.Command_Stop:
 		t.stop(t.batches[c.Stop.Batch], c.Stop.Reason)
 		if c.Stop.Recalls {
-			t.cancelRecalls(t.batches[c.Stop.Batch])
+			t.cancelRecalls(c.Stop.Batch)
+			t.stopLateRuns(c.Stop.Batch)
 		}
+	case *ledgerpb.Command_Pause:
+		t.pause(t.batches[c.Pause.Batch], c.Pause.Reason)
 	case *ledgerpb.Command_Age:
 		t.age(t.batches[c.Age.Batch], c.Age.AgeMs)
 	case *ledgerpb.Command_Discard:
 		t.discard(t.batches[c.Discard.Batch])
 	case *ledgerpb.Command_Drop:
 		t.drop(c.Drop)
+	case *ledgerpb.Command_Pin:
+		t.pin(c.Pin)
+	case *ledgerpb.Command_Audit:
+		t.audit(c.Audit)
+	case *ledgerpb.Command_SetLost:
+		t.setLost(c.SetLost.Digest, c.SetLost.Lost)
 	case *ledgerpb.Command_AddToken:
-		t.addToken(c.AddToken)
+		t.edit.AddToken(c.AddToken)
 	case *ledgerpb.Command_RevokeTokens:
-		t.revokeTokens(c.RevokeTokens)
+		t.edit.RevokeTokens(c.RevokeTokens)
 	case *ledgerpb.Command_TakeAction:
-		t.takeAction(c.TakeAction)
+		t.edit.TakeAction(c.TakeAction)
 	case *ledgerpb.Command_SetOwner:
 		t.setOwner(c.SetOwner)
+	case *ledgerpb.Command_SetInvited:
+		t.edit.SetInvited(c.SetInvited)
 	case *ledgerpb.Command_AddProgram:
 		t.addProgram(c.AddProgram)
 	case *ledgerpb.Command_Enrol:
 		t.enrol(c.Enrol)
+	case *ledgerpb.Command_Volunteer:
+		t.edit.Volunteer(c.Volunteer)
 	case *ledgerpb.Command_Arrive:
-		t.arrive(c.Arrive)
+		t.edit.Arrive(c.Arrive)
 	case *ledgerpb.Command_Remove:
-		t.remove(c.Remove)
+		t.edit.Remove(c.Remove)
 	case *ledgerpb.Command_Tested:
-		t.tested(c.Tested)
+		t.edit.Tested(c.Tested)
 	case *ledgerpb.Command_Grant:
 		t.grant(c.Grant)
 	case *ledgerpb.Command_Commit:
@@ -206,8 +236,14 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.silence(c.Silence)
 	case *ledgerpb.Command_Bypass:
 		t.bypass(c.Bypass)
-	case *ledgerpb.Command_Rate:
-		t.rate(c.Rate)
+	case *ledgerpb.Command_Tick:
+		t.counters.ClockMs = max(t.counters.ClockMs, c.Tick.ClockMs)
+	case *ledgerpb.Command_HoldDraws:
+		t.holdDraws(c.HoldDraws)
+	case *ledgerpb.Command_Miss:
+		t.miss(c.Miss)
+	case *ledgerpb.Command_Lapse:
+		t.lapse(c.Lapse)
 	case *ledgerpb.Command_Fade:
 		t.fade(c.Fade)
 	}
@@ -233,6 +269,9 @@ func (t *tx) save() Changes {
 	}
 	for _, owner := range t.dirtyOwners.items {
 		put(t.store, owners.key().name(owner.Name), owner)
+	}
+	for _, party := range t.dirtyParties.items {
+		put(t.store, parties.key().name(party.Name), party.Party)
 	}
 	t.logTail.save(t.store)
 	put(t.store, counters.key(), t.counters)
@@ -267,3 +306,7 @@ func (l *Ledger) Attempt(id uint64) (Held, bool) {
 
 // Horizon returns the id that the next attempt will get.
 func (l *Ledger) Horizon() uint64 { return l.counters.Attempt + 1 }
+
+// ClockMs returns the cluster's clock. It counts only the time during which there was a
+// leader, so deadlines outlast elections and no wall clock has a say in them.
+func (l *Ledger) ClockMs() int64 { return l.counters.ClockMs }

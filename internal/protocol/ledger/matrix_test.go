@@ -93,7 +93,7 @@ func (m match) play(t *testing.T) *ledgerpb.Job {
 // everyoneNamed checks what the promises leave open: that the job is not given
 // up, and that no wrong root gets away without a verdict if it answers at all.
 func everyoneNamed(au *Auditor, job *ledgerpb.Job) error {
-	if job.Result.Outcome == pb.Outcome_OUTCOME_UNRESOLVED {
+	if job.Result.Outcome == pb.Outcome_OUTCOME_UNRESOLVED && job.Result.FailedStep == nil {
 		return fmt.Errorf("it was given up")
 	}
 	for _, a := range job.Attempts {
@@ -125,7 +125,7 @@ func playersOf(steps int, seed uint64) (players []Player) {
 	return players
 }
 
-// eachLength runs f in parallel for every step count, layout and nature. sample
+// eachLength runs f in parallel for each step count, layout and nature. sample
 // says whether to play a match: always in a thorough run, else once in 2n.
 func eachLength(t *testing.T, f func(t *testing.T, m match, sample func(n int) (order uint64, ok bool))) {
 	for steps := 1; steps <= mostSteps; steps++ {
@@ -136,6 +136,12 @@ func eachLength(t *testing.T, f func(t *testing.T, m match, sample func(n int) (
 			for _, layout := range grains {
 				f(t, match{nature: Lasting, layout: layout, steps: steps}, sample)
 				f(t, match{nature: Forgetful, layout: layout, steps: steps}, sample)
+			}
+			if thorough && steps%8 != 1 {
+				return // every length would add minutes
+			}
+			for _, layout := range grains {
+				f(t, match{nature: Failing, layout: layout, steps: steps}, sample)
 			}
 		})
 	}
@@ -150,12 +156,16 @@ func TestAnHonestWorkerBeatsEveryCheatAtEveryStep(t *testing.T) {
 					continue
 				}
 				job := m.play(t)
-				if job.Result.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
+				if !ledger.Agreed(job) || (job.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED) == (m.nature == Failing) {
 					t.Fatalf("%+v: %v", m, job.Result)
 				}
 				// Only its fingerprint pins down what a worker cannot do again.
 				pinned := m.layout == nil || m.layout.FingerprintBytes > 0
-				if p.Kind == Flip && pinned && job.Attempts[0].Verdict+job.Attempts[1].Verdict == 0 {
+				flipped := p.Kind == Flip && (m.nature != Failing || uint64(p.Step) < job.Result.GetFailedStep())
+				if p.Kind == Fail && m.nature != Failing && job.Attempts[0].Verdict+job.Attempts[1].Verdict == 0 {
+					t.Fatalf("%+v: the false failure was not named", m)
+				}
+				if flipped && pinned && job.Attempts[0].Verdict+job.Attempts[1].Verdict == 0 {
 					t.Fatalf("%+v: the flip was not named", m)
 				}
 			}

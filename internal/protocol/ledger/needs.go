@@ -6,75 +6,97 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
+const (
+	// A job that has lost many draws makes up for them this many at a time.
+	maxChecksAtOnce = 2
+	// One that lacks more than this may never catch up, because most of the weight keeps
+	// failing it. A trusted replay may end it. A minority can hardly win so many draws in a row.
+	maxChecksLacking = 5
+)
+
 // A Need is the attempts that a job lacks.
 type Need struct {
 	// Runs on untrusted workers.
 	Runs int
 	// A run on a trusted one.
 	Replay bool
+	// The replay is only for an audit, so every other replay goes ahead of it.
+	Background bool
 }
 
-// Needs returns what a job lacks, if every attempt under way goes well. In a
-// dispute that is one more run: winning proves a step, not a result.
+// Needs returns what a job lacks, if every run that it waits for goes well.
 func (l *Ledger) Needs(job *ledgerpb.Job) Need {
 	if job.Result != nil {
 		return l.recallNeeds(job)
 	}
-	if job.Audited != nil {
-		return l.auditNeeds(job)
+	if l.Parked(job.Spec) {
+		return Need{}
 	}
+	replaying := slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && underWay(a) })
 	if awaitsReplay(job) {
-		return Need{Replay: !slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
-			return trusted(a) && underWay(a)
-		})}
+		return Need{Replay: !replaying}
 	}
-	lacking := 2
-	for _, a := range job.Attempts {
-		if !l.vouches(job, a) {
-			continue
+	vouchers, lacking := l.vouchers(job), 1
+	for _, a := range vouchers {
+		same := slices.DeleteFunc(slices.Clone(vouchers), func(b *ledgerpb.Attempt) bool { return differ(a, b) })
+		checks := l.checksLacking(job, same)
+		// Agreement is no use unless one of those who agree can hand over the output.
+		if checks <= 0 && l.canDeliver(job, a) {
+			return Need{}
 		}
-		lacking = min(lacking, 1)
-		// A pair is no use unless one of the two can hand over the output.
-		if l.canDeliver(job, a) && slices.ContainsFunc(job.Attempts, func(b *ledgerpb.Attempt) bool {
-			return b.Owner != a.Owner && !differ(a, b) && l.vouches(job, b)
-		}) {
-			lacking = 0
+		if len(same) == len(vouchers) {
+			lacking = max(lacking, checks)
 		}
 	}
-	// Pairing is blind: the second attempt waits for the first root. Otherwise
-	// colluders could tell when they held both, and lie only then.
-	if !l.batches[job.Batch].Options.GetBothAtOnce() {
-		lacking = min(lacking, 1)
+	switch bothAtOnce := l.options(job).GetBothAtOnce(); {
+	case bothAtOnce && len(vouchers) == 0:
+		lacking = 2
+	case !bothAtOnce && len(vouchers) > 0 && opposed(job, vouchers[0]) && busy(job):
+		lacking = 0 // the referee is about to say which root is worth checking
 	}
-	return Need{Runs: max(0, lacking-runsThatVouch(job))}
+	// Liars and give-backs can use up a job's attempts without any draw counting as missed.
+	stuck := (lacking > maxChecksLacking || len(job.Attempts) >= maxAttemptsBeforeReplay) && !replayed(job)
+	if halfSpent := len(job.Attempts) >= MaxAttempts/2 || len(job.Draws) >= maxDraws/2; stuck && halfSpent && l.anyTrusted() {
+		lacking = 0 // or the job could be given up before its replay has ended
+	}
+	return Need{Runs: max(0, min(lacking, maxChecksAtOnce)-expectedRuns(job)), Replay: stuck && !replaying}
 }
 
-// Barred reports whether an owner may not be given a job. It already has an attempt
-// that counts, or it has had its share of the job's attempts.
-func (l *Ledger) Barred(job *ledgerpb.Job, owner string) bool {
-	tries := 0
-	for _, a := range job.Attempts {
-		if a.Owner != owner {
-			continue
-		}
-		if underWay(a) || l.vouches(job, a) && !unresponsive(a) {
-			return true
-		}
-		tries++
-	}
-	return tries >= maxAttemptsOfOneOwner && owner != Referee || l.barredFromRecall(job, owner)
+func (l *Ledger) anyTrusted() bool {
+	return slices.ContainsFunc(l.Workers(), func(w *Worker) bool { return w.Trusted && l.MayWork(w) })
 }
 
-// hasPlace reports whether a job has a place for w, as a spare if covers is set.
-// No grant ever takes a place from another attempt: run times are claims, and
-// colluders could make their honest partner look slow.
-func (t *tx) hasPlace(job *ledgerpb.Job, w *Worker, covers uint64) bool {
-	if t.Barred(job, w.Party()) {
+// vouchers returns the attempts that count in favour of their roots.
+func (l *Ledger) vouchers(job *ledgerpb.Job) []*ledgerpb.Attempt {
+	return slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !l.vouches(job, a) })
+}
+
+// expectedRuns counts the runs that a job waits for, whether they have started or not. A
+// run that meets several draws counts for each.
+func expectedRuns(job *ledgerpb.Job) (runs int) {
+	for _, d := range job.Draws {
+		if a := withID(job.Attempts, d.Attempt); Owed(d) || a != nil && underWay(a) {
+			runs++
+		}
+	}
+	return max(runs, count(job.Attempts, underWay))
+}
+
+// Barred reports whether a run by a party would add nothing to a job, because it, or a
+// party that it may not check, already has an attempt that counts.
+func (l *Ledger) Barred(job *ledgerpb.Job, party string) bool {
+	return l.barredFromRecall(job, party) || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
+		return !l.Independent(a.Party, party) && (underWay(a) || l.vouches(job, a) && !unresponsive(a))
+	})
+}
+
+// hasFreePlace reports whether w may be given a job although its party was not drawn.
+func (l *Ledger) hasFreePlace(job *ledgerpb.Job, w *Worker) bool {
+	switch {
+	case job.Result != nil && !Recalled(job), l.Parked(job.Spec), l.Barred(job, w.Party()):
 		return false
+	case w.Trusted:
+		return true
 	}
-	if covers == 0 {
-		return w.Trusted || t.Needs(job).Runs > 0
-	}
-	covered, held := t.attempts[covers]
-	return held && covered.Job == job && !w.Trusted && Coverable(job, covered.Attempt)
+	return job.Result == nil && len(l.Checkable(job)) == 0 && l.Needs(job).Runs > 0 && failures(job)[w.Party()] < maxFailuresOfOneParty
 }

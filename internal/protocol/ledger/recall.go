@@ -1,213 +1,179 @@
 package ledger
 
 import (
-	"bytes"
-	"slices"
+	"iter"
 
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A recall opens an accepted job again, for one more run by another owner. exposure.go
-// says when. The job's result never changes. If the new root is the accepted one, the
-// recall is over. If it differs, the two are judged as in absence.go, and only the
-// referee's refutation of the accepted root can lead to an alarm.
+// A recall opens an accepted job again, for more runs. The job's result never changes.
+// A recall has one or more of three reasons, and ends when none is left.
+//
+//	doubted  somebody who vouched was wrong elsewhere  ends on a third party's word
+//	audited  a person asked for a check                ends on a trusted replay
+//	lost     no node has the output any more           ends when anybody delivers it
+//
+// exposure.go decides what is doubted, recheck.go whose word counts, and lost.go what is lost.
 
 const (
-	recallOpen      = pb.Recall_RECALL_OPEN
+	// The job takes attempts, or waits for some.
+	recallOpen = pb.Recall_RECALL_OPEN
+	// No attempt could help at present. The job closes, so that no worker has to keep its
+	// trace, and it opens again by itself. Meanwhile its batch is not whole.
+	recallBlocked = pb.Recall_RECALL_BLOCKED
+
+	// These say how the latest recall ended. Only a person can leave one unchecked.
 	recallConfirmed = pb.Recall_RECALL_CONFIRMED
 	recallRefuted   = pb.Recall_RECALL_REFUTED
 	recallUnchecked = pb.Recall_RECALL_UNCHECKED
-
-	// After this many attempts, a recall is left to a trusted replay.
-	maxAttemptsBeforeReplay = MaxAttempts * 3 / 4
-	// Or after this many timeouts, each of which takes longer than the last.
-	maxTimeoutsBeforeReplay = 6
-
-	ownersToClearColluders = 3
 )
 
-// Recalled reports whether a job is accepted, and is being checked again.
+// Recalled reports whether a job is accepted, and is being run again.
 func Recalled(job *ledgerpb.Job) bool { return job.Recall == recallOpen }
 
-// recall has an accepted job checked again, unless that could show nothing new.
+func recallPending(job *ledgerpb.Job) bool { return Recalled(job) || job.Recall == recallBlocked }
+
+// recall has an accepted job checked by a third party, unless that could show nothing new.
 func (t *tx) recall(job *ledgerpb.Job) {
-	if job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED || job.Audited != nil || job.Alarm || Recalled(job) ||
-		overturned(job) || t.enough(job, t.recheckers(job)) || t.batchRecord(job.Batch).DroppedMs != 0 {
-		return
+	if t.recallable(job) && !job.Doubted && !t.cleared(job, t.recheckers(job)) {
+		job.Doubted = true
+		t.openRecall(job)
 	}
+}
+
+// audit has accepted jobs replayed on trusted workers. One replay is enough for good.
+func (t *tx) audit(c *ledgerpb.Audit) {
+	for _, index := range c.Jobs {
+		if job := t.findJob(JobID{c.Batch, index}); t.recallable(job) && !job.Audited && t.replayOf(job) == nil {
+			job.Audited = true
+			t.openRecall(job)
+		}
+	}
+}
+
+func (t *tx) recallable(job *ledgerpb.Job) bool {
+	return Agreed(job) && !job.Alarm && InputsKept(t.batchRecord(job.Batch), job)
+}
+
+func (t *tx) openRecall(job *ledgerpb.Job) {
 	t.reopen(job)
-	job.Recall = recallOpen
 	for _, a := range job.Attempts {
 		if w := t.Worker(a.Worker); trusted(a) && !w.Trusted {
 			a.Owner = w.Owner // or it would overrule the new run
 		}
 	}
-	b := t.batches[job.Batch]
-	b.OpenRecalls++
-	b.Recalls++
-	t.dirtyBatches.add(b)
+	t.updateParties(job)
+	if !recallPending(job) {
+		t.batches[job.Batch].Recalls++
+	}
+	t.setRecall(job, recallOpen)
 }
 
-// settleRecall is settle for a job that has been recalled.
+// settleRecall is settle for a job whose recall is open.
 func (t *tx) settleRecall(job *ledgerpb.Job) {
-	if i := slices.IndexFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return t.replays(job, a) }); i >= 0 {
-		t.refuteOverruled(job, job.Attempts[i])
-	}
-	switch recheckers := t.recheckers(job); {
-	case recheckers != nil && overturned(job) && !slices.ContainsFunc(recheckers, (*ledgerpb.Attempt).GetSameOutput):
-		t.askForOutput(job, recheckers) // a trace can go wrong and still end right
-	case t.enough(job, recheckers) && overturned(job):
-		t.endRecall(job, recallRefuted)
-	case t.enough(job, recheckers):
-		t.endRecall(job, recallConfirmed)
-		for _, a := range recheckers {
-			t.noteVoucher(job, a) // if it is exposed in its turn, the job is recalled again
-		}
-	case slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && a.State == failed }):
-		t.condemn(job, &pb.Alarm{Reason: "the program fails on a trusted replay"})
-	case slices.ContainsFunc(job.Attempts, underWay) || busy(job):
-	case len(job.Attempts) >= MaxAttempts, !overturned(job) && !challenged(job) && !t.restsOnColluders(job) && !t.anyRechecker(job, anyOwner):
-		t.abandonRecall(job)
-	}
-}
-
-// recheckers returns the attempts on whose word a recall may end, or nil. They hold
-// the one root that stands, and no run is under way that could be the honest one.
-func (l *Ledger) recheckers(job *ledgerpb.Job) (recheckers []*ledgerpb.Attempt) {
-	if challenged(job) && !overturned(job) {
-		return nil
-	}
-	for _, a := range job.Attempts {
-		if stands(job, a) && opposed(job, a) {
-			return nil
-		}
-		if l.replays(job, a) || !trusted(a) && l.vouches(job, a) && l.mayRecheck(job, a.Owner) {
-			recheckers = append(recheckers, a)
-		}
-	}
-	if slices.ContainsFunc(job.Attempts, underWay) && !slices.ContainsFunc(recheckers, trusted) {
-		return nil
-	}
-	return recheckers
-}
-
-// enough reports whether these recheckers can clear a job's output. One owner's word
-// will do, except for proven colluders' results: a wave of their lies is recalled all
-// at once, and a few accomplices that have kept clean would be sure to draw some of it.
-func (l *Ledger) enough(job *ledgerpb.Job, recheckers []*ledgerpb.Attempt) bool {
-	if l.restsOnColluders(job) && !slices.ContainsFunc(recheckers, trusted) {
-		return len(ownersOf(recheckers)) >= ownersToClearColluders
-	}
-	return len(recheckers) > 0
-}
-
-// replays reports whether a is a trusted replay that stands, by a worker that is still trusted.
-func (l *Ledger) replays(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return trusted(a) && stands(job, a) && l.Worker(a.Worker).Trusted
-}
-
-// mayRecheck reports whether an owner's word can end the recall of a job. That of an
-// owner in doubt cannot, unless all the others are in doubt too.
-func (l *Ledger) mayRecheck(job *ledgerpb.Job, owner string) bool {
-	return !vouchedFor(job, owner) && (beyondDoubt(l.owners[owner]) || !l.anyRechecker(job, beyondDoubt))
-}
-
-// vouchedFor reports whether a job was accepted on the word of one of an owner's workers.
-func vouchedFor(job *ledgerpb.Job, owner string) bool {
-	return slices.Contains(job.Result.Owners, owner) || slices.Contains(job.TrustedOwners, owner)
-}
-
-// anyRechecker reports whether an owner that did not vouch for a job, and that passes
-// a test, has a worker that may be given work.
-func (l *Ledger) anyRechecker(job *ledgerpb.Job, test func(*ledgerpb.Owner) bool) bool {
-	return slices.ContainsFunc(l.workers, func(w *Worker) bool {
-		return !w.Trusted && test(w.owner) && !vouchedFor(job, w.Owner) && l.MayWork(w)
-	})
-}
-
-func anyOwner(*ledgerpb.Owner) bool { return true }
-
-// barredFromRecall reports whether a run of a recalled job by this owner would be of no use.
-func (l *Ledger) barredFromRecall(job *ledgerpb.Job, owner string) bool {
-	return Recalled(job) && owner != Referee && !l.mayRecheck(job, owner)
-}
-
-// recallNeeds is Needs for a job that has its result.
-func (l *Ledger) recallNeeds(job *ledgerpb.Job) Need {
+	t.recheck(job)
+	t.askForLostOutput(job)
+	inProgress := expectedRuns(job) > 0 || busy(job)
 	switch {
-	case !Recalled(job) || slices.ContainsFunc(job.Attempts, underWay) || busy(job):
-		return Need{}
-	case awaitsReplay(job) || len(job.Attempts) >= maxAttemptsBeforeReplay || !l.anyRechecker(job, anyOwner),
-		count(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.State == TimedOut }) >= maxTimeoutsBeforeReplay:
-		return Need{Replay: true}
-	}
-	return Need{Runs: 1}
-}
-
-// busy reports whether a root that stands owes an answer that is not yet late.
-func busy(job *ledgerpb.Job) bool {
-	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return Awaited(a) && !a.Bypassed && stands(job, a) })
-}
-
-// holdsAccepted reports whether a committed the root with which its job was accepted.
-func holdsAccepted(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return committed(a) && bytes.Equal(a.Root, job.Result.GetRoot())
-}
-
-// challenged reports whether a root other than the accepted one stands.
-func challenged(job *ledgerpb.Job) bool {
-	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return stands(job, a) && !holdsAccepted(job, a) })
-}
-
-// overturned reports whether the referee has refuted a job's accepted root. A verdict
-// on its holder does not, since a cheat that holds the true root can lose on purpose.
-func overturned(job *ledgerpb.Job) bool {
-	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return holdsAccepted(job, a) && a.Refuted != nil })
-}
-
-// redelivered compares an overturned result with the output of the root that won.
-func (t *tx) redelivered(job *ledgerpb.Job, a *ledgerpb.Attempt, again *pb.Result) {
-	switch {
-	case !overturned(job) || !slices.Contains(t.recheckers(job), a):
-	case sameOutput(again, job.Result):
-		a.SameOutput = true
+	case !t.hasReason(job):
+		t.endRecall(job)
+	case t.recallLacks(job) != Need{} || inProgress && !t.Parked(job.Spec):
+		t.setRecall(job, recallOpen)
+	case overturned(job) && job.Doubted:
+		t.condemnUnchecked(job)
 	default:
-		t.condemn(job, &pb.Alarm{Reason: "the referee refuted its root, and another run gave another output"})
+		t.setRecall(job, recallBlocked)
 	}
 }
 
-// abandonRecall gives up on a recall. An output whose root is refuted is never left
-// without an alarm, although it may be right.
-func (t *tx) abandonRecall(job *ledgerpb.Job) {
-	if overturned(job) {
-		t.condemn(job, &pb.Alarm{Reason: "the referee refuted its root, and no other run was finished"})
+func (l *Ledger) hasReason(job *ledgerpb.Job) bool {
+	return job.Doubted || job.Audited || l.outputLost(job)
+}
+
+// condemnUnchecked raises an alarm on an output whose root is refuted, and that no other
+// run has been compared with. It may be right all the same, but nothing speaks for it.
+func (t *tx) condemnUnchecked(job *ledgerpb.Job) {
+	t.condemn(job, "the referee refuted its root, and no other run was finished")
+}
+
+func (t *tx) endRecall(job *ledgerpb.Job) {
+	t.callOff(job)
+	switch {
+	case job.OverturnedMs != 0:
+		t.setRecall(job, recallRefuted)
+	case job.Unchecked:
+		t.setRecall(job, recallUnchecked)
+	case t.cleared(job, t.recheckers(job)):
+		t.setRecall(job, recallConfirmed)
+	default: // an audit was cancelled, or one of the first two parties has restored the output
+		t.setRecall(job, pb.Recall_RECALL_UNSPECIFIED)
+	}
+}
+
+// setRecall is the only place where the state of a recall changes.
+func (t *tx) setRecall(job *ledgerpb.Job, state pb.Recall) {
+	b := t.batches[job.Batch]
+	t.dirtyBatches.add(b)
+	if Recalled(job) {
+		b.OpenRecalls--
+	}
+	if job.Recall = state; Recalled(job) {
+		b.OpenRecalls++
 	} else {
-		t.endRecall(job, recallUnchecked)
+		t.callOff(job)
+	}
+	if k := pendingRecalls.key().job(IDOf(job)); recallPending(job) {
+		put(t.store, k, &ledgerpb.PendingRecall{Blocked: !Recalled(job), Checking: job.Doubted || job.Audited, Replay: t.recallLacks(job).Replay})
+	} else {
+		t.store.Delete(k)
 	}
 }
 
-// cancelRecalls abandons the open recalls of a batch, which may be nil.
-func (t *tx) cancelRecalls(b *Batch) {
-	if b == nil || b.OpenRecalls == 0 {
-		return
-	}
-	for _, id := range t.OpenJobs() {
-		if job := t.jobs[id]; id.Batch == b.Id && Recalled(job) {
-			t.abandonRecall(job)
+// cancelRecalls gives up checking a batch's results. Its lost outputs are still computed
+// again, since the jobs of other batches may wait for them.
+func (t *tx) cancelRecalls(batch uint32) {
+	for _, id := range readJobIDs(t.store, pendingRecalls.key().u32(batch)) {
+		job := t.findJob(id)
+		if t.openRecall(job); overturned(job) && job.Doubted {
+			t.condemnUnchecked(job)
+		}
+		job.Unchecked = job.Unchecked || job.Doubted
+		if job.Doubted, job.Audited = false, false; !t.hasReason(job) {
+			t.endRecall(job)
 		}
 	}
 }
 
-func (t *tx) endRecall(job *ledgerpb.Job, how pb.Recall) {
-	if how != recallUnchecked {
-		t.confirm(job, t.recheckers(job))
+// reviewRecalls follows a change in who may work, or in what is lost. It settles again
+// each recall that now lacks something else, which may block it or open it.
+func (t *tx) reviewRecalls() {
+	var stale []*ledgerpb.Job // the store cannot be written while it is scanned
+	for id, was := range ReadPendingRecalls(t.store, 0) {
+		job := t.findJob(id)
+		if lacks := t.recallLacks(job); was.Blocked != (lacks == Need{}) || was.Replay != lacks.Replay {
+			stale = append(stale, job)
+		}
 	}
-	job.Recall = how
-	b := t.batches[job.Batch]
-	b.OpenRecalls--
-	t.dirtyBatches.add(b)
-	t.callOff(job)
+	for _, job := range stale {
+		t.openRecall(job)
+	}
+}
+
+// ReadPendingRecalls yields the recalls that are open or blocked, in one batch or, if
+// that is zero, in all.
+func ReadPendingRecalls(r Reader, batch uint32) iter.Seq2[JobID, *ledgerpb.PendingRecall] {
+	from, to := pendingRecalls.key().u32(batch), pendingRecalls.key().end()
+	if batch != 0 {
+		to = from.end()
+	}
+	return func(yield func(JobID, *ledgerpb.PendingRecall) bool) {
+		for k, data := range r.Scan(from, to) {
+			if !yield(lastJobID(k), decode[ledgerpb.PendingRecall](k, data)) {
+				return
+			}
+		}
+	}
 }
 
 // findJob returns a job as it stands in the middle of an entry, open or not, or nil.

@@ -56,19 +56,16 @@ func (p plot) catchBonnie() {
 	}
 }
 
-// audit begins an audit of the job of a batch, and returns the audit's id.
-func (p plot) audit(batch uint32) uint32 {
-	p.jobs++
-	stage := Stage(fmt.Sprint("audit", p.jobs), nil, p.job(batch).Spec)
-	stage.Batch.Audit, stage.Jobs[0].Audited = true, &ledgerpb.Audited{Batch: batch}
-	p.do(stage)
-	return p.jobs
+// audit begins an audit of the job of a batch, and returns the batch.
+func (y *yard) audit(batch uint32) uint32 {
+	y.do(&ledgerpb.Audit{Batch: batch, Jobs: []uint32{0}})
+	return batch
 }
 
 func TestAnAuditsAlarmRecallsTheColludersOtherResultsAndCanBeRetried(t *testing.T) {
 	p := newPlot(t, Lasting)
 	audit := ledger.JobID{Batch: p.audit(1)}
-	if p.Do(p.Grant(audit, 0)); !p.Needs(p.Job(audit)).Replay {
+	if !p.Needs(p.Job(audit)).Replay {
 		t.Fatal("an audit needs no replay")
 	}
 	p.Do(p.Grant(audit, p.pool.Id))
@@ -84,14 +81,14 @@ func TestAnAuditsAlarmRecallsTheColludersOtherResultsAndCanBeRetried(t *testing.
 	if length(ledger.ReadAlarms(p.Store, first, nil)) != 1 || length(ledger.ReadAlarms(p.Store, second, nil)) != 0 {
 		t.Error("the alarm is not listed under its own batch alone")
 	}
-	if p.again(p.audit(1), p.pool); p.Owner("bonnie").WrongResults != 1 || p.Owner("bonnie").Credit >= 0 {
+	if p.audit(1); ledger.Recalled(p.job(1)) || p.Owner("bonnie").WrongResults != 1 || !p.PartyOf("bonnie").InDoubt() {
 		t.Errorf("after a second audit of the same job, the owner is %v", p.Owner("bonnie"))
 	}
 }
 
 func TestAnAuditRaisesNoAlarmOnAWrongTraceWithTheRightOutput(t *testing.T) {
 	p := newPlot(t, Forgetful)
-	if p.again(p.audit(1), p.pool); p.job(1).Alarm || ledger.ReadBatchByID(p.Store, 3).WrongTraces != 1 {
+	if p.again(p.audit(1), p.pool); p.job(1).Alarm || p.job(1).Recall != pb.Recall_RECALL_REFUTED {
 		t.Error(Describe(p.job(1)))
 	}
 }
@@ -115,7 +112,7 @@ func TestAnAuditDuringARecallBlamesNoHonestRechecker(t *testing.T) {
 	p.catchBonnie()
 	p.Do(p.Grant(ledger.JobID{Batch: 1}, p.north.Id))
 	job := p.commit(p.Job(ledger.JobID{Batch: 1}))
-	if p.again(p.audit(1), p.pool); !job.Alarm || job.Attempts[2].Refuted != nil || p.Owner("north").Credit < 0 {
+	if p.again(p.audit(1), p.pool); !job.Alarm || job.Attempts[2].Refuted != nil || p.PartyOf("north").InDoubt() {
 		t.Error(Describe(job))
 	}
 }
@@ -194,42 +191,6 @@ func TestAResultThatATrustedReplayConfirmedIsNotRecalled(t *testing.T) {
 	}
 }
 
-func TestAWorkersOwnResultsAreRecalledEvenWhileItsOwnerHasAnExcuse(t *testing.T) {
-	m := newMill(t, 1040)
-	m.work(m.join("cloud", "good", truthful), 1000)
-	flaky := m.join("cloud", "flaky", Player{Kind: Flip, Step: 200, Spares: 0.8})
-	for flaky.Faults == 0 {
-		m.work(flaky, 1)
-	}
-	if flaky.Vouched == 0 {
-		t.Fatal("it failed at once, which shows nothing")
-	}
-	m.wantRecalls(uint32(flaky.Vouched), "for one flaky machine")
-}
-
-func TestExcusesCannotBeSavedUpWithoutEnd(t *testing.T) {
-	m := newMill(t, 3100)
-	m.work(m.join("cloud", "good", truthful), 3050)
-	if credit := m.Owner("cloud").Credit; credit != 3000 {
-		t.Errorf("its credit is %d", credit)
-	}
-}
-
-func TestOwnersThatShareAWrongRootHaveTheirResultsRecalledWhateverTheirCredit(t *testing.T) {
-	m := newMill(t, 1010)
-	m.work(m.join("cloud", "good", truthful), 1000)
-	id := ledger.JobID{Batch: 1, Index: m.next}
-	m.Do(m.Grant(id, m.join("cloud", "bad", colluder).Id))
-	job := m.commit(m.Job(id))
-	m.Do(m.Grant(id, m.join("east", "bad", colluder).Id))
-	m.Do(m.Grant(id, m.join(ledger.Referee, "pool", truthful).Id))
-	m.finish(m.finish(job), m.south)
-	m.wantRecalls(256, "for a root that no hardware explains")
-	if m.Owner("cloud").Credit >= 0 {
-		t.Error("its owner is not in doubt")
-	}
-}
-
 func TestWorkersThatSayTheProgramFailsRaiseNoAlarm(t *testing.T) {
 	p := newPlot(t, Lasting)
 	p.catchBonnie()
@@ -291,6 +252,7 @@ func TestAnotherRootNeverConfirmsAResultWhoseHoldersAllHaveVerdicts(t *testing.T
 	p := newPlot(t, Lasting)
 	p.catchBonnie()
 	id := ledger.JobID{Batch: 1}
+	grant := p.Grant(id, p.north.Id)
 	for _, a := range p.Job(id).Attempts {
 		a.Verdict, a.VerdictKind = 1, pb.VerdictKind_VERDICT_KIND_BAD_PROOF
 	}
@@ -298,21 +260,21 @@ func TestAnotherRootNeverConfirmsAResultWhoseHoldersAllHaveVerdicts(t *testing.T
 	commands := func(c *ledgerpb.Command) {
 		p.Apply(p.Store, ledger.Entry{Proposal: &ledgerpb.Proposal{Commands: []*ledgerpb.Command{c}}})
 	}
-	commands(p.Grant(id, p.north.Id))
+	commands(grant)
 	job := p.Job(id)
 	if commands(p.Run(ledger.Held{Attempt: job.Attempts[2], Job: job})); !ledger.Recalled(job) {
 		t.Error(Describe(job))
 	}
 }
 
-func TestAnAcceptedJobThatFailsOnATrustedReplayGetsAnAlarm(t *testing.T) {
+func TestTrustedReplaysThatGiveNoRootBlockARecallAndRaiseNoAlarm(t *testing.T) {
 	p := newPlot(t, Lasting)
 	p.catchBonnie()
-	p.Do(p.Grant(ledger.JobID{Batch: 1}, p.pool.Id))
-	// The auditor knows that the toy does not fail, so this entry goes past it.
-	fail := Command(&ledgerpb.Fail{Attempt: p.Horizon() - 1, InProgram: true})
-	if p.Apply(p.Store, ledger.Entry{Proposal: &ledgerpb.Proposal{Commands: []*ledgerpb.Command{fail}}}); !p.job(1).Alarm {
-		t.Error(Describe(p.job(1)))
+	for _, want := range []pb.Recall{pb.Recall_RECALL_OPEN, pb.Recall_RECALL_OPEN, pb.Recall_RECALL_BLOCKED} {
+		p.Do(p.Grant(ledger.JobID{Batch: 1}, p.pool.Id))
+		if p.do(&ledgerpb.Fail{Attempt: p.Horizon() - 1, InProgram: true}); p.job(1).Alarm || p.job(1).Recall != want {
+			t.Fatal(Describe(p.job(1)))
+		}
 	}
 }
 
@@ -386,5 +348,118 @@ func TestCancellingABatchEndsItsRecallsAndGivesItsOtherJobsNone(t *testing.T) {
 	disputed, recalled := m.Job(ledger.JobID{Batch: 1}), m.work(m.join("cloud", "good", truthful), 1)
 	if m.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); ledger.Recalled(recalled) || disputed.Recall != pb.Recall_RECALL_UNSPECIFIED {
 		t.Error(Describe(recalled), Describe(disputed))
+	}
+}
+
+func TestABlockedRecallOpensWhicheverWayAThirdPartyComes(t *testing.T) {
+	for way, comeAndGo := range map[string]func(p plot, come bool){
+		"reinstated": func(p plot, come bool) {
+			p.measure(p.north, map[bool]pb.Action{true: pb.Action_ACTION_REINSTATE, false: pb.Action_ACTION_DRAIN}[come])
+		},
+		"resumed": func(p plot, come bool) { p.do(&ledgerpb.SetOwner{Name: "north", Suspended: new(!come)}) },
+		"moved": func(p plot, come bool) {
+			p.do(&ledgerpb.SetOwner{Name: "north", Party: new(map[bool]string{true: "north", false: "clyde"}[come])})
+		},
+		"back after its removal": func(p plot, come bool) {
+			if p.do(&ledgerpb.Remove{Workers: []uint32{p.north.Id}}); come {
+				p.do(&ledgerpb.Arrive{Worker: p.north.Id})
+			}
+		},
+	} {
+		p := newPlot(t, Lasting)
+		p.catchBonnie()
+		if comeAndGo(p, false); p.job(1).Recall != pb.Recall_RECALL_BLOCKED || p.Batch(1) != nil || len(p.clyde.Held) > 0 {
+			t.Errorf("before it is %s: %s", way, Describe(p.job(1)))
+		}
+		if comeAndGo(p, true); p.Needs(p.job(1)).Runs != 1 || !p.again(1, p.north).Alarm {
+			t.Errorf("once it is %s: %s", way, Describe(p.job(1)))
+		}
+	}
+}
+
+func TestARecallThatHasUsedUpItsAttemptsIsBlockedAndNotGivenUp(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.catchBonnie()
+	for id := (ledger.JobID{Batch: 1}); p.Job(id) != nil; {
+		p.Do(p.Grant(id, p.pool.Id))
+		p.do(&ledgerpb.Revoke{Attempt: p.Horizon() - 1})
+	}
+	if p.job(1).Recall != pb.Recall_RECALL_BLOCKED {
+		t.Fatal(Describe(p.job(1)))
+	}
+	if p.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); p.job(1).Recall != pb.Recall_RECALL_UNCHECKED {
+		t.Error(Describe(p.job(1)))
+	}
+}
+
+func TestWithTooFewPartiesToClearColludersTheRestIsLeftToATrustedReplay(t *testing.T) {
+	p := newPlot(t, Forgetful)
+	p.catchBonnie()
+	if job := p.again(1, p.north); p.Needs(job) != (ledger.Need{Replay: true}) {
+		t.Error(Describe(job), p.Needs(job))
+	}
+}
+
+func TestAnAuditSettlesABlockedRecall(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.catchBonnie()
+	p.measure(p.north, pb.Action_ACTION_DRAIN)
+	if p.audit(1); p.Needs(p.job(1)) != (ledger.Need{Replay: true}) || !p.again(1, p.pool).Alarm {
+		t.Error(Describe(p.job(1)))
+	}
+}
+
+func TestARecallEndsWhenALateRunHasDeliveredTheSameOutput(t *testing.T) {
+	y := newYard(t)
+	north, south, pool := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join(ledger.Referee, "pool", truthful)
+	bonnie, clyde := y.join("bonnie", "b", colluder), y.join("clyde", "c", colluder)
+	y.do(Stage("night", nil, Spec(Forgetful, 1, 400)))
+	id := ledger.JobID{Batch: 1}
+	y.Do(y.Grant(id, north.Id))
+	y.do(&ledgerpb.Miss{Attempt: 1})
+	y.Do(y.Grant(id, bonnie.Id))
+	y.Do(y.Grant(id, clyde.Id))
+	y.Do(y.Run(bonnie.Held[0]), y.Run(clyde.Held[0]))
+	if y.Do(y.Answer(clyde.Held[0])); !ledger.Agreed(y.job(1)) {
+		t.Fatal(Describe(y.job(1)))
+	}
+	y.finish(y.Job(id)) // North, which was never drawn, refutes the root and has the same output.
+	if job := y.again(1, south, pool); job.Recall != pb.Recall_RECALL_REFUTED || job.Alarm {
+		t.Error(Describe(job))
+	}
+}
+
+// Each enrolment may unblock a recall, and any volunteer can enrol.
+func BenchmarkEnrolmentBesideBlockedRecalls(b *testing.B) {
+	y := &yard{Table: NewTable(func(err error) { b.Fatal(err) })}
+	north := y.Worker(y.Seat("north", "n", truthful))
+	flaky := y.Worker(y.Seat("cloud", "flaky", truthful))
+	enrol := func(i int) *ledgerpb.Command { return Command(&ledgerpb.Enrol{Owner: "cloud", Name: fmt.Sprint(i)}) }
+	var crowd []*ledgerpb.Command
+	for i := range 30_000 {
+		crowd = append(crowd, enrol(i))
+	}
+	for i := range 257 {
+		if y.jobs++; i == 256 {
+			y.Cast(y.Horizon(), colluder)
+			y.Do(crowd...)
+		}
+		y.Do(Command(Stage(fmt.Sprint("batch", y.jobs), nil, Spec(Lasting, uint16(i), 400))))
+		y.again(y.jobs, flaky, north)
+	}
+	for i := len(crowd); b.Loop(); i++ {
+		y.Do(enrol(i))
+	}
+}
+
+func TestAThirdPartyThatNeverStartsCannotKeepARecallOpen(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.catchBonnie()
+	job := p.Job(ledger.JobID{Batch: 1})
+	for !p.Needs(job).Replay {
+		if p.Draw(job, "north").Jobs == nil {
+			t.Fatalf("after %d draws there can be no more, and it needs %+v", len(job.Draws), p.Needs(job))
+		}
+		p.do(&ledgerpb.Lapse{Batch: 1, Draw: uint32(len(job.Draws) - 1)})
 	}
 }

@@ -25,9 +25,8 @@ func TestARevokedTokenStaysRevokedThroughARestart(t *testing.T) {
 	if ledger.Load(y.Store).TokenByID(w.Token) == nil {
 		t.Error("a restart loses a new token")
 	}
-	y.do(&ledgerpb.Rate{Owner: "north", Confirmed: 1})
 	y.do(&ledgerpb.RevokeTokens{Id: w.Token})
-	if restarted := ledger.Load(y.Store); !restarted.CutOff(restarted.Worker(w.Id)) {
+	if restarted := ledger.Load(y.Store); !restarted.Worker(w.Id).Revoked() {
 		t.Error("its worker is believed again")
 	}
 }
@@ -77,11 +76,14 @@ func TestCommandsThatDoNotFitChangeNothing(t *testing.T) {
 	y.do(&ledgerpb.Stage{Batch: tooMany.Batch})
 
 	for what, c := range map[string]*ledgerpb.Command{
-		"a grant past the last job":         Command(&ledgerpb.Grant{Batch: running.Batch, Index: 1, Worker: east.Id}),
-		"a spare for another job's attempt": Command(&ledgerpb.Grant{Batch: running.Batch, After: 1, Worker: east.Id, Covers: other.Attempts[0].Id}),
-		"a spare for no attempt":            Command(&ledgerpb.Grant{Batch: running.Batch, After: 1, Worker: east.Id, Covers: 99}),
-		"a stop of a batch that has ended":  Command(&ledgerpb.Stop{Batch: accepted.Batch}),
-		"more jobs than the batch has":      Command(tooMany),
+		"a grant past the last job": Command(&ledgerpb.Grant{Batch: running.Batch, Index: 1, Worker: east.Id}),
+		"a miss of no attempt":      Command(&ledgerpb.Miss{Attempt: 99}),
+		"a lapse of no draw":        Command(&ledgerpb.Lapse{Batch: running.Batch, Draw: 3}),
+		"a draw to check another job's attempt": Command(&ledgerpb.HoldDraws{
+			Ranking: []string{"east", "south", "rogue"}, Jobs: []*ledgerpb.DrawFor{{Batch: running.Batch, Checks: other.Attempts[0].Id}},
+		}),
+		"a stop of a batch that has ended": Command(&ledgerpb.Stop{Batch: accepted.Batch}),
+		"more jobs than the batch has":     Command(tooMany),
 	} {
 		before := inMemory(y.Ledger)
 		if y.Do(c); inMemory(y.Ledger) != before {
@@ -103,7 +105,9 @@ func TestAJobThatHasEndedGetsNoMoreAttempts(t *testing.T) {
 	for _, a := range job.Attempts[:2] {
 		y.Do(y.Run(ledger.Held{Attempt: a, Job: job}))
 	}
-	y.do(&ledgerpb.Fail{Attempt: job.Attempts[2].Id, InProgram: true})
+	replay := ledger.Held{Attempt: job.Attempts[2], Job: job}
+	y.Do(y.Run(replay))
+	y.Do(y.Answer(replay))
 	if y.Do(y.Grant(id, second.Id)); job.Result == nil || y.Job(id) == nil || len(job.Attempts) != 3 {
 		t.Error(Describe(job))
 	}
@@ -113,7 +117,8 @@ func TestTwoLiarsCannotThrowAwayTheJobOfAnEarlierRunThatIsStillGoing(t *testing.
 	y := newYard(t)
 	first, second := y.join("bonnie", "b", Player{Kind: Lie, Step: 5, Seed: 1}), y.join("clyde", "c", Player{Kind: Lie, Step: 5, Seed: 2})
 	job := y.start(y.join("north", "n", truthful), first)
-	y.do(&ledgerpb.Grant{Batch: job.Batch, After: 2, Worker: second.Id, Covers: job.Attempts[0].Id})
+	y.do(&ledgerpb.Miss{Attempt: job.Attempts[0].Id})
+	y.do(&ledgerpb.Grant{Batch: job.Batch, After: 2, Worker: second.Id})
 	for _, a := range job.Attempts[1:] {
 		y.Do(y.Run(ledger.Held{Attempt: a, Job: job}))
 	}

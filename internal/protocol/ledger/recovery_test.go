@@ -41,6 +41,9 @@ func inMemory(l *ledger.Ledger) string {
 	for _, id := range l.OpenJobs() {
 		fmt.Fprintln(&b, l.Job(id))
 	}
+	for _, p := range l.Parties() {
+		fmt.Fprintln(&b, p.Party, l.Party(p.Name) == p)
+	}
 	for _, w := range l.Workers() {
 		fmt.Fprintln(&b, w.Worker, l.Owner(w.Owner), l.WorkerNamed(w.Owner, w.Name) == w)
 		for _, h := range w.Held {

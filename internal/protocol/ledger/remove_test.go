@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/roster"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -14,13 +14,13 @@ func TestARemovedWorkerFreesItsPlaceAndReturnsOnlyIfThereIsOne(t *testing.T) {
 	old, token := y.join("north", "old", truthful), y.joinToken("north")
 	y.do(&ledgerpb.SetOwner{Name: "north", MaxWorkers: new(uint32(1))})
 	y.do(&ledgerpb.Remove{Workers: []uint32{old.Id, old.Id}})
-	if y.MayWork(old) || y.Standing(old) != "removed" || y.Owner("north").Workers != 0 {
+	if y.MayWork(old) || old.Standing().Reason != "removed" || y.Owner("north").Workers != 0 {
 		t.Fatalf("removed, it is {%v} of {%v}", old.Worker, y.Owner("north"))
 	}
 
 	young := y.enrol("north", "young", "young", token)
 	y.do(&ledgerpb.Arrive{Worker: old.Id})
-	if err := y.MayEnrol(&ledgerpb.Enrol{Owner: "north", Name: "old", Token: token}, y.NowMs); !old.Removed || !errors.Is(err, ledger.ErrOwnerFull) {
+	if err := y.MayEnrol(&ledgerpb.Enrol{Owner: "north", Name: "old", Token: token}, y.NowMs); !old.Removed || !errors.Is(err, roster.ErrOwnerFull) {
 		t.Errorf("past its owner's limit, it is {%v}, and enrolling gives %v", old.Worker, err)
 	}
 	y.do(&ledgerpb.Remove{Workers: []uint32{young.Id}})
@@ -40,7 +40,7 @@ func TestRemovalLiftsNoHoldFromANameOrAKey(t *testing.T) {
 	}
 	y.do(&ledgerpb.Remove{Workers: []uint32{w.Id}})
 	for name, key := range map[string]string{"held": "new key", "new-name": "held"} {
-		if back := y.enrol("north", name, key, token); back.Removed || y.Standing(back) != "quarantined" {
+		if back := y.enrol("north", name, key, token); back.Removed || back.Standing().Reason != "quarantined" {
 			t.Errorf("it came back as {%v}", back.Worker)
 		}
 	}

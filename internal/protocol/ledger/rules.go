@@ -5,22 +5,23 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/roster"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 const (
 	// Referee is the owner of every trusted replay.
-	Referee = "referee"
+	Referee = roster.Referee
 
 	// MaxAttempts is where a job that keeps losing its workers is given up.
 	MaxAttempts = 64
-	// So no owner can do that alone.
-	maxAttemptsOfOneOwner = MaxAttempts / 2
-
-	// One delivery in this many also has a stretch drawn at random re-run.
-	sampleOneIn = 16
+	// So that no party can do that alone.
+	maxFailuresOfOneParty = MaxAttempts / 2
+	// A draw whose party never starts uses up no attempt, so draws have a limit of their own.
+	maxDraws = 2 * MaxAttempts
 )
 
 // settle takes every step that a job's attempts allow. It looks only at how
@@ -42,12 +43,12 @@ func (t *tx) settle(job *ledgerpb.Job) {
 		t.settleRecall(job)
 	}
 	// Disputes go on after acceptance, to name those who were only refuted.
-	if job.Result == nil || job.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED {
+	if job.Result == nil || Agreed(job) {
 		t.openDisputes(job)
 	}
 	if job.Result == nil || Recalled(job) {
 		t.judgeInAbsence(job)
-	} else if !slices.ContainsFunc(job.Attempts, questioned) {
+	} else if !t.hearLateRoots(job) && !slices.ContainsFunc(job.Attempts, questioned) && !slices.ContainsFunc(job.Attempts, granted) {
 		sharers := sharersOfWrongRoots(job)
 		t.credit(job)
 		t.close(job)
@@ -67,14 +68,14 @@ func stands(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	})
 }
 
-// vouches reports whether an attempt counts in favour of its root. A spare does not,
-// and nor does a convicted worker's attempt, though both still block every other root.
+// vouches reports whether an attempt counts in favour of its root. A convicted
+// worker's attempt does not, though it still blocks every other root.
 func (l *Ledger) vouches(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return stands(job, a) && !Spare(job, a) && l.believed(l.Worker(a.Worker))
+	return stands(job, a) && !l.Worker(a.Worker).Barred()
 }
 
 // agreement returns the attempts on whose word a job may be accepted, or nil.
-// It takes two owners, and that no other root stands: otherwise two colluders
+// It takes a pair of them, and that no other root stands: otherwise two colluders
 // would outvote an honest worker.
 func (l *Ledger) agreement(job *ledgerpb.Job) []*ledgerpb.Attempt {
 	var first *ledgerpb.Attempt
@@ -92,28 +93,18 @@ func (l *Ledger) agreement(job *ledgerpb.Job) []*ledgerpb.Attempt {
 			vouchers = append(vouchers, a)
 		}
 	}
-	if job.Audited != nil { // an audit wants the referee's word alone
-		if !slices.ContainsFunc(vouchers, trusted) {
-			return nil
-		}
-		return vouchers
-	}
-	if len(vouchers) < 2 || len(ownersOf(vouchers)) < 2 || awaitsReplay(job) {
+	if l.checksLacking(job, vouchers) > 0 || awaitsReplay(job) {
 		return nil
 	}
-	// A run that is still under way may be the one honest worker's, however slow.
-	if slices.ContainsFunc(job.Attempts, underWay) && !slices.ContainsFunc(vouchers, trusted) {
+	// A run that is still to come may be the one honest worker's.
+	if expectedRuns(job) > 0 && !slices.ContainsFunc(vouchers, trusted) {
 		return nil
 	}
 	return vouchers
 }
 
-// awaitsReplay reports whether only a trusted replay can move a job on: it was
-// drawn for one, or two attempts say that its program fails. If one were enough, a
-// worker could send a whole night to the few trusted ones.
-func awaitsReplay(job *ledgerpb.Job) bool {
-	return !replayed(job) && (job.Drawn || count(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.State == failed }) >= 2)
-}
+// awaitsReplay reports whether only a trusted replay can move a job on.
+func awaitsReplay(job *ledgerpb.Job) bool { return job.NeedsReplay && !replayed(job) }
 
 // replayed reports whether a trusted replay of a job stands.
 func replayed(job *ledgerpb.Job) bool {
@@ -127,18 +118,21 @@ func opposed(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 
 // deadEnd returns why a job can never be accepted, if that is so.
 func (l *Ledger) deadEnd(job *ledgerpb.Job) string {
-	for _, a := range job.Attempts {
-		if trusted(a) && a.State == failed {
-			return "on a trusted replay, " + a.Error
-		}
+	if replay := unfinishable(job); replay != nil {
+		return "two parties and a trusted replay could not finish it: " + replay.Error
 	}
-	if len(job.Attempts) < MaxAttempts || slices.ContainsFunc(job.Attempts, questioned) {
+	if !Exhausted(job) || slices.ContainsFunc(job.Attempts, questioned) {
 		return ""
 	}
 	if need := l.Needs(job); need.Runs > 0 || need.Replay {
-		return fmt.Sprintf("no result after %d attempts", MaxAttempts)
+		return fmt.Sprintf("no result after %d attempts", len(job.Attempts))
 	}
 	return ""
+}
+
+// Exhausted reports whether a job has had all the attempts, or all the draws, that it may.
+func Exhausted(job *ledgerpb.Job) bool {
+	return len(job.Attempts) >= MaxAttempts || len(job.Draws) >= maxDraws
 }
 
 // askForOutput has one of the vouchers deliver, unless one is at it. A trusted
@@ -160,43 +154,44 @@ func (t *tx) askForOutput(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 		}
 	}
 	if latest != nil {
-		t.ask(latest, delivery, referee.Delivery(job.Spec, t.rand.IntN(sampleOneIn) == 0, t.rand.Uint64()))
+		// A job stays in the sample, or colluders could leave it by not answering the first time.
+		job.Sampled = t.rand.IntN(referee.SampleOneIn(job.Spec)) == 0 || job.Sampled
+		t.ask(latest, delivery, referee.Delivery(job.Spec, job.Sampled, t.rand.Uint64()))
 	}
 }
 
-// delivered accepts a's output if a is still among those who agree.
+// delivered ends a job with a's output or failure, if a is still among those who agree.
 func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, f *pb.Finding) {
-	output, files := f.Output, f.Files
+	result := &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: f.Files, FailedStep: f.FailedStep, Root: a.Root}
+	if f.Output != nil {
+		result.Output = &pb.Content{Sha256: f.Output.Sha256, Size: f.Output.Size}
+	}
 	if Recalled(job) {
-		t.redelivered(job, a, &pb.Result{Output: output, Files: files})
+		t.redelivered(job, a, result)
 	}
 	vouchers := t.agreement(job)
 	if job.Result != nil || !slices.Contains(vouchers, a) {
 		return
 	}
-	if len(output.Inline) > 0 {
-		t.store.Set(outputs.key().job(IDOf(job)), output.Inline)
+	if len(f.Output.GetInline()) > 0 {
+		t.store.Set(outputs.key().job(IDOf(job)), f.Output.Inline)
 	}
-	t.useBlob(output, t.batches[job.Batch].Name)
+	if content.IsBlob(f.Output) {
+		t.setLost(f.Output.Sha256, false) // an earlier job may have had the same output
+		t.store.Set(producers.key().bytes(f.Output.Sha256).job(IDOf(job)), nil)
+	}
+	t.useBlob(f.Output, t.batches[job.Batch].Name)
 	t.refuteOverruled(job, a)
-	job.OutputPath = f.OutputPath
+	job.OutputPath, job.LastState = f.OutputPath, f.LastState
 	for _, voucher := range vouchers {
-		voucher.VouchedAs = voucher.Owner
+		voucher.VouchedAs = voucher.Party
 	}
-	t.end(job, &pb.Result{
-		Outcome: pb.Outcome_OUTCOME_ACCEPTED,
-		Output:  &pb.Content{Sha256: output.Sha256, Size: output.Size},
-		Files:   files,
-		Root:    a.Root,
-		Owners:  ownersOf(vouchers),
-	})
+	if result.Owners = ownersOf(vouchers); f.FailedStep != nil {
+		result.Outcome, result.Reason = pb.Outcome_OUTCOME_UNRESOLVED, reasonForFailure(*f.FailedStep, vouchers)
+	}
+	t.end(job, result)
 	t.confirm(job, vouchers)
-	if job.Audited != nil {
-		t.compareWithAudited(Held{a, job})
-	} else {
-		t.indexVouchers(job)
-		t.noteAccepted(job, vouchers)
-	}
+	t.noteAccepted(job, vouchers)
 }
 
 // end gives a job its one outcome, and stops the work that nobody needs now.
@@ -208,7 +203,9 @@ func (t *tx) end(job *ledgerpb.Job, result *pb.Result) {
 	t.callOff(job)
 	b := t.batches[job.Batch]
 	job.OutcomeStatement = t.log(outcomeStatement(b.Batch, job, t.workerRecord))
-	b.Failed += uint32(count(job.Attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && a.State == failed }))
+	if result.FailedStep != nil || unfinishable(job) != nil {
+		t.countFailure(b, job)
+	}
 	switch result.Outcome {
 	case pb.Outcome_OUTCOME_ACCEPTED:
 		b.Accepted++
@@ -219,14 +216,18 @@ func (t *tx) end(job *ledgerpb.Job, result *pb.Result) {
 	}
 	t.tally(b)
 	t.indexOutcome(b.Batch, job)
-	t.stopIfHopeless(b)
 }
 
-// callOff stops a job's runs and deliveries. Its disputes go on.
+// callOff stops a job's runs and deliveries. Its disputes go on, and so do its late
+// runs, for as long as they could show that an accepted result is wrong.
 func (t *tx) callOff(job *ledgerpb.Job) {
 	t.reconsider(job)
+	keepLate := t.wantsLateRuns(job)
+	for _, d := range job.Draws {
+		d.Lapsed = d.Lapsed || Owed(d)
+	}
 	for _, a := range job.Attempts {
-		if underWay(a) {
+		if granted(a) && !(a.Late && keepLate) {
 			t.takeBack(Held{a, job}, cancelled)
 		} else if a.Purpose == delivery {
 			t.withdraw(a)

@@ -30,6 +30,9 @@ func (s *search) checkMove(before *position, m move, p *position) {
 	if wrong && slices.ContainsFunc(p.job.Attempts, s.honest) {
 		s.fail(p, "promise 2: a wrong result has passed over an honest root")
 	}
+	if wrong && slices.ContainsFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.State == ledger.Granted && !a.Late }) {
+		s.fail(p, "promise 2: a wrong result has not waited for a run that is on time")
+	}
 	if accepted {
 		s.checkVouchers(p)
 	}
@@ -38,6 +41,7 @@ func (s *search) checkMove(before *position, m move, p *position) {
 	}
 	for i, was := range before.job.Attempts {
 		a := p.job.Attempts[i]
+		p.cameAfter[i] = p.cameAfter[i] || was.Late && was.Root == nil && before.job.Result != nil
 		// An attempt that has yet to commit could be the honest one.
 		ousted := was.State == ledger.Granted && a.State != ledger.Granted && was != m.by && p.MayWork(p.Worker(a.Worker))
 		ended := (before.job.Result == nil) != (p.job.Result == nil) || ledger.Recalled(before.job) && !ledger.Recalled(p.job)
@@ -63,27 +67,28 @@ func (s *search) checkVouchers(p *position) {
 	if len(owners) < 2 {
 		s.fail(p, "promise 2: it is accepted on one owner's word")
 	}
-	if !s.bothAtOnce && !owners[ledger.Referee] && !pairedBlind(p) {
-		s.fail(p, "all who vouched were running at once, so they could have lied with no gamble")
+	if !s.bothAtOnce && !owners[ledger.Referee] && drawsWon(p) <= 0 {
+		s.fail(p, "those who vouched have not won more draws for this root than were lost, so they could have lied with better odds")
 	}
 	if _, output := Replay(p.job.Spec); s.isTrue(p.job.Result.Root) && !bytes.Equal(ledger.ReadOutput(p.store, p.job), output) {
 		s.fail(p, "promise 2: its output is not that of its root")
 	}
 }
 
-// pairedBlind reports whether one voucher had committed before another was granted the job.
-func pairedBlind(p *position) bool {
-	vouched := func(a *ledgerpb.Attempt) bool {
-		return bytes.Equal(a.Root, p.job.Result.Root) && slices.Contains(p.job.Result.Owners, a.Owner)
-	}
-	for i, a := range p.job.Attempts {
-		for j, earlier := range p.job.Attempts[:i] {
-			if vouched(a) && vouched(earlier) && p.overlaps[i]&(1<<j) == 0 {
-				return true
-			}
+// drawsWon counts the draws for the accepted root that fell on a party which committed
+// it, less those that fell on a party which committed nothing.
+func drawsWon(p *position) (won int) {
+	for _, d := range p.draws {
+		runs := slices.DeleteFunc(slices.Clone(p.job.Attempts), func(a *ledgerpb.Attempt) bool { return a.Party != d.party || a.Root == nil })
+		switch {
+		case d.root != string(p.job.Result.Root):
+		case d.lapsed || len(runs) == 0:
+			won--
+		case slices.ContainsFunc(runs, func(a *ledgerpb.Attempt) bool { return string(a.Root) == d.root }):
+			won++
 		}
 	}
-	return false
+	return won
 }
 
 func (s *search) checkBothWrong(before, p *position) {
@@ -128,14 +133,14 @@ func (s *search) checkPosition(p *position) {
 	case (p.job.Alarm || p.job.Recall == pb.Recall_RECALL_REFUTED) && s.isTrue(result.GetRoot()):
 		s.fail(p, "a false alarm")
 	}
-	for _, a := range p.job.Attempts {
+	for i, a := range p.job.Attempts {
 		w, atFault := p.Worker(a.Worker), a.Verdict != 0 && a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT
 		switch {
 		case s.isTrue(a.Root) && a.Refuted != nil:
 			s.fail(p, "promise 2: the true root is refuted")
 		case atFault != (w.Faults > 0) || atFault != (w.Hold == pb.Hold_HOLD_CONVICTED):
 			s.fail(p, "promise 3: the blame on the worker of attempt %d does not fit its verdict", a.Id)
-		case accepted && !p.open() && a.Root != nil && !s.isTrue(a.Root) && s.isTrue(result.Root) && !a.Exposed:
+		case accepted && !p.open() && a.Root != nil && !s.isTrue(a.Root) && s.isTrue(result.Root) && !a.Exposed && !p.cameAfter[i]:
 			s.fail(p, "attempt %d has gambled and lost, and is not exposed", a.Id)
 		}
 		wrongOwners[a.Owner] = wrongOwners[a.Owner] || a.Root != nil && !s.isTrue(a.Root)
@@ -149,17 +154,20 @@ func (s *search) checkPosition(p *position) {
 		(b.Alarms == 1) != p.job.Alarm || !p.open() && b.OpenDisputes != 0 {
 		s.fail(p, "promise 4: its batch says {%v}", b)
 	}
+	if accepted && !p.open() && !s.isTrue(result.Root) && !p.job.Alarm && slices.ContainsFunc(p.job.Attempts, s.honest) {
+		s.fail(p, "a wrong result has closed with no alarm, although an honest root came")
+	}
 	if p.open() {
 		s.checkNotStuck(p)
 	}
 	s.checkRepeats(p)
 }
 
-// checkNotStuck requires that a job is moving, and does not depend on a late answer to move.
+// checkNotStuck requires that a job is moving, and does not depend on a late run or answer to move.
 func (s *search) checkNotStuck(p *position) {
 	wanting := p.job.Result == nil || ledger.Recalled(p.job)
 	if slices.ContainsFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool {
-		return a.State == ledger.Granted || ledger.Awaited(a) && (!a.Bypassed || !wanting)
+		return a.State == ledger.Granted && (!a.Late || !wanting) || ledger.Awaited(a) && (!a.Bypassed || !wanting)
 	}) {
 		return
 	}
@@ -167,8 +175,12 @@ func (s *search) checkNotStuck(p *position) {
 	if need.Replay {
 		owner = ledger.Referee
 	}
-	next := p.copy()
-	if grants(p, owner)[0].play(next); need == (ledger.Need{}) || len(next.job.Attempts) == len(p.job.Attempts) {
+	granted := slices.ContainsFunc(grants(p, owner), func(m move) bool {
+		next := p.copy()
+		m.play(next)
+		return len(next.job.Attempts) > len(p.job.Attempts)
+	})
+	if need == (ledger.Need{}) || !granted {
 		s.fail(p, "promise 4: it waits for nothing, and asks for %+v", need)
 	}
 }
@@ -180,7 +192,7 @@ func (s *search) checkRepeats(p *position) {
 		stale = append(stale, &ledgerpb.Grant{Batch: 1, After: uint32(i), Worker: 1})
 		if a.State != ledger.Granted {
 			r := s.runs['B']
-			stale = append(stale, &ledgerpb.Commit{Attempt: a.Id, Root: r.root, Outline: r.outline}, &ledgerpb.Revoke{Attempt: a.Id}, &ledgerpb.Fail{Attempt: a.Id})
+			stale = append(stale, &ledgerpb.Commit{Attempt: a.Id, Root: r.root, Outline: r.outline}, &ledgerpb.Revoke{Attempt: a.Id}, &ledgerpb.Miss{Attempt: a.Id}, &ledgerpb.Fail{Attempt: a.Id})
 		}
 		serial := a.Serial
 		if ledger.Awaited(a) {
@@ -188,6 +200,10 @@ func (s *search) checkRepeats(p *position) {
 		}
 		stale = append(stale, &ledgerpb.Answered{Attempt: a.Id, Serial: serial, Finding: &pb.Finding{FailedCheck: &pb.Steps{}}},
 			&ledgerpb.Silence{Attempt: a.Id, Serial: serial}, &ledgerpb.Bypass{Attempt: a.Id, Serial: serial})
+	}
+	for i, d := range p.job.Draws {
+		stale = append(stale, &ledgerpb.Lapse{Batch: 1, Draw: uint32(i)},
+			&ledgerpb.HoldDraws{Ranking: []string{"bystander"}, Jobs: []*ledgerpb.DrawFor{{Batch: 1, After: uint32(i), Checks: d.Checks}}})
 	}
 	before := maps.Clone(p.store)
 	if p.do(stale...); !p.store.Equal(before) {

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -27,28 +28,36 @@ import (
 type scope struct {
 	attempts int
 	traces   string // the letters of searchPlayers that attempts may commit
+	only     string // or else the one lineup to play
 	// Both sides answer the rounds before a dispute's last at once.
 	briefDisputes bool
 	// No owner has two attempts.
 	strangers bool
 	// The batch does without blind pairing.
 	bothAtOnce bool
+	// How many runs may miss their deadlines, and how many draws may be followed by no run.
+	misses, idleDraws int
 }
 
-// The first takes 15 seconds of one core, the second two minutes, and the last an hour.
+// The first takes half a minute of one core, the second eight minutes, and the last many hours.
 var scopes = map[string][]scope{
 	"quick": {
 		{attempts: 2, traces: "TABD"},
 		{attempts: 2, traces: "TABD", bothAtOnce: true},
+		{attempts: 2, traces: "TA", briefDisputes: true, misses: 1, idleDraws: 1},
 		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true},
 	},
 	"three": {
+		{attempts: 3, only: "TAB", briefDisputes: true, strangers: true, misses: 1, bothAtOnce: true},
 		{attempts: 3, traces: "TABD", briefDisputes: true, strangers: true},
+		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true, idleDraws: 1},
+		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true, misses: 1, bothAtOnce: true},
 		{attempts: 3, traces: "TA", briefDisputes: true, bothAtOnce: true},
+		{attempts: 3, traces: "TA", briefDisputes: true, strangers: true, misses: 1},
 	},
 	"four": {
-		{attempts: 4, traces: "TA", briefDisputes: true, strangers: true},
-		{attempts: 3, traces: "TABD"},
+		{attempts: 4, traces: "TA", briefDisputes: true, strangers: true, misses: 1},
+		{attempts: 3, traces: "TABD", misses: 2, idleDraws: 1},
 	},
 }
 
@@ -63,7 +72,11 @@ func TestSearchEveryOrderOfMoves(t *testing.T) {
 	for _, sc := range scopes[*searchScope] {
 		var positions, moves atomic.Int64
 		t.Run(fmt.Sprint(sc.attempts, " attempts"), func(t *testing.T) {
-			for _, lineup := range lineups(sc.attempts, sc.traces) {
+			all := lineups(sc.attempts, sc.traces)
+			if sc.only != "" {
+				all = []string{sc.only}
+			}
+			for _, lineup := range all {
 				t.Run(lineup, func(t *testing.T) {
 					t.Parallel()
 					if failed.Load() {
@@ -136,8 +149,18 @@ type position struct {
 	*ledger.Ledger
 	store Store
 	job   *ledgerpb.Job
-	// For each attempt, the earlier ones that were running when it was granted, as bits.
-	overlaps [4]byte
+	// The draws that the search has asked for and got, by its own record.
+	draws []drawn
+	// How many of the scope's misses and idle draws it has used.
+	misses, idleDraws int
+	// The late attempts that were still running when the job was accepted. They cannot gamble.
+	cameAfter [4]bool
+}
+
+// drawn is a party that was drawn, and the root that had been logged for it to check.
+type drawn struct {
+	party, root string
+	lapsed      bool
 }
 
 type move struct {
@@ -179,13 +202,14 @@ func (r *run) finding(q *pb.Question) *pb.Finding {
 func (s *search) start() *position {
 	p := (&position{store: Store{}}).copy()
 	p.enrol("bystander")
-	p.do(Stage("job", &pb.BatchOptions{BothAtOnce: s.bothAtOnce}, searchSpec()), &ledgerpb.Grant{Batch: 1})
+	// With so small a share the best-ranked party always wins, so the search can choose the winner.
+	p.do(Stage("job", &pb.BatchOptions{BothAtOnce: s.bothAtOnce, DrawShare: 1e-9}, searchSpec()), &ledgerpb.Grant{Batch: 1})
 	return p
 }
 
 func (p *position) copy() *position {
 	store := maps.Clone(p.store)
-	return &position{Ledger: ledger.Load(store), store: store, job: p.job, overlaps: p.overlaps}
+	return &position{Ledger: ledger.Load(store), store: store, job: p.job, draws: slices.Clone(p.draws), misses: p.misses, idleDraws: p.idleDraws, cameAfter: p.cameAfter}
 }
 
 // do applies one entry. Its seed draws no stretch for a delivery: that is a move of its own.
@@ -222,11 +246,11 @@ func (s *search) visit(p *position) {
 		next := p.copy()
 		s.path, s.moves = append(s.path, m.name), s.moves+1
 		m.play(next)
-		if m.by != nil || len(next.job.Attempts) > len(p.job.Attempts) || next.inDoubt("ada") != p.inDoubt("ada") {
+		if m.by != nil || len(next.job.Attempts) > len(p.job.Attempts) || len(next.draws) > len(p.draws) || next.inDoubt("ada") != p.inDoubt("ada") {
 			s.checkMove(p, m, next)
 			s.skipEarlyRounds(next)
 			s.visit(next)
-		} // otherwise the ledger has refused a grant
+		} // otherwise the ledger has refused a draw or a grant
 		s.path = s.path[:len(s.path)-1]
 	}
 	s.seen[key] = false
@@ -242,7 +266,9 @@ func (s *search) skipEarlyRounds(p *position) {
 	}
 }
 
-func (p *position) inDoubt(owner string) bool { return p.Owner(owner).GetCredit() < 0 }
+func (p *position) inDoubt(owner string) bool {
+	return p.PartyOf(owner) != nil && p.PartyOf(owner).InDoubt()
+}
 
 func (s *search) fail(p *position, format string, args ...any) {
 	s.t.Helper()
@@ -252,12 +278,12 @@ func (s *search) fail(p *position, format string, args ...any) {
 var searchOwners = []string{"ada", "bob", "cy", "dee", "eve"}
 
 func (s *search) movesFrom(p *position) (moves []move) {
+	// A new owner, another worker of any earlier one, or a trusted replay.
+	known := 0
+	for known < len(p.job.Attempts) && slices.ContainsFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Owner == searchOwners[known] }) {
+		known++
+	}
 	if p.open() && len(p.job.Attempts) < len(s.lineup) {
-		// A new owner, another worker of any earlier one, or a trusted replay.
-		known := 0
-		for known < len(p.job.Attempts) && slices.ContainsFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Owner == searchOwners[known] }) {
-			known++
-		}
 		for i, owner := range searchOwners[:known+1] {
 			if i == known || !s.strangers {
 				moves = append(moves, grants(p, owner)...)
@@ -267,35 +293,77 @@ func (s *search) movesFrom(p *position) (moves []move) {
 			moves = append(moves, grants(p, ledger.Referee)...)
 		}
 	}
+	if p.open() && p.idleDraws < s.idleDraws {
+		moves = append(moves, drawsWithNoRun(p)...)
+	}
 	if !p.inDoubt("ada") && (len(p.job.Attempts) == 0 || !p.open() && len(p.job.Attempts) < len(s.lineup)) {
 		moves = append(moves, move{name: "ada is exposed on another job", play: s.exposeAda})
 	}
 	for i, a := range p.job.Attempts {
 		moves = append(moves, s.movesOf(a, i)...)
+		if a.State == ledger.Granted && !a.Late && p.misses < s.misses {
+			moves = append(moves, move{fmt.Sprintf("#%d misses its deadline", a.Id), func(p *position) {
+				p.misses++
+				p.do(&ledgerpb.Miss{Attempt: a.Id})
+			}, a})
+		}
 	}
 	return moves
 }
 
-// grants lists an ordinary grant, and then a spare for each running attempt.
-func grants(p *position, owner string) (moves []move) {
-	var running byte
-	add := func(name string, covers uint64) {
-		moves = append(moves, move{name: name, play: func(p *position) {
-			after := len(p.job.Attempts)
-			p.do(&ledgerpb.Grant{Batch: 1, After: uint32(after), Worker: p.enrol(owner), Covers: covers})
-			if after < len(p.overlaps) {
-				p.overlaps[after] = running
+// grants lists the ways in which an owner might get the job: with no draw, or by being
+// drawn for a recall or to check any one of the attempts. The ledger refuses most.
+func grants(p *position, owner string) []move {
+	grant := func(p *position, worker uint32) {
+		p.do(&ledgerpb.Grant{Batch: 1, After: uint32(len(p.job.Attempts)), Worker: worker})
+	}
+	moves := []move{{name: "grant to " + owner, play: func(p *position) { grant(p, p.enrol(owner)) }}}
+	for i := -1; i < len(p.job.Attempts) && owner != ledger.Referee; i++ {
+		if (i < 0) != (p.job.Result != nil) && p.misses == 0 {
+			continue // a draw that checks nothing is like a grant with no draw, and is tried only after a miss
+		}
+		moves = append(moves, move{name: fmt.Sprintf("draw %s to check place %d, and grant", owner, i+1), play: func(p *position) {
+			draws, worker := len(p.draws), p.enrol(owner)
+			if p.draw(owner, i); len(p.draws) > draws {
+				grant(p, worker)
 			}
 		}})
 	}
-	add("grant to "+owner, 0)
-	for i, a := range p.job.Attempts {
-		if a.State == ledger.Granted {
-			running |= 1 << i
-			add(fmt.Sprintf("spare for #%d to %s", a.Id, owner), a.Id)
+	return moves
+}
+
+// drawsWithNoRun lists the draws that fall on a party which has had the job already, or
+// on one that never starts.
+func drawsWithNoRun(p *position) (moves []move) {
+	for i := range p.job.Attempts {
+		parties := []string{"bystander"}
+		for _, a := range p.job.Attempts {
+			parties = append(parties, a.Party)
+		}
+		for _, party := range parties {
+			moves = append(moves, move{name: fmt.Sprintf("draw %s to check place %d, and no run", party, i+1), play: func(p *position) {
+				p.idleDraws++
+				if p.draw(party, i); len(p.draws) > 0 && ledger.Owed(p.job.Draws[len(p.draws)-1]) {
+					p.do(&ledgerpb.Lapse{Batch: 1, Draw: uint32(len(p.draws) - 1)})
+					p.draws[len(p.draws)-1].lapsed = true
+				}
+			}})
 		}
 	}
 	return moves
+}
+
+// draw asks for a party to be drawn to check attempt i, or none if i is negative.
+func (p *position) draw(party string, i int) {
+	var checked *ledgerpb.Attempt
+	if i >= 0 {
+		checked = p.job.Attempts[i]
+	}
+	root := string(checked.GetRoot())
+	p.do(&ledgerpb.HoldDraws{Ranking: []string{party}, Jobs: []*ledgerpb.DrawFor{{Batch: 1, After: uint32(len(p.draws)), Checks: checked.GetId()}}})
+	if len(p.job.Draws) > len(p.draws) {
+		p.draws = append(p.draws, drawn{party: party, root: root})
+	}
 }
 
 // movesOf lists all that the worker of attempt i, or the leader's timeouts, can do to it.
@@ -362,21 +430,20 @@ func (p *position) key() string {
 		return uint64(slices.IndexFunc(p.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Id == id }) + 1)
 	}
 	var standing []byte
-	var overlaps [4]byte
-	for i, a := range job.Attempts {
-		// Only attempts that may yet vouch can matter to blind pairing.
-		for j := range i {
-			if mayVouch(p.job, p.job.Attempts[i]) && mayVouch(p.job, p.job.Attempts[j]) {
-				overlaps[i] |= p.overlaps[i] & (1 << j)
-			}
-		}
+	for _, d := range job.Draws {
+		d.Checks, d.Attempt = place(d.Checks), place(d.Attempt)
+	}
+	// The rules only count a job's draws, so their order does not matter. Once it has its result, nor do those for checks.
+	job.Draws = slices.DeleteFunc(job.Draws, func(d *ledgerpb.Draw) bool { return job.Result != nil && !ledger.Owed(d) })
+	slices.SortFunc(job.Draws, func(a, b *ledgerpb.Draw) int {
+		return cmp.Or(cmp.Compare(a.Checks, b.Checks), cmp.Compare(a.Attempt, b.Attempt), cmp.Compare(a.Party, b.Party))
+	})
+	for _, a := range job.Attempts {
 		w := p.Worker(a.Worker)
 		standing = fmt.Append(standing, p.MayWork(w), p.inDoubt(w.Owner))
 		a.Id, a.Worker, a.Serial, a.Verdict = 0, 0, 0, min(a.Verdict, 1)
-		if a.Covers = place(a.Covers); a.Root == nil && a.State != ledger.Granted || a.Verdict != 0 || a.Refuted != nil {
-			a.Covers = 0
-		}
-		a.EarlierOfWorker, a.EarlierOfOwner, a.EarlierOfAll = nil, nil, nil
+		a.Late = a.Late && (a.State == ledger.Granted || a.State == ledger.Committed && job.Result != nil)
+		a.EarlierOfWorker, a.EarlierOfParty = nil, nil
 		if a.Finding != nil {
 			a.Finding = &pb.Finding{Unavailable: a.Finding.Ruling != nil}
 		}
@@ -392,12 +459,8 @@ func (p *position) key() string {
 	}
 	slices.Sort(disputes)
 	job.Disputes = nil
-	key, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend(fmt.Append(standing, p.open(), p.inDoubt("ada"), overlaps), job)
+	key, _ := proto.MarshalOptions{Deterministic: true}.MarshalAppend(fmt.Append(standing, p.open(), p.inDoubt("ada"), p.misses, p.idleDraws), job)
 	key, _ = binary.Append(key, binary.BigEndian, disputes)
 	digest := sha256.Sum256(key)
 	return string(digest[:16])
-}
-
-func mayVouch(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
-	return job.Result == nil && (a.State == ledger.Granted || a.State == ledger.Committed && a.Verdict == 0 && a.Refuted == nil)
 }

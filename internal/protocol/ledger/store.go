@@ -50,15 +50,20 @@ const (
 	evidence    table = 'e' // verdict → Evidence
 	workers     table = 'w' // worker → Worker
 	owners      table = 'p' // name → Owner
+	parties     table = 'g' // name → Party
 	programs    table = 'P' // name → Versions
 	tokens      table = 't' // id → Token
 	blobs       table = 'x' // digest → BlobUse
-	heldKeys    table = 'k' // key → the worker that was convicted or quarantined with it
-	vouchedIn   table = 'V' // worker, batch, if it vouched for a job there
+	pins        table = 'q' // node, backup → when its pin on the blobs ends
 	alarms      table = '!' // batch, index → Alarm
 	users       table = 'u' // batch, index, and those of a job that uses its output
 	history     table = 'H' // number → HistoryEntry
 	logHashes   table = 'L' // page → hashes of the receipt log
+
+	pendingRecalls table = 'r' // batch, index → PendingRecall
+	dropping       table = 'd' // batch, from its drop until its inputs have gone too
+	lostBlobs      table = 'X' // digest
+	producers      table = 'y' // digest, and the batch and index of a job that has it as its output
 
 	// The indexes of index.go.
 	milestones  table = 'm' // batch, jobs ended → Milestone
@@ -78,6 +83,17 @@ func (k key) name(s string) key   { return append(slices.Clip(k), s...) }
 func (k key) job(id JobID) key    { return k.u32(id.Batch).u32(id.Index) }
 func encodeID(id uint32) []byte   { return key(nil).u32(id) }
 func decodeID(data []byte) uint32 { return binary.BigEndian.Uint32(data) }
+
+// lastJobID decodes the job with which a key ends.
+func lastJobID(k []byte) JobID { return JobID{decodeID(k[len(k)-8:]), decodeID(k[len(k)-4:])} }
+
+// readJobIDs returns the jobs with which the keys under a prefix end.
+func readJobIDs(r Reader, prefix key) (ids []JobID) {
+	for k := range r.Scan(prefix, prefix.end()) {
+		ids = append(ids, lastJobID(k))
+	}
+	return ids
+}
 
 // end returns the first key past all that start with k.
 func (k key) end() key {
@@ -164,5 +180,6 @@ func (t *tx) releaseBlob(c *pb.Content) {
 	} else {
 		t.store.Delete(k)
 		t.blobs = append(t.blobs, BlobChange{c, false})
+		t.setLost(c.Sha256, false) // nobody misses it now
 	}
 }

@@ -106,6 +106,10 @@ func (s *script) do(words []string) {
 		for _, p := range s.delayed {
 			s.log(p)
 		}
+	case "draw":
+		for _, job := range s.Draw(s.Job(s.job(args[0])), args[1]).Jobs {
+			s.tell(job)
+		}
 	case "play":
 		s.play(args)
 	case "finish":
@@ -155,12 +159,20 @@ func (s *script) proposal(verb string, args []string) *ledgerpb.Proposal {
 			c.GetGrant().After += uint32(i)
 			add(c)
 		}
-	case "spare":
+	case "miss":
 		p.Term = s.Term
-		covered := s.held(args[0])
-		c := s.Grant(ledger.IDOf(covered.Job), s.machines[args[1]])
-		c.GetGrant().Covers = covered.Id
-		add(c)
+		add(Command(&ledgerpb.Miss{Attempt: s.number(args[0])}))
+	case "lapse":
+		p.Term = s.Term
+		id := s.job(args[0])
+		add(Command(&ledgerpb.Lapse{Batch: id.Batch, Index: id.Index, Draw: uint32(len(s.Job(id).Draws) - 1)}))
+	case "grant-undrawn":
+		id := s.job(args[0])
+		add(Command(&ledgerpb.Grant{Batch: id.Batch, Index: id.Index, After: uint32(len(s.Job(id).Attempts)), Worker: s.machines[args[1]]}))
+	case "draw-among":
+		job := s.Job(s.job(args[0]))
+		want := &ledgerpb.DrawFor{Batch: job.Batch, Index: job.Index, After: uint32(len(job.Draws)), Checks: s.number(args[1])}
+		add(Command(&ledgerpb.HoldDraws{Ranking: args[2:], Jobs: []*ledgerpb.DrawFor{want}}))
 	case "fade":
 		add(Command(&ledgerpb.Fade{After: s.Fades()}))
 	case "run":
@@ -189,11 +201,14 @@ func (s *script) proposal(verb string, args []string) *ledgerpb.Proposal {
 	return p
 }
 
-// stage reads NAME JOBS, and any of: blind, failing, forgetful, trusted, other, FIRST-LAST.
+// stage reads NAME JOBS, and any of: blind, endless, failing, forgetful, trusted, other, FIRST-LAST.
 func (s *script) stage(args []string) *ledgerpb.Stage {
 	nature, options := Lasting, &pb.BatchOptions{BothAtOnce: !slices.Contains(args, "blind")}
 	if slices.Contains(args, "failing") {
 		nature = Failing
+	}
+	if slices.Contains(args, "endless") {
+		nature = Endless
 	}
 	if slices.Contains(args, "forgetful") {
 		nature = Forgetful
@@ -315,7 +330,7 @@ func (s *script) show() {
 	for _, w := range s.Workers() {
 		if w.Faults+w.Drifts+w.SuspicionMilli > 0 {
 			s.say("%s", strings.TrimSpace(fmt.Sprintf("%s: faults %d, drifts %d, suspicion %.2f %s",
-				w.Name, w.Faults, w.Drifts, float64(w.SuspicionMilli)/1000, s.Standing(w))))
+				w.Name, w.Faults, w.Drifts, float64(w.SuspicionMilli)/1000, w.Standing().Reason)))
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -53,3 +54,20 @@ func (d *memoryDraft) Keep(c *pb.Content) error {
 	d.disk[string(c.Sha256)] = d.Bytes()
 	return nil
 }
+
+// Discard is the [Disk] for a [Writer] that is only to find out its pack's name. It has no blobs.
+var Discard Disk = discardingDisk{}
+
+type discardingDisk struct{ MemoryDisk }
+
+func (discardingDisk) Draft() (Draft, error) { return new(discardingDraft), nil }
+
+// A discardingDraft keeps only as much as a name can carry inline.
+type discardingDraft struct{ memoryDraft }
+
+func (d *discardingDraft) Write(p []byte) (int, error) {
+	d.Buffer.Write(p[:min(len(p), content.MaxInlineBytes-d.Len())])
+	return len(p), nil
+}
+
+func (*discardingDraft) Keep(*pb.Content) error { return nil }

@@ -2,11 +2,14 @@ package pack
 
 import (
 	"archive/tar"
+	"bufio"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash"
 	"io"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/program/chunk"
 	"github.com/twinstep/twinstep/program/folder"
@@ -82,14 +85,67 @@ func CheckWhole(disk Disk, m *pb.Mount) error {
 // Output makes a pack of the files that a job has written. It is also a plain tar
 // archive, so anything can unpack it, and a later job can mount it as it is.
 func Output(disk Disk, f *folder.Folder) (*pb.Content, *pb.Files, error) {
-	w, catalogue, listed := NewWriter(disk), NewCatalogue(), newListing()
-	archive := tar.NewWriter(w)
+	c, files, err := archive(disk, f.EachOutput)
+	if err != nil {
+		return nil, nil, err
+	}
+	files.MountsRead = f.MountsRead()
+	return c, files, nil
+}
+
+// Listing returns the digest that [Output] would give for the listing of a job's files.
+func Listing(f *folder.Folder) (chunk.Digest, error) {
+	listed := newListing()
 	err := f.EachOutput(func(name string, size uint64, contents io.Reader) error {
-		if err := archive.WriteHeader(&tar.Header{Name: name, Size: int64(size), Mode: 0o644}); err != nil {
+		whole := sha256.New()
+		if _, err := io.Copy(whole, contents); err != nil {
+			return err
+		}
+		return listed.add(name, size, whole.Sum(nil))
+	})
+	return chunk.Digest(listed.hash.Sum(nil)), err
+}
+
+// CheckOutput describes the files in a pack that a stranger has made. It returns an error
+// unless the pack is, byte for byte, what [Output] makes of those files. So the digest of
+// their listing fixes all of the pack, and nothing can be hidden in its headers or its tail.
+func CheckOutput(c *pb.Content, output io.Reader) (*pb.Files, error) {
+	in := tar.NewReader(bufio.NewReaderSize(output, chunk.MaxBytes))
+	remade, files, err := archive(Discard, func(visit folder.Visitor) error {
+		left := c.Size // a sparse file could claim far more than the pack holds
+		for range folder.MaxEntries + 1 {
+			header, err := in.Next()
+			switch {
+			case err == io.EOF:
+				return nil
+			case err != nil:
+				return err
+			case !folder.ValidName(header.Name) || uint64(header.Size) > left:
+				return ErrOtherFiles
+			}
+			left -= uint64(header.Size)
+			if err := visit(header.Name, uint64(header.Size), in); err != nil {
+				return err
+			}
+		}
+		return ErrOtherFiles
+	})
+	if err == nil && !proto.Equal(remade, c) {
+		return nil, ErrOtherFiles
+	}
+	return files, err
+}
+
+// archive packs the files that each visits, which must come in the order of their names.
+func archive(disk Disk, each func(folder.Visitor) error) (*pb.Content, *pb.Files, error) {
+	w, catalogue, listed := NewWriter(disk), NewCatalogue(), newListing()
+	out := tar.NewWriter(w)
+	err := each(func(name string, size uint64, contents io.Reader) error {
+		if err := out.WriteHeader(&tar.Header{Name: name, Size: int64(size), Mode: 0o644}); err != nil {
 			return err
 		}
 		whole := sha256.New()
-		if err := catalogue.AddFile(name, size, uint64(w.size), io.TeeReader(contents, io.MultiWriter(archive, whole))); err != nil {
+		if err := catalogue.AddFile(name, size, uint64(w.size), io.TeeReader(contents, io.MultiWriter(out, whole))); err != nil {
 			return err
 		}
 		return listed.add(name, size, whole.Sum(nil))
@@ -97,7 +153,7 @@ func Output(disk Disk, f *folder.Folder) (*pb.Content, *pb.Files, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := archive.Close(); err != nil {
+	if err := out.Close(); err != nil {
 		return nil, nil, err
 	}
 	tail, root, err := catalogue.Tail(uint64(w.size))

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/chunk"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -48,6 +50,43 @@ func (r Recorder) Get(d chunk.Digest) ([]byte, error) {
 		return nil, err
 	}
 	return data, r.Into.Put(d, data)
+}
+
+// A Notebook is a [chunk.Source] that notes which chunks it gives, and copies none of them.
+type Notebook struct {
+	From  chunk.Source
+	given []chunk.Digest // in the order of their first use
+	seen  map[chunk.Digest]bool
+}
+
+// Get implements [chunk.Source].
+func (n *Notebook) Get(d chunk.Digest) ([]byte, error) {
+	if n.seen == nil {
+		n.seen = map[chunk.Digest]bool{}
+	}
+	if !n.seen[d] {
+		n.given, n.seen[d] = append(n.given, d), true
+	}
+	return n.From.Get(d)
+}
+
+// Pack returns a pack of the chunks that n has given. It writes nothing if that is the
+// same as likely, which the disk has already.
+func (n *Notebook) Pack(disk Disk, likely *pb.Content) (*pb.Content, error) {
+	if c, err := n.write(Discard); err != nil || proto.Equal(c, likely) {
+		return c, err
+	}
+	return n.write(disk)
+}
+
+func (n *Notebook) write(disk Disk) (*pb.Content, error) {
+	w := NewWriter(disk)
+	for _, d := range n.given {
+		if _, err := (Recorder{n.From, w}).Get(d); err != nil {
+			return nil, err
+		}
+	}
+	return w.Finish()
 }
 
 // A program reads a file in pieces much smaller than a chunk, and often several

@@ -1,16 +1,13 @@
 package referee
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/pack"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/program"
 	"github.com/twinstep/twinstep/program/chunk"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -30,9 +27,9 @@ func (h *hearing) hearWithChunks(ctx context.Context) (*pb.Finding, error) {
 	if h.Job, err = h.Job.WithChunks(h.Job.Scratch(), given); err != nil {
 		return nil, err
 	}
-	used := pack.NewWriter(disk)
+	used := &pack.Notebook{From: h.Job.Chunks}
 	if h.Ask.Question.Kind == step {
-		h.Job.Chunks = pack.NewStack(h.Job.Scratch(), pack.Recorder{From: h.Job.Chunks, Into: used})
+		h.Job.Chunks = pack.NewStack(h.Job.Scratch(), used)
 	}
 
 	f, _, err := h.hear(ctx)
@@ -45,24 +42,11 @@ func (h *hearing) hearWithChunks(ctx context.Context) (*pb.Finding, error) {
 		return nil, err
 	}
 	if e := f.Ruling.GetEvidence(); e != nil {
-		if e.Chunks, err = used.Finish(); err != nil {
+		if e.Chunks, err = used.Pack(disk, h.Answer.Chunks); err != nil {
 			return nil, fmt.Errorf("%w: %w", program.ErrUnfit, err)
 		}
 	}
 	return f, nil
-}
-
-// deliver returns the finding that gives the output of an instance at the last state.
-func (h *hearing) deliver(m program.Instance) (f *pb.Finding, output []byte, err error) {
-	f = new(pb.Finding)
-	if trace.Chunked(h.Job.Task.Spec) {
-		f.Output, f.Files, err = pack.Output(h.Job.Disk, m.Files())
-		return f, nil, err
-	}
-	last, err := m.Save(false)
-	output = bytes.Clone(last)
-	f.Output, f.OutputPath = content.Of(output), h.disclosed.PathToEnd()
-	return f, output, err
 }
 
 // withoutPacks drops the bytes of the small packs that an answer and its task carry.
@@ -72,8 +56,10 @@ func withoutPacks(task *pb.Task, answer *pb.Answer) (*pb.Task, *pb.Answer) {
 	for _, m := range task.Spec.Files {
 		m.Pack.Inline = nil
 	}
-	if answer.Chunks != nil {
-		answer.Chunks.Inline = nil
+	for _, c := range []*pb.Content{answer.Chunks, answer.Output} {
+		if c != nil {
+			c.Inline = nil
+		}
 	}
 	return task, answer
 }
@@ -85,6 +71,6 @@ func onItsOwnChunks(e *pb.Evidence) (*pb.Task, *pb.Answer) {
 	for _, m := range task.GetSpec().GetFiles() {
 		m.Pack = new(pb.Content)
 	}
-	answer.Chunks = e.Chunks
+	answer.Chunks, answer.Output = e.Chunks, nil
 	return task, answer
 }

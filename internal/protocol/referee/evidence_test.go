@@ -65,12 +65,15 @@ func TestNoByteOfEvidenceCanBeAltered(t *testing.T) {
 		}
 		for i := 0; i < len(file); i += test.stride {
 			refuse(i, slices.Concat(file[:i], []byte{file[i] ^ 1<<(i%7)}, file[i+1:]))
-			if thorough() || i%16 == 0 {
+			if i < len(file)-1 && (thorough() || i%16 == 0) {
 				refuse(i, file[:i])
 				refuse(i, slices.Concat(file[:i], []byte("\n"), file[i:]))
 			}
 		}
-		refuse(len(file), append(file, '\n'))
+		refuse(len(file), slices.Concat(file, []byte("\n.")))
+		// Editors add and remove line breaks at the end.
+		must(verify(file[:len(file)-1]))
+		must(verify(append(file, '\n')))
 	}
 }
 

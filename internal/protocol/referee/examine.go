@@ -33,10 +33,10 @@ type Case struct {
 //
 // An error means that the answer counts as lost: what arrived is not what was
 // signed, ctx ended, or this machine cannot run the program just now. If the
-// program fails, the finding is unavailable and says why.
+// program fails in a way that is no result, the finding is unavailable and says why.
 func Examine(ctx context.Context, p program.Program, c Case) (f *pb.Finding, output []byte, err error) {
 	if c.Answer.GetUnavailable() {
-		return &pb.Finding{Unavailable: true}, nil, nil
+		return &pb.Finding{Unavailable: true, Excuse: brief(c.Answer.Excuse)}, nil, nil
 	}
 	// Even a bad proof's states are loaded first, so that evidence never names
 	// bytes that nobody has.
@@ -72,8 +72,11 @@ func Examine(ctx context.Context, p program.Program, c Case) (f *pb.Finding, out
 // Failed returns the finding on an answer that the referee could not judge, because
 // the program failed. A cheat's state can cause that, but so can the program alone.
 func Failed(err error) *pb.Finding {
-	return &pb.Finding{Unavailable: true, Failure: strings.ToValidUTF8(fmt.Sprintf("%.400s", err), "?")}
+	return &pb.Finding{Unavailable: true, Failure: brief(err.Error())}
 }
+
+// brief makes a reason fit for the log.
+func brief(reason string) string { return strings.ToValidUTF8(fmt.Sprintf("%.400s", reason), "?") }
 
 // An Examiner is [Examine] with its program, wherever that runs.
 type Examiner func(context.Context, Case) (f *pb.Finding, output []byte, err error)
@@ -108,7 +111,7 @@ func (examine Examiner) Reexamine(ctx context.Context, e *pb.Evidence, disk pack
 
 // RunsProgram reports whether examining an answer to q takes the program.
 func RunsProgram(q *pb.Question) bool {
-	return q.GetKind() != split && q.GetKind() != marks && q.GetKind() != digests
+	return q.GetKind() == step || q.GetKind() == section || len(q.GetReruns()) > 0
 }
 
 // loadStates returns the bytes of the answer's states. It refuses an answer too
@@ -118,12 +121,14 @@ func (c Case) loadStates() ([][]byte, error) {
 	if proto.Size(c.Answer) > maxAnswerBytes || len(c.Answer.GetStates()) > trace.MaxReruns {
 		return nil, errors.New("the answer is too large")
 	}
-	if chunks := c.Answer.Chunks; chunks != nil && (!content.Valid(chunks) || chunks.Size > trace.MaxPackBytes(c.Job.Task.GetSpec())) {
-		return nil, errors.New("the answer's chunks are malformed, or too many")
+	for _, p := range []*pb.Content{c.Answer.Chunks, c.Answer.Output} {
+		if p != nil && (!content.Valid(p) || p.Size > trace.MaxPackBytes(c.Job.Task.GetSpec())) {
+			return nil, errors.New("a pack of the answer is malformed, or too large")
+		}
 	}
 	var states [][]byte
 	for _, state := range c.Answer.GetStates() {
-		if state.GetSize() > c.Job.Task.GetSpec().GetStateBytes() {
+		if state.GetSize() > max(c.Job.Task.GetSpec().GetStateBytes(), uint64(trace.MaxEndBytes)) {
 			return nil, errors.New("the answer has a state that is too large")
 		}
 		data, err := content.Bytes(state, c.Load)
@@ -165,9 +170,13 @@ func (h *hearing) hear(ctx context.Context) (f *pb.Finding, output []byte, err e
 	case section:
 		f, err = h.hashSection(ctx, trace.Span{First: q.FirstState, Last: q.LastState})
 		return f, nil, err
-	default:
-		return h.checkReruns(ctx, q)
+	case delivery:
+		if len(q.Reruns) == 0 {
+			f, err = h.deliverFiles()
+			return f, nil, err
+		}
 	}
+	return h.checkReruns(ctx, h.Ask.Question)
 }
 
 func concat(hashes []trace.Hash) (all []byte) {

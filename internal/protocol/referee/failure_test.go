@@ -3,10 +3,13 @@ package referee
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -76,7 +79,7 @@ func TestAFailureAtAnyPointOfAnExaminationDecidesNothing(t *testing.T) {
 		s := commit(prover, job)
 		for _, q := range questions {
 			c := s.answer(q)
-			for _, failure := range []error{errors.New("it trapped"), fmt.Errorf("%w: no memory", program.ErrUnfit)} {
+			for _, failure := range []error{fmt.Errorf("%w: it hung", program.ErrUnrepeatable), fmt.Errorf("%w: no memory", program.ErrUnfit)} {
 				for call := 0; ; call++ {
 					p := &cheat.Faltering{Program: model, CallsLeft: call, Failure: failure}
 					f, output, err := Examine(t.Context(), p, c)
@@ -91,6 +94,33 @@ func TestAFailureAtAnyPointOfAnExaminationDecidesNothing(t *testing.T) {
 					if (err != nil) != lost || !lost && (f.Failure == "" || !f.Unavailable) || output != nil || f.GetRuling() != nil || f.GetFailedCheck() != nil {
 						t.Fatalf("%s, %v: %q in call %d gave %v, %v", name, q, failure, call, f, err)
 					}
+				}
+			}
+		}
+	}
+}
+
+// An error that looks like the program's own result, but that only this referee meets, once.
+func TestAFalseFailureInTheRefereeChangesNoFinding(t *testing.T) {
+	job := laidOut(oceanJob(3, 11), 4, 4)
+	spec := job.Task.Spec
+	g, _ := trace.LayoutOf(spec)
+	for name, prover := range map[string]trace.Prover{"honest": honest, "drifting": nudged(6, 1), "lying": misbehaving("lie:step=6")} {
+		s := commit(prover, job)
+		for _, q := range []*pb.Question{
+			question(step, trace.Span{}), question(step, trace.Span{First: 6, Last: 6}),
+			Delivery(spec, true, 0), SpotCheck(spec, 4, 0), Section(g.Sections()[1]),
+		} {
+			c := s.answer(q)
+			want := examine(c)
+			for call := 0; ; call++ {
+				p := &cheat.Faltering{Program: model, CallsLeft: call, Failure: errors.New("it trapped")}
+				f := examineWith(p, c)
+				if p.Open != 0 || !proto.Equal(f, want) && !proto.Equal(f, &pb.Finding{Unavailable: true, Failure: f.Failure}) {
+					t.Fatalf("%s, %v: a failure of call %d gave %v, and left %d instances open", name, q, call, f, p.Open)
+				}
+				if !p.Failed() {
+					break
 				}
 			}
 		}
@@ -143,6 +173,57 @@ func TestARulingSaysWhatWasClaimedAndOnWhichState(t *testing.T) {
 		d := expect(t, commit(honest, job), commit(misbehaving("%s", plan), job), "none, wrong-step at 6")
 		if r := d.rulings[1]; string(r.Before) != string(d.last[0].Answer.States[0].Sha256) || len(r.Claimed) == 0 {
 			t.Errorf("%s gave %v", plan, r)
+		}
+	}
+}
+
+// dividing is the ocean, which crashes if it is given sums that are zero. It also fails
+// by itself in one step, but only with its own sums.
+type dividing struct {
+	program.Program
+	failsAt uint32
+}
+
+type dividingInstance struct {
+	program.Instance
+	failsAt uint32
+}
+
+func (p dividing) Start(job program.Job) (program.Instance, error) {
+	m, err := p.Program.Start(job)
+	return dividingInstance{m, p.failsAt}, err
+}
+
+func (m dividingInstance) Step() error {
+	const stepsTakenAt = 8
+	if binary.LittleEndian.Uint32(m.Memory()[stepsTakenAt:])+1 == m.failsAt {
+		return errors.New("its energy is too high")
+	}
+	return m.Instance.Step()
+}
+
+func (m dividingInstance) StepWith(sums []byte) (bool, error) {
+	if bytes.Equal(sums, make([]byte, len(sums))) {
+		return true, errors.New("it divided by zero")
+	}
+	return m.Instance.StepWith(sums)
+}
+
+// The mark of a failed step has zeros for its sums, and with those this program does fail.
+func TestAFalseFailureNeverPassesForDrift(t *testing.T) {
+	job := oceanJob(3, 11)
+	d := playWith(t, dividing{Program: model}, commit(honest, job), commit(misbehaving("fail:step=6"), job))
+	if d.String() != "none, wrong-step at 6" {
+		t.Error(&d.transcript)
+	}
+}
+
+func TestASpotCheckFindsNoGarbageInATrueFailure(t *testing.T) {
+	job, p := laidOut(oceanJob(3, 11), 4, 4), dividing{model, 6}
+	s := commit(trace.Honest(p), job)
+	for draw := range uint64(2) { // the stretch that fails, and the one after it
+		if f := examineWith(p, s.answer(SpotCheck(job.Task.Spec, 4, draw))); !proto.Equal(f, new(pb.Finding)) {
+			t.Errorf("got %v", f)
 		}
 	}
 }

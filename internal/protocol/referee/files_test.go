@@ -75,10 +75,19 @@ func fileWithChunks(t *testing.T, c Case, r *pb.Ruling) []byte {
 	return file.Bytes()
 }
 
+func TestAFailedJobDeliversItsFilesAndNothingOfItsMemory(t *testing.T) {
+	job := bookJob(nil)
+	job.Task.Spec.Args[1] = "0"
+	answer := commit(bookCheat("fail:step=150"), job).answer(Delivery(job.Task.Spec, false, 0))
+	if f := examineWith(book, answer); f.GetFailedStep() != 150 || f.Files.GetCount() != 3 || answer.Answer.Chunks != nil {
+		t.Errorf("%d bytes of chunks gave %v", answer.Answer.Chunks.GetSize(), f)
+	}
+}
+
 func TestEveryCheatIsNamedAtItsStepInAJobWithFiles(t *testing.T) {
 	job := bookJob(nil)
 	truth := commit(trace.Honest(book), job)
-	for _, kind := range []string{"lie", "flip", "lazy", "badproof"} {
+	for _, kind := range []string{"lie", "flip", "lazy", "fail", "badproof"} {
 		for _, s := range []int{0, 1, 2, 10, 66, 150, bookSteps - 1, bookSteps} {
 			want := fmt.Sprint("none, wrong-step at ", s)
 			switch {
@@ -201,7 +210,8 @@ func TestStatesThatDoNotLoadBlameNobodyElseAndGiveNoOutput(t *testing.T) {
 		if d := playWith(t, book, truth, s); d.String() != "none, wrong-step at 0" {
 			t.Errorf("byte %d:\n%s", at, &d.transcript)
 		}
-		for _, q := range []*pb.Question{Delivery(job.Task.Spec, false, 0), question(step, trace.Span{First: 99, Last: 99})} {
+		// Only a sampled delivery loads one of the program's own states.
+		for _, q := range []*pb.Question{Delivery(job.Task.Spec, true, 3), question(step, trace.Span{First: 99, Last: 99})} {
 			if f := examineWith(book, s.answer(q)); f.Output != nil {
 				t.Errorf("byte %d gives an output", at)
 			}

@@ -111,27 +111,6 @@ func firstDifference(left, right []byte, n int) (int, bool) {
 	return 0, false
 }
 
-// Delivery returns the question that gets a job's output from an attempt.
-//
-// The referee computes the output itself, from a state shortly before the end.
-// It re-runs the first stretch too, and if sample is set, one between them
-// chosen by draw. That catches two machines that agree because they drift alike.
-func Delivery(spec *pb.Spec, sample bool, draw uint64) *pb.Question {
-	g, ok := trace.LayoutOf(spec)
-	if !ok {
-		return &pb.Question{}
-	}
-	var reruns []trace.Span
-	beginning, ending := g.Stretch(0), g.Ending()
-	if ending.First > 0 {
-		reruns = append(reruns, beginning)
-	}
-	if sample && ending.First > beginning.Last+1 {
-		reruns = append(reruns, g.Draw(trace.Span{First: beginning.Last + 1, Last: ending.First - 1}, draw))
-	}
-	return question(delivery, trace.Span{First: 0, Last: spec.Steps}, append(reruns, ending)...)
-}
-
 // SpotCheck returns a question that looks for garbage behind a drift: a stretch
 // with later steps, chosen by draw, which the referee re-runs with the trace's
 // own sums. It returns nil if afterStep was the last.

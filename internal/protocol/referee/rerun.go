@@ -1,11 +1,12 @@
 package referee
 
 import (
-	"bytes"
 	"context"
+	"errors"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/trace"
-	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -15,7 +16,10 @@ func (h *hearing) checkReruns(ctx context.Context, q *pb.Question) (f *pb.Findin
 	f, output, err = h.rerun(ctx, q)
 	if f.GetFailedCheck() != nil {
 		// It refutes the attempt all the same, so make sure that the slip was not ours.
-		return h.rerun(ctx, q)
+		first := f.FailedCheck
+		if f, output, err = h.rerun(ctx, q); f.GetFailedCheck() != nil && !proto.Equal(f.FailedCheck, first) {
+			return nil, nil, errors.New("the referee cannot repeat its own run")
+		}
 	}
 	return f, output, err
 }
@@ -29,13 +33,6 @@ func (h *hearing) rerun(ctx context.Context, q *pb.Question) (f *pb.Finding, out
 		return nil, nil, err
 	}
 	defer m.Close()
-	drifting := &declared{Instance: m, marks: h.disclosed.Marks, next: max(q.FirstState, 1)}
-	if q.Kind == spotCheck {
-		if _, sums := drifting.marks.Of(q.FirstState); len(sums) != len(m.Sums()) {
-			return &pb.Finding{FailedCheck: &pb.Steps{First: q.FirstState, Last: q.LastState}}, nil, nil
-		}
-		m = drifting
-	}
 	for _, r := range q.Reruns {
 		if r.FirstState > 0 {
 			if err := h.restore(m, r.FirstState-1); err != nil {
@@ -44,47 +41,50 @@ func (h *hearing) rerun(ctx context.Context, q *pb.Question) (f *pb.Finding, out
 		}
 		for s := r.FirstState; s <= r.LastState; {
 			stretch := h.disclosed.Layout.Stretch(s)
-			leaf, err := h.disclosed.Layout.Rerun(ctx, m, stretch)
+			same, err := h.retakeStretch(ctx, m, stretch)
 			if err != nil {
 				return nil, nil, err
 			}
-			if leaf != h.disclosed.Leaves[stretch] || drifting.implausible {
+			if !same {
 				return &pb.Finding{FailedCheck: &pb.Steps{First: stretch.First, Last: stretch.Last}}, nil, nil
 			}
 			s = stretch.Last + 1
 		}
 	}
-	if q.Kind != delivery {
+	switch {
+	case q.Kind != delivery:
 		return new(pb.Finding), nil, nil
+	case trace.Chunked(h.Job.Task.Spec):
+		f, err = h.deliverFiles()
+		return f, nil, err
 	}
-	return h.deliver(m)
+	return h.deliverState(m)
+}
+
+// retakeStretch reports whether a stretch comes out as the trace has it.
+func (h *hearing) retakeStretch(ctx context.Context, m *trace.Machine, stretch trace.Span) (bool, error) {
+	g, claimed := h.disclosed.Layout, h.disclosed.Leaves[stretch]
+	if h.Ask.Question.Kind == spotCheck {
+		return g.Follows(ctx, m, h.disclosed.Marks, claimed)
+	}
+	leaf, err := g.Rerun(ctx, m, stretch)
+	return leaf == claimed, err
 }
 
 // restore brings m to a state that the answer has opened.
-func (h *hearing) restore(m program.Instance, s uint64) error {
-	return m.Restore(bytes.NewReader(h.disclosed.States[s]))
+func (h *hearing) restore(m *trace.Machine, s uint64) error {
+	return m.Restore(s, h.disclosed.States[s])
 }
 
-// declared is an instance that adds as the worker's did, by using its sums.
-type declared struct {
-	program.Instance
-	marks       trace.Marks
-	next        uint64 // the step that it takes next
-	sums        []byte // of the last step
-	implausible bool   // some step's sums were out of bounds
-}
-
-func (m *declared) Step() error {
-	_, m.sums = m.marks.Of(m.next)
-	m.next++
-	plausible, err := m.StepWith(m.sums)
-	m.implausible = m.implausible || !plausible
-	return err
-}
-
-func (m *declared) Sums() []byte {
-	if m.sums == nil {
-		return m.Instance.Sums()
+// startBefore returns a fresh machine that is about to take step s, or is at state 0 if s is 0.
+func (h *hearing) startBefore(s uint64) (*trace.Machine, error) {
+	m, err := trace.Start(h.program, h.Job)
+	if err != nil || s == 0 {
+		return m, err
 	}
-	return m.sums
+	if err := h.restore(m, s-1); err != nil {
+		m.Close()
+		return nil, err
+	}
+	return m, nil
 }

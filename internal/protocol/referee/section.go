@@ -31,15 +31,10 @@ func (h *hearing) hashSection(ctx context.Context, states trace.Span) (*pb.Findi
 }
 
 func (h *hearing) rerunSection(ctx context.Context, states trace.Span) (trace.Hash, error) {
-	m, err := trace.Start(h.program, h.Job)
+	m, err := h.startBefore(states.First)
 	if err != nil {
 		return trace.Hash{}, err
 	}
 	defer m.Close()
-	if states.First > 0 {
-		if err := h.restore(m, states.First-1); err != nil {
-			return trace.Hash{}, err
-		}
-	}
 	return h.disclosed.Layout.RerunSection(ctx, m, states)
 }

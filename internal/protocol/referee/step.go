@@ -42,22 +42,19 @@ func (h *hearing) judgeStep(s uint64) (*pb.Finding, error) {
 // retakeStep takes step s on a fresh instance, and returns nil if the worker
 // claims the same result.
 func (h *hearing) retakeStep(s uint64) (*pb.Ruling, error) {
-	m, err := trace.Start(h.program, h.Job)
+	m, err := h.startBefore(s)
 	if err != nil {
 		return nil, err
 	}
 	defer m.Close()
 	sums := make([]byte, len(m.Sums()))
 	if s > 0 {
-		if err := h.restore(m, s-1); err != nil {
-			return nil, err
-		}
 		if err := m.Step(); err != nil {
 			return nil, err
 		}
 		sums = m.Sums()
 	}
-	correct, err := trace.Digest(m)
+	correct, err := m.Digest()
 	if err != nil {
 		return nil, err
 	}
@@ -74,22 +71,27 @@ func (h *hearing) retakeStep(s uint64) (*pb.Ruling, error) {
 		return ruling, nil
 	}
 
-	// It is drift only if the sums are possible and explain every bit of the state.
-	if err := h.restore(m, s-1); err != nil {
-		return nil, err
-	}
-	plausible, err := m.StepWith(claim.sums)
-	if err != nil {
-		return nil, err
-	}
-	drifted, err := trace.Digest(m)
-	if err != nil {
-		return nil, err
-	}
-	if plausible && claim.fits(m.Fingerprint(), drifted) {
+	drifted, err := h.explainedByDrift(s, claim)
+	if drifted {
 		ruling.Kind = pb.VerdictKind_VERDICT_KIND_DRIFT
 	}
-	return ruling, nil
+	return ruling, err
+}
+
+// explainedByDrift reports whether the sums that are claimed for step s are possible,
+// and explain every bit of the state.
+func (h *hearing) explainedByDrift(s uint64, claim claim) (bool, error) {
+	m, err := h.startBefore(s)
+	if err != nil {
+		return false, err
+	}
+	defer m.Close()
+	plausible, err := m.StepWith(claim.sums)
+	if err != nil || !plausible {
+		return false, err
+	}
+	digest, err := m.Digest()
+	return claim.fits(m.Fingerprint(), digest), err
 }
 
 // A claim is what an answer says of one state.

@@ -31,8 +31,11 @@ type Usage struct {
 // ToKeep returns what a finished attempt takes until its job closes.
 func ToKeep(spec *pb.Spec) Usage {
 	r := Usage{
-		AnswerBytes: statesPerAnswer*stateBytes(spec) + inputBytes(spec) + programBytes(spec),
+		AnswerBytes: statesPerAnswer*stateBytes(spec) + inputBytes(spec) + programBytes(spec) + codeBytes(spec),
 		DiskBytes:   min(uint64(trace.MaxFileBytes(spec)), mostBytes) + min(spec.GetBundle().GetSize(), mostBytes),
+	}
+	if trace.Chunked(spec) {
+		r.AnswerBytes += codeBytes(spec) // for the child that hands over an output meanwhile
 	}
 	for _, c := range content.InputBlobs(spec) {
 		r.DiskBytes += min(c.Size, mostBytes)
@@ -43,7 +46,7 @@ func ToKeep(spec *pb.Spec) Usage {
 // ToRun returns what an attempt takes while it runs.
 func ToRun(spec *pb.Spec) Usage {
 	r := ToKeep(spec)
-	r.RunBytes = stateBytes(spec) + inputBytes(spec) + programBytes(spec)
+	r.RunBytes = stateBytes(spec) + inputBytes(spec) + programBytes(spec) + codeBytes(spec)
 	return r
 }
 
@@ -64,6 +67,10 @@ func StateBytes(spec *pb.Spec) uint64 {
 
 func stateBytes(spec *pb.Spec) uint64   { return min(spec.GetStateBytes(), mostBytes) }
 func programBytes(spec *pb.Spec) uint64 { return min(spec.GetBundle().GetMemoryBytes(), mostBytes) }
+
+// codeBytes is what each child that runs a program holds of it: its files, the code as it
+// has been rewritten or compiled, and the jail's copy.
+func codeBytes(spec *pb.Spec) uint64 { return 3 * min(spec.GetBundle().GetSize(), mostBytes) }
 
 func inputBytes(spec *pb.Spec) uint64 {
 	size := min(spec.GetInput().GetSize(), mostBytes)

@@ -1,17 +1,18 @@
 package schedule
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
+	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
 // feed grants attempts to the workers that want them, in random order and idle slots first.
 func (s *Scheduler) feed(store ledger.Reader, queues []*queue) {
-	queues = s.rank(queues)
 	for _, idleOnly := range []bool{true, false} {
 		for n := len(s.hungry); n > 0; {
 			n = s.turn(store, queues, n, idleOnly)
@@ -28,7 +29,7 @@ func (s *Scheduler) feed(store ledger.Reader, queues []*queue) {
 func (s *Scheduler) turn(store ledger.Reader, queues []*queue, n int, idleOnly bool) (served int) {
 	swap := func(i, j int) { s.hungry[i], s.hungry[j] = s.hungry[j], s.hungry[i] }
 	for i := 0; i < n; {
-		if s.full() || len(s.replays.entries) == 0 && !slices.ContainsFunc(queues, (*queue).hasWork) {
+		if s.full() || len(s.replays.entries)+len(s.audits.entries) == 0 && !slices.ContainsFunc(queues, (*queue).hasWork) {
 			return 0
 		}
 		swap(i, i+s.rand.IntN(n-i))
@@ -52,7 +53,7 @@ func (s *Scheduler) turn(store ledger.Reader, queues []*queue, n int, idleOnly b
 // serveSeveral plans one grant for w, or several if they are brief. It reports
 // whether there may be more.
 func (s *Scheduler) serveSeveral(store ledger.Reader, queues []*queue, w *worker) bool {
-	for cover, queued := w.cover, w.queued; w.cover-cover < briefRun && w.queued-queued < maxQueued/4 && s.wants(w, s.young); {
+	for cover, queued := w.cover, w.queued; w.cover-cover < briefRun && w.queued-queued < maxGrantsAtOnce && s.wants(w, s.young); {
 		if !s.serve(store, queues, w) {
 			return false
 		}
@@ -64,30 +65,29 @@ func (s *Scheduler) serveSeveral(store ledger.Reader, queues []*queue, w *worker
 // too slow for the end of any one batch still gets work if the fleet has enough in all.
 func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool {
 	if w.Trusted {
-		return s.serveTrusted(store, queues, w)
+		return s.serveTrusted(w)
 	}
 	var all time.Duration
 	for _, q := range queues {
 		all += s.backlog(q)
+		// Whatever its batch's priority, a run that is owed goes first before it would be late.
+		if o := q.owed[w.Party()]; o != nil && s.pressing(o) && s.wants(w, s.isYoung(q)) && s.grantOwed(q, w, s.backlog(q)) {
+			return true
+		}
 	}
 	for _, lenient := range []bool{false, true}[:min(len(queues), 2)] {
 		for i, q := range queues {
-			if q.batch.Audit || !s.wants(w, s.isYoung(q)) || q.misses[w.owner] >= maxQueued {
+			if !s.wants(w, s.isYoung(q)) || q.misses[w.owner] >= maxSearch {
 				continue
 			}
 			backlog := s.backlog(q)
 			if lenient {
 				backlog = all
 			}
-			job := s.offer(store, q, w, backlog)
-			if job == nil {
+			if !s.grantFrom(store, q, w, backlog) {
 				q.misses[w.owner]++ // if many of an owner's workers find nothing, so will its others
 				continue
 			}
-			s.grant(q, job, w, q.urgent || len(job.Attempts) > 1)
-			// Start-time fair queueing: a batch saves up no credit while it is idle.
-			s.virtual = max(s.virtual, q.service)
-			q.service = s.virtual + q.run
 			for ; i+1 < len(queues) && s.compare(queues[i], queues[i+1]) > 0; i++ {
 				queues[i], queues[i+1] = queues[i+1], queues[i]
 			}
@@ -97,55 +97,101 @@ func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool 
 	return false
 }
 
-// serveTrusted plans a replay for w. An audit gets only the time that is left
-// over, and its jobs open only as there is room to run them.
-func (s *Scheduler) serveTrusted(store ledger.Reader, queues []*queue, w *worker) bool {
-	job := s.take(&s.replays, w)
-	for _, q := range queues {
-		if job == nil && q.batch.Audit && len(s.replays.entries) < maxQueued {
-			job = s.start(store, q, w)
-		}
+// grantFrom plans one of a batch's runs for w, and reports whether it did. Checks come
+// before new jobs, so that results are confirmed early, except among the batch's last jobs.
+func (s *Scheduler) grantFrom(store ledger.Reader, q *queue, w *worker, backlog time.Duration) bool {
+	if s.startsFirst(q) {
+		return s.grantFirst(store, q, w, backlog) || s.grantOwed(q, w, backlog)
+	}
+	return s.grantOwed(q, w, backlog) || s.grantFirst(store, q, w, backlog)
+}
+
+// pressing reports whether the oldest of some owed runs must start now, to meet its deadline.
+func (s *Scheduler) pressing(o *owed) bool {
+	if len(o.debts) == 0 {
+		return false
+	}
+	d := o.debts[0]
+	return s.timeUntil(d) < s.usualAllowance(d.job, s.timing(d.job).expected(d.job.Spec))
+}
+
+func (s *Scheduler) timeUntil(d debt) time.Duration { return s.at(d.SinceMs+d.AllowedMs) - s.now }
+
+// serveTrusted plans a replay for w. An audit gets only the time that is left over.
+func (s *Scheduler) serveTrusted(w *worker) bool {
+	job, urgent := s.take(&s.replays, w), true
+	if job == nil {
+		job, urgent = s.take(&s.audits, w), false
 	}
 	if job != nil {
-		s.grant(s.queues[job.Batch], job, w, job.Audited == nil)
+		s.grant(s.queues[job.Batch], job, w, urgent, longest)
 	}
 	return job != nil
 }
 
-// offer returns the job of q that w should run next, or nil. Later attempts come before
-// new jobs, so that results are confirmed early, except among a batch's last jobs.
-func (s *Scheduler) offer(store ledger.Reader, q *queue, w *worker, backlog time.Duration) *ledgerpb.Job {
-	first := func() *ledgerpb.Job {
-		if !slices.ContainsFunc(q.batch.Programs, w.Admitted) {
-			return nil
-		}
-		// Once no better worker has come for a whole run, all the others may start at once.
-		if s.waitedARun(q, 0) {
-			q.anyWorkerUntil = s.now + s.timeouts.delay()
-		}
-		// A first attempt has to leave the time for a second.
-		if !w.mayStartJob() || len(q.timings) > 0 && !s.inTime(w, q.timings[0].job, backlog-q.run) && s.now >= q.anyWorkerUntil {
-			return nil
-		}
-		if job := s.take(&q.untried, w); job != nil || len(q.untried.entries) > maxQueued*max(s.slots, 1) {
-			return job
-		}
-		return s.start(store, q, w)
+// grantFirst plans an attempt for w that needs no draw, and reports whether it did.
+func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker, backlog time.Duration) bool {
+	if !slices.ContainsFunc(q.batch.Programs, w.Admitted) || !s.ledger.MayStart(w.Party()) && len(q.untried.entries) == 0 || slices.ContainsFunc(w.budgets, (*budget).awaitsChecks) {
+		return false
 	}
-	later := func() *ledgerpb.Job {
-		if job := s.spendTicket(q, w, backlog); job != nil {
-			return job
+	// A young batch leaves room in the queues for its first checks, which give its first results.
+	if s.isYoung(q) && w.urgent >= urgentPerSlot*w.slots {
+		return false
+	}
+	// Once no better worker has come for a whole run, all the others may start at once.
+	if s.now-q.grantedAt > q.run+s.timeouts.delay() {
+		q.anyWorkerUntil = s.now + s.timeouts.delay()
+	}
+	// A first attempt has to leave the time for a second.
+	unwanted := s.resting(w, q) || len(q.timings) > 0 && !s.inTime(w, q.timings[0].job, backlog-q.run)
+	if unwanted && s.now >= q.anyWorkerUntil {
+		return false
+	}
+	job := s.take(&q.untried, w)
+	if job == nil && s.ledger.MayStart(w.Party()) && len(q.untried.entries) <= maxSearch*max(s.slots, 1) {
+		job = s.start(store, q, w)
+	}
+	if job != nil {
+		s.grant(q, job, w, q.urgent, longest)
+	}
+	return job != nil
+}
+
+// resting reports whether w is suspect, and was given a job too lately to have another.
+// The rest doubles with each further timeout.
+func (s *Scheduler) resting(w *worker, q *queue) bool {
+	doublings := (float64(w.Suspicion()) - reputation.Suspect) / reputation.ForTimeout
+	return w.Suspect() && s.now-w.grantedAt < scale(max(q.run, lead), math.Exp2(doublings))
+}
+
+// grantOwed plans one of the runs that w's party was drawn for, and reports whether it did.
+func (s *Scheduler) grantOwed(q *queue, w *worker, backlog time.Duration) bool {
+	o := q.owed[w.Party()]
+	if o == nil {
+		return false
+	}
+	for len(o.debts) > 0 && !ledger.Owed(o.debts[0].Draw) {
+		o.debts = o.debts[1:]
+	}
+	i := slices.IndexFunc(o.debts[:min(len(o.debts), maxSearch)], func(d debt) bool {
+		return ledger.Owed(d.Draw) && len(d.job.Attempts) < ledger.MaxAttempts && s.fits(w, d.job)
+	})
+	if i < 0 {
+		return false
+	}
+	// The party's quickest workers always may, and so may any that would finish before those had got
+	// through what it owes. The others may if they would not hold up the batch.
+	d := o.debts[i]
+	standing := s.ranked(q, d.job).byParty[w.Party()]
+	if standing != nil && s.prospect(w, d.job) > max(scale(standing.quickest, aboutAsFast), standing.wait+standing.run) {
+		if w.Suspect() || !s.inTime(w, d.job, min(max(backlog, standing.wait), s.timeUntil(d)-2*q.run)) {
+			return false
 		}
-		s.holdDraw(q, &s.lottery)
-		return s.spendTicket(q, w, backlog)
 	}
-	if q.unstarted() <= lastJobsPerSlot*s.slots && !q.batch.Options.GetBothAtOnce() {
-		first, later = later, first
-	}
-	if job := later(); job != nil {
-		return job
-	}
-	return first()
+	o.debts[i], o.debts = o.debts[0], o.debts[1:]
+	delete(q.filed, d.Draw)
+	s.grant(q, d.job, w, q.urgent || len(d.job.Draws) > 1, s.timeUntil(d))
+	return true
 }
 
 // start returns the batch's next job, if w can run it. One that w cannot run is
@@ -155,77 +201,64 @@ func (s *Scheduler) start(store ledger.Reader, q *queue, w *worker) *ledgerpb.Jo
 		return nil
 	}
 	job := ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: q.batch.Started + q.starting})
-	if s.awaitsTiming(w, job) {
+	if w.capacity.GetSecondsLeft() > 0 && !s.timing(job).known() {
 		return nil
 	}
-	q.starting++
-	if !s.fits(w, job) {
+	fits := s.fits(w, job)
+	if fits && !s.mayBegin(q, job, w) {
+		return nil
+	}
+	if q.starting++; !fits {
 		s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: &ledgerpb.Grant{Batch: job.Batch, Index: job.Index}}})
 		return nil
 	}
 	return job
 }
 
-// inTime reports whether w would finish a job before its batch would otherwise end. A
-// worker that has failed more than others of late is charged that share of a lease.
-func (s *Scheduler) inTime(w *worker, job *ledgerpb.Job, backlog time.Duration) bool {
-	t := s.timing(job)
-	l := s.lease(t, job.Spec, 0)
-	// A slow worker's lease is half as long again as its run, and it could use all of that.
-	own := w.runOn(t, job.Spec)
-	if s.mostAreMeasured {
-		own = scale(t.run(job.Spec), w.assumedSlowness())
-	}
-	slower := (own - scale(t.run(job.Spec), lateRuns)) * leaseRuns / 2
-	return slower+w.overdue+scale(l.allowed+l.slack, max(0, w.risk()-s.usualRisk)) <= max(backlog, 0)+s.timeouts.delay()
+// mayBegin reports whether w may take a job out of a pool. That depends on its party only
+// if the job has had no attempt yet.
+func (s *Scheduler) mayBegin(q *queue, job *ledgerpb.Job, w *worker) bool {
+	return w.Trusted || len(job.Attempts) > 0 || s.mayGoFirst(q, s.ranked(q, job), w.Party())
 }
 
-// waitedARun reports whether a batch has granted nothing for a whole run, and has had a
-// job to grant since then. No better worker is coming, so any will do.
-func (s *Scheduler) waitedARun(q *queue, since time.Duration) bool {
-	return s.now-max(q.grantedAt, since) > q.run+s.timeouts.delay()
+// prospect returns how long a run would take on w, with a deadline's time for each miss that it risks.
+func (s *Scheduler) prospect(w *worker, job *ledgerpb.Job) time.Duration {
+	t := s.timing(job)
+	return w.runOn(t, job.Spec) + scale(s.usualAllowance(job, t.run(job.Spec)), max(0, w.risk()-s.usualRisk))
+}
+
+// inTime reports whether w would finish a job about as soon as a typical worker that
+// started it at the end of the backlog.
+func (s *Scheduler) inTime(w *worker, job *ledgerpb.Job, backlog time.Duration) bool {
+	run := s.timing(job).run(job.Spec)
+	return scale(s.prospect(w, job)-scale(run, aboutAsFast), deadlineFactor) <= max(backlog, 0)+s.timeouts.delay()
 }
 
 // take removes and returns a job of a pool that w can run now, or nil.
 func (s *Scheduler) take(p *pool, w *worker) *ledgerpb.Job {
-	job := p.pick(s.rand, func(e waiting) bool { return s.mayHave(e, w.Party(), w.Id) && s.fits(w, e.job) })
+	job := p.pick(s.rand, func(e waiting) bool {
+		// A worker that has had the job leaves it to others for a while.
+		had := slices.ContainsFunc(e.job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Worker == w.Id })
+		return !(had && s.now-e.since < lead) && !s.ledger.Barred(e.job, w.Party()) && s.fits(w, e.job) && s.mayBegin(s.queues[e.job.Batch], e.job, w)
+	})
 	p.set(job, false, 0)
 	return job
 }
 
-// mayHave reports whether an owner may take a waiting job yet, on a worker if that is not
-// zero. Owners that have had the job go behind the others. Workers that have had it go
-// last, and take their turns in the order in which they lost it.
-func (s *Scheduler) mayHave(e waiting, owner string, worker uint32) bool {
-	lost, turns := 0.0, -1.0
-	for _, a := range e.job.Attempts {
-		if a.Owner == owner {
-			turns = max(turns, 0)
-		}
-		if a.Worker == worker {
-			turns = lost + 1
-		}
-		if a.State != ledger.Granted && (a.State != ledger.Committed || a.Verdict != 0 || a.Refuted != nil || a.Silent) {
-			lost++
-		}
-	}
-	if turns >= 0 && s.now-e.since < usualDelay+scale(max(s.timing(e.job).run(e.job.Spec), lead), turns) {
-		return false
-	}
-	return !s.ledger.Barred(e.job, owner)
-}
-
-// grant plans an attempt. The job and the worker are looked at again in the next plan,
-// in case the ledger says no.
-func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool) {
+// grant plans an attempt that has at most so long until its deadline. The job and the
+// worker are looked at again in the next plan, in case the ledger says no.
+func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool, atMost time.Duration) {
 	t := s.timing(job)
-	run := w.runOn(t, job.Spec)
 	grant := &ledgerpb.Grant{
 		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Attempts)), Worker: w.Id, Urgent: urgent,
-		Covers: q.covers[job].GetId(), Platform: platform.Choose(w.capacity.GetPlatforms(), job.Spec),
+		Platform: platform.Choose(w.capacity.GetPlatforms(), job.Spec),
 	}
-	if t.referee > 0 {
-		grant.ExpectedMs = max(1, w.longestOn(t, job.Spec).Milliseconds())
+	if q.grantedAt, w.grantedAt, q.run = s.now, s.now, t.run(job.Spec); t.known() {
+		finish := t.allowedRun(job.Spec, w.assumedSlowness())
+		if w.queued >= w.slots {
+			finish += min(w.cover/time.Duration(w.slots), lead)
+		}
+		grant.AllowedMs = min(s.allowed(q, job, finish), max(atMost, s.usualAllowance(job, finish))).Milliseconds()
 	}
 	s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Grant{Grant: grant}})
 	if s.ledger.Job(ledger.IDOf(job)) != nil {
@@ -235,6 +268,9 @@ func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool) {
 	if w.queued < w.slots && !w.Suspect() && !w.Trusted {
 		s.rushedAt = s.now // a slot is idle until this is logged
 	}
-	s.count(w, job.Spec, t, run, urgent, false)
-	q.grantedAt, q.run = s.now, t.run(job.Spec)
+	s.count(w, job.Spec, t, w.runOn(t, job.Spec), urgent, false)
+	if !w.Trusted { // start-time fair queueing: a batch saves up no credit while it is idle
+		s.virtual = max(s.virtual, q.service)
+		q.service = s.virtual + q.run
+	}
 }

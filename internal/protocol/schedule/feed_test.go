@@ -169,3 +169,32 @@ func TestASmallBatchIsNextOnEveryMachineBeforeAnyRunEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSmallMachineDoesNotSlowTheDrawsForJobsOfManySizes(t *testing.T) {
+	var specs []*pb.Spec
+	for i := range 200 {
+		specs = append(specs, ledgertest.Spec(ledgertest.Lasting, uint16(i), 10))
+		specs[i].Files = []*pb.Mount{{Pack: &pb.Content{Sha256: make([]byte, 32), Size: uint64(1<<20 + i)}}}
+	}
+	s := newShift(t, blind(ledgertest.Stage("night", nil, specs...)))
+	s.stalling[s.hire(1)] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Capacity.MemoryBytes = 1 }
+	s.hire(20)
+	if took, ideal := s.until(t, "night"), 20*beat; took > 2*ideal {
+		t.Errorf("it took %v, and %v is possible", took, ideal)
+	}
+}
+
+func TestABatchThatWaitsForTrustedReplaysLeavesTheFleetToOthers(t *testing.T) {
+	audited := manyJobs("audited", 200)
+	audited.Batch.Options = &pb.BatchOptions{TrustedShare: 1}
+	s := newShift(t, audited)
+	s.withoutReplays()
+	for range 4 {
+		s.Do(ledgertest.Command(&ledgerpb.SetOwner{Name: s.Worker(s.hire(1)).Owner, Slots: new(uint32(1))}))
+	}
+	s.pass(20 * time.Second)
+	s.Do(ledgertest.Command(blind(manyJobs("other", 20))))
+	if took := s.until(t, "other"); took > 3*time.Second {
+		t.Errorf("a second of work took %v", took)
+	}
+}

@@ -135,20 +135,3 @@ func TestAJobEndsThoughItsHoldersAndItsReplayVanishBetweenElections(t *testing.T
 		}
 	}
 }
-
-func TestAJobDoesNotWaitForAWorkerOnProbationThatAloneMayRunIt(t *testing.T) {
-	s := newShift(t, manyJobs("first", 1))
-	ada := s.hire(1)
-	s.commitOn(time.Millisecond, ada, s.Seat("bob", "liar", ledgertest.Player{Kind: ledgertest.Lie, Step: 5}))
-	s.pass(time.Second)
-	newcomer := s.Worker(s.Seat("bob", "honest", honestPlayer))
-	s.stalling[s.Seat("bob", "staller", honestPlayer)] = stuck
-	s.until(t, "first")
-	if s.Standing(newcomer) != "probation" {
-		t.Fatalf("it is %q", s.Standing(newcomer))
-	}
-	s.Do(ledgertest.Command(manyJobs("night", 12)))
-	if took := s.until(t, "night"); took > 20*time.Second || s.runs[pool] > 0 {
-		t.Errorf("12 jobs took %v, and %d replays", took, s.runs[pool])
-	}
-}

@@ -5,8 +5,9 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
-	"github.com/twinstep/twinstep/internal/testbed/night"
+	"github.com/twinstep/twinstep/internal/testbed/sim"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -54,29 +55,46 @@ func TestASlowRunBuysLittleTimeForAnAnswerThatIsAlwaysOnItsWay(t *testing.T) {
 	}
 }
 
-// Four timeouts make a job's lease 16 times as long, which is 200 s here. The only
-// untrusted worker that votes can also stretch its lease by claiming to be slow, to 130 s.
-// If the two multiplied, it would hold the job for over half an hour.
-func TestAClaimOfSlownessIsNotMultipliedByAJobsTimeouts(t *testing.T) {
-	s := newShift(t, longJob("night"))
-	s.refereeRun = time.Second
-	job := ledger.JobID{Batch: 1}
-	for range 4 {
-		earlier := s.hire(1)
-		s.timeOut(job, earlier)
-		s.stalling[earlier] = gone
-	}
-	staller := s.hire(1)
-	s.Do(s.Grant(job, staller))
-	run := s.Worker(staller).Held[0]
-	s.stalling[staller] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) {
-		p.Progress = []*pb.Progress{{Attempt: run.Id, Started: true, Step: 1, RunUs: 120_000}} // two minutes in all
-	}
-	if s.pass(3 * time.Minute); run.State != ledger.Granted {
-		t.Fatalf("the timeouts did not lengthen its lease: %s", ledgertest.Describe(run.Job))
-	}
-	if s.pass(time.Minute); run.State != ledger.TimedOut {
-		t.Errorf("it still has the job: %s", ledgertest.Describe(run.Job))
+// The run is expected to take a second, so its deadline is 9 s away, or 20 s after four timeouts.
+func TestNoClaimMovesADeadline(t *testing.T) {
+	for timeouts, deadline := range map[int]time.Duration{0: 9 * time.Second, 4: 20 * time.Second} {
+		for name, claim := range map[string]func(*ledgerpb.Heartbeat, *pb.Progress){
+			"nothing":      func(*ledgerpb.Heartbeat, *pb.Progress) {},
+			"slowness":     func(_ *ledgerpb.Heartbeat, p *pb.Progress) { p.RunUs = 1e9 },
+			"more slots":   func(h *ledgerpb.Heartbeat, p *pb.Progress) { h.Capacity.Slots = uint32(p.Step) },
+			"a download":   func(h *ledgerpb.Heartbeat, _ *pb.Progress) { h.Capacity.Preparing = true },
+			"no start yet": func(h *ledgerpb.Heartbeat, _ *pb.Progress) { h.Progress = nil },
+		} {
+			s := newShift(t, longJob("night"))
+			s.refereeRun = time.Second
+			others := s.Worker(s.hire(1)) // they hold most of the weight, and make no claim
+			s.Do(ledgertest.Command(&ledgerpb.SetOwner{Name: others.Owner, Slots: new(uint32(3))}))
+			s.stalling[others.Id] = gone
+			for range timeouts {
+				earlier := s.hire(1)
+				s.timeOut(ledger.JobID{Batch: 1}, earlier)
+				s.Do(ledgertest.Command(&ledgerpb.SetOwner{Name: s.Worker(earlier).Owner, Slots: new(uint32(0))}))
+				s.stalling[earlier] = gone
+			}
+			staller := s.hire(1)
+			s.plan(0)
+			s.stalling[staller] = func(h *ledgerpb.Heartbeat, held []ledger.Held) {
+				if len(held) > 0 {
+					h.Progress = []*pb.Progress{{Attempt: held[0].Id, Started: true, Step: uint64(s.beats)}}
+					claim(h, h.Progress[0])
+				}
+			}
+			for len(s.Worker(staller).Held) == 0 {
+				s.pass(beat)
+			}
+			run := s.Worker(staller).Held[0]
+			if s.pass(deadline * 3 / 4); run.Late {
+				t.Errorf("after %d timeouts, and a claim of %s, it is late too soon", timeouts, name)
+			}
+			if s.pass(deadline / 2); !run.Late {
+				t.Errorf("after %d timeouts, a claim of %s moved its deadline: %v", timeouts, name, run.Attempt)
+			}
+		}
 	}
 }
 
@@ -84,16 +102,16 @@ func TestAClaimOfSlownessIsNotMultipliedByAJobsTimeouts(t *testing.T) {
 // Beside that pace the honest workers would look too slow to be given anything.
 func TestHurryingCheatsCannotVoteHonestWorkersOutOfTheDraw(t *testing.T) {
 	for seed := range uint64(3) {
-		n := night.New(seed)
+		n := sim.New(seed)
 		n.AddTrusted(1)
-		n.AddMany(2, night.Machine{})
+		n.AddMany(2, sim.Machine{})
 		for range 2 {
-			n.Add(night.Machine{Slots: 2, Hostile: true, Behaviour: night.Behaviour{Granted: func(r *night.Run) {
-				r.Player, r.Mute, r.Takes = night.Lie, true, 2*beat
-				r.Player.Seed = r.Id
+			n.Add(sim.Machine{Slots: 2, Behaviour: &gang.Behaviour{Granted: func(r *gang.Run) {
+				r.Lie()
+				r.Player.Seed, r.Defence, r.Takes = r.Task.Attempt, gang.Mute, 2*beat
 			}}})
 		}
-		n.Submit(night.Batch{Name: "a", Jobs: 16, Run: 10 * time.Minute})
+		n.Submit(sim.Batch{Name: "a", Jobs: 16, Run: 10 * time.Minute})
 		// Half of the owners are hostile, so the ratio is 2 to 3. With the honest ones voted out it is 4 to 7.
 		if r, err := n.Finish(24 * time.Hour); err != nil || r.Ratio() > 3.5 || r.Unresolved > 0 {
 			t.Errorf("seed %d: %v, %v", seed, r, err)

@@ -103,6 +103,22 @@ func TestNothingIsQueuedBehindALongRun(t *testing.T) {
 	}
 }
 
+func TestNothingIsQueuedBehindARunThatHasNotBeenTimed(t *testing.T) {
+	s := newShift(t, blind(manyJobs("night", 2)))
+	w := s.Worker(s.hire(1))
+	for range 5 * time.Second / beat {
+		heartbeat := &ledgerpb.Heartbeat{Worker: w.Id}
+		for _, h := range w.Held {
+			heartbeat.Progress = append(heartbeat.Progress, &pb.Progress{Attempt: h.Id, Started: true})
+		}
+		s.scheduler.Hear(1, []*ledgerpb.Heartbeat{heartbeat})
+		s.Do(s.scheduler.Plan(s.Store, beat, s.NowMs)...)
+	}
+	if len(w.Held) != 1 {
+		t.Errorf("it holds %d attempts", len(w.Held))
+	}
+}
+
 func TestOneQuickReplayDoesNotMakeStragglersOfTheWholeFleet(t *testing.T) {
 	spec := ledgertest.Spec(ledgertest.Lasting, 1, 300)
 	s := newShift(t, ledgertest.Stage("night", nil, spec, spec, spec))

@@ -7,15 +7,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/testbed/night"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/testbed/sim"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // ratios plays a night once for each seed, and returns the ratios in order.
-func ratios(t *testing.T, seeds uint64, play func(*night.Night)) (all []float64) {
+func ratios(t *testing.T, seeds uint64, play func(*sim.Night)) (all []float64) {
 	t.Helper()
 	for seed := range seeds {
-		n := night.New(seed)
+		n := sim.New(seed)
 		n.AddTrusted(3)
 		play(n)
 		report, err := n.Finish(30 * 24 * time.Hour)
@@ -29,27 +30,27 @@ func ratios(t *testing.T, seeds uint64, play func(*night.Night)) (all []float64)
 	return all
 }
 
-// One run too many on any of the twelve costs a sixth.
-func TestASmallEvenFleetUsuallyLosesNoWaveOfRuns(t *testing.T) {
-	all := ratios(t, 20, func(n *night.Night) {
+// One run too many on any of the twelve costs a sixth, and draws are seldom so even as to avoid that.
+func TestASmallEvenFleetLosesAtMostOneWaveOfRuns(t *testing.T) {
+	all := ratios(t, 20, func(n *sim.Night) {
 		for range 12 {
-			n.Add(night.Machine{Speed: 0.98 + 0.04*n.Rand.Float64()})
+			n.Add(sim.Machine{Speed: 0.98 + 0.04*n.Rand.Float64()})
 		}
-		n.Submit(night.Batch{Name: "a", Jobs: 36, Run: 21 * time.Second})
+		n.Submit(sim.Batch{Name: "a", Jobs: 36, Run: 21 * time.Second})
 	})
-	if median := all[len(all)/2]; median > 1.05 {
-		t.Errorf("the median ratio is %.2f", median)
+	if worst := all[len(all)-1]; worst > 1.2 {
+		t.Errorf("the worst ratio is %.2f", worst)
 	}
 }
 
 func TestVolunteersOfUnlikeSpeedsEndABatchTogether(t *testing.T) {
-	all := ratios(t, 10, func(n *night.Night) {
+	all := ratios(t, 10, func(n *sim.Night) {
 		for _, kind := range []struct{ workers, slowness int }{{12, 1}, {8, 2}, {8, 4}, {4, 10}} {
 			for i := range kind.workers {
-				n.Add(night.Machine{Owner: "abacbadbace"[i%11:][:1], Speed: 1 / float64(kind.slowness)})
+				n.Add(sim.Machine{Owner: "abacbadbace"[i%11:][:1], Speed: 1 / float64(kind.slowness)})
 			}
 		}
-		fleet := n.Fleet[1:]
+		fleet := n.Fleet
 		outage := func(at, lasts time.Duration, workers int) {
 			for _, i := range n.Rand.Perm(len(fleet))[:workers] {
 				n.After(at, fleet[i].HangUp)
@@ -58,7 +59,8 @@ func TestVolunteersOfUnlikeSpeedsEndABatchTogether(t *testing.T) {
 		}
 		outage(45*time.Second, 10*time.Second, 5)
 		outage(130*time.Second, 40*time.Second, 3)
-		n.Submit(night.Batch{Name: "a", Jobs: 250, Run: 5 * time.Second})
+		n.DeclareAll()
+		n.Submit(sim.Batch{Name: "a", Jobs: 250, Run: 5 * time.Second})
 	})
 	if worst := all[len(all)-1]; worst > 1.2 {
 		t.Errorf("the worst ratio is %.2f", worst)
@@ -75,11 +77,11 @@ func TestBlindPairingCostsOnlyABatchThatIsSmallerThanTheFleet(t *testing.T) {
 		t.Run(fmt.Sprint(c.jobs, " runs of ", c.run), func(t *testing.T) {
 			t.Parallel()
 			ratio := func(options *pb.BatchOptions) float64 {
-				return ratios(t, 1, func(n *night.Night) {
+				return ratios(t, 1, func(n *sim.Night) {
 					for i := range 25 {
-						n.Add(night.Machine{Owner: fmt.Sprint("owner", i%10), Slots: 4, Speed: 1 + n.Rand.Float64()})
+						n.Add(sim.Machine{Owner: fmt.Sprint("owner", i%10), Slots: 4, Speed: 1 + n.Rand.Float64()})
 					}
-					n.Submit(night.Batch{Name: "a", Jobs: c.jobs, Run: c.run, Options: options})
+					n.Submit(sim.Batch{Name: "a", Jobs: c.jobs, Run: c.run, Options: options})
 				})[0]
 			}
 			if blind, atOnce := ratio(nil), ratio(&pb.BatchOptions{BothAtOnce: true}); blind > atOnce*c.atMostBy {
@@ -90,41 +92,36 @@ func TestBlindPairingCostsOnlyABatchThatIsSmallerThanTheFleet(t *testing.T) {
 }
 
 func TestAFleetThatWasAllDownEndsItsNextBatchAtFullSpeed(t *testing.T) {
-	n := night.New(1)
+	n := sim.New(1)
 	n.AddTrusted(1)
-	fleet := n.AddMany(20, night.Machine{})
-	n.Submit(night.Batch{Name: "interrupted", Jobs: 20, Run: time.Minute})
+	fleet := n.AddMany(20, sim.Machine{})
+	n.Submit(sim.Batch{Name: "interrupted", Jobs: 20, Run: time.Minute})
 	n.Pass(10 * time.Second)
 	for _, w := range fleet {
 		w.Down()
 		n.After(10*time.Minute, w.Up)
 	}
-	n.Until(time.Hour, func() bool { return fleet[0].Record.SuspicionMilli > 0 })
+	n.Until(time.Hour, func() bool { return fleet[0].Record().SuspicionMilli > 0 })
 	n.Pass(10 * time.Minute)
-	n.Submit(night.Batch{Name: "next", Jobs: 20, Run: time.Minute})
+	n.Submit(sim.Batch{Name: "next", Jobs: 20, Run: time.Minute})
 	if _, err := n.Finish(time.Hour); err != nil || n.Took("next") > 5*time.Minute {
 		t.Errorf("at most four runs each took %v: %v", n.Took("next"), err)
 	}
 }
 
-func TestAnOwnerIsHeldToItsWindowUntilItsResultsAreConfirmed(t *testing.T) {
+func TestAnOwnerIsHeldToItsBudgetWhateverItOffers(t *testing.T) {
 	for _, declared := range []bool{false, true} {
-		n := night.New(1)
+		n := sim.New(1)
 		n.AddTrusted(1)
-		large := n.AddMany(2, night.Machine{Slots: 100})
+		large := n.AddMany(2, sim.Machine{Slots: 100})
 		if declared {
 			n.DeclareAll()
 		}
-		n.Submit(night.Batch{Name: "a", Jobs: 2000, Run: time.Minute})
+		n.Submit(sim.Batch{Name: "a", Jobs: 600, Run: time.Minute})
 		n.Pass(30 * time.Second)
-		held, reason := len(large[0].Record.Queue()), n.Scheduler.Waits(n.Store)["a"]
-		if declared && (held != 100 || reason != "") || !declared && (held != 32 || !strings.Contains(reason, "--slots 100")) {
+		held, reason := len(large[0].Record().Queue()), n.Scheduler().Waits(n.Store)["a"]
+		if declared && (held != 100 || reason != "") || !declared && (held != 2*schedule.DefaultSlots || !strings.Contains(reason, "--slots 100")) {
 			t.Errorf("declared %v: it holds %d, and the batch is told %q", declared, held, reason)
-		}
-		n.Pass(8 * time.Minute)
-		n.ChangeLeader(time.Second)
-		if n.Pass(90 * time.Second); len(large[0].Record.Queue()) < 100 {
-			t.Errorf("declared %v: after ten runs and an election it holds %d", declared, len(large[0].Record.Queue()))
 		}
 	}
 }

@@ -41,13 +41,18 @@ func (p *pool) set(job *ledgerpb.Job, in bool, now time.Duration) {
 // pick returns a job that suits, chosen at random, or nil. The search is
 // bounded, so in a large pool it may miss.
 func (p *pool) pick(r *rand.Rand, suits func(waiting) bool) *ledgerpb.Job {
-	for i := range min(len(p.entries), maxQueued) {
-		j := i + r.IntN(len(p.entries)-i)
-		p.entries[i], p.entries[j] = p.entries[j], p.entries[i]
-		p.at[p.entries[i].job], p.at[p.entries[j].job] = i, j
-		if e := p.entries[i]; suits(e) {
+	for i := range min(len(p.entries), maxSearch) {
+		if e := p.shuffleTo(r, i); suits(e) {
 			return e.job
 		}
 	}
 	return nil
+}
+
+// shuffleTo moves a random one of the entries from i on to place i, and returns it.
+func (p *pool) shuffleTo(r *rand.Rand, i int) waiting {
+	j := i + r.IntN(len(p.entries)-i)
+	p.entries[i], p.entries[j] = p.entries[j], p.entries[i]
+	p.at[p.entries[i].job], p.at[p.entries[j].job] = i, j
+	return p.entries[i]
 }

@@ -23,36 +23,43 @@ type queue struct {
 	grantedAt, run time.Duration
 	anyWorkerUntil time.Duration // may start its jobs, however slow
 
-	untried pool // started, but with no attempt yet
-	undrawn pool
-	draws   []*draw
-	drawOf  map[*ledgerpb.Job]*draw
-	tickets map[*owner][]*draw // oldest first
+	heldUntil time.Duration // the end of its one wait for its sample, once that has begun
 
-	late   []ledger.Held                       // runs, at the last sweep
-	covers map[*ledgerpb.Job]*ledgerpb.Attempt // the run for which a job wants a spare
+	untried pool // jobs that may go to any party, since no root of theirs needs checking
+	undrawn pool
+	drawAt  time.Duration    // no draw is asked for before this
+	owed    map[string]*owed // by party
+	filed   map[*ledgerpb.Draw]bool
 
 	// Within one plan.
 	starting uint32         // jobs that it starts
 	misses   map[*owner]int // offers that found nothing
 	urgent   bool
+	held     bool // it starts no jobs beyond its sample
+}
+
+// owed is the runs of one batch that a party was drawn for, and has yet to start.
+type owed struct {
+	debts  []debt        // oldest first
+	ableAt time.Duration // when the party last had a worker that could run them
+}
+
+type debt struct {
+	*ledgerpb.Draw
+	job *ledgerpb.Job
 }
 
 // openQueues returns a queue for each batch that may need workers, and ends overdue batches.
 func (s *Scheduler) openQueues(elapsed time.Duration, wallMs int64) (queues []*queue) {
-	pruning := false
 	for _, b := range s.ledger.Batches() {
-		switch {
-		case !ledger.Whole(b.Batch):
+		if !ledger.Whole(b.Batch) {
 			if wallMs-b.SubmittedMs > abandonedAfter.Milliseconds() {
 				s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Discard{Discard: &ledgerpb.Discard{Batch: b.Id}}})
 			}
 			continue
-		case ledger.Pruning(b.Batch) && !pruning:
-			pruning = true // one at a time, so that no entry is long
-			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Drop{Drop: &ledgerpb.Drop{Batch: b.Id}}})
 		}
 		if q := s.queue(b.Batch); !ledger.Running(b.Batch) || s.beforeDeadline(q, elapsed) {
+			q.held = s.awaitsSample(q)
 			queues = append(queues, q)
 		}
 	}
@@ -72,7 +79,7 @@ func (s *Scheduler) queue(b *ledgerpb.Batch) *queue {
 	if q := s.queues[b.Id]; q == nil || q.batch != b {
 		s.queues[b.Id] = &queue{
 			batch: b, age: time.Duration(b.AgeMs) * time.Millisecond, openedAt: s.now, grantedAt: s.now, run: lead,
-			drawOf: map[*ledgerpb.Job]*draw{}, tickets: map[*owner][]*draw{}, covers: map[*ledgerpb.Job]*ledgerpb.Attempt{},
+			owed: map[string]*owed{}, filed: map[*ledgerpb.Draw]bool{},
 		}
 	}
 	return s.queues[b.Id]
@@ -98,42 +105,64 @@ func (s *Scheduler) beforeDeadline(q *queue, elapsed time.Duration) bool {
 	return true
 }
 
-// file puts a job in the pool that its needs call for, and takes it out of the others.
+// awaitsSample reports whether a batch should start no more jobs, because its sample is failing.
+// The ledger pauses the batch only when the whole sample has been checked. Jobs that fail at
+// once go by so fast that the fleet could start all of the others before then.
+//
+// A worker's word is enough here, and the jobs that will succeed may still be running. So the
+// wait has a fixed end, which further reports do not move. That is all that a false failure can cost.
+func (s *Scheduler) awaitsSample(q *queue) bool {
+	if q.heldUntil != 0 && s.now >= q.heldUntil || s.ledger.SampleFailures(q.batch) < failuresToHold {
+		return false
+	}
+	q.heldUntil = cmp.Or(q.heldUntil, s.now+longestHold)
+	return true
+}
+
+// file puts a job where its needs call for, and takes it out of the other places.
 func (s *Scheduler) file(job *ledgerpb.Job) {
 	var need ledger.Need
-	open := s.ledger.Job(ledger.IDOf(job)) == job && len(job.Attempts) < ledger.MaxAttempts
-	if open {
+	open := s.ledger.Job(ledger.IDOf(job)) == job
+	if open && !ledger.Exhausted(job) {
 		need = s.ledger.Needs(job)
 	}
-	s.replays.set(job, need.Replay, s.now)
+	s.replays.set(job, need.Replay && !need.Background, s.now)
+	s.audits.set(job, need.Background, s.now)
 	q := s.queues[job.Batch]
 	if q == nil {
 		return
 	}
-	if late := q.covers[job]; late != nil && (!open || need.Runs > 0 || !ledger.Coverable(job, late)) {
-		delete(q.covers, job)
-		q.withdraw(job) // whatever it needs now, its wait starts afresh
-	}
-	wanted, tried := need.Runs > 0 || q.covers[job] != nil, len(job.Attempts) > 0
-	q.untried.set(job, wanted && !tried, s.now)
-	if !wanted || !tried {
-		q.withdraw(job)
-	} else if q.drawOf[job] == nil {
-		q.undrawn.set(job, true, s.now)
-	}
-}
-
-// withdraw takes a job out of its draw, or out of those that await one.
-func (q *queue) withdraw(job *ledgerpb.Job) {
-	q.undrawn.set(job, false, 0)
-	if d := q.drawOf[job]; d != nil {
-		d.set(job, false, 0)
-		delete(q.drawOf, job)
+	// Even a run that checks nothing is drawn once the job has lost one. Otherwise those
+	// who give jobs back, and so are always idle, could use up all of a job's attempts.
+	free := len(job.Attempts) == 0 || len(job.Attempts) == 1 && q.batch.Options.GetBothAtOnce()
+	q.untried.set(job, need.Runs > 0 && free, s.now)
+	q.undrawn.set(job, need.Runs > 0 && !free, s.now)
+	for _, d := range job.Draws {
+		if !ledger.Owed(d) {
+			delete(q.filed, d)
+		} else if !q.filed[d] {
+			if q.filed[d] = true; q.owed[d.Party] == nil {
+				q.owed[d.Party] = &owed{ableAt: s.now}
+			}
+			q.owed[d.Party].debts = append(q.owed[d.Party].debts, debt{d, job})
+		}
 	}
 }
 
-// rank readies the queues that have work to give, and puts them in order.
-func (s *Scheduler) rank(queues []*queue) []*queue {
+func (q *queue) owedBy(party string) int {
+	if o := q.owed[party]; o != nil {
+		return len(o.debts)
+	}
+	return 0
+}
+
+// tidy forgets the runs that a party no longer owes.
+func (q *queue) tidy(o *owed) {
+	o.debts = slices.DeleteFunc(o.debts, func(d debt) bool { return !ledger.Owed(d.Draw) })
+}
+
+// inOrder readies the queues that have work to give, and puts them in order.
+func (s *Scheduler) inOrder(queues []*queue) []*queue {
 	lowest := int32(math.MaxInt32)
 	for _, q := range queues {
 		if ledger.Running(q.batch) {
@@ -151,7 +180,7 @@ func (s *Scheduler) rank(queues []*queue) []*queue {
 // isYoung reports whether a batch has yet to start a job for each slot. Young batches
 // go ahead of their equals, so that a small one need not wait behind the night.
 func (s *Scheduler) isYoung(q *queue) bool {
-	return ledger.Running(q.batch) && int(q.batch.Started+q.starting) <= max(maxQueued, s.slots)
+	return ledger.Running(q.batch) && int(q.batch.Started+q.starting) <= max(youngJobs, s.slots)
 }
 
 func (s *Scheduler) compare(a, b *queue) int {
@@ -167,7 +196,7 @@ func (s *Scheduler) compare(a, b *queue) int {
 func (q *queue) priority() int32 { return q.batch.Options.GetPriority() }
 
 func (q *queue) unstarted() int {
-	if !ledger.Running(q.batch) {
+	if !ledger.Starting(q.batch) {
 		return 0
 	}
 	return int(q.batch.Jobs - q.batch.Started - q.starting)
@@ -178,16 +207,24 @@ func (q *queue) allStarted() bool { return q.unstarted() == 0 }
 // mayStart reports whether the batch has a job to start now.
 func (q *queue) mayStart() bool {
 	b := q.batch
+	if q.held && b.Started+q.starting >= ledger.SampleJobs {
+		return false
+	}
 	open := int(b.Started+q.starting) - int(b.Accepted+b.BothWrong+b.Unresolved+b.OpenDisputes)
-	return q.unstarted() > 0 && (q.run >= briefRun || open < maxAhead)
+	return q.unstarted() > 0 && (open < maxOpenJobs || q.run >= briefRun && b.Options.GetTrustedShare() == 0)
 }
 
 // waiting counts the batch's open jobs that lack a run.
-func (q *queue) waiting() int { return len(q.untried.entries) + len(q.undrawn.entries) + len(q.drawOf) }
+func (q *queue) waiting() int { return len(q.untried.entries) + len(q.undrawn.entries) + len(q.filed) }
 
 func (q *queue) hasWork() bool { return q.mayStart() || q.waiting() > 0 }
 
 // backlog returns how long the whole fleet would need for the runs that a batch has yet to grant.
 func (s *Scheduler) backlog(q *queue) time.Duration {
 	return scale(q.run, float64(2*q.unstarted()+q.waiting())/float64(max(s.slots, 1)))
+}
+
+// startsFirst reports whether a batch is down to its last jobs, which start before any more checks do.
+func (s *Scheduler) startsFirst(q *queue) bool {
+	return q.unstarted() <= lastJobsPerSlot*s.slots && !q.batch.Options.GetBothAtOnce()
 }

@@ -1,21 +1,16 @@
 // Package schedule decides who runs what next, and when to stop waiting.
 //
-// Workers are not trusted, so no rule here depends on the truth of what one says.
-// A claim about slots, speed or progress can lower what that worker is given, and
-// can lengthen another's lease, but nothing else. There are four rules:
+// It is here for speed, and the odds against colluders do not depend on it. The
+// ledger draws each job's checker by the operator's weights, and the scheduler only
+// ranks the parties for that draw (ranking.go). So it may believe what workers say of
+// their slots, speed and progress. Two rules limit the time that a false claim can cost:
 //
-//   - An owner holds no more work than its window, which it earns with results that
-//     other owners confirm (owner.go).
-//   - A job's later attempts go to owners drawn by lot, in proportion to their
-//     confirmed work, so that colluders cannot arrange to meet (draw.go).
-//   - Every attempt has a lease, and one that falls behind is reassigned (lease.go).
-//   - At the end of a batch, idle workers run spares for late attempts (hedge.go).
+//   - Every run has a deadline, which is fixed when it is granted or drawn (deadline.go).
+//   - Every owner has a budget of open attempts, which failures use up (budget.go).
 //
-// Only the leader has a Scheduler. A new leader starts a new one from the ledger,
-// with every timeout afresh, so time without a leader never counts against a worker.
-// Its decisions are proposals, which the ledger checks again.
-//
-// The caller alternates: Plan, have the commands applied, Plan again.
+// Only the leader has a Scheduler, and a new leader starts a new one from the ledger.
+// Its decisions are proposals, which the ledger checks again. The caller alternates:
+// Plan, have the commands applied, Plan again.
 package schedule
 
 import (
@@ -35,44 +30,48 @@ type Scheduler struct {
 	rand       *rand.Rand
 	firstGrant uint64 // attempts below this were granted by an earlier leader
 
-	now      time.Duration // since this leader took over, less its own pauses
+	epoch    time.Duration // the cluster's clock when this leader took over
+	now      time.Duration // since then, less this leader's own pauses
+	tickedAt time.Duration
 	sweptAt  time.Duration
 	fadedAt  time.Duration
+	upsetAt  time.Duration // when a node was last found to have gone
 	rushedAt time.Duration // when someone was last found waiting for the log
 
 	workers   []*worker // by id, from 1
-	owners    []*owner
-	named     map[string]*owner
+	owners    map[string]*owner
+	parties   map[string]*party
 	nodeHeard map[uint32]time.Duration // when each node last relayed
 	hungry    []*worker                // those that may want another attempt
 	queued    int                      // attempts granted and not committed
 
 	// From the last sweep.
-	active  []*worker     // online, or holding attempts
-	held    int           // attempts that workers hold
-	slots   int           // of untrusted workers, as far as their owners' windows allow
-	meanRun time.Duration // of the attempts that are running, and at least the lead
-	lottery lottery
-	// Most of the fleet has shown its pace, so the end of a batch can do without the rest.
-	mostAreMeasured bool
-	usualRisk       float64       // of the owners' best workers, by weight
-	lag             time.Duration // how long the fleet usually takes to answer
+	active    []*worker     // online, or holding attempts
+	held      int           // attempts that workers hold
+	slots     int           // of untrusted workers, as far as their owners' budgets allow
+	weight    int           // of all parties
+	meanRun   time.Duration // of the attempts that are running, and at least the lead
+	usualRisk float64       // the mean over the fleet, by weight
+	lag       time.Duration // how long the fleet usually takes to answer
 
 	queues  map[uint32]*queue // by batch
 	replays pool              // jobs that wait for a trusted worker
+	audits  pool              // those that wait for one with nothing else to do
 	virtual time.Duration     // the clock of fair queueing
 	young   bool              // a young batch has runs to give, in this plan
 
 	staleJobs    []*ledgerpb.Job
 	staleWorkers []*worker
+	freeSlots    slots // kept only to be used again
 	plan         []*ledgerpb.Command
 }
 
-// New returns a scheduler for l. Workers must not be able to guess the seed.
+// New returns a scheduler for l. The seed only shuffles the order in which workers are served.
 func New(l *ledger.Ledger, timeouts Timeouts, seed [32]byte) *Scheduler {
 	s := &Scheduler{
-		ledger: l, timeouts: timeouts, rand: rand.New(rand.NewChaCha8(seed)), firstGrant: l.Horizon(), meanRun: lead, sweptAt: -time.Hour,
-		named: map[string]*owner{}, nodeHeard: map[uint32]time.Duration{}, queues: map[uint32]*queue{},
+		ledger: l, timeouts: timeouts, rand: rand.New(rand.NewChaCha8(seed)), firstGrant: l.Horizon(),
+		epoch: milliseconds(l.ClockMs()), meanRun: lead, sweptAt: -time.Hour,
+		owners: map[string]*owner{}, parties: map[string]*party{}, nodeHeard: map[uint32]time.Duration{}, queues: map[uint32]*queue{},
 	}
 	for _, id := range l.OpenJobs() {
 		s.staleJobs = append(s.staleJobs, l.Job(id))
@@ -98,10 +97,9 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 		s.file(job)
 	}
 	s.staleJobs = nil
-	s.young = slices.ContainsFunc(queues, func(q *queue) bool { return s.isYoung(q) && !q.batch.Audit && q.hasWork() })
+	s.young = slices.ContainsFunc(queues, func(q *queue) bool { return s.isYoung(q) && q.hasWork() })
 
-	sweeping := s.now-s.sweptAt >= s.sweepInterval()
-	if sweeping {
+	if s.now-s.sweptAt >= s.sweepInterval() {
 		s.sweep(queues)
 	}
 	for _, w := range s.staleWorkers {
@@ -112,17 +110,37 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 	s.staleWorkers = s.staleWorkers[:0]
 
 	s.noteRush(queues)
-	s.feed(store, slices.Clone(queues))
-	if sweeping && !s.full() {
-		s.reviewDraws(queues)
+	queues = s.inOrder(queues)
+	s.feed(store, queues)
+	for _, q := range queues {
+		s.requestDraws(q)
 	}
+	s.tick()
 	return s.plan
 }
 
+// tick puts the cluster's clock at the head of a plan, for the ledger to date the plan's
+// grants and draws by. While jobs are open it is also logged by itself, at intervals that
+// start short, so that deadlines come nearer even if no leader lasts for long.
+func (s *Scheduler) tick() {
+	due := len(s.queues) > 0 && s.now-s.tickedAt >= min(max(s.tickedAt, shortestTick), longestTick)
+	if len(s.plan) > 0 || due {
+		s.tickedAt = s.now
+		tick := &ledgerpb.Tick{ClockMs: (s.epoch + s.now).Milliseconds()}
+		s.plan = slices.Insert(s.plan, 0, &ledgerpb.Command{Kind: &ledgerpb.Command_Tick{Tick: tick}})
+	}
+}
+
+// at converts a reading of the cluster's clock to this leader's.
+func (s *Scheduler) at(clockMs int64) time.Duration { return milliseconds(clockMs) - s.epoch }
+
 // sweepInterval is longer for a large fleet, and for runs so long that nothing turns on a second.
 func (s *Scheduler) sweepInterval() time.Duration {
-	return max(briefRun/2, time.Duration(len(s.active)+s.held)*sweepTimePerItem, min(s.meanRun/256, time.Second))
+	return max(briefRun/2, time.Duration(len(s.active)+s.held)*sweepTimePerItem, negligible(s.meanRun))
 }
+
+// negligible returns a delay that does not matter beside a run of this length.
+func negligible(run time.Duration) time.Duration { return min(run/negligibleDelaysPerRun, time.Second) }
 
 // sweep visits every worker, for all that depends on the whole fleet or on time passing.
 func (s *Scheduler) sweep(queues []*queue) {
@@ -138,14 +156,14 @@ func (s *Scheduler) sweep(queues []*queue) {
 			s.active, s.held = append(s.active, w), s.held+len(w.attempts)
 		}
 	}
-	s.rateOwners(elapsed)
+	s.setBudgets(elapsed)
 	s.timeRuns(queues)
-	for _, q := range queues {
-		q.late = q.late[:0]
-	}
 	for _, w := range s.active {
-		s.checkRuns(w)
+		s.checkRuns(w, elapsed)
 		s.checkAnswers(w)
+	}
+	for _, q := range queues {
+		s.checkDraws(q)
 	}
 	if !suspicion {
 		s.fadedAt = s.now
@@ -173,7 +191,7 @@ func (s *Scheduler) CommitInterval() time.Duration {
 // brief, and while it has a backlog of disputes.
 func (s *Scheduler) noteRush(queues []*queue) {
 	if len(queues) == 0 || slices.ContainsFunc(queues, func(q *queue) bool {
-		return s.isYoung(q) || q.allStarted() || q.run < briefRun || q.batch.OpenDisputes >= maxQueued
+		return s.isYoung(q) || q.allStarted() || q.run < briefRun || q.batch.OpenDisputes >= backlogOfDisputes
 	}) {
 		s.rushedAt = s.now
 	}

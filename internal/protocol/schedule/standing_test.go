@@ -120,8 +120,8 @@ func TestAMachineWhoseRootsKeepLosingGetsLessAndLessWork(t *testing.T) {
 	if runs[0] > 40 || runs[1] > 2 || runs[2] > 1 || s.runs[honest] < 1100 {
 		t.Errorf("it ran %v, and an honest worker %d in all", runs, s.runs[honest])
 	}
-	if s.Standing(mute) != "suspect" || mute.Faults > 0 {
-		t.Errorf("it is %q: %v", s.Standing(mute), mute.Worker)
+	if mute.Standing().Reason != "timeouts" || mute.Faults > 0 {
+		t.Errorf("it is %q: %v", mute.Standing(), mute.Worker)
 	}
 }
 
@@ -147,7 +147,10 @@ func TestNoClaimOfProgressHoldsUpAJobForEver(t *testing.T) {
 		s.pass(time.Second)
 		held := s.Worker(hog).Held[0]
 		s.hire(c.others)
-		if s.pass(time.Minute); held.State == ledger.Granted {
+		if s.pass(time.Minute); held.State == ledger.Granted && !held.Late {
+			t.Errorf("%s, the job still waits for %v", name, held.Job)
+		}
+		if s.pass(30 * time.Minute); held.State == ledger.Granted {
 			t.Errorf("%s, it still has %v", name, held.Job)
 		}
 	}
@@ -171,20 +174,5 @@ func TestAnAnswerThatIsAlwaysOnItsWayIsGivenUpOn(t *testing.T) {
 	s.hire(1)
 	if s.pass(2 * time.Minute); ledger.ReadBatch(s.Store, "night").Accepted != 1 {
 		t.Fatalf("the batch is %v", ledger.ReadBatch(s.Store, "night"))
-	}
-}
-
-func TestAnAuditOpensOnlyAsManyJobsAsTrustedMachinesCanRun(t *testing.T) {
-	audit := manyJobs("audit", 500)
-	audit.Batch.Audit = true
-	for _, job := range audit.Jobs {
-		job.Audited = &ledgerpb.Audited{}
-	}
-	s := newShift(t, audit)
-	untrusted := s.hire(2)
-	for ledger.ReadBatch(s.Store, "audit").Accepted < 500 {
-		if s.pass(beat); len(s.OpenJobs()) > 64 || s.runs[untrusted] > 0 || s.beats > 1000 {
-			t.Fatalf("after %d beats %d jobs are open, and the runs are %v", s.beats, len(s.OpenJobs()), s.runs)
-		}
 	}
 }

@@ -96,32 +96,32 @@ func TestIdleMachinesDoNotRaceALongRunThatNothingShowsToBeSlow(t *testing.T) {
 	}
 }
 
+// The boasters are the first to be timed, and have most of the weight. The honest runs take over three
+// times as long as the referee's, which a deadline allows for.
 func TestClaimingSpeedDoesNotLetAMachineOustAnHonestRun(t *testing.T) {
-	s := newShift(t, longJob("first"))
-	ada, bob, boaster := s.hire(1), s.hire(1), s.hire(1)
-	s.slowly(ada, 10*time.Second, 10*time.Second)
-	s.slowly(bob, 10*time.Second, 10*time.Second)
-	s.slowly(boaster, time.Second, time.Microsecond)
-	// It is the first to be timed.
-	s.Do(s.Grant(ledger.JobID{Batch: 1}, boaster))
-	s.Do(s.Grant(ledger.JobID{Batch: 1}, ada))
-	s.pass(2 * time.Second)
-	s.stalling[bob] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Gone = true }
-	s.until(t, "first")
-
-	s.slowly(bob, 10*time.Second, 10*time.Second)
-	s.Do(ledgertest.Command(longJob("second")))
-	s.Do(s.Grant(ledger.JobID{Batch: 2}, ada))
-	s.Do(s.Grant(ledger.JobID{Batch: 2}, bob))
-	if s.until(t, "second"); s.backups("second") > 0 {
-		t.Errorf("it had %d backups", s.backups("second"))
+	spec := ledgertest.Spec(ledgertest.Lasting, 0, 1000)
+	s := newShift(t, ledgertest.Stage("night", nil, spec, spec))
+	s.refereeRun = 3 * time.Second
+	for range 2 {
+		boaster := s.hire(1)
+		s.Do(ledgertest.Command(&ledgerpb.SetOwner{Name: s.Worker(boaster).Owner, Slots: new(uint32(3))}))
+		s.slowly(boaster, time.Second, time.Microsecond)
+		s.Do(s.Grant(ledger.JobID{Batch: 1}, boaster))
+	}
+	for range 2 {
+		honest := s.hire(1)
+		s.slowly(honest, 10*time.Second, 10*time.Second)
+		s.Do(s.Grant(ledger.JobID{Batch: 1, Index: 1}, honest))
+	}
+	if s.until(t, "night"); s.backups("night") > 0 {
+		t.Errorf("it had %d backups", s.backups("night"))
 	}
 }
 
-// The honest run takes as long as the referee's, or ten times as long. In the second
-// case it is late, and an accomplice gets its spare, which must gain them nothing.
+// The honest run takes as long as the referee's, or twenty times as long. In the second
+// case it is late, and an accomplice takes its place, which must not escape an alarm.
 func TestTwoColludersCannotPassAnHonestRunOffAsAStraggler(t *testing.T) {
-	for refereeRun, late := range map[time.Duration]bool{10 * time.Second: false, time.Second: true} {
+	for refereeRun, late := range map[time.Duration]bool{10 * time.Second: false, time.Second / 2: true} {
 		s := newShift(t, ledgertest.Stage("night", nil, ledgertest.Spec(ledgertest.Lasting, 0, 5000)))
 		s.refereeRun = refereeRun
 		job, colluder := ledger.JobID{Batch: 1}, ledgertest.Player{Kind: ledgertest.Lie, Step: 2500}
@@ -139,7 +139,7 @@ func TestTwoColludersCannotPassAnHonestRunOffAsAStraggler(t *testing.T) {
 		s.until(t, "night")
 
 		ended := ledger.ReadJob(s.Store, job)
-		if root, _ := ledgertest.Replay(ended.Spec); !bytes.Equal(ended.Result.Root, root) {
+		if root, _ := ledgertest.Replay(ended.Spec); !bytes.Equal(ended.Result.Root, root) && !(late && ended.Alarm) {
 			t.Errorf("a wrong result was accepted: %s", ledgertest.Describe(ended))
 		}
 	}
@@ -174,16 +174,18 @@ func TestColludersCannotTakeAnHonestPlaceLateInABatch(t *testing.T) {
 		s.Do(s.Grant(id, eve))
 	}
 	s.seatAccomplices(colluder)
-	if s.pass(5 * time.Second); s.backups("night") == 0 {
-		t.Fatal("no accomplice was given a spare")
+	if s.pass(5 * time.Second); s.backups("night") > 0 {
+		t.Fatal("the others' claims have brought its deadline forward")
 	}
-	s.hire(1) // for a second owner, once they are convicted
+	s.pass(30 * time.Second) // it is a hundred times as slow as the referee, so it does become late
+	s.hire(1)                // for a second owner, once they are convicted
 	s.until(t, "night")
+	s.pass(30 * time.Second) // for the recalls
 
 	for _, id := range last {
 		ended := ledger.ReadJob(s.Store, id)
-		if root, _ := ledgertest.Replay(ended.Spec); !bytes.Equal(ended.Result.Root, root) {
-			t.Errorf("a wrong result was accepted: %s", ledgertest.Describe(ended))
+		if root, _ := ledgertest.Replay(ended.Spec); !bytes.Equal(ended.Result.Root, root) && !ended.Alarm {
+			t.Errorf("a wrong result has no alarm: %s", ledgertest.Describe(ended))
 		}
 	}
 }
@@ -278,14 +280,14 @@ func TestACreepingRunIsReassignedWhateverBecameOfEarlierAttempts(t *testing.T) {
 		s.Do(s.Grant(job, creeper))
 		s.slowly(creeper, time.Hour, time.Hour)
 		s.hire(1)
-		// Six timeouts make its lease 16 times as long.
+		// Six timeouts make its deadlines 16 times as long.
 		if s.pass(4 * time.Minute); ledger.ReadBatch(s.Store, "night").Accepted != 1 {
 			t.Errorf("after %s: %s", name, ledgertest.Describe(ledger.ReadJob(s.Store, job)))
 		}
 	}
 }
 
-// Each of its runs is within its own lease, and the queue as a whole is not.
+// Each of its runs is within its own deadline, and the queue as a whole is not.
 func TestAWorkerThatSlowsDownCannotSpendALeaseOnEachQueuedRun(t *testing.T) {
 	s := newShift(t, manyJobs("night", 60))
 	straggler := s.hire(4)

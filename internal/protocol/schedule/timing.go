@@ -13,20 +13,28 @@ import (
 // A timing says how long the runs of one program take in one batch. Its paces are in
 // nanoseconds for each unit of work, and are zero until known.
 type timing struct {
-	job     *ledgerpb.Job // for the referee to time
-	referee float64
-	// The fleet's median, by the weights of the draw. An owner that has not run
-	// the batch counts as agreeing with the referee, so no minority can move it.
+	job     *ledgerpb.Job // the first that was seen
+	samples []*sample
+	// The median and the slowest of the samples that ran without failing.
+	referee, slowest float64
+	// The fleet's median, by weight. A party that has not run the batch counts as
+	// agreeing with the referee, so no minority can move it.
 	typical float64
-	live    bool // its batch is
+	least   time.Duration // what the lab says that a run takes
+	live    bool          // its batch is
 
-	votes []vote // within one sweep
+	ranking *ranking // the latest
+	votes   []vote   // within one sweep
 }
 
-type vote struct {
-	worker       *worker
-	pace, weight float64
+// A sample is a job that the referee is to time.
+type sample struct {
+	job   *ledgerpb.Job
+	timed bool
+	pace  float64 // zero if it failed
 }
+
+type vote struct{ pace, weight float64 }
 
 // Work is a job's size, in units that only compare within one program.
 func Work(spec *pb.Spec) float64 {
@@ -39,20 +47,25 @@ func (t *timing) run(spec *pb.Spec) time.Duration {
 	if pace := cmp.Or(t.typical, t.referee); pace > 0 {
 		return duration(pace * Work(spec))
 	}
-	return lead
+	return max(lead, t.least)
 }
 
-// expected is run for the rules that workers could gain by bending. The fleet's
-// claims can make it longer than the referee's own timing, and never shorter.
+// expected is run for deadlines. It is never less than the lab has said, or than any of
+// the referee's samples suggests.
 func (t *timing) expected(spec *pb.Spec) time.Duration {
-	return max(t.run(spec), duration(t.referee*Work(spec)))
+	return max(t.run(spec), duration(t.slowest*Work(spec)), t.least)
 }
 
-// load returns the share of a slot that an attempt takes up in a window. Short runs
+// known reports whether the referee has timed a run, or has found that all of its samples fail.
+func (t *timing) known() bool {
+	return t.referee > 0 || !slices.ContainsFunc(t.samples, func(s *sample) bool { return !s.timed })
+}
+
+// load returns the share of a slot that an attempt takes up in a budget. Short runs
 // take less than a whole one, since each slot has several of them queued.
 func (t *timing) load(spec *pb.Spec) float64 {
-	// It is rounded so that sums are exact, and an account that holds nothing is at zero.
-	return math.Round(min(1, float64(t.expected(spec))/float64(lead))*0x1p24) / 0x1p24
+	// It is rounded so that sums are exact, and a budget that holds nothing is at zero.
+	return math.Round(min(max(float64(t.run(spec))/float64(lead), leastLoad), 1)*0x1p24) / 0x1p24
 }
 
 func (s *Scheduler) timing(job *ledgerpb.Job) *timing {
@@ -63,32 +76,65 @@ func (s *Scheduler) timing(job *ledgerpb.Job) *timing {
 	q := s.queue(b.Batch)
 	i := slices.IndexFunc(q.timings, func(t *timing) bool { return string(t.job.Spec.Program) == string(job.Spec.Program) })
 	if i < 0 {
-		i, q.timings = len(q.timings), append(q.timings, &timing{job: job, live: true})
+		i, q.timings = len(q.timings), append(q.timings, &timing{job: job, live: true, least: milliseconds(b.Options.GetRunMs())})
 	}
-	t := q.timings[i]
-	if float64(job.Spec.Steps) > maxQueued*float64(max(t.job.Spec.Steps, 1)) { // a short run is mostly overhead, and no guide to a long one
-		t.job, t.referee = job, 0
+	if !s.ledger.Parked(job.Spec) {
+		q.timings[i].consider(job)
 	}
-	return t
+	return q.timings[i]
 }
 
-// Untimed returns a job for each batch and program that the referee has yet to time.
-// No lease on such a job runs out until the caller has called [Scheduler.Timed].
+// consider makes a job one of the samples, if more are needed. A batch starts with jobs
+// that were chosen at random, so the first that come are as good as any.
+func (t *timing) consider(job *ledgerpb.Job) {
+	steps, sampled := max(job.Spec.Steps, 1), max(t.job.Spec.Steps, 1)
+	if steps/comparableSteps > sampled {
+		t.job, t.samples, t.referee, t.slowest = job, nil, 0, 0
+	}
+	useful := 0
+	for _, s := range t.samples {
+		if s.job.Index == job.Index {
+			return
+		}
+		if !s.timed || s.pace > 0 {
+			useful++
+		}
+	}
+	if useful < samplesWanted && len(t.samples) < maxSamples && sampled/comparableSteps <= steps {
+		t.samples = append(t.samples, &sample{job: job})
+	}
+}
+
+// Untimed returns the jobs that the referee has yet to time. A run that is granted before
+// any of its batch's is timed has no deadline until the caller has called [Scheduler.Timed].
 func (s *Scheduler) Untimed() (jobs []*ledgerpb.Job) {
-	for _, q := range s.queues {
-		for _, t := range q.timings {
-			if t.referee == 0 {
-				jobs = append(jobs, t.job)
+	for _, b := range s.ledger.Batches() {
+		for _, t := range s.queue(b.Batch).timings {
+			for _, sample := range t.samples {
+				if !sample.timed {
+					jobs = append(jobs, sample.job)
+				}
 			}
 		}
 	}
 	return jobs
 }
 
-// Timed takes in how long a whole run of a job would take the referee.
+// Timed takes in how long a whole run of a job would take the referee. That is zero if
+// the run failed, which says nothing about the others.
 func (s *Scheduler) Timed(job *ledgerpb.Job, run time.Duration) {
-	if t := s.timing(job); t.job == job {
-		t.referee = float64(max(run, 1)) / Work(job.Spec)
+	t := s.timing(job)
+	var paces []float64
+	for _, sample := range t.samples {
+		if sample.job == job {
+			sample.timed, sample.pace = true, float64(run)/Work(job.Spec)
+		}
+		if sample.pace > 0 {
+			paces = append(paces, sample.pace)
+		}
+	}
+	if slices.Sort(paces); len(paces) > 0 {
+		t.referee, t.slowest = paces[len(paces)/2], paces[len(paces)-1]
 	}
 }
 
@@ -108,11 +154,19 @@ func (w *worker) pace(t *timing) *pace {
 }
 
 func (p *pace) add(ran time.Duration, spec *pb.Spec) {
-	p.ns, p.work = p.ns*3/4+float64(max(ran, 1)), p.work*3/4+Work(spec)
+	p.ns, p.work = p.ns*paceMemory+float64(max(ran, 1)), p.work*paceMemory+Work(spec)
 }
+
+func (p *pace) finished() float64 { return p.ns / max(p.work, 1) }
 
 // share returns how much of its run an attempt says that it has made, from 0 to 1.
 func (a *attempt) share() float64 { return float64(a.step) / float64(max(a.Job.Spec.Steps, 1)) }
+
+// seenRunning returns the least time that an attempt can have run for, by the leader's own
+// clock. It limits a claim of speed, with which a worker would win draws that it cannot serve.
+func (s *Scheduler) seenRunning(a *attempt) time.Duration {
+	return s.now - a.began - a.queuedFor - s.timeouts.delay() - 2*s.lag
+}
 
 // claimedRun returns how long a running attempt will take in all, going by its
 // reports, or false if they say too little so far.
@@ -122,94 +176,96 @@ func (a *attempt) claimedRun() (time.Duration, bool) {
 
 // timeRuns works out each batch's typical pace, and how each worker compares with it.
 func (s *Scheduler) timeRuns(queues []*queue) {
-	var total time.Duration
-	running := 0
+	var total, running, voters float64
 	for _, w := range s.active {
 		for _, a := range w.queue {
 			w.pace(a.timing)
-			total, running = min(total+a.timing.expected(a.Job.Spec), longest*1000), running+1
+			total, running = total+float64(a.timing.expected(a.Job.Spec)), running+1
 		}
 		w.paces = slices.DeleteFunc(w.paces, func(p *pace) bool { return !p.timing.live })
-		for _, p := range w.paces {
-			if pace := s.currentPace(w, p); pace > 0 && !w.Trusted {
-				p.timing.votes = append(p.timing.votes, vote{worker: w, pace: pace})
+	}
+	if running > 0 {
+		s.meanRun = max(lead, duration(total/running))
+	}
+	for _, record := range s.ledger.Parties() {
+		if record.Invited {
+			continue // a few volunteers could cast the whole party's vote
+		}
+		voters += float64(record.Weight())
+		for _, w := range s.party(record.Name).workers {
+			for _, p := range w.paces {
+				// Progress is only a claim, and the time of a finished run is not.
+				if pace := min(w.currentPace(p), max(p.finished(), unknownSlowness*p.timing.slowest)); pace > 0 {
+					p.timing.votes = append(p.timing.votes, vote{pace, w.weight})
+				}
 			}
 		}
 	}
-	if running > 0 {
-		s.meanRun = max(lead, total/time.Duration(running))
-	}
 	for _, q := range queues {
 		for _, t := range q.timings {
-			t.countVotes(s.lottery.total())
+			t.countVotes(voters)
 		}
 	}
 	for _, w := range s.active {
 		var ran, typical float64
 		for _, p := range w.paces {
-			ran, typical = ran+p.ns, typical+p.work*cmp.Or(p.timing.typical, p.timing.referee)
+			work := max(p.work, Work(p.timing.job.Spec))
+			if pace := w.currentPace(p); pace > 0 {
+				ran, typical = ran+work*pace, typical+work*cmp.Or(p.timing.typical, p.timing.referee)
+			}
 		}
 		if typical > float64(briefRun) {
-			w.slowness, w.measured = ran/typical, true
+			w.slowness, w.measured = max(ran/typical, 1.0/maxSpeed), true
 		}
 	}
 }
 
-// currentPace returns the slower of w's finished runs and its first running one.
-func (s *Scheduler) currentPace(w *worker, p *pace) (pace float64) {
-	if p.work > 0 {
-		pace = p.ns / p.work
-	}
+// currentPace returns the slower of w's finished runs and its first running one, or zero.
+func (w *worker) currentPace(p *pace) (pace float64) {
+	pace = p.finished()
 	if i := slices.IndexFunc(w.queue, func(a *attempt) bool { return a.timing == p.timing }); i >= 0 {
-		a := w.queue[i]
-		if run, known := a.claimedRun(); known {
-			pace = max(pace, float64(run)/Work(a.Job.Spec))
-		} else if pace == 0 {
-			pace = max(p.timing.referee, float64(lead)/Work(a.Job.Spec))
+		if run, known := w.queue[i].claimedRun(); known {
+			pace = max(pace, float64(run)/Work(w.queue[i].Job.Spec))
 		}
 	}
 	return pace
 }
 
-// countVotes sets the typical pace. Each owner's weight is shared among those of its
-// workers that have a pace, and the rest of the fleet's goes to the referee.
-func (t *timing) countVotes(fleetWeight float64) {
-	voters := map[*owner]float64{}
+// countVotes sets the typical pace. The weight that cast no vote goes to the referee.
+func (t *timing) countVotes(voters float64) {
+	abstaining := voters
 	for _, v := range t.votes {
-		voters[v.worker.owner]++
+		abstaining -= v.weight
 	}
-	abstaining := fleetWeight
-	for i, v := range t.votes {
-		t.votes[i].weight = v.worker.owner.weight / voters[v.worker.owner]
-		abstaining -= t.votes[i].weight
-	}
-	votes := append(t.votes, vote{pace: t.referee, weight: abstaining})
+	votes := append(t.votes, vote{t.referee, abstaining})
 	slices.SortStableFunc(votes, func(a, b vote) int { return cmp.Compare(a.pace, b.pace) })
-	below := 0.0 // of two equal halves, the faster one counts
+	below := 0.0
 	for _, v := range votes {
-		if below += v.weight; below >= 0.49*fleetWeight && fleetWeight > 0 {
-			// Without the floor, cheats with half the weight could make every honest worker
-			// look so slow that it lost its own weight, and with it its vote.
-			t.typical = max(v.pace, t.referee/unknownSlowness)
+		// Of two equal halves the faster one counts, whatever the rounding.
+		if below += v.weight; below >= voters/2-1e-6 && voters > 0 {
+			t.typical = v.pace
 			break
 		}
 	}
-	t.votes = votes[:0]
+	// Cheats may hold half of the weight when no sizes are declared. They must not be able
+	// to make every honest worker look too slow to be given work.
+	t.votes, t.typical = votes[:0], max(t.typical, t.referee/unknownSlowness)
 }
 
-// runOn returns how long a job should take on w. Claiming speed gains a worker little.
+// runOn returns how long a job should take on w. Its own finished runs count at once, since
+// the typical pace may be far too short until most of the fleet has finished one.
 func (w *worker) runOn(t *timing, spec *pb.Spec) time.Duration {
-	return scale(t.run(spec), max(w.slowness, 0.5))
+	run := scale(t.run(spec), w.slowness)
+	if !w.measured {
+		run = max(run, duration(w.pace(t).finished()*Work(spec)))
+	}
+	return run
 }
 
-// longestOn is runOn, for a worker that gets the benefit of the doubt.
-func (w *worker) longestOn(t *timing, spec *pb.Spec) time.Duration {
-	return scale(t.expected(spec), w.assumedSlowness())
-}
-
+// assumedSlowness gives a worker that has yet to show its pace the benefit of the doubt.
 func (w *worker) assumedSlowness() float64 {
 	if !w.measured {
-		return max(w.slowness, unknownSlowness)
+		return unknownSlowness
 	}
 	return w.slowness
 }
@@ -221,31 +277,18 @@ func (s *Scheduler) timeLeft(w *worker, a *attempt) time.Duration {
 	if !claimed {
 		run = w.runOn(a.timing, a.Job.Spec)
 	}
-	if !a.started {
+	if !a.started || !claimed && !a.timing.known() {
 		return run
 	}
 	return (scale(run, 1-a.share()) - (s.now - a.since)).Abs()
-}
-
-// learnLag moves the fleet's lag a little toward the time that an output took to come.
-// Steps of one size track the median, which no few workers can move.
-func (s *Scheduler) learnLag(a *attempt) {
-	if a.serial == 0 && a.Serial > 0 {
-		a.began = s.now // it was asked and answered between two sweeps
-	}
-	switch step := max(s.lag/4, briefRun); {
-	case a.Serial == 0 || len(a.Job.Disputes) > 0: // in a dispute, a side may be stalling
-	case s.now-a.began-timeToAnswer(a.Job.Spec, a.timing.run(a.Job.Spec)) > s.lag:
-		s.lag += step
-	default:
-		s.lag = max(0, s.lag-step)
-	}
 }
 
 // longest caps every estimate, so that sums of them cannot overflow.
 const longest = 30 * 24 * time.Hour
 
 func duration(ns float64) time.Duration { return time.Duration(min(ns, float64(longest))) }
+
+func milliseconds(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }
 
 func scale(d time.Duration, factor float64) time.Duration { return duration(float64(d) * factor) }
 

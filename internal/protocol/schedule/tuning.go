@@ -29,13 +29,25 @@ const (
 	MaxTick = 200 * time.Millisecond
 	// The time between commits while someone is waiting for the log. Otherwise it is MaxTick.
 	shortCommitInterval = 10 * time.Millisecond
+	// With this many disputes open in a batch, someone is waiting for the log.
+	backlogOfDisputes = 64
+	// The limits on how often the cluster's clock is logged when there is nothing else to log.
+	shortestTick, longestTick = time.Second, 8 * time.Second
 	// A plan, and so an entry of the log, has at most this many commands.
 	maxCommands = 4096
 	// Sweeps are this far apart for each worker and attempt, which keeps them to a
-	// few percent of a core on any fleet.
-	sweepTimePerItem = 10 * time.Microsecond
+	// few percent of a core on any fleet. Rankings are a cheaper kind of sweep.
+	sweepTimePerItem, rankTimePerWorker = 10 * time.Microsecond, 4 * time.Microsecond
+	// A delay is negligible if this many of them would fit in a run.
+	negligibleDelaysPerRun = 256
+	// A search among waiting jobs gives up after this many.
+	maxSearch = 64
 	// A batch that is half submitted for this long has lost its submitter.
 	abandonedAfter = time.Hour
+	// A new leader hears within this time from every node that is up.
+	rollCall = time.Second
+	// A node that has not relayed for this long is down.
+	nodeDownAfter = 2 * time.Second
 )
 
 // Handing out work.
@@ -46,48 +58,104 @@ const (
 	// or an election. That is a dozen short runs, and nothing behind a long run until
 	// it is nearly done.
 	lead = 2 * time.Second
-	// A slot's queue holds at most this many attempts. A worker's window also starts
-	// at this many slots.
-	maxQueued = 64
-	// Runs shorter than this cost less than the messages about them, so several are
-	// granted together.
-	briefRun = 100 * time.Millisecond
+	// A slot's queue holds at most this many attempts, and this many before its worker
+	// has shown how fast it is.
+	maxQueuedPerSlot, firstQueuedPerSlot = 64, 2
+	// A young batch may put this many attempts at the front of each slot's queue.
+	urgentPerSlot = 2
+	// A batch is young until it has started this many jobs, or one for each slot if that is more.
+	youngJobs = 64
+	// Runs shorter than this cost less than the messages about them, so up to
+	// maxGrantsAtOnce of them are granted together.
+	briefRun, maxGrantsAtOnce = 100 * time.Millisecond, 16
 	// The whole fleet has at most this many attempts waiting for a slot, and a batch of
-	// brief runs this many jobs open. More would only queue at the nodes.
-	maxAhead = 16_384
+	// brief runs or trusted replays this many jobs open. More would only queue at the nodes.
+	maxAhead, maxOpenJobs = 16_384, 24_576
 	// A batch's last jobs, this many for each slot of the fleet, all start before any
-	// more second attempts do. Those then keep the fleet busy until the end.
+	// more checks do. The checks then keep the fleet busy until the end.
 	lastJobsPerSlot = 2
+	// A batch waits for its sample once this many of those jobs are said to have failed
+	// and none has succeeded, but for no longer than this.
+	failuresToHold, longestHold = 3, 30 * time.Second
+	// One ranking serves until its draws have added about one run to this share of the slots.
+	drawsPerSlot = 1.0 / 8
+	// Parties in doubt start no jobs while the others hold this share of the weight that is online.
+	leastStarters = 0.4
+	// A worker that takes at most this many times as long as another is about as fast.
+	aboutAsFast = 1.25
+	// No claim makes a worker look more than this many times as fast as the typical one.
+	maxSpeed = 2
+	// A worker that has yet to finish a run may be this many times as slow as the typical one.
+	unknownSlowness = 4
 )
 
-// The draw for second attempts.
+// Budgets. A slot is one that the operator declared.
 const (
-	// A draw has one extra ticket for this many jobs, so that it does not wait for its slowest owner.
-	jobsPerExtraTicket = 5
-	// The fleet counts as idle when owners with this share of its weight have nothing to run.
-	idleShare = 0.75
+	// DefaultSlots is the size that a budget assumes of an owner that has none declared.
+	DefaultSlots = 32
+	// Each slot may have this many attempts that have yet to commit: one that runs, and the next.
+	openPerSlot = 2
+	// An owner starts no new job while it has this many unconfirmed attempts for each slot.
+	unconfirmedPerSlot = 4
+	// A short run takes up only a part of a slot, and at least this much.
+	leastLoad = 1.0 / 16
+	// An attempt that comes to nothing keeps its place in the budget for about this many runs.
+	lossLastsRuns = 2
+	// Trusted work keeps a place in the budget for this many times as long as it took.
+	// So an owner can cause at most a hundredth of its declared size in trusted work.
+	trustedWorkCosts = 100 * openPerSlot
+	// New volunteers together get at least this share of their party's slots.
+	newcomersShare = 1.0 / 8
+)
+
+// Timing.
+const (
+	// The referee times this many jobs of a batch, and tries at most this many if some fail.
+	samplesWanted, maxSamples = 3, 12
+	// A run is mostly overhead, and no guide to another, if that has this many times its steps.
+	comparableSteps = 16
+	// Each finished run keeps this much of the weight of a worker's earlier ones.
+	paceMemory = 0.75
 )
 
 // Waiting.
 const (
 	usualDelay = 400 * time.Millisecond
-	// A lease allows this many times the expected run time.
-	leaseRuns = 3
-	// Timeouts make a job's lease at most this many times as long, or stallers could hold it all night.
-	maxLeaseFactor = 16
-	// A worker that has yet to finish a run may be this many times as slow as the typical one.
-	unknownSlowness = 4
-	// A run is late once it has taken this many times what was expected.
-	lateRuns = 1.25
+	// A deadline allows this many times the time in which the run should be finished, and
+	// this share of a typical run besides.
+	deadlineFactor, deadlineMargin = 1.5, 0.5
+	// A deadline also allows this share of Timeouts.Progress, for messages that are lost.
+	deadlineSlack = 0.25
+	// A deadline allows for a worker that is at most this many times as slow as the typical
+	// one, and for a wait of at most this many runs before a drawn party starts.
+	maxAllowedSlowness, maxAllowedWaitRuns = 2, 4
+	// Deadlines double with each miss after this many. The first few are likelier to be
+	// stallers' than the job's own doing, and stallers would gain from longer deadlines.
+	missesBeforeDoubling, maxDoublings = 2, 10
+	// While a batch has much left to do, a deadline may be this share of that time, up
+	// to maxRelaxed times its usual length.
+	relaxedShare, maxRelaxed = 0.25, 8
+	// A worker that has gone is waited for, at least, for a run divided by this.
+	gracesPerRun = 16
+	// A late run is given up after this many times the time that it was allowed.
+	giveUpAfterDeadlines = 128
+	// A run may go back to an earlier step this many times, and still count as making progress.
+	maxRestarts = 3
+	// A run shows progress at least this often in each typical run, and for each this many steps.
+	progressPerRun, stepsPerProgress = 2, 3
+	// An answer that is always on its way is given up after this many of its timeouts.
+	giveUpAfterAnswers = 6
 	// Answers are not late while they may be waiting behind a backlog of disputes.
 	timePerDispute = time.Millisecond
 	// The slowest that a worker is expected to copy, hash and save a state.
 	diskBytesPerSecond = 8 << 20
-	// The slowest that a worker is expected to download or upload.
-	linkBytesPerSecond = 128 << 10
+	// The slowest that a worker is expected to download or upload, and the usual speed.
+	slowLinkBytesPerSecond, usualLinkBytesPerSecond = 128 << 10, 2 << 20
 	// When the whole fleet is slow to answer, timeouts grow by this many times its lateness.
 	congestionFactor = 24
 	// A worker that is not heard from for this long is offline. It is also how long a
 	// worker gets to find another node, when its own or the leader has gone.
 	absentAfter = 20 * time.Second
+	// Most workers find another node within this time.
+	usualReconnection = 5 * time.Second
 )

@@ -6,7 +6,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
-	"github.com/twinstep/twinstep/internal/testbed/night"
+	"github.com/twinstep/twinstep/internal/testbed/sim"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -58,13 +58,13 @@ func TestOtherBatchesInItsQueueGiveAWorkerInTroubleNoMoreThanOneLease(t *testing
 // Queued attempts wait behind urgent ones, and that wait is the cluster's own doing.
 func TestAPressingBatchCostsNoWorkerTheAttemptsThatItHasQueued(t *testing.T) {
 	for _, run := range []time.Duration{3 * beat, time.Second, 20 * time.Second} {
-		n := night.New(1)
+		n := sim.New(1)
 		n.AddTrusted(1)
-		n.AddMany(4, night.Machine{})
-		n.AddMany(2, night.Machine{Slots: 2})
-		n.Submit(night.Batch{Name: "night", Jobs: 400, Run: beat})
+		n.AddMany(4, sim.Machine{})
+		n.AddMany(2, sim.Machine{Slots: 2})
+		n.Submit(sim.Batch{Name: "night", Jobs: 400, Run: beat})
 		n.Pass(5 * time.Second)
-		n.Submit(night.Batch{Name: "pressing", Jobs: int(2 * time.Minute / run), Run: run, Options: &pb.BatchOptions{Priority: 1}})
+		n.Submit(sim.Batch{Name: "pressing", Jobs: int(2 * time.Minute / run), Run: run, Options: &pb.BatchOptions{Priority: 1}})
 		if r, err := n.Finish(time.Hour); err != nil || r.Ousted > 0 || r.ReplayShare > 0 || r.Unresolved > 0 {
 			t.Errorf("with runs of %v: %v, %v", run, r, err)
 		}

@@ -4,20 +4,17 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/twinstep/twinstep/internal/protocol/draw"
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
-
-// A new leader hears within this time from every node that is up.
-const rollCall = lead / 2
 
 // KnowsWhoIsOnline reports whether a cluster of so many nodes has had time to tell this leader.
 func (s *Scheduler) KnowsWhoIsOnline(nodes int) bool {
@@ -39,13 +36,13 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 	for _, q := range slices.SortedFunc(maps.Values(s.queues), func(a, b *queue) int {
 		return cmp.Or(cmp.Compare(b.priority(), a.priority()), cmp.Compare(a.batch.Id, b.batch.Id))
 	}) {
-		if !ledger.Working(q.batch) || q.batch.Audit { // an audit is meant to wait
+		if !ledger.Working(q.batch) {
 			continue
 		}
 		var reason string
 		switch next := s.nextJobs(store, q); {
 		case len(next) > 0:
-			reason = s.commonObstacle(next)
+			reason = s.commonObstacle(q, next)
 			if reason == "" && ahead != nil && ahead.priority() > q.priority() {
 				reason = fmt.Sprintf("it is behind %s, which has a higher priority", nameFor(q.batch.Name, ahead.batch.Name))
 			}
@@ -64,14 +61,24 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 	return reasons
 }
 
+// ShortOfWeight counts the batches that wait because too little of the weight is online for a draw.
+func (s *Scheduler) ShortOfWeight(store ledger.Reader) (batches int) {
+	for _, q := range s.queues {
+		next := s.nextJobs(store, q)
+		if len(next) > 0 && s.now >= rollCall && !slices.ContainsFunc(next, func(job *ledgerpb.Job) bool {
+			able, _ := s.ableParties(job)
+			return len(able) == 0 || s.missingWeight(q, job, able) == ""
+		}) {
+			batches++
+		}
+	}
+	return batches
+}
+
 // nextJobs returns a few of the jobs of q that lack a run on an untrusted worker.
 func (s *Scheduler) nextJobs(store ledger.Reader, q *queue) (jobs []*ledgerpb.Job) {
 	const few = 4
-	var drawn []waiting
-	for _, d := range q.draws[:min(few, len(q.draws))] {
-		drawn = append(drawn, d.entries[:min(1, len(d.entries))]...)
-	}
-	for _, entries := range [][]waiting{q.untried.entries, q.undrawn.entries, drawn} {
+	for _, entries := range [][]waiting{q.untried.entries, q.undrawn.entries} {
 		for _, e := range entries[:min(few, len(entries))] {
 			jobs = append(jobs, e.job)
 		}
@@ -79,34 +86,35 @@ func (s *Scheduler) nextJobs(store ledger.Reader, q *queue) (jobs []*ledgerpb.Jo
 	if !q.allStarted() {
 		jobs = append(jobs, ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: q.batch.Started}))
 	}
-	return slices.DeleteFunc(jobs, func(job *ledgerpb.Job) bool { return s.ledger.Needs(job).Runs == 0 })
+	return jobs
 }
 
 // commonObstacle returns why none of the jobs can have its runs, or "" if one can.
-func (s *Scheduler) commonObstacle(jobs []*ledgerpb.Job) (reason string) {
+func (s *Scheduler) commonObstacle(q *queue, jobs []*ledgerpb.Job) (reason string) {
 	for _, job := range jobs {
-		if reason = s.obstacle(job); reason == "" {
+		if reason = s.obstacle(q, job); reason == "" {
 			break
 		}
 	}
 	return reason
 }
 
-// obstacle puts the fleet through each test that a grant must pass, and names
-// the one that leaves a job too few owners.
-func (s *Scheduler) obstacle(job *ledgerpb.Job) string {
-	var working, hasBuild, fitting, admitted bool
+// obstacle says what leaves a job without a worker, or without enough weight for a draw.
+func (s *Scheduler) obstacle(q *queue, job *ledgerpb.Job) string {
+	able, reason := s.ableParties(job)
+	return cmp.Or(reason, s.missingWeight(q, job, able))
+}
+
+// ableParties puts the fleet through each test that a grant must pass. If that leaves
+// too few parties for any job, it also names the test.
+func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
+	var working, hasBuild, fitting bool
 	online, able := map[string]bool{}, map[string]bool{}
-	lacking := s.ledger.Needs(job).Runs
-	if len(job.Attempts) == 0 {
-		lacking = 2
-	}
 	for _, w := range s.workers {
 		if !w.present || w.Trusted {
 			continue
 		}
-		online[w.Owner] = true
-		if !s.working(w) {
+		if online[w.Party()] = true; !s.working(w) {
 			continue
 		}
 		if working = true; !platform.Runs(w.capacity.GetPlatforms(), job.Spec) {
@@ -116,50 +124,105 @@ func (s *Scheduler) obstacle(job *ledgerpb.Job) string {
 		if hasBuild = true; !toJoin(job).Within(w.capacity) {
 			continue
 		}
-		if fitting = true; !w.Admitted(job.Spec.Program) {
-			continue
-		}
-		admitted = true
-		if !s.ledger.Barred(job, w.Owner) {
-			if able[w.Owner] = true; len(able) >= lacking {
-				return ""
-			}
+		if fitting = true; w.Admitted(job.Spec.Program) {
+			able[w.Party()] = true
 		}
 	}
 	switch {
 	case len(online) == 0:
-		return "no worker is online"
+		return able, "no worker is online"
 	case !working:
-		return "every worker that is online is draining or kept from work"
+		return able, "every worker that is online is draining or kept from work"
 	case !hasBuild:
-		return "no worker may run a build of its program, which is for " + strings.Join(job.Spec.Bundle.GetPlatforms(), ", ")
+		return able, "no worker may run a build of its program, which is for " + strings.Join(job.Spec.Bundle.GetPlatforms(), ", ")
 	case !fitting:
-		return fmt.Sprintf("no worker has room for a job that needs %s of memory and %s of disk",
+		return able, fmt.Sprintf("no worker has room for a job that needs %s of memory and %s of disk",
 			humanize.Bytes(toJoin(job).MemoryBytes()), humanize.Bytes(toJoin(job).DiskBytes))
-	case !admitted:
-		return "no worker with room for it has passed the admission test for its program"
-	case len(online) == 1:
-		return "only one owner is online"
+	case len(able) == 0:
+		return able, "no worker with room for it has passed the admission test for its program"
+	case len(online) == 1 && job.Result == nil:
+		return able, "only one party is online"
+	case len(able) == 1 && job.Result == nil:
+		return able, "only one party has a worker that may run it"
 	}
-	return "only one owner has a worker that may run it"
+	return able, ""
 }
 
-// heldBack names the owner that has the most slots outside its window, if a tenth of the
+// missingWeight says why no draw can be held for a job, and what the operator can do
+// about that. It returns "" if one can be held.
+func (s *Scheduler) missingWeight(q *queue, job *ledgerpb.Job, able map[string]bool) string {
+	var firsts []*ledgerpb.Attempt // whose roots the draw might be for
+	if ledger.Recalled(job) {
+		firsts = []*ledgerpb.Attempt{nil}
+	} else if q.batch.Options.GetBothAtOnce() {
+		return ""
+	} else if firsts = s.ledger.Checkable(job); len(firsts) == 0 {
+		for _, p := range s.ledger.Parties() {
+			if able[p.Name] && !p.Invited {
+				firsts = append(firsts, &ledgerpb.Attempt{Party: p.Name})
+			}
+		}
+	}
+	reason := "only volunteers are online, and they may not check each other"
+	for _, p := range s.ledger.Parties() {
+		if able[p.Name] && p.Weight() == 0 {
+			reason = fmt.Sprintf("too few parties can check its jobs: %s is online, but has been withdrawn from the draws. "+
+				"If it is to be trusted with them, run `%s`", p.Name, s.commandToDeclare(p, 1))
+		}
+	}
+	for _, first := range firsts {
+		var total, ready, most uint64
+		var missing *ledger.Party
+		for i, weight := range s.ledger.Weights(job, first) {
+			if total += weight; able[s.ledger.Parties()[i].Name] {
+				ready += weight
+			} else if weight > most {
+				most, missing = weight, s.ledger.Parties()[i]
+			}
+		}
+		needed := draw.Needed(total, ledger.DrawShare(q.batch))
+		if ready >= needed {
+			return ""
+		}
+		if missing != nil {
+			reason = fmt.Sprintf("too few parties can check its jobs: a draw needs %d of their %d declared slots, and only %d are online and fit to run it. "+
+				"The largest that is missing is %s, with %d. Start its workers or, if it has left, run `%s`", needed, total, ready, missing.Name, most, s.commandToDeclare(missing, 0))
+		}
+	}
+	return reason
+}
+
+func (s *Scheduler) commandToDeclare(p *ledger.Party, slots int) string {
+	if p.Invited {
+		return fmt.Sprintf("twinstep owner invite %s --slots %d", p.Name, slots)
+	}
+	name := "OWNER"
+	if o := s.ledger.Owner(p.Name); o.GetParty() == p.Name {
+		name = o.Name
+	}
+	return fmt.Sprintf("twinstep owner add %s --slots %d", name, slots)
+}
+
+// heldBack names the owner that offers the most slots beyond its budget, if a tenth of the
 // fleet's slots are held back.
 func (s *Scheduler) heldBack() string {
 	var most *owner
-	outside := func(o *owner) int { return o.slots - int(math.Ceil(max(o.window(), 0))) }
+	beyond := func(o *owner) int { return o.offered - int(openPerSlot*o.slots) }
 	total := 0
-	for _, o := range s.owners {
-		if total += max(0, outside(o)); most == nil || outside(o) > outside(most) {
-			most = o
+	for _, p := range s.ledger.Parties() {
+		for _, o := range s.party(p.Name).owners {
+			if !p.Invited && beyond(o) > 0 {
+				if total += beyond(o); most == nil || beyond(o) > beyond(most) {
+					most = o
+				}
+			}
 		}
 	}
 	if total == 0 || total < s.slots/10 {
 		return ""
 	}
-	return fmt.Sprintf("%d slots are held back until their owners' results are confirmed, %d of them from %s; "+
-		"if it really has %d, run `twinstep owner add %[3]s --slots %[4]d`", total, outside(most), most.Name, most.slots)
+	return fmt.Sprintf("%d slots are held back because their owners offer far more than was declared, %d of them from %s; "+
+		"if it really has %d, run `twinstep owner add %[3]s --slots %[4]d`", total, beyond(most), most.Name, most.offered)
 }
 
 // nameFor returns what those who can read one batch may be told of another.

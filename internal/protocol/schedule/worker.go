@@ -7,6 +7,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
+	"github.com/twinstep/twinstep/internal/protocol/reputation"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -15,8 +16,10 @@ import (
 // A worker is the ledger's record of one, and what the leader has seen of it.
 type worker struct {
 	*ledger.Worker
-	account
-	owner *owner
+	owner   *owner
+	budgets []*budget // that its attempts are charged to
+	charged charge
+	weight  float64 // its part of its party's, at the last sweep
 
 	node    uint32 // that it is connected to; 0 until this leader hears of it
 	present bool
@@ -31,13 +34,14 @@ type worker struct {
 	finished bool    // any run
 	measured bool    // enough of them to know its slowness
 	slowness float64 // its run time over the typical one
+	// When any of its runs last made progress, and when it was last granted one.
+	advancedAt, grantedAt time.Duration
 
 	// From the last refresh, and the grants planned since.
 	queue          []*attempt // not yet committed, in the order in which they will run
 	queued, urgent int
 	cover          time.Duration // slot time within the lead that is spoken for
 	front          time.Duration // the part of that which a new urgent attempt would wait for
-	overdue        time.Duration // how late all its runs are, at the last sweep
 	used           resources.Usage
 
 	stale, listed bool // in staleWorkers; in hungry
@@ -46,22 +50,22 @@ type worker struct {
 // An attempt is the ledger's record of one, and what the leader has seen of it.
 type attempt struct {
 	ledger.Held
-	timing    *timing
-	grantedAt time.Duration
-	slots     int           // that its worker offered when it was granted
-	unsettled bool          // it has yet to be entered in the accounts
-	took      time.Duration // its run time, once it has committed
+	timing  *timing
+	timed   bool // its run time is in its worker's pace
+	settled bool // its owner has been charged, if it came to nothing
 
 	// By its worker's word.
-	started bool
-	step    uint64
-	ran     time.Duration
+	started  bool
+	step     uint64
+	ran      time.Duration
+	restarts int // how often its step has gone down
 
-	// When it reached a slot or was asked its question, and when it last advanced.
+	// When it was granted or asked its question, and when it last advanced.
 	began, since time.Duration
-	behind       time.Duration // how much of its lease's slack was used up by then
+	queuedFor    time.Duration // the most that it can have waited for a slot
 	serial       uint32        // of that question
 	congestion   time.Duration // the most that it has been allowed for a slow fleet
+	behind       time.Duration // the most that it can have to wait for an answer that was begun before it
 	heldUp       bool          // by a failure of the cluster's own
 }
 
@@ -70,7 +74,7 @@ func (s *Scheduler) worker(id uint32) *worker {
 	for len(s.workers) < int(id) {
 		record := s.ledger.Worker(uint32(len(s.workers) + 1))
 		s.workers = append(s.workers, &worker{
-			Worker: record, account: account{start: maxQueued}, owner: s.owner(record.Owner), slots: 1, slowness: 1, excusedUntil: absentAfter,
+			Worker: record, owner: s.owner(record.Owner), slots: 1, slowness: 1, excusedUntil: absentAfter,
 		})
 	}
 	if id == 0 {
@@ -110,8 +114,8 @@ func (s *Scheduler) Hear(node uint32, heartbeats []*ledgerpb.Heartbeat) {
 		w.slots = int(min(max(beat.Capacity.GetSlots(), 1), MaxSlots))
 		s.matchAttempts(w)
 		for _, a := range w.attempts {
-			if a.heldUp = a.heldUp || s.now < w.excusedUntil; a.heldUp {
-				s.restart(a)
+			if a.heldUp || s.now < w.excusedUntil {
+				a.since = s.now
 			}
 			a.heldUp = slices.Contains(beat.HeldUp, a.Id)
 		}
@@ -127,8 +131,8 @@ func (s *Scheduler) Hear(node uint32, heartbeats []*ledgerpb.Heartbeat) {
 // checkPresence notices a worker that has gone quiet. If its node went quiet
 // too, the fault is ours, and its timeouts wait until it is back.
 func (s *Scheduler) checkPresence(w *worker) {
-	if w.present && s.now-s.nodeHeard[w.node] > lead {
-		w.present, w.excusedUntil = false, s.now+absentAfter
+	if w.present && s.now-s.nodeHeard[w.node] > nodeDownAfter {
+		w.present, w.excusedUntil, s.upsetAt = false, s.now+absentAfter, s.now
 	}
 	w.present = w.present && s.now-w.heardAt <= absentAfter
 }
@@ -148,17 +152,16 @@ func (s *Scheduler) Present() map[uint32]uint32 {
 func (s *Scheduler) matchAttempts(w *worker) {
 	kept := w.attempts[:0]
 	for i, a := range w.attempts {
-		if a.State == ledger.Committed && a.took == 0 {
-			// The leader's own clock limits a claim of speed.
-			a.took = max(time.Duration(a.RunUs)*time.Microsecond, s.now-a.began-s.timeouts.delay()-2*s.lag, 1)
-			w.pace(a.timing).add(a.took, a.Job.Spec)
-			w.finished = true
+		if a.State == ledger.Committed && !a.timed {
+			if a.timed, w.finished, w.advancedAt = true, true, s.now; a.Failure == "" {
+				w.pace(a.timing).add(max(time.Duration(a.RunUs)*time.Microsecond, s.seenRunning(a)), a.Job.Spec)
+			}
 		}
 		held := w.holds(i, a)
 		if held {
 			kept = append(kept, a)
 		}
-		if !held || refuted(a) {
+		if !held || a.Verdict != 0 || a.Refuted != nil {
 			s.settle(w, a)
 		}
 	}
@@ -166,10 +169,11 @@ func (s *Scheduler) matchAttempts(w *worker) {
 	w.attempts = kept
 	for i, h := range w.Held {
 		if i == len(w.attempts) || w.attempts[i].Id != h.Id {
-			w.attempts = slices.Insert(w.attempts, i, &attempt{
-				Held: h, timing: s.timing(h.Job), slots: w.slots, grantedAt: s.now, began: s.now, since: s.now,
-				unsettled: h.State == ledger.Granted || h.Job.Result == nil,
-			})
+			a := &attempt{Held: h, timing: s.timing(h.Job), began: s.now, since: s.now, queuedFor: 2 * lead, settled: h.Refuted != nil || h.Verdict != 0}
+			if h.Id < s.firstGrant && h.State == ledger.Granted {
+				a.began = s.at(h.SinceMs)
+			}
+			w.attempts = slices.Insert(w.attempts, i, a)
 		}
 	}
 }
@@ -186,18 +190,24 @@ func (w *worker) holds(i int, a *attempt) bool {
 func (s *Scheduler) refresh(w *worker) {
 	s.matchAttempts(w)
 	s.queued -= w.queued
-	w.charge(-w.running, -w.unconfirmed)
+	s.resetCharges(w)
 	w.stale, w.queue, w.queued, w.urgent, w.cover, w.front, w.used = false, w.queue[:0], 0, 0, 0, 0, resources.Usage{}
 	for _, a := range w.attempts {
-		if a.State == ledger.Granted {
-			w.queue = append(w.queue, a)
-			s.count(w, a.Job.Spec, a.timing, s.timeLeft(w, a), a.Urgent, a.started)
-			continue
-		}
-		// Committing at once frees no slot of a window, or a cheat could take jobs without limit.
 		load := a.timing.load(a.Job.Spec)
-		if w.charge(0, load); s.now-a.grantedAt < scale(max(a.timing.run(a.Job.Spec), lead), 1/lateRuns) && a.Id >= s.firstGrant {
-			w.charge(load, 0)
+		switch {
+		case a.State == ledger.Granted:
+			w.queue = append(w.queue, a)
+			if s.count(w, a.Job.Spec, a.timing, s.timeLeft(w, a), a.Urgent, a.started); a.Late {
+				w.charge(charge{late: load})
+			}
+			continue
+		// A cheat could take checks without limit, if it committed at once and never answered.
+		case ledger.Awaited(a.Attempt) && a.Purpose != ledgerpb.Purpose_PURPOSE_DELIVERY:
+			w.charge(charge{open: load, unconfirmed: load})
+		// A wait for a trusted replay is not the owner's doing. If it were charged, one batch
+		// with many replays could use up every budget, and leave the fleet idle.
+		case a.Job.Result == nil && !a.Job.NeedsReplay:
+			w.charge(charge{unconfirmed: load})
 		}
 		if resources.Limited(w.capacity) {
 			w.used = w.used.Plus(resources.ToKeep(a.Job.Spec))
@@ -230,7 +240,7 @@ func (s *Scheduler) count(w *worker, spec *pb.Spec, t *timing, left time.Duratio
 	if urgent || started {
 		w.front += min(left, lead)
 	}
-	w.charge(t.load(spec), t.load(spec))
+	w.charge(charge{open: t.load(spec), unconfirmed: t.load(spec)})
 	if resources.Limited(w.capacity) {
 		w.used = w.used.Plus(resources.ToRun(spec))
 	}
@@ -242,37 +252,54 @@ func (s *Scheduler) working(w *worker) bool {
 }
 
 // wants reports whether a worker has a place for another attempt. A young batch
-// gets two places at the front of each slot's queue, however full that is.
+// gets places at the front of each slot's queue, however full that is.
 func (s *Scheduler) wants(w *worker, young bool) bool {
 	leads := time.Duration(w.slots) * lead
 	switch {
-	case !s.working(w) || !w.withinWindows():
+	case !s.working(w) || !w.withinBudget():
 		return false
+	case w.Suspect() && !w.Trusted:
+		return w.queued == 0
 	case w.queued < w.slots:
 		return true
-	case !w.finished && w.queued >= 2*w.slots && (w.cover >= briefRun || w.queued >= maxQueued/4):
-		return false // it has yet to show how fast it is
+	case !w.finished && w.queued >= firstQueuedPerSlot*w.slots:
+		return false
 	case s.queued >= s.slots+maxAhead:
 		return false
 	}
-	return w.cover < leads && w.queued < w.slots*maxQueued || young && !w.Trusted && w.front < leads && w.urgent < 2*w.slots
+	return w.cover < leads && w.queued < maxQueuedPerSlot*w.slots || young && !w.Trusted && w.front < leads && w.urgent < urgentPerSlot*w.slots
 }
 
-// fits reports whether a worker can run a job beside what it holds, and in the time that it has left.
-func (s *Scheduler) fits(w *worker, job *ledgerpb.Job) bool {
-	limit := time.Duration(w.capacity.GetSecondsLeft()) * time.Second
-	return !s.awaitsTiming(w, job) && w.Admitted(job.Spec.Program) && platform.Runs(w.capacity.GetPlatforms(), job.Spec) &&
-		(limit == 0 || scale(w.runOn(s.timing(job), job.Spec), lateRuns)+lead < limit) &&
-		(!resources.Limited(w.capacity) || w.used.Plus(toJoin(job)).Within(w.capacity))
+// usableSlots is one for a suspect worker, whatever it offers.
+func (w *worker) usableSlots() int {
+	if w.Suspect() {
+		return 1
+	}
+	return w.slots
 }
 
-// awaitsTiming reports whether w has a time limit, and the referee has yet to say how long the job takes.
-func (s *Scheduler) awaitsTiming(w *worker, job *ledgerpb.Job) bool {
-	if w.capacity.GetSecondsLeft() == 0 {
+// risk returns how many deadlines a run on w may be expected to miss, going by its own
+// past and its owner's.
+func (w *worker) risk() float64 {
+	return max(float64(w.Suspicion())/reputation.ForTimeout, w.owner.risk())
+}
+
+// canRun reports whether a worker could run a job once it had nothing else.
+func (s *Scheduler) canRun(w *worker, job *ledgerpb.Job) bool {
+	if !w.Admitted(job.Spec.Program) || !platform.Runs(w.capacity.GetPlatforms(), job.Spec) {
 		return false
 	}
-	t := s.timing(job)
-	return t.live && t.referee == 0
+	if limit := time.Duration(w.capacity.GetSecondsLeft()) * time.Second; limit > 0 {
+		if t := s.timing(job); !t.known() || scale(w.runOn(t, job.Spec), aboutAsFast)+lead >= limit {
+			return false
+		}
+	}
+	return !resources.Limited(w.capacity) || resources.ToRun(job.Spec).Within(w.capacity)
+}
+
+// fits reports whether a worker can run a job beside what it holds.
+func (s *Scheduler) fits(w *worker, job *ledgerpb.Job) bool {
+	return s.canRun(w, job) && (!resources.Limited(w.capacity) || w.used.Plus(toJoin(job)).Within(w.capacity))
 }
 
 // toJoin returns the resources that a job's next attempt needs. A first attempt must

@@ -1,7 +1,9 @@
 package statement
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -31,14 +33,24 @@ func (s *Statement) Check() error {
 			owners[c.Owner] = true
 		}
 	}
-	if enough := len(owners) >= 2 || replayed && (len(owners) == 1 || s.Audit); !enough {
+	if enough := len(owners) >= 2 || replayed && len(owners) == 1; !enough {
 		return errors.New("it rests on the word of fewer than two owners")
 	}
-	// Only the referee can read an executable's files out of its last state.
-	switch digest := s.Subject[0].Digest; {
-	case trace.Chunked(spec) && len(digest.DirHash) > 0 && len(digest.SHA256) == 0:
-	case trace.Chunked(spec) || len(digest.DirHash) > 0 || !trace.EndsIn(s.Root, digest.SHA256, s.OutputPath):
+	if !s.EndsInOutput() {
 		return errors.New("the root that the workers signed does not end in this output")
 	}
 	return nil
+}
+
+// EndsInOutput reports whether an acceptance proves that its root ends in its subject.
+func (s *Statement) EndsInOutput() bool {
+	spec, output := s.Spec.proto(), s.Subject[0].Digest
+	if !trace.Chunked(spec) {
+		return len(output.DirHash) == 0 && trace.EndsIn(s.Root, output.SHA256, s.OutputPath)
+	}
+	layout, _ := trace.LayoutOf(spec)
+	end, ended := layout.ParseEnd(s.LastState)
+	last := sha256.Sum256(s.LastState)
+	finishedWithOutput := ended && !end.Failed && bytes.Equal(end.Listing[:], output.DirHash)
+	return finishedWithOutput && len(output.SHA256) == 0 && trace.EndsIn(s.Root, last[:], s.OutputPath)
 }

@@ -17,15 +17,16 @@ func (s *Statement) EncodeIn(buffer []byte) []byte {
 	l := line(buffer[:0]).open("", '{').text("_type", s.Type)
 	l = l.open("subject", '[').open("", '{').text("name", subject.Name).open("digest", '{')
 	l = l.optionalHex("sha256", subject.Digest.SHA256).optionalHex("dirHash", subject.Digest.DirHash).close("}}]")
-	l = l.text("predicateType", string(s.Kind)).open("predicate", '{').text("batch", s.Batch).optionalText("job", s.Job)
+	l = l.text("predicateType", string(s.Kind)).open("predicate", '{').text("format", s.Format)
+	l = l.text("batch", s.Batch).optionalText("job", s.Job)
 	if u := s.Unstarted; u != nil {
 		l = l.open("unstarted", '{').number("first", uint64(u.First)).number("last", uint64(u.Last)).close("}")
 	}
-	l = l.text("time", s.Time).optionalText("outcome", s.Outcome).optionalText("reason", s.Reason).flag("audit", s.Audit)
+	l = l.text("time", s.Time).optionalText("outcome", s.Outcome).optionalText("reason", s.Reason)
 	if s.Spec != nil {
 		l = l.spec(s.Spec)
 	}
-	l = l.optionalHex("root", s.Root).optionalHex("outputPath", s.OutputPath)
+	l = l.optionalHex("root", s.Root).optionalHex("outputPath", s.OutputPath).optionalHex("lastState", s.LastState)
 	return list(l, "commitments", s.Commitments, line.commitment).close("}}\n")
 }
 

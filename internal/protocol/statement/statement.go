@@ -3,7 +3,7 @@
 //
 // The ledger keeps only a statement's hash, and writes the statement again from its
 // records when somebody asks. So the bytes of a statement must be the same on every
-// node, and for ever. testdata/ pins them. A change of format needs a new [Kind].
+// node, and for ever. testdata/ pins them. Any change needs a new version of [format.Receipt].
 package statement
 
 import (
@@ -12,6 +12,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -52,21 +53,22 @@ type Digest struct {
 
 // A Predicate is what a statement says.
 type Predicate struct {
-	Batch string `json:"batch"`
-	Job   string `json:"job,omitempty"`
+	// Format is the version of [format.Receipt].
+	Format string `json:"format"`
+	Batch  string `json:"batch"`
+	Job    string `json:"job,omitempty"`
 	// Unstarted stands in for Job and Spec.
 	Unstarted *Unstarted `json:"unstarted,omitempty"`
 	Time      string     `json:"time"`
 	// Outcome and Reason say why a job has no output to rely on.
 	Outcome string `json:"outcome,omitempty"`
 	Reason  string `json:"reason,omitempty"`
-	// Audit is set for a trusted replay of another job, which needs no second worker.
-	Audit bool  `json:"audit,omitempty"`
-	Spec  *Spec `json:"spec,omitempty"`
-	// Root is that of the accepted trace. OutputPath leads there from the output's
-	// digest, unless the output is a folder.
+	Spec    *Spec  `json:"spec,omitempty"`
+	// Root is that of the accepted trace. OutputPath leads there from the digest of the
+	// last state. That is the output itself, or else LastState, which holds a folder's DirHash.
 	Root        Hex          `json:"root,omitempty"`
 	OutputPath  Hex          `json:"outputPath,omitempty"`
+	LastState   Hex          `json:"lastState,omitempty"`
 	Commitments []Commitment `json:"commitments,omitempty"`
 }
 
@@ -115,7 +117,7 @@ func OfAlarm(spec *pb.Spec, alarm *pb.Alarm) *Statement {
 func OfUnstarted(batch string, digest []byte, jobs Unstarted, reason string, stoppedMs int64) *Statement {
 	return &Statement{
 		Type: inTotoType, Subject: [1]Subject{{batch, Digest{SHA256: digest}}}, Kind: NotAccepted,
-		Predicate: Predicate{Batch: batch, Unstarted: &jobs, Time: formatTime(stoppedMs), Outcome: "unresolved", Reason: reason},
+		Predicate: Predicate{Format: format.Receipt.Version, Batch: batch, Unstarted: &jobs, Time: formatTime(stoppedMs), Outcome: "unresolved", Reason: reason},
 	}
 }
 
@@ -129,7 +131,7 @@ func ofJob(kind Kind, batch, job string, spec *pb.Spec, r *pb.Result, atMs int64
 	}
 	return &Statement{
 		Type: inTotoType, Subject: [1]Subject{subject}, Kind: kind,
-		Predicate: Predicate{Batch: batch, Job: job, Time: formatTime(atMs), Spec: specOf(spec), Root: r.GetRoot()},
+		Predicate: Predicate{Format: format.Receipt.Version, Batch: batch, Job: job, Time: formatTime(atMs), Spec: specOf(spec), Root: r.GetRoot()},
 	}
 }
 

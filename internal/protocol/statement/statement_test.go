@@ -29,7 +29,7 @@ func fullSpec() *pb.Spec {
 func TestStatementsNeverChangeTheirBytes(t *testing.T) {
 	result := &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Output: &pb.Content{Sha256: []byte{15}}, Root: []byte{16}, EndedMs: 1_800_000_000_120}
 	accepted := OfResult("mon", "a", &pb.Spec{}, result)
-	accepted.Audit, accepted.OutputPath = true, []byte{17}
+	accepted.OutputPath, accepted.LastState = []byte{17}, []byte{18}
 	accepted.Commitments = []Commitment{{"north", "n", true, 18, "wasm", []byte{19}, []byte{20}}}
 	var all []byte
 	for _, s := range []*Statement{

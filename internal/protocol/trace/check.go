@@ -149,7 +149,8 @@ func (c *checker) statesFit(names []*pb.Content, states [][]byte) bool {
 		return false
 	}
 	for i, s := range c.shape.opened {
-		if uint64(len(states[i])) != c.shape.stateBytes || !c.learnDigest(s, names[i].GetSha256()) {
+		_, ended := c.shape.ParseEnd(states[i])
+		if !ended && uint64(len(states[i])) != c.shape.stateBytes || !c.learnDigest(s, names[i].GetSha256()) {
 			return false
 		}
 		// Only a running program can take the fingerprint of a state that names chunks.

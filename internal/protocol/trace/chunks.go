@@ -1,7 +1,6 @@
 package trace
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -34,15 +33,18 @@ func (g Layout) chunkBytes(states uint64) uint64 {
 	return states*g.memoryBytes + fileVersions*g.diskBytes + spareChunkBytes
 }
 
-// MaxPackBytes bounds the pack that goes with an answer about a job.
+// MaxPackBytes bounds the packs that go with an answer about a job.
 func MaxPackBytes(spec *pb.Spec) uint64 {
 	g, _ := LayoutOf(spec)
 	return g.chunkBytes(MaxReruns)
 }
 
-// Scratch returns a store for the new chunks of a replay. It holds as much as a whole
-// run may make, so only a hostile state can fill it.
-func (job Job) Scratch() chunk.Store { return pack.Scratch(job.Disk, MaxFileBytes(job.Task.Spec)) }
+// Scratch returns a store for the new chunks of a replay. It holds all the files that a run may
+// write and the states that an answer may open, so only a hostile state can fill it.
+func (job Job) Scratch() chunk.Store {
+	g, _ := LayoutOf(job.Task.Spec)
+	return pack.Scratch(job.Disk, g.maxFileBytes()+MaxReruns*int64(g.memoryBytes))
+}
 
 // WithChunks returns the job with a store that puts its new chunks in top. The
 // store gets the others from the job's input files, or else from the sources.
@@ -62,7 +64,8 @@ func Beginning(spec *pb.Spec, steps uint64) *pb.Spec {
 	return short
 }
 
-func (job Job) forProgram() program.Job {
+// ForProgram returns the job as the program is given it.
+func (job Job) ForProgram() program.Job {
 	spec := job.Task.Spec
 	given := program.Job{Input: job.Input, Args: spec.Args, Steps: spec.Steps, Partial: spec.Partial}
 	if Chunked(spec) {
@@ -76,43 +79,58 @@ func (job Job) forProgram() program.Job {
 	return given
 }
 
-// gather returns a pack of the chunks that the referee will need to go on from the
-// opened states. The only way to learn which those are is to take the same steps.
-// It leaves out the chunks of the input files, which the referee has.
-func (h honest) gather(ctx context.Context, job Job, q *pb.Question, opened []uint64, states [][]byte) (*pb.Content, error) {
-	needed := pack.NewWriter(job.Disk)
-	for i, from := range opened {
-		to := q.LastState
-		for _, r := range q.Reruns {
-			if r.FirstState == from+1 {
-				to = r.LastState
-			}
-		}
-		afresh, err := job.WithChunks(job.Scratch(), pack.Recorder{From: job.Chunks, Into: needed})
-		if err != nil {
-			return nil, err
-		}
-		output := q.Kind == pb.QuestionKind_QUESTION_KIND_DELIVERY && i == len(opened)-1
-		if err := h.rehearse(ctx, afresh, states[i], Span{from + 1, to}, output); err != nil {
-			return nil, err
-		}
+// addPacks gives an answer the packs that go with the states that it opens.
+func (h honest) addPacks(ctx context.Context, job Job, q *pb.Question, sh *shape, states [][]byte, answer *pb.Answer) (err error) {
+	last := q.LastState
+	if len(q.Reruns) > 0 {
+		last = q.Reruns[0].LastState
 	}
-	return needed.Finish()
+	if q.Kind == pb.QuestionKind_QUESTION_KIND_DELIVERY {
+		if answer.Output, err = sh.packOutput(job, states[len(states)-1]); err != nil {
+			return err
+		}
+		states = states[:len(states)-1]
+	}
+	if len(states) > 0 {
+		answer.Chunks, err = h.gather(ctx, job, states[0], Span{sh.opened[0] + 1, last})
+	}
+	return err
 }
 
-// rehearse does what the referee will do with an opened state.
-func (h honest) rehearse(ctx context.Context, job Job, state []byte, steps Span, output bool) error {
+// packOutput returns the pack of the files in a run's last state.
+func (g Layout) packOutput(job Job, state []byte) (*pb.Content, error) {
+	end, ok := g.ParseEnd(state)
+	if !ok {
+		return nil, errors.New("the run has not come to its end")
+	}
+	files := job.ForProgram().Files
+	if err := files.Restore(end.files); err != nil {
+		return nil, err
+	}
+	output, _, err := pack.Output(job.Disk, files)
+	return output, err
+}
+
+// gather returns a pack of the chunks that the referee will need to take some steps from
+// the state before them. The only way to learn which those are is to take the same steps.
+// It leaves out the chunks of the input files, which the referee has.
+func (h honest) gather(ctx context.Context, job Job, state []byte, steps Span) (*pb.Content, error) {
+	needed := pack.NewWriter(job.Disk)
+	job, err := job.WithChunks(job.Scratch(), pack.Recorder{From: job.Chunks, Into: needed})
+	if err != nil {
+		return nil, err
+	}
 	m, err := Start(h.program, job)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer m.Close()
-	err = m.Restore(bytes.NewReader(state))
+	err = m.Restore(steps.First-1, state)
 	for s := steps.First; s <= steps.Last && err == nil; s++ {
 		err = errors.Join(m.Step(), ctx.Err())
 	}
-	if err == nil && output {
-		err = m.Files().EachOutput(folder.Read)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	return needed.Finish()
 }

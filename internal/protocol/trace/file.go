@@ -44,6 +44,12 @@ func (t *MemoryFile) Truncate(size int64) error {
 // ForRootOnly returns a file for a run that nobody will ask about. It keeps nothing.
 func ForRootOnly() File { return new(emptyFile) }
 
+// IsForRootOnly reports whether f comes from [ForRootOnly].
+func IsForRootOnly(f File) bool {
+	_, is := f.(*emptyFile)
+	return is
+}
+
 type emptyFile struct{ MemoryFile }
 
 func (*emptyFile) Write(p []byte) (int, error) { return len(p), nil }
@@ -59,16 +65,11 @@ func MaxFileBytes(spec *pb.Spec) int64 {
 
 func (g Layout) maxFileBytes() int64 {
 	l := newFileLayout(g, MaxSumsBytes)
-	return l.stretchAt(g.stretches()) + int64(g.chunkBytes(l.checkpointsBefore(g.stretches())))
+	if g.chunked {
+		l.sumsBytes = 0 // an executable declares none
+	}
+	return l.stretchAt(g.stretches()) + int64(NoteBytes) + int64(g.chunkBytes(l.checkpointsBefore(g.stretches())))
 }
-
-// Checkpoints are as many as fit the budget, within these limits. Rebuilding a
-// state then costs at most a 32nd of the run, or an 8th for the largest states.
-const (
-	checkpointBudgetBytes = 2 << 30
-	minCheckpoints        = 8
-	maxCheckpoints        = 32
-)
 
 // A fileLayout says where things are on a trace file. That follows from the job, so a
 // trace file has no index. After one byte that gives the size of the sums, it holds
@@ -78,6 +79,9 @@ const (
 //	the digest of its last state
 //	its leaf's hash, and those of the subtrees that the leaf completes
 //	if it is a checkpoint: a seal on the trace file so far, and its last state
+//
+// An executable's run may skip a checkpoint, and then writes zeros for the state (checkpoints.go).
+// That of a run with an [End] stops there, with a note in place of the last state (end.go).
 type fileLayout struct {
 	Layout
 	sumsBytes int
@@ -90,10 +94,11 @@ const traceFileHeaderBytes = 1
 
 func newFileLayout(g Layout, sumsBytes int) fileLayout {
 	l := fileLayout{Layout: g, sumsBytes: sumsBytes}
-	checkpoints := min(max(checkpointBudgetBytes/max(g.stateBytes+g.memoryBytes, 1), minCheckpoints), maxCheckpoints)
-	l.every = (g.stretches() + checkpoints - 1) / checkpoints
-	// Every job is asked for the state before its ending, so one checkpoint is there.
-	if ending := g.stretchOf(g.Ending().First); ending > 0 {
+	l.every = (g.stretches() + g.legs() - 1) / g.legs()
+	if g.chunked {
+		l.first = l.every - 1
+	} else if ending := g.stretchOf(g.Ending().First); ending > 0 {
+		// Every job of a step function is asked for the state before its ending, so one checkpoint is there.
 		l.first = (ending - 1) % l.every
 	}
 	return l
@@ -132,7 +137,11 @@ func (l fileLayout) checkpointAt(stretch uint64) int64 {
 	return l.stretchAt(stretch+1) - int64(l.stateBytes)
 }
 
-// checkpoint returns the bytes of the last state of a stretch that is a checkpoint.
-func (l fileLayout) checkpoint(traceFile File, stretch uint64) io.Reader {
-	return io.NewSectionReader(traceFile, l.checkpointAt(stretch), int64(l.stateBytes))
+// restore brings a machine that has not ended to the last state of a stretch that is a checkpoint.
+func (l fileLayout) restore(m *Machine, traceFile File, stretch uint64) error {
+	if m.end != nil {
+		return errCannotReproduce
+	}
+	m.at = l.states(stretch).Last
+	return m.instance.Restore(io.NewSectionReader(traceFile, l.checkpointAt(stretch), int64(l.stateBytes)))
 }

@@ -9,8 +9,8 @@ import (
 
 // A Layout is how one job's states fall into stretches, and how they are marked.
 //
-// The referee re-runs the first and the last stretch of every job, so those two are
-// short. The others have one length, except that the last of them may be shorter.
+// The referee re-runs the first and the last stretch of every job of a step function, so those
+// two are short. The others have one length, except that the last of them may be shorter.
 type Layout struct {
 	steps, stateBytes uint64
 	// The states in the first stretch, in a full one, and in the last.
@@ -20,6 +20,8 @@ type Layout struct {
 	// For a job that is [Chunked], the bounds on what one state names.
 	chunked                bool
 	memoryBytes, diskBytes uint64
+	// stepLimitMs is the processor time that one of its steps may take.
+	stepLimitMs int64
 }
 
 const (
@@ -30,6 +32,10 @@ const (
 	// A stretch between them is no longer than this part of the run, unless the
 	// run is so short that the square root of its steps is longer.
 	stretchShare = 16
+
+	// The digest of an executable's state costs as much as ten fingerprints, and the referee seldom
+	// re-runs its stretches. So they have at least this many states, or else make a run of three.
+	executableStretchStates, fewestExecutableStretches = 32, 3
 
 	maxStretchStates = 512
 	// The referee re-runs whole stretches, so those of large states are short.
@@ -49,29 +55,39 @@ func LayoutOf(spec *pb.Spec) (Layout, bool) {
 	g := Layout{steps: spec.Steps, stateBytes: spec.StateBytes, fingerprintBytes: defaultFingerprintBytes, chunked: Chunked(spec)}
 	if g.chunked {
 		g.memoryBytes, g.diskBytes = min(spec.Bundle.MemoryBytes, MaxStateBytes), min(spec.Bundle.DiskBytes, MaxStateBytes)
+		g.stepLimitMs = spec.Bundle.StepMs
 	}
 	if given := spec.Layout; given != nil {
 		g.stretchStates, g.fingerprintBytes = uint64(given.StretchStates), int(given.FingerprintBytes)
 		if g.stretchStates < 2 || g.stretchStates > maxStretchStates || given.FingerprintBytes > maxFingerprintBytes {
 			return Layout{}, false
 		}
-		g.headStates, g.tailStates = g.stretchStates, g.steps%g.stretchStates+1
-		return g, true
+		return g.withEvenEnds(), true
 	}
 	// Workers pay for the number of stretches, and the referee for their length.
 	// (Square roots, unlike most of package math, are the same on all machines.)
 	balanced := uint64(math.Sqrt(float64(g.steps)))
 	longest := min(maxStretchStates, max(maxStretchBytes/max(g.stateBytes, 1), checkedSteps))
 	g.stretchStates = min(max(balanced, min(g.steps/stretchShare, checkedSteps), 2), longest)
+	if g.chunked {
+		g.stretchStates = max(g.stretchStates, min(g.steps/fewestExecutableStretches+1, executableStretchStates))
+		return g.withEvenEnds(), true
+	}
 	checked := min(max(g.steps/checkedShare, 1), checkedSteps)
 	g.headStates, g.tailStates = 1+checked, checked
 	return g, true
 }
 
+// withEvenEnds makes the first stretch a full one, and gives the last the states that are left.
+func (g Layout) withEvenEnds() Layout {
+	g.headStates, g.tailStates = g.stretchStates, g.steps%g.stretchStates+1
+	return g
+}
+
 // Stretch returns the states of the stretch that holds state s.
 func (g Layout) Stretch(s uint64) Span { return g.states(g.stretchOf(s)) }
 
-// Ending returns the states that the referee re-runs to get a job's output.
+// Ending returns the states that the referee re-runs to get a step function's output.
 func (g Layout) Ending() Span { return g.Stretch(g.steps) }
 
 // Draw returns one of the stretches that hold these states.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -98,7 +97,7 @@ func (g Layout) isSection(states Span) bool { return slices.Contains(g.Sections(
 
 // RerunSection takes m through one section, from the state before it or from state
 // 0, and returns the hash that a run would have for it.
-func (g Layout) RerunSection(ctx context.Context, m program.Instance, section Span) (Hash, error) {
+func (g Layout) RerunSection(ctx context.Context, m *Machine, section Span) (Hash, error) {
 	var tree frontier
 	leaves := g.leavesOf(section)
 	for stretch := leaves.First; stretch <= leaves.Last; stretch++ {
@@ -107,6 +106,11 @@ func (g Layout) RerunSection(ctx context.Context, m program.Instance, section Sp
 			return Hash{}, err
 		}
 		tree.add(leaf.hash(), nil)
+		if m.end != nil {
+			padding := g.paddingAfter(*m.end, len(m.noSums))
+			padding.first = stretch + 1 // the run may have ended before this section
+			return padding.complete(leaves, tree), nil
+		}
 	}
 	return tree.root(), nil
 }

@@ -74,7 +74,13 @@ func shapeOf(spec *pb.Spec, q *pb.Question) (*shape, error) {
 		}
 		sh.openBefore(sh.about.First)
 	case pb.QuestionKind_QUESTION_KIND_DELIVERY:
-		ok = sh.rerun(q.Reruns) == g.Ending()
+		if !g.chunked {
+			ok = sh.rerun(q.Reruns) == g.Ending()
+			break
+		}
+		// The last state names the output, so it is opened whether or not anything is re-run.
+		ok = len(q.Reruns) == 0 || len(q.Reruns) == 1 && sh.exist(sh.rerun(q.Reruns))
+		sh.leaves, sh.opened = append(sh.leaves, g.leavesOf(g.Ending())), append(sh.opened, g.steps)
 	default:
 		ok = false
 	}

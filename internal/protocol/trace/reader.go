@@ -13,6 +13,11 @@ type reader struct {
 	traceFile File
 	chunks    *chunkFile // nil unless the job has any
 	err       error
+
+	// If the run has an end:
+	end     *End
+	reason  string
+	padding *padding
 }
 
 func newReader(g Layout, traceFile File) (*reader, error) {
@@ -26,8 +31,22 @@ func newReader(g Layout, traceFile File) (*reader, error) {
 		return nil, errors.New("the trace file's header is damaged")
 	}
 	r.fileLayout = newFileLayout(g, int(sumsBytes[0]))
+	if end, reason, ended := g.readNote(r.traceFile); ended {
+		r.end, r.reason, r.padding = &end, reason, g.paddingAfter(end, r.sumsBytes)
+	}
 	return r, r.err
 }
+
+// forReplay returns the job with a store that has the trace's chunks, if it has any.
+func (r *reader) forReplay(job Job) (Job, error) {
+	if !r.chunked {
+		return job, nil
+	}
+	return job.WithChunks(beside{job.Scratch(), r.chunks}, r.chunks)
+}
+
+// endedBy reports whether state s is the run's end.
+func (r *reader) endedBy(s uint64) bool { return r.end != nil && r.end.Step <= s }
 
 func (r *reader) readInto(p []byte, offset int64) {
 	if r.err != nil {
@@ -40,6 +59,11 @@ func (r *reader) readInto(p []byte, offset int64) {
 
 // stretch returns the marks and the leaf of a stretch.
 func (r *reader) stretch(stretch uint64) (Marks, Leaf) {
+	if p := r.padding; p != nil && stretch >= p.first {
+		states := r.states(stretch).Len()
+		marks, _ := r.parseMarks(stretch, p.marksOf(states))
+		return marks, p.leafOf(states)
+	}
 	size := r.marksBytes(stretch)
 	record := make([]byte, size+sha256.Size)
 	r.readInto(record, r.stretchAt(stretch))
@@ -47,12 +71,20 @@ func (r *reader) stretch(stretch uint64) (Marks, Leaf) {
 	return marks, Leaf{sha256.Sum256(marks.data), Hash(record[size:])}
 }
 
-// hash returns the hash of a subtree. Those on the tree's right edge are not stored.
-func (r *reader) hash(subtree Span) (h Hash) {
+// hash returns the hash of a subtree.
+func (r *reader) hash(subtree Span) Hash {
+	if r.padding != nil {
+		return r.padding.hash(subtree, r.recorded)
+	}
+	return r.recorded(subtree)
+}
+
+// recorded is hash for a subtree that has no padding. Those on the tree's right edge are not stored.
+func (r *reader) recorded(subtree Span) (h Hash) {
 	if bits.OnesCount64(subtree.Len()) == 1 {
 		r.readInto(h[:], r.subtreeAt(subtree.Last, bits.TrailingZeros64(subtree.Len())))
 		return h
 	}
 	left, right := subtree.halves()
-	return subtreeHash(r.hash(left), r.hash(right))
+	return subtreeHash(r.recorded(left), r.recorded(right))
 }

@@ -15,8 +15,7 @@ var errCannotReproduce = errors.New("the replay differs from the trace")
 type replay struct {
 	*reader
 	tick     ticker
-	instance program.Instance
-	at       uint64 // the instance's state
+	instance *Machine
 
 	// As they stand in the answer, and so as they will be checked against the root.
 	leaves map[uint64]Leaf
@@ -25,8 +24,11 @@ type replay struct {
 
 // rebuild returns the states and the digests that an answer must give.
 func (p *replay) rebuild(prog program.Program, job Job, sh *shape) (states, digests [][]byte, err error) {
-	// This is all that most deliveries open, and it takes no instance.
-	if len(sh.opened) == 1 && !sh.wantsDigests() && p.isCheckpoint(p.stretchOf(sh.opened[0])) {
+	// Most deliveries open only the end or a checkpoint, and that takes no instance.
+	switch single := len(sh.opened) == 1 && !sh.wantsDigests(); {
+	case single && p.endedBy(sh.opened[0]):
+		return [][]byte{p.padding.state}, nil, nil
+	case single && p.hasCheckpoint(p.stretchOf(sh.opened[0])):
 		state := make([]byte, p.stateBytes)
 		p.readInto(state, p.checkpointAt(p.stretchOf(sh.opened[0])))
 		return [][]byte{state}, nil, p.err
@@ -39,7 +41,7 @@ func (p *replay) rebuild(prog program.Program, job Job, sh *shape) (states, dige
 		return p.testify(sh)
 	}
 	for _, s := range sh.opened {
-		if err := p.seekEnd(p.stretchOf(s)); err != nil {
+		if err := p.seek(s); err != nil {
 			return nil, nil, err
 		}
 		if states, err = p.appendState(states); err != nil {
@@ -54,25 +56,38 @@ func (p *replay) appendState(states [][]byte) ([][]byte, error) {
 	return append(states, bytes.Clone(state)), err
 }
 
-// seekEnd brings the instance to the last state of a stretch, by way of the last
-// checkpoint before it.
-func (p *replay) seekEnd(target uint64) error {
-	if n := p.checkpointsBefore(target + 1); n > 0 {
-		if checkpoint := p.first + (n-1)*p.every; p.states(checkpoint).Last > p.at {
-			if err := p.instance.Restore(p.checkpoint(p.traceFile, checkpoint)); err != nil {
-				return err
-			}
-			p.at = p.states(checkpoint).Last
+// stateAt returns the bytes of one state.
+func (p *replay) stateAt(prog program.Program, job Job, s uint64) (state []byte, err error) {
+	if p.instance, err = Start(prog, job); err != nil {
+		return nil, err
+	}
+	defer p.instance.Close()
+	if err := p.seek(s); err != nil {
+		return nil, err
+	}
+	state, err = p.instance.Save(true)
+	return bytes.Clone(state), err
+}
+
+// seek brings the instance to state s, by way of the last checkpoint up to it.
+func (p *replay) seek(s uint64) error {
+	m := p.instance
+	if p.endedBy(s) {
+		return m.Restore(s, p.padding.state)
+	}
+	if checkpoint, ok := p.checkpointBefore(p.stretchOf(s + 1)); ok && p.states(checkpoint).Last > m.at {
+		if err := p.restore(m, p.traceFile, checkpoint); err != nil {
+			return err
 		}
 	}
-	for p.at < p.states(target).Last && p.err == nil {
-		marks, _ := p.stretch(p.stretchOf(p.at + 1))
-		first := p.at + 1
-		program.Expect(p.instance, program.Plan{Steps: marks.states.Last - p.at, Sums: func(step uint64) []byte {
+	for m.at < s && p.err == nil {
+		marks, _ := p.stretch(p.stretchOf(m.at + 1))
+		first, last := m.at+1, min(marks.states.Last, s)
+		m.Expect(program.Plan{Steps: last - m.at, Sums: func(step uint64) []byte {
 			_, sums := marks.Of(first + step)
 			return sums
 		}})
-		for p.at < marks.states.Last {
+		for m.at < last {
 			if err := p.step(marks); err != nil {
 				return err
 			}
@@ -82,18 +97,21 @@ func (p *replay) seekEnd(target uint64) error {
 }
 
 func (p *replay) step(marks Marks) error {
-	p.at++
-	if err := p.tick.before(p.at); err != nil {
+	s := p.instance.at + 1
+	if err := p.tick.before(s); err != nil {
 		return err
 	}
-	_, sums := marks.Of(p.at)
+	if p.endedBy(s) {
+		return p.seek(s)
+	}
+	_, sums := marks.Of(s)
 	_, err := p.instance.StepWith(sums)
 	return err
 }
 
 // isAtEndOf reports whether the instance holds the state that ends this stretch.
 func (p *replay) isAtEndOf(stretch uint64) bool {
-	digest, err := Digest(p.instance)
+	digest, err := p.instance.Digest()
 	return err == nil && digest == p.leaves[stretch].Last
 }
 
@@ -103,13 +121,11 @@ func (p *replay) isAtEndOf(stretch uint64) bool {
 // from the digest at one end to the digest at the other.
 func (p *replay) testify(sh *shape) (states, digests [][]byte, err error) {
 	stretch := sh.stretch()
-	if stretch > 0 {
-		if err := p.seekEnd(stretch - 1); err != nil {
-			return nil, nil, err
-		}
-		if !p.isAtEndOf(stretch - 1) {
-			return nil, nil, errCannotReproduce
-		}
+	if err := p.seek(max(p.marks.states.First, 1) - 1); err != nil {
+		return nil, nil, err
+	}
+	if stretch > 0 && !p.isAtEndOf(stretch-1) {
+		return nil, nil, errCannotReproduce
 	}
 	for s := p.marks.states.First; s <= p.marks.states.Last; s++ {
 		if s > 0 {
@@ -130,7 +146,7 @@ func (p *replay) testify(sh *shape) (states, digests [][]byte, err error) {
 			return nil, nil, errCannotReproduce
 		}
 		if sh.about.contains(Span{s, s}) {
-			digest, err := Digest(p.instance)
+			digest, err := p.instance.Digest()
 			if err != nil {
 				return nil, nil, err
 			}

@@ -54,17 +54,15 @@ func (h honest) compose(ctx context.Context, job Job, q *pb.Question, traceFile 
 	})
 
 	if len(sh.opened) > 0 || sh.wantsDigests() {
-		if sh.chunked {
-			if job, err = job.WithChunks(beside{job.Scratch(), r.chunks}, r.chunks); err != nil {
-				return nil, err
-			}
+		if job, err = r.forReplay(job); err != nil {
+			return nil, err
 		}
 		if states, statement.Digests, err = p.rebuild(h.program, job, sh); err != nil {
 			return nil, err
 		}
 	}
 	if sh.chunked && len(states) > 0 {
-		if answer.Chunks, err = h.gather(ctx, job, q, sh.opened, states); err != nil {
+		if err := h.addPacks(ctx, job, q, sh, states, answer); err != nil {
 			return nil, err
 		}
 	}

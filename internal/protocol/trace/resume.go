@@ -7,15 +7,13 @@ import (
 	"errors"
 	"io"
 	"slices"
-
-	"github.com/twinstep/twinstep/program"
 )
 
 const scanBufferBytes = 64 << 10
 
 // resume cuts the trace file back to its last sound checkpoint, and brings r and m
 // there. With no such checkpoint it empties the trace file, and leaves them as they are.
-func (r *recording) resume(traceFile File, m program.Instance, tick *ticker) error {
+func (r *recording) resume(traceFile File, m *Machine, tick *ticker) error {
 	if traceFile.Size() == 0 {
 		return nil
 	}
@@ -26,10 +24,10 @@ func (r *recording) resume(traceFile File, m program.Instance, tick *ticker) err
 	if tree.size == 0 {
 		return traceFile.Truncate(0)
 	}
-	if err := m.Restore(r.checkpoint(traceFile, tree.size-1)); err != nil {
+	if err := r.restore(m, traceFile, tree.size-1); err != nil {
 		return err
 	}
-	if digest, err := Digest(m); err != nil || digest != last {
+	if digest, err := m.Digest(); err != nil || digest != last {
 		return errors.New("a checkpoint read differently the second time")
 	}
 	r.tree = tree
@@ -66,7 +64,11 @@ func (r recording) lastSoundCheckpoint(traceFile File, tick *ticker) (sound fron
 			continue
 		}
 		state := sha256.New()
-		if _, err := io.CopyN(state, in, int64(r.stateBytes)); err != nil || Hash(state.Sum(nil)) != last {
+		_, err = io.CopyN(state, in, int64(r.stateBytes))
+		held := err == nil && Hash(state.Sum(nil)) == last
+		if !held && r.chunked {
+			continue // it was skipped, or is as good as skipped
+		} else if !held {
 			break
 		}
 		sound, digest = frontier{r.tree.size, slices.Clone(r.tree.peaks)}, last

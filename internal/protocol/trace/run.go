@@ -1,17 +1,36 @@
 package trace
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(step uint64)) (_ []byte, err error) {
+func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(step uint64)) ([]byte, error) {
+	root, failure, err := h.record(ctx, job, traceFile, progress)
+	switch {
+	case err != nil:
+	case failure != nil && job.Task.Attempt == 0:
+		err = failure
+	case failure != nil:
+		err = h.confirm(ticker{ctx: ctx, progress: progress}, job, traceFile, failure)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return root[:], nil
+}
+
+// record writes the trace file. It returns the program's failure, if the run ended in one.
+func (h honest) record(ctx context.Context, job Job, traceFile File, progress func(step uint64)) (root Hash, failure, err error) {
 	g, _ := LayoutOf(job.Task.GetSpec())
-	_, rootOnly := traceFile.(*emptyFile)
+	rootOnly := IsForRootOnly(traceFile)
 	switch {
 	case g.chunked && rootOnly:
 		job, err = job.WithChunks(job.Scratch())
@@ -25,44 +44,101 @@ func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(
 		}
 	}
 	if err != nil {
-		return nil, err
+		return root, nil, err
 	}
 	m, err := Start(h.program, job)
 	if err != nil {
-		return nil, err
+		return root, nil, err
 	}
 	defer m.Close()
 	r := &recording{fileLayout: newFileLayout(g, len(m.Sums())), spec: job.Task.Spec}
 	tick := &ticker{ctx: ctx, progress: progress}
 	if err := r.resume(traceFile, m, tick); err != nil {
-		return nil, fmt.Errorf("resuming from the trace file: %w", err)
+		return root, nil, fmt.Errorf("resuming from the trace file: %w", err)
 	}
 
 	if r.tree.size == 0 {
 		if _, err := traceFile.Write([]byte{byte(r.sumsBytes)}); err != nil {
-			return nil, fmt.Errorf("writing the trace file: %w", err)
+			return root, nil, fmt.Errorf("writing the trace file: %w", err)
 		}
 	}
 	var record []byte
+	pace := g.newPace()
 	for stretch := r.tree.size; stretch < g.stretches(); stretch++ {
-		program.Expect(m, g.planFrom(stretch))
+		m.Expect(g.planFrom(stretch))
 		if record, err = g.appendMarks(record[:0], m, g.states(stretch), r.sumsBytes, tick); err != nil {
-			return nil, err
+			return root, nil, err
 		}
-		state, err := m.Save(r.isCheckpoint(stretch) && !rootOnly)
+		keep := !rootOnly && (m.end != nil || r.isCheckpoint(stretch) && pace.allows())
+		state, err := m.Save(keep)
 		if err != nil {
-			return nil, fmt.Errorf("saving state %d: %w", g.states(stretch).Last, err)
+			return root, nil, fmt.Errorf("saving state %d: %w", g.states(stretch).Last, err)
 		}
 		record = r.finishStretch(record, sha256.Sum256(state))
-		if _, err = traceFile.Write(record); err == nil && r.isCheckpoint(stretch) {
+		switch _, err = traceFile.Write(record); {
+		case err != nil:
+		case m.end != nil:
+			_, err = traceFile.Write(encodeNote(state, m.reason))
+		case keep:
 			_, err = traceFile.Write(state)
+		case r.isCheckpoint(stretch) && !rootOnly:
+			_, err = traceFile.Write(make([]byte, len(state)))
 		}
 		if err != nil {
-			return nil, fmt.Errorf("writing the trace file: %w", err)
+			return root, nil, fmt.Errorf("writing the trace file: %w", err)
+		}
+		if m.end != nil {
+			return g.paddingAfter(*m.end, r.sumsBytes).complete(Span{0, g.stretches() - 1}, r.tree), m.Err(), nil
 		}
 	}
-	root := r.tree.root()
-	return root[:], nil
+	return r.tree.root(), nil, nil
+}
+
+// confirm takes the step that failed again, as a referee would: on a fresh instance, from
+// the state before it. If that ends otherwise, the failure came of something outside the
+// state, such as memory that the program leaks or a flipped bit. A referee would find
+// the step wrong, so the worker must not commit to it.
+//
+// The way back to that state can be as long as the run, so it is reported as progress too.
+func (h honest) confirm(tick ticker, job Job, traceFile File, failure error) error {
+	g, _ := LayoutOf(job.Task.Spec)
+	r, err := newReader(g, traceFile)
+	if err != nil || r.end == nil {
+		return errors.Join(errors.New("the trace file does not hold what was written to it"), err)
+	}
+	if job, err = r.forReplay(job); err != nil {
+		return err
+	}
+	var before []byte
+	if r.end.Step > 0 {
+		if before, err = (&replay{reader: r, tick: tick}).stateAt(h.program, job, r.end.Step-1); err != nil {
+			return err
+		}
+	}
+	m, err := Start(h.program, job)
+	if err != nil {
+		return err
+	}
+	defer m.Close()
+	if r.end.Step > 0 {
+		if err = m.Restore(r.end.Step-1, before); err == nil {
+			err = m.Step()
+		}
+	}
+	if err == nil && !bytes.Equal(m.endState, r.padding.state) {
+		err = fmt.Errorf("%w; that did not happen again from the saved state, so the cause is outside the state", failure)
+	}
+	return err
+}
+
+// ReadFailure returns why the run on a finished trace file failed, or "" if it did not.
+func ReadFailure(spec *pb.Spec, traceFile File) string {
+	g, _ := LayoutOf(spec)
+	r, err := newReader(g, traceFile)
+	if err != nil {
+		return ""
+	}
+	return strings.ToValidUTF8(r.reason, "?") // or no message could carry it
 }
 
 // A recording is a trace in the making.
@@ -104,27 +180,26 @@ func (g Layout) planFor(stretch Span) program.Plan {
 
 // appendMarks takes m through these states, and appends their marks. Nearly all
 // of a fleet's time is spent in this loop.
-func (g Layout) appendMarks(marks []byte, m program.Instance, states Span, sumsBytes int, tick *ticker) ([]byte, error) {
+func (g Layout) appendMarks(marks []byte, m *Machine, states Span, sumsBytes int, tick *ticker) ([]byte, error) {
 	if states.First == 0 {
 		marks = append(g.AppendFingerprint(marks, m.Fingerprint()), make([]byte, sumsBytes)...)
 	}
-	marker, _ := m.(program.Marker)
 	for s := max(states.First, 1); s <= states.Last; s++ {
 		if err := tick.before(s); err != nil {
 			return nil, err
 		}
 		if err := m.Step(); err != nil {
-			return nil, fmt.Errorf("%w at step %d: %w", ErrProgram, s, err)
+			return nil, err
 		}
 		sums := m.Sums()
 		if len(sums) != sumsBytes {
 			return nil, fmt.Errorf("%w at step %d: its sums went from %d bytes to %d", ErrProgram, s, sumsBytes, len(sums))
 		}
 		marks = append(g.AppendFingerprint(marks, m.Fingerprint()), sums...)
-		if marker != nil {
+		if m.marker != nil && m.end == nil {
 			var taken uint64
-			marks, taken = marker.AppendMarks(marks, states.Last-s, g.fingerprintBytes)
-			s += taken
+			marks, taken = m.marker.AppendMarks(marks, states.Last-s, g.fingerprintBytes)
+			s, m.at = s+taken, m.at+taken
 		}
 	}
 	return marks, nil
@@ -132,12 +207,35 @@ func (g Layout) appendMarks(marks []byte, m program.Instance, states Span, sumsB
 
 // Rerun takes m through one stretch, from the state before it or from state 0,
 // and returns the leaf that a run would commit to.
-func (g Layout) Rerun(ctx context.Context, m program.Instance, stretch Span) (Leaf, error) {
-	program.Expect(m, g.planFor(stretch))
+func (g Layout) Rerun(ctx context.Context, m *Machine, stretch Span) (Leaf, error) {
+	m.Expect(g.planFor(stretch))
 	marks, err := g.appendMarks(nil, m, stretch, len(m.Sums()), &ticker{ctx: ctx})
 	if err != nil {
 		return Leaf{}, err
 	}
-	last, err := Digest(m)
+	last, err := m.Digest()
 	return Leaf{sha256.Sum256(marks), last}, err
+}
+
+// Follows is like [Layout.Rerun], but adds as a worker did, by using the sums in its marks.
+// It reports whether those are all plausible, and lead through the marks to the leaf.
+func (g Layout) Follows(ctx context.Context, m *Machine, marks Marks, leaf Leaf) (bool, error) {
+	for s := marks.states.First; s <= marks.states.Last; s++ {
+		fingerprint, sums := marks.Of(s)
+		if len(sums) != len(m.noSums) {
+			return false, nil
+		}
+		plausible := bytes.Equal(sums, m.noSums)
+		if s > 0 {
+			var err error
+			if plausible, err = m.follow(fingerprint, sums); err != nil || ctx.Err() != nil {
+				return false, errors.Join(err, ctx.Err())
+			}
+		}
+		if !plausible || !bytes.Equal(fingerprint, g.AppendFingerprint(nil, m.Fingerprint())) {
+			return false, nil
+		}
+	}
+	last, err := m.Digest()
+	return last == leaf.Last, err
 }

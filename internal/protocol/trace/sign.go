@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -40,16 +41,17 @@ func verify(key ed25519.PublicKey, m message, signature []byte) bool {
 }
 
 func commitmentMessage(task *pb.Task, c *pb.Commitment) message {
-	return message("twinstep commitment 2\n").task(task).bytes(c.GetRoot())
+	return message("twinstep commitment " + format.Commitment.Version + "\n").task(task).bytes(c.GetRoot())
 }
 
 func answerMessage(task *pb.Task, ask *pb.Ask, a *pb.Answer) message {
-	m := message("twinstep answer 2\n").task(task).numbers(uint64(ask.GetSerial())).bytes(ask.GetRoot()).question(ask.GetQuestion())
+	m := message("twinstep answer " + format.Commitment.Version + "\n").task(task).numbers(uint64(ask.GetSerial())).bytes(ask.GetRoot()).question(ask.GetQuestion())
 	m = m.flag(a.GetUnavailable()).bytes(a.GetStatement()).numbers(uint64(len(a.GetStates())))
 	for _, state := range a.GetStates() {
 		m = m.content(state)
 	}
-	return m.flag(a.GetChunks() != nil).content(a.GetChunks())
+	m = m.flag(a.GetChunks() != nil).content(a.GetChunks())
+	return m.flag(a.GetOutput() != nil).content(a.GetOutput())
 }
 
 // A message is what gets signed. It is spelled out here because protobuf

@@ -88,7 +88,7 @@ func alterWhatIsSigned(t *testing.T, layout *pb.Layout, bundle *pb.Bundle) {
 	task := r.job.Task
 	ask, answer, _ := r.reply(t, question(delivery, 0, 5000, layoutOf(r.job).Ending()))
 	commitment := &pb.Commitment{Root: bytes.Clone(r.root)}
-	task.Spec.Layout, task.Spec.Bundle, answer.Chunks = layout, bundle, &pb.Content{}
+	task.Spec.Layout, task.Spec.Bundle, answer.Chunks, answer.Output = layout, bundle, &pb.Content{}, &pb.Content{}
 	if bundle != nil {
 		task.Spec.Args, task.Spec.Files = []string{"-v"}, []*pb.Mount{{Pack: &pb.Content{}}}
 	}
@@ -96,8 +96,8 @@ func alterWhatIsSigned(t *testing.T, layout *pb.Layout, bundle *pb.Bundle) {
 	SignCommitment(key, task, commitment)
 
 	// Inline bytes are checked against their digest, an outline against its root,
-	// and a run's time is only a hint.
-	unsigned := []protoreflect.Name{"inline", "outline", "run_us"}
+	// and a run's time, the reason for a failure and an excuse are only hints.
+	unsigned := []protoreflect.Name{"inline", "outline", "run_us", "failure", "excuse"}
 	for _, test := range []struct {
 		name     string
 		messages []proto.Message

@@ -21,12 +21,14 @@
 //
 // A worker keeps the marks, the tree and a few checkpoints on a [File]. That
 // lets it show what it committed to even where it cannot compute it again, as
-// after a flipped bit, rebuild any other state at a small share of the run's
-// cost, and carry on after a restart.
+// after a flipped bit, rebuild any other state, and carry on after a restart
+// (checkpoints.go).
 //
 // The state of an executable is a digest that names its memory and its files, as
 // chunks. Nothing above changes for it. Its chunks are kept on the trace file too
 // (chunkfile.go), and an answer comes with those that the referee will need (chunks.go).
+//
+// If the program fails, the run's remaining states are all one [End] (end.go).
 //
 // Every answer is the whole tree, pruned to what the question needs, so [Check]
 // needs only the question and the root. A [Prover] runs the same check before
@@ -36,9 +38,7 @@ package trace
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 
 	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/program"
@@ -52,10 +52,12 @@ const (
 	MaxSumsBytes  = 64
 )
 
-// ErrProgram marks a failure of the program, as opposed to the instance it ran on.
+// ErrProgram marks a failure of the program that comes with no root: one that another
+// machine might not meet, such as a step that ran out of time, or any failure in a probe.
 var ErrProgram = errors.New("the program failed")
 
-// A Job is a task with the bytes of its input. Attempt 0 marks an admission probe.
+// A Job is a task with the bytes of its input. Attempt 0 marks a probe: a run for
+// an admission test or a timing, whose root nobody signs.
 type Job struct {
 	Task  *pb.Task
 	Input []byte
@@ -72,13 +74,13 @@ type Prover interface {
 	// earlier run of the job, it carries on from the last sound checkpoint.
 	//
 	// It reports progress every few milliseconds, or every step if those take
-	// longer, and stops as promptly when ctx ends. Errors of the program wrap
-	// [ErrProgram].
+	// longer, and stops as promptly when ctx ends. A run in which the program fails
+	// has a root too, and [ReadFailure] then gives the reason.
 	Run(ctx context.Context, job Job, traceFile File, progress func(step uint64)) (root []byte, err error)
 
 	// Reply answers from a finished trace file, whatever has become of it. The answer
 	// is unsigned, and states[i] are the bytes of answer.States[i]. The job's
-	// disk has answer.Chunks. If it would not fit ask.Root, the answer says only
+	// disk has the answer's packs. If it would not fit ask.Root, the answer says only
 	// that it is unavailable.
 	Reply(ctx context.Context, job Job, ask *pb.Ask, traceFile File) (answer *pb.Answer, states [][]byte, err error)
 }
@@ -87,31 +89,3 @@ type Prover interface {
 func Honest(p program.Program) Prover { return honest{p} }
 
 type honest struct{ program program.Program }
-
-// Start returns an instance at the job's state 0, having checked that the job
-// can be traced and that the program fits it.
-func Start(p program.Program, job Job) (program.Instance, error) {
-	spec := job.Task.GetSpec()
-	if _, ok := LayoutOf(spec); !ok {
-		return nil, fmt.Errorf("cannot trace %d steps on states of %d bytes, with layout {%v}", spec.GetSteps(), spec.GetStateBytes(), spec.GetLayout())
-	}
-	m, err := p.Start(job.forProgram())
-	if err != nil {
-		return nil, fmt.Errorf("%w at its start: %w", ErrProgram, err)
-	}
-	if size := len(m.Memory()); !Chunked(spec) && uint64(size) != spec.GetStateBytes() {
-		m.Close()
-		return nil, fmt.Errorf("%w: its state has %d bytes, not the job's %d", ErrProgram, size, spec.GetStateBytes())
-	}
-	if size := len(m.Sums()); size > MaxSumsBytes {
-		m.Close()
-		return nil, fmt.Errorf("%w: it declares %d bytes of sums, and the limit is %d", ErrProgram, size, MaxSumsBytes)
-	}
-	return m, nil
-}
-
-// Digest returns the digest of m's state.
-func Digest(m program.Instance) (Hash, error) {
-	state, err := m.Save(false)
-	return sha256.Sum256(state), err
-}

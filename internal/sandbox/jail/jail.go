@@ -11,7 +11,7 @@
 //   - So its memory cannot grow beyond what it was given, and it can write to no disk.
 //   - The kernel interrupts it as it uses processor time, and the parent ends it at
 //     its limit. It dies if the parent does.
-//   - cpuid and rdtsc give the same answers on every machine.
+//   - Every instruction gives the same result on every machine, or fails the program.
 //
 // The packages below this one do the rest: image lays out an executable, kernel
 // answers its system calls, and whole makes a program of an unmodified executable.
@@ -41,26 +41,34 @@ type Registers struct {
 	Orig_rax, Rip, Cs, Eflags, Rsp, Ss, Fs_base, Gs_base, Ds, Es, Fs, Gs    uint64
 }
 
-// FloatRegisters are those that can hold something across a function call. The x87
-// stack is empty then.
+// FloatRegisters are all of the floating-point state on which a result may depend.
 type FloatRegisters struct {
-	X87Control, X87Exceptions uint16
-	MXCSR                     uint32
+	// X87Status lacks the condition codes, which most instructions leave undefined.
+	X87Control, X87Status uint16
+	MXCSR                 uint32
+	// X87InUse has a bit for each x87 register. X87 begins at the top of their stack, and is zero for those that are empty.
+	X87InUse uint8
+	X87      [8][10]byte
 	// The lower and upper halves of ymm0 to ymm15.
 	Lower, Upper [256]byte
 }
 
-// A Failure is the program's own: it crashed, or ran out of time. Every other error
-// of a process is the machine's, and wraps [program.ErrUnfit].
+// InitialFloats are those with which Linux starts a program.
+var InitialFloats = FloatRegisters{X87Control: 0x37f, MXCSR: 0x1f80}
+
+// A Failure is the program's own: it crashed, or ran out of time. Its reason is the same on
+// every machine. Every other error of a process is the machine's, and wraps [program.ErrUnfit].
 type Failure struct {
 	Reason string
-	// Addr is that of the instruction at which it crashed, or else 0.
-	Addr uint64
-	// OutOfTime leaves the process intact, so it can be allowed more and resumed.
+	// OutOfTime is the one failure that depends on the machine. It leaves the process
+	// intact, so it can be allowed more and resumed.
 	OutOfTime bool
 }
 
 func (f *Failure) Error() string { return f.Reason }
+
+// Is keeps a failure that depends on the machine's speed from becoming a job's result.
+func (f *Failure) Is(target error) bool { return f.OutOfTime && target == program.ErrUnrepeatable }
 
 func outOfTime(limit time.Duration) *Failure {
 	return &Failure{Reason: fmt.Sprintf("one step took more than its %v, and may never end", limit), OutOfTime: true}

@@ -23,9 +23,9 @@ const (
 	spin               = "\xeb\xfe"
 )
 
-func load(t testing.TB, code string) *image.Image {
+func load(t testing.TB, code string, edits ...func(*image.Image) error) *image.Image {
 	t.Helper()
-	img, err := image.Load(image.Files{Executable: jailtest.Executable(code)}, 8<<20)
+	img, err := image.Load(image.Files{Executable: jailtest.Executable(code)}, 8<<20, edits...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -99,7 +99,7 @@ func TestNoSystemCallRuns(t *testing.T) {
 }
 
 func TestNoCallRunsThroughThe32BitGate(t *testing.T) {
-	p := start(t, "\xcd\x80"+trap)
+	p := start(t, "\xeb\x01\xb8\xcd\x80"+trap+trap) // hidden in an operand, or it would not even be tried
 	aim(t, p)
 	const mkdir32 = 39
 	p.Regs.Rax, p.Regs.Rbx, p.Regs.Rcx = mkdir32, jailtest.DataAddr, 0o700
@@ -122,7 +122,7 @@ func TestSeccompKillsACallThatPtraceLetsThrough(t *testing.T) {
 func TestTheOldClockPageGivesNoTime(t *testing.T) {
 	p := start(t, "\xff\xd0"+trap) // call *%rax
 	p.Regs.Rax = 0xffff_ffff_ff60_0400
-	expectFailure(t, p, "")
+	expectFailure(t, p, "forbids")
 }
 
 func TestAProcessHasOnlyItsImage(t *testing.T) {
@@ -143,13 +143,15 @@ func TestAProcessHasOnlyItsImage(t *testing.T) {
 
 func TestCrashesAreTheProgramsAndSayWhy(t *testing.T) {
 	for reason, code := range map[string]string{
-		"segmentation fault on address 0x0": "\x48\x8b\x00",                 // mov (%rax), %rax
-		"segmentation fault on address 0x4": "\x88\x05\x00\x00\x00\x00",     // a write to its own code
-		"illegal instruction":               "\x0f\x0b",                     // ud2
-		"arithmetic exception":              "\xf7\xf1",                     // div %ecx
-		"overflow of its stack":             "\xe8\xfb\xff\xff\xff",         // a call to itself
-		"processor forbids":                 "\xf4",                         // hlt
-		"a trap":                            "\x68\x02\x03\x00\x00\x9d\x90", // it sets the trap flag
+		"fault on a null pointer":         "\x48\x8b\x00",                     // mov (%rax), %rax
+		"segmentation fault, at 0x401000": "\x88\x05\x00\x00\x00\x00",         // a write to its own code
+		"illegal instruction":             "\x0f\x0b",                         // ud2
+		"arithmetic exception":            "\xf7\xf1",                         // div %ecx
+		"overflow of its stack":           "\xe8\xfb\xff\xff\xff",             // a call to itself
+		"segmentation fault, at 0x401001": "\x90\xf4",                         // hlt
+		"just-in-time":                    "\xb0\x03\x48\xc1\xe0\x2c\xff\xe0", // a jump to its heap
+		"-march=x86-64-v3":                "\x62\xf1\xfd\x48\x58\xc1",         // vaddpd on zmm
+		"a trap":                          "\x68\x02\x03\x00\x00\x9d\x90",     // it sets the trap flag
 	} {
 		t.Run(reason, func(t *testing.T) { expectFailure(t, start(t, code+spin), reason) })
 	}
@@ -159,7 +161,9 @@ func TestMemoryEndsAtItsLimit(t *testing.T) {
 	p := start(t, "\xf3\xaa"+trap) // rep stosb
 	heap := p.program.image.Heap
 	p.Regs.Rax, p.Regs.Rdi, p.Regs.Rcx = 1, heap.Addr, 1<<40
-	expectFailure(t, p, fmt.Sprintf("%#x", heap.End()))
+	if expectFailure(t, p, "segmentation fault"); p.Regs.Rdi > heap.End() || p.Regs.Rdi < heap.End()-4096 { // some processors count in blocks
+		t.Errorf("it wrote up to %#x", p.Regs.Rdi)
+	}
 }
 
 func TestAnEndlessLoopRunsOutOfTime(t *testing.T) {
@@ -182,7 +186,7 @@ func TestEndlessSystemCallsRunOutOfTime(t *testing.T) {
 
 func TestAKilledProcessIsTheMachinesTrouble(t *testing.T) {
 	p := start(t, spin)
-	time.AfterFunc(10*time.Millisecond, p.Kill)
+	time.AfterFunc(10*time.Millisecond, func() { unix.Kill(p.pid, unix.SIGKILL) })
 	if _, err := p.Resume(); !errors.Is(err, program.ErrUnfit) {
 		t.Error(err)
 	}
@@ -202,22 +206,36 @@ func TestSignalsFromOthersChangeNothing(t *testing.T) {
 func TestTheProcessorIsAlwaysTheSame(t *testing.T) {
 	p := start(t, "\x0f\xa2"+trap+"\x0f\x31"+trap+"\x31\xc9\x0f\x01\xd0"+trap)
 	p.Regs.Rax = 1
-	for _, want := range []uint64{0x306c0, 0, 7} { // from cpuid, rdtsc and xgetbv
+	for _, want := range []uint64{0x306c0, image.Tick, 7} { // from cpuid, rdtsc and xgetbv
 		if expect(t, p, Trap); p.Regs.Rax != want {
 			t.Errorf("got %#x, want %#x", p.Regs.Rax, want)
 		}
 	}
 }
 
+func TestTheProcessorGivesItsCacheWhereOpenBLASLooks(t *testing.T) {
+	const leaf = 0x8000_0006
+	if last, kibibytes := cpuid(0x8000_0000, 0)[0], cpuid(leaf, 0)[2]>>16; last < leaf || kibibytes != 1024 {
+		t.Errorf("the last leaf is %#x, and the cache has %d KiB", last, kibibytes)
+	}
+}
+
 func TestClocksAreReadWithoutAStop(t *testing.T) {
+	const before = 3*uint64(time.Second) + 250*uint64(time.Millisecond)
 	for number, call := range image.ClockCalls {
-		p := start(t, "\xb8"+string([]byte{byte(number), 0, 0, 0})+syscallInstruction+trap)
-		memory, _ := p.Memory(jailtest.DataAddr, 200)
-		copy(memory, strings.Repeat("x", 200))
-		*[]*uint64{&p.Regs.Rdi, &p.Regs.Rsi}[call.Argument] = jailtest.DataAddr + 1
-		expect(t, p, Trap)
-		if want := "x" + string(make([]byte, call.Bytes)) + "x"; !strings.HasPrefix(string(memory), want) || p.Regs.Rax != 0 {
-			t.Errorf("call %d gave %d and %q", number, p.Regs.Rax, memory)
+		for _, clock := range []uint64{0, 1} {
+			p := start(t, "\xb8"+string([]byte{byte(number), 0, 0, 0})+syscallInstruction+trap)
+			image.PassTime(p, before)
+			memory, _ := p.Memory(jailtest.DataAddr, 200)
+			copy(memory, strings.Repeat("x", 200))
+			p.Regs.Rdi, p.Regs.Rdx = clock, 7
+			*[]*uint64{&p.Regs.Rdi, &p.Regs.Rsi}[call.Argument] = jailtest.DataAddr + 1
+			expect(t, p, Trap)
+			whole, fraction := image.UsualClock.Answer(call, clock, before+image.Tick)
+			want, _ := binary.Append(nil, binary.LittleEndian, [32]uint64{whole, fraction})
+			if !strings.HasPrefix(string(memory), "x"+string(want[:call.Bytes])+"x") || p.Regs.Rdx != 7 || (p.Regs.Rax == whole) != (call.Fraction == 0) {
+				t.Errorf("call %d gave %d and %q", number, p.Regs.Rax, memory)
+			}
 		}
 	}
 }
@@ -226,17 +244,20 @@ func TestCountedCallsStopOnlyAtZeroAndDoWhatTheyDid(t *testing.T) {
 	const caller = "\xe8\x02\x00\x00\x00\xeb\xf9" // again: call function; jmp again
 	const count, ret = "\xff\xc3", "\xc3"         // inc %ebx
 	for start, function := range map[string]string{
-		"plain instructions":      "\x55\x48\x89\xe5" + count + "\x5d" + ret,
-		"a short jump":            "\xeb\x03\xf4\xf4\xf4" + count + ret,
-		"a condition":             "\x31\xc0\x74\x01\xf4" + count + ret,
+		"plain instructions": "\x55\x48\x89\xe5" + count + "\x5d" + ret,
+		"an approximate one": "\x0f\x53\xc1" + count + ret,
+		"a short jump":       "\xeb\x03\xf4\xf4\xf4" + count + ret,
+		"a condition":        "\x31\xc0\x74\x01\xf4" + count + ret,
+		// An exception finds its way by the return address, so that must be the original one.
+		"a call that looks back":  "\xe8\x00\x00\x00\x00\x58\x3d\x0c\x10\x40\x00\x75\x02" + count + ret, // pop %rax; cmp $original, %eax; jne
 		"a call":                  "\xe8\x01\x00\x00\x00" + ret + count + ret,
 		"an operand after itself": "\x02\x1d\x01\x00\x00\x00" + ret + "\x01", // add 1(%rip), %bl
 	} {
-		img := load(t, caller+function)
-		afterTrap, err := img.CountCalls(image.Span{Addr: img.Entry + uint64(len(caller)), Size: uint64(len(function))})
-		if err != nil {
-			t.Fatal(start, err)
-		}
+		var afterTrap uint64
+		img := load(t, caller+function, func(img *image.Image) (err error) {
+			afterTrap, err = img.CountCalls(image.Span{Addr: img.Entry + uint64(len(caller)), Size: uint64(len(function))})
+			return err
+		})
 		p := startImage(t, img)
 		counter, _ := p.Memory(image.CounterAddr, 1)
 		for _, want := range []uint64{9, 19} {
@@ -248,20 +269,10 @@ func TestCountedCallsStopOnlyAtZeroAndDoWhatTheyDid(t *testing.T) {
 	}
 }
 
-func TestAStrictImageFaultsOnACPUIDThatRewritingMissed(t *testing.T) {
-	if jailtest.Require(t, Probe()); !canFaultOnCPUID() {
-		t.Skip("this processor cannot fault on cpuid")
-	}
-	strict := load(t, "\xeb\x01\xb8\x0f\xa2"+trap+trap).Strict() // a jump into an operand
-	_, err := startImage(t, strict).Resume()
-	if failure, ok := errors.AsType[*Failure](err); !ok || !strings.Contains(strict.Forbidden(failure.Addr), "cpuid") {
-		t.Error(err)
-	}
-}
-
 func TestFloatRegistersCanBeSetAndRead(t *testing.T) {
 	p := start(t, "\xc5\xfd\xd4\xc8"+trap) // vpaddq %ymm0, %ymm0, %ymm1
-	f := FloatRegisters{X87Control: 0x27f, X87Exceptions: 1, MXCSR: 0x9fc0}
+	f := FloatRegisters{X87Control: 0x27f, X87Status: 7<<11 | 1, MXCSR: 0x9fc0, X87InUse: 1 << 7}
+	f.X87[0][3] = 5
 	f.Lower[0], f.Upper[0] = 3, 4
 	if err := p.SetFloats(f); err != nil {
 		t.Fatal(err)
@@ -270,6 +281,16 @@ func TestFloatRegistersCanBeSetAndRead(t *testing.T) {
 	f.Lower[16], f.Upper[16] = 6, 8
 	if got, err := p.Floats(); got != f {
 		t.Errorf("got %v, %v", got, err)
+	}
+}
+
+// Linux 4.8 to 5.8 leave such parts as they were in the caller's buffer.
+func TestRegistersThatAreNotInUseHaveTheirInitialValues(t *testing.T) {
+	area := []byte(strings.Repeat("x", largestArea))
+	area[partsOffset] = 0
+	binary.LittleEndian.PutUint32(area[mxcsrOffset:], InitialFloats.MXCSR)
+	if got := floatsIn(area); got != InitialFloats {
+		t.Errorf("got %v", got)
 	}
 }
 

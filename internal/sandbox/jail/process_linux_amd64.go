@@ -1,14 +1,11 @@
 package jail
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
 	"os"
 	"runtime"
-	"slices"
-	"sync"
 	"time"
 	"unsafe"
 
@@ -27,25 +24,24 @@ const (
 	codeSelector, dataSelector = 0x33, 0x2b
 )
 
-// A Process is one run of a program. Only the goroutine that started it may use it,
-// except to kill it.
+// A Process is one run of a program. Only the goroutine that started it may use it.
 type Process struct {
 	// Regs are those at the last stop. Changes to them take effect when it resumes.
 	Regs Registers
 
 	program *Program
 	thread  int
+	pid     int // 0 until it has started
 	file    *os.File
 	memory  []byte // all of file
+	mapping []byte // memory, and the unused addresses around it
+	age     uint64 // in ticks
 
 	xsave  []byte
 	waiter waiter
 
 	// Its time is the ticks that it has had, and what its parent has spent on it.
 	limit, ticked, parentStart time.Duration
-
-	mu  sync.Mutex // keeps Kill from using a pid that has been given back
-	pid int        // 0 once it has ended
 }
 
 // Allow gives the process this much processor time from now on. The calling
@@ -88,6 +84,8 @@ func (p *Process) Resume() (Stop, error) {
 			return SystemCall, nil
 		case signal == unix.SIGPROF:
 			p.ticked += tick
+			p.age++
+			p.useHugePages()
 		default:
 			if stop, err := p.signalled(signal); stop != 0 || err != nil {
 				return stop, err
@@ -96,10 +94,12 @@ func (p *Process) Resume() (Stop, error) {
 	}
 }
 
+// Values of si_code.
+const fromKernel, noMemoryForPage = 0x80, 2
+
 // signalled returns neither a stop nor an error if the process may carry on. No
 // signal is ever delivered to it.
 func (p *Process) signalled(signal unix.Signal) (Stop, error) {
-	const fromKernel, noMemoryForPage = 0x80, 2 // values of si_code
 	var info struct {
 		_, _, code, _ int32
 		addr          uint64
@@ -108,39 +108,62 @@ func (p *Process) signalled(signal unix.Signal) (Stop, error) {
 	if err := p.ptraceWith(unix.PTRACE_GETSIGINFO, 0, unsafe.Pointer(&info)); err != nil {
 		return 0, unfit("reading a signal of the program's process", err)
 	}
-	what := "a trap"
 	switch {
 	case info.code <= 0: // another process sent it
 		return 0, nil
 	case signal == unix.SIGTRAP && info.code == fromKernel:
 		return Trap, nil
 	case signal == unix.SIGSEGV && info.code == fromKernel:
-		if emulate(p.instruction(), &p.Regs) {
+		if p.emulate() {
 			return 0, nil
 		}
-		what = "an instruction or an address that the processor forbids"
-	case signal == unix.SIGSEGV && p.program.image.Stack.Addr-p.Regs.Rsp < 1<<36:
-		what = fmt.Sprintf("an overflow of its stack of %d MiB, which is an eighth of its memory", p.program.image.Stack.Size>>20)
-	case signal == unix.SIGSEGV:
-		what = fmt.Sprintf("a segmentation fault on address %#x", info.addr)
-	case signal == unix.SIGILL:
-		what = "an illegal instruction"
-	case signal == unix.SIGFPE:
-		what = "an arithmetic exception"
-	case signal == unix.SIGBUS && info.code != noMemoryForPage:
-		what = "a bus error"
-	case signal != unix.SIGTRAP: // such as a limit that the machine's owner has set
+		if detour, reason := p.program.image.Fault(p.Regs.Rip); detour != 0 {
+			p.Regs.Rip = detour
+			return 0, nil
+		} else if reason != "" {
+			return 0, &Failure{Reason: reason}
+		}
+	case signal == unix.SIGBUS && info.code == noMemoryForPage:
 		return 0, unfit("the program's process got a signal", errors.New(signal.String()))
 	}
-	return 0, &Failure{Reason: fmt.Sprintf("it crashed with %s, at %s", what, p.program.image.Locate(p.Regs.Rip)), Addr: p.Regs.Rip}
+	return 0, p.crash(signal, info.code != fromKernel && info.addr < setupAddr)
 }
 
-// instruction returns the first bytes of the instruction that is next to run.
-func (p *Process) instruction() []byte {
-	if code, ok := p.Memory(p.Regs.Rip, longestEmulated); ok {
-		return code
+const (
+	// Programs once read the clock by calling into this page. Some kernels still have it.
+	oldClockPage = 0xffff_ffff_ff60_0000
+	forbiddenWay = "it made a system call by a way that the jail forbids"
+)
+
+// crash describes a fault, and leaves out all that could differ between machines. Which
+// address a wide access is faulted on depends on the processor. Whether a wild address gives a
+// page fault or a protection fault depends on how many levels of page tables the host uses.
+func (p *Process) crash(signal unix.Signal, nearNull bool) error {
+	img, rip := p.program.image, p.Regs.Rip
+	var what string
+	switch signal {
+	case unix.SIGTRAP:
+		what = "a trap"
+	case unix.SIGILL:
+		what = "an illegal instruction"
+	case unix.SIGFPE:
+		what = "an arithmetic exception"
+	case unix.SIGSEGV, unix.SIGBUS:
+		const farthestOverflow = 1 << 36
+		switch what = "a segmentation fault"; {
+		case rip&^(image.PageBytes-1) == oldClockPage:
+			return &Failure{Reason: forbiddenWay}
+		case img.Heap.Holds(rip, 1):
+			return &Failure{Reason: "it ran code that it had written or mapped itself, which the jail cannot check: turn its just-in-time compiler off"}
+		case img.Stack.Addr-p.Regs.Rsp < farthestOverflow:
+			what = fmt.Sprintf("an overflow of its stack of %d MiB, which is an eighth of its memory", img.Stack.Size>>20)
+		case nearNull:
+			what += " on a null pointer"
+		}
+	default: // such as a limit that the machine's owner has set
+		return unfit("the program's process got a signal", errors.New(signal.String()))
 	}
-	return p.program.image.Constant(p.Regs.Rip)
+	return &Failure{Reason: fmt.Sprintf("it crashed with %s, at %s", what, img.Locate(rip))}
 }
 
 // wait returns the signal of the next stop, having read the registers.
@@ -157,7 +180,7 @@ func (p *Process) wait() (unix.Signal, error) {
 	case errno != 0:
 		return 0, unfit("waiting for the program's process", errno)
 	case info.code != trapped && signal == unix.SIGSYS:
-		return 0, &Failure{Reason: "it made a system call by a way that the jail forbids"}
+		return 0, &Failure{Reason: forbiddenWay}
 	case info.code != trapped:
 		return 0, unfit("the program's process ended", errors.New(signal.String()))
 	}
@@ -172,74 +195,6 @@ func (p *Process) storeRegisters() error {
 	r.Orig_rax = ^uint64(0) // or the kernel may take Rax for a request to restart the call
 	r.Cs, r.Ss, r.Ds, r.Es, r.Fs, r.Gs = codeSelector, dataSelector, 0, 0, 0, 0
 	return p.ptraceWith(unix.PTRACE_SETREGS, 0, unsafe.Pointer(&r))
-}
-
-// Offsets in the area that XSAVE writes.
-const (
-	x87StatusOffset, mxcsrOffset          = 2, 24
-	lowerOffset, partsOffset, upperOffset = 160, 512, 576
-
-	x87Part, lowerPart, upperPart = 1, 2, 4
-	x87ExceptionBits              = 0x3f
-)
-
-// Floats returns the floating-point registers. It fails if that would leave a value out.
-func (p *Process) Floats() (f FloatRegisters, err error) {
-	const largestArea = 16 << 10
-	if p.xsave == nil {
-		p.xsave = make([]byte, largestArea)
-	}
-	if err := p.transferFloats(unix.PTRACE_GETREGSET); err != nil {
-		return f, err
-	}
-	if holdsAVX512(p.xsave) {
-		return f, &Failure{Reason: "it leaves values in the registers of AVX-512, which are no part of a state: " +
-			"build it with -march=x86-64-v3 in place of -march=native"}
-	}
-	le := binary.LittleEndian
-	f.X87Control, f.X87Exceptions = le.Uint16(p.xsave), le.Uint16(p.xsave[x87StatusOffset:])&x87ExceptionBits
-	f.MXCSR = le.Uint32(p.xsave[mxcsrOffset:])
-	copy(f.Lower[:], p.xsave[lowerOffset:])
-	copy(f.Upper[:], p.xsave[upperOffset:])
-	return f, nil
-}
-
-// holdsAVX512 reports whether any register that AVX-512 adds is not zero. Intel and AMD
-// lay them out differently, but always next after AVX, and in whole lines of 64 bytes.
-func holdsAVX512(xsave []byte) bool {
-	const parts, from, latestEnd = 0xe0, upperOffset + 256, 2688
-	return xsave[partsOffset]&parts != 0 &&
-		slices.ContainsFunc(xsave[from:min(len(xsave)&^63, latestEnd)], func(b byte) bool { return b != 0 })
-}
-
-// SetFloats sets those registers, and clears all the other floating-point state.
-func (p *Process) SetFloats(f FloatRegisters) error {
-	if p.xsave == nil { // Linux must first say how large the area is
-		if _, err := p.Floats(); err != nil {
-			return err
-		}
-	}
-	clear(p.xsave)
-	le := binary.LittleEndian
-	le.PutUint16(p.xsave, f.X87Control)
-	le.PutUint16(p.xsave[x87StatusOffset:], f.X87Exceptions&x87ExceptionBits)
-	le.PutUint32(p.xsave[mxcsrOffset:], f.MXCSR&0xffff)
-	copy(p.xsave[lowerOffset:], f.Lower[:])
-	copy(p.xsave[upperOffset:], f.Upper[:])
-	p.xsave[partsOffset] = x87Part | lowerPart
-	if f.Upper != [256]byte{} { // SSE code is slower while the processor takes them to be in use
-		p.xsave[partsOffset] |= upperPart
-	}
-	return p.transferFloats(unix.PTRACE_SETREGSET)
-}
-
-func (p *Process) transferFloats(request int) error {
-	area := unix.Iovec{Base: &p.xsave[0], Len: uint64(len(p.xsave))}
-	if err := p.ptraceWith(request, unix.NT_X86_XSTATE, unsafe.Pointer(&area)); err != nil {
-		return unfit("copying the program's floating-point registers", err)
-	}
-	p.xsave = p.xsave[:area.Len]
-	return nil
 }
 
 func (p *Process) ptrace(request int, addr, data uintptr) error {
@@ -319,33 +274,22 @@ func (p *Process) Clear(span image.Span) {
 	}
 }
 
-// Kill makes Resume fail. Any goroutine may call it, at any time.
-func (p *Process) Kill() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.pid != 0 {
-		unix.Kill(p.pid, unix.SIGKILL)
-	}
-}
-
 // Close ends the process and frees its memory. It may be called twice.
 func (p *Process) Close() {
 	if p.thread == 0 {
 		return
 	}
-	p.Kill()
-	p.mu.Lock()
-	pid := p.pid
-	p.pid, p.thread = 0, 0
-	p.mu.Unlock()
-	for pid != 0 {
+	p.thread = 0
+	for p.pid != 0 {
+		// A confined parent may not call kill, which could reach any process. This reaches only its own.
+		p.ptrace(unix.PTRACE_KILL, 0, 0)
 		var status unix.WaitStatus
-		if _, err := unix.Wait4(pid, &status, 0, nil); err != unix.EINTR && (err != nil || !status.Stopped()) {
+		if _, err := unix.Wait4(p.pid, &status, 0, nil); err != unix.EINTR && (err != nil || !status.Stopped()) {
 			break
 		}
 	}
-	if p.memory != nil {
-		unix.Munmap(p.memory)
+	if p.mapping != nil {
+		unix.Munmap(p.mapping)
 	}
 	p.file.Close()
 	runtime.UnlockOSThread()

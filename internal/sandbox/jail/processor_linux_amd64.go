@@ -6,10 +6,14 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-const longestEmulated = 3
-
-// emulate runs an instruction that asks about the processor, if code starts with one.
-func emulate(code []byte, r *Registers) bool {
+// emulate runs the instruction that has just faulted, if it is one that the jail answers.
+func (p *Process) emulate() bool {
+	const longestEmulated = 3
+	r := &p.Regs
+	code, ok := p.Memory(r.Rip, longestEmulated)
+	if !ok {
+		code = p.program.image.Constant(r.Rip)
+	}
 	is := func(instruction string) bool {
 		if !bytes.HasPrefix(code, []byte(instruction)) {
 			return false
@@ -24,13 +28,22 @@ func emulate(code []byte, r *Registers) bool {
 	case is(image.PinnedXGETBV):
 		r.Rax, r.Rdx = x87Part|lowerPart|upperPart, 0
 	case is("\x0f\x31"): // rdtsc
-		r.Rax, r.Rdx = 0, 0
+		p.readTimeStamp()
 	case is("\x0f\x01\xf9"): // rdtscp
-		r.Rax, r.Rcx, r.Rdx = 0, 0, 0
+		p.readTimeStamp()
+		r.Rcx = 0
 	default:
 		return false
 	}
 	return true
+}
+
+// readTimeStamp gives the program's clock, as the cycles of a processor of 1 GHz.
+func (p *Process) readTimeStamp() {
+	// The dynamic linker times itself in every program, and only prints the result if asked.
+	linker := p.program.image.Linker
+	now := p.program.image.Clock.Read(p, linker == nil || !linker.Holds(p.Regs.Rip, 1))
+	p.Regs.Rax, p.Regs.Rdx = now&(1<<32-1), now>>32
 }
 
 // cpuid describes one core with the features of x86-64-v3 and no others. That makes
@@ -42,7 +55,7 @@ func cpuid(leaf, subleaf uint32) [4]uint64 {
 	if leaf != 4 && leaf != 7 && leaf != 0xd {
 		subleaf = 0
 	}
-	const lineBytes, ways = 64, 8
+	const lineBytes, ways, level2Bytes = 64, 8, 1 << 20
 	cache := func(level, kind, size uint64) [4]uint64 {
 		return [4]uint64{1<<8 | level<<5 | kind, (ways-1)<<22 | (lineBytes - 1), size/ways/lineBytes - 1}
 	}
@@ -60,7 +73,7 @@ func cpuid(leaf, subleaf uint32) [4]uint64 {
 	case question{4, 1}:
 		return cache(1, instructions, 32<<10)
 	case question{4, 2}:
-		return cache(2, unified, 1<<20)
+		return cache(2, unified, level2Bytes)
 	case question{4, 3}:
 		return cache(3, unified, 32<<20)
 	case question{7, 0}:
@@ -70,9 +83,12 @@ func cpuid(leaf, subleaf uint32) [4]uint64 {
 	case question{0xd, 2}:
 		return [4]uint64{256, upperOffset}
 	case question{0x8000_0000, 0}:
-		return [4]uint64{0x8000_0001}
+		return [4]uint64{0x8000_0006}
 	case question{0x8000_0001, 0}:
 		return [4]uint64{0, 0, 0x21, 0x2010_0800} // LAHF and LZCNT; SYSCALL, NX and 64-bit mode
+	case question{0x8000_0006, 0}:
+		const eightWays = 6
+		return [4]uint64{2: level2Bytes>>10<<16 | eightWays<<12 | lineBytes} // OpenBLAS prints a warning without this
 	}
 	return [4]uint64{}
 }

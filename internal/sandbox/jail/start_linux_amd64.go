@@ -24,8 +24,6 @@ const (
 	// The descriptors of a new process, from which it maps its image.
 	memoryFD, codeFD = 0, 1
 
-	archSetCPUID = 0x1012
-
 	processName = "twinstep-jail"
 )
 
@@ -33,10 +31,10 @@ const (
 type Program struct {
 	image *image.Image
 	code  *os.File // shared by its processes
-	// Where each writable segment lies in a process's memory file. The setup code
-	// comes first, and the last offset is the file's size.
-	offsets []uint64
-	setup   []call
+	// Where each writable segment lies in a process's memory file. The setup code comes first.
+	offsets   []uint64
+	fileBytes uint64
+	setup     []call
 }
 
 // A call is one that a process makes to confine itself.
@@ -50,8 +48,8 @@ type call struct {
 func Probe() error { return probe() }
 
 var probe = sync.OnceValue(func() error {
-	if x := cpu.X86; !x.HasAVX2 || !x.HasFMA || !x.HasBMI1 || !x.HasBMI2 {
-		return unfit("the jail", errors.New("it needs a processor with AVX2, FMA and BMI2 (x86-64-v3)"))
+	if x := cpu.X86; !x.HasAVX2 || !x.HasFMA || !x.HasBMI1 || !x.HasBMI2 || !x.HasAES || !x.HasPCLMULQDQ {
+		return unfit("the jail", errors.New("it needs a processor with AVX2, FMA and BMI2 (x86-64-v3), and AES-NI"))
 	}
 	const addr = 0x40_0000
 	prog, err := New(&image.Image{Entry: addr, Code: []image.Segment{{
@@ -71,22 +69,13 @@ var probe = sync.OnceValue(func() error {
 	return nil
 })
 
-// canFaultOnCPUID is false on most of AMD's processors. It is the image's rewriting
-// that pins cpuid. Faulting slows every stop, so it serves only to show, in a strict
-// image, whether the rewriting has missed one.
-var canFaultOnCPUID = sync.OnceValue(func() bool {
-	const allowed = 1 // as it is already
-	_, _, errno := unix.RawSyscall(unix.SYS_ARCH_PRCTL, archSetCPUID, allowed, 0)
-	return errno == 0
-})
-
 // New prepares an image to be run.
 func New(img *image.Image) (*Program, error) {
 	code, err := newMemoryFile()
 	if err != nil {
 		return nil, err
 	}
-	prog := &Program{image: img, code: code, offsets: []uint64{setupBytes}}
+	prog := &Program{image: img, code: code, fileBytes: setupBytes}
 	add := func(purpose string, number uint64, args ...uint64) {
 		c := call{purpose: purpose, number: number}
 		copy(c.args[:], args)
@@ -105,13 +94,14 @@ func New(img *image.Image) (*Program, error) {
 	if err := code.Truncate(int64(codeBytes)); err != nil {
 		return nil, unfit("copying the program's code", err)
 	}
-	for i, s := range img.Writable {
+	for _, s := range img.Writable {
 		protection := uint64(unix.PROT_READ | unix.PROT_WRITE)
 		if s.Executable {
 			protection |= unix.PROT_EXEC
 		}
-		add("mapping its memory", unix.SYS_MMAP, s.Addr, s.Size, protection, shared, memoryFD, prog.offsets[i])
-		prog.offsets = append(prog.offsets, prog.offsets[i]+s.Size)
+		offset := placeInFile(s.Span, prog.fileBytes)
+		add("mapping its memory", unix.SYS_MMAP, s.Addr, s.Size, protection, shared, memoryFD, offset)
+		prog.offsets, prog.fileBytes = append(prog.offsets, offset), offset+s.Size
 	}
 	// Before Linux 5.9 it keeps descriptors that we inherited, but it can never use them.
 	if unix.CloseRange(math.MaxInt32, math.MaxInt32, 0) == nil {
@@ -120,9 +110,6 @@ func New(img *image.Image) (*Program, error) {
 	add("naming it", unix.SYS_PRCTL, unix.PR_SET_NAME, setupAddr+nameOffset)
 	add("turning core dumps off", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
 	add("making rdtsc fault", unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)
-	if img.IsStrict && canFaultOnCPUID() {
-		add("making cpuid fault", unix.SYS_ARCH_PRCTL, archSetCPUID, 0)
-	}
 	add("unblocking its signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, setupAddr+noSignalsOffset, 0, 8)
 	add("starting its timer", unix.SYS_SETITIMER, unix.ITIMER_PROF, setupAddr+timerOffset)
 	add("giving up privileges", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
@@ -203,11 +190,10 @@ func (p *Process) start() (err error) {
 	if p.file, err = newMemoryFile(); err != nil {
 		return err
 	}
-	size := int(prog.offsets[len(prog.offsets)-1])
-	if err := p.file.Truncate(int64(size)); err != nil {
+	if err := p.file.Truncate(int64(prog.fileBytes)); err != nil {
 		return unfit("sizing the program's memory", err)
 	}
-	if p.memory, err = unix.Mmap(int(p.file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+	if err := p.mapFile(); err != nil {
 		return unfit("mapping the program's memory", err)
 	}
 	setup := p.memory[:prog.writeSetup(p.memory)]
@@ -223,8 +209,6 @@ func (p *Process) start() (err error) {
 	if err != nil {
 		return unfit("starting a process under ptrace, which a seccomp profile, a debugger or kernel.yama.ptrace_scope can forbid", err)
 	}
-	// Its memory counts as ours too. If the machine runs out, the program should go and not we.
-	os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", p.pid), []byte("1000"), 0)
 	if err := p.confine(); err != nil {
 		return err
 	}

@@ -33,5 +33,4 @@ func (*Process) Memory(_, _ uint64) ([]byte, bool)            { return nil, fals
 func (*Process) Touched(image.Span) iter.Seq2[uint64, []byte] { return nil }
 func (*Process) Clear(image.Span)                             {}
 func (*Process) Allow(time.Duration)                          {}
-func (*Process) Kill()                                        {}
 func (*Process) Close()                                       {}

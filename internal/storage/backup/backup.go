@@ -1,6 +1,7 @@
 // Package backup is the format of a cluster's backup: a tar file that can be
 // written and checked as a stream, with no cluster and no room to spare.
 //
+//	format             the version of [format.Data]; first, so that nothing else is read by the wrong rules
 //	ledger/000001 ...  the ledger's image, in parts, since its size is not known ahead
 //	blobs/DIGEST ...   every blob that this very image names
 //	manifest.sha256    the manifest's digest, as sha256sum prints it
@@ -18,9 +19,12 @@ import (
 	"hash"
 	"io"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/format"
 )
 
 const (
+	formatName   = "format"
 	ledgerPrefix = "ledger/"
 	blobPrefix   = "blobs/"
 	sealName     = "manifest.sha256"
@@ -36,6 +40,10 @@ type Manifest struct {
 	CA string `json:"ca"`
 	// Taken is a moment before the image. What was confirmed by then is in it.
 	Taken time.Time `json:"taken"`
+	// Statements is the size of the receipt log, which grows with every outcome.
+	Statements int64 `json:"statements"`
+	// DroppedBatches counts the batches whose outputs had been dropped. A drop is never undone.
+	DroppedBatches int `json:"dropped_batches,omitempty"`
 	// LostBlobs counts the blobs that the ledger names, but no node had.
 	LostBlobs int `json:"lost_blobs"`
 	Contents
@@ -59,7 +67,10 @@ type Writer struct {
 }
 
 // NewWriter returns a writer of a backup to w.
-func NewWriter(w io.Writer) *Writer { return &Writer{archive: tar.NewWriter(w), sum: sha256.New()} }
+func NewWriter(to io.Writer) (*Writer, error) {
+	w := &Writer{archive: tar.NewWriter(to), sum: sha256.New()}
+	return w, w.file(formatName, []byte(format.Data.Version))
+}
 
 // Write adds to the ledger's image.
 func (w *Writer) Write(p []byte) (int, error) {
@@ -81,7 +92,7 @@ func (w *Writer) flush() error {
 	return err
 }
 
-// Blob adds a blob.
+// Blob adds a blob. It fails if the bytes do not match the digest, as when a copy rots while it is read.
 func (w *Writer) Blob(digest [sha256.Size]byte, size int64, data io.Reader) error {
 	if err := w.flush(); err != nil {
 		return err
@@ -91,7 +102,11 @@ func (w *Writer) Blob(digest [sha256.Size]byte, size int64, data io.Reader) erro
 	}
 	w.contents.Blobs++
 	w.contents.BlobBytes += size
-	_, err := io.CopyN(w.archive, data, size)
+	sum := sha256.New()
+	_, err := io.CopyN(io.MultiWriter(w.archive, sum), data, size)
+	if err == nil && [sha256.Size]byte(sum.Sum(nil)) != digest {
+		return fmt.Errorf("the blob %x does not match its digest", digest)
+	}
 	return err
 }
 

@@ -8,14 +8,16 @@ import (
 	"io"
 	"slices"
 	"testing"
+
+	"github.com/twinstep/twinstep/internal/protocol/format"
 )
 
 var blobs = [][]byte{[]byte("the first blob"), []byte("the second blob")}
 
 func written(t *testing.T, image []byte) []byte {
 	var file bytes.Buffer
-	w := NewWriter(&file)
-	var errs []error
+	w, err := NewWriter(&file)
+	errs := []error{err}
 	for piece := range slices.Chunk(image, 1<<20) {
 		_, err := w.Write(piece)
 		errs = append(errs, err)
@@ -47,7 +49,7 @@ func TestDamageAnywhereIsNoticed(t *testing.T) {
 	const blockBytes = 512
 	file := written(t, []byte("the image"))
 	damaged := map[string][]byte{
-		"a blob is left out": slices.Delete(slices.Clone(file), 2*blockBytes, 4*blockBytes),
+		"a blob is left out": slices.Delete(slices.Clone(file), 4*blockBytes, 6*blockBytes),
 		"it is no tar file":  bytes.Repeat([]byte("x"), 4*blockBytes),
 	}
 	for _, text := range []string{"the image", "the second blob", "ledger/", "blobs/"} {
@@ -68,5 +70,23 @@ func TestDamageAnywhereIsNoticed(t *testing.T) {
 		if _, err := Check(bytes.NewReader(file[:end])); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("cut short at %d: %v", end, err)
 		}
+	}
+}
+
+func TestABackupOfAnotherVersionIsRefusedBeforeAnyOfItIsUsed(t *testing.T) {
+	const formatBytes = 2 * 512 // a header and a block
+	file := written(t, []byte("the image"))
+	later := bytes.Replace(file, []byte(format.Data.Version), bytes.Repeat([]byte("9"), len(format.Data.Version)), 1)
+	for _, other := range [][]byte{file[formatBytes:], later} {
+		if _, err := Read(bytes.NewReader(other), nil, nil); !errors.Is(err, format.ErrOtherVersion) {
+			t.Error(err)
+		}
+	}
+}
+
+func TestABlobThatRotsAfterItWasOpenedFailsTheBackup(t *testing.T) {
+	w, err := NewWriter(io.Discard)
+	if err != nil || w.Blob(sha256.Sum256([]byte("sound")), 5, bytes.NewReader([]byte("rotty"))) == nil {
+		t.Errorf("it was written: %v", err)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"io"
 	"strings"
+
+	"github.com/twinstep/twinstep/internal/protocol/format"
 )
 
 // ErrDamaged means that a file is not a whole and intact backup.
@@ -23,8 +25,10 @@ func Check(r io.Reader) (Manifest, error) {
 // Read passes a backup's image to ledger, and then each blob to blob. Unless it
 // returns nil, whatever they were given must be thrown away.
 func Read(r io.Reader, ledger func(io.Reader) error, blob func(digest [sha256.Size]byte, size int64, data io.Reader) error) (Manifest, error) {
-	f := &files{archive: tar.NewReader(r)}
-	f.next()
+	f, err := open(r)
+	if err != nil {
+		return Manifest{}, err
+	}
 
 	var found Contents
 	sum, size, err := pass(parts{f}, ledger)
@@ -58,6 +62,35 @@ func Read(r io.Reader, ledger func(io.Reader) error, blob func(digest [sha256.Si
 		return Manifest{}, f.explain(fmt.Errorf("%w: it does not end with a manifest of what it holds", ErrDamaged))
 	}
 	return m, nil
+}
+
+// Describe returns a backup's manifest, without reading or checking the rest.
+func Describe(r io.ReadSeeker) (Manifest, error) {
+	f, err := open(r)
+	if err != nil {
+		return Manifest{}, err
+	}
+	for f.err == nil && !f.under(manifestName) {
+		f.next()
+	}
+	var m Manifest
+	if json.Unmarshal(f.small(manifestName), &m) != nil {
+		return Manifest{}, f.explain(ErrDamaged)
+	}
+	return m, nil
+}
+
+// open checks a backup's version, and moves on to the file after that.
+func open(r io.Reader) (*files, error) {
+	f := &files{archive: tar.NewReader(r)}
+	if f.next(); !f.under(formatName) && !f.under(ledgerPrefix) { // early builds began with the ledger
+		return nil, f.explain(ErrDamaged)
+	}
+	if err := format.Data.Check("this backup", string(f.small(formatName))); err != nil {
+		return nil, f.explain(err)
+	}
+	f.next()
+	return f, nil
 }
 
 // pass lets use read as much of r as it likes, and returns the digest and size of all of r.

@@ -66,14 +66,11 @@ func (c *Cluster) deposit(ctx context.Context, d Digest, size int64, data io.Rea
 }
 
 // withdraw fetches d from the bucket, trying each copy there.
-func (c *Cluster) withdraw(ctx context.Context, d Digest, size int64) error {
+func (c *Cluster) withdraw(ctx context.Context, d Digest) error {
 	failure := fmt.Errorf("the bucket lacks %x: %w", d, transfer.ErrMissing)
 	for o, err := range c.bucket.List(ctx, keyPrefix(d)) {
 		if err != nil {
 			return err
-		}
-		if size != transfer.UnknownSize && o.Size != size {
-			continue
 		}
 		if failure = c.withdrawCopy(ctx, d, o); failure == nil || errors.Is(failure, ErrDisk) {
 			break

@@ -15,8 +15,8 @@ import (
 	"github.com/twinstep/twinstep/internal/notify"
 )
 
-// stragglerGrace lets a peer that is only a little behind the majority
-// finish, which spares it a fetch. A paused peer holds nothing for longer.
+// A peer that is behind the majority gets stragglerGrace to finish, and as long again as the
+// majority took. That spares it a fetch. A paused peer holds nothing for longer.
 const stragglerGrace = time.Second
 
 // spreading is the pause between tries at one peer.
@@ -24,6 +24,9 @@ var spreading = retry.Backoff{First: 100 * time.Millisecond, Max: 2 * time.Secon
 
 // A Cluster keeps the blobs of one node in step with those of its peers.
 type Cluster struct {
+	// OnMissing, if it is set before Run, is told of each wanted blob that every node lacks.
+	OnMissing func(Digest)
+
 	store  *Store
 	peers  []string
 	client *http.Client
@@ -31,7 +34,7 @@ type Cluster struct {
 	log    *slog.Logger
 
 	mu      sync.Mutex
-	flights map[flightKey]*flight
+	flights map[Digest]*flight
 	wants   map[Digest]*want
 	due     []*want         // a queue; forgotten wants are skipped
 	wake    notify.Notifier // due is not empty
@@ -42,7 +45,7 @@ type Cluster struct {
 func NewCluster(store *Store, peers []string, client *http.Client, log *slog.Logger) *Cluster {
 	c := &Cluster{
 		store: store, peers: peers, client: client, log: log,
-		flights: map[flightKey]*flight{},
+		flights: map[Digest]*flight{},
 		wants:   map[Digest]*want{},
 		wake:    notify.New(),
 	}
@@ -52,39 +55,40 @@ func NewCluster(store *Store, peers []string, client *http.Client, log *slog.Log
 }
 
 // Open is [Store.Open] for a blob that may have to be fetched first.
-func (c *Cluster) Open(ctx context.Context, d Digest, size int64) (*os.File, error) {
-	f, err := c.store.openSized(d, size)
+func (c *Cluster) Open(ctx context.Context, d Digest) (*os.File, error) {
+	f, err := c.store.Open(d)
 	if !errors.Is(err, transfer.ErrMissing) {
 		return f, err
 	}
-	if err := c.Fetch(ctx, d, size); err != nil {
+	if err := c.Fetch(ctx, d); err != nil {
 		return nil, err
 	}
-	return c.store.openSized(d, size)
+	return c.store.Open(d)
 }
 
 // Spread returns nil once a majority of the nodes, this one included, have
 // said during this call that d is durable on their disks. Until ctx ends, it
 // keeps trying peers that fail. It fetches d first if this node lacks it.
 // With a bucket, it is the bucket alone that must have d.
+//
+// It fails with [transfer.ErrMismatch] unless d has the size that the log will give it.
 func (c *Cluster) Spread(ctx context.Context, d Digest, size int64) error {
-	f, err := c.Open(ctx, d, size)
+	f, err := c.Open(ctx, d)
 	if err != nil {
 		return err
 	}
-	info, err := f.Stat()
-	if err != nil {
+	if err := checkSize(f, d, size); err != nil {
 		f.Close()
 		return err
 	}
 	if c.bucket != nil {
 		defer f.Close()
-		return c.deposit(ctx, d, info.Size(), f, time.Now().Add(-reusableAge))
+		return c.deposit(ctx, d, size, f, time.Now().Add(-reusableAge))
 	}
 
 	// The pushes outlast this call by a moment, and so must f.
 	pushing, stop := context.WithCancel(context.WithoutCancel(ctx))
-	defer func() { time.AfterFunc(stragglerGrace, stop) }()
+	defer func(began time.Time) { time.AfterFunc(stragglerGrace+time.Since(began), stop) }(time.Now())
 	type answer struct {
 		peer int
 		err  error
@@ -95,7 +99,7 @@ func (c *Cluster) Spread(ctx context.Context, d Digest, size int64) error {
 	for i, peer := range c.peers {
 		pushes.Go(func() {
 			for range spreading.Tries(pushing) {
-				err := transfer.Upload(pushing, c.client, peer, d, info.Size(), f)
+				err := transfer.Upload(pushing, c.client, peer, d, size, f)
 				select {
 				case answers <- answer{i, err}:
 				case <-returned:

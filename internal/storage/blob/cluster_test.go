@@ -83,7 +83,7 @@ func inCluster(t *testing.T, size int, test func(t *testing.T, m []*member)) {
 			m := &member{url: urls[i], conns: make(chan net.Conn), closed: make(chan struct{})}
 			m.pauseAfter.Store(1 << 60)
 			m.Cluster = NewCluster(newStore(t), slices.Delete(slices.Clone(urls), i, i+1), client, slog.New(slog.DiscardHandler))
-			m.handler = Handler(m.store, allowAll, func(ctx context.Context, d Digest) error { return m.Fetch(ctx, d, transfer.UnknownSize) })
+			m.handler = Handler(m.store, allowAll, func(ctx context.Context, d Digest) error { return m.Fetch(ctx, d) })
 			members[i] = m
 			server := &http.Server{Handler: m.handler}
 			go server.Serve(m)
@@ -171,7 +171,7 @@ func TestMissingIsSaidOnlyWhenEveryPeerSaysSo(t *testing.T) {
 	inCluster(t, 3, func(t *testing.T, m []*member) {
 		wantError(t, m[0].spread(t, b), transfer.ErrMissing)
 		m[1].down.Store(true)
-		if err := m[0].Fetch(t.Context(), b.digest, b.size); err == nil || errors.Is(err, transfer.ErrMissing) {
+		if err := m[0].Fetch(t.Context(), b.digest); err == nil || errors.Is(err, transfer.ErrMissing) {
 			t.Errorf("with a peer down: %v", err)
 		}
 	})
@@ -193,7 +193,7 @@ func TestFetchesShareOneDownloadAndIgnoreAPausedPeer(t *testing.T) {
 				if impatient {
 					time.AfterFunc(time.Millisecond, cancel)
 				}
-				if err := m[0].Fetch(ctx, b.digest, b.size); (err != nil) != impatient {
+				if err := m[0].Fetch(ctx, b.digest); (err != nil) != impatient {
 					t.Errorf("impatient %v: %v", impatient, err)
 				}
 			})
@@ -212,7 +212,7 @@ func TestAFetchCarriesOnFromAnotherPeer(t *testing.T) {
 		m[2].put(t, b)
 		m[1].pauseAfter.Store(b.size * 3 / 4)
 		m[2].handler.authorize = func(*http.Request, Digest, bool, int64) (string, error) { time.Sleep(time.Second); return "", nil }
-		must(t, m[0].Fetch(t.Context(), b.digest, b.size))
+		must(t, m[0].Fetch(t.Context(), b.digest))
 		if !holds(m[0].store, b) || m[2].passed.Load() > b.size/2 {
 			t.Errorf("the second peer sent %d bytes", m[2].passed.Load())
 		}
@@ -227,9 +227,9 @@ func TestAWipedNodeGetsBackAllItWants(t *testing.T) {
 			b := newSample(byte(i), 40_000)
 			samples = append(samples, b)
 			m[1].put(t, b)
-			m[0].Want(b.digest, b.size)
-			m[0].Want(b.digest, b.size)
-			m[1].Want(b.digest, b.size)
+			m[0].Want(b.digest)
+			m[0].Want(b.digest)
+			m[1].Want(b.digest)
 		}
 		m[2].put(t, samples[1])
 		rot(t, m[2].store, samples[1])
@@ -251,11 +251,32 @@ func TestAWipedNodeGetsBackAllItWants(t *testing.T) {
 	})
 }
 
+func TestABlobThatIsOnItsWayIsFetchedOnlyIfItsPushStalls(t *testing.T) {
+	b := newSample(1, 100_000)
+	for pause, fetched := range map[time.Duration]bool{time.Second: false, time.Minute: true} {
+		inCluster(t, 3, func(t *testing.T, m []*member) {
+			m[0].put(t, b)
+			push, pusher := io.Pipe()
+			go m[2].store.receive(uploadKey{"node 1", b.digest, b.size}, 0, push)
+			time.AfterFunc(pause, func() {
+				_, err := io.Copy(pusher, b.reader())
+				pusher.CloseWithError(err)
+			})
+			synctest.Wait()
+			m[2].Want(b.digest)
+			time.Sleep(2 * uploadPatience)
+			if sent := m[0].passed.Load(); !holds(m[2].store, b) || (sent > b.size) != fetched {
+				t.Errorf("beside a push of %v, %d bytes were fetched", pause, sent)
+			}
+		})
+	}
+}
+
 func TestABlobIsWorthWaitingForUntilEveryPeerHasSaidThatItLacksIt(t *testing.T) {
 	inCluster(t, 3, func(t *testing.T, m []*member) {
 		b := newSample(1, 1000)
 		m[1].down.Store(true)
-		m[0].Want(b.digest, b.size)
+		m[0].Want(b.digest)
 		if time.Sleep(time.Minute); !m[0].Fetching() {
 			t.Error("it gave up on a peer that has not spoken")
 		}

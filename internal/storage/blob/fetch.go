@@ -8,11 +8,9 @@ import (
 	"github.com/twinstep/twinstep/internal/network/transfer"
 )
 
-// A flightKey includes the size, so that a caller who is wrong about it fails alone.
-type flightKey struct {
-	digest Digest
-	size   int64
-}
+// ErrLost means that a fetch found no sound copy, although it heard from the bucket or, if
+// there is none, from a majority of the nodes. A durable blob would have been on one of those.
+var ErrLost = errors.New("no sound copy is left")
 
 // A flight is one fetch, which lasts while anyone waits for it.
 type flight struct {
@@ -24,21 +22,20 @@ type flight struct {
 
 // Fetch makes sure that this node has a copy of d. Concurrent calls share one
 // download. The error matches [transfer.ErrMissing] only if every peer said it has none.
-func (c *Cluster) Fetch(ctx context.Context, d Digest, size int64) error {
+func (c *Cluster) Fetch(ctx context.Context, d Digest) error {
 	if c.store.Has(d) {
 		return nil
 	}
-	key := flightKey{d, size}
 	c.mu.Lock()
-	f := c.flights[key]
+	f := c.flights[d]
 	if f == nil {
 		flying, cancel := context.WithCancel(context.Background())
 		f = &flight{cancel: cancel, done: make(chan struct{})}
-		c.flights[key] = f
+		c.flights[d] = f
 		go func() {
-			f.err = c.download(flying, d, size)
+			f.err = c.download(flying, d)
 			c.mu.Lock()
-			c.land(key, f)
+			c.land(d, f)
 			c.mu.Unlock()
 			close(f.done)
 		}()
@@ -53,37 +50,40 @@ func (c *Cluster) Fetch(ctx context.Context, d Digest, size int64) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		if f.waiters--; f.waiters == 0 {
-			c.land(key, f)
+			c.land(d, f)
 		}
 		return ctx.Err()
 	}
 }
 
-func (c *Cluster) land(key flightKey, f *flight) {
+func (c *Cluster) land(d Digest, f *flight) {
 	f.cancel()
-	if c.flights[key] == f {
-		delete(c.flights, key)
+	if c.flights[d] == f {
+		delete(c.flights, d)
 	}
 }
 
-func (c *Cluster) download(ctx context.Context, d Digest, size int64) error {
+func (c *Cluster) download(ctx context.Context, d Digest) error {
 	if c.store.Has(d) {
 		return nil // an earlier flight landed after Fetch looked
 	}
 	if c.bucket == nil {
-		return c.downloadFromPeers(ctx, d, size)
+		return c.downloadFromPeers(ctx, d)
 	}
 	// A peer may still have what the bucket has lost, or has yet to be given.
-	err := c.withdraw(ctx, d, size)
-	if err != nil && !errors.Is(err, ErrDisk) && c.downloadFromPeers(ctx, d, size) == nil {
+	err := c.withdraw(ctx, d)
+	if err != nil && !errors.Is(err, ErrDisk) && c.downloadFromPeers(ctx, d) == nil {
 		return nil
+	}
+	if errors.Is(err, transfer.ErrMissing) || errors.Is(err, transfer.ErrMismatch) {
+		return fmt.Errorf("%w: %w", ErrLost, err)
 	}
 	return err
 }
 
 // downloadFromPeers asks all at once and takes d from the first that has it, so a
 // paused peer costs nothing. If that one fails, the next carries on from there.
-func (c *Cluster) downloadFromPeers(ctx context.Context, d Digest, size int64) error {
+func (c *Cluster) downloadFromPeers(ctx context.Context, d Digest) error {
 	type offer struct {
 		transfer.Remote
 		err error
@@ -102,6 +102,7 @@ func (c *Cluster) downloadFromPeers(ctx context.Context, d Digest, size int64) e
 		}
 	}()
 	var failure error
+	lacking, offered := 1, false // this node lacks it
 	for range c.peers {
 		o := <-offers
 		err := o.err
@@ -111,29 +112,33 @@ func (c *Cluster) downloadFromPeers(ctx context.Context, d Digest, size int64) e
 			}
 		}
 		if err == nil {
-			err = fill(ctx, o.Remote, w, d, size)
+			err = fill(ctx, o.Remote, w, d)
 		}
 		switch {
 		case err == nil, errors.Is(err, ErrDisk):
 			return err
 		case errors.Is(err, transfer.ErrMissing):
+			lacking++
 			continue
 		case errors.Is(err, transfer.ErrMismatch) && w != nil:
 			w.discard()
 			w = nil
 		}
-		failure = err
+		failure, offered = err, offered || o.err == nil
 	}
-	if failure != nil {
-		return fmt.Errorf("fetching blob %x: %w", d, failure)
+	switch {
+	case failure == nil:
+		return fmt.Errorf("%w: no node has %x: %w", ErrLost, d, transfer.ErrMissing)
+	case !offered && 2*lacking > len(c.peers)+1:
+		return fmt.Errorf("%w: no node that answers has %x: %w", ErrLost, d, failure)
 	}
-	return fmt.Errorf("no node has %x: %w", d, transfer.ErrMissing)
+	return fmt.Errorf("fetching blob %x: %w", d, failure)
 }
 
 // fill completes w from the remote and commits it.
-func fill(ctx context.Context, r transfer.Remote, w *draft, d Digest, size int64) error {
+func fill(ctx context.Context, r transfer.Remote, w *draft, d Digest) error {
 	err := r.Persist(ctx, func() (advanced bool, err error) {
-		n, err := r.Get(ctx, size, w.size, w)
+		n, err := r.Get(ctx, transfer.UnknownSize, w.size, w)
 		// Rather than wait twice for a stalled peer, move on to the next.
 		return n > 0 && !errors.Is(err, transfer.ErrStalled), err
 	})

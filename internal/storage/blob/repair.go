@@ -20,6 +20,8 @@ const (
 	failuresUntilFull = 3
 	// These take nearly a minute.
 	failuresUntilWarning = 8
+	// A fetch waits this long for an upload of the same blob, which may be a stranger's, or have stalled.
+	uploadPatience = 5 * time.Second
 )
 
 var repairing = retry.Backoff{First: 200 * time.Millisecond, Max: 30 * time.Second}
@@ -27,7 +29,6 @@ var repairing = retry.Backoff{First: 200 * time.Millisecond, Max: 30 * time.Seco
 // A want is a blob to be fetched in the background. Cluster.mu guards it.
 type want struct {
 	digest   Digest
-	size     int64
 	named    bool // by the log; otherwise only a corrupt copy suggests that it matters
 	lost     bool // at the latest try, every peer said that it has none
 	failures int
@@ -37,24 +38,24 @@ type want struct {
 // Want makes [Cluster.Run] fetch d, and keep trying, unless it is here already
 // or lives in a bucket. It waits for no network and writes nothing. Call it on
 // applying an entry that names d, and at start for every blob that the ledger names.
-func (c *Cluster) Want(d Digest, size int64) {
+func (c *Cluster) Want(d Digest) {
 	if c.bucket == nil && !c.store.Has(d) {
-		c.add(d, size, true)
+		c.add(d, true)
 	}
 }
 
 // replace is told of every copy that the store finds corrupt.
 func (c *Cluster) replace(d Digest) {
 	c.log.Warn("a blob was corrupt on disk; fetching another copy", "blob", hex.EncodeToString(d[:]))
-	c.add(d, transfer.UnknownSize, false)
+	c.add(d, false)
 }
 
-func (c *Cluster) add(d Digest, size int64, named bool) {
+func (c *Cluster) add(d Digest, named bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	w := c.wants[d]
 	if w == nil {
-		w = &want{digest: d, size: size}
+		w = &want{digest: d}
 		c.wants[d] = w
 		c.enqueue(w)
 	}
@@ -133,7 +134,18 @@ func (c *Cluster) repairNext(ctx context.Context) (tried bool, fatal error) {
 	if w == nil {
 		return false, nil
 	}
-	err := c.Fetch(fetching, w.digest, w.size)
+	// The log names a blob once a majority has it, so the push to this node may still be under way.
+	if released := c.store.uploads.underWay(w.digest); released != nil {
+		select {
+		case <-released:
+		case <-time.After(uploadPatience):
+		case <-fetching.Done():
+		}
+	}
+	err := c.Fetch(fetching, w.digest)
+	if errors.Is(err, transfer.ErrMissing) && c.OnMissing != nil {
+		c.OnMissing(w.digest)
+	}
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -149,21 +149,13 @@ func (s *Store) OpenUnchecked(d Digest) (*os.File, error) {
 	return f, err
 }
 
-// openSized is Open for a caller who also claims to know the size.
-func (s *Store) openSized(d Digest, size int64) (*os.File, error) {
-	f, err := s.Open(d)
-	if err != nil {
-		return nil, err
-	}
+// checkSize compares what somebody says of a blob's size with a copy that has been checked.
+func checkSize(f *os.File, d Digest, size int64) error {
 	info, err := f.Stat()
-	if err == nil && size != transfer.UnknownSize && info.Size() != size {
+	if err == nil && info.Size() != size {
 		err = fmt.Errorf("%w: %x has %d bytes, not %d", transfer.ErrMismatch, d, info.Size(), size)
 	}
-	if err != nil {
-		f.Close()
-		return nil, err
-	}
-	return f, nil
+	return err
 }
 
 // setAside closes a corrupt copy and takes its name away. The bytes stay: they
@@ -184,11 +176,14 @@ func (s *Store) setAside(d Digest, f *os.File) {
 
 // confirm does for a copy already here what Put does for a new one.
 func (s *Store) confirm(d Digest, size int64) error {
-	f, err := s.openSized(d, size)
+	f, err := s.Open(d)
 	if err != nil {
 		return err
 	}
-	f.Close()
+	defer f.Close()
+	if err := checkSize(f, d, size); err != nil {
+		return err
+	}
 	return s.acknowledge(d)
 }
 

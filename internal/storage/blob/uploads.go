@@ -112,6 +112,18 @@ func (u *uploads) peek(key uploadKey) (have int64, released <-chan struct{}) {
 	return 0, u.active[key]
 }
 
+// underWay returns the channel of some active upload of a blob, or nil.
+func (u *uploads) underWay(d Digest) (released <-chan struct{}) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for key, released := range u.active {
+		if key.digest == d {
+			return released
+		}
+	}
+	return nil
+}
+
 // claim makes the caller the upload's only writer, and returns its draft if it has one.
 func (u *uploads) claim(key uploadKey) (*draft, error) {
 	u.mu.Lock()

@@ -11,11 +11,13 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
@@ -28,13 +30,14 @@ import (
 // program unless it is built in, the input, the states, and the chunks that the step
 // touched. An executable's input files are not among them.
 const (
-	evidenceTitle = "twinstep evidence, format 2\n"
+	evidenceTitle = "twinstep evidence, format " // and the version, which ends the first line
 
 	caBlock     = "CERTIFICATE"
 	answerBlock = "SIGNED ANSWER"
 	blobBlock   = "BLOB"
 
-	maxRecordBytes = 1 << 20 // of the first two blocks
+	maxRecordBytes  = 1 << 20 // of the first two blocks
+	maxPaddingBytes = 64      // of white space after the last
 )
 
 // A Proof is what an evidence file has been found to prove.
@@ -59,7 +62,7 @@ func Write(w io.Writer, e *pb.Evidence, caDER []byte, disk pack.Disk) error {
 	}
 	out := bufio.NewWriter(w)
 	spec, q := e.GetTask().GetSpec(), e.GetAsk().GetQuestion()
-	fmt.Fprintf(out, "%sCheck it with: twinstep verify FILE\n\n", evidenceTitle)
+	fmt.Fprintf(out, "%s%s\nCheck it with: twinstep verify FILE\n\n", evidenceTitle, format.Evidence.Version)
 	fmt.Fprintf(out, "cluster  %s\nowner    %s\nworker   %s\nattempt  %d\n", pin, worker.Owner, worker.Name, e.GetTask().GetAttempt())
 	fmt.Fprintf(out, "program  %x\ninput    %x\nsteps    %d\n", spec.GetProgram(), spec.GetInput().GetSha256(), spec.GetSteps())
 	fmt.Fprintf(out, "root     %x\nabout    states %d to %d\n\n", e.GetAsk().GetRoot(), q.GetFirstState(), q.GetLastState())
@@ -147,9 +150,15 @@ type evidenceFile struct {
 // readEvidence puts the file's blobs on the disk.
 func readEvidence(r io.Reader, disk pack.Disk) (*evidenceFile, error) {
 	read := sha256.New()
-	in := bufio.NewReader(io.TeeReader(r, read))
-	if title, _ := in.Peek(len(evidenceTitle)); string(title) != evidenceTitle {
+	// Editors add or remove a line break at the end. This one makes up for the last line's own.
+	in := bufio.NewReader(io.TeeReader(io.MultiReader(r, strings.NewReader("\n")), read))
+	title, _ := in.ReadSlice('\n')
+	version, isEvidence := strings.CutPrefix(string(title), evidenceTitle)
+	if !isEvidence {
 		return nil, errors.New("this is not an evidence file")
+	}
+	if err := format.Evidence.Check("this evidence", strings.TrimSpace(version)); err != nil {
+		return nil, err
 	}
 	var ca, record bytes.Buffer
 	if err := readBlock(in, caBlock, maxRecordBytes, &ca); err != nil {
@@ -180,7 +189,8 @@ func readEvidence(r io.Reader, disk pack.Disk) (*evidenceFile, error) {
 			return nil, err
 		}
 	}
-	if _, err := in.ReadByte(); err != io.EOF {
+	padding, err := io.ReadAll(io.LimitReader(in, maxPaddingBytes+1))
+	if err != nil || len(padding) > maxPaddingBytes || len(bytes.TrimSpace(padding)) > 0 {
 		return nil, errors.Join(errors.New("the file goes on after its last block"), err)
 	}
 
@@ -190,6 +200,7 @@ func readEvidence(r io.Reader, disk pack.Disk) (*evidenceFile, error) {
 	if err := Write(written, e, caDER, disk); err != nil {
 		return nil, err
 	}
+	written.Write(padding)
 	if !bytes.Equal(read.Sum(nil), written.Sum(nil)) {
 		return nil, errors.New("the file has been altered")
 	}

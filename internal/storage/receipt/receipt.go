@@ -5,21 +5,17 @@ package receipt
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/base64"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 
-	"golang.org/x/mod/sumdb/dirhash"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/statement"
 )
 
@@ -73,6 +69,22 @@ func decode(text []byte) (f *file, ok bool) {
 	return f, len(f.certificates) >= 2 && bytes.Equal(f.encode(), text)
 }
 
+// checkVersion looks only at the one field that every version will have in the same place.
+func checkVersion(text []byte) error {
+	var first struct{ Predicate *struct{ Format string } }
+	if json.NewDecoder(bytes.NewReader(text)).Decode(&first) != nil || first.Predicate == nil {
+		return nil // it is no receipt of any version
+	}
+	return format.Receipt.Check("this receipt", first.Predicate.Format)
+}
+
+// asIssued undoes what mail, editors and version control do to text: they change how lines
+// end, and add or remove white space at the end. Neither can change what a receipt says.
+func asIssued(text []byte) []byte {
+	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))
+	return append(bytes.TrimRight(text, " \t\n"), '\n')
+}
+
 // A Receipt is a statement that has been found to be in a cluster's log.
 type Receipt struct {
 	*statement.Statement
@@ -82,10 +94,13 @@ type Receipt struct {
 	Checkpoint *Checkpoint
 }
 
-// Verify checks every byte of a receipt. It need not be one for an accepted output:
+// Verify checks every byte of a receipt, apart from white space at its end. It need not be one for an accepted output:
 // that is for [Receipt.CheckOutput] to say.
 func Verify(text []byte) (*Receipt, error) {
-	f, ok := decode(text)
+	if err := checkVersion(text); err != nil {
+		return nil, err
+	}
+	f, ok := decode(asIssued(text))
 	if !ok {
 		return nil, errors.New("it is not a receipt, or has been altered")
 	}
@@ -130,53 +145,4 @@ func (r *Receipt) Objection() error {
 		return fmt.Errorf("%s/%s is %s, and has no output: %s", r.Batch, r.Job, r.Outcome, r.Reason)
 	}
 	return nil
-}
-
-// CheckOutput returns an error unless the file or folder at path is the output that was accepted.
-func (r *Receipt) CheckOutput(path string) error {
-	if err := r.Objection(); err != nil {
-		return err
-	}
-	info, err := os.Stat(path)
-	if err != nil {
-		return err
-	}
-	accepted, kind, digestOf := r.Subject[0].Digest.SHA256, "file", digestOfFile
-	if len(accepted) == 0 {
-		accepted, kind, digestOf = r.Subject[0].Digest.DirHash, "folder", digestOfFolder
-	}
-	if info.IsDir() != (kind == "folder") {
-		return fmt.Errorf("the output of %s/%s is a %s, and %s is not", r.Batch, r.Job, kind, path)
-	}
-	found, err := digestOf(path)
-	if err == nil && !bytes.Equal(found, accepted) {
-		err = fmt.Errorf("%s is not the output of %s/%s: its digest is %x, not %x", path, r.Batch, r.Job, found, accepted)
-	}
-	return err
-}
-
-func digestOfFile(path string) ([]byte, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	hash := sha256.New()
-	_, err = io.Copy(hash, f)
-	return hash.Sum(nil), err
-}
-
-func digestOfFolder(path string) ([]byte, error) {
-	path, err := filepath.Abs(path) // HashDir would not look into a link to a folder
-	if err == nil {
-		path, err = filepath.EvalSymlinks(path)
-	}
-	if err != nil {
-		return nil, err
-	}
-	digest, err := dirhash.HashDir(path, "", dirhash.Hash1)
-	if err != nil {
-		return nil, err
-	}
-	return base64.StdEncoding.DecodeString(strings.TrimPrefix(digest, "h1:"))
 }

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
@@ -85,21 +86,50 @@ func TestEveryBitOfAReceiptMatters(t *testing.T) {
 	if err := group.Wait(); err != nil {
 		t.Error(err)
 	}
-	for _, altered := range [][]byte{text[:len(text)-1], append(bytes.Clone(text), '\n'), bytes.Replace(text, []byte("\n\n-----"), []byte("\n— other AAAAAAAA\n\n-----"), 1)} {
+	for _, altered := range [][]byte{text[:len(text)-2], append(bytes.Clone(text), "\n."...), bytes.Replace(text, []byte("\n\n-----"), []byte("\n— other AAAAAAAA\n\n-----"), 1)} {
 		if _, err := Verify(altered); err == nil {
 			t.Errorf("this passed:\n%s", altered)
 		}
 	}
 }
 
-func TestEveryBitOfAnOutputMatters(t *testing.T) {
-	dir := t.TempDir()
-	path := filepath.Join(dir, "out", "series")
-	must(0, os.Mkdir(filepath.Dir(path), 0o777))
-	file := must(Verify(issue(newIssuer(), acceptance())))
-	listing := sha256.Sum256(fmt.Appendf(nil, "%x  out/series\n", sha256.Sum256([]byte(output))))
-	folder := &Receipt{Statement: statement.OfResult("mon", "a", nil, &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: &pb.Files{Sha256: listing[:]}})}
+func TestAReceiptOutlivesWhatMailAndEditorsDoToLineBreaks(t *testing.T) {
+	text := string(issue(newIssuer(), acceptance()))
+	for _, changed := range []string{text + "\n", strings.TrimSuffix(text, "\n"), strings.ReplaceAll(text+"\n", "\n", "\r\n")} {
+		if _, err := Verify([]byte(changed)); err != nil {
+			t.Errorf("%v: %q", err, changed)
+		}
+	}
+}
 
+// writeOutput returns a folder that holds out/series, and receipts for that file and for the folder.
+func writeOutput(t *testing.T) (dir, path string, file, folder *Receipt) {
+	dir = t.TempDir()
+	path = filepath.Join(dir, "out", "series")
+	must(0, os.Mkdir(filepath.Dir(path), 0o777))
+	must(0, os.WriteFile(path, []byte(output), 0o666))
+	listing := sha256.Sum256(fmt.Appendf(nil, "%x  out/series\n", sha256.Sum256([]byte(output))))
+	folder = &Receipt{Statement: statement.OfResult("mon", "a", nil, &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: &pb.Files{Sha256: listing[:]}})}
+	return dir, path, must(Verify(issue(newIssuer(), acceptance()))), folder
+}
+
+func TestStrayFilesAreNamed(t *testing.T) {
+	dir, path, _, folder := writeOutput(t)
+	must(0, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+	add := func(name string, age time.Duration, want string) {
+		must(0, os.WriteFile(filepath.Join(dir, name), nil, 0o666))
+		must(0, os.Chtimes(filepath.Join(dir, name), time.Time{}, time.Now().Add(-age)))
+		if err := folder.CheckOutput(dir); err == nil || !strings.HasSuffix(err.Error(), want) {
+			t.Errorf("with %s: %v", name, err)
+		}
+	}
+	add(".DS_Store", 2*time.Hour, `also holds [".DS_Store"]`)
+	add(".DS_Store", time.Minute, `also holds [".DS_Store"]`)
+	add("out/plot.png", 0, `also holds [".DS_Store" "out/plot.png"]`)
+}
+
+func TestEveryBitOfAnOutputMatters(t *testing.T) {
+	dir, path, file, folder := writeOutput(t)
 	for bit := range 8 * len(output) {
 		must(0, os.WriteFile(path, flip([]byte(output), bit), 0o666))
 		if file.CheckOutput(path) == nil || folder.CheckOutput(dir) == nil {

@@ -41,9 +41,11 @@ func (r *Replica) Backup(ctx context.Context, w io.Writer, also func(Reader) err
 // history, so no disk from before the restore can rejoin it.
 //
 // If from is a *bufio.Reader, Restore reads no further than the backup's end.
-func Restore(dir string, from io.Reader) error { return restore(vfs.Default, dir, from) }
+func Restore(dir string, stateVersion int, from io.Reader) error {
+	return restore(vfs.Default, dir, stateVersion, from)
+}
 
-func restore(fs vfs.FS, dir string, from io.Reader) error {
+func restore(fs vfs.FS, dir string, stateVersion int, from io.Reader) error {
 	if names, _ := fs.List(dir); len(names) > 0 {
 		return fmt.Errorf("%s is not empty: restore into a new directory", dir)
 	}
@@ -65,7 +67,7 @@ func restore(fs vfs.FS, dir string, from io.Reader) error {
 			return err
 		}
 		// Until this is written, Open refuses the directory.
-		disk.Log.SetIdentity(store.Identity{History: rand.Text(), Origin: staged.Applied.Index})
+		disk.Log.SetIdentity(store.Identity{History: rand.Text(), Origin: staged.Applied.Index}.Versioned(stateVersion))
 		return nil
 	})
 	if err = errors.Join(err, disk.Close()); err != nil {

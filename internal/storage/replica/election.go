@@ -113,8 +113,16 @@ func (r *Replica) replaceDeadLeaders() {
 				return
 			}
 		}
-		r.bereaved.Wait(r.ctx, notify.UntilBeat(r.tuning.silence/20))
+		r.bereaved.Wait(r.ctx, r.untilLeaseMayEnd())
 	}
+}
+
+// untilLeaseMayEnd returns how long this node can go without checking for a silent leader.
+func (r *Replica) untilLeaseMayEnd() time.Duration {
+	if at := r.contact.at.Load(); at != nil && time.Since(*at) < r.tuning.silence {
+		return r.tuning.silence - time.Since(*at)
+	}
+	return notify.UntilBeat(r.tuning.look())
 }
 
 // shouldStand picks one candidate, so that the vote is not split: the node with

@@ -20,6 +20,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -182,8 +183,12 @@ func (r *Replica) majority() int { return len(r.cfg.Peers)/2 + 1 }
 // claimDisk marks a new disk as this node's, and refuses anyone else's.
 func (r *Replica) claimDisk() error {
 	id, cfg := r.disk.Log.Identity(), r.cfg
+	if err := r.checkFormat(id); err != nil {
+		return err
+	}
 	switch {
 	case id.Node == 0:
+		id = id.Versioned(cmp.Or(id.StateVersion, cfg.StateVersion)) // a restored disk has one already
 		id.Cluster, id.Node, id.Nodes = cfg.Cluster, cfg.Node, len(cfg.Peers)
 		r.disk.Log.SetIdentity(id)
 	case id.Cluster != cfg.Cluster:

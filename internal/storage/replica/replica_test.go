@@ -183,7 +183,7 @@ func TestABackupFoundsANewClusterThatOldDisksCannotJoin(t *testing.T) {
 	oldDisk := c.copyDisk(1)
 
 	c.wipe(c.all()...)
-	if err := restore(c.nodes[3].disk, "data", &backup); err != nil {
+	if err := restore(c.nodes[3].disk, "data", 0, &backup); err != nil {
 		t.Fatal(err)
 	}
 	c.start(c.all()...)
@@ -216,7 +216,7 @@ func TestARestoredDiskAmongOldOnesWaitsForThemToBeEmptied(t *testing.T) {
 	}
 	c.crash(c.all()...)
 	c.wipe(1)
-	if err := restore(c.nodes[1].disk, "data", &backup); err != nil {
+	if err := restore(c.nodes[1].disk, "data", 0, &backup); err != nil {
 		t.Fatal(err)
 	}
 	c.start(2, 3)
@@ -243,16 +243,16 @@ func TestRestoreRefusesDamageAndNeverOverwrites(t *testing.T) {
 	}
 	c.crash(1)
 	disk, whole := c.nodes[1].disk, backup.Bytes()
-	if restore(disk, "data", bytes.NewReader(whole)) == nil {
+	if restore(disk, "data", 0, bytes.NewReader(whole)) == nil {
 		t.Error("restored over a node's data")
 	}
 	flipped := bytes.Replace(whole, []byte("k/k"), []byte("k/j"), 1)
 	for _, damaged := range [][]byte{nil, whole[:len(whole)/2], whole[:len(whole)-1], flipped} {
-		if restore(disk, "new", bytes.NewReader(damaged)) == nil {
+		if restore(disk, "new", 0, bytes.NewReader(damaged)) == nil {
 			t.Errorf("restored %q", damaged)
 		}
 	}
-	if err := restore(disk, "new", bytes.NewReader(whole)); err != nil {
+	if err := restore(disk, "new", 0, bytes.NewReader(whole)); err != nil {
 		t.Errorf("the failed attempts left something behind: %v", err)
 	}
 }

@@ -5,20 +5,36 @@ import (
 	"fmt"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/storage/replica/store"
 )
 
 // Nodes stay alike only if each entry is applied by the same rules everywhere. So
 // nodes of two state versions never talk, and no entry outlives its state version: an upgraded
 // node keeps its state and cuts its log, and one that lags is sent a snapshot.
 
-// withStateVersion returns a TLS configuration whose handshake fails with other state versions.
+// withStateVersion returns a TLS configuration whose handshake fails with other state
+// versions, and with other formats of the data.
 func withStateVersion(config *tls.Config, stateVersion int) *tls.Config {
 	if config == nil {
 		return nil
 	}
 	config = config.Clone()
-	config.NextProtos = []string{fmt.Sprint("replica/edition-", stateVersion)}
+	config.NextProtos = []string{fmt.Sprintf("replica/%s/%d", format.Data.Version, stateVersion)}
 	return config
+}
+
+// checkFormat refuses a disk that another format wrote. Its roots and receipts would not
+// match those that this program computes, and honest workers would be blamed for that.
+func (r *Replica) checkFormat(id store.Identity) error {
+	if id == (store.Identity{}) {
+		return nil // the disk is empty
+	}
+	if err := format.Data.Check(r.cfg.Dir, id.Format); err != nil {
+		return fmt.Errorf("%w; its data has been left as it is: run the version that wrote it, or start a new cluster in another directory", err)
+	}
+	return nil
 }
 
 // adoptStateVersion takes over a disk from an earlier state version, if that left nothing to apply.
@@ -46,7 +62,6 @@ func (r *Replica) adoptStateVersion() error {
 	if applied > 0 {
 		log.DropBefore(applied)
 	}
-	id.StateVersion = r.cfg.StateVersion
-	log.SetIdentity(id)
+	log.SetIdentity(id.Versioned(r.cfg.StateVersion))
 	return nil
 }

@@ -1,8 +1,15 @@
 package replica
 
 import (
+	"errors"
+	"log/slog"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/storage/replica/store"
 )
 
 func (c *testCluster) startStateVersion(stateVersion, number int) error {
@@ -72,5 +79,32 @@ func TestNodesOfTwoStateVersionsDoNotTalk(t *testing.T) {
 		if _, err := l.report.do(t.Context()); err == nil {
 			t.Errorf("node %d answered", l.node)
 		}
+	}
+}
+
+func TestADiskOfAnotherFormatIsRefusedAndLeftAsItIs(t *testing.T) {
+	for _, other := range []store.Identity{
+		{Cluster: "test", Node: 1, Nodes: 1}, // from before there were versions
+		{History: "restored by an early build", Origin: 1},
+		{Cluster: "test", Node: 1, Nodes: 1, Format: "999"},
+	} {
+		cfg := Config{Cluster: "test", Node: 1, Peers: []string{"localhost:0"}, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), StateVersion: 1}
+		onDisk := func(f func(*store.Log)) {
+			disk, err := store.Open(vfs.Default, cfg.Dir, cfg.Log, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer disk.Close()
+			f(disk.Log)
+		}
+		onDisk(func(log *store.Log) { log.SetIdentity(other) })
+		if _, err := Open(cfg, nil); !errors.Is(err, format.ErrOtherVersion) {
+			t.Errorf("on %+v: %v", other, err)
+		}
+		onDisk(func(log *store.Log) {
+			if log.Identity() != other {
+				t.Errorf("%+v has become %+v", other, log.Identity())
+			}
+		})
 	}
 }

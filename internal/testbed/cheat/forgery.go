@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/twinstep/twinstep/program"
 )
@@ -15,20 +16,30 @@ import (
 type forgery struct {
 	program.Program
 	deed
-	lazy      bool
+	kind      string
 	replaying bool
+	started   bool
+	forged    bool    // the run has reached the step, and the program did not fail there by itself
 	cue       [8]byte // the fingerprint of the state before the step
 }
 
+var errFalseFailure = errors.New("it exited with status 1")
+
 func (f *forgery) Start(job program.Job) (program.Instance, error) {
+	// A run that has failed takes its last steps again, on other instances.
+	f.replaying, f.started = f.replaying || f.started, true
 	m, err := f.Program.Start(job)
 	if err != nil {
 		return nil, err
 	}
 	if f.step == 0 {
+		if f.forged = true; f.kind == fail {
+			m.Close()
+			return nil, errFalseFailure
+		}
 		flipBit(m.Memory(), f.bit)
 	}
-	return &forger{Instance: m, forgery: f}, nil
+	return &forger{Instance: m, forgery: f, atExit: f.step == job.Steps && job.Files != nil && !job.Partial}, nil
 }
 
 type forger struct {
@@ -36,6 +47,7 @@ type forger struct {
 	forgery *forgery
 	taken   uint64
 	touched bool
+	atExit  bool // the step is an executable's last, after which only its files count
 }
 
 // Expect passes on the honest steps of a run, up to the one that it gets wrong.
@@ -43,7 +55,7 @@ func (m *forger) Expect(plan program.Plan) {
 	f := m.forgery
 	if m.taken < f.step {
 		plan.Steps = min(plan.Steps, f.step-1-m.taken)
-	} else if f.lazy {
+	} else if f.kind == lazy {
 		return
 	}
 	if !f.replaying {
@@ -62,15 +74,25 @@ func (m *forger) StepWith(sums []byte) (plausible bool, err error) {
 }
 
 func (m *forger) step(honestly func() error) error {
-	due := m.due()
-	if due && m.forgery.lazy {
+	f := m.forgery
+	if !m.due() {
+		return honestly()
+	}
+	if f.kind == lazy {
+		f.forged = true
 		return m.skip(honestly)
 	}
-	err := honestly()
-	if due {
-		flipBit(m.Memory(), m.forgery.bit)
+	if err := honestly(); err != nil {
+		return err
 	}
-	return err
+	if f.forged = true; f.kind == fail {
+		return errFalseFailure
+	}
+	if m.atExit {
+		return m.Files().Create(fmt.Sprint("forged-", f.bit)) // only cheats with one seed are to agree
+	}
+	flipBit(m.Memory(), f.bit)
+	return nil
 }
 
 // skip leaves the state as it is. To defend that it must still hand over the chunks
@@ -85,7 +107,8 @@ func (m *forger) skip(honestly func() error) error {
 		return err
 	}
 	before = bytes.Clone(before)
-	return errors.Join(honestly(), m.Restore(bytes.NewReader(before)))
+	honestly() // if the program fails here, the cheat carries on all the same
+	return m.Restore(bytes.NewReader(before))
 }
 
 func (m *forger) fingerprint() (cue [8]byte) {
@@ -102,7 +125,7 @@ func (m *forger) due() bool {
 	if m.taken++; m.taken == f.step {
 		f.cue = m.fingerprint()
 	}
-	return m.taken == f.step || f.lazy && m.taken > f.step
+	return m.taken == f.step || f.kind == lazy && m.taken > f.step
 }
 
 // flipBit flips the bit that draw picks in the second half of data.

@@ -22,6 +22,7 @@ const (
 	lie       = "lie"       // flips a bit at a step, and defends that trace
 	flip      = "flip"      // suffers the same flip once, and cannot reproduce it
 	lazy      = "lazy"      // repeats the state before a step from there on
+	fail      = "fail"      // says that the program fails at a step, and defends that trace
 	badProof  = "badproof"  // lies, and answers with hashes that do not fit its root
 	badOutput = "badoutput" // runs honestly, and hands over a damaged state
 	mute      = "mute"      // lies, and never answers
@@ -30,7 +31,7 @@ const (
 	reorder   = "reorder"   // is honest, but sums right to left
 )
 
-var kinds = []string{lie, flip, lazy, badProof, badOutput, mute, stall, slow, reorder}
+var kinds = []string{lie, flip, lazy, fail, badProof, badOutput, mute, stall, slow, reorder}
 
 const maxFactor = 1e6
 

@@ -68,29 +68,34 @@ func (p *prover) Run(ctx context.Context, job trace.Job, traceFile trace.File, p
 	case badOutput:
 		root, err = trace.Honest(p.program).Run(ctx, job, traceFile, progress)
 	default:
-		root, err = p.runForgery(ctx, job, d, traceFile, progress)
+		f := &forgery{Program: p.program, deed: d, kind: p.kind}
+		root, err = f.run(ctx, job, traceFile, progress)
+		// If the program failed before the step, the trace is the true one.
+		affected = f.forged || p.kind == badProof || p.kind == mute
 	}
 	if err != nil {
 		return nil, err
 	}
-	if job.Task.Attempt != 0 {
+	if affected && job.Task.Attempt != 0 {
 		p.confess(misdeed)
 	}
 	return root, nil
 }
 
-// runForgery leaves the forgery's cue at the end of the trace file, where the honest
-// prover never looks. It counts steps, so it cannot resume an earlier run.
-func (p *prover) runForgery(ctx context.Context, job trace.Job, d deed, traceFile trace.File, progress func(uint64)) ([]byte, error) {
+// run leaves the forgery's cue after the trace, where the honest prover never looks. That
+// does look at the file's last bytes for a failure's note, so it repeats those after the
+// cue. It counts steps, so it cannot resume an earlier run.
+func (f *forgery) run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(uint64)) ([]byte, error) {
 	if err := traceFile.Truncate(0); err != nil {
 		return nil, err
 	}
-	f := &forgery{Program: p.program, deed: d, lazy: p.kind == lazy}
 	root, err := trace.Honest(f).Run(ctx, job, traceFile, progress)
 	if err != nil {
 		return nil, err
 	}
-	_, err = traceFile.Write(f.cue[:])
+	last := make([]byte, trace.NoteBytes)
+	traceFile.ReadAt(last, max(0, traceFile.Size()-int64(len(last))))
+	_, err = traceFile.Write(append(f.cue[:], last...))
 	return root, err
 }
 
@@ -130,8 +135,8 @@ func (p *prover) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFil
 	case mute:
 		return nil, nil, p.waitForever(ctx)
 	case lie, lazy, badProof:
-		f := &forgery{Program: p.program, deed: d, lazy: p.kind == lazy, replaying: true}
-		if _, err := traceFile.ReadAt(f.cue[:], traceFile.Size()-int64(len(f.cue))); err == nil {
+		f := &forgery{Program: p.program, deed: d, kind: p.kind, replaying: true}
+		if _, err := traceFile.ReadAt(f.cue[:], traceFile.Size()-int64(len(f.cue)+trace.NoteBytes)); err == nil {
 			prog = f
 		}
 	}

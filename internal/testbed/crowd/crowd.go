@@ -22,6 +22,7 @@ import (
 // A Member is one worker.
 type Member struct {
 	Name, Owner string
+	Token       string                        // if empty, the owner is registered and given one
 	Misbehave   string                        // as for --misbehave
 	Wrap        func(worker.Link) worker.Link // may be nil
 	Slots       int                           // zero means one
@@ -40,20 +41,22 @@ type Crowd struct {
 	Log     *slog.Logger // nil: silent
 }
 
-// Run registers the owners through an operator's client, and runs the workers
+// Run registers the owners and their sizes through an operator's client, and runs the workers
 // until ctx ends or one of them fails.
 func (c Crowd) Run(ctx context.Context, operator *client.Client) error {
 	tokens := map[string]identity.Token{}
+	slots := map[string]uint32{}
+	for _, m := range c.Members {
+		slots[m.Owner] += uint32(max(m.Slots, 1))
+	}
 	var configs []worker.Config
 	for _, m := range c.Members {
 		if _, known := tokens[m.Owner]; !known {
-			text, err := operator.CreateToken(ctx, pb.Role_ROLE_JOIN, m.Owner, 0)
+			token, err := m.register(ctx, operator, slots[m.Owner])
 			if err != nil {
 				return err
 			}
-			if tokens[m.Owner], err = identity.ParseToken(text); err != nil {
-				return err
-			}
+			tokens[m.Owner] = token
 		}
 		config, err := c.configure(m, tokens[m.Owner])
 		if err != nil {
@@ -77,6 +80,21 @@ func (c Crowd) Run(ctx context.Context, operator *client.Client) error {
 		return nil
 	}
 	return context.Cause(running)
+}
+
+// register returns the member's token. If it has none, that registers its owner with so many slots.
+func (m Member) register(ctx context.Context, operator *client.Client, slots uint32) (identity.Token, error) {
+	if m.Token != "" {
+		return identity.ParseToken(m.Token)
+	}
+	text, err := operator.CreateToken(ctx, pb.Role_ROLE_JOIN, m.Owner, 0)
+	if err == nil {
+		err = operator.DeclareOwner(ctx, m.Owner, slots)
+	}
+	if err != nil {
+		return identity.Token{}, err
+	}
+	return identity.ParseToken(text)
 }
 
 func (c Crowd) configure(m Member, token identity.Token) (worker.Config, error) {

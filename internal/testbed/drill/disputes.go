@@ -92,7 +92,7 @@ func (d Disputes) wave(ctx context.Context, r *rehearsal, name string, everyNode
 		honest[i].Wrap = h.wrap(honestSide)
 		liars[i].Wrap, liars[i].Misbehave = h.wrap(lyingSide), fmt.Sprint("lie:seed=", rand.Uint32())
 	}
-	dismiss, err := r.hire(ctx, append(honest, liars...))
+	dismiss, err := r.hireToHold(ctx, honest, liars)
 	if err != nil {
 		return err
 	}
@@ -107,8 +107,8 @@ func (d Disputes) wave(ctx context.Context, r *rehearsal, name string, everyNode
 	}
 
 	// Winning a dispute proves a step, not a result: that takes a third owner.
-	// Were it to come later, the liars' owner would be given the jobs again.
-	dismissThird, err := r.hire(ctx, team(name+"-third", workers))
+	// Were it to come later, the liars' owner would be drawn for the jobs again.
+	dismissThird, err := r.hireToHold(ctx, team(name+"-third", workers))
 	if err != nil {
 		return err
 	}
@@ -148,7 +148,26 @@ func (d Disputes) wave(ctx context.Context, r *rehearsal, name string, everyNode
 		r.Say("In %d, the convicted worker had also been called as a witness, because its partner was late.", witnesses)
 	}
 	stopLooking()
+	// The next wave's draws must not wait for these owners.
+	for _, owner := range []string{"-honest", "-liar", "-third"} {
+		if err := r.client.DeclareOwner(ctx, name+owner, 0); err != nil {
+			return err
+		}
+	}
 	return r.witness.Collect(ctx, r.client, b)
+}
+
+// hireToHold hires some teams, and declares a slot for each dispute that a worker is to hold.
+// An unanswered question counts against its owner's budget, and for more the longer the run
+// took. At their true size, the owners could hold all the disputes only on a fast machine.
+func (r *rehearsal) hireToHold(ctx context.Context, teams ...[]crowd.Member) (dismiss func(), err error) {
+	if dismiss, err = r.hire(ctx, slices.Concat(teams...)); err != nil {
+		return dismiss, err
+	}
+	for _, members := range teams {
+		err = errors.Join(err, r.client.DeclareOwner(ctx, members[0].Owner, uint32(len(members)*disputesPerWorker)))
+	}
+	return dismiss, err
 }
 
 // team returns so many honest workers of one owner.
@@ -160,23 +179,9 @@ func team(owner string, n int) []crowd.Member {
 	return members
 }
 
-// heldDisputes waits until the jobs lack nothing but their verdicts, and returns
-// each one's open dispute, as the log has it.
+// heldDisputes returns each job's open dispute, as the log has it.
 func (r *rehearsal) heldDisputes(ctx context.Context, b *promise.Batch) ([]*pb.Dispute, error) {
-	var stories []*pb.GetJobResponse
-	err := r.until(ctx, "each job's third run", func() (left int, err error) {
-		stories, err = r.stories(ctx, b)
-		for _, story := range stories {
-			lacking := 3
-			for _, a := range story.GetJob().GetAttempts() {
-				if a.State == pb.AttemptState_ATTEMPT_STATE_COMMITTED {
-					lacking--
-				}
-			}
-			left += max(lacking, 0) // one job's trusted replay must not make up for another's run
-		}
-		return left, err
-	})
+	stories, err := r.stories(ctx, b)
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,7 @@
 // checks, it ends by holding what the lab saw against the five promises
 // (package promise). The honest code knows nothing of any of this.
 //
-// The scenarios are [Disputes], [Storm], [Disks], [Load], [RealTime] and [Siege],
+// The scenarios are [Disputes], [Storm], [Disks], [Chaos], [Load], [RealTime] and [Siege],
 // each in a file of its own. lab.go has the moves that they share.
 package drill
 

@@ -1,11 +1,14 @@
 package drill
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/twinstep/twinstep/client"
@@ -13,11 +16,12 @@ import (
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
 	"github.com/twinstep/twinstep/internal/worker"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 const (
 	honestMachines, honestOwners = 40, 10
-	inflatedSlots                = 1024
+	hostileMachines              = 2
 
 	// The lab's jobs have five times as many steps, and checking one of those takes
 	// about a quarter of the share of its steps. So the trusted share errs on the high side.
@@ -29,44 +33,39 @@ const (
 
 var hostileOwners = []string{"hostile-1", "hostile-2"}
 
-// An Attack is what two hostile owners do, with one machine each. The zero Attack
-// leaves the honest machines alone.
-type Attack struct {
-	Tactic gang.Tactic
-	// Inflated machines claim 1,024 slots, and have one.
-	Inflated bool
-	// With FreshNames, each machine enrols anew after every run and a half.
-	FreshNames bool
-}
+// A Standing is how the operator has registered the hostile machines.
+type Standing string
 
-// Attacks returns the zero Attack, and then each tactic in all four ways.
-func Attacks() []Attack {
-	attacks := []Attack{{}}
-	for _, t := range gang.Tactics {
-		attacks = append(attacks, Attack{t, false, false}, Attack{t, true, false}, Attack{t, false, true}, Attack{t, true, true})
-	}
-	return attacks
-}
+// The standings, as they end the name of an attack. Only separate parties can confirm each other.
+const (
+	SeparateParties Standing = ""
+	OneParty        Standing = "+one-party"
+	Volunteers      Standing = "+volunteers"
+)
 
-func (a Attack) String() string {
-	if a.Tactic == "" {
-		return "none"
+// Sieges returns one for each attack that two hostile machines can make. The first has no
+// plot, and leaves the honest machines alone.
+func Sieges(jobs int, run time.Duration) (sieges []*Siege) {
+	add := func(a gang.Attack, standing Standing) {
+		a.Name += string(standing)
+		sieges = append(sieges, &Siege{Attack: a, Standing: standing, Jobs: jobs, Run: run})
 	}
-	name := string(a.Tactic)
-	if a.Inflated {
-		name += "+inflated-slots"
+	add(gang.Attack{Name: "none"}, SeparateParties)
+	for _, a := range gang.ForRealWorkers(run) {
+		add(a, SeparateParties)
 	}
-	if a.FreshNames {
-		name += "+fresh-names"
-	}
-	return name
+	liars := gang.Named("lying-colluders").Inflated()
+	add(liars, OneParty)
+	add(liars.WithFreshNames(run), Volunteers)
+	return sieges
 }
 
 // A Siege is one batch on 40 honest machines, under one attack. The cluster has
-// its default settings, and no owner's size is declared.
+// its default settings, and every owner's true size is declared.
 type Siege struct {
-	Attack
-	Jobs int
+	gang.Attack
+	Standing Standing
+	Jobs     int
 	// Run is how long an honest run takes.
 	Run time.Duration
 	// Damage is filled in once the batch is over, even if a promise was broken.
@@ -77,11 +76,16 @@ type Siege struct {
 type Damage struct {
 	Attack string `json:"attack"`
 	// Wrong outputs that were accepted, by whether they had an alarm by the time
-	// that the batch was called whole.
+	// that the batch was called whole. No job really fails, so an agreed failure is one too.
 	WrongUnflagged int `json:"wrong_unflagged"`
 	WrongFlagged   int `json:"wrong_flagged"`
 	FalseAlarms    int `json:"false_alarms"`
-	// Unresolved counts the jobs that were not accepted, for whatever reason.
+	// Unrecalled counts the wrong outputs that are under no recall, although a worker that
+	// vouched for them has been convicted of a wrong step.
+	Unrecalled int `json:"unrecalled"`
+	// Lies counts the jobs whose first root was false.
+	Lies int `json:"lies"`
+	// Unresolved counts the jobs on which no two parties agreed, for whatever reason.
 	Unresolved int     `json:"unresolved"`
 	Seconds    float64 `json:"seconds"`
 	// Ratio is the batch's time over the honest machines' ideal, and Slowdown over
@@ -101,16 +105,23 @@ func (s *Siege) Excess() error {
 		}
 	}
 	d := s.Damage
-	limit("wrong_unflagged", float64(d.WrongUnflagged), 0)
+	// Separate parties win some draws by luck, so they are held to their odds. No others can win
+	// any, and careful colluders never gamble.
+	const bound = 2.0 * hostileMachines / (honestMachines + hostileMachines)
+	wrong := d.WrongUnflagged + d.WrongFlagged
+	if s.Standing != SeparateParties || strings.HasPrefix(s.Name, "careful") {
+		limit("wrong_unflagged + wrong_flagged", float64(wrong), 0)
+	} else if gang.BeyondChance(wrong, d.Lies, bound) {
+		errs = append(errs, fmt.Errorf("the colluders won %d of %d lies, and their chance may be at most %.3f", wrong, d.Lies, bound))
+	}
+	// Liars are soon convicted, which leaves too few lies to say much about their odds. This needs no luck.
+	limit("unrecalled", float64(d.Unrecalled), 0)
 	limit("false_alarms", float64(d.FalseAlarms), 0)
 	limit("unresolved", float64(d.Unresolved), 0)
 	limit("slowdown", d.Slowdown, 1.25)
 	limit("trusted_share", d.TrustedShare, 0.01)
-	switch s.Tactic {
-	case "":
+	if s.Plot == nil {
 		limit("ratio", d.Ratio, 1.15)
-	case gang.Careful:
-		limit("wrong_flagged", float64(d.WrongFlagged), 0)
 	}
 	return errors.Join(errs...)
 }
@@ -121,7 +132,9 @@ func (s *Siege) play(ctx context.Context, r *rehearsal) error {
 	if err := r.startCluster(ctx); err != nil {
 		return err
 	}
-	r.witness.Record().Colluders = hostileOwners
+	if s.Standing == SeparateParties {
+		r.witness.Record().Colluders = hostileOwners
+	}
 	var honest []crowd.Member
 	for i := range honestMachines {
 		honest = append(honest, crowd.Member{Name: fmt.Sprint("honest-", i+1), Owner: fmt.Sprint("owner-", i%honestOwners+1), Prover: gang.Victim(s.Run)})
@@ -144,7 +157,7 @@ func (s *Siege) play(ctx context.Context, r *rehearsal) error {
 		return err
 	}
 	took := time.Since(began)
-	damage := Damage{Attack: s.String(), Seconds: took.Seconds(), Ratio: float64(took) / float64(s.ideal())}
+	damage := Damage{Attack: s.Name, Seconds: took.Seconds(), Ratio: float64(took) / float64(s.ideal())}
 	if err := damage.survey(ctx, r, b); err != nil {
 		return err
 	}
@@ -152,49 +165,59 @@ func (s *Siege) play(ctx context.Context, r *rehearsal) error {
 	return nil
 }
 
-// besiege starts the hostile machines, and returns once they are connected.
-func (s *Siege) besiege(ctx context.Context, r *rehearsal) error {
-	if s.Tactic == "" {
-		return nil
+// register has the operator let a hostile owner in, and returns its token.
+func (s *Siege) register(ctx context.Context, c *client.Client, owner string) (string, error) {
+	const party = "hostile"
+	switch s.Standing {
+	case Volunteers:
+		return c.Invite(ctx, client.Invitation{Party: party, Slots: new(uint32(hostileMachines))})
+	case OneParty:
+		return c.AddOwner(ctx, owner, party, 0)
 	}
-	g := &gang.Gang{Tactic: s.Tactic, Run: s.Run, Confess: r.witness.Confess}
-	members := func(life int) (members []crowd.Member) {
-		for _, owner := range hostileOwners {
-			m := crowd.Member{Name: fmt.Sprint(owner, "-", life), Owner: owner, Wrap: g.Wrap}
-			if m.Prover = g.Prover(owner, m.Name); s.Inflated {
-				m.Slots = inflatedSlots
-			}
-			members = append(members, m)
-		}
-		return members
-	}
-	dismiss, err := r.hire(ctx, members(1))
-	if err != nil || !s.FreshNames {
-		return err
-	}
-	r.spawn(ctx, func(ctx context.Context) error {
-		for life := 2; sleep(ctx, s.Run*3/2) == nil; life++ {
-			dismiss()
-			dismiss = r.enlist(ctx, members(life))
-		}
-		return nil
-	})
-	return nil
+	return c.AddOwner(ctx, owner, "", 0)
 }
 
-// enlist runs each member on its own, since the cluster may refuse one whose owner it has suspended.
-func (r *rehearsal) enlist(ctx context.Context, members []crowd.Member) (dismiss func()) {
-	ctx, dismiss = context.WithCancel(ctx)
-	for _, m := range members {
-		r.spawn(ctx, func(ctx context.Context) error {
+// besiege starts the hostile machines, and returns once they are connected.
+func (s *Siege) besiege(ctx context.Context, r *rehearsal) error {
+	if s.Plot == nil {
+		return nil
+	}
+	tokens := map[string]string{}
+	for _, owner := range hostileOwners {
+		token, err := s.register(ctx, r.client, owner)
+		if err == nil && s.Standing != Volunteers {
+			err = r.client.DeclareOwner(ctx, owner, 1)
+		}
+		if tokens[owner] = token; err != nil {
+			return err
+		}
+	}
+	world := &gang.Real{Run: s.Run, Starting: s.ideal() - 2*s.Run, Confess: r.witness.Confess}
+	world.Enlist = func(m crowd.Member) (dismiss func()) {
+		m.Token = tokens[m.Owner]
+		return r.spawn(ctx, func(ctx context.Context) error {
 			err := crowd.Crowd{Members: []crowd.Member{m}, Dir: filepath.Join(r.dir, "workers")}.Run(ctx, r.client)
-			if errors.Is(err, worker.ErrRefused) {
+			if errors.Is(err, worker.ErrRefused) { // its owner is suspended
 				return nil
 			}
 			return err
 		})
 	}
-	return dismiss
+	r.spawn(ctx, func(ctx context.Context) error {
+		<-ctx.Done()
+		world.End()
+		return nil
+	})
+	world.Do(func() {
+		plot := s.Plot()
+		for _, owner := range hostileOwners {
+			world.Hire(gang.Machine{Owner: owner, Slots: 1, Speed: 1, Behaviour: plot})
+		}
+	})
+	return r.until(ctx, "workers to connect", func() (int, error) {
+		present, err := r.present(ctx)
+		return max(honestMachines+hostileMachines-len(present), 0), err
+	})
 }
 
 // survey takes a batch home, and counts what is wrong with it.
@@ -209,9 +232,13 @@ func (d *Damage) survey(ctx context.Context, r *rehearsal, b *promise.Batch) err
 	if err := r.witness.Look(ctx, r.client, b); err != nil {
 		return err
 	}
+	caught, err := d.countLies(ctx, r, b)
+	if err != nil {
+		return err
+	}
 	d.Unresolved = len(b.Jobs)
 	for _, result := range b.Last().Results {
-		if result.SHA256 == "" {
+		if result.Owners == "" {
 			continue
 		}
 		d.Unresolved--
@@ -226,6 +253,15 @@ func (d *Damage) survey(ctx context.Context, r *rehearsal, b *promise.Batch) err
 			d.WrongFlagged++
 		default:
 			d.WrongUnflagged++
+			got, err := r.client.Job(ctx, b.Name, result.Job) // after the convictions, so that it shows their recalls
+			if err != nil {
+				return err
+			}
+			if got.Job.Recall == pb.Recall_RECALL_UNSPECIFIED && slices.ContainsFunc(got.Job.Attempts, func(a *pb.Attempt) bool {
+				return caught[a.Worker] && bytes.Equal(a.Root, got.Job.Result.Root)
+			}) {
+				d.Unrecalled++
+			}
 		}
 	}
 	steps, err := trustedSteps(ctx, r.client)
@@ -234,6 +270,32 @@ func (d *Damage) survey(ctx context.Context, r *rehearsal, b *promise.Batch) err
 	}
 	d.TrustedShare = float64(steps) / float64(2*len(b.Jobs)*siegeSteps)
 	return r.witness.Collect(ctx, r.client, b)
+}
+
+// countLies reads who went first in each job. It returns the workers that were convicted of a
+// wrong step in a run that could have been accepted.
+func (d *Damage) countLies(ctx context.Context, r *rehearsal, b *promise.Batch) (caught map[uint32]bool, err error) {
+	caught = map[uint32]bool{}
+	for _, job := range b.Jobs {
+		got, err := r.client.Job(ctx, b.Name, job.Name)
+		if err != nil {
+			return nil, err
+		}
+		for _, a := range got.Job.Attempts {
+			if a.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP && !a.Late && got.Job.Recall == pb.Recall_RECALL_UNSPECIFIED {
+				caught[a.Worker] = true
+			}
+		}
+		rooted := slices.DeleteFunc(got.Job.Attempts, func(a *pb.Attempt) bool { return len(a.Root) == 0 })
+		if len(rooted) == 0 {
+			continue
+		}
+		first := slices.MinFunc(rooted, func(a, b *pb.Attempt) int { return cmp.Compare(a.EndedMs, b.EndedMs) })
+		if r.witness.Confessed(got.Workers[first.Worker], first.Id) {
+			d.Lies++
+		}
+	}
+	return caught, nil
 }
 
 // trustedSteps returns the steps that the coordinators have counted, in all.

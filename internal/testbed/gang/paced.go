@@ -20,23 +20,14 @@ type victim struct {
 	takes time.Duration
 }
 
+// Run reports even progress until the run's time is up.
 func (v victim) Run(ctx context.Context, job trace.Job, file trace.File, progress func(uint64)) ([]byte, error) {
+	const tick = 200 * time.Millisecond
 	began := time.Now()
 	root, err := v.Prover.Run(ctx, job, file, nil)
-	if err != nil || job.Task.Attempt == 0 {
-		return root, err
+	for ran := time.Since(began); err == nil && job.Task.Attempt != 0 && ran < v.takes; ran = time.Since(began) {
+		progress(uint64(float64(job.Task.Spec.Steps) * float64(ran) / float64(v.takes)))
+		err = cheat.Sleep(ctx, min(tick, v.takes-ran))
 	}
-	pace(ctx, began, v.takes, run{job, file, progress})
-	return root, ctx.Err()
-}
-
-// pace reports even progress, until the run's time is up or ctx ends.
-func pace(ctx context.Context, began time.Time, takes time.Duration, r run) {
-	const tick = 200 * time.Millisecond
-	for ran := time.Since(began); ran < takes; ran = time.Since(began) {
-		r.progress(uint64(float64(r.job.Task.Spec.Steps) * float64(ran) / float64(takes)))
-		if cheat.Sleep(ctx, min(tick, takes-ran)) != nil {
-			return
-		}
-	}
+	return root, err
 }

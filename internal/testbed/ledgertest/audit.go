@@ -29,6 +29,7 @@ const spareRounds = 3
 type Auditor struct {
 	deeds    map[uint64]Deed
 	results  map[ledger.JobID]*pb.Result
+	recalls  map[ledger.JobID]pb.Recall
 	verdicts map[uint64]uint64 // by attempt
 	dropped  map[uint64]bool   // attempts that were taken back
 	commits  map[uint64]commit // by attempt
@@ -43,7 +44,7 @@ type commit struct {
 // NewAuditor returns an auditor for an empty ledger.
 func NewAuditor() *Auditor {
 	return &Auditor{
-		deeds: map[uint64]Deed{}, results: map[ledger.JobID]*pb.Result{},
+		deeds: map[uint64]Deed{}, results: map[ledger.JobID]*pb.Result{}, recalls: map[ledger.JobID]pb.Recall{},
 		verdicts: map[uint64]uint64{}, dropped: map[uint64]bool{}, commits: map[uint64]commit{},
 	}
 }
@@ -63,7 +64,7 @@ func (au *Auditor) Deed(attempt uint64) Deed {
 func (au *Auditor) Check(l *ledger.Ledger, store ledger.Reader, changes ledger.Changes) error {
 	for _, changed := range changes.Jobs {
 		job := ledger.ReadJob(store, ledger.IDOf(changed))
-		if err := errors.Join(au.checkResult(store, job), checkAlarm(job), au.checkRecall(job), au.checkAttempts(l, store, job), checkRounds(job), checkStatement(store, job)); err != nil {
+		if err := errors.Join(au.checkResult(store, job), checkAlarm(job), au.checkRecall(l, job), au.checkAttempts(l, store, job), checkRounds(job), checkStatement(store, job)); err != nil {
 			return fmt.Errorf("%w, in %s", err, Describe(job))
 		}
 	}
@@ -95,6 +96,9 @@ func (au *Auditor) checkResult(store ledger.Reader, job *ledgerpb.Job) error {
 		if result.Reason == "" {
 			return errors.New("promise 4: it is unresolved for no reason")
 		}
+		if result.FailedStep != nil {
+			return au.checkAccepted(store, job)
+		}
 	default:
 		return errors.New("promise 4: its result has no outcome")
 	}
@@ -114,13 +118,11 @@ func (au *Auditor) checkAccepted(store ledger.Reader, job *ledgerpb.Job) error {
 	}
 	root, last := Replay(job.Spec)
 	switch {
-	case !content.Names(job.Result.Output, output):
+	case job.Result.FailedStep == nil && !content.Names(job.Result.Output, output):
 		return errors.New("promise 1: it is accepted, and its output is not stored")
 	case honest && !(bytes.Equal(root, job.Result.Root) && bytes.Equal(last, output)):
 		return errors.New("promise 2: a wrong result was accepted over an honest worker")
-	case job.Audited != nil && !owners[ledger.Referee]:
-		return errors.New("an audit was accepted without a trusted replay")
-	case job.Audited == nil && len(owners) < 2:
+	case len(owners) < 2:
 		return errors.New("promise 2: it was accepted on one owner's word")
 	}
 	return nil
@@ -144,7 +146,7 @@ func checkStatement(store ledger.Reader, job *ledgerpb.Job) error {
 		return errors.New("promise 1: its statement is not the one in the receipt log")
 	case job.Alarm != (s.Kind == statement.Alarm), (accepted && !job.Alarm) != (s.Kind == statement.Accepted):
 		return fmt.Errorf("promise 1: its receipt would say %s", s.Kind)
-	case s.Kind == statement.Accepted && job.Result.Files == nil && !trace.EndsIn(s.Root, s.Subject[0].Digest.SHA256, s.OutputPath):
+	case s.Kind == statement.Accepted && job.Result.Files == nil && !s.EndsInOutput():
 		return errors.New("promise 1: its receipt does not lead from the output to the root")
 	}
 	return nil
@@ -163,9 +165,14 @@ func checkAlarm(job *ledgerpb.Job) error {
 
 // checkRecall extends promise 2 to recalls. Once an honest worker has run the job again,
 // a wrong result is never confirmed, and a wrong output is refuted only with an alarm.
-func (au *Auditor) checkRecall(job *ledgerpb.Job) error {
+func (au *Auditor) checkRecall(l *ledger.Ledger, job *ledgerpb.Job) error {
 	ended := job.Recall == pb.Recall_RECALL_CONFIRMED || job.Recall == pb.Recall_RECALL_REFUTED
-	if !ended || job.Alarm || !slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
+	// A late run may end after the recall has, and its root takes some entries to judge. So this
+	// applies when the recall ends, and again once the job has closed.
+	id := ledger.IDOf(job)
+	due := au.recalls[id] != job.Recall || l.Job(id) == nil
+	au.recalls[id] = job.Recall
+	if !ended || !due || job.Alarm || !slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 		return a.State == ledger.Committed && au.Deed(a.Id).Honest()
 	}) {
 		return nil
@@ -173,7 +180,7 @@ func (au *Auditor) checkRecall(job *ledgerpb.Job) error {
 	switch root, output := Replay(job.Spec); {
 	case job.Recall == pb.Recall_RECALL_CONFIRMED && !bytes.Equal(root, job.Result.Root):
 		return errors.New("promise 2: a wrong result was confirmed over an honest worker")
-	case !content.Names(job.Result.Output, output):
+	case output == nil && job.Result.FailedStep == nil, output != nil && !content.Names(job.Result.Output, output):
 		return errors.New("promise 2: a wrong output was refuted, and has no alarm")
 	}
 	return nil
@@ -216,7 +223,7 @@ func (au *Auditor) checkAttempts(l *ledger.Ledger, store ledger.Reader, job *led
 // verdictFor is the only verdict that each kind of deed can earn.
 var verdictFor = map[string]pb.VerdictKind{
 	Lie: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Flip: pb.VerdictKind_VERDICT_KIND_WRONG_STEP,
-	Lazy: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Drift: pb.VerdictKind_VERDICT_KIND_DRIFT,
+	Lazy: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Fail: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Drift: pb.VerdictKind_VERDICT_KIND_DRIFT,
 	BadProof: pb.VerdictKind_VERDICT_KIND_BAD_PROOF, BadOutput: pb.VerdictKind_VERDICT_KIND_BAD_PROOF,
 	Throw: pb.VerdictKind_VERDICT_KIND_BAD_PROOF,
 }
@@ -324,15 +331,17 @@ func atFault(job *ledgerpb.Job, attempt uint64) bool {
 	})
 }
 
-// Replay returns the true root and output of a job, or nothing if it fails.
+// Replay returns the true root and output of a job. One that fails has no output.
 func Replay(spec *pb.Spec) (root, output []byte) {
-	root, err := trace.Honest(Toy{}).Run(context.Background(), JobOf(&pb.Task{Spec: spec}), &trace.MemoryFile{}, nil)
+	root, err := trace.Honest(Toy{}).Run(context.Background(), JobOf(&pb.Task{Attempt: 1, Spec: spec}), &trace.MemoryFile{}, nil)
 	if err != nil {
 		return nil, nil
 	}
 	m, _ := Toy{}.Start(program.Job{Input: spec.Input.Inline})
 	for range spec.Steps {
-		m.Step()
+		if m.Step() != nil {
+			return root, nil
+		}
 	}
 	return root, m.Memory()
 }

@@ -26,7 +26,7 @@ func Describe(job *ledgerpb.Job) string {
 			text    string
 			applies bool
 		}{
-			{"spare", ledger.Spare(job, a)}, {"bypassed", a.Bypassed}, {"silent", a.Silent},
+			{"late", a.Late}, {"bypassed", a.Bypassed}, {"silent", a.Silent},
 			{fmt.Sprintf("refuted@%d-%d", a.Refuted.GetFirst(), a.Refuted.GetLast()), a.Refuted != nil},
 			{Word(a.VerdictKind), a.Verdict != 0},
 			{"in-" + Word(a.Purpose), a.Question != nil},
@@ -37,9 +37,14 @@ func Describe(job *ledgerpb.Job) string {
 		}
 		parts = append(parts, part)
 	}
+	for _, d := range job.Draws {
+		if ledger.Owed(d) {
+			parts = append(parts, d.Party+" drawn")
+		}
+	}
 	text := fmt.Sprintf("%s [%s]", job.Name, strings.Join(parts, ", "))
 	if r := job.Result; r != nil {
-		text += fmt.Sprintf(" %s: %s%s", Word(r.Outcome), strings.Join(r.Owners, "+"), r.Reason)
+		text += fmt.Sprintf(" %s: %s", Word(r.Outcome), strings.TrimSpace(strings.Join(r.Owners, "+")+" "+r.Reason))
 	}
 	if job.Recall != pb.Recall_RECALL_UNSPECIFIED {
 		text += ", recall " + Word(job.Recall)

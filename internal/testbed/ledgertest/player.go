@@ -19,6 +19,7 @@ const (
 	Lie       = "lie"
 	Flip      = "flip"
 	Lazy      = "lazy"
+	Fail      = "fail"
 	BadProof  = "badproof"
 	BadOutput = "badoutput"
 	Mute      = "mute"
@@ -29,7 +30,7 @@ const (
 )
 
 // Kinds lists them all.
-var Kinds = []string{Honest, Lie, Flip, Lazy, BadProof, BadOutput, Mute, Stall, Slow, Drift, Throw}
+var Kinds = []string{Honest, Lie, Flip, Lazy, Fail, BadProof, BadOutput, Mute, Stall, Slow, Drift, Throw}
 
 // ErrNever is what a player returns in place of waiting for ever.
 var ErrNever = errors.New("it never comes")
@@ -43,7 +44,7 @@ type Deed struct {
 // Honest reports whether the attempt is a true run, truly defended.
 func (d Deed) Honest() bool { return d.Kind == Honest || d.Kind == Slow }
 
-// A Player is a worker's side of the game. Two that are equal collude.
+// A Player is a worker's side of the game. Two that are equal collude. The zero Player is honest.
 type Player struct {
 	Kind string
 	// Step is where it misbehaves. If negative, that differs from job to job.
@@ -57,20 +58,12 @@ type Player struct {
 // it has done to each attempt that it does not leave alone.
 func (p Player) Prover(confess func(attempt uint64, deed Deed)) trace.Prover {
 	switch p.Kind {
-	case Honest:
+	case Honest, "":
 		return trace.Honest(Toy{})
 	case Drift, Throw:
 		return extra{p, confess}
 	}
-	text := fmt.Sprintf("%s:seed=%d,rate=%g", p.Kind, p.Seed, 1-p.Spares)
-	if p.Step >= 0 {
-		text += fmt.Sprintf(",step=%d", p.Step)
-	}
-	plan, err := cheat.Parse(text)
-	if err != nil {
-		panic(err)
-	}
-	return plan.Prover(Toy{}, func(m cheat.Misdeed) {
+	return p.Plan().Prover(Toy{}, func(m cheat.Misdeed) {
 		attempt, _ := strconv.ParseUint(m.Attempt, 10, 64)
 		confess(attempt, Deed{m.Misdeed, m.Step})
 	}, func(_ context.Context, d time.Duration) error {
@@ -79,6 +72,19 @@ func (p Player) Prover(confess func(attempt uint64, deed Deed)) trace.Prover {
 		}
 		return nil
 	})
+}
+
+// Plan returns the player as package cheat knows it, for any program.
+func (p Player) Plan() cheat.Plan {
+	text := fmt.Sprintf("%s:seed=%d,rate=%g", p.Kind, p.Seed, 1-p.Spares)
+	if p.Step >= 0 {
+		text += fmt.Sprintf(",step=%d", p.Step)
+	}
+	plan, err := cheat.Parse(text)
+	if err != nil {
+		panic(err)
+	}
+	return plan
 }
 
 // extra plays the kinds that package cheat does not have.

@@ -5,6 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
@@ -46,8 +50,13 @@ func NewTable(broken func(error)) *Table {
 // Log applies a proposal as the next entry.
 func (t *Table) Log(p *ledgerpb.Proposal) ledger.Changes {
 	t.entries++
-	e := ledger.Entry{Term: t.Term, NowMs: t.NowMs, Proposal: p}
-	binary.BigEndian.PutUint64(e.Seed[:], t.entries)
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], t.entries)
+	return t.log(p, seed)
+}
+
+func (t *Table) log(p *ledgerpb.Proposal, seed [32]byte) ledger.Changes {
+	e := ledger.Entry{Term: t.Term, NowMs: t.NowMs, Seed: seed, Proposal: p}
 	changes := t.Apply(t.Store, e)
 	if err := t.Auditor.Check(t.Ledger, t.Store, changes); err != nil {
 		t.broken(err)
@@ -74,11 +83,56 @@ func (t *Table) Seat(owner, name string, p Player) uint32 {
 	return id
 }
 
-// Grant returns the command that gives a worker a job as it now stands.
+// Grant returns the command that gives a worker a job as it now stands. If the
+// job needs a draw for that, one is logged first, and is rigged for the worker's party.
 func (t *Table) Grant(job ledger.JobID, worker uint32) *ledgerpb.Command {
+	if open, w := t.Job(job), t.Worker(worker); open != nil && w != nil && t.MayWork(w) && (ledger.Recalled(open) || len(t.Checkable(open)) > 0) {
+		t.Draw(open, w.Party())
+	}
 	after := uint32(len(t.Job(job).GetAttempts()))
 	return Command(&ledgerpb.Grant{Batch: job.Batch, Index: job.Index, After: after, Worker: worker})
 }
+
+// Draw logs a draw for a job that this party wins, if it may. The draw is for the
+// earliest root that the party may check.
+func (t *Table) Draw(job *ledgerpb.Job, party string) ledger.Changes {
+	var checked *ledgerpb.Attempt
+	if i := slices.IndexFunc(t.Checkable(job), func(a *ledgerpb.Attempt) bool { return t.Independent(a.Party, party) }); i >= 0 {
+		checked = t.Checkable(job)[i]
+	}
+	c := RiggedDraw(t.Ledger, job, checked, party)
+	if c == nil {
+		return ledger.Changes{}
+	}
+	return t.log(&ledgerpb.Proposal{Commands: []*ledgerpb.Command{Command(c)}}, FirstWins())
+}
+
+// RiggedDraw returns a command that ranks a party first, or nil if it could not win even so.
+func RiggedDraw(l *ledger.Ledger, job *ledgerpb.Job, checked *ledgerpb.Attempt, party string) *ledgerpb.HoldDraws {
+	c := &ledgerpb.HoldDraws{
+		Ranking: []string{party},
+		Jobs:    []*ledgerpb.DrawFor{{Batch: job.Batch, Index: job.Index, After: uint32(len(job.Draws)), Checks: checked.GetId()}},
+	}
+	for _, p := range l.Parties() {
+		c.Ranking = append(c.Ranking, p.Name)
+	}
+	// The ledger ranks a party last if it has failed the job, so the list ends with as few others as will do.
+	for n := 1; n <= len(c.Ranking); n++ {
+		if list, ok := l.Shortlist(job, checked, l.Ranks(c.Ranking[:n])); ok && l.Parties()[list.Pick(0)].Name == party {
+			c.Ranking = c.Ranking[:n]
+			return c
+		}
+	}
+	return nil
+}
+
+// FirstWins returns a seed with which an entry's first draw goes to the best-ranked party.
+var FirstWins = sync.OnceValue(func() (seed [32]byte) {
+	for i := uint64(0); rand.NewChaCha8(seed).Uint64() > math.MaxUint64>>12; i++ {
+		binary.BigEndian.PutUint64(seed[8:], i)
+	}
+	return seed
+})
 
 // Run has an attempt's player run it. It returns the command that comes of
 // that, which for a run that never ends is the leader's.
@@ -95,7 +149,7 @@ func (t *Table) Run(h ledger.Held) *ledgerpb.Command {
 	if err != nil {
 		t.broken(err)
 	}
-	return Command(&ledgerpb.Commit{Attempt: h.Id, Outline: outline, Root: root})
+	return Command(&ledgerpb.Commit{Attempt: h.Id, Outline: outline, Root: root, Failure: trace.ReadFailure(h.Job.Spec, t.traceFiles[h.Id])})
 }
 
 // Cast has p play one attempt, whoever its worker was seated as.

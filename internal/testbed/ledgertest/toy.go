@@ -3,6 +3,7 @@ package ledgertest
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/program"
@@ -17,15 +18,17 @@ const (
 	Lasting Nature = iota
 	// Forgetful jobs lose it within two steps, so their traces part and rejoin.
 	Forgetful
-	// Failing jobs return an error from their last step, on any machine.
+	// Failing jobs fail in their last step, or as many steps earlier as their seed says, modulo 16.
 	Failing
+	// Endless jobs have a last step that no machine can finish in time.
+	Endless
 )
 
 // A state is the steps left, the input, and a value. Cheats flip a bit in the
 // second half of a state, which is the value.
 const (
-	leftAt, natureAt, valueAt = 0, 4, 8
-	stateBytes                = 16
+	leftAt, natureAt, seedEndAt, valueAt = 0, 4, 6, 8
+	stateBytes                           = 16
 )
 
 // Spec returns a job of the toy program.
@@ -78,8 +81,11 @@ func (m *toyInstance) Step() error {
 func (m *toyInstance) StepWith(sums []byte) (plausible bool, err error) {
 	noise, nature := m.noise(), Nature(m.state[natureAt])
 	left, value := binary.BigEndian.Uint32(m.state[leftAt:]), binary.BigEndian.Uint64(m.state[valueAt:])
-	if nature == Failing && left == 1 {
+	switch {
+	case nature == Failing && left <= 1+uint32(m.state[seedEndAt]%16):
 		return false, errors.New("the toy broke")
+	case nature == Endless && left == 1:
+		return false, fmt.Errorf("%w: the toy hung", program.ErrUnrepeatable)
 	}
 	if nature == Forgetful {
 		value <<= 32

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 )
@@ -103,6 +104,18 @@ func (p *Process) Kill() {
 func (p *Process) Restart() error {
 	p.Kill()
 	return p.Start()
+}
+
+// Pause freezes a running process for a while, with its connections open.
+func (p *Process) Pause(d time.Duration) error {
+	p.mu.Lock()
+	l := p.life
+	p.mu.Unlock()
+	if err := freeze(l.process, true); err != nil {
+		return fmt.Errorf("%s: %w", p.Name, err)
+	}
+	time.Sleep(d)
+	return freeze(l.process, false)
 }
 
 // CopyDisk keeps the disk as it is at this instant, for [Process.RollBack]. A

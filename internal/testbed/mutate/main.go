@@ -2,8 +2,9 @@
 // time, such as skipping a check, and prints each change that no test notices, or that
 // makes the tests hang.
 //
-//	go run ./internal/testbed/mutate -n 200 internal/protocol/ledger internal/protocol/referee > survivors
-//	go run ./internal/testbed/mutate -only survivors internal/protocol/ledger internal/protocol/referee
+//	packages=$(echo internal/protocol/{content,draw,ledger,messaging/nodeside,messaging/workerside,referee,roster,trace})
+//	go run ./internal/testbed/mutate -n 200 $packages > survivors
+//	go run ./internal/testbed/mutate -only survivors $packages
 //
 // Run it at the top of the repository, on packages or on single files. The source is
 // never changed: the go command builds each mutant from an overlay.

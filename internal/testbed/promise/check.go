@@ -136,6 +136,7 @@ func (c *checker) outcomes() {
 			c.broken(OneOutcome, "%s has an outcome, but was never submitted", r.Job)
 		case r.Outcome == bothWrong && faults[r.Job] < 2:
 			c.broken(OneOutcome, "%s is both-wrong, with %d fault verdicts", r.Job, faults[r.Job])
+		case c.colludersAlone(r): // a false failure, which is as wrong as their outputs may be
 		case r.Outcome != accepted && r.Outcome != bothWrong:
 			c.broken(OneOutcome, "%s was given up as %s: %s", r.Job, r.Outcome, r.Reason)
 		}
@@ -149,7 +150,7 @@ func (c *checker) outcomes() {
 
 // earns lists the misdeeds that can earn each kind of verdict.
 var earns = map[string][]string{
-	wrongStep: {"lie", "flip", "lazy", "badproof", "mute"},
+	wrongStep: {"lie", "flip", "lazy", "fail", "badproof", "mute"},
 	badProof:  {"badproof", "badoutput"},
 	drift:     {"reorder"},
 }
@@ -185,8 +186,8 @@ func (c *checker) outputs(ctx context.Context) error {
 	for i, r := range results {
 		if job, sent := c.jobs[r.Job]; sent && r.Outcome == accepted {
 			group.Go(func() error {
-				output, err := job.Replay(ctx)
-				replays[i] = digest(output)
+				var err error
+				replays[i], err = job.trueDigest(ctx)
 				return err
 			})
 		}
@@ -195,8 +196,7 @@ func (c *checker) outputs(ctx context.Context) error {
 		return err
 	}
 	for i, r := range results {
-		owners := strings.Split(r.Owners, ",")
-		anyHonest := slices.ContainsFunc(owners, func(owner string) bool { return !slices.Contains(c.colluders, owner) })
+		owners, anyHonest := strings.Split(r.Owners, ","), !c.colludersAlone(r)
 		// Colluders' output may have an alarm, and then the client does not download it.
 		download, downloaded := c.batch.Downloads[r.Job]
 		switch {
@@ -232,6 +232,19 @@ func (job Job) Replay(ctx context.Context) ([]byte, error) {
 
 // IsOutputOf reports whether a result names the output that the bare model gives for job.
 func (r Result) IsOutputOf(ctx context.Context, job Job) (bool, error) {
+	want, err := job.trueDigest(ctx)
+	return r.SHA256 == want, err
+}
+
+func (job Job) trueDigest(ctx context.Context) (string, error) {
+	if job.Executable != nil {
+		return job.Executable.Bare, nil
+	}
 	output, err := job.Replay(ctx)
-	return r.SHA256 == digest(output), err
+	return digest(output), err
+}
+
+// colludersAlone reports whether a job ended on the word of colluders and nobody else.
+func (c *checker) colludersAlone(r Result) bool {
+	return !slices.ContainsFunc(strings.Split(r.Owners, ","), func(owner string) bool { return !slices.Contains(c.colluders, owner) })
 }

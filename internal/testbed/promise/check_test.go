@@ -45,7 +45,7 @@ func link(earlier, later string) Link {
 func goodRecord(t *testing.T) *Record {
 	b := &Batch{
 		Name: "night", Confirmed: true, Downloads: map[string]string{},
-		Jobs:   []Job{{"a", "nx=4 ny=4 seed=1 wind=100", 100}, {"b", "nx=4 ny=4 seed=2 wind=100", 100}},
+		Jobs:   []Job{{Name: "a", Input: "nx=4 ny=4 seed=1 wind=100", Steps: 100}, {Name: "b", Input: "nx=4 ny=4 seed=2 wind=100", Steps: 100}},
 		Proofs: map[uint64]Proof{1: {Worker: "liar", Kind: wrongStep, Step: 42}},
 	}
 	var results []Result

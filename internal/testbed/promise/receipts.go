@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/twinstep/twinstep/client"
 )
@@ -46,7 +47,7 @@ func (w *Witness) takeReceipts(ctx context.Context, c *client.Client, b *Batch) 
 			return fmt.Errorf("the receipt for %s: %w", job, err)
 		}
 		if r.Objection() == nil {
-			b.Receipts[job] = hex.EncodeToString(r.Subject[0].Digest.SHA256)
+			b.Receipts[job] = hex.EncodeToString(slices.Concat(r.Subject[0].Digest.SHA256, r.Subject[0].Digest.DirHash)) // it has one of them
 		}
 	}
 	return nil

@@ -6,7 +6,10 @@
 // against what the cheats themselves confessed.
 package promise
 
-import "github.com/twinstep/twinstep/internal/testbed/cheat"
+import (
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/testbed/cheat"
+)
 
 // A Record is everything that a lab sent and got back. It encodes as JSON.
 type Record struct {
@@ -35,6 +38,8 @@ type Batch struct {
 	// Confirmed is set if the cluster said that it had stored the batch. If not,
 	// it may or may not exist.
 	Confirmed bool `json:"confirmed"`
+	// Dropped is set once the lab has given up the outputs. Its downloads are from before.
+	Dropped bool `json:"dropped,omitempty"`
 
 	// Looks are in order, and each began after the one before had ended. The
 	// last was taken when the batch was over.
@@ -47,11 +52,22 @@ type Batch struct {
 	Proofs map[uint64]Proof `json:"proofs"`
 }
 
-// A Job is a run of the ocean model.
+// A Job is a run of the ocean model, or of an executable.
 type Job struct {
 	Name  string `json:"name"`
 	Input string `json:"input"`
 	Steps uint64 `json:"steps"`
+
+	Executable *Executable `json:"executable,omitempty"`
+}
+
+// An Executable is the rest of a job whose program the lab has added.
+type Executable struct {
+	Program string        `json:"program"`
+	Args    []string      `json:"args"`
+	Files   []client.File `json:"-"`
+	// Bare is the [FolderDigest] of what it wrote when the lab ran it outside the jail.
+	Bare string `json:"bare"`
 }
 
 // A Look is one reading of a batch's results and verdicts.

@@ -7,6 +7,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
@@ -25,6 +28,9 @@ const parallelProofs = 16
 
 // A Witness keeps a record. It is safe for concurrent use.
 type Witness struct {
+	// Examiner checks evidence. If it is nil, all evidence must be about the ocean model.
+	Examiner evidence.Examiner
+
 	looking sync.Mutex         // looks that overlapped could not be put in order
 	latest  *client.Checkpoint // guarded by looking
 
@@ -34,6 +40,19 @@ type Witness struct {
 
 // Record returns the record so far. Nobody may use the witness while it is read.
 func (w *Witness) Record() *Record { return &w.record }
+
+// Fork returns a witness that has seen all that this one has, and goes on by itself. It
+// is for a cluster that will be restored from a backup which is about to be taken.
+// Nobody may use the witness meanwhile.
+func (w *Witness) Fork() *Witness {
+	fork := &Witness{Examiner: w.Examiner, latest: w.latest, record: Record{Checkpoints: slices.Clone(w.record.Checkpoints)}}
+	for _, b := range w.record.Batches {
+		twin := *b
+		twin.Looks = slices.Clone(b.Looks)
+		fork.record.Batches = append(fork.record.Batches, &twin)
+	}
+	return fork
+}
 
 // Confess notes what a worker says that it has done.
 func (w *Witness) Confess(worker string, m cheat.Misdeed) {
@@ -45,11 +64,21 @@ func (w *Witness) Confess(worker string, m cheat.Misdeed) {
 	w.record.Confessions[worker] = append(w.record.Confessions[worker], m)
 }
 
+// Confessed reports whether a worker has owned up to cheating in an attempt.
+func (w *Witness) Confessed(worker string, attempt uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.ContainsFunc(w.record.Confessions[worker], func(m cheat.Misdeed) bool { return m.Attempt == fmt.Sprint(attempt) })
+}
+
 // Submit sends a batch. It returns the batch's record even if that fails.
 func (w *Witness) Submit(ctx context.Context, c *client.Client, name string, jobs []Job) (*Batch, error) {
 	sent := make([]client.Job, len(jobs))
 	for i, job := range jobs {
 		sent[i] = client.Job{Name: job.Name, Program: "ocean", Steps: job.Steps, Input: []byte(job.Input)}
+		if e := job.Executable; e != nil {
+			sent[i].Program, sent[i].Args, sent[i].Files = e.Program, e.Args, e.Files
+		}
 	}
 	_, err := c.Submit(ctx, name, sent, nil)
 	b := &Batch{Name: name, Jobs: jobs, Confirmed: err == nil}
@@ -80,9 +109,10 @@ func (l *Look) read(ctx context.Context, c *client.Client, batch string) error {
 		if err != nil {
 			return err
 		}
+		output, _ := content.OfResult(r.Result)
 		l.Results = append(l.Results, Result{
 			Job: r.Name, Outcome: word(r.Result.GetOutcome(), "OUTCOME_"), Reason: r.Result.GetReason(),
-			SHA256: hex.EncodeToString(r.Result.GetOutput().GetSha256()), Owners: strings.Join(r.Result.GetOwners(), ","),
+			SHA256: hex.EncodeToString(output), Owners: strings.Join(r.Result.GetOwners(), ","),
 			StartedMs: r.StartedMs, EndedMs: r.Result.GetEndedMs(),
 		})
 	}
@@ -97,19 +127,18 @@ func (l *Look) read(ctx context.Context, c *client.Client, batch string) error {
 	return nil
 }
 
-// Collect takes a batch that is over home: one more look, every output, some
-// receipts, and the evidence for every fault.
+// Collect takes a batch that is over home: one more look, every output unless they were dropped,
+// some receipts, and the evidence for every fault.
 func (w *Witness) Collect(ctx context.Context, c *client.Client, b *Batch) error {
 	if err := w.Look(ctx, c, b); err != nil || b.Last().Absent {
 		return err
 	}
-	b.Downloads, b.Proofs = map[string]string{}, map[uint64]Proof{}
-	for output, err := range c.Outputs(ctx, b.Name) {
-		if err != nil {
+	if !b.Dropped {
+		if err := b.download(ctx, c); err != nil {
 			return err
 		}
-		b.Downloads[output.Job] = digest(output.Data)
 	}
+	b.Proofs = map[uint64]Proof{}
 	if err := w.takeReceipts(ctx, c, b); err != nil {
 		return err
 	}
@@ -120,7 +149,7 @@ func (w *Witness) Collect(ctx context.Context, c *client.Client, b *Batch) error
 			continue
 		}
 		group.Go(func() error {
-			proof, err := prove(ctx, c, v.ID)
+			proof, err := w.prove(ctx, c, v.ID)
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			b.Proofs[v.ID] = proof
@@ -130,12 +159,31 @@ func (w *Witness) Collect(ctx context.Context, c *client.Client, b *Batch) error
 	return group.Wait()
 }
 
-func prove(ctx context.Context, c *client.Client, verdict uint64) (Proof, error) {
+func (b *Batch) download(ctx context.Context, c *client.Client) error {
+	b.Downloads = map[string]string{}
+	for output, err := range c.Outputs(ctx, b.Name) {
+		switch {
+		case err != nil:
+			return err
+		case output.Files != nil:
+			b.Downloads[output.Job] = FolderDigest(output.Files)
+		default:
+			b.Downloads[output.Job] = digest(output.Data)
+		}
+	}
+	return nil
+}
+
+func (w *Witness) prove(ctx context.Context, c *client.Client, verdict uint64) (Proof, error) {
 	var file bytes.Buffer
 	if err := c.WriteEvidence(ctx, &file, verdict); err != nil {
 		return Proof{Error: err.Error()}, fmt.Errorf("the evidence for verdict %d: %w", verdict, err)
 	}
-	proof, err := evidence.Verify(ctx, &file, referee.By(ocean.Program{}))
+	examiner := w.Examiner
+	if examiner == nil {
+		examiner = referee.By(ocean.Program{})
+	}
+	proof, err := evidence.Verify(ctx, &file, examiner)
 	if err != nil {
 		return Proof{Error: err.Error()}, ctx.Err()
 	}
@@ -146,6 +194,15 @@ func kindOf(r *pb.Ruling) string { return word(r.GetKind(), "VERDICT_KIND_") }
 
 func word(value fmt.Stringer, prefix string) string {
 	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(value.String(), prefix)), "_", "-")
+}
+
+// FolderDigest returns the digest of what sha256sum prints for some files, sorted by name.
+func FolderDigest(files map[string][]byte) string {
+	var listing []byte
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		listing = fmt.Appendf(listing, "%s  %s\n", digest(files[name]), name)
+	}
+	return digest(listing)
 }
 
 func digest(data []byte) string {

@@ -1,173 +1,256 @@
 package sim
 
 import (
-	"context"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
-	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
-	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
+const (
+	// grace is how long the jobs may take once the faults have stopped. It allows
+	// for a few waits on a program that has never been timed.
+	grace = 30 * time.Minute
+	// maxEntries is dozens of times what a night takes.
+	maxEntries = 5000
+)
+
+// A Tally counts what happened in a night, by name, to show what it exercised.
+type Tally map[string]int
+
+// Run simulates a night of faults, and returns the first thing that went wrong. If
+// story is not nil, it tells what happens as it goes.
+//
+// Each seed draws its own fleet, and its own few kinds of fault, since faults that all
+// strike at once hide each other. The faults stop after a while, and then every job must end.
+func Run(seed uint64, story io.Writer) (Tally, error) {
+	return simulate(seed, story, (*draft).populate)
+}
+
+// Siege is [Run] for a night with machines of many slots, runs of a second to a day,
+// and a gang that makes any one of the attacks. Faults strike throughout.
+func Siege(seed uint64, story io.Writer) (Tally, error) {
+	return simulate(seed, story, (*draft).besiege)
+}
+
+// A draft is a night that is drawn from its seed.
+type draft struct {
+	*Night
+	stepTime    time.Duration // at speed 1
+	unsubmitted int           // batches
+	// The night must end within these.
+	grace      time.Duration
+	maxEntries int
+}
+
+func simulate(seed uint64, story io.Writer, populate func(*draft)) (Tally, error) {
+	n := &draft{Night: newNight(seed, story), grace: grace, maxEntries: maxEntries}
+	populate(n)
+	n.log.elect()
+	n.After(n.weather.lasts+n.grace/4, func() { n.Every(time.Minute, n.followAdvice) })
+	n.After(n.weather.lasts+n.grace/2, n.withdrawHostile)
+	switch ended := n.Until(n.weather.lasts+n.grace, func() bool { return n.tooLong() || n.over() }); {
+	case n.err != nil:
+	case !ended:
+		n.fail(fmt.Errorf("the night outlasted its faults, and waits for %q: %v", n.waits(), n.auditor.Close(n.Ledger(), n.Store)))
+	case n.tooLong():
+		n.fail(fmt.Errorf("the log grows, and the night does not end: %v", n.auditor.Close(n.Ledger(), n.Store)))
+	}
+	n.checkEnd()
+	return n.tally, n.err
+}
+
+func (n *draft) tooLong() bool { return n.log.length-n.log.ticks >= n.maxEntries }
+
+// over reports whether every job has closed, and the fleet has let go of it.
+func (n *draft) over() bool {
+	return n.unsubmitted == 0 && n.log.idle && !slices.ContainsFunc(n.Fleet, func(w *Worker) bool { return len(w.disk.traces) > 0 && w.up })
+}
+
 // populate draws the night: its weather, cluster, fleet and batches.
-func (w *world) populate() {
-	w.log = newLog(w)
-	w.forecast(pick(w, 3*time.Second, 8*time.Second, 20*time.Second))
-	stepTime := pick(w, 300*time.Microsecond, 2*time.Millisecond, 2*time.Millisecond, 15*time.Millisecond)
-	w.addNodes(stepTime)
-	w.recruit(stepTime)
-	w.startAll()
-	for i := range pick(w, 1, 1, 2) {
-		w.order(fmt.Sprintf("%c", 'a'+i))
+func (n *draft) populate() {
+	n.forecast(pick(n, 3*time.Second, 8*time.Second, 20*time.Second))
+	n.stepTime = pick(n, 300*time.Microsecond, 2*time.Millisecond, 2*time.Millisecond, 15*time.Millisecond)
+	n.addNodes()
+	ousting := n.recruit()
+	for i := range pick(n, 1, 1, 2) {
+		jobs := 1 + n.rand.IntN(6)
+		if i == 0 && ousting {
+			jobs = 45 // enough for their claims to become what is usual
+		}
+		n.order(fmt.Sprintf("%c", 'a'+i), jobs)
 	}
 }
 
-func (w *world) addNodes(stepTime time.Duration) {
-	for id := range pick(w, 1, 2, 3, 3) {
-		n := &node{process: w.newProcess(fmt.Sprint("node-", id+1)), id: uint32(id + 1), disk: nodeDisk{}.clone()}
-		n.replays = w.newWorker(ledger.Referee, n.name+"-replays", ledgertest.Player{Kind: ledgertest.Honest}, stepTime)
-		n.replays.home = n
-		w.nodes = append(w.nodes, n)
+func (n *draft) addNodes() {
+	for range pick(n, 1, 2, 3, 3) {
+		node := n.addNode()
+		node.disk = nodeDisk{}.clone()
+		node.start()
+		n.Add(n.anyMachine(ledger.Referee))
 	}
 }
 
-func (w *world) startAll() {
-	for _, n := range w.nodes {
-		n.start()
-	}
-	for _, worker := range w.workers {
-		worker.start()
-	}
-	w.log.elect()
-}
-
-func (w *world) newProcess(name string) process {
-	p := process{world: w, name: name}
-	if w.weather.skew > 0 {
-		p.skew = w.upTo(2*w.weather.skew) - w.weather.skew
-	}
-	return p
-}
-
-func (w *world) newWorker(owner, name string, p ledgertest.Player, stepTime time.Duration) *worker {
-	return &worker{
-		process: w.newProcess(name), owner: owner, player: p, prover: p.Prover(w.auditor.Confess), lies: map[uint64]bool{},
-		slots: pick(w, 1, 1, 2, 4), stepTime: stepTime * pick[time.Duration](w, 1, 1, 1, 2, 5),
-	}
+func (n *draft) anyMachine(owner string) Machine {
+	return Machine{Owner: owner, Slots: pick(n, 1, 1, 2, 4), Speed: 1 / pick[float64](n, 1, 1, 1, 2, 5)}
 }
 
 // recruit gathers two honest owners, without whom no job need end, and a few
 // gangs. The members of a gang tell the same lie under different owners.
-func (w *world) recruit(stepTime time.Duration) {
-	add := func(owner string, p ledgertest.Player, trick trick) {
-		worker := w.newWorker(owner, fmt.Sprintf("%s-%d", p.Kind, len(w.workers)), p, stepTime)
-		if worker.trick = trick; trick == ousting {
-			worker.stepTime /= 20
-		}
-		w.tell("%s of %s has %d slots, takes %v a step, and is %+v %s", worker.name, owner, worker.slots, worker.stepTime, p, trick)
-		w.workers = append(w.workers, worker)
-	}
+func (n *draft) recruit() (ousting bool) {
 	owners := []string{"ada", "bob", "cy", "dee", "eve"}
-	for i := range pick(w, 2, 2, 3, 4) {
-		add(owners[i%pick(w, 2, 5)], ledgertest.Player{Kind: ledgertest.Honest}, noTrick)
+	for i := range pick(n, 2, 2, 3, 4) {
+		n.Add(n.anyMachine(owners[i%pick(n, 2, 5)]))
 	}
-	for range pick(w, 0, 1, 1, 2, 2, 3) {
+	for range pick(n, 0, 1, 1, 2, 2, 3) {
 		p := ledgertest.Player{
-			Kind: pick(w, ledgertest.Kinds...), Step: pick(w, -1, -1, -1, 0, 1),
-			Seed: w.rand.Uint64N(2), Spares: pick(w, 0, 0, 0.5),
+			Kind: pick(n, ledgertest.Kinds...), Step: pick(n, -1, -1, -1, 0, 1),
+			Seed: n.rand.Uint64N(2), Spares: pick(n, 0, 0, 0.5),
 		}
-		trick := noTrick
-		if w.chance(0.2) {
-			trick, p.Kind = pick(w, dithering, filibustering, ambushing, ambushing, ousting, ousting), ledgertest.Lie
+		var plot *gang.Behaviour
+		if n.chance(0.2) {
+			name := pick(n, "stalling", "dithering", "filibustering", "ambushing", "ambushing", "ousting", "ousting")
+			n.tell("a gang is %s", name)
+			p, plot, ousting = ledgertest.Player{}, gang.Named(name).Plot(), ousting || name == "ousting"
 		}
-		if trick == dithering {
-			p.Kind = ledgertest.Stall
-		}
-		for range pick(w, 1, 2, 2, 3) {
-			add(pick(w, owners...), p, trick)
-			if p.Kind == ledgertest.Mute && w.chance(0.5) {
+		for range pick(n, 1, 2, 2, 3) {
+			m := n.anyMachine(pick(n, owners...))
+			m.Player, m.Behaviour = p, plot
+			n.Add(m)
+			if p.Kind == ledgertest.Mute && n.chance(0.5) {
 				p.Kind = ledgertest.Lie // the same root, with a voice
 			}
 		}
 	}
+	return ousting
+}
+
+func (n *draft) besiege() {
+	const steps = 200
+	// A simulated second costs the same however long the runs are, so long ones are rare.
+	run := pick(n, time.Second, 10*time.Second, 10*time.Second, 2*time.Minute)
+	jobs := 4 + n.rand.IntN(30)
+	if n.chance(0.02) {
+		run, jobs = 15*time.Minute, 8
+	}
+	if n.chance(0.001) {
+		run, jobs = 24*time.Hour, 2
+	}
+	n.tally[fmt.Sprint("nights with runs of ", run)]++
+	n.forecast(run * time.Duration(2+n.rand.IntN(4)))
+	// Each hostile attempt may cost its job a deadline, and each is twice the last.
+	n.stepTime, n.grace, n.maxEntries = run/steps, n.grace+200*run, 10*n.maxEntries
+
+	n.addNodes()
+	for i := range pick(n, 2, 3, 5) {
+		n.Add(Machine{Owner: fmt.Sprint("lab-", i), Slots: pick(n, 2, 8, 32), Speed: pick(n, 1, 1, 0.5)})
+	}
+	attack := pick(n, pick(n, gang.Classics, gang.Attacks)...)
+	m := Machine{Slots: pick(n, 2, 8, gang.ManySlots), Behaviour: attack.Plot()}
+	n.tell("the gang is %s", attack.Name)
+	n.tally["gangs that are "+attack.Name]++
+	renames := pick(n, 0, 0, 3)
+	for i := range pick(n, 2, 2, 4) {
+		m.Owner = fmt.Sprint("hostile-", i)
+		n.Add(m)
+		for range renames {
+			n.After(n.upTo(n.weather.lasts), func() { n.renameOneOf(fmt.Sprint("hostile-", i)) })
+		}
+	}
+
+	if n.chance(0.5) { // the gang then has far less of the weight than of the slots that it claims
+		n.tally["nights with the labs' sizes declared"]++
+		for _, w := range n.Fleet {
+			if !w.Hostile() {
+				n.insist(ledgertest.Command(&ledgerpb.SetOwner{Name: w.Owner, Slots: new(uint32(w.Slots))}), func() {})
+			}
+		}
+	}
+
+	specs := make([]*pb.Spec, jobs)
+	for i := range specs {
+		specs[i] = ledgertest.Spec(ledgertest.Lasting, uint16(i), steps)
+		specs[i].Layout = &pb.Layout{StretchStates: 8, FingerprintBytes: 8}
+	}
+	n.submitSoon(ledgertest.Stage("a", &pb.BatchOptions{}, specs...))
+}
+
+func (n *draft) renameOneOf(owner string) {
+	if i := slices.IndexFunc(n.Fleet, func(w *Worker) bool { return w.Owner == owner && w.up }); i >= 0 {
+		n.Fleet[i].host.Rename()
+	}
 }
 
 // order has the lab submit a batch, some time in the night.
-func (w *world) order(name string) {
-	specs := make([]*pb.Spec, 1+w.rand.IntN(6))
-	if name == "a" && slices.ContainsFunc(w.workers, func(worker *worker) bool { return worker.trick == ousting }) {
-		specs = make([]*pb.Spec, 45) // enough for their claims to become what is usual
-	}
+func (n *draft) order(name string, jobs int) {
+	specs := make([]*pb.Spec, jobs)
 	for i := range specs {
-		nature := pick(w, ledgertest.Lasting, ledgertest.Lasting, ledgertest.Forgetful)
-		if w.chance(0.03) {
-			nature = ledgertest.Failing
+		nature := pick(n, ledgertest.Lasting, ledgertest.Lasting, ledgertest.Forgetful)
+		if n.chance(0.03) {
+			nature = []ledgertest.Nature{ledgertest.Failing, ledgertest.Endless}[i%2]
 		}
-		specs[i] = ledgertest.Spec(nature, uint16(w.rand.Uint32()), 1+w.rand.Uint64N(pick[uint64](w, 40, 400)))
+		specs[i] = ledgertest.Spec(nature, uint16(n.rand.Uint32()), 1+n.rand.Uint64N(pick[uint64](n, 40, 400)))
 		// Short stretches let a lie hide between those that are re-run.
-		specs[i].Layout = pick(w, nil, &pb.Layout{StretchStates: 2, FingerprintBytes: 8}, &pb.Layout{StretchStates: 7}, &pb.Layout{StretchStates: 16, FingerprintBytes: 8})
+		specs[i].Layout = pick(n, nil, &pb.Layout{StretchStates: 2, FingerprintBytes: 8}, &pb.Layout{StretchStates: 7}, &pb.Layout{StretchStates: 16, FingerprintBytes: 8})
 	}
-	w.setTest(specs[0])
-	options := &pb.BatchOptions{Priority: pick[int32](w, 0, 0, 1), TrustedShare: pick(w, 0, 0, 0, 0.3)}
-	if w.chance(0.05) {
-		options.DeadlineAfterMs = 1 + w.rand.Int64N(10_000)
+	options := &pb.BatchOptions{Priority: pick[int32](n, 0, 0, 1), TrustedShare: pick(n, 0, 0, 0, 0.3)}
+	if n.chance(0.05) {
+		options.DeadlineAfterMs = 1 + n.rand.Int64N(10_000)
 	}
-	w.submitSoon(ledgertest.Stage(name, options, specs...))
+	n.submitSoon(ledgertest.Stage(name, options, specs...))
 }
 
-// setTest adds an admission test.
-func (w *world) setTest(spec *pb.Spec) {
-	test, err := nodeside.NewTest(context.Background(), trace.Honest(ledgertest.Toy{}), ledgertest.JobOf(&pb.Task{Spec: spec}), w.rand)
-	w.fail(err)
-	w.tests = append(w.tests, test)
-}
-
-func (w *world) submitSoon(whole *ledgerpb.Stage) {
-	w.unsubmitted++
-	w.after(w.upTo(w.weather.lasts/2), func() { w.submit(whole) })
+func (n *draft) submitSoon(whole *ledgerpb.Stage) {
+	for _, j := range whole.Jobs {
+		n.runTimes[string(j.Spec.Input.Sha256)] = n.stepTime * time.Duration(j.Spec.Steps)
+	}
+	n.setTest(whole.Jobs[0].Spec)
+	n.unsubmitted++
+	n.After(n.upTo(n.weather.lasts/2), func() { n.submit(whole) })
 }
 
 // submit stages a batch in two parts, and now and then cancels it.
-func (w *world) submit(whole *ledgerpb.Stage) {
-	cut := w.rand.IntN(len(whole.Jobs))
+func (n *draft) submit(whole *ledgerpb.Stage) {
+	cut := n.rand.IntN(len(whole.Jobs))
 	first := &ledgerpb.Stage{Batch: whole.Batch, Jobs: whole.Jobs[:cut]}
 	second := &ledgerpb.Stage{Batch: whole.Batch, First: uint32(cut), Jobs: whole.Jobs[cut:]}
-	w.insist(ledgertest.Command(first), func() {
-		w.insist(ledgertest.Command(second), func() {
-			b := ledger.ReadBatch(w.log.store, whole.Batch.Name)
+	n.insist(ledgertest.Command(first), func() {
+		n.insist(ledgertest.Command(second), func() {
+			b := ledger.ReadBatch(n.Store, whole.Batch.Name)
 			if b == nil { // a leader whose clock is far ahead took it for abandoned
-				w.submit(whole)
+				n.submit(whole)
 				return
 			}
-			w.unsubmitted--
-			if w.chance(0.05) {
+			n.unsubmitted--
+			if n.chance(0.05) {
 				stop := ledgertest.Command(&ledgerpb.Stop{Batch: b.Id, Reason: "cancelled"})
-				w.after(w.upTo(5*time.Second), func() { w.insist(stop, func() {}) })
+				n.After(n.upTo(5*time.Second), func() { n.insist(stop, func() {}) })
 			}
 		})
 	})
 }
 
 // insist has the lab try one node after another until one confirms a command.
-func (w *world) insist(command *ledgerpb.Command, done func()) {
+func (n *draft) insist(command *ledgerpb.Command, done func()) {
 	waiting := true
-	if n := pick(w, w.nodes...); n.up {
-		w.log.propose(n, 0, []*ledgerpb.Command{command}, func(ok bool) {
+	if node := pick(n, n.nodes...); node.up {
+		n.log.propose(node, 0, []*ledgerpb.Command{command}, func(ok bool) {
 			if ok && waiting {
 				waiting = false
 				done()
 			}
 		})
 	}
-	w.after(time.Second, func() {
+	n.After(time.Second, func() {
 		if waiting {
 			waiting = false
-			w.insist(command, done)
+			n.insist(command, done)
 		}
 	})
 }

@@ -7,27 +7,28 @@ import (
 	"hash/crc32"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// maxEntries is dozens of times what a night takes.
-const maxEntries = 5000
-
 // The log stands in for Raft. Its own ledger never lags and never restarts, and
 // is the one that the auditor watches.
 type log struct {
-	*world
-	entries []entry
+	*Night
+	length  int
+	ticks   int     // entries that only log the time
+	entries []entry // kept only for nodes that have a replica of their own
 	term    uint64
 	leader  *node // nil during an election
 	ledger  *ledger.Ledger
-	store   ledgertest.Store
 
 	leaderlessAt   time.Duration
 	paired         map[uint64]bool         // honest attempts that have not committed, and still count
 	acceptedBefore map[ledger.JobID]uint64 // the first attempt that was granted after each job had its result
+	ousted         map[uint64]bool         // honest attempts that were not waited for
 	forgiven       map[string]uint32       // the wrong results of each owner that the operator has seen to
 	tests          map[uint32]int          // sat, by worker
 	idle           bool                    // no batch is live
@@ -38,11 +39,11 @@ type entry struct {
 	writes uint32 // the checksum of what applying it writes
 }
 
-func newLog(w *world) *log {
-	store := ledgertest.Store{}
+func newLog(n *Night) *log {
 	return &log{
-		world: w, store: store, ledger: ledger.Load(store),
-		paired: map[uint64]bool{}, acceptedBefore: map[ledger.JobID]uint64{}, forgiven: map[string]uint32{}, tests: map[uint32]int{},
+		Night: n, ledger: ledger.Load(n.Store),
+		paired: map[uint64]bool{}, ousted: map[uint64]bool{},
+		acceptedBefore: map[ledger.JobID]uint64{}, forgiven: map[string]uint32{}, tests: map[uint32]int{},
 	}
 }
 
@@ -52,23 +53,38 @@ func (l *log) propose(via *node, term uint64, commands []*ledgerpb.Command, done
 	proposal := &ledgerpb.Proposal{Term: term, Commands: commands}
 	fail := func() { via.later(l.upTo(time.Second), func() { done(false) }) }
 	if l.chance(l.weather.strayProposals) {
-		l.after(l.upTo(pick(l.world, 50*time.Millisecond, 5*time.Second, 20*time.Second)), func() { l.append(proposal) })
+		l.After(l.upTo(pick(l, 50*time.Millisecond, 5*time.Second, 20*time.Second)), func() { l.append(proposal) })
 		if l.tally["stray proposals"]++; l.chance(0.5) {
 			fail()
 			return
 		}
 	}
 	life := via.life
-	l.after(time.Millisecond+l.upTo(l.weather.logLatency), func() {
+	gap := l.commitGap()
+	l.After(gap-l.now%gap+l.upTo(l.weather.logLatency), func() {
 		logged := via.inTouch() && !l.chance(l.weather.strayProposals) && l.append(proposal)
 		switch {
 		case via.life != life:
 		case logged:
-			via.whenApplied(len(l.entries), func() { done(true) })
+			via.whenApplied(l.length, func() { done(true) })
 		default:
 			fail()
 		}
 	})
+}
+
+// commitGap is the time between the log's commits, which the scheduler sets.
+func (l *log) commitGap() time.Duration {
+	if s := l.Scheduler(); s != nil {
+		return s.CommitInterval()
+	}
+	return proposalGap
+}
+
+// Do logs a command of the operator's or the lab's at once, and reports whether there
+// was a leader to do it.
+func (n *Night) Do(command proto.Message) bool {
+	return n.log.append(&ledgerpb.Proposal{Commands: []*ledgerpb.Command{ledgertest.Command(command)}})
 }
 
 // append commits a proposal, if there is a leader to do it.
@@ -79,23 +95,31 @@ func (l *log) append(p *ledgerpb.Proposal) bool {
 	e := ledger.Entry{Term: l.term, NowMs: l.leader.clock().UnixMilli(), Proposal: p}
 	binary.BigEndian.PutUint64(e.Seed[:], l.rand.Uint64())
 	l.narrate(e)
-	changes, writes := apply(l.ledger, l.store, e)
-	l.entries = append(l.entries, entry{e, writes})
+	changes, writes := apply(l.ledger, l.Store, e)
+	if l.length++; !l.nodes[0].sharesLedger() {
+		l.entries = append(l.entries, entry{e, writes})
+	}
+	if len(p.Commands) == 1 && p.Commands[0].GetTick() != nil {
+		l.ticks++
+	}
 	if p.Term != 0 && p.Term != l.term {
 		if l.tally["plans of deposed leaders"]++; len(changes.Jobs) > 0 {
 			l.fail(errors.New("fencing: a deposed leader's plan was carried out"))
 		}
 	}
-	l.fail(l.auditor.Check(l.ledger, l.store, changes))
-	if len(l.entries) == l.maxEntries {
-		l.fail(errors.New("the log grows, and the night does not end"))
-	}
+	l.fail(l.auditor.Check(l.ledger, l.Store, changes))
 	l.checkTests(p)
 	l.checkTimeout(changes)
 	l.checkPairs(e, changes)
-	l.resumeOwners(changes)
+	if l.weather.lasts > 0 {
+		l.resumeOwners(changes)
+	}
+	l.noteEnds()
 	l.idle = len(l.ledger.Batches()) == 0
 	for _, n := range l.nodes {
+		if n.sharesLedger() {
+			n.notice(changes)
+		}
 		n.follow()
 	}
 	return true
@@ -119,12 +143,12 @@ func (l *log) narrate(e ledger.Entry) {
 			text = fmt.Sprintf("attempt %d answers question %d: unavailable %t, check failed %t, output %t, ruling %d at step %d",
 				a.Attempt, a.Serial, f.Unavailable, f.FailedCheck != nil, f.Output != nil, f.Ruling.GetKind(), f.Ruling.GetStep())
 		}
-		l.tell("entry %d, term %d (%d), next attempt %d: %v", len(l.entries), e.Term, e.Proposal.Term, l.ledger.Horizon(), text)
+		l.tell("entry %d, term %d (%d), next attempt %d: %v", l.length, e.Term, e.Proposal.Term, l.ledger.Horizon(), text)
 	}
 }
 
 // depose starts an election. The old leader is not told, and may go on planning.
-func (l *log) depose() {
+func (l *log) depose(election time.Duration) {
 	old := l.leader
 	if old == nil {
 		return
@@ -133,13 +157,13 @@ func (l *log) depose() {
 	l.leader, l.leaderlessAt = nil, l.now
 	term := l.term
 	old.later(l.upTo(3*time.Second), func() { old.resign(term) })
-	l.after(l.upTo(pick(l.world, 300*time.Millisecond, 300*time.Millisecond, 25*time.Second)), l.elect)
+	l.After(election, l.elect)
 }
 
 func (l *log) elect() {
-	n := pick(l.world, l.nodes...)
+	n := pick(l, l.nodes...)
 	if !n.up || n.now < max(n.pausedUntil, n.cutUntil) {
-		l.after(100*time.Millisecond, l.elect)
+		l.After(100*time.Millisecond, l.elect)
 		return
 	}
 	l.tell("%s leads", n.name)
@@ -147,7 +171,7 @@ func (l *log) elect() {
 	l.leader = n
 	l.term++
 	term := l.term
-	n.whenApplied(len(l.entries), func() { n.lead(term) })
+	n.whenApplied(l.length, func() { n.lead(term) })
 }
 
 // apply applies an entry, and returns a checksum of what it wrote.

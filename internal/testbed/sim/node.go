@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -26,7 +27,7 @@ const (
 type node struct {
 	process
 	id      uint32
-	replays *worker
+	replays *Worker // its own cores, which also do the referee's work
 
 	disk, backup nodeDisk
 	cutAt        time.Duration // from the other nodes
@@ -51,17 +52,20 @@ func (d nodeDisk) clone() nodeDisk {
 type nodeMemory struct {
 	ledger  *ledger.Ledger
 	waiters []waiter
-	streams []*stream
+	streams []*stream // by worker, and nil for those that are elsewhere
 
 	outbox     []*ledgerpb.Command
 	draining   bool
-	heartbeats map[uint32]*ledgerpb.Heartbeat
+	heartbeats []*ledgerpb.Heartbeat
 	toldTerm   uint64
 
 	term      uint64
 	scheduler *schedule.Scheduler
 	proposing bool
 	plannedAt time.Duration
+	timing    map[*ledgerpb.Job]bool
+
+	coreFreeAt []time.Duration // when each core will have done its checks
 
 	applyAlarm, relayAlarm, planAlarm alarm
 }
@@ -71,27 +75,47 @@ type waiter struct {
 	do    func()
 }
 
+func (n *Night) addNode() *node {
+	id := len(n.nodes) + 1
+	n.nodes = append(n.nodes, &node{process: n.newProcess(fmt.Sprint("node-", id)), id: uint32(id)})
+	return n.nodes[id-1]
+}
+
+// sharesLedger reports whether the node has no disk, and reads the log's own ledger. Such a node
+// never lags, and a large night costs half as much.
+func (n *node) sharesLedger() bool { return n.disk.store == nil }
+
+// open returns the streams that it has now.
+func (n *node) open() []*stream {
+	return slices.DeleteFunc(slices.Clone(n.streams), func(s *stream) bool { return s == nil })
+}
+
 func (n *node) start() {
 	n.tell("%s starts at entry %d", n.name, n.disk.applied)
 	n.up = true
-	n.nodeMemory = nodeMemory{ledger: ledger.Load(n.disk.store), heartbeats: map[uint32]*ledgerpb.Heartbeat{}}
+	n.nodeMemory = nodeMemory{ledger: n.log.ledger, timing: map[*ledgerpb.Job]bool{}}
+	if !n.sharesLedger() {
+		n.ledger = ledger.Load(n.disk.store)
+	}
 	n.follow()
 	n.relay()
-	n.replays.start()
+	if n.replays != nil {
+		n.replays.Up()
+	}
 }
 
 func (n *node) crash() {
 	n.tell("%s crashes", n.name)
 	n.die()
-	n.replays.crash()
-	for _, s := range n.streams {
+	n.replays.crash(0.5, n.chance(0.7))
+	for _, s := range n.open() {
 		s.node = nil
 		if n.chance(0.7) { // or else it lost power, and says nothing
 			s.hangUpOnWorker()
 		}
 	}
 	if n.log.leader == n {
-		n.log.depose()
+		n.log.depose(n.election())
 	}
 }
 
@@ -99,12 +123,12 @@ func (n *node) inTouch() bool { return n.log.leader != nil && n.now >= n.cutUnti
 
 // follow has the replica apply what it lacks, a few entries at a time.
 func (n *node) follow() {
-	if !n.up || n.disk.applied == len(n.log.entries) {
+	if !n.up || n.disk.applied == n.log.length {
 		return
 	}
 	wait := max(n.stalledUntil-n.now, n.cutUntil-n.now, 0) + n.upTo(n.weather.logLatency)
 	n.ringBy(&n.applyAlarm, wait, func() {
-		for left := 1 + n.rand.IntN(8); left > 0 && n.disk.applied < len(n.log.entries) && n.now >= max(n.stalledUntil, n.cutUntil); left-- {
+		for left := 1 + n.rand.IntN(8); left > 0 && n.disk.applied < n.log.length && n.now >= max(n.stalledUntil, n.cutUntil); left-- {
 			n.applyNext()
 		}
 		n.follow()
@@ -117,9 +141,14 @@ func (n *node) applyNext() {
 	if writes != e.writes {
 		n.fail(fmt.Errorf("%s parted from the other replicas at entry %d", n.name, n.disk.applied))
 	}
+	n.notice(changes)
+}
+
+// notice passes on what the next entry has changed.
+func (n *node) notice(changes ledger.Changes) {
 	n.disk.applied++
-	for _, s := range n.streams {
-		if slices.Contains(changes.Workers, s.id) {
+	for _, id := range changes.Workers {
+		if s := n.streamOf(id); s != nil {
 			n.ringBy(&s.alarm, 0, s.order)
 		}
 	}
@@ -164,7 +193,7 @@ func (n *node) post(commands ...*ledgerpb.Command) {
 
 func (n *node) addHeartbeat(p *ledgerpb.Heartbeat) {
 	if p != nil {
-		n.heartbeats[p.Worker] = p
+		n.heartbeats = append(n.heartbeats, p)
 		n.ringBy(&n.relayAlarm, relayGap, n.relay)
 	}
 }
@@ -175,26 +204,19 @@ func (n *node) relay() {
 	defer n.ringBy(&n.relayAlarm, relayAtLeast, n.relay)
 	if !n.inTouch() {
 		if n.log.leader == nil && n.now-n.log.leaderlessAt > outOfTouchTimeout || n.now < n.cutUntil && n.now-n.cutAt > outOfTouchTimeout {
-			for len(n.streams) > 0 {
-				n.streams[0].dismiss()
+			for _, s := range n.open() {
+				s.dismiss()
 			}
 		}
 		return
 	}
 	if n.toldTerm != n.log.term {
-		for _, s := range n.streams {
-			if s.heartbeat != nil {
-				n.heartbeats[s.id] = s.heartbeat
-			}
+		for _, s := range n.open() {
+			n.addHeartbeat(s.heartbeat)
 		}
 	}
-	var heartbeats []*ledgerpb.Heartbeat
-	for _, id := range slices.Sorted(maps.Keys(n.heartbeats)) {
-		heartbeats = append(heartbeats, n.heartbeats[id])
-	}
-	clear(n.heartbeats)
-	leader := n.log.leader
-	n.toldTerm = n.log.term
+	heartbeats, leader := n.heartbeats, n.log.leader
+	n.heartbeats, n.toldTerm = nil, n.log.term
 	leader.later(n.upTo(n.weather.logLatency), func() {
 		if leader.scheduler == nil {
 			n.toldTerm = 0
@@ -221,10 +243,18 @@ func (n *node) plan() {
 	if n.scheduler == nil || n.proposing {
 		return
 	}
-	for _, job := range n.scheduler.Untimed() {
-		n.scheduler.Timed(job, time.Duration(job.Spec.Steps)*n.replays.stepTime)
+	untimed := n.scheduler.Untimed()
+	slices.SortFunc(untimed, func(a, b *ledgerpb.Job) int {
+		return cmp.Or(cmp.Compare(a.Batch, b.Batch), cmp.Compare(a.Index, b.Index))
+	})
+	for _, job := range untimed {
+		n.time(job)
 	}
-	plan := n.scheduler.Plan(n.disk.store, n.now-n.plannedAt, n.clock().UnixMilli())
+	store := n.disk.store
+	if n.sharesLedger() {
+		store = n.Store
+	}
+	plan := n.scheduler.Plan(store, n.now-n.plannedAt, n.clock().UnixMilli())
 	n.plannedAt = n.now
 	if len(plan) == 0 {
 		n.ringBy(&n.planAlarm, schedule.MaxTick, n.plan)

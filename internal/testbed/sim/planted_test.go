@@ -17,8 +17,8 @@ type plantedBug struct{ name, file, right, wrong string }
 var plantedBugs = []plantedBug{
 	{
 		"accept the dispute's winner", "ledger/rules.go",
-		"if len(vouchers) < 2 || len(ownersOf(vouchers)) < 2 ||",
-		"if len(vouchers) == 0 || len(ownersOf(vouchers)) < 2 && len(job.Disputes) == 0 ||",
+		"if l.checksLacking(job, vouchers) > 0 ||",
+		"if len(vouchers) == 0 || l.checksLacking(job, vouchers) > 0 && len(job.Disputes) == 0 ||",
 	},
 	{
 		"accept over an unrefuted attempt", "ledger/rules.go",
@@ -43,7 +43,7 @@ var plantedBugs = []plantedBug{
 	{
 		"blame on timeout", "ledger/dispute.go",
 		"t.reconsider(h.Job)\n\t\tt.fallSilent(h)",
-		"t.reconsider(h.Job)\n\t\tt.fallSilent(h)\n\t\tt.convict(t.Worker(h.Worker))",
+		"t.reconsider(h.Job)\n\t\tt.fallSilent(h)\n\t\tt.edit.Convict(t.Worker(h.Worker).Member)",
 	},
 	{
 		"free a trace early, on the node", "messaging/nodeside/orders.go",
@@ -96,21 +96,50 @@ var subtleBugs = []plantedBug{
 		"isFault(onRight) && !preceded", "isFault(onRight) && (preceded || true)",
 	},
 	{
-		"raise an alarm on the word of the new run", "ledger/recall.go",
-		"switch recheckers := t.recheckers(job); {", "switch recheckers := t.recheckers(job); {\ncase challenged(job):\nt.condemn(job, &pb.Alarm{})",
+		"raise an alarm on the word of the new run", "ledger/recheck.go",
+		"switch recheckers := t.recheckers(job); {", "switch recheckers := t.recheckers(job); {\ncase challenged(job):\nt.condemn(job, \"\")",
 	},
 	{
-		"let a spare vouch once the attempt that it covers is refuted", "ledger/spare.go",
-		"underWay(covered) || committed(covered)", "underWay(covered) || stands(job, covered)",
+		"accept two parties of which neither was drawn", "ledger/draw.go",
+		"if l.options(job).GetBothAtOnce() || slices.ContainsFunc(vouchers, trusted) {", "if true {",
+	},
+	{
+		"count a draw that was held before the root was logged", "ledger/draw.go",
+		"case checked == nil || len(vouchers) == 0 || differ(checked, vouchers[0]):",
+		"case checked == nil && len(vouchers) > 1 && slices.Contains(vouchers, checker):\nlacking--\ncase checked == nil || len(vouchers) == 0 || differ(checked, vouchers[0]):",
+	},
+	{
+		"count a draw that was held for another root", "ledger/draw.go",
+		"case checked == nil || len(vouchers) == 0 || differ(checked, vouchers[0]):",
+		"case checked != nil && len(vouchers) > 1 && differ(checked, vouchers[0]) && slices.Contains(vouchers, checker):\nlacking--\ncase checked == nil || len(vouchers) == 0 || differ(checked, vouchers[0]):",
+	},
+	{
+		"forget a draw that came to nothing", "ledger/draw.go",
+		"\t\t\tlacking++\n", "",
+	},
+	{
+		"let a party check itself", "ledger/draw.go",
+		"if checked != nil && l.Independent(checked.Party, p.Name) ||", "if checked != nil ||",
+	},
+	{
+		"ignore a root that comes after acceptance", "ledger/late.go",
+		"if job.Result.Root == nil ||", "if true ||",
 	},
 	{
 		"let a faked drift expose nobody", "ledger/dispute.go",
-		"isFault(ruling) || wouldPass(", "isFault(ruling) || false && wouldPass(",
+		"isFault(ruling) || referee.MayMiss(", "isFault(ruling) || false && referee.MayMiss(",
 	},
 }
 
 // The exhaustive search has one job, one leader and no messages, so it cannot find these.
 var beyondTheSearch = []string{"skip the fence on leaders", "free a trace early, on the node", "free a trace early, on the worker"}
+
+// The tests that plant the bugs are slow, so this one notices sooner when the code has moved on.
+func TestEveryBugCanStillBePlanted(t *testing.T) {
+	for _, bug := range slices.Concat(plantedBugs, subtleBugs) {
+		t.Run(bug.name, func(t *testing.T) { overlay(t, bug.file, bug.right, bug.wrong) })
+	}
+}
 
 func TestPlantedBugsAreFoundByTheExhaustiveSearch(t *testing.T) {
 	if os.Getenv("TWINSTEP_THOROUGH") != "1" {
@@ -122,6 +151,7 @@ func TestPlantedBugsAreFoundByTheExhaustiveSearch(t *testing.T) {
 			continue
 		}
 		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
 			var out []byte
 			for _, scope := range []string{"quick", "three"} {
 				out, _ = exec.Command("go", "test", "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-vet=off",
@@ -145,7 +175,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	findings := regexp.MustCompile(`(\d+ of \d+ seeds failed)(?s:.*?)(seed \d+: .*)`)
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			out, _ := exec.Command("go", "test", "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-run", "Night", ".").CombinedOutput()
+			out, _ := exec.Command("go", "test", "-overlay", overlay(t, bug.file, bug.right, bug.wrong), "-run", "NightOfFaults", ".").CombinedOutput()
 			found := findings.FindSubmatch(out)
 			if found == nil {
 				t.Fatalf("it was not caught:\n%s", out)

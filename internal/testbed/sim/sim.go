@@ -1,21 +1,29 @@
-// Package sim runs a whole cluster, its fleet and a night of faults in one
-// goroutine, from one seed.
+// Package sim runs a whole cluster and its fleet in one goroutine, in simulated time.
 //
-// The ledger, the referee, the scheduler, the conversations and the workers' agendas
-// are the real ones. What is simulated is what they leave to their callers:
-// time, the network, disks, and the log. The log is taken to keep Raft's
-// promise and no more. Entries have one order, but a proposal may be lost,
-// logged late, logged twice, or logged and reported lost, and a replica may be
-// any distance behind.
+// The ledger, the referee, the scheduler, the estimator of run times, the conversations
+// and the workers' planners are the real ones, and jobs are real runs of a toy program.
+// What is simulated is what they leave to their callers: time, the network, disks, cores
+// and the log. The log is taken to keep Raft's promise and no more. Entries have one
+// order, but a proposal may be lost, logged late, logged twice, or logged and reported
+// lost, and a replica may be any distance behind.
 //
-// Each seed draws its own fleet, and its own few kinds of fault, since faults
-// that all strike at once hide each other. The faults stop after a while, and
-// then every job must end. [Run] with the same seed does exactly the same again.
-// [Siege] draws nights of another kind, with attacks on the scheduler.
+// [Run] and [Siege] draw a small night from a seed, with every kind of fault. [New] begins
+// a night for a script to fill, which measures how well it is scheduled and what an
+// attacker gains:
+//
+//	n := sim.New(1)
+//	n.AddTrusted(8)
+//	server := n.Add(sim.Machine{Owner: "lab", Slots: 32})
+//	n.AddMany(40, sim.Machine{})
+//	n.Submit(sim.Batch{Name: "a", Jobs: 500, Run: 15 * time.Minute})
+//	n.After(time.Hour, server.Down)
+//	report, err := n.Finish(24 * time.Hour)
+//
+// Either way, the promises are checked at every entry of the log, and the same seed gives
+// exactly the same night. The attacks are those of package gang.
 package sim
 
 import (
-	"cmp"
 	"container/heap"
 	"fmt"
 	"io"
@@ -23,100 +31,169 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 )
 
-// grace is how long the jobs may take once the faults have stopped. It allows
-// for a few waits on a program that has never been timed.
-const grace = 30 * time.Minute
-
 var epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// A Tally counts what happened in a run, by name, to show what it exercised.
-type Tally map[string]int
+// Forever is longer than any night.
+const Forever = gang.Forever
 
-// Run simulates one night, and returns the first thing that went wrong. If
-// story is not nil, it tells what happens as it goes.
-func Run(seed uint64, story io.Writer) (Tally, error) {
-	return simulate(seed, story, (*world).populate)
-}
+// A Night is a cluster and its fleet.
+type Night struct {
+	// Rand is for the script. Nothing else draws from it, so two nights of one
+	// seed can have the same fleet whatever happens in them.
+	Rand *rand.Rand
+	// Fleet holds every worker but the trusted ones, in the order added.
+	Fleet []*Worker
+	// Store is that of [Night.Ledger].
+	Store ledgertest.Store
 
-func simulate(seed uint64, story io.Writer, populate func(*world)) (tally Tally, err error) {
-	w := &world{
-		rand: rand.New(rand.NewPCG(seed, 0)), story: story, tally: Tally{}, auditor: ledgertest.NewAuditor(),
-		grace: grace, maxEntries: maxEntries,
-	}
-	defer func() {
-		if cause := recover(); cause != nil {
-			w.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
-		}
-		tally, err = w.tally, w.err
-	}()
-	populate(w)
-	for w.err == nil && !w.over() {
-		e := heap.Pop(&w.events).(event)
-		w.now = e.at
-		e.do()
-		if w.now > w.weather.lasts+w.grace {
-			w.fail(fmt.Errorf("the night outlasted its faults: %v", w.auditor.Close(w.log.ledger, w.log.store)))
-		}
-	}
-	w.checkEnd()
-	return
-}
-
-type world struct {
 	rand   *rand.Rand
 	now    time.Duration
 	events events
 	queued uint64
 
-	weather weather
-	log     *log
-	nodes   []*node
-	workers []*worker
-	tests   []nodeside.Test
-
-	unsubmitted int // batches
-
-	// The night must end within these.
-	grace      time.Duration
-	maxEntries int
+	weather     weather
+	log         *log
+	nodes       []*node
+	named       map[string]*Worker
+	tests       []nodeside.Test
+	runTimes    map[string]time.Duration // at speed 1, by the digest of a job's input
+	executables map[string]bool          // by the same
+	batches     []*submitted
 
 	auditor *ledgertest.Auditor
 	story   io.Writer
 	tally   Tally
-	err     error
+	meter   meter
+	err     error // the first thing that went wrong
 }
 
-func (w *world) fail(err error) {
-	if w.err == nil && err != nil {
-		w.err = fmt.Errorf("at %v: %w", w.now, err)
+func newNight(seed uint64, story io.Writer) *Night {
+	n := &Night{
+		Rand: rand.New(rand.NewPCG(seed, 1)), rand: rand.New(rand.NewPCG(seed, 0)), Store: ledgertest.Store{},
+		named: map[string]*Worker{}, runTimes: map[string]time.Duration{}, executables: map[string]bool{},
+		auditor: ledgertest.NewAuditor(), story: story, tally: Tally{},
+	}
+	n.log = newLog(n)
+	return n
+}
+
+// New returns a cluster of one node, which leads. It has no workers yet, and only
+// the faults that the script brings about.
+func New(seed uint64) *Night {
+	n := newNight(seed, nil)
+	n.weather = weather{latency: 13 * time.Millisecond, logLatency: 5 * time.Millisecond}
+	n.addNode().start()
+	n.log.elect()
+	n.Pass(0)
+	return n
+}
+
+// Ledger returns the ledger as of the latest entry.
+func (n *Night) Ledger() *ledger.Ledger { return n.log.ledger }
+
+// Scheduler returns the leader's, or nil.
+func (n *Night) Scheduler() *schedule.Scheduler {
+	if n.log.leader == nil {
+		return nil
+	}
+	return n.log.leader.scheduler
+}
+
+// ChangeLeader ends the leader's term. Nothing is logged until another has been
+// elected, after gap, and that one knows only what the ledger says.
+func (n *Night) ChangeLeader(gap time.Duration) { n.log.depose(gap) }
+
+// Now returns the time since the night began.
+func (n *Night) Now() time.Duration { return n.now }
+
+// After has do called once d has passed.
+func (n *Night) After(d time.Duration, do func()) {
+	n.queued++
+	heap.Push(&n.events, event{n.now + max(d, 0), n.queued, do})
+}
+
+// Every has do called each time that d has passed.
+func (n *Night) Every(d time.Duration, do func()) {
+	n.After(d, func() {
+		do()
+		n.Every(d, do)
+	})
+}
+
+// Pass lets time pass.
+func (n *Night) Pass(d time.Duration) { n.Until(d, func() bool { return false }) }
+
+// Until lets time pass until done is true, and reports whether that happened
+// within the limit. Time stops for good once something has gone wrong.
+func (n *Night) Until(limit time.Duration, done func() bool) bool {
+	defer func() {
+		if cause := recover(); cause != nil {
+			n.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
+		}
+	}()
+	end := n.now + limit
+	for !done() {
+		if n.err != nil {
+			return false
+		}
+		if len(n.events) == 0 || n.events[0].at > end {
+			n.now = end
+			return false
+		}
+		e := heap.Pop(&n.events).(event)
+		n.now = e.at
+		e.do()
+	}
+	return true
+}
+
+// Finish lets time pass until the batches submitted so far are whole. It is an
+// error if that takes longer than limit, or if a promise was broken. The report
+// is filled in either way.
+func (n *Night) Finish(limit time.Duration) (Report, error) {
+	if !n.Until(limit, func() bool { return n.meter.openBatches == 0 }) && n.err == nil {
+		open := n.Ledger().OpenJobs()
+		n.fail(fmt.Errorf("%d jobs are still open", len(open)))
+		for _, id := range open[:min(1, len(open))] {
+			n.err = fmt.Errorf("%w, such as %s", n.err, ledgertest.Describe(n.Ledger().Job(id)))
+		}
+	}
+	return n.Report(), n.err
+}
+
+func (n *Night) fail(err error) {
+	if n.err == nil && err != nil {
+		n.err = fmt.Errorf("at %v: %w", n.now, err)
 	}
 }
 
-func (w *world) tell(format string, args ...any) {
-	if w.story != nil {
-		fmt.Fprintf(w.story, "%9.3f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+func (n *Night) tell(format string, args ...any) {
+	if n.story != nil {
+		fmt.Fprintf(n.story, "%9.3f %s\n", n.now.Seconds(), fmt.Sprintf(format, args...))
 	}
 }
 
-func (w *world) chance(p float64) bool { return w.rand.Float64() < p }
+func (n *Night) chance(p float64) bool { return p > 0 && n.rand.Float64() < p }
 
 // upTo returns a random time below d.
-func (w *world) upTo(d time.Duration) time.Duration { return time.Duration(w.rand.Int64N(int64(d))) }
+func (n *Night) upTo(d time.Duration) time.Duration { return time.Duration(n.rand.Int64N(int64(d))) }
 
-func pick[T any](w *world, items ...T) T { return items[w.rand.IntN(len(items))] }
+func (n *Night) below(limit int) int { return n.rand.IntN(limit) }
 
-func (w *world) after(d time.Duration, do func()) {
-	w.queued++
-	heap.Push(&w.events, event{w.now + max(d, 0), w.queued, do})
+func pick[T any](from interface{ below(int) int }, items ...T) T {
+	return items[from.below(len(items))]
 }
 
 // A process is something that can be paused and killed.
 type process struct {
-	*world
+	*Night
 	name        string
 	up          bool
 	life        int
@@ -124,11 +201,19 @@ type process struct {
 	skew        time.Duration // of its clock
 }
 
+func (n *Night) newProcess(name string) process {
+	p := process{Night: n, name: name}
+	if n.weather.skew > 0 {
+		p.skew = n.upTo(2*n.weather.skew) - n.weather.skew
+	}
+	return p
+}
+
 // later runs do after d, or when a pause ends. It never does if the process
 // dies first.
 func (p *process) later(d time.Duration, do func()) {
 	life := p.life
-	p.after(d, func() {
+	p.After(d, func() {
 		switch {
 		case !p.up || p.life != life:
 		case p.now < p.pausedUntil:
@@ -178,7 +263,7 @@ type events []event
 func (h events) Len() int      { return len(h) }
 func (h events) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
 func (h events) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(h[i].at, h[j].at), cmp.Compare(h[i].seq, h[j].seq)) < 0
+	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].seq < h[j].seq
 }
 func (h *events) Push(e any) { *h = append(*h, e.(event)) }
 func (h *events) Pop() any {

@@ -19,7 +19,9 @@ var (
 	sieges = flag.Uint64("sieges", 30, "how many seeds to run as sieges")
 )
 
-func TestThePromisesHoldThroughANightOfFaults(t *testing.T) { runSeeds(t, "Night", Run, *seeds) }
+func TestThePromisesHoldThroughANightOfFaults(t *testing.T) {
+	runSeeds(t, "NightOfFaults", Run, *seeds)
+}
 
 func TestThePromisesHoldThroughASiege(t *testing.T) { runSeeds(t, "Siege", Siege, *sieges) }
 
@@ -55,6 +57,10 @@ func runSeeds(t *testing.T, name string, run func(uint64, io.Writer) (Tally, err
 	group.Wait()
 	for _, name := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%10d %s", total[name], name)
+	}
+	// The operator could rescue a scheduler that gets stuck. About one night in fifty needs that by design.
+	if helped := total[adviceFollowed] + total[hostileWithdrawn]; uint64(helped) > 3+count/20 {
+		t.Errorf("%d of %d nights ended only with the operator's help", helped, count)
 	}
 	if len(failures) == 0 {
 		return

@@ -2,14 +2,10 @@ package sim
 
 import (
 	"bytes"
-	"context"
 	"crypto/ed25519"
-	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
-	"github.com/twinstep/twinstep/internal/protocol/referee"
-	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -20,7 +16,7 @@ const quietFor = 30 * time.Second
 // A stream joins a worker to its conversation on a node. It is worse than the real
 // thing: messages on it can be repeated, and overtake each other.
 type stream struct {
-	worker *worker
+	worker *Worker
 	id     uint32
 	key    ed25519.PublicKey
 
@@ -32,23 +28,33 @@ type stream struct {
 }
 
 // attend opens a stream for a worker, unless the node does not know its key.
-func (n *node) attend(w *worker) *stream {
+func (n *node) attend(w *Worker) *stream {
 	key := w.disk.key.Public().(ed25519.PublicKey)
-	record := n.ledger.WorkerNamed(w.owner, w.name)
+	record := n.ledger.WorkerNamed(w.Owner, w.name)
 	if record == nil || !bytes.Equal(record.Key, key) {
 		return nil
 	}
-	if i := slices.IndexFunc(n.streams, func(s *stream) bool { return s.worker == w }); i >= 0 {
-		n.streams[i].dismiss()
+	if old := n.streamOf(record.Id); old != nil {
+		old.dismiss()
 	}
 	s := &stream{worker: w, id: record.Id, key: key, node: n, conversation: nodeside.New(record.Id, key), heardAt: n.now}
-	n.streams = append(n.streams, s)
+	for len(n.streams) <= int(s.id) {
+		n.streams = append(n.streams, nil)
+	}
+	n.streams[s.id] = s
 	return s
+}
+
+func (n *node) streamOf(worker uint32) *stream {
+	if int(worker) >= len(n.streams) {
+		return nil
+	}
+	return n.streams[worker]
 }
 
 // carry delivers a message to one end: never, once, or twice.
 func (s *stream) carry(to *process, deliver func()) {
-	w, weather := s.worker, s.worker.weather
+	w, weather := s.worker, &s.worker.weather
 	switch {
 	case w.home != nil:
 		to.later(0, deliver)
@@ -73,10 +79,10 @@ func (s *stream) hear(r *pb.Report) {
 	if n == nil {
 		return
 	}
-	s.heardAt = n.now
+	s.heardAt, s.conversation.CommitGap = n.now, n.log.commitGap()
 	commands, answers := s.conversation.Check(s.conversation.Hear(n.ledger, r, n.clock()))
 	n.post(commands...)
-	s.heartbeat = s.conversation.Heartbeat(false)
+	s.heartbeat = s.conversation.Heartbeat(n.now < s.worker.uplinkFreeAt)
 	n.addHeartbeat(s.heartbeat)
 	for _, a := range answers {
 		n.later(n.upTo(n.weather.logLatency), func() { s.examine(a) })
@@ -88,14 +94,13 @@ func (s *stream) examine(a nodeside.Answer) {
 	if s.node == nil {
 		return
 	}
-	finding, _, err := referee.Examine(context.Background(), ledgertest.Toy{}, referee.Case{
-		Job: ledgertest.JobOf(a.Task), Ask: a.Ask, Answer: a.Answer,
-	})
+	n := s.node
+	finding, cost, err := n.examine(a.Task, a.Ask, a.Answer, s.worker.Speed)
 	if err != nil {
 		s.conversation.Dropped(a)
 		return
 	}
-	s.node.post(a.Found(finding))
+	n.later(n.queueCheck(cost.referee), func() { n.post(a.Found(finding)) })
 }
 
 func (s *stream) order() {
@@ -111,7 +116,7 @@ func (s *stream) order() {
 	if orders != nil {
 		s.carry(&w.process, func() {
 			if w.stream == s {
-				w.planner.Ordered(w.clock(), orders)
+				w.planner.Ordered(w.clock(), w.host.Hear(orders))
 				w.act()
 			}
 		})
@@ -126,7 +131,7 @@ func (s *stream) order() {
 // dismiss closes the node's end.
 func (s *stream) dismiss() {
 	if n := s.node; n != nil {
-		n.streams = slices.DeleteFunc(n.streams, func(other *stream) bool { return other == s })
+		n.streams[s.id] = nil
 		n.addHeartbeat(&ledgerpb.Heartbeat{Worker: s.id, Gone: true})
 		s.node = nil
 		s.hangUpOnWorker()

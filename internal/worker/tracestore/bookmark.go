@@ -3,7 +3,6 @@ package tracestore
 import (
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"os"
 	"runtime"
 
@@ -55,7 +54,7 @@ func (t *File) writeBookmark(task *pb.Task, p *pb.Progress) error {
 	t.saved = true
 	label, err := proto.Marshal(task)
 	if err == nil {
-		_, err = f.Write(append(binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(label)), label...))
+		_, err = f.Write(append(binary.LittleEndian.AppendUint32(data, checksum(label)), label...))
 	}
 	return errors.Join(err, f.Sync(), f.Close(), syncDir(t.traceStore.dir))
 }
@@ -71,7 +70,7 @@ func (s *Store) readUnfinished(name uint64) (*Trace, error) {
 		return nil, err
 	}
 	if len(data) <= bookmarkHeadBytes || info.Size() < headBytes ||
-		binary.LittleEndian.Uint32(data[16:]) != crc32.ChecksumIEEE(data[bookmarkHeadBytes:]) {
+		binary.LittleEndian.Uint32(data[16:]) != checksum(data[bookmarkHeadBytes:]) {
 		return nil, errTorn
 	}
 	t := &Trace{

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -76,8 +77,14 @@ func (t *File) syncIfSaved() {
 	}
 }
 
-func checksum(head, label []byte) uint32 {
-	return crc32.Update(crc32.ChecksumIEEE(head[:headBytes-crc32.Size]), crc32.IEEETable, label)
+// checksum also covers the commitment's version, so no other version takes a trace for its
+// own. It would resume or defend the trace by other rules, and its worker would be blamed.
+func checksum(parts ...[]byte) uint32 {
+	sum := crc32.ChecksumIEEE([]byte(format.Commitment.Version))
+	for _, part := range parts {
+		sum = crc32.Update(sum, crc32.IEEETable, part)
+	}
+	return sum
 }
 
 // read returns the trace that starts at offset, and where its label ends.
@@ -106,7 +113,7 @@ func read(path string, offset int64) (_ *Trace, end int64, _ error) {
 	if _, err := f.ReadAt(label, labelAt); err != nil {
 		return nil, 0, err
 	}
-	if binary.LittleEndian.Uint32(head[20:]) != checksum(head, label) {
+	if binary.LittleEndian.Uint32(head[20:]) != checksum(head[:20], label) {
 		return nil, 0, errTorn
 	}
 	t := &Trace{Task: new(pb.Task), Commitment: new(pb.Commitment), file: file{sizeBytes: info.Size()}, traceFileBytes: int64(traceFileBytes)}

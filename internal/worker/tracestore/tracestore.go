@@ -34,6 +34,8 @@ type Store struct {
 	// Frugal, if set before the first run, has files deleted as they are freed.
 	// A file that is written over stays as large as the largest trace it has held.
 	Frugal bool
+	// Unreadable counts the files that [Open] deleted.
+	Unreadable int
 
 	packing sync.Mutex // held while a pack is written to
 
@@ -106,6 +108,7 @@ func Open(dir string) (*Store, []*Trace) {
 	}
 	for _, entry := range entries {
 		if !wanted[entry.Name()] {
+			s.Unreadable++
 			os.RemoveAll(filepath.Join(dir, entry.Name()))
 		}
 	}

@@ -3,8 +3,9 @@
 //
 // The state is padded with 1 to 128 zeros, and cut into stripes of eight 16-byte
 // blocks. Each of eight lanes starts at zero, and takes one round of AES for each
-// stripe, with its block as the round key. The lanes are then folded into one, with
-// two rounds for each and three at the end. twinstep.c computes the same function.
+// stripe, with its block as the round key. The lanes are then folded in pairs until one
+// is left, with two rounds for each pair and three at the end. A processor works on the pairs
+// side by side, which it could not do with a chain. twinstep.c computes the same function.
 package fingerprint
 
 import (
@@ -37,10 +38,12 @@ func inSoftware(stripes []byte, last *[StripeBytes]byte) uint64 {
 			lanes[i] = round(lanes[i], block{le.Uint32(data), le.Uint32(data[4:]), le.Uint32(data[8:]), le.Uint32(data[12:])})
 		}
 	}
-	all := lanes[0]
-	for _, lane := range lanes[1:] {
-		all = round(round(all, block{}), lane)
+	for gap := 1; gap < len(lanes); gap *= 2 {
+		for i := 0; i < len(lanes); i += 2 * gap {
+			lanes[i] = round(round(lanes[i], block{}), lanes[i+gap])
+		}
 	}
+	all := lanes[0]
 	for range 3 {
 		all = round(all, block{})
 	}

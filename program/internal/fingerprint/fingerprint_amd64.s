@@ -10,7 +10,7 @@
 	MOVOU 96(from), X8; AESENC X8, X6; \
 	MOVOU 112(from), X8; AESENC X8, X7
 
-#define FOLD(lane) AESENC X8, X0; AESENC lane, X0
+#define FOLD(into, lane) AESENC X8, into; AESENC lane, into
 
 // func withAES(stripes []byte, last *[128]byte) uint64
 TEXT ·withAES(SB), NOSPLIT, $0-40
@@ -39,14 +39,14 @@ test:
 	ABSORB(DI)
 
 	PXOR X8, X8
-	FOLD(X1)
-	FOLD(X2)
-	FOLD(X3)
-	FOLD(X4)
-	FOLD(X5)
-	FOLD(X6)
-	FOLD(X7)
-	FOLD(X8)
+	FOLD(X0, X1)
+	FOLD(X2, X3)
+	FOLD(X4, X5)
+	FOLD(X6, X7)
+	FOLD(X0, X2)
+	FOLD(X4, X6)
+	FOLD(X0, X4)
+	FOLD(X0, X8)
 	AESENC X8, X0
 	MOVQ X0, ret+32(FP)
 	RET

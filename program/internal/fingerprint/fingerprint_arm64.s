@@ -9,7 +9,7 @@
 	ROUND(V0, V16); ROUND(V1, V17); ROUND(V2, V18); ROUND(V3, V19); \
 	ROUND(V4, V20); ROUND(V5, V21); ROUND(V6, V22); ROUND(V7, V23)
 
-#define FOLD(lane) ROUND(V0, V31); ROUND(V0, lane)
+#define FOLD(into, lane) ROUND(into, V31); ROUND(into, lane)
 
 // func withAES(stripes []byte, last *[128]byte) uint64
 TEXT ·withAES(SB), NOSPLIT, $0-40
@@ -34,14 +34,14 @@ stripe:
 
 end:
 	ABSORB(R2)
-	FOLD(V1)
-	FOLD(V2)
-	FOLD(V3)
-	FOLD(V4)
-	FOLD(V5)
-	FOLD(V6)
-	FOLD(V7)
-	FOLD(V31)
+	FOLD(V0, V1)
+	FOLD(V2, V3)
+	FOLD(V4, V5)
+	FOLD(V6, V7)
+	FOLD(V0, V2)
+	FOLD(V4, V6)
+	FOLD(V0, V4)
+	FOLD(V0, V31)
 	ROUND(V0, V31)
 	VMOV V0.D[0], R0
 	MOVD R0, ret+32(FP)

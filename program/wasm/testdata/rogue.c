@@ -65,8 +65,8 @@ int twinstep_step(void *state, void *sums) {
 	if (is("exit"))
 		fputs("no more ice\n", stderr), exit(7);
 #ifndef __wasm__
-	if (is("rdrand"))
-		__asm__ volatile("rdrand %0" : "=r"(s->count));
+	if (is("rdrand")) /* hidden in the operand of another instruction, where the jail does not see it */
+		__asm__ volatile(".byte 0xeb, 1, 0xb8; rdrand %%rax" : "=a"(s->count));
 	if (is("murder") && kill(getppid(), SIGKILL) < 0)
 		perror("kill"), exit(1);
 	if (is("files") && !fopen("/etc/passwd", "r"))

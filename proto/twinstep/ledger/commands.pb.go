@@ -96,27 +96,36 @@ type Command struct {
 	//
 	//	*Command_Stage
 	//	*Command_Stop
+	//	*Command_Pause
 	//	*Command_AddToken
 	//	*Command_RevokeTokens
 	//	*Command_TakeAction
 	//	*Command_SetOwner
+	//	*Command_SetInvited
 	//	*Command_Drop
+	//	*Command_Pin
+	//	*Command_Audit
 	//	*Command_AddProgram
 	//	*Command_Remove
 	//	*Command_Enrol
+	//	*Command_Volunteer
 	//	*Command_Arrive
 	//	*Command_Tested
 	//	*Command_Commit
 	//	*Command_Fail
 	//	*Command_Answered
+	//	*Command_SetLost
 	//	*Command_Grant
 	//	*Command_Revoke
 	//	*Command_Silence
 	//	*Command_Discard
 	//	*Command_Age
 	//	*Command_Bypass
-	//	*Command_Rate
 	//	*Command_Fade
+	//	*Command_Tick
+	//	*Command_HoldDraws
+	//	*Command_Miss
+	//	*Command_Lapse
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -184,6 +193,15 @@ func (x *Command) GetStop() *Stop {
 	return nil
 }
 
+func (x *Command) GetPause() *Pause {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Pause); ok {
+			return x.Pause
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAddToken() *v1.Token {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_AddToken); ok {
@@ -220,10 +238,37 @@ func (x *Command) GetSetOwner() *SetOwner {
 	return nil
 }
 
+func (x *Command) GetSetInvited() *SetInvited {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetInvited); ok {
+			return x.SetInvited
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDrop() *Drop {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Drop); ok {
 			return x.Drop
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetPin() *Pin {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Pin); ok {
+			return x.Pin
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAudit() *Audit {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Audit); ok {
+			return x.Audit
 		}
 	}
 	return nil
@@ -251,6 +296,15 @@ func (x *Command) GetEnrol() *Enrol {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Enrol); ok {
 			return x.Enrol
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetVolunteer() *Volunteer {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Volunteer); ok {
+			return x.Volunteer
 		}
 	}
 	return nil
@@ -296,6 +350,15 @@ func (x *Command) GetAnswered() *Answered {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Answered); ok {
 			return x.Answered
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetSetLost() *SetLost {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetLost); ok {
+			return x.SetLost
 		}
 	}
 	return nil
@@ -355,19 +418,46 @@ func (x *Command) GetBypass() *Bypass {
 	return nil
 }
 
-func (x *Command) GetRate() *Rate {
+func (x *Command) GetFade() *Fade {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_Rate); ok {
-			return x.Rate
+		if x, ok := x.Kind.(*Command_Fade); ok {
+			return x.Fade
 		}
 	}
 	return nil
 }
 
-func (x *Command) GetFade() *Fade {
+func (x *Command) GetTick() *Tick {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_Fade); ok {
-			return x.Fade
+		if x, ok := x.Kind.(*Command_Tick); ok {
+			return x.Tick
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetHoldDraws() *HoldDraws {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_HoldDraws); ok {
+			return x.HoldDraws
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetMiss() *Miss {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Miss); ok {
+			return x.Miss
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetLapse() *Lapse {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Lapse); ok {
+			return x.Lapse
 		}
 	}
 	return nil
@@ -386,6 +476,10 @@ type Command_Stop struct {
 	Stop *Stop `protobuf:"bytes,2,opt,name=stop,proto3,oneof"`
 }
 
+type Command_Pause struct {
+	Pause *Pause `protobuf:"bytes,140,opt,name=pause,proto3,oneof"`
+}
+
 type Command_AddToken struct {
 	AddToken *v1.Token `protobuf:"bytes,3,opt,name=add_token,json=addToken,proto3,oneof"`
 }
@@ -402,8 +496,20 @@ type Command_SetOwner struct {
 	SetOwner *SetOwner `protobuf:"bytes,6,opt,name=set_owner,json=setOwner,proto3,oneof"`
 }
 
+type Command_SetInvited struct {
+	SetInvited *SetInvited `protobuf:"bytes,130,opt,name=set_invited,json=setInvited,proto3,oneof"`
+}
+
 type Command_Drop struct {
 	Drop *Drop `protobuf:"bytes,9,opt,name=drop,proto3,oneof"`
+}
+
+type Command_Pin struct {
+	Pin *Pin `protobuf:"bytes,120,opt,name=pin,proto3,oneof"`
+}
+
+type Command_Audit struct {
+	Audit *Audit `protobuf:"bytes,110,opt,name=audit,proto3,oneof"`
 }
 
 type Command_AddProgram struct {
@@ -418,6 +524,10 @@ type Command_Remove struct {
 type Command_Enrol struct {
 	// From a node, on a worker's word that it has checked.
 	Enrol *Enrol `protobuf:"bytes,10,opt,name=enrol,proto3,oneof"`
+}
+
+type Command_Volunteer struct {
+	Volunteer *Volunteer `protobuf:"bytes,131,opt,name=volunteer,proto3,oneof"`
 }
 
 type Command_Arrive struct {
@@ -438,6 +548,11 @@ type Command_Fail struct {
 
 type Command_Answered struct {
 	Answered *Answered `protobuf:"bytes,14,opt,name=answered,proto3,oneof"`
+}
+
+type Command_SetLost struct {
+	// From a node, about its own storage.
+	SetLost *SetLost `protobuf:"bytes,111,opt,name=set_lost,json=setLost,proto3,oneof"`
 }
 
 type Command_Grant struct {
@@ -465,17 +580,31 @@ type Command_Bypass struct {
 	Bypass *Bypass `protobuf:"bytes,25,opt,name=bypass,proto3,oneof"`
 }
 
-type Command_Rate struct {
-	Rate *Rate `protobuf:"bytes,50,opt,name=rate,proto3,oneof"`
-}
-
 type Command_Fade struct {
 	Fade *Fade `protobuf:"bytes,51,opt,name=fade,proto3,oneof"`
+}
+
+type Command_Tick struct {
+	Tick *Tick `protobuf:"bytes,100,opt,name=tick,proto3,oneof"`
+}
+
+type Command_HoldDraws struct {
+	HoldDraws *HoldDraws `protobuf:"bytes,101,opt,name=hold_draws,json=holdDraws,proto3,oneof"`
+}
+
+type Command_Miss struct {
+	Miss *Miss `protobuf:"bytes,102,opt,name=miss,proto3,oneof"`
+}
+
+type Command_Lapse struct {
+	Lapse *Lapse `protobuf:"bytes,103,opt,name=lapse,proto3,oneof"`
 }
 
 func (*Command_Stage) isCommand_Kind() {}
 
 func (*Command_Stop) isCommand_Kind() {}
+
+func (*Command_Pause) isCommand_Kind() {}
 
 func (*Command_AddToken) isCommand_Kind() {}
 
@@ -485,13 +614,21 @@ func (*Command_TakeAction) isCommand_Kind() {}
 
 func (*Command_SetOwner) isCommand_Kind() {}
 
+func (*Command_SetInvited) isCommand_Kind() {}
+
 func (*Command_Drop) isCommand_Kind() {}
+
+func (*Command_Pin) isCommand_Kind() {}
+
+func (*Command_Audit) isCommand_Kind() {}
 
 func (*Command_AddProgram) isCommand_Kind() {}
 
 func (*Command_Remove) isCommand_Kind() {}
 
 func (*Command_Enrol) isCommand_Kind() {}
+
+func (*Command_Volunteer) isCommand_Kind() {}
 
 func (*Command_Arrive) isCommand_Kind() {}
 
@@ -502,6 +639,8 @@ func (*Command_Commit) isCommand_Kind() {}
 func (*Command_Fail) isCommand_Kind() {}
 
 func (*Command_Answered) isCommand_Kind() {}
+
+func (*Command_SetLost) isCommand_Kind() {}
 
 func (*Command_Grant) isCommand_Kind() {}
 
@@ -515,9 +654,15 @@ func (*Command_Age) isCommand_Kind() {}
 
 func (*Command_Bypass) isCommand_Kind() {}
 
-func (*Command_Rate) isCommand_Kind() {}
-
 func (*Command_Fade) isCommand_Kind() {}
+
+func (*Command_Tick) isCommand_Kind() {}
+
+func (*Command_HoldDraws) isCommand_Kind() {}
+
+func (*Command_Miss) isCommand_Kind() {}
+
+func (*Command_Lapse) isCommand_Kind() {}
 
 // Stage adds a run of jobs to a batch. The last run brings the batch into being.
 type Stage struct {
@@ -585,7 +730,6 @@ type StagedJob struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Spec          *v1.Spec               `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
-	Audited       *Audited               `protobuf:"bytes,3,opt,name=audited,proto3" json:"audited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,19 +778,12 @@ func (x *StagedJob) GetSpec() *v1.Spec {
 	return nil
 }
 
-func (x *StagedJob) GetAudited() *Audited {
-	if x != nil {
-		return x.Audited
-	}
-	return nil
-}
-
 // Stop ends a batch's remaining jobs as unresolved.
 type Stop struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Batch  uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	// It gives up the batch's open recalls too.
+	// It gives up the batch's open and blocked recalls too.
 	Recalls       bool `protobuf:"varint,60,opt,name=recalls,proto3" json:"recalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -703,6 +840,59 @@ func (x *Stop) GetRecalls() bool {
 	return false
 }
 
+// Pause keeps a batch from starting more jobs. With no reason, it resumes the batch.
+type Pause struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pause) Reset() {
+	*x = Pause{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pause) ProtoMessage() {}
+
+func (x *Pause) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pause.ProtoReflect.Descriptor instead.
+func (*Pause) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Pause) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Pause) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Drop gives up the outputs of a batch that has closed. Each one lets go of the
 // blobs of some more jobs, and the leader repeats it until there are none left.
 type Drop struct {
@@ -714,7 +904,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +916,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +929,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Drop) GetBatch() uint32 {
@@ -747,6 +937,175 @@ func (x *Drop) GetBatch() uint32 {
 		return x.Batch
 	}
 	return 0
+}
+
+// Pin keeps the nodes from deleting blobs while a backup is being written.
+type Pin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that writes the backup, and a number that it drew at random.
+	Node   uint32 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
+	Backup uint64 `protobuf:"varint,1,opt,name=backup,proto3" json:"backup,omitempty"`
+	// How long the pin lasts from now. Zero ends it.
+	ForMs         int64 `protobuf:"varint,2,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pin) Reset() {
+	*x = Pin{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pin) ProtoMessage() {}
+
+func (x *Pin) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pin.ProtoReflect.Descriptor instead.
+func (*Pin) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Pin) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Pin) GetBackup() uint64 {
+	if x != nil {
+		return x.Backup
+	}
+	return 0
+}
+
+func (x *Pin) GetForMs() int64 {
+	if x != nil {
+		return x.ForMs
+	}
+	return 0
+}
+
+// Audit has accepted jobs of one batch replayed on trusted workers.
+type Audit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Jobs          []uint32               `protobuf:"varint,2,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Audit) Reset() {
+	*x = Audit{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Audit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Audit) ProtoMessage() {}
+
+func (x *Audit) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Audit.ProtoReflect.Descriptor instead.
+func (*Audit) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Audit) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Audit) GetJobs() []uint32 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+// SetLost says that no node has a sound copy of a blob, or that it is durable again.
+type SetLost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Lost          bool                   `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLost) Reset() {
+	*x = SetLost{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLost) ProtoMessage() {}
+
+func (x *SetLost) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLost.ProtoReflect.Descriptor instead.
+func (*SetLost) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SetLost) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *SetLost) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
 }
 
 // Age records how long a batch has run, for the next leader to count on from.
@@ -760,7 +1119,7 @@ type Age struct {
 
 func (x *Age) Reset() {
 	*x = Age{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +1131,7 @@ func (x *Age) String() string {
 func (*Age) ProtoMessage() {}
 
 func (x *Age) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +1144,7 @@ func (x *Age) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Age.ProtoReflect.Descriptor instead.
 func (*Age) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Age) GetBatch() uint32 {
@@ -812,7 +1171,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1183,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1196,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Discard) GetBatch() uint32 {
@@ -849,16 +1208,18 @@ func (x *Discard) GetBatch() uint32 {
 
 // RevokeTokens names one token by its id, or all the join tokens of an owner.
 type RevokeTokens struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Owner string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The token is an invitation, and only expires.
+	KeepVolunteers bool `protobuf:"varint,130,opt,name=keep_volunteers,json=keepVolunteers,proto3" json:"keep_volunteers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1231,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1244,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RevokeTokens) GetId() string {
@@ -900,6 +1261,13 @@ func (x *RevokeTokens) GetOwner() string {
 	return ""
 }
 
+func (x *RevokeTokens) GetKeepVolunteers() bool {
+	if x != nil {
+		return x.KeepVolunteers
+	}
+	return false
+}
+
 type TakeAction struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Worker uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -914,7 +1282,7 @@ type TakeAction struct {
 
 func (x *TakeAction) Reset() {
 	*x = TakeAction{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1294,7 @@ func (x *TakeAction) String() string {
 func (*TakeAction) ProtoMessage() {}
 
 func (x *TakeAction) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1307,7 @@ func (x *TakeAction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeAction.ProtoReflect.Descriptor instead.
 func (*TakeAction) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TakeAction) GetWorker() uint32 {
@@ -970,21 +1338,23 @@ func (x *TakeAction) GetKey() []byte {
 	return nil
 }
 
-// SetOwner changes the fields that are set.
+// SetOwner changes the fields that are set. With a party, it registers an owner that is new.
 type SetOwner struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Suspended  *bool                  `protobuf:"varint,2,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
 	MaxWorkers *uint32                `protobuf:"varint,3,opt,name=max_workers,json=maxWorkers,proto3,oneof" json:"max_workers,omitempty"`
-	// How many slots the operator declares it to have.
-	Slots         *uint32 `protobuf:"varint,4,opt,name=slots,proto3,oneof" json:"slots,omitempty"`
+	// How many slots the operator declares it to have. Zero withdraws it.
+	Slots *uint32 `protobuf:"varint,4,opt,name=slots,proto3,oneof" json:"slots,omitempty"`
+	// The party to move it to, which may be new.
+	Party         *string `protobuf:"bytes,130,opt,name=party,proto3,oneof" json:"party,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetOwner) Reset() {
 	*x = SetOwner{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1366,7 @@ func (x *SetOwner) String() string {
 func (*SetOwner) ProtoMessage() {}
 
 func (x *SetOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1379,7 @@ func (x *SetOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwner.ProtoReflect.Descriptor instead.
 func (*SetOwner) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetOwner) GetName() string {
@@ -1040,6 +1410,66 @@ func (x *SetOwner) GetSlots() uint32 {
 	return 0
 }
 
+func (x *SetOwner) GetParty() string {
+	if x != nil && x.Party != nil {
+		return *x.Party
+	}
+	return ""
+}
+
+// SetInvited declares the size of an invited party, which may be new.
+type SetInvited struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Party         string                 `protobuf:"bytes,1,opt,name=party,proto3" json:"party,omitempty"`
+	Slots         uint32                 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetInvited) Reset() {
+	*x = SetInvited{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetInvited) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetInvited) ProtoMessage() {}
+
+func (x *SetInvited) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetInvited.ProtoReflect.Descriptor instead.
+func (*SetInvited) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SetInvited) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *SetInvited) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
 type Enrol struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -1054,7 +1484,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1496,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1509,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Enrol) GetOwner() string {
@@ -1117,6 +1547,61 @@ func (x *Enrol) GetPlatforms() []string {
 	return nil
 }
 
+// Volunteer exchanges an invitation for a join token.
+type Volunteer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The invitation's id.
+	Invitation string `protobuf:"bytes,1,opt,name=invitation,proto3" json:"invitation,omitempty"`
+	// Of the join token.
+	SecretDigest  []byte `protobuf:"bytes,2,opt,name=secret_digest,json=secretDigest,proto3" json:"secret_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Volunteer) Reset() {
+	*x = Volunteer{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Volunteer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Volunteer) ProtoMessage() {}
+
+func (x *Volunteer) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Volunteer.ProtoReflect.Descriptor instead.
+func (*Volunteer) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Volunteer) GetInvitation() string {
+	if x != nil {
+		return x.Invitation
+	}
+	return ""
+}
+
+func (x *Volunteer) GetSecretDigest() []byte {
+	if x != nil {
+		return x.SecretDigest
+	}
+	return nil
+}
+
 // Arrive records that a worker has connected with another version, or after its removal.
 type Arrive struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1128,7 +1613,7 @@ type Arrive struct {
 
 func (x *Arrive) Reset() {
 	*x = Arrive{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1625,7 @@ func (x *Arrive) String() string {
 func (*Arrive) ProtoMessage() {}
 
 func (x *Arrive) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1638,7 @@ func (x *Arrive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrive.ProtoReflect.Descriptor instead.
 func (*Arrive) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Arrive) GetWorker() uint32 {
@@ -1180,7 +1665,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1677,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1690,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Remove) GetWorkers() []uint32 {
@@ -1229,7 +1714,7 @@ type Tested struct {
 
 func (x *Tested) Reset() {
 	*x = Tested{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1726,7 @@ func (x *Tested) String() string {
 func (*Tested) ProtoMessage() {}
 
 func (x *Tested) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1739,7 @@ func (x *Tested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tested.ProtoReflect.Descriptor instead.
 func (*Tested) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Tested) GetWorker() uint32 {
@@ -1295,13 +1780,14 @@ type Commit struct {
 	// The worker's signature and the key that it was checked with, for the job's receipt.
 	Signature     []byte `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"`
 	Key           []byte `protobuf:"bytes,12,opt,name=key,proto3" json:"key,omitempty"`
+	Failure       string `protobuf:"bytes,140,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1799,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1812,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Commit) GetAttempt() uint64 {
@@ -1371,6 +1857,13 @@ func (x *Commit) GetKey() []byte {
 	return nil
 }
 
+func (x *Commit) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 type Fail struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -1382,7 +1875,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1887,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1900,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Fail) GetAttempt() uint64 {
@@ -1442,7 +1935,7 @@ type Answered struct {
 
 func (x *Answered) Reset() {
 	*x = Answered{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1947,7 @@ func (x *Answered) String() string {
 func (*Answered) ProtoMessage() {}
 
 func (x *Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1960,7 @@ func (x *Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answered.ProtoReflect.Descriptor instead.
 func (*Answered) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Answered) GetAttempt() uint64 {
@@ -1502,16 +1995,15 @@ type Grant struct {
 	Urgent bool   `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// The build that the worker is to run. Empty for a built-in program.
 	Platform string `protobuf:"bytes,30,opt,name=platform,proto3" json:"platform,omitempty"`
-	// For a spare: the attempt that it covers.
-	Covers        uint64 `protobuf:"varint,6,opt,name=covers,proto3" json:"covers,omitempty"`
-	ExpectedMs    int64  `protobuf:"varint,7,opt,name=expected_ms,json=expectedMs,proto3" json:"expected_ms,omitempty"`
+	// As in Attempt.
+	AllowedMs     int64 `protobuf:"varint,100,opt,name=allowed_ms,json=allowedMs,proto3" json:"allowed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +2015,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +2028,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Grant) GetBatch() uint32 {
@@ -1581,21 +2073,299 @@ func (x *Grant) GetPlatform() string {
 	return ""
 }
 
-func (x *Grant) GetCovers() uint64 {
+func (x *Grant) GetAllowedMs() int64 {
 	if x != nil {
-		return x.Covers
+		return x.AllowedMs
 	}
 	return 0
 }
 
-func (x *Grant) GetExpectedMs() int64 {
+// Tick advances the cluster's clock, which counts the time during which there was a leader.
+type Tick struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClockMs       int64                  `protobuf:"varint,1,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tick) Reset() {
+	*x = Tick{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tick) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tick) ProtoMessage() {}
+
+func (x *Tick) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
 	if x != nil {
-		return x.ExpectedMs
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tick.ProtoReflect.Descriptor instead.
+func (*Tick) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Tick) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
 	}
 	return 0
 }
 
-// Revoke takes back an attempt whose lease has run out.
+// HoldDraws has the ledger draw a party for each of some jobs. The leader only ranks
+// the parties. It does not know the lots, which come from the entry's seed.
+type HoldDraws struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The parties that could run these jobs now, the quickest first.
+	Ranking       []string   `protobuf:"bytes,1,rep,name=ranking,proto3" json:"ranking,omitempty"`
+	Jobs          []*DrawFor `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldDraws) Reset() {
+	*x = HoldDraws{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldDraws) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldDraws) ProtoMessage() {}
+
+func (x *HoldDraws) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldDraws.ProtoReflect.Descriptor instead.
+func (*HoldDraws) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *HoldDraws) GetRanking() []string {
+	if x != nil {
+		return x.Ranking
+	}
+	return nil
+}
+
+func (x *HoldDraws) GetJobs() []*DrawFor {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+type DrawFor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Index uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// How many draws the job had when the leader decided.
+	After uint32 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// As in Draw.
+	Checks        uint64 `protobuf:"varint,4,opt,name=checks,proto3" json:"checks,omitempty"`
+	AllowedMs     int64  `protobuf:"varint,5,opt,name=allowed_ms,json=allowedMs,proto3" json:"allowed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrawFor) Reset() {
+	*x = DrawFor{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrawFor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrawFor) ProtoMessage() {}
+
+func (x *DrawFor) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrawFor.ProtoReflect.Descriptor instead.
+func (*DrawFor) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *DrawFor) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *DrawFor) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *DrawFor) GetAfter() uint32 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *DrawFor) GetChecks() uint64 {
+	if x != nil {
+		return x.Checks
+	}
+	return 0
+}
+
+func (x *DrawFor) GetAllowedMs() int64 {
+	if x != nil {
+		return x.AllowedMs
+	}
+	return 0
+}
+
+// Miss records that a running attempt is late. It runs on, and its job stops waiting for it.
+type Miss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Miss) Reset() {
+	*x = Miss{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Miss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Miss) ProtoMessage() {}
+
+func (x *Miss) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Miss.ProtoReflect.Descriptor instead.
+func (*Miss) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Miss) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+// Lapse gives up on a drawn party that has not started its run.
+type Lapse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Index uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The draw's place in its job.
+	Draw          uint32 `protobuf:"varint,3,opt,name=draw,proto3" json:"draw,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lapse) Reset() {
+	*x = Lapse{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lapse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lapse) ProtoMessage() {}
+
+func (x *Lapse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
+func (*Lapse) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Lapse) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *Lapse) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Lapse) GetDraw() uint32 {
+	if x != nil {
+		return x.Draw
+	}
+	return 0
+}
+
+// Revoke takes back an attempt that shows no sign of ever ending.
 type Revoke struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -1605,7 +2375,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +2387,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +2400,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Revoke) GetAttempt() uint64 {
@@ -1651,7 +2421,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +2433,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +2446,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Silence) GetAttempt() uint64 {
@@ -1693,67 +2463,6 @@ func (x *Silence) GetSerial() uint32 {
 	return 0
 }
 
-// Rate records an owner's reputation.Record, for the next leader to go on from.
-type Rate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	Confirmed     float64                `protobuf:"fixed64,2,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	Lost          float64                `protobuf:"fixed64,3,opt,name=lost,proto3" json:"lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Rate) Reset() {
-	*x = Rate{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Rate) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Rate) ProtoMessage() {}
-
-func (x *Rate) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Rate.ProtoReflect.Descriptor instead.
-func (*Rate) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *Rate) GetOwner() string {
-	if x != nil {
-		return x.Owner
-	}
-	return ""
-}
-
-func (x *Rate) GetConfirmed() float64 {
-	if x != nil {
-		return x.Confirmed
-	}
-	return 0
-}
-
-func (x *Rate) GetLost() float64 {
-	if x != nil {
-		return x.Lost
-	}
-	return 0
-}
-
 // Fade lowers all suspicion, because time has passed.
 type Fade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1765,7 +2474,7 @@ type Fade struct {
 
 func (x *Fade) Reset() {
 	*x = Fade{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +2486,7 @@ func (x *Fade) String() string {
 func (*Fade) ProtoMessage() {}
 
 func (x *Fade) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +2499,7 @@ func (x *Fade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fade.ProtoReflect.Descriptor instead.
 func (*Fade) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Fade) GetAfter() uint64 {
@@ -1811,7 +2520,7 @@ type Bypass struct {
 
 func (x *Bypass) Reset() {
 	*x = Bypass{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +2532,7 @@ func (x *Bypass) String() string {
 func (*Bypass) ProtoMessage() {}
 
 func (x *Bypass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +2545,7 @@ func (x *Bypass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
 func (*Bypass) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Bypass) GetAttempt() uint64 {
@@ -1857,11 +2566,12 @@ func (x *Bypass) GetSerial() uint32 {
 type Counters struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Batch   uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	Worker  uint32                 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
 	Attempt uint64                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Verdict uint64                 `protobuf:"varint,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	Fades   uint64                 `protobuf:"varint,20,opt,name=fades,proto3" json:"fades,omitempty"`
-	History uint64                 `protobuf:"varint,70,opt,name=history,proto3" json:"history,omitempty"`
+	// Not an id: the time of the latest Tick.
+	ClockMs int64  `protobuf:"varint,100,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	History uint64 `protobuf:"varint,70,opt,name=history,proto3" json:"history,omitempty"`
 	// The size of the receipt log.
 	Statements    int64 `protobuf:"varint,80,opt,name=statements,proto3" json:"statements,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1870,7 +2580,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2592,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,19 +2605,12 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Counters) GetBatch() uint32 {
 	if x != nil {
 		return x.Batch
-	}
-	return 0
-}
-
-func (x *Counters) GetWorker() uint32 {
-	if x != nil {
-		return x.Worker
 	}
 	return 0
 }
@@ -1929,6 +2632,13 @@ func (x *Counters) GetVerdict() uint64 {
 func (x *Counters) GetFades() uint64 {
 	if x != nil {
 		return x.Fades
+	}
+	return 0
+}
+
+func (x *Counters) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
 	}
 	return 0
 }
@@ -1960,7 +2670,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2682,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2695,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{25}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -2019,7 +2729,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2741,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2754,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{26}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -2062,81 +2772,116 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
 	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\x12#\n" +
-	"\rstate_version\x18\x03 \x01(\rR\fstateVersion\"\xe0\t\n" +
+	"\rstate_version\x18\x03 \x01(\rR\fstateVersion\"\xba\r\n" +
 	"\aCommand\x12/\n" +
 	"\x05asked\x18F \x01(\v2\x19.twinstep.v1.HistoryEntryR\x05asked\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
-	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x121\n" +
+	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x12/\n" +
+	"\x05pause\x18\x8c\x01 \x01(\v2\x16.twinstep.ledger.PauseH\x00R\x05pause\x121\n" +
 	"\tadd_token\x18\x03 \x01(\v2\x12.twinstep.v1.TokenH\x00R\baddToken\x12D\n" +
 	"\rrevoke_tokens\x18\x04 \x01(\v2\x1d.twinstep.ledger.RevokeTokensH\x00R\frevokeTokens\x12>\n" +
 	"\vtake_action\x18\x05 \x01(\v2\x1b.twinstep.ledger.TakeActionH\x00R\n" +
 	"takeAction\x128\n" +
-	"\tset_owner\x18\x06 \x01(\v2\x19.twinstep.ledger.SetOwnerH\x00R\bsetOwner\x12+\n" +
-	"\x04drop\x18\t \x01(\v2\x15.twinstep.ledger.DropH\x00R\x04drop\x127\n" +
+	"\tset_owner\x18\x06 \x01(\v2\x19.twinstep.ledger.SetOwnerH\x00R\bsetOwner\x12?\n" +
+	"\vset_invited\x18\x82\x01 \x01(\v2\x1b.twinstep.ledger.SetInvitedH\x00R\n" +
+	"setInvited\x12+\n" +
+	"\x04drop\x18\t \x01(\v2\x15.twinstep.ledger.DropH\x00R\x04drop\x12(\n" +
+	"\x03pin\x18x \x01(\v2\x14.twinstep.ledger.PinH\x00R\x03pin\x12.\n" +
+	"\x05audit\x18n \x01(\v2\x16.twinstep.ledger.AuditH\x00R\x05audit\x127\n" +
 	"\vadd_program\x18\x1e \x01(\v2\x14.twinstep.v1.ProgramH\x00R\n" +
 	"addProgram\x121\n" +
 	"\x06remove\x18( \x01(\v2\x17.twinstep.ledger.RemoveH\x00R\x06remove\x12.\n" +
 	"\x05enrol\x18\n" +
-	" \x01(\v2\x16.twinstep.ledger.EnrolH\x00R\x05enrol\x121\n" +
+	" \x01(\v2\x16.twinstep.ledger.EnrolH\x00R\x05enrol\x12;\n" +
+	"\tvolunteer\x18\x83\x01 \x01(\v2\x1a.twinstep.ledger.VolunteerH\x00R\tvolunteer\x121\n" +
 	"\x06arrive\x18) \x01(\v2\x17.twinstep.ledger.ArriveH\x00R\x06arrive\x121\n" +
 	"\x06tested\x18\v \x01(\v2\x17.twinstep.ledger.TestedH\x00R\x06tested\x121\n" +
 	"\x06commit\x18\f \x01(\v2\x17.twinstep.ledger.CommitH\x00R\x06commit\x12+\n" +
 	"\x04fail\x18\r \x01(\v2\x15.twinstep.ledger.FailH\x00R\x04fail\x127\n" +
-	"\banswered\x18\x0e \x01(\v2\x19.twinstep.ledger.AnsweredH\x00R\banswered\x12.\n" +
+	"\banswered\x18\x0e \x01(\v2\x19.twinstep.ledger.AnsweredH\x00R\banswered\x125\n" +
+	"\bset_lost\x18o \x01(\v2\x18.twinstep.ledger.SetLostH\x00R\asetLost\x12.\n" +
 	"\x05grant\x18\x14 \x01(\v2\x16.twinstep.ledger.GrantH\x00R\x05grant\x121\n" +
 	"\x06revoke\x18\x15 \x01(\v2\x17.twinstep.ledger.RevokeH\x00R\x06revoke\x124\n" +
 	"\asilence\x18\x16 \x01(\v2\x18.twinstep.ledger.SilenceH\x00R\asilence\x124\n" +
 	"\adiscard\x18\x17 \x01(\v2\x18.twinstep.ledger.DiscardH\x00R\adiscard\x12(\n" +
 	"\x03age\x18\x18 \x01(\v2\x14.twinstep.ledger.AgeH\x00R\x03age\x121\n" +
 	"\x06bypass\x18\x19 \x01(\v2\x17.twinstep.ledger.BypassH\x00R\x06bypass\x12+\n" +
-	"\x04rate\x182 \x01(\v2\x15.twinstep.ledger.RateH\x00R\x04rate\x12+\n" +
-	"\x04fade\x183 \x01(\v2\x15.twinstep.ledger.FadeH\x00R\x04fadeB\x06\n" +
+	"\x04fade\x183 \x01(\v2\x15.twinstep.ledger.FadeH\x00R\x04fade\x12+\n" +
+	"\x04tick\x18d \x01(\v2\x15.twinstep.ledger.TickH\x00R\x04tick\x12;\n" +
+	"\n" +
+	"hold_draws\x18e \x01(\v2\x1a.twinstep.ledger.HoldDrawsH\x00R\tholdDraws\x12+\n" +
+	"\x04miss\x18f \x01(\v2\x15.twinstep.ledger.MissH\x00R\x04miss\x12.\n" +
+	"\x05lapse\x18g \x01(\v2\x16.twinstep.ledger.LapseH\x00R\x05lapseB\x06\n" +
 	"\x04kind\"{\n" +
 	"\x05Stage\x12,\n" +
 	"\x05batch\x18\x01 \x01(\v2\x16.twinstep.ledger.BatchR\x05batch\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12.\n" +
-	"\x04jobs\x18\x03 \x03(\v2\x1a.twinstep.ledger.StagedJobR\x04jobs\"z\n" +
+	"\x04jobs\x18\x03 \x03(\v2\x1a.twinstep.ledger.StagedJobR\x04jobs\"F\n" +
 	"\tStagedJob\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
-	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x122\n" +
-	"\aaudited\x18\x03 \x01(\v2\x18.twinstep.ledger.AuditedR\aaudited\"N\n" +
+	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"N\n" +
 	"\x04Stop\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
-	"\arecalls\x18< \x01(\bR\arecalls\"\x1c\n" +
+	"\arecalls\x18< \x01(\bR\arecalls\"5\n" +
+	"\x05Pause\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x1c\n" +
 	"\x04Drop\x12\x14\n" +
-	"\x05batch\x18\x01 \x01(\rR\x05batch\"2\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\"H\n" +
+	"\x03Pin\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\rR\x04node\x12\x16\n" +
+	"\x06backup\x18\x01 \x01(\x04R\x06backup\x12\x15\n" +
+	"\x06for_ms\x18\x02 \x01(\x03R\x05forMs\"1\n" +
+	"\x05Audit\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x12\n" +
+	"\x04jobs\x18\x02 \x03(\rR\x04jobs\"5\n" +
+	"\aSetLost\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
+	"\x04lost\x18\x02 \x01(\bR\x04lost\"2\n" +
 	"\x03Age\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\"\x1f\n" +
 	"\aDiscard\x12\x14\n" +
-	"\x05batch\x18\x01 \x01(\rR\x05batch\"4\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\"^\n" +
 	"\fRevokeTokens\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\tR\x05owner\"{\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12(\n" +
+	"\x0fkeep_volunteers\x18\x82\x01 \x01(\bR\x0ekeepVolunteers\"{\n" +
 	"\n" +
 	"TakeAction\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12+\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x13.twinstep.v1.ActionR\x06action\x12\x16\n" +
 	"\x06faults\x18\x03 \x01(\rR\x06faults\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\fR\x03key\"\xaa\x01\n" +
+	"\x03key\x18\x04 \x01(\fR\x03key\"\xd0\x01\n" +
 	"\bSetOwner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\tsuspended\x18\x02 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12$\n" +
 	"\vmax_workers\x18\x03 \x01(\rH\x01R\n" +
 	"maxWorkers\x88\x01\x01\x12\x19\n" +
-	"\x05slots\x18\x04 \x01(\rH\x02R\x05slots\x88\x01\x01B\f\n" +
+	"\x05slots\x18\x04 \x01(\rH\x02R\x05slots\x88\x01\x01\x12\x1a\n" +
+	"\x05party\x18\x82\x01 \x01(\tH\x03R\x05party\x88\x01\x01B\f\n" +
 	"\n" +
 	"_suspendedB\x0e\n" +
 	"\f_max_workersB\b\n" +
-	"\x06_slots\"w\n" +
+	"\x06_slotsB\b\n" +
+	"\x06_party\"8\n" +
+	"\n" +
+	"SetInvited\x12\x14\n" +
+	"\x05party\x18\x01 \x01(\tR\x05party\x12\x14\n" +
+	"\x05slots\x18\x02 \x01(\rR\x05slots\"w\n" +
 	"\x05Enrol\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1c\n" +
 	"\tplatforms\x18\n" +
-	" \x03(\tR\tplatforms\":\n" +
+	" \x03(\tR\tplatforms\"P\n" +
+	"\tVolunteer\x12\x1e\n" +
+	"\n" +
+	"invitation\x18\x01 \x01(\tR\n" +
+	"invitation\x12#\n" +
+	"\rsecret_digest\x18\x02 \x01(\fR\fsecretDigest\":\n" +
 	"\x06Arrive\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\"\"\n" +
@@ -2146,7 +2891,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
 	"\aprogram\x18\x02 \x01(\fR\aprogram\x12\x16\n" +
 	"\x06passed\x18\x03 \x01(\bR\x06passed\x12\x19\n" +
-	"\bafter_ms\x18\x04 \x01(\x03R\aafterMs\"\x97\x01\n" +
+	"\bafter_ms\x18\x04 \x01(\x03R\aafterMs\"\xb2\x01\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x15\n" +
@@ -2154,7 +2899,8 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\aoutline\x18\n" +
 	" \x01(\fR\aoutline\x12\x1c\n" +
 	"\tsignature\x18\v \x01(\fR\tsignature\x12\x10\n" +
-	"\x03key\x18\f \x01(\fR\x03key\"U\n" +
+	"\x03key\x18\f \x01(\fR\x03key\x12\x19\n" +
+	"\afailure\x18\x8c\x01 \x01(\tR\afailure\"U\n" +
 	"\x04Fail\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12\x1d\n" +
@@ -2163,37 +2909,50 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bAnswered\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12.\n" +
-	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"\xce\x01\n" +
+	"\afinding\x18\x03 \x01(\v2\x14.twinstep.v1.FindingR\afinding\"\xb4\x01\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\rR\x05after\x12\x16\n" +
 	"\x06worker\x18\x04 \x01(\rR\x06worker\x12\x16\n" +
 	"\x06urgent\x18\x05 \x01(\bR\x06urgent\x12\x1a\n" +
-	"\bplatform\x18\x1e \x01(\tR\bplatform\x12\x16\n" +
-	"\x06covers\x18\x06 \x01(\x04R\x06covers\x12\x1f\n" +
-	"\vexpected_ms\x18\a \x01(\x03R\n" +
-	"expectedMs\"\"\n" +
+	"\bplatform\x18\x1e \x01(\tR\bplatform\x12\x1d\n" +
+	"\n" +
+	"allowed_ms\x18d \x01(\x03R\tallowedMs\"!\n" +
+	"\x04Tick\x12\x19\n" +
+	"\bclock_ms\x18\x01 \x01(\x03R\aclockMs\"S\n" +
+	"\tHoldDraws\x12\x18\n" +
+	"\aranking\x18\x01 \x03(\tR\aranking\x12,\n" +
+	"\x04jobs\x18\x02 \x03(\v2\x18.twinstep.ledger.DrawForR\x04jobs\"\x82\x01\n" +
+	"\aDrawFor\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\rR\x05after\x12\x16\n" +
+	"\x06checks\x18\x04 \x01(\x04R\x06checks\x12\x1d\n" +
+	"\n" +
+	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\" \n" +
+	"\x04Miss\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\"G\n" +
+	"\x05Lapse\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
+	"\x04draw\x18\x03 \x01(\rR\x04draw\"\"\n" +
 	"\x06Revoke\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\";\n" +
 	"\aSilence\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\"N\n" +
-	"\x04Rate\x12\x14\n" +
-	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x1c\n" +
-	"\tconfirmed\x18\x02 \x01(\x01R\tconfirmed\x12\x12\n" +
-	"\x04lost\x18\x03 \x01(\x01R\x04lost\"\x1c\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\"\x1c\n" +
 	"\x04Fade\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\":\n" +
 	"\x06Bypass\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\"\xbc\x01\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\"\xbf\x01\n" +
 	"\bCounters\x12\x14\n" +
-	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
-	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x18\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x18\n" +
 	"\averdict\x18\x04 \x01(\x04R\averdict\x12\x14\n" +
-	"\x05fades\x18\x14 \x01(\x04R\x05fades\x12\x18\n" +
+	"\x05fades\x18\x14 \x01(\x04R\x05fades\x12\x19\n" +
+	"\bclock_ms\x18d \x01(\x03R\aclockMs\x12\x18\n" +
 	"\ahistory\x18F \x01(\x04R\ahistory\x12\x1e\n" +
 	"\n" +
 	"statements\x18P \x01(\x03R\n" +
@@ -2217,82 +2976,100 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_commands_proto_rawDescData
 }
 
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Proposal)(nil),        // 0: twinstep.ledger.Proposal
 	(*Command)(nil),         // 1: twinstep.ledger.Command
 	(*Stage)(nil),           // 2: twinstep.ledger.Stage
 	(*StagedJob)(nil),       // 3: twinstep.ledger.StagedJob
 	(*Stop)(nil),            // 4: twinstep.ledger.Stop
-	(*Drop)(nil),            // 5: twinstep.ledger.Drop
-	(*Age)(nil),             // 6: twinstep.ledger.Age
-	(*Discard)(nil),         // 7: twinstep.ledger.Discard
-	(*RevokeTokens)(nil),    // 8: twinstep.ledger.RevokeTokens
-	(*TakeAction)(nil),      // 9: twinstep.ledger.TakeAction
-	(*SetOwner)(nil),        // 10: twinstep.ledger.SetOwner
-	(*Enrol)(nil),           // 11: twinstep.ledger.Enrol
-	(*Arrive)(nil),          // 12: twinstep.ledger.Arrive
-	(*Remove)(nil),          // 13: twinstep.ledger.Remove
-	(*Tested)(nil),          // 14: twinstep.ledger.Tested
-	(*Commit)(nil),          // 15: twinstep.ledger.Commit
-	(*Fail)(nil),            // 16: twinstep.ledger.Fail
-	(*Answered)(nil),        // 17: twinstep.ledger.Answered
-	(*Grant)(nil),           // 18: twinstep.ledger.Grant
-	(*Revoke)(nil),          // 19: twinstep.ledger.Revoke
-	(*Silence)(nil),         // 20: twinstep.ledger.Silence
-	(*Rate)(nil),            // 21: twinstep.ledger.Rate
-	(*Fade)(nil),            // 22: twinstep.ledger.Fade
-	(*Bypass)(nil),          // 23: twinstep.ledger.Bypass
-	(*Counters)(nil),        // 24: twinstep.ledger.Counters
-	(*BlobUse)(nil),         // 25: twinstep.ledger.BlobUse
-	(*Versions)(nil),        // 26: twinstep.ledger.Versions
-	(*v1.HistoryEntry)(nil), // 27: twinstep.v1.HistoryEntry
-	(*v1.Token)(nil),        // 28: twinstep.v1.Token
-	(*v1.Program)(nil),      // 29: twinstep.v1.Program
-	(*Batch)(nil),           // 30: twinstep.ledger.Batch
-	(*v1.Spec)(nil),         // 31: twinstep.v1.Spec
-	(*Audited)(nil),         // 32: twinstep.ledger.Audited
-	(v1.Action)(0),          // 33: twinstep.v1.Action
-	(*v1.Finding)(nil),      // 34: twinstep.v1.Finding
+	(*Pause)(nil),           // 5: twinstep.ledger.Pause
+	(*Drop)(nil),            // 6: twinstep.ledger.Drop
+	(*Pin)(nil),             // 7: twinstep.ledger.Pin
+	(*Audit)(nil),           // 8: twinstep.ledger.Audit
+	(*SetLost)(nil),         // 9: twinstep.ledger.SetLost
+	(*Age)(nil),             // 10: twinstep.ledger.Age
+	(*Discard)(nil),         // 11: twinstep.ledger.Discard
+	(*RevokeTokens)(nil),    // 12: twinstep.ledger.RevokeTokens
+	(*TakeAction)(nil),      // 13: twinstep.ledger.TakeAction
+	(*SetOwner)(nil),        // 14: twinstep.ledger.SetOwner
+	(*SetInvited)(nil),      // 15: twinstep.ledger.SetInvited
+	(*Enrol)(nil),           // 16: twinstep.ledger.Enrol
+	(*Volunteer)(nil),       // 17: twinstep.ledger.Volunteer
+	(*Arrive)(nil),          // 18: twinstep.ledger.Arrive
+	(*Remove)(nil),          // 19: twinstep.ledger.Remove
+	(*Tested)(nil),          // 20: twinstep.ledger.Tested
+	(*Commit)(nil),          // 21: twinstep.ledger.Commit
+	(*Fail)(nil),            // 22: twinstep.ledger.Fail
+	(*Answered)(nil),        // 23: twinstep.ledger.Answered
+	(*Grant)(nil),           // 24: twinstep.ledger.Grant
+	(*Tick)(nil),            // 25: twinstep.ledger.Tick
+	(*HoldDraws)(nil),       // 26: twinstep.ledger.HoldDraws
+	(*DrawFor)(nil),         // 27: twinstep.ledger.DrawFor
+	(*Miss)(nil),            // 28: twinstep.ledger.Miss
+	(*Lapse)(nil),           // 29: twinstep.ledger.Lapse
+	(*Revoke)(nil),          // 30: twinstep.ledger.Revoke
+	(*Silence)(nil),         // 31: twinstep.ledger.Silence
+	(*Fade)(nil),            // 32: twinstep.ledger.Fade
+	(*Bypass)(nil),          // 33: twinstep.ledger.Bypass
+	(*Counters)(nil),        // 34: twinstep.ledger.Counters
+	(*BlobUse)(nil),         // 35: twinstep.ledger.BlobUse
+	(*Versions)(nil),        // 36: twinstep.ledger.Versions
+	(*v1.HistoryEntry)(nil), // 37: twinstep.v1.HistoryEntry
+	(*v1.Token)(nil),        // 38: twinstep.v1.Token
+	(*v1.Program)(nil),      // 39: twinstep.v1.Program
+	(*Batch)(nil),           // 40: twinstep.ledger.Batch
+	(*v1.Spec)(nil),         // 41: twinstep.v1.Spec
+	(v1.Action)(0),          // 42: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 43: twinstep.v1.Finding
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	1,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
-	27, // 1: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
+	37, // 1: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
 	2,  // 2: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	4,  // 3: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
-	28, // 4: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
-	8,  // 5: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
-	9,  // 6: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
-	10, // 7: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
-	5,  // 8: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
-	29, // 9: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
-	13, // 10: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
-	11, // 11: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
-	12, // 12: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
-	14, // 13: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
-	15, // 14: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
-	16, // 15: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
-	17, // 16: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
-	18, // 17: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	19, // 18: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
-	20, // 19: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
-	7,  // 20: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
-	6,  // 21: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	23, // 22: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	21, // 23: twinstep.ledger.Command.rate:type_name -> twinstep.ledger.Rate
-	22, // 24: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
-	30, // 25: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
-	3,  // 26: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	31, // 27: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	32, // 28: twinstep.ledger.StagedJob.audited:type_name -> twinstep.ledger.Audited
-	33, // 29: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	34, // 30: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	29, // 31: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	5,  // 4: twinstep.ledger.Command.pause:type_name -> twinstep.ledger.Pause
+	38, // 5: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	12, // 6: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
+	13, // 7: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
+	14, // 8: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
+	15, // 9: twinstep.ledger.Command.set_invited:type_name -> twinstep.ledger.SetInvited
+	6,  // 10: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
+	7,  // 11: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
+	8,  // 12: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
+	39, // 13: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	19, // 14: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
+	16, // 15: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
+	17, // 16: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
+	18, // 17: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
+	20, // 18: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
+	21, // 19: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
+	22, // 20: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
+	23, // 21: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
+	9,  // 22: twinstep.ledger.Command.set_lost:type_name -> twinstep.ledger.SetLost
+	24, // 23: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
+	30, // 24: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
+	31, // 25: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	11, // 26: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
+	10, // 27: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
+	33, // 28: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	32, // 29: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
+	25, // 30: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
+	26, // 31: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
+	28, // 32: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
+	29, // 33: twinstep.ledger.Command.lapse:type_name -> twinstep.ledger.Lapse
+	40, // 34: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	3,  // 35: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	41, // 36: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	42, // 37: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	43, // 38: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	27, // 39: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
+	39, // 40: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -2304,36 +3081,45 @@ func file_twinstep_ledger_commands_proto_init() {
 	file_twinstep_ledger_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Stage)(nil),
 		(*Command_Stop)(nil),
+		(*Command_Pause)(nil),
 		(*Command_AddToken)(nil),
 		(*Command_RevokeTokens)(nil),
 		(*Command_TakeAction)(nil),
 		(*Command_SetOwner)(nil),
+		(*Command_SetInvited)(nil),
 		(*Command_Drop)(nil),
+		(*Command_Pin)(nil),
+		(*Command_Audit)(nil),
 		(*Command_AddProgram)(nil),
 		(*Command_Remove)(nil),
 		(*Command_Enrol)(nil),
+		(*Command_Volunteer)(nil),
 		(*Command_Arrive)(nil),
 		(*Command_Tested)(nil),
 		(*Command_Commit)(nil),
 		(*Command_Fail)(nil),
 		(*Command_Answered)(nil),
+		(*Command_SetLost)(nil),
 		(*Command_Grant)(nil),
 		(*Command_Revoke)(nil),
 		(*Command_Silence)(nil),
 		(*Command_Discard)(nil),
 		(*Command_Age)(nil),
 		(*Command_Bypass)(nil),
-		(*Command_Rate)(nil),
 		(*Command_Fade)(nil),
+		(*Command_Tick)(nil),
+		(*Command_HoldDraws)(nil),
+		(*Command_Miss)(nil),
+		(*Command_Lapse)(nil),
 	}
-	file_twinstep_ledger_commands_proto_msgTypes[10].OneofWrappers = []any{}
+	file_twinstep_ledger_commands_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -168,7 +168,7 @@ type Heartbeat struct {
 	Answering []uint64 `protobuf:"varint,5,rep,packed,name=answering,proto3" json:"answering,omitempty"`
 	// Attempts, running or asked a question, that a failure of the cluster's own
 	// holds up, such as a bucket that is down. The node has seen that failure
-	// itself, so their leases and timeouts stand still for as long as it lasts.
+	// itself, so their deadlines and timeouts stand still for as long as it lasts.
 	HeldUp        []uint64 `protobuf:"varint,6,rep,packed,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -89,8 +89,7 @@ type Batch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Of its jobs, after that of the request if it is an audit. It tells a
-	// repeated submission from a different one.
+	// Of its jobs. It tells a repeated submission from a different one.
 	Digest  []byte           `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	Options *v1.BatchOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
 	// The digests of the programs that its jobs run.
@@ -104,36 +103,37 @@ type Batch struct {
 	BothWrong    uint32 `protobuf:"varint,10,opt,name=both_wrong,json=bothWrong,proto3" json:"both_wrong,omitempty"`
 	Unresolved   uint32 `protobuf:"varint,11,opt,name=unresolved,proto3" json:"unresolved,omitempty"`
 	OpenDisputes uint32 `protobuf:"varint,12,opt,name=open_disputes,json=openDisputes,proto3" json:"open_disputes,omitempty"`
-	// Unresolved jobs whose program failed.
+	// Unresolved jobs whose program failed, or that no machine could finish.
 	Failed uint32 `protobuf:"varint,13,opt,name=failed,proto3" json:"failed,omitempty"`
-	// The jobs that had started when the tenth failed, if none was accepted by then.
-	FirstWave   uint32 `protobuf:"varint,30,opt,name=first_wave,json=firstWave,proto3" json:"first_wave,omitempty"`
+	// Those of them that are in the random sample with which the batch begins.
+	FailedInSample uint32 `protobuf:"varint,140,opt,name=failed_in_sample,json=failedInSample,proto3" json:"failed_in_sample,omitempty"`
+	// Why it starts no more jobs for now, if it is paused.
+	Paused      string `protobuf:"bytes,141,opt,name=paused,proto3" json:"paused,omitempty"`
 	SubmittedMs int64  `protobuf:"varint,14,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
 	EndedMs     int64  `protobuf:"varint,15,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	// Why it was stopped early, if it was.
 	Stopped string `protobuf:"bytes,16,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	// When the operator dropped its outputs, and the jobs so far whose blobs have
-	// been let go.
-	DroppedMs int64  `protobuf:"varint,18,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`
-	Pruned    uint32 `protobuf:"varint,19,opt,name=pruned,proto3" json:"pruned,omitempty"`
-	// Its jobs are trusted replays of accepted jobs of other batches.
-	Audit bool `protobuf:"varint,20,opt,name=audit,proto3" json:"audit,omitempty"`
-	// Its accepted jobs that have an alarm; for an audit, those that it found.
+	// When the operator dropped its outputs, and the jobs so far whose outputs, and whose
+	// inputs, have been let go.
+	DroppedMs     int64  `protobuf:"varint,18,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`
+	PrunedOutputs uint32 `protobuf:"varint,19,opt,name=pruned_outputs,json=prunedOutputs,proto3" json:"pruned_outputs,omitempty"`
+	PrunedInputs  uint32 `protobuf:"varint,110,opt,name=pruned_inputs,json=prunedInputs,proto3" json:"pruned_inputs,omitempty"`
+	// Some of its jobs use the outputs of earlier ones.
+	BuiltOnOthers bool `protobuf:"varint,111,opt,name=built_on_others,json=builtOnOthers,proto3" json:"built_on_others,omitempty"`
+	// If it is a retry: the batch whose jobs it runs again, under the same names.
+	RetryOf uint32 `protobuf:"varint,112,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	// Its accepted jobs that have an alarm.
 	Alarms uint32 `protobuf:"varint,21,opt,name=alarms,proto3" json:"alarms,omitempty"`
 	// If it has a deadline: how long it has run, as last logged.
 	AgeMs int64 `protobuf:"varint,22,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// For an audit of a worker or an owner: the jobs that it had to leave out,
-	// because their large inputs had been dropped.
-	LeftOut uint32 `protobuf:"varint,23,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
-	// For an audit: the jobs whose trace was wrong, although their output is right.
-	WrongTraces uint32 `protobuf:"varint,60,opt,name=wrong_traces,json=wrongTraces,proto3" json:"wrong_traces,omitempty"`
 	// Accepted jobs that are being checked again, and the recalls there have been in all.
 	OpenRecalls uint32 `protobuf:"varint,61,opt,name=open_recalls,json=openRecalls,proto3" json:"open_recalls,omitempty"`
 	Recalls     uint32 `protobuf:"varint,62,opt,name=recalls,proto3" json:"recalls,omitempty"`
 	// When a run of one of its jobs was last confirmed or overturned.
 	AccountedMs int64 `protobuf:"varint,70,opt,name=accounted_ms,json=accountedMs,proto3" json:"accounted_ms,omitempty"`
 	// If it was stopped: the place in the receipt log of the jobs that never started.
-	UnstartedStatement *int64 `protobuf:"varint,80,opt,name=unstarted_statement,json=unstartedStatement,proto3,oneof" json:"unstarted_statement,omitempty"`
+	UnstartedStatement *int64   `protobuf:"varint,80,opt,name=unstarted_statement,json=unstartedStatement,proto3,oneof" json:"unstarted_statement,omitempty"`
+	Odds               *v1.Odds `protobuf:"bytes,100,opt,name=odds,proto3" json:"odds,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -259,11 +259,18 @@ func (x *Batch) GetFailed() uint32 {
 	return 0
 }
 
-func (x *Batch) GetFirstWave() uint32 {
+func (x *Batch) GetFailedInSample() uint32 {
 	if x != nil {
-		return x.FirstWave
+		return x.FailedInSample
 	}
 	return 0
+}
+
+func (x *Batch) GetPaused() string {
+	if x != nil {
+		return x.Paused
+	}
+	return ""
 }
 
 func (x *Batch) GetSubmittedMs() int64 {
@@ -294,18 +301,32 @@ func (x *Batch) GetDroppedMs() int64 {
 	return 0
 }
 
-func (x *Batch) GetPruned() uint32 {
+func (x *Batch) GetPrunedOutputs() uint32 {
 	if x != nil {
-		return x.Pruned
+		return x.PrunedOutputs
 	}
 	return 0
 }
 
-func (x *Batch) GetAudit() bool {
+func (x *Batch) GetPrunedInputs() uint32 {
 	if x != nil {
-		return x.Audit
+		return x.PrunedInputs
+	}
+	return 0
+}
+
+func (x *Batch) GetBuiltOnOthers() bool {
+	if x != nil {
+		return x.BuiltOnOthers
 	}
 	return false
+}
+
+func (x *Batch) GetRetryOf() uint32 {
+	if x != nil {
+		return x.RetryOf
+	}
+	return 0
 }
 
 func (x *Batch) GetAlarms() uint32 {
@@ -318,20 +339,6 @@ func (x *Batch) GetAlarms() uint32 {
 func (x *Batch) GetAgeMs() int64 {
 	if x != nil {
 		return x.AgeMs
-	}
-	return 0
-}
-
-func (x *Batch) GetLeftOut() uint32 {
-	if x != nil {
-		return x.LeftOut
-	}
-	return 0
-}
-
-func (x *Batch) GetWrongTraces() uint32 {
-	if x != nil {
-		return x.WrongTraces
 	}
 	return 0
 }
@@ -364,6 +371,13 @@ func (x *Batch) GetUnstartedStatement() int64 {
 	return 0
 }
 
+func (x *Batch) GetOdds() *v1.Odds {
+	if x != nil {
+		return x.Odds
+	}
+	return nil
+}
+
 type Job struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Batch    uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -372,26 +386,31 @@ type Job struct {
 	Spec     *v1.Spec               `protobuf:"bytes,4,opt,name=spec,proto3" json:"spec,omitempty"`
 	Attempts []*Attempt             `protobuf:"bytes,5,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	Disputes []*v1.Dispute          `protobuf:"bytes,6,rep,name=disputes,proto3" json:"disputes,omitempty"`
-	// It was drawn for a trusted replay, and is not accepted without one.
-	Drawn bool `protobuf:"varint,7,opt,name=drawn,proto3" json:"drawn,omitempty"`
+	// The parties that were drawn for its later attempts, in order.
+	Draws []*Draw `protobuf:"bytes,100,rep,name=draws,proto3" json:"draws,omitempty"`
+	// It was picked for a trusted replay, or two parties gave it back. It is not accepted without one.
+	NeedsReplay bool `protobuf:"varint,7,opt,name=needs_replay,json=needsReplay,proto3" json:"needs_replay,omitempty"`
 	// Absent until the job has its outcome.
 	Result *v1.Result `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
-	// In an audit, the job that this one replays.
-	Audited *Audited `protobuf:"bytes,12,opt,name=audited,proto3" json:"audited,omitempty"`
 	// How its latest recall stands, if it has had one.
 	Recall v1.Recall `protobuf:"varint,60,opt,name=recall,proto3,enum=twinstep.v1.Recall" json:"recall,omitempty"`
+	// Reasons for its recall that have yet to be answered.
+	Doubted bool `protobuf:"varint,110,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Audited bool `protobuf:"varint,111,opt,name=audited,proto3" json:"audited,omitempty"`
+	// It was doubted, and a person gave up the check.
+	Unchecked bool `protobuf:"varint,112,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// Its accepted output has been shown to be wrong.
 	Alarm bool `protobuf:"varint,61,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// When the accepted run itself was shown to be wrong.
 	OverturnedMs int64 `protobuf:"varint,70,opt,name=overturned_ms,json=overturnedMs,proto3" json:"overturned_ms,omitempty"`
-	// The owners of the trusted workers that vouched for its result, which names only
-	// the referee. If that trust is withdrawn, they must not recheck their own word.
-	TrustedOwners []string `protobuf:"bytes,30,rep,name=trusted_owners,json=trustedOwners,proto3" json:"trusted_owners,omitempty"`
 	// The places in the receipt log of its outcome and of its alarm.
 	OutcomeStatement *int64 `protobuf:"varint,80,opt,name=outcome_statement,json=outcomeStatement,proto3,oneof" json:"outcome_statement,omitempty"`
 	AlarmStatement   *int64 `protobuf:"varint,81,opt,name=alarm_statement,json=alarmStatement,proto3,oneof" json:"alarm_statement,omitempty"`
 	// As in the Finding that delivered its output.
-	OutputPath    []byte `protobuf:"bytes,82,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`
+	OutputPath []byte `protobuf:"bytes,82,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`
+	LastState  []byte `protobuf:"bytes,180,opt,name=last_state,json=lastState,proto3" json:"last_state,omitempty"`
+	// A delivery of it has been chosen for a sampled check, and so is every later one.
+	Sampled       bool `protobuf:"varint,181,opt,name=sampled,proto3" json:"sampled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,9 +487,16 @@ func (x *Job) GetDisputes() []*v1.Dispute {
 	return nil
 }
 
-func (x *Job) GetDrawn() bool {
+func (x *Job) GetDraws() []*Draw {
 	if x != nil {
-		return x.Drawn
+		return x.Draws
+	}
+	return nil
+}
+
+func (x *Job) GetNeedsReplay() bool {
+	if x != nil {
+		return x.NeedsReplay
 	}
 	return false
 }
@@ -482,18 +508,32 @@ func (x *Job) GetResult() *v1.Result {
 	return nil
 }
 
-func (x *Job) GetAudited() *Audited {
-	if x != nil {
-		return x.Audited
-	}
-	return nil
-}
-
 func (x *Job) GetRecall() v1.Recall {
 	if x != nil {
 		return x.Recall
 	}
 	return v1.Recall(0)
+}
+
+func (x *Job) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
+}
+
+func (x *Job) GetAudited() bool {
+	if x != nil {
+		return x.Audited
+	}
+	return false
+}
+
+func (x *Job) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
+	}
+	return false
 }
 
 func (x *Job) GetAlarm() bool {
@@ -508,13 +548,6 @@ func (x *Job) GetOverturnedMs() int64 {
 		return x.OverturnedMs
 	}
 	return 0
-}
-
-func (x *Job) GetTrustedOwners() []string {
-	if x != nil {
-		return x.TrustedOwners
-	}
-	return nil
 }
 
 func (x *Job) GetOutcomeStatement() int64 {
@@ -538,29 +571,46 @@ func (x *Job) GetOutputPath() []byte {
 	return nil
 }
 
-// Audited is an accepted job, as an audit knows it.
-type Audited struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Batch         uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+func (x *Job) GetLastState() []byte {
+	if x != nil {
+		return x.LastState
+	}
+	return nil
+}
+
+func (x *Job) GetSampled() bool {
+	if x != nil {
+		return x.Sampled
+	}
+	return false
+}
+
+// PendingRecall is the entry in an index of a recall that is open or blocked.
+type PendingRecall struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Blocked bool                   `protobuf:"varint,1,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	// The result is in question. Otherwise its output is only lost.
+	Checking bool `protobuf:"varint,2,opt,name=checking,proto3" json:"checking,omitempty"`
+	// Only a trusted replay can take it further.
+	Replay        bool `protobuf:"varint,3,opt,name=replay,proto3" json:"replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Audited) Reset() {
-	*x = Audited{}
+func (x *PendingRecall) Reset() {
+	*x = PendingRecall{}
 	mi := &file_twinstep_ledger_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Audited) String() string {
+func (x *PendingRecall) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Audited) ProtoMessage() {}
+func (*PendingRecall) ProtoMessage() {}
 
-func (x *Audited) ProtoReflect() protoreflect.Message {
+func (x *PendingRecall) ProtoReflect() protoreflect.Message {
 	mi := &file_twinstep_ledger_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -572,23 +622,129 @@ func (x *Audited) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Audited.ProtoReflect.Descriptor instead.
-func (*Audited) Descriptor() ([]byte, []int) {
+// Deprecated: Use PendingRecall.ProtoReflect.Descriptor instead.
+func (*PendingRecall) Descriptor() ([]byte, []int) {
 	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Audited) GetBatch() uint32 {
+func (x *PendingRecall) GetBlocked() bool {
 	if x != nil {
-		return x.Batch
+		return x.Blocked
+	}
+	return false
+}
+
+func (x *PendingRecall) GetChecking() bool {
+	if x != nil {
+		return x.Checking
+	}
+	return false
+}
+
+func (x *PendingRecall) GetReplay() bool {
+	if x != nil {
+		return x.Replay
+	}
+	return false
+}
+
+// Draw binds a job to a party, which owes one run of it.
+type Draw struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Party string                 `protobuf:"bytes,1,opt,name=party,proto3" json:"party,omitempty"`
+	// The attempt whose root the run is to check. Zero in a recall, and if the run
+	// only takes the place of a first attempt.
+	Checks uint64 `protobuf:"varint,2,opt,name=checks,proto3" json:"checks,omitempty"`
+	// It was held among the batch's share of all the weight, so the bound applies to it.
+	Bounded bool `protobuf:"varint,3,opt,name=bounded,proto3" json:"bounded,omitempty"`
+	// The cluster's clock when it was held, and the time from then to its deadline.
+	SinceMs   int64 `protobuf:"varint,4,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	AllowedMs int64 `protobuf:"varint,5,opt,name=allowed_ms,json=allowedMs,proto3" json:"allowed_ms,omitempty"`
+	// The attempt with which the party met it.
+	Attempt uint64 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// The party did not start in time, or the job ended first. It owes the run no more.
+	Lapsed        bool `protobuf:"varint,7,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Draw) Reset() {
+	*x = Draw{}
+	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Draw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Draw) ProtoMessage() {}
+
+func (x *Draw) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Draw.ProtoReflect.Descriptor instead.
+func (*Draw) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Draw) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *Draw) GetChecks() uint64 {
+	if x != nil {
+		return x.Checks
 	}
 	return 0
 }
 
-func (x *Audited) GetIndex() uint32 {
+func (x *Draw) GetBounded() bool {
 	if x != nil {
-		return x.Index
+		return x.Bounded
+	}
+	return false
+}
+
+func (x *Draw) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
 	}
 	return 0
+}
+
+func (x *Draw) GetAllowedMs() int64 {
+	if x != nil {
+		return x.AllowedMs
+	}
+	return 0
+}
+
+func (x *Draw) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Draw) GetLapsed() bool {
+	if x != nil {
+		return x.Lapsed
+	}
+	return false
 }
 
 type Attempt struct {
@@ -596,7 +752,10 @@ type Attempt struct {
 	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Worker uint32                 `protobuf:"varint,2,opt,name=worker,proto3" json:"worker,omitempty"`
 	// The worker's owner, or "referee" for a trusted replay.
-	Owner string          `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	// That owner's party, or "referee". While the job is open, it follows the owner if
+	// the operator moves that to another party.
+	Party string          `protobuf:"bytes,130,opt,name=party,proto3" json:"party,omitempty"`
 	State v1.AttemptState `protobuf:"varint,4,opt,name=state,proto3,enum=twinstep.v1.AttemptState" json:"state,omitempty"`
 	// It goes ahead of ordinary attempts in the worker's queue.
 	Urgent    bool  `protobuf:"varint,5,opt,name=urgent,proto3" json:"urgent,omitempty"`
@@ -617,6 +776,8 @@ type Attempt struct {
 	Bypassed bool `protobuf:"varint,20,opt,name=bypassed,proto3" json:"bypassed,omitempty"`
 	// It left a question unanswered, and is asked no more.
 	Silent bool `protobuf:"varint,14,opt,name=silent,proto3" json:"silent,omitempty"`
+	// It is silent because the program failed on its answer, at the referee or by its own word.
+	Unanswerable bool `protobuf:"varint,170,opt,name=unanswerable,proto3" json:"unanswerable,omitempty"`
 	// Steps that the referee computed differently from its trace. That refutes its
 	// root, but is no verdict.
 	Refuted *v1.Steps `protobuf:"bytes,15,opt,name=refuted,proto3" json:"refuted,omitempty"`
@@ -627,21 +788,23 @@ type Attempt struct {
 	RunUs uint64 `protobuf:"varint,18,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
 	// The build that it was granted.
 	Platform string `protobuf:"bytes,40,opt,name=platform,proto3" json:"platform,omitempty"`
-	// If it was started as a spare: the attempt that it covers.
-	Covers uint64 `protobuf:"varint,50,opt,name=covers,proto3" json:"covers,omitempty"`
-	// How long the leader expected the run to take. Its lease never assumes less.
-	ExpectedMs int64 `protobuf:"varint,51,opt,name=expected_ms,json=expectedMs,proto3" json:"expected_ms,omitempty"`
+	// The cluster's clock at its grant or, once it has committed, at its latest question.
+	SinceMs int64 `protobuf:"varint,100,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	// The time from its grant to its deadline. Zero if its batch had not been timed yet.
+	AllowedMs int64 `protobuf:"varint,101,opt,name=allowed_ms,json=allowedMs,proto3" json:"allowed_ms,omitempty"`
+	// It missed its deadline. Its job does not wait for it.
+	Late bool `protobuf:"varint,102,opt,name=late,proto3" json:"late,omitempty"`
+	// Its party was drawn by the weights, to check a root or for a recall.
+	Drawn bool `protobuf:"varint,103,opt,name=drawn,proto3" json:"drawn,omitempty"`
 	// Its job has closed since, so its worker has let go of its trace.
 	Released bool `protobuf:"varint,61,opt,name=released,proto3" json:"released,omitempty"`
 	// It has been counted as a reason to recall results.
 	Exposed bool `protobuf:"varint,62,opt,name=exposed,proto3" json:"exposed,omitempty"`
 	// An accepted result rests on it. Such attempts form one linked list for each worker
-	// and one for each owner, from the latest back.
+	// and one for each party, from the latest back.
 	Listed          bool     `protobuf:"varint,63,opt,name=listed,proto3" json:"listed,omitempty"`
 	EarlierOfWorker *Voucher `protobuf:"bytes,64,opt,name=earlier_of_worker,json=earlierOfWorker,proto3" json:"earlier_of_worker,omitempty"`
-	EarlierOfOwner  *Voucher `protobuf:"bytes,65,opt,name=earlier_of_owner,json=earlierOfOwner,proto3" json:"earlier_of_owner,omitempty"`
-	// A second list for its owner, from which a recall takes nothing away.
-	EarlierOfAll *Voucher `protobuf:"bytes,66,opt,name=earlier_of_all,json=earlierOfAll,proto3" json:"earlier_of_all,omitempty"`
+	EarlierOfParty  *Voucher `protobuf:"bytes,65,opt,name=earlier_of_party,json=earlierOfParty,proto3" json:"earlier_of_party,omitempty"`
 	// In a recall: its root differs from the accepted one, and its output does not.
 	SameOutput bool `protobuf:"varint,67,opt,name=same_output,json=sameOutput,proto3" json:"same_output,omitempty"`
 	// When it earned its owner pay.
@@ -649,15 +812,20 @@ type Attempt struct {
 	// As in its Commit. The worker may have another key by now.
 	Signature []byte `protobuf:"bytes,80,opt,name=signature,proto3" json:"signature,omitempty"`
 	Key       []byte `protobuf:"bytes,81,opt,name=key,proto3" json:"key,omitempty"`
-	// If the job was accepted on its word: its owner at that moment, which never changes.
-	VouchedAs     string `protobuf:"bytes,82,opt,name=vouched_as,json=vouchedAs,proto3" json:"vouched_as,omitempty"`
+	// If the job was accepted on its word: its party at that moment, which never changes.
+	VouchedAs string `protobuf:"bytes,82,opt,name=vouched_as,json=vouchedAs,proto3" json:"vouched_as,omitempty"`
+	// Why the program failed, if the worker says that its trace ends in a failure.
+	// The time of such a run says nothing of other runs.
+	Failure string `protobuf:"bytes,140,opt,name=failure,proto3" json:"failure,omitempty"`
+	// It was given back or is unanswerable, and its party has paid toward the job's trusted replay.
+	Staked        bool `protobuf:"varint,141,opt,name=staked,proto3" json:"staked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +837,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[3]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +850,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{3}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attempt) GetId() uint64 {
@@ -702,6 +870,13 @@ func (x *Attempt) GetWorker() uint32 {
 func (x *Attempt) GetOwner() string {
 	if x != nil {
 		return x.Owner
+	}
+	return ""
+}
+
+func (x *Attempt) GetParty() string {
+	if x != nil {
+		return x.Party
 	}
 	return ""
 }
@@ -797,6 +972,13 @@ func (x *Attempt) GetSilent() bool {
 	return false
 }
 
+func (x *Attempt) GetUnanswerable() bool {
+	if x != nil {
+		return x.Unanswerable
+	}
+	return false
+}
+
 func (x *Attempt) GetRefuted() *v1.Steps {
 	if x != nil {
 		return x.Refuted
@@ -832,18 +1014,32 @@ func (x *Attempt) GetPlatform() string {
 	return ""
 }
 
-func (x *Attempt) GetCovers() uint64 {
+func (x *Attempt) GetSinceMs() int64 {
 	if x != nil {
-		return x.Covers
+		return x.SinceMs
 	}
 	return 0
 }
 
-func (x *Attempt) GetExpectedMs() int64 {
+func (x *Attempt) GetAllowedMs() int64 {
 	if x != nil {
-		return x.ExpectedMs
+		return x.AllowedMs
 	}
 	return 0
+}
+
+func (x *Attempt) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
+func (x *Attempt) GetDrawn() bool {
+	if x != nil {
+		return x.Drawn
+	}
+	return false
 }
 
 func (x *Attempt) GetReleased() bool {
@@ -874,16 +1070,9 @@ func (x *Attempt) GetEarlierOfWorker() *Voucher {
 	return nil
 }
 
-func (x *Attempt) GetEarlierOfOwner() *Voucher {
+func (x *Attempt) GetEarlierOfParty() *Voucher {
 	if x != nil {
-		return x.EarlierOfOwner
-	}
-	return nil
-}
-
-func (x *Attempt) GetEarlierOfAll() *Voucher {
-	if x != nil {
-		return x.EarlierOfAll
+		return x.EarlierOfParty
 	}
 	return nil
 }
@@ -923,6 +1112,20 @@ func (x *Attempt) GetVouchedAs() string {
 	return ""
 }
 
+func (x *Attempt) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *Attempt) GetStaked() bool {
+	if x != nil {
+		return x.Staked
+	}
+	return false
+}
+
 type Worker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -935,6 +1138,8 @@ type Worker struct {
 	// Its runs are trusted replays.
 	Trusted bool    `protobuf:"varint,7,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	Hold    v1.Hold `protobuf:"varint,8,opt,name=hold,proto3,enum=twinstep.v1.Hold" json:"hold,omitempty"`
+	// The key that it had when it was convicted, or quarantined by the operator.
+	HeldKey []byte `protobuf:"bytes,130,opt,name=held_key,json=heldKey,proto3" json:"held_key,omitempty"`
 	// Accepted jobs that it vouched for.
 	Vouched uint64 `protobuf:"varint,9,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	Faults  uint32 `protobuf:"varint,10,opt,name=faults,proto3" json:"faults,omitempty"`
@@ -944,17 +1149,13 @@ type Worker struct {
 	// Its last outage covers the attempts below this id.
 	OutageHorizon uint64          `protobuf:"varint,13,opt,name=outage_horizon,json=outageHorizon,proto3" json:"outage_horizon,omitempty"`
 	Admissions    []*v1.Admission `protobuf:"bytes,14,rep,name=admissions,proto3" json:"admissions,omitempty"`
-	// It enrolled soon after a conviction among its owner's workers.
-	Newcomer bool `protobuf:"varint,15,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
-	// The batch that it last vouched in.
-	VouchedBatch uint32 `protobuf:"varint,16,opt,name=vouched_batch,json=vouchedBatch,proto3" json:"vouched_batch,omitempty"`
 	// For a coordinator's own pool: the kinds of build that its node can referee.
 	Platforms []string `protobuf:"bytes,30,rep,name=platforms,proto3" json:"platforms,omitempty"`
 	// Of its binary, by its own word.
 	Version string `protobuf:"bytes,40,opt,name=version,proto3" json:"version,omitempty"`
 	// It does not count among its owner's workers, and gets no work, until it returns.
 	Removed bool `protobuf:"varint,41,opt,name=removed,proto3" json:"removed,omitempty"`
-	// The latest of its vouchers that no recall has reached.
+	// The latest of its vouchers.
 	Latest        *Voucher `protobuf:"bytes,60,opt,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -962,7 +1163,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1175,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[4]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1188,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Worker) GetId() uint32 {
@@ -1046,6 +1247,13 @@ func (x *Worker) GetHold() v1.Hold {
 	return v1.Hold(0)
 }
 
+func (x *Worker) GetHeldKey() []byte {
+	if x != nil {
+		return x.HeldKey
+	}
+	return nil
+}
+
 func (x *Worker) GetVouched() uint64 {
 	if x != nil {
 		return x.Vouched
@@ -1088,20 +1296,6 @@ func (x *Worker) GetAdmissions() []*v1.Admission {
 	return nil
 }
 
-func (x *Worker) GetNewcomer() bool {
-	if x != nil {
-		return x.Newcomer
-	}
-	return false
-}
-
-func (x *Worker) GetVouchedBatch() uint32 {
-	if x != nil {
-		return x.VouchedBatch
-	}
-	return 0
-}
-
 func (x *Worker) GetPlatforms() []string {
 	if x != nil {
 		return x.Platforms
@@ -1134,36 +1328,25 @@ type Owner struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Suspended bool                   `protobuf:"varint,2,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	// Its workers, the most it may have (zero for the default), and those that
-	// have vouched for a job.
+	Party     string                 `protobuf:"bytes,130,opt,name=party,proto3" json:"party,omitempty"`
+	// Its slots are left out of its party's weight, until the operator brings it back.
+	Withdrawn bool `protobuf:"varint,131,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// Its workers, and the most it may have (zero for the default).
 	Workers    uint32 `protobuf:"varint,3,opt,name=workers,proto3" json:"workers,omitempty"`
 	MaxWorkers uint32 `protobuf:"varint,4,opt,name=max_workers,json=maxWorkers,proto3" json:"max_workers,omitempty"`
-	Proven     uint32 `protobuf:"varint,5,opt,name=proven,proto3" json:"proven,omitempty"`
-	// Its workers convicted since it last went a month without, and when last.
-	Convictions uint32 `protobuf:"varint,6,opt,name=convictions,proto3" json:"convictions,omitempty"`
-	ConvictedMs int64  `protobuf:"varint,7,opt,name=convicted_ms,json=convictedMs,proto3" json:"convicted_ms,omitempty"`
 	// The size that the operator declared, or zero.
 	Slots uint32 `protobuf:"varint,40,opt,name=slots,proto3" json:"slots,omitempty"`
-	// Its reputation.Record, as the leader last logged it.
-	Confirmed float64 `protobuf:"fixed64,41,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
-	Lost      float64 `protobuf:"fixed64,42,opt,name=lost,proto3" json:"lost,omitempty"`
 	// Wrong roots that it committed together with another owner: those that were
 	// accepted, each of which suspends it, and those that were refuted in time.
 	WrongResults     uint32 `protobuf:"varint,60,opt,name=wrong_results,json=wrongResults,proto3" json:"wrong_results,omitempty"`
 	SharedWrongRoots uint32 `protobuf:"varint,61,opt,name=shared_wrong_roots,json=sharedWrongRoots,proto3" json:"shared_wrong_roots,omitempty"`
-	// Its accepted results, less what its exposures have cost. Below zero it is in doubt.
-	Credit int32 `protobuf:"zigzag32,62,opt,name=credit,proto3" json:"credit,omitempty"`
-	// The latest of its vouchers that no recall has reached.
-	Latest *Voucher `protobuf:"bytes,63,opt,name=latest,proto3" json:"latest,omitempty"`
-	// The latest of all its vouchers.
-	LatestOfAll   *Voucher `protobuf:"bytes,64,opt,name=latest_of_all,json=latestOfAll,proto3" json:"latest_of_all,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1358,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1371,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Owner) GetName() string {
@@ -1201,6 +1384,20 @@ func (x *Owner) GetName() string {
 func (x *Owner) GetSuspended() bool {
 	if x != nil {
 		return x.Suspended
+	}
+	return false
+}
+
+func (x *Owner) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *Owner) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
 	}
 	return false
 }
@@ -1219,44 +1416,9 @@ func (x *Owner) GetMaxWorkers() uint32 {
 	return 0
 }
 
-func (x *Owner) GetProven() uint32 {
-	if x != nil {
-		return x.Proven
-	}
-	return 0
-}
-
-func (x *Owner) GetConvictions() uint32 {
-	if x != nil {
-		return x.Convictions
-	}
-	return 0
-}
-
-func (x *Owner) GetConvictedMs() int64 {
-	if x != nil {
-		return x.ConvictedMs
-	}
-	return 0
-}
-
 func (x *Owner) GetSlots() uint32 {
 	if x != nil {
 		return x.Slots
-	}
-	return 0
-}
-
-func (x *Owner) GetConfirmed() float64 {
-	if x != nil {
-		return x.Confirmed
-	}
-	return 0
-}
-
-func (x *Owner) GetLost() float64 {
-	if x != nil {
-		return x.Lost
 	}
 	return 0
 }
@@ -1275,25 +1437,112 @@ func (x *Owner) GetSharedWrongRoots() uint32 {
 	return 0
 }
 
-func (x *Owner) GetCredit() int32 {
+// Party is a group of owners that count as one voice.
+type Party struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Its owners are volunteers, who joined by an invitation. This never changes.
+	Invited bool `protobuf:"varint,2,opt,name=invited,proto3" json:"invited,omitempty"`
+	// Its weight: as declared if it is invited, and otherwise the sum over its owners.
+	Slots uint32 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	// It has lost a gamble, and is in doubt until it has vouched for this many more results.
+	Doubt uint32 `protobuf:"varint,4,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// While it is in doubt, the results that it started have been recalled back to this voucher.
+	Unsearched *Voucher `protobuf:"bytes,5,opt,name=unsearched,proto3" json:"unsearched,omitempty"`
+	// The latest of its vouchers.
+	Latest *Voucher `protobuf:"bytes,6,opt,name=latest,proto3" json:"latest,omitempty"`
+	// Its attempts below this id were granted before its latest doubt ended.
+	DoubtHorizon uint64 `protobuf:"varint,7,opt,name=doubt_horizon,json=doubtHorizon,proto3" json:"doubt_horizon,omitempty"`
+	// What it owes for trusted replays of jobs that it gave back, counted in results.
+	ReplayDebt    uint32 `protobuf:"varint,140,opt,name=replay_debt,json=replayDebt,proto3" json:"replay_debt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Party) Reset() {
+	*x = Party{}
+	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Party) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Party) ProtoMessage() {}
+
+func (x *Party) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
 	if x != nil {
-		return x.Credit
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Party.ProtoReflect.Descriptor instead.
+func (*Party) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Party) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Party) GetInvited() bool {
+	if x != nil {
+		return x.Invited
+	}
+	return false
+}
+
+func (x *Party) GetSlots() uint32 {
+	if x != nil {
+		return x.Slots
 	}
 	return 0
 }
 
-func (x *Owner) GetLatest() *Voucher {
+func (x *Party) GetDoubt() uint32 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
+}
+
+func (x *Party) GetUnsearched() *Voucher {
+	if x != nil {
+		return x.Unsearched
+	}
+	return nil
+}
+
+func (x *Party) GetLatest() *Voucher {
 	if x != nil {
 		return x.Latest
 	}
 	return nil
 }
 
-func (x *Owner) GetLatestOfAll() *Voucher {
+func (x *Party) GetDoubtHorizon() uint64 {
 	if x != nil {
-		return x.LatestOfAll
+		return x.DoubtHorizon
 	}
-	return nil
+	return 0
+}
+
+func (x *Party) GetReplayDebt() uint32 {
+	if x != nil {
+		return x.ReplayDebt
+	}
+	return 0
 }
 
 // Voucher names an attempt on which an accepted result rests, by its place in its job.
@@ -1302,13 +1551,14 @@ type Voucher struct {
 	Batch         uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	Attempt       uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	AtMs          int64                  `protobuf:"varint,4,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Voucher) Reset() {
 	*x = Voucher{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1570,7 @@ func (x *Voucher) String() string {
 func (*Voucher) ProtoMessage() {}
 
 func (x *Voucher) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1583,7 @@ func (x *Voucher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
 func (*Voucher) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Voucher) GetBatch() uint32 {
@@ -1357,6 +1607,13 @@ func (x *Voucher) GetAttempt() uint32 {
 	return 0
 }
 
+func (x *Voucher) GetAtMs() int64 {
+	if x != nil {
+		return x.AtMs
+	}
+	return 0
+}
+
 // Milestone records when so many of a batch's jobs had ended.
 type Milestone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1368,7 +1625,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1637,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1650,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Milestone) GetAtMs() int64 {
@@ -1414,7 +1671,7 @@ var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xd1\x06\n" +
+	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xc0\a\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1432,52 +1689,70 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"unresolved\x18\v \x01(\rR\n" +
 	"unresolved\x12#\n" +
 	"\ropen_disputes\x18\f \x01(\rR\fopenDisputes\x12\x16\n" +
-	"\x06failed\x18\r \x01(\rR\x06failed\x12\x1d\n" +
-	"\n" +
-	"first_wave\x18\x1e \x01(\rR\tfirstWave\x12!\n" +
+	"\x06failed\x18\r \x01(\rR\x06failed\x12)\n" +
+	"\x10failed_in_sample\x18\x8c\x01 \x01(\rR\x0efailedInSample\x12\x17\n" +
+	"\x06paused\x18\x8d\x01 \x01(\tR\x06paused\x12!\n" +
 	"\fsubmitted_ms\x18\x0e \x01(\x03R\vsubmittedMs\x12\x19\n" +
 	"\bended_ms\x18\x0f \x01(\x03R\aendedMs\x12\x18\n" +
 	"\astopped\x18\x10 \x01(\tR\astopped\x12\x1d\n" +
 	"\n" +
-	"dropped_ms\x18\x12 \x01(\x03R\tdroppedMs\x12\x16\n" +
-	"\x06pruned\x18\x13 \x01(\rR\x06pruned\x12\x14\n" +
-	"\x05audit\x18\x14 \x01(\bR\x05audit\x12\x16\n" +
+	"dropped_ms\x18\x12 \x01(\x03R\tdroppedMs\x12%\n" +
+	"\x0epruned_outputs\x18\x13 \x01(\rR\rprunedOutputs\x12#\n" +
+	"\rpruned_inputs\x18n \x01(\rR\fprunedInputs\x12&\n" +
+	"\x0fbuilt_on_others\x18o \x01(\bR\rbuiltOnOthers\x12\x19\n" +
+	"\bretry_of\x18p \x01(\rR\aretryOf\x12\x16\n" +
 	"\x06alarms\x18\x15 \x01(\rR\x06alarms\x12\x15\n" +
-	"\x06age_ms\x18\x16 \x01(\x03R\x05ageMs\x12\x19\n" +
-	"\bleft_out\x18\x17 \x01(\rR\aleftOut\x12!\n" +
-	"\fwrong_traces\x18< \x01(\rR\vwrongTraces\x12!\n" +
+	"\x06age_ms\x18\x16 \x01(\x03R\x05ageMs\x12!\n" +
 	"\fopen_recalls\x18= \x01(\rR\vopenRecalls\x12\x18\n" +
 	"\arecalls\x18> \x01(\rR\arecalls\x12!\n" +
 	"\faccounted_ms\x18F \x01(\x03R\vaccountedMs\x124\n" +
-	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01B\x16\n" +
-	"\x14_unstarted_statement\"\x85\x05\n" +
+	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
+	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsB\x16\n" +
+	"\x14_unstarted_statement\"\xf1\x05\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12%\n" +
 	"\x04spec\x18\x04 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x124\n" +
 	"\battempts\x18\x05 \x03(\v2\x18.twinstep.ledger.AttemptR\battempts\x120\n" +
-	"\bdisputes\x18\x06 \x03(\v2\x14.twinstep.v1.DisputeR\bdisputes\x12\x14\n" +
-	"\x05drawn\x18\a \x01(\bR\x05drawn\x12+\n" +
-	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\x122\n" +
-	"\aaudited\x18\f \x01(\v2\x18.twinstep.ledger.AuditedR\aaudited\x12+\n" +
-	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x14\n" +
+	"\bdisputes\x18\x06 \x03(\v2\x14.twinstep.v1.DisputeR\bdisputes\x12+\n" +
+	"\x05draws\x18d \x03(\v2\x15.twinstep.ledger.DrawR\x05draws\x12!\n" +
+	"\fneeds_replay\x18\a \x01(\bR\vneedsReplay\x12+\n" +
+	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12+\n" +
+	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x18\n" +
+	"\adoubted\x18n \x01(\bR\adoubted\x12\x18\n" +
+	"\aaudited\x18o \x01(\bR\aaudited\x12\x1c\n" +
+	"\tunchecked\x18p \x01(\bR\tunchecked\x12\x14\n" +
 	"\x05alarm\x18= \x01(\bR\x05alarm\x12#\n" +
-	"\roverturned_ms\x18F \x01(\x03R\foverturnedMs\x12%\n" +
-	"\x0etrusted_owners\x18\x1e \x03(\tR\rtrustedOwners\x120\n" +
+	"\roverturned_ms\x18F \x01(\x03R\foverturnedMs\x120\n" +
 	"\x11outcome_statement\x18P \x01(\x03H\x00R\x10outcomeStatement\x88\x01\x01\x12,\n" +
 	"\x0falarm_statement\x18Q \x01(\x03H\x01R\x0ealarmStatement\x88\x01\x01\x12\x1f\n" +
 	"\voutput_path\x18R \x01(\fR\n" +
-	"outputPathB\x14\n" +
+	"outputPath\x12\x1e\n" +
+	"\n" +
+	"last_state\x18\xb4\x01 \x01(\fR\tlastState\x12\x19\n" +
+	"\asampled\x18\xb5\x01 \x01(\bR\asampledB\x14\n" +
 	"\x12_outcome_statementB\x12\n" +
-	"\x10_alarm_statement\"5\n" +
-	"\aAudited\x12\x14\n" +
-	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\xad\t\n" +
+	"\x10_alarm_statement\"]\n" +
+	"\rPendingRecall\x12\x18\n" +
+	"\ablocked\x18\x01 \x01(\bR\ablocked\x12\x1a\n" +
+	"\bchecking\x18\x02 \x01(\bR\bchecking\x12\x16\n" +
+	"\x06replay\x18\x03 \x01(\bR\x06replay\"\xba\x01\n" +
+	"\x04Draw\x12\x14\n" +
+	"\x05party\x18\x01 \x01(\tR\x05party\x12\x16\n" +
+	"\x06checks\x18\x02 \x01(\x04R\x06checks\x12\x18\n" +
+	"\abounded\x18\x03 \x01(\bR\abounded\x12\x19\n" +
+	"\bsince_ms\x18\x04 \x01(\x03R\asinceMs\x12\x1d\n" +
+	"\n" +
+	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
+	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
+	"\x06lapsed\x18\a \x01(\bR\x06lapsed\"\x88\n" +
+	"\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\tR\x05owner\x12/\n" +
+	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x15\n" +
+	"\x05party\x18\x82\x01 \x01(\tR\x05party\x12/\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x19.twinstep.v1.AttemptStateR\x05state\x12\x16\n" +
 	"\x06urgent\x18\x05 \x01(\bR\x06urgent\x12\x1d\n" +
 	"\n" +
@@ -1492,28 +1767,32 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\afinding\x18\r \x01(\v2\x14.twinstep.v1.FindingR\afinding\x122\n" +
 	"\tput_aside\x18< \x01(\v2\x15.twinstep.v1.QuestionR\bputAside\x12\x1a\n" +
 	"\bbypassed\x18\x14 \x01(\bR\bbypassed\x12\x16\n" +
-	"\x06silent\x18\x0e \x01(\bR\x06silent\x12,\n" +
+	"\x06silent\x18\x0e \x01(\bR\x06silent\x12#\n" +
+	"\funanswerable\x18\xaa\x01 \x01(\bR\funanswerable\x12,\n" +
 	"\arefuted\x18\x0f \x01(\v2\x12.twinstep.v1.StepsR\arefuted\x12\x18\n" +
 	"\averdict\x18\x10 \x01(\x04R\averdict\x12;\n" +
 	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\x12\x15\n" +
 	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x1a\n" +
-	"\bplatform\x18( \x01(\tR\bplatform\x12\x16\n" +
-	"\x06covers\x182 \x01(\x04R\x06covers\x12\x1f\n" +
-	"\vexpected_ms\x183 \x01(\x03R\n" +
-	"expectedMs\x12\x1a\n" +
+	"\bplatform\x18( \x01(\tR\bplatform\x12\x19\n" +
+	"\bsince_ms\x18d \x01(\x03R\asinceMs\x12\x1d\n" +
+	"\n" +
+	"allowed_ms\x18e \x01(\x03R\tallowedMs\x12\x12\n" +
+	"\x04late\x18f \x01(\bR\x04late\x12\x14\n" +
+	"\x05drawn\x18g \x01(\bR\x05drawn\x12\x1a\n" +
 	"\breleased\x18= \x01(\bR\breleased\x12\x18\n" +
 	"\aexposed\x18> \x01(\bR\aexposed\x12\x16\n" +
 	"\x06listed\x18? \x01(\bR\x06listed\x12D\n" +
 	"\x11earlier_of_worker\x18@ \x01(\v2\x18.twinstep.ledger.VoucherR\x0fearlierOfWorker\x12B\n" +
-	"\x10earlier_of_owner\x18A \x01(\v2\x18.twinstep.ledger.VoucherR\x0eearlierOfOwner\x12>\n" +
-	"\x0eearlier_of_all\x18B \x01(\v2\x18.twinstep.ledger.VoucherR\fearlierOfAll\x12\x1f\n" +
+	"\x10earlier_of_party\x18A \x01(\v2\x18.twinstep.ledger.VoucherR\x0eearlierOfParty\x12\x1f\n" +
 	"\vsame_output\x18C \x01(\bR\n" +
 	"sameOutput\x12!\n" +
 	"\fconfirmed_ms\x18F \x01(\x03R\vconfirmedMs\x12\x1c\n" +
 	"\tsignature\x18P \x01(\fR\tsignature\x12\x10\n" +
 	"\x03key\x18Q \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
-	"vouched_as\x18R \x01(\tR\tvouchedAsJ\x04\b\x13\x10\x14\"\xe3\x04\n" +
+	"vouched_as\x18R \x01(\tR\tvouchedAs\x12\x19\n" +
+	"\afailure\x18\x8c\x01 \x01(\tR\afailure\x12\x17\n" +
+	"\x06staked\x18\x8d\x01 \x01(\bR\x06stakedJ\x04\b\x13\x10\x14\"\xbe\x04\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1523,7 +1802,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\venrolled_ms\x18\x06 \x01(\x03R\n" +
 	"enrolledMs\x12\x18\n" +
 	"\atrusted\x18\a \x01(\bR\atrusted\x12%\n" +
-	"\x04hold\x18\b \x01(\x0e2\x11.twinstep.v1.HoldR\x04hold\x12\x18\n" +
+	"\x04hold\x18\b \x01(\x0e2\x11.twinstep.v1.HoldR\x04hold\x12\x1a\n" +
+	"\bheld_key\x18\x82\x01 \x01(\fR\aheldKey\x12\x18\n" +
 	"\avouched\x18\t \x01(\x04R\avouched\x12\x16\n" +
 	"\x06faults\x18\n" +
 	" \x01(\rR\x06faults\x12\x16\n" +
@@ -1532,34 +1812,39 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x0eoutage_horizon\x18\r \x01(\x04R\routageHorizon\x126\n" +
 	"\n" +
 	"admissions\x18\x0e \x03(\v2\x16.twinstep.v1.AdmissionR\n" +
-	"admissions\x12\x1a\n" +
-	"\bnewcomer\x18\x0f \x01(\bR\bnewcomer\x12#\n" +
-	"\rvouched_batch\x18\x10 \x01(\rR\fvouchedBatch\x12\x1c\n" +
+	"admissions\x12\x1c\n" +
 	"\tplatforms\x18\x1e \x03(\tR\tplatforms\x12\x18\n" +
 	"\aversion\x18( \x01(\tR\aversion\x12\x18\n" +
 	"\aremoved\x18) \x01(\bR\aremoved\x120\n" +
-	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\"\xf4\x03\n" +
+	"\x06latest\x18< \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\"\x93\x02\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
-	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x18\n" +
+	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x15\n" +
+	"\x05party\x18\x82\x01 \x01(\tR\x05party\x12\x1d\n" +
+	"\twithdrawn\x18\x83\x01 \x01(\bR\twithdrawn\x12\x18\n" +
 	"\aworkers\x18\x03 \x01(\rR\aworkers\x12\x1f\n" +
 	"\vmax_workers\x18\x04 \x01(\rR\n" +
-	"maxWorkers\x12\x16\n" +
-	"\x06proven\x18\x05 \x01(\rR\x06proven\x12 \n" +
-	"\vconvictions\x18\x06 \x01(\rR\vconvictions\x12!\n" +
-	"\fconvicted_ms\x18\a \x01(\x03R\vconvictedMs\x12\x14\n" +
-	"\x05slots\x18( \x01(\rR\x05slots\x12\x1c\n" +
-	"\tconfirmed\x18) \x01(\x01R\tconfirmed\x12\x12\n" +
-	"\x04lost\x18* \x01(\x01R\x04lost\x12#\n" +
+	"maxWorkers\x12\x14\n" +
+	"\x05slots\x18( \x01(\rR\x05slots\x12#\n" +
 	"\rwrong_results\x18< \x01(\rR\fwrongResults\x12,\n" +
-	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRoots\x12\x16\n" +
-	"\x06credit\x18> \x01(\x11R\x06credit\x120\n" +
-	"\x06latest\x18? \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\x12<\n" +
-	"\rlatest_of_all\x18@ \x01(\v2\x18.twinstep.ledger.VoucherR\vlatestOfAll\"O\n" +
+	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRoots\"\x94\x02\n" +
+	"\x05Party\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\ainvited\x18\x02 \x01(\bR\ainvited\x12\x14\n" +
+	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x14\n" +
+	"\x05doubt\x18\x04 \x01(\rR\x05doubt\x128\n" +
+	"\n" +
+	"unsearched\x18\x05 \x01(\v2\x18.twinstep.ledger.VoucherR\n" +
+	"unsearched\x120\n" +
+	"\x06latest\x18\x06 \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\x12#\n" +
+	"\rdoubt_horizon\x18\a \x01(\x04R\fdoubtHorizon\x12 \n" +
+	"\vreplay_debt\x18\x8c\x01 \x01(\rR\n" +
+	"replayDebt\"d\n" +
 	"\aVoucher\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"6\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x13\n" +
+	"\x05at_ms\x18\x04 \x01(\x03R\x04atMs\"6\n" +
 	"\tMilestone\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\rR\x05ended*z\n" +
@@ -1583,53 +1868,56 @@ func file_twinstep_ledger_state_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_twinstep_ledger_state_proto_goTypes = []any{
 	(Purpose)(0),            // 0: twinstep.ledger.Purpose
 	(*Batch)(nil),           // 1: twinstep.ledger.Batch
 	(*Job)(nil),             // 2: twinstep.ledger.Job
-	(*Audited)(nil),         // 3: twinstep.ledger.Audited
-	(*Attempt)(nil),         // 4: twinstep.ledger.Attempt
-	(*Worker)(nil),          // 5: twinstep.ledger.Worker
-	(*Owner)(nil),           // 6: twinstep.ledger.Owner
-	(*Voucher)(nil),         // 7: twinstep.ledger.Voucher
-	(*Milestone)(nil),       // 8: twinstep.ledger.Milestone
-	(*v1.BatchOptions)(nil), // 9: twinstep.v1.BatchOptions
-	(*v1.Spec)(nil),         // 10: twinstep.v1.Spec
-	(*v1.Dispute)(nil),      // 11: twinstep.v1.Dispute
-	(*v1.Result)(nil),       // 12: twinstep.v1.Result
-	(v1.Recall)(0),          // 13: twinstep.v1.Recall
-	(v1.AttemptState)(0),    // 14: twinstep.v1.AttemptState
-	(*v1.Question)(nil),     // 15: twinstep.v1.Question
-	(*v1.Finding)(nil),      // 16: twinstep.v1.Finding
-	(*v1.Steps)(nil),        // 17: twinstep.v1.Steps
-	(v1.VerdictKind)(0),     // 18: twinstep.v1.VerdictKind
-	(v1.Hold)(0),            // 19: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 20: twinstep.v1.Admission
+	(*PendingRecall)(nil),   // 3: twinstep.ledger.PendingRecall
+	(*Draw)(nil),            // 4: twinstep.ledger.Draw
+	(*Attempt)(nil),         // 5: twinstep.ledger.Attempt
+	(*Worker)(nil),          // 6: twinstep.ledger.Worker
+	(*Owner)(nil),           // 7: twinstep.ledger.Owner
+	(*Party)(nil),           // 8: twinstep.ledger.Party
+	(*Voucher)(nil),         // 9: twinstep.ledger.Voucher
+	(*Milestone)(nil),       // 10: twinstep.ledger.Milestone
+	(*v1.BatchOptions)(nil), // 11: twinstep.v1.BatchOptions
+	(*v1.Odds)(nil),         // 12: twinstep.v1.Odds
+	(*v1.Spec)(nil),         // 13: twinstep.v1.Spec
+	(*v1.Dispute)(nil),      // 14: twinstep.v1.Dispute
+	(*v1.Result)(nil),       // 15: twinstep.v1.Result
+	(v1.Recall)(0),          // 16: twinstep.v1.Recall
+	(v1.AttemptState)(0),    // 17: twinstep.v1.AttemptState
+	(*v1.Question)(nil),     // 18: twinstep.v1.Question
+	(*v1.Finding)(nil),      // 19: twinstep.v1.Finding
+	(*v1.Steps)(nil),        // 20: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 21: twinstep.v1.VerdictKind
+	(v1.Hold)(0),            // 22: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 23: twinstep.v1.Admission
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
-	9,  // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
-	10, // 1: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
-	4,  // 2: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
-	11, // 3: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
-	12, // 4: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
-	3,  // 5: twinstep.ledger.Job.audited:type_name -> twinstep.ledger.Audited
-	13, // 6: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
-	14, // 7: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
-	15, // 8: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
-	0,  // 9: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
-	16, // 10: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	15, // 11: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	17, // 12: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	18, // 13: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	7,  // 14: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
-	7,  // 15: twinstep.ledger.Attempt.earlier_of_owner:type_name -> twinstep.ledger.Voucher
-	7,  // 16: twinstep.ledger.Attempt.earlier_of_all:type_name -> twinstep.ledger.Voucher
-	19, // 17: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	20, // 18: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	7,  // 19: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
-	7,  // 20: twinstep.ledger.Owner.latest:type_name -> twinstep.ledger.Voucher
-	7,  // 21: twinstep.ledger.Owner.latest_of_all:type_name -> twinstep.ledger.Voucher
+	11, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
+	12, // 1: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
+	13, // 2: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
+	5,  // 3: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
+	14, // 4: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
+	4,  // 5: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
+	15, // 6: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
+	16, // 7: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
+	17, // 8: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
+	18, // 9: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
+	0,  // 10: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
+	19, // 11: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
+	18, // 12: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	20, // 13: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	21, // 14: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	9,  // 15: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
+	9,  // 16: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
+	22, // 17: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	23, // 18: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	9,  // 19: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	9,  // 20: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
+	9,  // 21: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
 	22, // [22:22] is the sub-list for method output_type
 	22, // [22:22] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
@@ -1650,7 +1938,7 @@ func file_twinstep_ledger_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_state_proto_rawDesc), len(file_twinstep_ledger_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -289,9 +289,12 @@ type Files struct {
 	// As in a Mount.
 	Root []byte `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	// The SHA-256 of what sha256sum prints for the files, sorted by name.
-	Sha256        []byte `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	Count         uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
-	Size          uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Sha256 []byte `protobuf:"bytes,2,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Count  uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Size   uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	// Bit i is set if the job read, moved or changed any file of the i-th mount of its
+	// spec. Like the files, this is taken from the last state, which is under the root.
+	MountsRead    uint64 `protobuf:"varint,140,opt,name=mounts_read,json=mountsRead,proto3" json:"mounts_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +353,13 @@ func (x *Files) GetCount() uint32 {
 func (x *Files) GetSize() uint64 {
 	if x != nil {
 		return x.Size
+	}
+	return 0
+}
+
+func (x *Files) GetMountsRead() uint64 {
+	if x != nil {
+		return x.MountsRead
 	}
 	return 0
 }
@@ -585,12 +595,14 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\x04pack\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x04pack\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\tR\x04from\x12\x1b\n" +
-	"\toutput_of\x18\x05 \x01(\tR\boutputOf\"]\n" +
+	"\toutput_of\x18\x05 \x01(\tR\boutputOf\"\x7f\n" +
 	"\x05Files\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x12\n" +
-	"\x04size\x18\x04 \x01(\x04R\x04size\"\\\n" +
+	"\x04size\x18\x04 \x01(\x04R\x04size\x12 \n" +
+	"\vmounts_read\x18\x8c\x01 \x01(\x04R\n" +
+	"mountsRead\"\\\n" +
 	"\x06Layout\x12%\n" +
 	"\x0estretch_states\x18\x01 \x01(\rR\rstretchStates\x12+\n" +
 	"\x11fingerprint_bytes\x18\x02 \x01(\rR\x10fingerprintBytes\"c\n" +

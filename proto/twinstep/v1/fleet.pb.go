@@ -27,7 +27,10 @@ type EnrolRequest struct {
 	// An Ed25519 public key.
 	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// By that key, over the token's digest and the name.
-	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// 32 random bytes. If the token is an invitation, they become the secret of the
+	// volunteer's own join token. A volunteer that comes again sends the same ones.
+	OwnSecret     []byte `protobuf:"bytes,130,opt,name=own_secret,json=ownSecret,proto3" json:"own_secret,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,10 +86,19 @@ func (x *EnrolRequest) GetSignature() []byte {
 	return nil
 }
 
+func (x *EnrolRequest) GetOwnSecret() []byte {
+	if x != nil {
+		return x.OwnSecret
+	}
+	return nil
+}
+
 type EnrolResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Certificate   []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Certificate []byte                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Owner       string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The token was an invitation, so own_secret is now a join token of that owner.
+	Invited       bool `protobuf:"varint,130,opt,name=invited,proto3" json:"invited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +145,13 @@ func (x *EnrolResponse) GetOwner() string {
 		return x.Owner
 	}
 	return ""
+}
+
+func (x *EnrolResponse) GetInvited() bool {
+	if x != nil {
+		return x.Invited
+	}
+	return false
 }
 
 // Report is how things stand on a worker.
@@ -419,13 +438,14 @@ func (x *Progress) GetRunUs() uint64 {
 	return 0
 }
 
-// Failure gives an attempt back.
+// Failure gives an attempt back. A failure of the program that every machine would
+// meet is no reason for that: it is a result, and has a Commitment.
 type Failure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Error   string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	// The program failed. Otherwise the trouble is the worker's, such as a full
-	// disk, or the worker is leaving.
+	// The job seems to be the cause, as when a step runs out of time. Otherwise the
+	// trouble is the worker's, such as a full disk, or the worker is leaving.
 	InProgram     bool `protobuf:"varint,3,opt,name=in_program,json=inProgram,proto3" json:"in_program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -719,14 +739,17 @@ var File_twinstep_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x17twinstep/v1/fleet.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"R\n" +
+	"\x17twinstep/v1/fleet.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"r\n" +
 	"\fEnrolRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"G\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1e\n" +
+	"\n" +
+	"own_secret\x18\x82\x01 \x01(\fR\townSecret\"b\n" +
 	"\rEnrolResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\tR\x05owner\"\x83\x03\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x19\n" +
+	"\ainvited\x18\x82\x01 \x01(\bR\ainvited\"\x83\x03\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12\x18\n" +

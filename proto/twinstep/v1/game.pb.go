@@ -157,7 +157,10 @@ type Commitment struct {
 	// The SHA-256 hashes of the trace's sections, end to end. They must give the
 	// root, so they need no signature. With them the referee can refute the root
 	// even if the worker never answers.
-	Outline       []byte `protobuf:"bytes,10,opt,name=outline,proto3" json:"outline,omitempty"`
+	Outline []byte `protobuf:"bytes,10,opt,name=outline,proto3" json:"outline,omitempty"`
+	// Why the program failed, if the trace ends in a failure. The root commits to the
+	// failure but not to this text, which can differ between honest workers.
+	Failure       string `protobuf:"bytes,140,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +228,13 @@ func (x *Commitment) GetOutline() []byte {
 		return x.Outline
 	}
 	return nil
+}
+
+func (x *Commitment) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
 }
 
 // Question is what the referee wants to know about one trace.
@@ -447,7 +457,12 @@ type Answer struct {
 	States []*Content `protobuf:"bytes,6,rep,name=states,proto3" json:"states,omitempty"`
 	// A pack of the chunks that the referee will need to go on from those states,
 	// uploaded like them.
-	Chunks        *Content `protobuf:"bytes,7,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	Chunks *Content `protobuf:"bytes,7,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	// In the delivery of an executable: its output, which is a pack of files, uploaded like them.
+	Output *Content `protobuf:"bytes,180,opt,name=output,proto3" json:"output,omitempty"`
+	// With unavailable: the program failed while the worker was making the answer, and this
+	// is why. It is not signed, and is only the worker's word.
+	Excuse        string `protobuf:"bytes,170,opt,name=excuse,proto3" json:"excuse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +544,20 @@ func (x *Answer) GetChunks() *Content {
 		return x.Chunks
 	}
 	return nil
+}
+
+func (x *Answer) GetOutput() *Content {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *Answer) GetExcuse() string {
+	if x != nil {
+		return x.Excuse
+	}
+	return ""
 }
 
 // Statement is a trace's tree, pruned to what one question needs. The question
@@ -677,10 +706,17 @@ type Finding struct {
 	// proved against the root.
 	Output *Content `protobuf:"bytes,5,opt,name=output,proto3" json:"output,omitempty"`
 	Files  *Files   `protobuf:"bytes,15,opt,name=files,proto3" json:"files,omitempty"`
-	// Why the referee could not judge, if the program failed when the referee ran it.
+	// Why the referee could not judge, if the program failed in a way that is no result.
 	Failure string `protobuf:"bytes,20,opt,name=failure,proto3" json:"failure,omitempty"`
-	// With an output that is the last state: the hashes that lead from its digest to the root.
-	OutputPath    []byte `protobuf:"bytes,80,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`
+	// As in the Answer.
+	Excuse string `protobuf:"bytes,170,opt,name=excuse,proto3" json:"excuse,omitempty"`
+	// The hashes that lead from the digest of the last state to the root.
+	OutputPath []byte `protobuf:"bytes,80,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`
+	// With files: the last state, which names them by the digest of their listing.
+	LastState []byte `protobuf:"bytes,180,opt,name=last_state,json=lastState,proto3" json:"last_state,omitempty"`
+	// Set if the trace ends in a failure of the program: the step that failed, or 0 for
+	// its start. There is an output only if the program has files.
+	FailedStep    *uint64 `protobuf:"varint,140,opt,name=failed_step,json=failedStep,proto3,oneof" json:"failed_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,11 +800,32 @@ func (x *Finding) GetFailure() string {
 	return ""
 }
 
+func (x *Finding) GetExcuse() string {
+	if x != nil {
+		return x.Excuse
+	}
+	return ""
+}
+
 func (x *Finding) GetOutputPath() []byte {
 	if x != nil {
 		return x.OutputPath
 	}
 	return nil
+}
+
+func (x *Finding) GetLastState() []byte {
+	if x != nil {
+		return x.LastState
+	}
+	return nil
+}
+
+func (x *Finding) GetFailedStep() uint64 {
+	if x != nil && x.FailedStep != nil {
+		return *x.FailedStep
+	}
+	return 0
 }
 
 // Steps are those from first to last, both included. Step 0 is the start.
@@ -1007,7 +1064,7 @@ var File_twinstep_v1_game_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\n" +
-	"\x16twinstep/v1/game.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\"\x89\x01\n" +
+	"\x16twinstep/v1/game.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\"\xa4\x01\n" +
 	"\n" +
 	"Commitment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
@@ -1015,7 +1072,8 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x15\n" +
 	"\x06run_us\x18\x04 \x01(\x04R\x05runUs\x12\x18\n" +
 	"\aoutline\x18\n" +
-	" \x01(\fR\aoutline\"\xbb\x01\n" +
+	" \x01(\fR\aoutline\x12\x19\n" +
+	"\afailure\x18\x8c\x01 \x01(\tR\afailure\"\xbb\x01\n" +
 	"\bQuestion\x12\x1f\n" +
 	"\vfirst_state\x18\x01 \x01(\x04R\n" +
 	"firstState\x12\x1d\n" +
@@ -1033,7 +1091,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x121\n" +
-	"\bquestion\x18\x04 \x01(\v2\x15.twinstep.v1.QuestionR\bquestion\"\xf4\x01\n" +
+	"\bquestion\x18\x04 \x01(\v2\x15.twinstep.v1.QuestionR\bquestion\"\xbc\x02\n" +
 	"\x06Answer\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12 \n" +
@@ -1041,7 +1099,9 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\tstatement\x18\x04 \x01(\fR\tstatement\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12,\n" +
 	"\x06states\x18\x06 \x03(\v2\x14.twinstep.v1.ContentR\x06states\x12,\n" +
-	"\x06chunks\x18\a \x01(\v2\x14.twinstep.v1.ContentR\x06chunks\"~\n" +
+	"\x06chunks\x18\a \x01(\v2\x14.twinstep.v1.ContentR\x06chunks\x12-\n" +
+	"\x06output\x18\xb4\x01 \x01(\v2\x14.twinstep.v1.ContentR\x06output\x12\x17\n" +
+	"\x06excuse\x18\xaa\x01 \x01(\tR\x06excuse\"~\n" +
 	"\tStatement\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\x12)\n" +
 	"\x06leaves\x18\x02 \x03(\v2\x11.twinstep.v1.LeafR\x06leaves\x12\x14\n" +
@@ -1050,7 +1110,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\x04Leaf\x12!\n" +
 	"\fmarks_digest\x18\x01 \x01(\fR\vmarksDigest\x12\x1f\n" +
 	"\vlast_digest\x18\x02 \x01(\fR\n" +
-	"lastDigest\"\xbc\x02\n" +
+	"lastDigest\"\xac\x03\n" +
 	"\aFinding\x12 \n" +
 	"\vunavailable\x18\x01 \x01(\bR\vunavailable\x12+\n" +
 	"\x06ruling\x18\x02 \x01(\v2\x13.twinstep.v1.RulingR\x06ruling\x12\x18\n" +
@@ -1058,9 +1118,15 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\ffailed_check\x18\x04 \x01(\v2\x12.twinstep.v1.StepsR\vfailedCheck\x12,\n" +
 	"\x06output\x18\x05 \x01(\v2\x14.twinstep.v1.ContentR\x06output\x12(\n" +
 	"\x05files\x18\x0f \x01(\v2\x12.twinstep.v1.FilesR\x05files\x12\x18\n" +
-	"\afailure\x18\x14 \x01(\tR\afailure\x12\x1f\n" +
+	"\afailure\x18\x14 \x01(\tR\afailure\x12\x17\n" +
+	"\x06excuse\x18\xaa\x01 \x01(\tR\x06excuse\x12\x1f\n" +
 	"\voutput_path\x18P \x01(\fR\n" +
-	"outputPath\"1\n" +
+	"outputPath\x12\x1e\n" +
+	"\n" +
+	"last_state\x18\xb4\x01 \x01(\fR\tlastState\x12%\n" +
+	"\vfailed_step\x18\x8c\x01 \x01(\x04H\x00R\n" +
+	"failedStep\x88\x01\x01B\x0e\n" +
+	"\f_failed_step\"1\n" +
 	"\x05Steps\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\xee\x01\n" +
@@ -1131,22 +1197,23 @@ var file_twinstep_v1_game_proto_depIdxs = []int32{
 	3,  // 2: twinstep.v1.Ask.question:type_name -> twinstep.v1.Question
 	13, // 3: twinstep.v1.Answer.states:type_name -> twinstep.v1.Content
 	13, // 4: twinstep.v1.Answer.chunks:type_name -> twinstep.v1.Content
-	8,  // 5: twinstep.v1.Statement.leaves:type_name -> twinstep.v1.Leaf
-	11, // 6: twinstep.v1.Finding.ruling:type_name -> twinstep.v1.Ruling
-	10, // 7: twinstep.v1.Finding.failed_check:type_name -> twinstep.v1.Steps
-	13, // 8: twinstep.v1.Finding.output:type_name -> twinstep.v1.Content
-	14, // 9: twinstep.v1.Finding.files:type_name -> twinstep.v1.Files
-	1,  // 10: twinstep.v1.Ruling.kind:type_name -> twinstep.v1.VerdictKind
-	12, // 11: twinstep.v1.Ruling.evidence:type_name -> twinstep.v1.Evidence
-	15, // 12: twinstep.v1.Evidence.task:type_name -> twinstep.v1.Task
-	5,  // 13: twinstep.v1.Evidence.ask:type_name -> twinstep.v1.Ask
-	6,  // 14: twinstep.v1.Evidence.answer:type_name -> twinstep.v1.Answer
-	13, // 15: twinstep.v1.Evidence.chunks:type_name -> twinstep.v1.Content
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 5: twinstep.v1.Answer.output:type_name -> twinstep.v1.Content
+	8,  // 6: twinstep.v1.Statement.leaves:type_name -> twinstep.v1.Leaf
+	11, // 7: twinstep.v1.Finding.ruling:type_name -> twinstep.v1.Ruling
+	10, // 8: twinstep.v1.Finding.failed_check:type_name -> twinstep.v1.Steps
+	13, // 9: twinstep.v1.Finding.output:type_name -> twinstep.v1.Content
+	14, // 10: twinstep.v1.Finding.files:type_name -> twinstep.v1.Files
+	1,  // 11: twinstep.v1.Ruling.kind:type_name -> twinstep.v1.VerdictKind
+	12, // 12: twinstep.v1.Ruling.evidence:type_name -> twinstep.v1.Evidence
+	15, // 13: twinstep.v1.Evidence.task:type_name -> twinstep.v1.Task
+	5,  // 14: twinstep.v1.Evidence.ask:type_name -> twinstep.v1.Ask
+	6,  // 15: twinstep.v1.Evidence.answer:type_name -> twinstep.v1.Answer
+	13, // 16: twinstep.v1.Evidence.chunks:type_name -> twinstep.v1.Content
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_game_proto_init() }
@@ -1155,6 +1222,7 @@ func file_twinstep_v1_game_proto_init() {
 		return
 	}
 	file_twinstep_v1_content_proto_init()
+	file_twinstep_v1_game_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

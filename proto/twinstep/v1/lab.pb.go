@@ -392,6 +392,103 @@ func (x *CancelResponse) GetBatch() *Batch {
 	return nil
 }
 
+type PauseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// False resumes the batch.
+	Paused        bool `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseRequest) Reset() {
+	*x = PauseRequest{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseRequest) ProtoMessage() {}
+
+func (x *PauseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseRequest.ProtoReflect.Descriptor instead.
+func (*PauseRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PauseRequest) GetBatch() string {
+	if x != nil {
+		return x.Batch
+	}
+	return ""
+}
+
+func (x *PauseRequest) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+type PauseResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         *Batch                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PauseResponse) Reset() {
+	*x = PauseResponse{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PauseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PauseResponse) ProtoMessage() {}
+
+func (x *PauseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PauseResponse.ProtoReflect.Descriptor instead.
+func (*PauseResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PauseResponse) GetBatch() *Batch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
 type RetryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -403,7 +500,7 @@ type RetryRequest struct {
 
 func (x *RetryRequest) Reset() {
 	*x = RetryRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[6]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +512,7 @@ func (x *RetryRequest) String() string {
 func (*RetryRequest) ProtoMessage() {}
 
 func (x *RetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[6]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +525,7 @@ func (x *RetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryRequest.ProtoReflect.Descriptor instead.
 func (*RetryRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RetryRequest) GetBatch() string {
@@ -447,15 +544,20 @@ func (x *RetryRequest) GetName() string {
 
 type RetryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent if every job was accepted, and none has an alarm.
-	Batch         *Batch `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// Absent if every job was accepted and none has an alarm, or if needs is set.
+	Batch *Batch `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// Nothing was done, because a job needs a sound output in place of one of this earlier
+	// batch. Wait for that batch, or retry it if it has ended, and then ask again.
+	Needs string `protobuf:"bytes,110,opt,name=needs,proto3" json:"needs,omitempty"`
+	// The later batches that were built on wrong outputs of this one, oldest first.
+	Heirs         []string `protobuf:"bytes,111,rep,name=heirs,proto3" json:"heirs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetryResponse) Reset() {
 	*x = RetryResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[7]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +569,7 @@ func (x *RetryResponse) String() string {
 func (*RetryResponse) ProtoMessage() {}
 
 func (x *RetryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[7]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,12 +582,26 @@ func (x *RetryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryResponse.ProtoReflect.Descriptor instead.
 func (*RetryResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RetryResponse) GetBatch() *Batch {
 	if x != nil {
 		return x.Batch
+	}
+	return nil
+}
+
+func (x *RetryResponse) GetNeeds() string {
+	if x != nil {
+		return x.Needs
+	}
+	return ""
+}
+
+func (x *RetryResponse) GetHeirs() []string {
+	if x != nil {
+		return x.Heirs
 	}
 	return nil
 }
@@ -501,7 +617,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[8]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +629,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[8]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +642,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListBatchesRequest) GetBatch() string {
@@ -554,7 +670,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[9]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +682,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[9]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +695,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListBatchesResponse) GetBatches() []*Batch {
@@ -613,7 +729,7 @@ type ListResultsRequest struct {
 
 func (x *ListResultsRequest) Reset() {
 	*x = ListResultsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[10]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +741,7 @@ func (x *ListResultsRequest) String() string {
 func (*ListResultsRequest) ProtoMessage() {}
 
 func (x *ListResultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[10]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +754,7 @@ func (x *ListResultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResultsRequest.ProtoReflect.Descriptor instead.
 func (*ListResultsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListResultsRequest) GetBatch() string {
@@ -686,7 +802,7 @@ type ListResultsResponse struct {
 
 func (x *ListResultsResponse) Reset() {
 	*x = ListResultsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[11]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +814,7 @@ func (x *ListResultsResponse) String() string {
 func (*ListResultsResponse) ProtoMessage() {}
 
 func (x *ListResultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[11]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +827,7 @@ func (x *ListResultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResultsResponse.ProtoReflect.Descriptor instead.
 func (*ListResultsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListResultsResponse) GetResults() []*JobResult {
@@ -736,15 +852,20 @@ type JobResult struct {
 	StartedMs int64 `protobuf:"varint,3,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
 	// The accepted output has been shown to be wrong. This is added for good.
 	Alarm bool `protobuf:"varint,60,opt,name=alarm,proto3" json:"alarm,omitempty"`
-	// The accepted output is being checked again, and may yet get an alarm.
-	Recalled      bool `protobuf:"varint,61,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	// The accepted output, or one that the job was built on, has a recall that is open or
+	// blocked. It may yet get an alarm.
+	Recalled bool `protobuf:"varint,61,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	// It is recalled, and none of those recalls can be made at present.
+	RecallBlocked bool `protobuf:"varint,110,opt,name=recall_blocked,json=recallBlocked,proto3" json:"recall_blocked,omitempty"`
+	// No node has the output. It is computed again if that is possible.
+	Lost          bool `protobuf:"varint,111,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobResult) Reset() {
 	*x = JobResult{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[12]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +877,7 @@ func (x *JobResult) String() string {
 func (*JobResult) ProtoMessage() {}
 
 func (x *JobResult) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[12]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +890,7 @@ func (x *JobResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
 func (*JobResult) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JobResult) GetName() string {
@@ -807,6 +928,20 @@ func (x *JobResult) GetRecalled() bool {
 	return false
 }
 
+func (x *JobResult) GetRecallBlocked() bool {
+	if x != nil {
+		return x.RecallBlocked
+	}
+	return false
+}
+
+func (x *JobResult) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 type ListVerdictsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all.
@@ -820,7 +955,7 @@ type ListVerdictsRequest struct {
 
 func (x *ListVerdictsRequest) Reset() {
 	*x = ListVerdictsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[13]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +967,7 @@ func (x *ListVerdictsRequest) String() string {
 func (*ListVerdictsRequest) ProtoMessage() {}
 
 func (x *ListVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[13]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +980,7 @@ func (x *ListVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*ListVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListVerdictsRequest) GetBatch() string {
@@ -879,7 +1014,7 @@ type ListVerdictsResponse struct {
 
 func (x *ListVerdictsResponse) Reset() {
 	*x = ListVerdictsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[14]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1026,7 @@ func (x *ListVerdictsResponse) String() string {
 func (*ListVerdictsResponse) ProtoMessage() {}
 
 func (x *ListVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[14]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1039,7 @@ func (x *ListVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*ListVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListVerdictsResponse) GetVerdicts() []*Verdict {
@@ -934,7 +1069,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[15]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1081,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[15]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1094,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetJobRequest) GetBatch() string {
@@ -995,7 +1130,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[16]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1142,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[16]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1155,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{16}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -1053,7 +1188,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[17]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1200,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[17]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1213,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetEvidenceRequest) GetVerdict() uint64 {
@@ -1100,7 +1235,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[18]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1247,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[18]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1260,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{18}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetEvidenceResponse) GetEvidence() *Evidence {
@@ -1152,7 +1287,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1299,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1312,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetReceiptRequest) GetBatch() string {
@@ -1198,7 +1333,7 @@ type GetReceiptResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The whole file, as docs/receipts.md describes it.
 	Receipt string `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	// The output is being checked again, and may yet get an alarm.
+	// As in a JobResult.
 	Recalled      bool `protobuf:"varint,2,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1206,7 +1341,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1353,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1366,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{20}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetReceiptResponse) GetReceipt() string {
@@ -1258,7 +1393,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1405,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1418,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{21}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetCheckpointRequest) GetEarlierSizes() []int64 {
@@ -1309,7 +1444,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1456,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1469,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{22}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetCheckpointResponse) GetCheckpoint() string {
@@ -1369,9 +1504,7 @@ func (x *GetCheckpointResponse) GetLogCertificate() []byte {
 // include a batch, a worker or an owner.
 type AuditRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The audit's own name as a batch.
-	Name  string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Batch string `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	Batch string                 `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
 	// Needs batch.
 	Job string `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
 	// Vouched for by this worker: owner/name, or a name that only one owner has.
@@ -1379,14 +1512,18 @@ type AuditRequest struct {
 	// Vouched for by any worker of this owner.
 	Owner string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Draw this share of them at random, above 0 and up to 1. Unset for all.
-	Share         *float64 `protobuf:"fixed64,6,opt,name=share,proto3,oneof" json:"share,omitempty"`
+	Share *float64 `protobuf:"fixed64,6,opt,name=share,proto3,oneof" json:"share,omitempty"`
+	// The same seed draws the same share, which makes the call safe to repeat.
+	Seed uint64 `protobuf:"varint,110,opt,name=seed,proto3" json:"seed,omitempty"`
+	// Set it as in an earlier response, to ask how that audit stands. Nothing is started.
+	AsOf          int64 `protobuf:"varint,111,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1535,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,14 +1548,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *AuditRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AuditRequest) GetBatch() string {
@@ -1456,16 +1586,42 @@ func (x *AuditRequest) GetShare() float64 {
 	return 0
 }
 
+func (x *AuditRequest) GetSeed() uint64 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *AuditRequest) GetAsOf() int64 {
+	if x != nil {
+		return x.AsOf
+	}
+	return 0
+}
+
+// AuditResponse says how the chosen jobs stand.
 type AuditResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Audit         *Batch                 `protobuf:"bytes,1,opt,name=audit,proto3" json:"audit,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The audit is of jobs that were accepted before the receipt log had this size.
+	AsOf int64  `protobuf:"varint,110,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Jobs uint32 `protobuf:"varint,111,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	// They wait for their replay, or are being replayed.
+	Open uint32 `protobuf:"varint,112,opt,name=open,proto3" json:"open,omitempty"`
+	// A trusted replay had the accepted root.
+	Confirmed uint32 `protobuf:"varint,113,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// The accepted run went wrong on the way to the right output.
+	WrongTraces uint32 `protobuf:"varint,114,opt,name=wrong_traces,json=wrongTraces,proto3" json:"wrong_traces,omitempty"`
+	Alarms      uint32 `protobuf:"varint,115,opt,name=alarms,proto3" json:"alarms,omitempty"`
+	// Further jobs that fit, and cannot be replayed because their large inputs were dropped.
+	LeftOut       uint32 `protobuf:"varint,116,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1633,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,19 +1646,61 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{24}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{26}
 }
 
-func (x *AuditResponse) GetAudit() *Batch {
+func (x *AuditResponse) GetAsOf() int64 {
 	if x != nil {
-		return x.Audit
+		return x.AsOf
 	}
-	return nil
+	return 0
+}
+
+func (x *AuditResponse) GetJobs() uint32 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
+}
+
+func (x *AuditResponse) GetOpen() uint32 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
+func (x *AuditResponse) GetConfirmed() uint32 {
+	if x != nil {
+		return x.Confirmed
+	}
+	return 0
+}
+
+func (x *AuditResponse) GetWrongTraces() uint32 {
+	if x != nil {
+		return x.WrongTraces
+	}
+	return 0
+}
+
+func (x *AuditResponse) GetAlarms() uint32 {
+	if x != nil {
+		return x.Alarms
+	}
+	return 0
+}
+
+func (x *AuditResponse) GetLeftOut() uint32 {
+	if x != nil {
+		return x.LeftOut
+	}
+	return 0
 }
 
 type ListAlarmsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The audited batch, or empty for all.
+	// Empty for all.
 	Batch         string `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	Page          []byte `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1511,7 +1709,7 @@ type ListAlarmsRequest struct {
 
 func (x *ListAlarmsRequest) Reset() {
 	*x = ListAlarmsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[25]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1721,7 @@ func (x *ListAlarmsRequest) String() string {
 func (*ListAlarmsRequest) ProtoMessage() {}
 
 func (x *ListAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[25]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1734,7 @@ func (x *ListAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*ListAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{25}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListAlarmsRequest) GetBatch() string {
@@ -1563,7 +1761,7 @@ type ListAlarmsResponse struct {
 
 func (x *ListAlarmsResponse) Reset() {
 	*x = ListAlarmsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[26]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1773,7 @@ func (x *ListAlarmsResponse) String() string {
 func (*ListAlarmsResponse) ProtoMessage() {}
 
 func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[26]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1786,7 @@ func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*ListAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{26}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListAlarmsResponse) GetAlarms() []*Alarm {
@@ -1615,7 +1813,7 @@ type AddProgramRequest struct {
 
 func (x *AddProgramRequest) Reset() {
 	*x = AddProgramRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[27]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1825,7 @@ func (x *AddProgramRequest) String() string {
 func (*AddProgramRequest) ProtoMessage() {}
 
 func (x *AddProgramRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[27]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1838,7 @@ func (x *AddProgramRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddProgramRequest.ProtoReflect.Descriptor instead.
 func (*AddProgramRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{27}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddProgramRequest) GetName() string {
@@ -1666,7 +1864,7 @@ type AddProgramResponse struct {
 
 func (x *AddProgramResponse) Reset() {
 	*x = AddProgramResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[28]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1876,7 @@ func (x *AddProgramResponse) String() string {
 func (*AddProgramResponse) ProtoMessage() {}
 
 func (x *AddProgramResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[28]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1889,7 @@ func (x *AddProgramResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddProgramResponse.ProtoReflect.Descriptor instead.
 func (*AddProgramResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{28}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AddProgramResponse) GetProgram() *Program {
@@ -1710,7 +1908,7 @@ type ListProgramsRequest struct {
 
 func (x *ListProgramsRequest) Reset() {
 	*x = ListProgramsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[29]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1920,7 @@ func (x *ListProgramsRequest) String() string {
 func (*ListProgramsRequest) ProtoMessage() {}
 
 func (x *ListProgramsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[29]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1933,7 @@ func (x *ListProgramsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProgramsRequest.ProtoReflect.Descriptor instead.
 func (*ListProgramsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{29}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListProgramsRequest) GetPage() []byte {
@@ -1756,7 +1954,7 @@ type ListProgramsResponse struct {
 
 func (x *ListProgramsResponse) Reset() {
 	*x = ListProgramsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[30]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1966,7 @@ func (x *ListProgramsResponse) String() string {
 func (*ListProgramsResponse) ProtoMessage() {}
 
 func (x *ListProgramsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[30]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1979,7 @@ func (x *ListProgramsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProgramsResponse.ProtoReflect.Descriptor instead.
 func (*ListProgramsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{30}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListProgramsResponse) GetPrograms() []*Program {
@@ -1809,7 +2007,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[31]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +2019,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[31]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +2032,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{31}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListHistoryRequest) GetBatch() string {
@@ -1861,7 +2059,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[32]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2071,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[32]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2084,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{32}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListHistoryResponse) GetEntries() []*HistoryEntry {
@@ -1912,7 +2110,7 @@ type GetReportRequest struct {
 
 func (x *GetReportRequest) Reset() {
 	*x = GetReportRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[33]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2122,7 @@ func (x *GetReportRequest) String() string {
 func (*GetReportRequest) ProtoMessage() {}
 
 func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[33]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2135,7 @@ func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReportRequest.ProtoReflect.Descriptor instead.
 func (*GetReportRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{33}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetReportRequest) GetBatch() string {
@@ -1956,7 +2154,7 @@ type GetReportResponse struct {
 
 func (x *GetReportResponse) Reset() {
 	*x = GetReportResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[34]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2166,7 @@ func (x *GetReportResponse) String() string {
 func (*GetReportResponse) ProtoMessage() {}
 
 func (x *GetReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[34]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2179,7 @@ func (x *GetReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReportResponse.ProtoReflect.Descriptor instead.
 func (*GetReportResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{34}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetReportResponse) GetReport() *BatchReport {
@@ -2003,7 +2201,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[35]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2213,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[35]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2226,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{35}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListAccountsRequest) GetSinceMs() int64 {
@@ -2062,7 +2260,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[36]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2272,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[36]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2285,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{36}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListAccountsResponse) GetAccounts() []*Account {
@@ -2132,12 +2330,19 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\rCancelRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\":\n" +
 	"\x0eCancelResponse\x12(\n" +
+	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\"<\n" +
+	"\fPauseRequest\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x16\n" +
+	"\x06paused\x18\x02 \x01(\bR\x06paused\"9\n" +
+	"\rPauseResponse\x12(\n" +
 	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\"8\n" +
 	"\fRetryRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"9\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"e\n" +
 	"\rRetryResponse\x12(\n" +
-	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\">\n" +
+	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\x12\x14\n" +
+	"\x05needs\x18n \x01(\tR\x05needs\x12\x14\n" +
+	"\x05heirs\x18o \x03(\tR\x05heirs\">\n" +
 	"\x12ListBatchesRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\"`\n" +
@@ -2152,14 +2357,16 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x0falarmed_outputs\x18< \x01(\bR\x0ealarmedOutputs\"d\n" +
 	"\x13ListResultsResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.twinstep.v1.JobResultR\aresults\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x9d\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xd8\x01\n" +
 	"\tJobResult\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x06result\x18\x02 \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x03 \x01(\x03R\tstartedMs\x12\x14\n" +
 	"\x05alarm\x18< \x01(\bR\x05alarm\x12\x1a\n" +
-	"\brecalled\x18= \x01(\bR\brecalled\"o\n" +
+	"\brecalled\x18= \x01(\bR\brecalled\x12%\n" +
+	"\x0erecall_blocked\x18n \x01(\bR\rrecallBlocked\x12\x12\n" +
+	"\x04lost\x18o \x01(\bR\x04lost\"o\n" +
 	"\x13ListVerdictsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\x12.\n" +
@@ -2197,17 +2404,24 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"checkpoint\x12-\n" +
 	"\x12consistency_proofs\x18\x02 \x03(\fR\x11consistencyProofs\x12%\n" +
 	"\x0eca_certificate\x18\x03 \x01(\fR\rcaCertificate\x12'\n" +
-	"\x0flog_certificate\x18\x04 \x01(\fR\x0elogCertificate\"\x9d\x01\n" +
-	"\fAuditRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x0flog_certificate\x18\x04 \x01(\fR\x0elogCertificate\"\xbe\x01\n" +
+	"\fAuditRequest\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\tR\x05batch\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\tR\x03job\x12\x16\n" +
 	"\x06worker\x18\x04 \x01(\tR\x06worker\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x19\n" +
-	"\x05share\x18\x06 \x01(\x01H\x00R\x05share\x88\x01\x01B\b\n" +
-	"\x06_share\"9\n" +
-	"\rAuditResponse\x12(\n" +
-	"\x05audit\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05audit\"=\n" +
+	"\x05share\x18\x06 \x01(\x01H\x00R\x05share\x88\x01\x01\x12\x12\n" +
+	"\x04seed\x18n \x01(\x04R\x04seed\x12\x13\n" +
+	"\x05as_of\x18o \x01(\x03R\x04asOfB\b\n" +
+	"\x06_shareJ\x04\b\x01\x10\x02R\x04name\"\xcd\x01\n" +
+	"\rAuditResponse\x12\x13\n" +
+	"\x05as_of\x18n \x01(\x03R\x04asOf\x12\x12\n" +
+	"\x04jobs\x18o \x01(\rR\x04jobs\x12\x12\n" +
+	"\x04open\x18p \x01(\rR\x04open\x12\x1c\n" +
+	"\tconfirmed\x18q \x01(\rR\tconfirmed\x12!\n" +
+	"\fwrong_traces\x18r \x01(\rR\vwrongTraces\x12\x16\n" +
+	"\x06alarms\x18s \x01(\rR\x06alarms\x12\x19\n" +
+	"\bleft_out\x18t \x01(\rR\aleftOutJ\x04\b\x01\x10\x02R\x05audit\"=\n" +
 	"\x11ListAlarmsRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\"]\n" +
@@ -2240,12 +2454,13 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x04page\x18\x03 \x01(\fR\x04page\"e\n" +
 	"\x14ListAccountsResponse\x120\n" +
 	"\baccounts\x18\x01 \x03(\v2\x14.twinstep.v1.AccountR\baccounts\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\xad\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\xed\n" +
 	"\n" +
 	"\n" +
 	"LabService\x12A\n" +
 	"\x06Submit\x12\x1a.twinstep.v1.SubmitRequest\x1a\x1b.twinstep.v1.SubmitResponse\x12A\n" +
 	"\x06Cancel\x12\x1a.twinstep.v1.CancelRequest\x1a\x1b.twinstep.v1.CancelResponse\x12>\n" +
+	"\x05Pause\x12\x19.twinstep.v1.PauseRequest\x1a\x1a.twinstep.v1.PauseResponse\x12>\n" +
 	"\x05Retry\x12\x19.twinstep.v1.RetryRequest\x1a\x1a.twinstep.v1.RetryResponse\x12P\n" +
 	"\vListBatches\x12\x1f.twinstep.v1.ListBatchesRequest\x1a .twinstep.v1.ListBatchesResponse\x12P\n" +
 	"\vListResults\x12\x1f.twinstep.v1.ListResultsRequest\x1a .twinstep.v1.ListResultsResponse\x12S\n" +
@@ -2277,7 +2492,7 @@ func file_twinstep_v1_lab_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_lab_proto_rawDescData
 }
 
-var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_twinstep_v1_lab_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: twinstep.v1.SubmitRequest
 	(*NewJob)(nil),                // 1: twinstep.v1.NewJob
@@ -2285,114 +2500,118 @@ var file_twinstep_v1_lab_proto_goTypes = []any{
 	(*SubmitResponse)(nil),        // 3: twinstep.v1.SubmitResponse
 	(*CancelRequest)(nil),         // 4: twinstep.v1.CancelRequest
 	(*CancelResponse)(nil),        // 5: twinstep.v1.CancelResponse
-	(*RetryRequest)(nil),          // 6: twinstep.v1.RetryRequest
-	(*RetryResponse)(nil),         // 7: twinstep.v1.RetryResponse
-	(*ListBatchesRequest)(nil),    // 8: twinstep.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),   // 9: twinstep.v1.ListBatchesResponse
-	(*ListResultsRequest)(nil),    // 10: twinstep.v1.ListResultsRequest
-	(*ListResultsResponse)(nil),   // 11: twinstep.v1.ListResultsResponse
-	(*JobResult)(nil),             // 12: twinstep.v1.JobResult
-	(*ListVerdictsRequest)(nil),   // 13: twinstep.v1.ListVerdictsRequest
-	(*ListVerdictsResponse)(nil),  // 14: twinstep.v1.ListVerdictsResponse
-	(*GetJobRequest)(nil),         // 15: twinstep.v1.GetJobRequest
-	(*GetJobResponse)(nil),        // 16: twinstep.v1.GetJobResponse
-	(*GetEvidenceRequest)(nil),    // 17: twinstep.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),   // 18: twinstep.v1.GetEvidenceResponse
-	(*GetReceiptRequest)(nil),     // 19: twinstep.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),    // 20: twinstep.v1.GetReceiptResponse
-	(*GetCheckpointRequest)(nil),  // 21: twinstep.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil), // 22: twinstep.v1.GetCheckpointResponse
-	(*AuditRequest)(nil),          // 23: twinstep.v1.AuditRequest
-	(*AuditResponse)(nil),         // 24: twinstep.v1.AuditResponse
-	(*ListAlarmsRequest)(nil),     // 25: twinstep.v1.ListAlarmsRequest
-	(*ListAlarmsResponse)(nil),    // 26: twinstep.v1.ListAlarmsResponse
-	(*AddProgramRequest)(nil),     // 27: twinstep.v1.AddProgramRequest
-	(*AddProgramResponse)(nil),    // 28: twinstep.v1.AddProgramResponse
-	(*ListProgramsRequest)(nil),   // 29: twinstep.v1.ListProgramsRequest
-	(*ListProgramsResponse)(nil),  // 30: twinstep.v1.ListProgramsResponse
-	(*ListHistoryRequest)(nil),    // 31: twinstep.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),   // 32: twinstep.v1.ListHistoryResponse
-	(*GetReportRequest)(nil),      // 33: twinstep.v1.GetReportRequest
-	(*GetReportResponse)(nil),     // 34: twinstep.v1.GetReportResponse
-	(*ListAccountsRequest)(nil),   // 35: twinstep.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),  // 36: twinstep.v1.ListAccountsResponse
-	nil,                           // 37: twinstep.v1.GetJobResponse.WorkersEntry
-	(*BatchOptions)(nil),          // 38: twinstep.v1.BatchOptions
-	(*Content)(nil),               // 39: twinstep.v1.Content
-	(*Mount)(nil),                 // 40: twinstep.v1.Mount
-	(*Batch)(nil),                 // 41: twinstep.v1.Batch
-	(*Result)(nil),                // 42: twinstep.v1.Result
-	(VerdictKind)(0),              // 43: twinstep.v1.VerdictKind
-	(*Verdict)(nil),               // 44: twinstep.v1.Verdict
-	(*Job)(nil),                   // 45: twinstep.v1.Job
-	(*Evidence)(nil),              // 46: twinstep.v1.Evidence
-	(*Alarm)(nil),                 // 47: twinstep.v1.Alarm
-	(*Program)(nil),               // 48: twinstep.v1.Program
-	(*HistoryEntry)(nil),          // 49: twinstep.v1.HistoryEntry
-	(*BatchReport)(nil),           // 50: twinstep.v1.BatchReport
-	(*Account)(nil),               // 51: twinstep.v1.Account
+	(*PauseRequest)(nil),          // 6: twinstep.v1.PauseRequest
+	(*PauseResponse)(nil),         // 7: twinstep.v1.PauseResponse
+	(*RetryRequest)(nil),          // 8: twinstep.v1.RetryRequest
+	(*RetryResponse)(nil),         // 9: twinstep.v1.RetryResponse
+	(*ListBatchesRequest)(nil),    // 10: twinstep.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),   // 11: twinstep.v1.ListBatchesResponse
+	(*ListResultsRequest)(nil),    // 12: twinstep.v1.ListResultsRequest
+	(*ListResultsResponse)(nil),   // 13: twinstep.v1.ListResultsResponse
+	(*JobResult)(nil),             // 14: twinstep.v1.JobResult
+	(*ListVerdictsRequest)(nil),   // 15: twinstep.v1.ListVerdictsRequest
+	(*ListVerdictsResponse)(nil),  // 16: twinstep.v1.ListVerdictsResponse
+	(*GetJobRequest)(nil),         // 17: twinstep.v1.GetJobRequest
+	(*GetJobResponse)(nil),        // 18: twinstep.v1.GetJobResponse
+	(*GetEvidenceRequest)(nil),    // 19: twinstep.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),   // 20: twinstep.v1.GetEvidenceResponse
+	(*GetReceiptRequest)(nil),     // 21: twinstep.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),    // 22: twinstep.v1.GetReceiptResponse
+	(*GetCheckpointRequest)(nil),  // 23: twinstep.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil), // 24: twinstep.v1.GetCheckpointResponse
+	(*AuditRequest)(nil),          // 25: twinstep.v1.AuditRequest
+	(*AuditResponse)(nil),         // 26: twinstep.v1.AuditResponse
+	(*ListAlarmsRequest)(nil),     // 27: twinstep.v1.ListAlarmsRequest
+	(*ListAlarmsResponse)(nil),    // 28: twinstep.v1.ListAlarmsResponse
+	(*AddProgramRequest)(nil),     // 29: twinstep.v1.AddProgramRequest
+	(*AddProgramResponse)(nil),    // 30: twinstep.v1.AddProgramResponse
+	(*ListProgramsRequest)(nil),   // 31: twinstep.v1.ListProgramsRequest
+	(*ListProgramsResponse)(nil),  // 32: twinstep.v1.ListProgramsResponse
+	(*ListHistoryRequest)(nil),    // 33: twinstep.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),   // 34: twinstep.v1.ListHistoryResponse
+	(*GetReportRequest)(nil),      // 35: twinstep.v1.GetReportRequest
+	(*GetReportResponse)(nil),     // 36: twinstep.v1.GetReportResponse
+	(*ListAccountsRequest)(nil),   // 37: twinstep.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),  // 38: twinstep.v1.ListAccountsResponse
+	nil,                           // 39: twinstep.v1.GetJobResponse.WorkersEntry
+	(*BatchOptions)(nil),          // 40: twinstep.v1.BatchOptions
+	(*Content)(nil),               // 41: twinstep.v1.Content
+	(*Mount)(nil),                 // 42: twinstep.v1.Mount
+	(*Batch)(nil),                 // 43: twinstep.v1.Batch
+	(*Result)(nil),                // 44: twinstep.v1.Result
+	(VerdictKind)(0),              // 45: twinstep.v1.VerdictKind
+	(*Verdict)(nil),               // 46: twinstep.v1.Verdict
+	(*Job)(nil),                   // 47: twinstep.v1.Job
+	(*Evidence)(nil),              // 48: twinstep.v1.Evidence
+	(*Alarm)(nil),                 // 49: twinstep.v1.Alarm
+	(*Program)(nil),               // 50: twinstep.v1.Program
+	(*HistoryEntry)(nil),          // 51: twinstep.v1.HistoryEntry
+	(*BatchReport)(nil),           // 52: twinstep.v1.BatchReport
+	(*Account)(nil),               // 53: twinstep.v1.Account
 }
 var file_twinstep_v1_lab_proto_depIdxs = []int32{
-	38, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
+	40, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
 	1,  // 1: twinstep.v1.SubmitRequest.jobs:type_name -> twinstep.v1.NewJob
-	39, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
-	40, // 3: twinstep.v1.NewJob.files:type_name -> twinstep.v1.Mount
-	41, // 4: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
-	41, // 5: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
-	41, // 6: twinstep.v1.RetryResponse.batch:type_name -> twinstep.v1.Batch
-	41, // 7: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
-	12, // 8: twinstep.v1.ListResultsResponse.results:type_name -> twinstep.v1.JobResult
-	42, // 9: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
-	43, // 10: twinstep.v1.ListVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
-	44, // 11: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	45, // 12: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
-	37, // 13: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
-	44, // 14: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
-	46, // 15: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
-	41, // 16: twinstep.v1.AuditResponse.audit:type_name -> twinstep.v1.Batch
-	47, // 17: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	39, // 18: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
-	48, // 19: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
-	48, // 20: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
-	49, // 21: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
-	50, // 22: twinstep.v1.GetReportResponse.report:type_name -> twinstep.v1.BatchReport
-	51, // 23: twinstep.v1.ListAccountsResponse.accounts:type_name -> twinstep.v1.Account
+	41, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
+	42, // 3: twinstep.v1.NewJob.files:type_name -> twinstep.v1.Mount
+	43, // 4: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
+	43, // 5: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
+	43, // 6: twinstep.v1.PauseResponse.batch:type_name -> twinstep.v1.Batch
+	43, // 7: twinstep.v1.RetryResponse.batch:type_name -> twinstep.v1.Batch
+	43, // 8: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
+	14, // 9: twinstep.v1.ListResultsResponse.results:type_name -> twinstep.v1.JobResult
+	44, // 10: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
+	45, // 11: twinstep.v1.ListVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
+	46, // 12: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	47, // 13: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
+	39, // 14: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
+	46, // 15: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
+	48, // 16: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
+	49, // 17: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	41, // 18: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
+	50, // 19: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
+	50, // 20: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
+	51, // 21: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
+	52, // 22: twinstep.v1.GetReportResponse.report:type_name -> twinstep.v1.BatchReport
+	53, // 23: twinstep.v1.ListAccountsResponse.accounts:type_name -> twinstep.v1.Account
 	0,  // 24: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
 	4,  // 25: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
-	6,  // 26: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
-	8,  // 27: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
-	10, // 28: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
-	13, // 29: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
-	15, // 30: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
-	17, // 31: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
-	19, // 32: twinstep.v1.LabService.GetReceipt:input_type -> twinstep.v1.GetReceiptRequest
-	21, // 33: twinstep.v1.LabService.GetCheckpoint:input_type -> twinstep.v1.GetCheckpointRequest
-	23, // 34: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
-	25, // 35: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
-	27, // 36: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
-	29, // 37: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
-	33, // 38: twinstep.v1.LabService.GetReport:input_type -> twinstep.v1.GetReportRequest
-	35, // 39: twinstep.v1.LabService.ListAccounts:input_type -> twinstep.v1.ListAccountsRequest
-	31, // 40: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
-	3,  // 41: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
-	5,  // 42: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
-	7,  // 43: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
-	9,  // 44: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
-	11, // 45: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
-	14, // 46: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
-	16, // 47: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
-	18, // 48: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
-	20, // 49: twinstep.v1.LabService.GetReceipt:output_type -> twinstep.v1.GetReceiptResponse
-	22, // 50: twinstep.v1.LabService.GetCheckpoint:output_type -> twinstep.v1.GetCheckpointResponse
-	24, // 51: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
-	26, // 52: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
-	28, // 53: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
-	30, // 54: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
-	34, // 55: twinstep.v1.LabService.GetReport:output_type -> twinstep.v1.GetReportResponse
-	36, // 56: twinstep.v1.LabService.ListAccounts:output_type -> twinstep.v1.ListAccountsResponse
-	32, // 57: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
-	41, // [41:58] is the sub-list for method output_type
-	24, // [24:41] is the sub-list for method input_type
+	6,  // 26: twinstep.v1.LabService.Pause:input_type -> twinstep.v1.PauseRequest
+	8,  // 27: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
+	10, // 28: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
+	12, // 29: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
+	15, // 30: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
+	17, // 31: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
+	19, // 32: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
+	21, // 33: twinstep.v1.LabService.GetReceipt:input_type -> twinstep.v1.GetReceiptRequest
+	23, // 34: twinstep.v1.LabService.GetCheckpoint:input_type -> twinstep.v1.GetCheckpointRequest
+	25, // 35: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
+	27, // 36: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
+	29, // 37: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
+	31, // 38: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
+	35, // 39: twinstep.v1.LabService.GetReport:input_type -> twinstep.v1.GetReportRequest
+	37, // 40: twinstep.v1.LabService.ListAccounts:input_type -> twinstep.v1.ListAccountsRequest
+	33, // 41: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
+	3,  // 42: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
+	5,  // 43: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
+	7,  // 44: twinstep.v1.LabService.Pause:output_type -> twinstep.v1.PauseResponse
+	9,  // 45: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
+	11, // 46: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
+	13, // 47: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
+	16, // 48: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
+	18, // 49: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
+	20, // 50: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
+	22, // 51: twinstep.v1.LabService.GetReceipt:output_type -> twinstep.v1.GetReceiptResponse
+	24, // 52: twinstep.v1.LabService.GetCheckpoint:output_type -> twinstep.v1.GetCheckpointResponse
+	26, // 53: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
+	28, // 54: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
+	30, // 55: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
+	32, // 56: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
+	36, // 57: twinstep.v1.LabService.GetReport:output_type -> twinstep.v1.GetReportResponse
+	38, // 58: twinstep.v1.LabService.ListAccounts:output_type -> twinstep.v1.ListAccountsResponse
+	34, // 59: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
+	42, // [42:60] is the sub-list for method output_type
+	24, // [24:42] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2411,14 +2630,14 @@ func file_twinstep_v1_lab_proto_init() {
 		(*NewJob_Input)(nil),
 		(*NewJob_InputBlob)(nil),
 	}
-	file_twinstep_v1_lab_proto_msgTypes[23].OneofWrappers = []any{}
+	file_twinstep_v1_lab_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_lab_proto_rawDesc), len(file_twinstep_v1_lab_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

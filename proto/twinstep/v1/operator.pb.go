@@ -345,7 +345,14 @@ type CreateTokenRequest struct {
 	// Zero for never.
 	ExpiresAfterMs int64 `protobuf:"varint,4,opt,name=expires_after_ms,json=expiresAfterMs,proto3" json:"expires_after_ms,omitempty"`
 	// Confines a submitter or a reader to one lab.
-	Lab           string `protobuf:"bytes,70,opt,name=lab,proto3" json:"lab,omitempty"`
+	Lab string `protobuf:"bytes,70,opt,name=lab,proto3" json:"lab,omitempty"`
+	// For a join token: the party to put its owner in. If empty, a new owner is a party
+	// by itself, and a known one stays where it is.
+	Party string `protobuf:"bytes,130,opt,name=party,proto3" json:"party,omitempty"`
+	// For an invitation: its party's weight. It may be left out if the party exists.
+	Slots *uint32 `protobuf:"varint,131,opt,name=slots,proto3,oneof" json:"slots,omitempty"`
+	// For an invitation: how many volunteers it admits. Zero is for 50,000.
+	MaxUses       uint32 `protobuf:"varint,132,opt,name=max_uses,json=maxUses,proto3" json:"max_uses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +420,27 @@ func (x *CreateTokenRequest) GetLab() string {
 		return x.Lab
 	}
 	return ""
+}
+
+func (x *CreateTokenRequest) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *CreateTokenRequest) GetSlots() uint32 {
+	if x != nil && x.Slots != nil {
+		return *x.Slots
+	}
+	return 0
+}
+
+func (x *CreateTokenRequest) GetMaxUses() uint32 {
+	if x != nil {
+		return x.MaxUses
+	}
+	return 0
 }
 
 type CreateTokenResponse struct {
@@ -654,10 +682,12 @@ func (x *ListWorkersResponse) GetNextPage() []byte {
 type WorkerStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Worker *Worker                `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	// One word: active, offline, probation, suspect, benched, convicted, drained,
-	// quarantined, suspended, revoked or removed.
+	// One word: active, limited or barred. An active worker that is not connected is offline.
 	State string `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	Slots uint32 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	// Why it is barred (convicted, quarantined, suspended, revoked) or limited (removed,
+	// drained, no-weight, drift, timeouts).
+	Reason string `protobuf:"bytes,130,opt,name=reason,proto3" json:"reason,omitempty"`
+	Slots  uint32 `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	// Attempts that it has not committed yet.
 	Running       uint32 `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -704,6 +734,13 @@ func (x *WorkerStatus) GetWorker() *Worker {
 func (x *WorkerStatus) GetState() string {
 	if x != nil {
 		return x.State
+	}
+	return ""
+}
+
+func (x *WorkerStatus) GetReason() string {
+	if x != nil {
+		return x.Reason
 	}
 	return ""
 }
@@ -824,9 +861,11 @@ type RevokeTokensRequest struct {
 	//
 	//	*RevokeTokensRequest_Id
 	//	*RevokeTokensRequest_Owner
-	Which         isRevokeTokensRequest_Which `protobuf_oneof:"which"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Which isRevokeTokensRequest_Which `protobuf_oneof:"which"`
+	// For an invitation: it expires now, and the volunteers that it has admitted stay.
+	KeepVolunteers bool `protobuf:"varint,130,opt,name=keep_volunteers,json=keepVolunteers,proto3" json:"keep_volunteers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RevokeTokensRequest) Reset() {
@@ -882,6 +921,13 @@ func (x *RevokeTokensRequest) GetOwner() string {
 		}
 	}
 	return ""
+}
+
+func (x *RevokeTokensRequest) GetKeepVolunteers() bool {
+	if x != nil {
+		return x.KeepVolunteers
+	}
+	return false
 }
 
 type isRevokeTokensRequest_Which interface {
@@ -1264,19 +1310,15 @@ type OwnerStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Owner   *Owner                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	Vouched uint64                 `protobuf:"varint,2,opt,name=vouched,proto3" json:"vouched,omitempty"`
-	// Fault verdicts, and the workers that stand convicted.
-	Faults    uint32 `protobuf:"varint,3,opt,name=faults,proto3" json:"faults,omitempty"`
-	Convicted uint32 `protobuf:"varint,4,opt,name=convicted,proto3" json:"convicted,omitempty"`
-	// Suspicion, and the workers that get less work for it.
+	// The sums over its workers. Only faults are blame.
+	Faults         uint32 `protobuf:"varint,3,opt,name=faults,proto3" json:"faults,omitempty"`
 	SuspicionMilli uint64 `protobuf:"varint,5,opt,name=suspicion_milli,json=suspicionMilli,proto3" json:"suspicion_milli,omitempty"`
-	Suspect        uint32 `protobuf:"varint,6,opt,name=suspect,proto3" json:"suspect,omitempty"`
-	// Drift verdicts, and the workers that are benched.
-	Drifts  uint32 `protobuf:"varint,7,opt,name=drifts,proto3" json:"drifts,omitempty"`
-	Benched uint32 `protobuf:"varint,8,opt,name=benched,proto3" json:"benched,omitempty"`
-	// The slots that its workers offer now, and how many of those it may use. The
-	// window grows as other owners confirm its results.
-	OnlineSlots   uint32 `protobuf:"varint,40,opt,name=online_slots,json=onlineSlots,proto3" json:"online_slots,omitempty"`
-	WindowSlots   uint32 `protobuf:"varint,41,opt,name=window_slots,json=windowSlots,proto3" json:"window_slots,omitempty"`
+	Drifts         uint32 `protobuf:"varint,7,opt,name=drifts,proto3" json:"drifts,omitempty"`
+	// The slots that its workers offer now.
+	OnlineSlots uint32 `protobuf:"varint,40,opt,name=online_slots,json=onlineSlots,proto3" json:"online_slots,omitempty"`
+	// How many of its workers have these standings.
+	Limited       uint32 `protobuf:"varint,130,opt,name=limited,proto3" json:"limited,omitempty"`
+	Barred        uint32 `protobuf:"varint,131,opt,name=barred,proto3" json:"barred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,23 +1374,9 @@ func (x *OwnerStatus) GetFaults() uint32 {
 	return 0
 }
 
-func (x *OwnerStatus) GetConvicted() uint32 {
-	if x != nil {
-		return x.Convicted
-	}
-	return 0
-}
-
 func (x *OwnerStatus) GetSuspicionMilli() uint64 {
 	if x != nil {
 		return x.SuspicionMilli
-	}
-	return 0
-}
-
-func (x *OwnerStatus) GetSuspect() uint32 {
-	if x != nil {
-		return x.Suspect
 	}
 	return 0
 }
@@ -1360,13 +1388,6 @@ func (x *OwnerStatus) GetDrifts() uint32 {
 	return 0
 }
 
-func (x *OwnerStatus) GetBenched() uint32 {
-	if x != nil {
-		return x.Benched
-	}
-	return 0
-}
-
 func (x *OwnerStatus) GetOnlineSlots() uint32 {
 	if x != nil {
 		return x.OnlineSlots
@@ -1374,14 +1395,215 @@ func (x *OwnerStatus) GetOnlineSlots() uint32 {
 	return 0
 }
 
-func (x *OwnerStatus) GetWindowSlots() uint32 {
+func (x *OwnerStatus) GetLimited() uint32 {
 	if x != nil {
-		return x.WindowSlots
+		return x.Limited
+	}
+	return 0
+}
+
+func (x *OwnerStatus) GetBarred() uint32 {
+	if x != nil {
+		return x.Barred
 	}
 	return 0
 }
 
 // SetOwnerRequest changes the fields that are set.
+type ListPartiesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Page          []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPartiesRequest) Reset() {
+	*x = ListPartiesRequest{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPartiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPartiesRequest) ProtoMessage() {}
+
+func (x *ListPartiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPartiesRequest.ProtoReflect.Descriptor instead.
+func (*ListPartiesRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListPartiesRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ListPartiesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Parties       []*Party               `protobuf:"bytes,1,rep,name=parties,proto3" json:"parties,omitempty"`
+	NextPage      []byte                 `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPartiesResponse) Reset() {
+	*x = ListPartiesResponse{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPartiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPartiesResponse) ProtoMessage() {}
+
+func (x *ListPartiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPartiesResponse.ProtoReflect.Descriptor instead.
+func (*ListPartiesResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListPartiesResponse) GetParties() []*Party {
+	if x != nil {
+		return x.Parties
+	}
+	return nil
+}
+
+func (x *ListPartiesResponse) GetNextPage() []byte {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
+// Party is a group of owners that count as one voice.
+type Party struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Its owners are volunteers. They only check the runs of parties that are not invited.
+	Invited bool `protobuf:"varint,2,opt,name=invited,proto3" json:"invited,omitempty"`
+	// Its slots as the operator declared them, and their share of all parties' weight.
+	Weight uint32  `protobuf:"varint,3,opt,name=weight,proto3" json:"weight,omitempty"`
+	Share  float64 `protobuf:"fixed64,4,opt,name=share,proto3" json:"share,omitempty"`
+	Owners uint32  `protobuf:"varint,5,opt,name=owners,proto3" json:"owners,omitempty"`
+	// The slots that its workers offer now.
+	OnlineSlots uint32 `protobuf:"varint,6,opt,name=online_slots,json=onlineSlots,proto3" json:"online_slots,omitempty"`
+	// It was found wrong in a job that it started. Until it has vouched for this many more
+	// results, those that it starts are recalled.
+	Doubt         uint32 `protobuf:"varint,7,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Party) Reset() {
+	*x = Party{}
+	mi := &file_twinstep_v1_operator_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Party) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Party) ProtoMessage() {}
+
+func (x *Party) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_operator_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Party.ProtoReflect.Descriptor instead.
+func (*Party) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Party) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Party) GetInvited() bool {
+	if x != nil {
+		return x.Invited
+	}
+	return false
+}
+
+func (x *Party) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
+func (x *Party) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *Party) GetOwners() uint32 {
+	if x != nil {
+		return x.Owners
+	}
+	return 0
+}
+
+func (x *Party) GetOnlineSlots() uint32 {
+	if x != nil {
+		return x.OnlineSlots
+	}
+	return 0
+}
+
+func (x *Party) GetDoubt() uint32 {
+	if x != nil {
+		return x.Doubt
+	}
+	return 0
+}
+
 type SetOwnerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1389,8 +1611,7 @@ type SetOwnerRequest struct {
 	Suspended *bool `protobuf:"varint,2,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
 	// No more workers than this may enrol. Zero restores the default.
 	MaxWorkers *uint32 `protobuf:"varint,3,opt,name=max_workers,json=maxWorkers,proto3,oneof" json:"max_workers,omitempty"`
-	// How many slots the owner has. It is given that much work from the start.
-	// Zero restores the default.
+	// How many slots the owner adds to its party's weight. Zero takes it out of the weight.
 	Slots         *uint32 `protobuf:"varint,4,opt,name=slots,proto3,oneof" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1398,7 +1619,7 @@ type SetOwnerRequest struct {
 
 func (x *SetOwnerRequest) Reset() {
 	*x = SetOwnerRequest{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[22]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1631,7 @@ func (x *SetOwnerRequest) String() string {
 func (*SetOwnerRequest) ProtoMessage() {}
 
 func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[22]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1644,7 @@ func (x *SetOwnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerRequest.ProtoReflect.Descriptor instead.
 func (*SetOwnerRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{22}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetOwnerRequest) GetName() string {
@@ -1462,7 +1683,7 @@ type SetOwnerResponse struct {
 
 func (x *SetOwnerResponse) Reset() {
 	*x = SetOwnerResponse{}
-	mi := &file_twinstep_v1_operator_proto_msgTypes[23]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1695,7 @@ func (x *SetOwnerResponse) String() string {
 func (*SetOwnerResponse) ProtoMessage() {}
 
 func (x *SetOwnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_operator_proto_msgTypes[23]
+	mi := &file_twinstep_v1_operator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1708,7 @@ func (x *SetOwnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwnerResponse.ProtoReflect.Descriptor instead.
 func (*SetOwnerResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{23}
+	return file_twinstep_v1_operator_proto_rawDescGZIP(), []int{26}
 }
 
 var File_twinstep_v1_operator_proto protoreflect.FileDescriptor
@@ -1514,13 +1735,17 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\aversion\x18\x14 \x01(\tR\aversion\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xb4\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x8d\x02\n" +
 	"\x12CreateTokenRequest\x12#\n" +
 	"\rsecret_digest\x18\x01 \x01(\fR\fsecretDigest\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.twinstep.v1.RoleR\x04role\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x12(\n" +
 	"\x10expires_after_ms\x18\x04 \x01(\x03R\x0eexpiresAfterMs\x12\x10\n" +
-	"\x03lab\x18F \x01(\tR\x03lab\"?\n" +
+	"\x03lab\x18F \x01(\tR\x03lab\x12\x15\n" +
+	"\x05party\x18\x82\x01 \x01(\tR\x05party\x12\x1a\n" +
+	"\x05slots\x18\x83\x01 \x01(\rH\x00R\x05slots\x88\x01\x01\x12\x1a\n" +
+	"\bmax_uses\x18\x84\x01 \x01(\rR\amaxUsesB\b\n" +
+	"\x06_slots\"?\n" +
 	"\x13CreateTokenResponse\x12(\n" +
 	"\x05token\x18\x01 \x01(\v2\x12.twinstep.v1.TokenR\x05token\"*\n" +
 	"\x12DropOutputsRequest\x12\x14\n" +
@@ -1532,20 +1757,22 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x0finclude_removed\x18\x02 \x01(\bR\x0eincludeRemoved\"g\n" +
 	"\x13ListWorkersResponse\x123\n" +
 	"\aworkers\x18\x01 \x03(\v2\x19.twinstep.v1.WorkerStatusR\aworkers\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x81\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x9a\x01\n" +
 	"\fWorkerStatus\x12+\n" +
 	"\x06worker\x18\x01 \x01(\v2\x13.twinstep.v1.WorkerR\x06worker\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\tR\x05state\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\tR\x05state\x12\x17\n" +
+	"\x06reason\x18\x82\x01 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\rR\x05slots\x12\x18\n" +
 	"\arunning\x18\x04 \x01(\rR\arunning\"'\n" +
 	"\x11ListTokensRequest\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\"]\n" +
 	"\x12ListTokensResponse\x12*\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x12.twinstep.v1.TokenR\x06tokens\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"H\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"r\n" +
 	"\x13RevokeTokensRequest\x12\x10\n" +
 	"\x02id\x18\x01 \x01(\tH\x00R\x02id\x12\x16\n" +
-	"\x05owner\x18\x02 \x01(\tH\x00R\x05ownerB\a\n" +
+	"\x05owner\x18\x02 \x01(\tH\x00R\x05owner\x12(\n" +
+	"\x0fkeep_volunteers\x18\x82\x01 \x01(\bR\x0ekeepVolunteersB\a\n" +
 	"\x05which\"\x16\n" +
 	"\x14RevokeTokensResponse\"X\n" +
 	"\x11TakeActionRequest\x12\x16\n" +
@@ -1563,18 +1790,29 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x04page\x18\x01 \x01(\fR\x04page\"c\n" +
 	"\x12ListOwnersResponse\x120\n" +
 	"\x06owners\x18\x01 \x03(\v2\x18.twinstep.v1.OwnerStatusR\x06owners\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xc2\x02\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xc4\x02\n" +
 	"\vOwnerStatus\x12(\n" +
 	"\x05owner\x18\x01 \x01(\v2\x12.twinstep.v1.OwnerR\x05owner\x12\x18\n" +
 	"\avouched\x18\x02 \x01(\x04R\avouched\x12\x16\n" +
-	"\x06faults\x18\x03 \x01(\rR\x06faults\x12\x1c\n" +
-	"\tconvicted\x18\x04 \x01(\rR\tconvicted\x12'\n" +
-	"\x0fsuspicion_milli\x18\x05 \x01(\x04R\x0esuspicionMilli\x12\x18\n" +
-	"\asuspect\x18\x06 \x01(\rR\asuspect\x12\x16\n" +
-	"\x06drifts\x18\a \x01(\rR\x06drifts\x12\x18\n" +
-	"\abenched\x18\b \x01(\rR\abenched\x12!\n" +
-	"\fonline_slots\x18( \x01(\rR\vonlineSlots\x12!\n" +
-	"\fwindow_slots\x18) \x01(\rR\vwindowSlots\"\xb1\x01\n" +
+	"\x06faults\x18\x03 \x01(\rR\x06faults\x12'\n" +
+	"\x0fsuspicion_milli\x18\x05 \x01(\x04R\x0esuspicionMilli\x12\x16\n" +
+	"\x06drifts\x18\a \x01(\rR\x06drifts\x12!\n" +
+	"\fonline_slots\x18( \x01(\rR\vonlineSlots\x12\x19\n" +
+	"\alimited\x18\x82\x01 \x01(\rR\alimited\x12\x17\n" +
+	"\x06barred\x18\x83\x01 \x01(\rR\x06barredJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\b\x10\tJ\x04\b)\x10*R\tconvictedR\asuspectR\abenchedR\fwindow_slots\"(\n" +
+	"\x12ListPartiesRequest\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\"`\n" +
+	"\x13ListPartiesResponse\x12,\n" +
+	"\aparties\x18\x01 \x03(\v2\x12.twinstep.v1.PartyR\aparties\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xb4\x01\n" +
+	"\x05Party\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\ainvited\x18\x02 \x01(\bR\ainvited\x12\x16\n" +
+	"\x06weight\x18\x03 \x01(\rR\x06weight\x12\x14\n" +
+	"\x05share\x18\x04 \x01(\x01R\x05share\x12\x16\n" +
+	"\x06owners\x18\x05 \x01(\rR\x06owners\x12!\n" +
+	"\fonline_slots\x18\x06 \x01(\rR\vonlineSlots\x12\x14\n" +
+	"\x05doubt\x18\a \x01(\rR\x05doubt\"\xb1\x01\n" +
 	"\x0fSetOwnerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\tsuspended\x18\x02 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12$\n" +
@@ -1590,7 +1828,7 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"\x16NODE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15NODE_STATE_RECOVERING\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_FOLLOWER\x10\x02\x12\x15\n" +
-	"\x11NODE_STATE_LEADER\x10\x032\xf5\x06\n" +
+	"\x11NODE_STATE_LEADER\x10\x032\xc7\a\n" +
 	"\x0fOperatorService\x12D\n" +
 	"\aGetNode\x12\x1b.twinstep.v1.GetNodeRequest\x1a\x1c.twinstep.v1.GetNodeResponse\x12P\n" +
 	"\vCreateToken\x12\x1f.twinstep.v1.CreateTokenRequest\x1a .twinstep.v1.CreateTokenResponse\x12C\n" +
@@ -1604,7 +1842,8 @@ const file_twinstep_v1_operator_proto_rawDesc = "" +
 	"TakeAction\x12\x1e.twinstep.v1.TakeActionRequest\x1a\x1f.twinstep.v1.TakeActionResponse\x12V\n" +
 	"\rRemoveWorkers\x12!.twinstep.v1.RemoveWorkersRequest\x1a\".twinstep.v1.RemoveWorkersResponse\x12M\n" +
 	"\n" +
-	"ListOwners\x12\x1e.twinstep.v1.ListOwnersRequest\x1a\x1f.twinstep.v1.ListOwnersResponse\x12G\n" +
+	"ListOwners\x12\x1e.twinstep.v1.ListOwnersRequest\x1a\x1f.twinstep.v1.ListOwnersResponse\x12P\n" +
+	"\vListParties\x12\x1f.twinstep.v1.ListPartiesRequest\x1a .twinstep.v1.ListPartiesResponse\x12G\n" +
 	"\bSetOwner\x12\x1c.twinstep.v1.SetOwnerRequest\x1a\x1d.twinstep.v1.SetOwnerResponseB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
 
 var (
@@ -1620,7 +1859,7 @@ func file_twinstep_v1_operator_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_operator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_twinstep_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_twinstep_v1_operator_proto_goTypes = []any{
 	(NodeState)(0),                // 0: twinstep.v1.NodeState
 	(*GetNodeRequest)(nil),        // 1: twinstep.v1.GetNodeRequest
@@ -1645,54 +1884,60 @@ var file_twinstep_v1_operator_proto_goTypes = []any{
 	(*ListOwnersRequest)(nil),     // 20: twinstep.v1.ListOwnersRequest
 	(*ListOwnersResponse)(nil),    // 21: twinstep.v1.ListOwnersResponse
 	(*OwnerStatus)(nil),           // 22: twinstep.v1.OwnerStatus
-	(*SetOwnerRequest)(nil),       // 23: twinstep.v1.SetOwnerRequest
-	(*SetOwnerResponse)(nil),      // 24: twinstep.v1.SetOwnerResponse
-	(Role)(0),                     // 25: twinstep.v1.Role
-	(*Token)(nil),                 // 26: twinstep.v1.Token
-	(*Batch)(nil),                 // 27: twinstep.v1.Batch
-	(*Worker)(nil),                // 28: twinstep.v1.Worker
-	(Action)(0),                   // 29: twinstep.v1.Action
-	(*Owner)(nil),                 // 30: twinstep.v1.Owner
+	(*ListPartiesRequest)(nil),    // 23: twinstep.v1.ListPartiesRequest
+	(*ListPartiesResponse)(nil),   // 24: twinstep.v1.ListPartiesResponse
+	(*Party)(nil),                 // 25: twinstep.v1.Party
+	(*SetOwnerRequest)(nil),       // 26: twinstep.v1.SetOwnerRequest
+	(*SetOwnerResponse)(nil),      // 27: twinstep.v1.SetOwnerResponse
+	(Role)(0),                     // 28: twinstep.v1.Role
+	(*Token)(nil),                 // 29: twinstep.v1.Token
+	(*Batch)(nil),                 // 30: twinstep.v1.Batch
+	(*Worker)(nil),                // 31: twinstep.v1.Worker
+	(Action)(0),                   // 32: twinstep.v1.Action
+	(*Owner)(nil),                 // 33: twinstep.v1.Owner
 }
 var file_twinstep_v1_operator_proto_depIdxs = []int32{
 	0,  // 0: twinstep.v1.GetNodeResponse.state:type_name -> twinstep.v1.NodeState
-	25, // 1: twinstep.v1.CreateTokenRequest.role:type_name -> twinstep.v1.Role
-	26, // 2: twinstep.v1.CreateTokenResponse.token:type_name -> twinstep.v1.Token
-	27, // 3: twinstep.v1.DropOutputsResponse.batch:type_name -> twinstep.v1.Batch
+	28, // 1: twinstep.v1.CreateTokenRequest.role:type_name -> twinstep.v1.Role
+	29, // 2: twinstep.v1.CreateTokenResponse.token:type_name -> twinstep.v1.Token
+	30, // 3: twinstep.v1.DropOutputsResponse.batch:type_name -> twinstep.v1.Batch
 	11, // 4: twinstep.v1.ListWorkersResponse.workers:type_name -> twinstep.v1.WorkerStatus
-	28, // 5: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
-	26, // 6: twinstep.v1.ListTokensResponse.tokens:type_name -> twinstep.v1.Token
-	29, // 7: twinstep.v1.TakeActionRequest.action:type_name -> twinstep.v1.Action
-	28, // 8: twinstep.v1.TakeActionResponse.worker:type_name -> twinstep.v1.Worker
+	31, // 5: twinstep.v1.WorkerStatus.worker:type_name -> twinstep.v1.Worker
+	29, // 6: twinstep.v1.ListTokensResponse.tokens:type_name -> twinstep.v1.Token
+	32, // 7: twinstep.v1.TakeActionRequest.action:type_name -> twinstep.v1.Action
+	31, // 8: twinstep.v1.TakeActionResponse.worker:type_name -> twinstep.v1.Worker
 	22, // 9: twinstep.v1.ListOwnersResponse.owners:type_name -> twinstep.v1.OwnerStatus
-	30, // 10: twinstep.v1.OwnerStatus.owner:type_name -> twinstep.v1.Owner
-	1,  // 11: twinstep.v1.OperatorService.GetNode:input_type -> twinstep.v1.GetNodeRequest
-	5,  // 12: twinstep.v1.OperatorService.CreateToken:input_type -> twinstep.v1.CreateTokenRequest
-	3,  // 13: twinstep.v1.OperatorService.Backup:input_type -> twinstep.v1.BackupRequest
-	7,  // 14: twinstep.v1.OperatorService.DropOutputs:input_type -> twinstep.v1.DropOutputsRequest
-	9,  // 15: twinstep.v1.OperatorService.ListWorkers:input_type -> twinstep.v1.ListWorkersRequest
-	12, // 16: twinstep.v1.OperatorService.ListTokens:input_type -> twinstep.v1.ListTokensRequest
-	14, // 17: twinstep.v1.OperatorService.RevokeTokens:input_type -> twinstep.v1.RevokeTokensRequest
-	16, // 18: twinstep.v1.OperatorService.TakeAction:input_type -> twinstep.v1.TakeActionRequest
-	18, // 19: twinstep.v1.OperatorService.RemoveWorkers:input_type -> twinstep.v1.RemoveWorkersRequest
-	20, // 20: twinstep.v1.OperatorService.ListOwners:input_type -> twinstep.v1.ListOwnersRequest
-	23, // 21: twinstep.v1.OperatorService.SetOwner:input_type -> twinstep.v1.SetOwnerRequest
-	2,  // 22: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
-	6,  // 23: twinstep.v1.OperatorService.CreateToken:output_type -> twinstep.v1.CreateTokenResponse
-	4,  // 24: twinstep.v1.OperatorService.Backup:output_type -> twinstep.v1.BackupResponse
-	8,  // 25: twinstep.v1.OperatorService.DropOutputs:output_type -> twinstep.v1.DropOutputsResponse
-	10, // 26: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
-	13, // 27: twinstep.v1.OperatorService.ListTokens:output_type -> twinstep.v1.ListTokensResponse
-	15, // 28: twinstep.v1.OperatorService.RevokeTokens:output_type -> twinstep.v1.RevokeTokensResponse
-	17, // 29: twinstep.v1.OperatorService.TakeAction:output_type -> twinstep.v1.TakeActionResponse
-	19, // 30: twinstep.v1.OperatorService.RemoveWorkers:output_type -> twinstep.v1.RemoveWorkersResponse
-	21, // 31: twinstep.v1.OperatorService.ListOwners:output_type -> twinstep.v1.ListOwnersResponse
-	24, // 32: twinstep.v1.OperatorService.SetOwner:output_type -> twinstep.v1.SetOwnerResponse
-	22, // [22:33] is the sub-list for method output_type
-	11, // [11:22] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	33, // 10: twinstep.v1.OwnerStatus.owner:type_name -> twinstep.v1.Owner
+	25, // 11: twinstep.v1.ListPartiesResponse.parties:type_name -> twinstep.v1.Party
+	1,  // 12: twinstep.v1.OperatorService.GetNode:input_type -> twinstep.v1.GetNodeRequest
+	5,  // 13: twinstep.v1.OperatorService.CreateToken:input_type -> twinstep.v1.CreateTokenRequest
+	3,  // 14: twinstep.v1.OperatorService.Backup:input_type -> twinstep.v1.BackupRequest
+	7,  // 15: twinstep.v1.OperatorService.DropOutputs:input_type -> twinstep.v1.DropOutputsRequest
+	9,  // 16: twinstep.v1.OperatorService.ListWorkers:input_type -> twinstep.v1.ListWorkersRequest
+	12, // 17: twinstep.v1.OperatorService.ListTokens:input_type -> twinstep.v1.ListTokensRequest
+	14, // 18: twinstep.v1.OperatorService.RevokeTokens:input_type -> twinstep.v1.RevokeTokensRequest
+	16, // 19: twinstep.v1.OperatorService.TakeAction:input_type -> twinstep.v1.TakeActionRequest
+	18, // 20: twinstep.v1.OperatorService.RemoveWorkers:input_type -> twinstep.v1.RemoveWorkersRequest
+	20, // 21: twinstep.v1.OperatorService.ListOwners:input_type -> twinstep.v1.ListOwnersRequest
+	23, // 22: twinstep.v1.OperatorService.ListParties:input_type -> twinstep.v1.ListPartiesRequest
+	26, // 23: twinstep.v1.OperatorService.SetOwner:input_type -> twinstep.v1.SetOwnerRequest
+	2,  // 24: twinstep.v1.OperatorService.GetNode:output_type -> twinstep.v1.GetNodeResponse
+	6,  // 25: twinstep.v1.OperatorService.CreateToken:output_type -> twinstep.v1.CreateTokenResponse
+	4,  // 26: twinstep.v1.OperatorService.Backup:output_type -> twinstep.v1.BackupResponse
+	8,  // 27: twinstep.v1.OperatorService.DropOutputs:output_type -> twinstep.v1.DropOutputsResponse
+	10, // 28: twinstep.v1.OperatorService.ListWorkers:output_type -> twinstep.v1.ListWorkersResponse
+	13, // 29: twinstep.v1.OperatorService.ListTokens:output_type -> twinstep.v1.ListTokensResponse
+	15, // 30: twinstep.v1.OperatorService.RevokeTokens:output_type -> twinstep.v1.RevokeTokensResponse
+	17, // 31: twinstep.v1.OperatorService.TakeAction:output_type -> twinstep.v1.TakeActionResponse
+	19, // 32: twinstep.v1.OperatorService.RemoveWorkers:output_type -> twinstep.v1.RemoveWorkersResponse
+	21, // 33: twinstep.v1.OperatorService.ListOwners:output_type -> twinstep.v1.ListOwnersResponse
+	24, // 34: twinstep.v1.OperatorService.ListParties:output_type -> twinstep.v1.ListPartiesResponse
+	27, // 35: twinstep.v1.OperatorService.SetOwner:output_type -> twinstep.v1.SetOwnerResponse
+	24, // [24:36] is the sub-list for method output_type
+	12, // [12:24] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_operator_proto_init() }
@@ -1701,6 +1946,7 @@ func file_twinstep_v1_operator_proto_init() {
 		return
 	}
 	file_twinstep_v1_records_proto_init()
+	file_twinstep_v1_operator_proto_msgTypes[4].OneofWrappers = []any{}
 	file_twinstep_v1_operator_proto_msgTypes[13].OneofWrappers = []any{
 		(*RevokeTokensRequest_Id)(nil),
 		(*RevokeTokensRequest_Owner)(nil),
@@ -1709,14 +1955,14 @@ func file_twinstep_v1_operator_proto_init() {
 		(*RemoveWorkersRequest_Worker)(nil),
 		(*RemoveWorkersRequest_Owner)(nil),
 	}
-	file_twinstep_v1_operator_proto_msgTypes[22].OneofWrappers = []any{}
+	file_twinstep_v1_operator_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_operator_proto_rawDesc), len(file_twinstep_v1_operator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

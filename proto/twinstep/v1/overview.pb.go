@@ -114,7 +114,7 @@ func (*ListWaitsRequest) Descriptor() ([]byte, []int) {
 
 type ListWaitsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By batch, a phrase such as "only one owner is online". A batch that nothing
+	// By batch, a phrase such as "only one party is online". A batch that nothing
 	// holds up is absent.
 	Reasons       map[string]string `protobuf:"bytes,1,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields

@@ -76,8 +76,8 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{0}
 }
 
-// Recall is a further run of an accepted job, by another owner, because a worker or
-// an owner that vouched for it has been found wrong elsewhere.
+// Recall is a further run of an accepted job, because somebody who vouched for it has
+// been found wrong elsewhere, because it is audited, or because its output is lost.
 type Recall int32
 
 const (
@@ -87,18 +87,21 @@ const (
 	Recall_RECALL_CONFIRMED Recall = 2
 	// The accepted root is wrong. The job has an alarm, unless its output is right all the same.
 	Recall_RECALL_REFUTED Recall = 3
-	// There was no other owner to ask, or the batch was cancelled.
+	// The result was in doubt, and the batch was cancelled before it was checked.
 	Recall_RECALL_UNCHECKED Recall = 4
+	// It cannot be made at present, and opens again by itself when it can.
+	Recall_RECALL_BLOCKED Recall = 110
 )
 
 // Enum value maps for Recall.
 var (
 	Recall_name = map[int32]string{
-		0: "RECALL_UNSPECIFIED",
-		1: "RECALL_OPEN",
-		2: "RECALL_CONFIRMED",
-		3: "RECALL_REFUTED",
-		4: "RECALL_UNCHECKED",
+		0:   "RECALL_UNSPECIFIED",
+		1:   "RECALL_OPEN",
+		2:   "RECALL_CONFIRMED",
+		3:   "RECALL_REFUTED",
+		4:   "RECALL_UNCHECKED",
+		110: "RECALL_BLOCKED",
 	}
 	Recall_value = map[string]int32{
 		"RECALL_UNSPECIFIED": 0,
@@ -106,6 +109,7 @@ var (
 		"RECALL_CONFIRMED":   2,
 		"RECALL_REFUTED":     3,
 		"RECALL_UNCHECKED":   4,
+		"RECALL_BLOCKED":     110,
 	}
 )
 
@@ -145,7 +149,7 @@ const (
 	// Nobody needs it any more, or the worker gave it back.
 	AttemptState_ATTEMPT_STATE_CANCELLED AttemptState = 3
 	AttemptState_ATTEMPT_STATE_TIMED_OUT AttemptState = 4
-	// The worker says that the program failed.
+	// The worker gave it back, and says that the job is the cause.
 	AttemptState_ATTEMPT_STATE_FAILED AttemptState = 5
 )
 
@@ -374,6 +378,9 @@ const (
 	Role_ROLE_READER      Role = 3
 	// Enrols workers for one owner, and reads that owner's standing, accounts and evidence.
 	Role_ROLE_JOIN Role = 4
+	// Enrols any number of volunteers in one party. Each becomes an owner, with a join
+	// token of its own. It reads nothing.
+	Role_ROLE_INVITATION Role = 5
 )
 
 // Enum value maps for Role.
@@ -384,6 +391,7 @@ var (
 		2: "ROLE_SUBMITTER",
 		3: "ROLE_READER",
 		4: "ROLE_JOIN",
+		5: "ROLE_INVITATION",
 	}
 	Role_value = map[string]int32{
 		"ROLE_UNSPECIFIED": 0,
@@ -391,6 +399,7 @@ var (
 		"ROLE_SUBMITTER":   2,
 		"ROLE_READER":      3,
 		"ROLE_JOIN":        4,
+		"ROLE_INVITATION":  5,
 	}
 )
 
@@ -434,26 +443,33 @@ type Batch struct {
 	BothWrong    uint32 `protobuf:"varint,10,opt,name=both_wrong,json=bothWrong,proto3" json:"both_wrong,omitempty"`
 	Unresolved   uint32 `protobuf:"varint,11,opt,name=unresolved,proto3" json:"unresolved,omitempty"`
 	OpenDisputes uint32 `protobuf:"varint,12,opt,name=open_disputes,json=openDisputes,proto3" json:"open_disputes,omitempty"`
-	// Unresolved jobs whose program failed.
-	Failed      uint32 `protobuf:"varint,13,opt,name=failed,proto3" json:"failed,omitempty"`
+	// Unresolved jobs whose program failed, or that no machine could finish.
+	Failed uint32 `protobuf:"varint,13,opt,name=failed,proto3" json:"failed,omitempty"`
+	// Why it starts no more jobs until it is resumed, if it is paused.
+	Paused      string `protobuf:"bytes,140,opt,name=paused,proto3" json:"paused,omitempty"`
 	SubmittedMs int64  `protobuf:"varint,14,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
 	EndedMs     int64  `protobuf:"varint,15,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	// Why it was stopped early, if it was.
 	Stopped string `protobuf:"bytes,16,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// When the operator dropped its outputs.
 	DroppedMs int64 `protobuf:"varint,18,opt,name=dropped_ms,json=droppedMs,proto3" json:"dropped_ms,omitempty"`
-	// Its jobs are trusted replays of accepted jobs of other batches.
-	Audit bool `protobuf:"varint,20,opt,name=audit,proto3" json:"audit,omitempty"`
-	// Its accepted jobs that have an alarm; for an audit, those that it found.
+	// Its accepted jobs that have an alarm.
 	Alarms uint32 `protobuf:"varint,21,opt,name=alarms,proto3" json:"alarms,omitempty"`
-	// For an audit of a worker or an owner: the jobs that it had to leave out,
-	// because their large inputs had been dropped.
-	LeftOut uint32 `protobuf:"varint,23,opt,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
-	// For an audit: the jobs whose trace was wrong, although their output is right.
-	WrongTraces uint32 `protobuf:"varint,60,opt,name=wrong_traces,json=wrongTraces,proto3" json:"wrong_traces,omitempty"`
-	// Accepted jobs that are being checked again, and the recalls there have been in all.
-	OpenRecalls   uint32 `protobuf:"varint,61,opt,name=open_recalls,json=openRecalls,proto3" json:"open_recalls,omitempty"`
-	Recalls       uint32 `protobuf:"varint,62,opt,name=recalls,proto3" json:"recalls,omitempty"`
+	// Its jobs that are being run again, or were built on one that is being checked again.
+	// Only ListBatches, FindBatches and GetReport look at earlier jobs, and fill in the
+	// three fields that follow.
+	OpenRecalls uint32 `protobuf:"varint,61,opt,name=open_recalls,json=openRecalls,proto3" json:"open_recalls,omitempty"`
+	// Its other jobs whose recall, or that of a job that they were built on, cannot be made
+	// at present. Mostly they wait for a third party to enrol. The batch is not whole.
+	BlockedRecalls uint32 `protobuf:"varint,110,opt,name=blocked_recalls,json=blockedRecalls,proto3" json:"blocked_recalls,omitempty"`
+	// The earlier batches that have such recalls, open or blocked.
+	RecalledSources []string `protobuf:"bytes,111,rep,name=recalled_sources,json=recalledSources,proto3" json:"recalled_sources,omitempty"`
+	// Its accepted jobs whose output no node has. They are recalled, to compute it again.
+	LostOutputs uint32 `protobuf:"varint,112,opt,name=lost_outputs,json=lostOutputs,proto3" json:"lost_outputs,omitempty"`
+	// The recalls of its own jobs that there have been in all.
+	Recalls uint32 `protobuf:"varint,62,opt,name=recalls,proto3" json:"recalls,omitempty"`
+	// Absent until a checker has been drawn.
+	Odds          *Odds `protobuf:"bytes,100,opt,name=odds,proto3" json:"odds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +574,13 @@ func (x *Batch) GetFailed() uint32 {
 	return 0
 }
 
+func (x *Batch) GetPaused() string {
+	if x != nil {
+		return x.Paused
+	}
+	return ""
+}
+
 func (x *Batch) GetSubmittedMs() int64 {
 	if x != nil {
 		return x.SubmittedMs
@@ -586,30 +609,9 @@ func (x *Batch) GetDroppedMs() int64 {
 	return 0
 }
 
-func (x *Batch) GetAudit() bool {
-	if x != nil {
-		return x.Audit
-	}
-	return false
-}
-
 func (x *Batch) GetAlarms() uint32 {
 	if x != nil {
 		return x.Alarms
-	}
-	return 0
-}
-
-func (x *Batch) GetLeftOut() uint32 {
-	if x != nil {
-		return x.LeftOut
-	}
-	return 0
-}
-
-func (x *Batch) GetWrongTraces() uint32 {
-	if x != nil {
-		return x.WrongTraces
 	}
 	return 0
 }
@@ -621,11 +623,39 @@ func (x *Batch) GetOpenRecalls() uint32 {
 	return 0
 }
 
+func (x *Batch) GetBlockedRecalls() uint32 {
+	if x != nil {
+		return x.BlockedRecalls
+	}
+	return 0
+}
+
+func (x *Batch) GetRecalledSources() []string {
+	if x != nil {
+		return x.RecalledSources
+	}
+	return nil
+}
+
+func (x *Batch) GetLostOutputs() uint32 {
+	if x != nil {
+		return x.LostOutputs
+	}
+	return 0
+}
+
 func (x *Batch) GetRecalls() uint32 {
 	if x != nil {
 		return x.Recalls
 	}
 	return 0
+}
+
+func (x *Batch) GetOdds() *Odds {
+	if x != nil {
+		return x.Odds
+	}
+	return nil
 }
 
 type BatchOptions struct {
@@ -640,7 +670,12 @@ type BatchOptions struct {
 	// Start a job's two attempts together. By default the second starts only once
 	// the first has committed, so that colluders cannot know when they hold both.
 	// This halves the time of a batch that is smaller than the fleet.
-	BothAtOnce    bool `protobuf:"varint,4,opt,name=both_at_once,json=bothAtOnce,proto3" json:"both_at_once,omitempty"`
+	BothAtOnce bool `protobuf:"varint,4,opt,name=both_at_once,json=bothAtOnce,proto3" json:"both_at_once,omitempty"`
+	// A job's checker is drawn from the quickest parties that together hold this share of
+	// the weight. Colluders' chance is at most their own share divided by it. Zero means 0.5.
+	DrawShare float64 `protobuf:"fixed64,100,opt,name=draw_share,json=drawShare,proto3" json:"draw_share,omitempty"`
+	// How long the lab expects one run to take. No run's deadline assumes less.
+	RunMs         int64 `protobuf:"varint,101,opt,name=run_ms,json=runMs,proto3" json:"run_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +738,85 @@ func (x *BatchOptions) GetBothAtOnce() bool {
 	return false
 }
 
+func (x *BatchOptions) GetDrawShare() float64 {
+	if x != nil {
+		return x.DrawShare
+	}
+	return 0
+}
+
+func (x *BatchOptions) GetRunMs() int64 {
+	if x != nil {
+		return x.RunMs
+	}
+	return 0
+}
+
+// Odds says how a batch's checkers were drawn.
+type Odds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The draws of a party to check a root.
+	Draws uint32 `protobuf:"varint,1,opt,name=draws,proto3" json:"draws,omitempty"`
+	// Those that were held because an earlier one for the same root had come to nothing.
+	SecondDraws uint32 `protobuf:"varint,2,opt,name=second_draws,json=secondDraws,proto3" json:"second_draws,omitempty"`
+	// The least weight that any of them was held among. In each draw, colluders had a
+	// chance of at most their own weight divided by this.
+	LeastWeight   uint64 `protobuf:"varint,3,opt,name=least_weight,json=leastWeight,proto3" json:"least_weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Odds) Reset() {
+	*x = Odds{}
+	mi := &file_twinstep_v1_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Odds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Odds) ProtoMessage() {}
+
+func (x *Odds) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Odds.ProtoReflect.Descriptor instead.
+func (*Odds) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Odds) GetDraws() uint32 {
+	if x != nil {
+		return x.Draws
+	}
+	return 0
+}
+
+func (x *Odds) GetSecondDraws() uint32 {
+	if x != nil {
+		return x.SecondDraws
+	}
+	return 0
+}
+
+func (x *Odds) GetLeastWeight() uint64 {
+	if x != nil {
+		return x.LeastWeight
+	}
+	return 0
+}
+
 // Result is how a job ended. It never changes.
 type Result struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -715,14 +829,18 @@ type Result struct {
 	Owners  []string `protobuf:"bytes,5,rep,name=owners,proto3" json:"owners,omitempty"`
 	EndedMs int64    `protobuf:"varint,6,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
 	// Set if the output is a pack of files, which can be read as a tar archive.
-	Files         *Files `protobuf:"bytes,15,opt,name=files,proto3" json:"files,omitempty"`
+	Files *Files `protobuf:"bytes,15,opt,name=files,proto3" json:"files,omitempty"`
+	// Set if the job is unresolved because its program failed: the step that failed, or
+	// 0 for its start. Such a result has a root and owners, is checked and recalled like
+	// an accepted one, and has as its output the files that were written until then.
+	FailedStep    *uint64 `protobuf:"varint,140,opt,name=failed_step,json=failedStep,proto3,oneof" json:"failed_step,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[2]
+	mi := &file_twinstep_v1_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +852,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[2]
+	mi := &file_twinstep_v1_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +865,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{2}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -799,6 +917,13 @@ func (x *Result) GetFiles() *Files {
 	return nil
 }
 
+func (x *Result) GetFailedStep() uint64 {
+	if x != nil && x.FailedStep != nil {
+		return *x.FailedStep
+	}
+	return 0
+}
+
 type Job struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Batch    uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -807,21 +932,23 @@ type Job struct {
 	Spec     *Spec                  `protobuf:"bytes,4,opt,name=spec,proto3" json:"spec,omitempty"`
 	Attempts []*Attempt             `protobuf:"bytes,5,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	Disputes []*Dispute             `protobuf:"bytes,6,rep,name=disputes,proto3" json:"disputes,omitempty"`
-	// It was drawn for a trusted replay, and is not accepted without one.
+	// It was drawn for a trusted replay, or two parties gave it back. It is not accepted without one.
 	Drawn bool `protobuf:"varint,7,opt,name=drawn,proto3" json:"drawn,omitempty"`
 	// Absent until the job has its outcome.
 	Result *Result `protobuf:"bytes,8,opt,name=result,proto3" json:"result,omitempty"`
 	// How its latest recall stands, if it has had one.
 	Recall Recall `protobuf:"varint,60,opt,name=recall,proto3,enum=twinstep.v1.Recall" json:"recall,omitempty"`
 	// Its accepted output has been shown to be wrong.
-	Alarm         bool `protobuf:"varint,61,opt,name=alarm,proto3" json:"alarm,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Alarm bool `protobuf:"varint,61,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	// The parties that were drawn to run it, and have yet to start.
+	AwaitedParties []string `protobuf:"bytes,100,rep,name=awaited_parties,json=awaitedParties,proto3" json:"awaited_parties,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[3]
+	mi := &file_twinstep_v1_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +960,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[3]
+	mi := &file_twinstep_v1_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +973,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Job) GetBatch() uint32 {
@@ -919,6 +1046,13 @@ func (x *Job) GetAlarm() bool {
 	return false
 }
 
+func (x *Job) GetAwaitedParties() []string {
+	if x != nil {
+		return x.AwaitedParties
+	}
+	return nil
+}
+
 // Alarm says that an accepted output is wrong. The accepted result stays as it is,
 // and nobody is blamed: there is no signed evidence.
 type Alarm struct {
@@ -928,10 +1062,6 @@ type Alarm struct {
 	Accepted *Result                `protobuf:"bytes,3,opt,name=accepted,proto3" json:"accepted,omitempty"`
 	// The workers that committed the accepted root, as owner/name.
 	Workers []string `protobuf:"bytes,4,rep,name=workers,proto3" json:"workers,omitempty"`
-	// If an audit raised it: the audit, and its job that has the replay's output.
-	Audit    string  `protobuf:"bytes,5,opt,name=audit,proto3" json:"audit,omitempty"`
-	AuditJob string  `protobuf:"bytes,6,opt,name=audit_job,json=auditJob,proto3" json:"audit_job,omitempty"`
-	Replayed *Result `protobuf:"bytes,7,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	// Why the output is wrong.
 	Reason   string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
 	RaisedMs int64  `protobuf:"varint,14,opt,name=raised_ms,json=raisedMs,proto3" json:"raised_ms,omitempty"`
@@ -944,7 +1074,7 @@ type Alarm struct {
 
 func (x *Alarm) Reset() {
 	*x = Alarm{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[4]
+	mi := &file_twinstep_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1086,7 @@ func (x *Alarm) String() string {
 func (*Alarm) ProtoMessage() {}
 
 func (x *Alarm) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[4]
+	mi := &file_twinstep_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1099,7 @@ func (x *Alarm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alarm.ProtoReflect.Descriptor instead.
 func (*Alarm) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Alarm) GetBatch() string {
@@ -996,27 +1126,6 @@ func (x *Alarm) GetAccepted() *Result {
 func (x *Alarm) GetWorkers() []string {
 	if x != nil {
 		return x.Workers
-	}
-	return nil
-}
-
-func (x *Alarm) GetAudit() string {
-	if x != nil {
-		return x.Audit
-	}
-	return ""
-}
-
-func (x *Alarm) GetAuditJob() string {
-	if x != nil {
-		return x.AuditJob
-	}
-	return ""
-}
-
-func (x *Alarm) GetReplayed() *Result {
-	if x != nil {
-		return x.Replayed
 	}
 	return nil
 }
@@ -1066,15 +1175,17 @@ type Attempt struct {
 	VerdictKind VerdictKind `protobuf:"varint,17,opt,name=verdict_kind,json=verdictKind,proto3,enum=twinstep.v1.VerdictKind" json:"verdict_kind,omitempty"`
 	// How long the run took, by the worker's word.
 	RunUs uint64 `protobuf:"varint,18,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
-	// If it was started as a spare: the attempt that it covers.
-	Covers        uint64 `protobuf:"varint,50,opt,name=covers,proto3" json:"covers,omitempty"`
+	// It missed its deadline, so its job stopped waiting for it.
+	Late bool `protobuf:"varint,100,opt,name=late,proto3" json:"late,omitempty"`
+	// Why the program failed, if the worker says that its trace ends in a failure.
+	Failure       string `protobuf:"bytes,140,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[5]
+	mi := &file_twinstep_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1197,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[5]
+	mi := &file_twinstep_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1210,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attempt) GetId() uint64 {
@@ -1200,11 +1311,18 @@ func (x *Attempt) GetRunUs() uint64 {
 	return 0
 }
 
-func (x *Attempt) GetCovers() uint64 {
+func (x *Attempt) GetLate() bool {
 	if x != nil {
-		return x.Covers
+		return x.Late
 	}
-	return 0
+	return false
+}
+
+func (x *Attempt) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
 }
 
 type Dispute struct {
@@ -1221,7 +1339,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[6]
+	mi := &file_twinstep_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1351,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[6]
+	mi := &file_twinstep_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1364,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Dispute) GetLeft() uint64 {
@@ -1289,7 +1407,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[7]
+	mi := &file_twinstep_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1419,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[7]
+	mi := &file_twinstep_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1432,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Round) GetFirstState() uint64 {
@@ -1356,7 +1474,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[8]
+	mi := &file_twinstep_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1486,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[8]
+	mi := &file_twinstep_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1499,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Verdict) GetId() uint64 {
@@ -1476,7 +1594,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[9]
+	mi := &file_twinstep_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1606,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[9]
+	mi := &file_twinstep_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1619,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Worker) GetId() uint32 {
@@ -1626,7 +1744,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[10]
+	mi := &file_twinstep_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +1756,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[10]
+	mi := &file_twinstep_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +1769,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Admission) GetProgram() []byte {
@@ -1700,8 +1818,11 @@ type Owner struct {
 	// accepted, each of which suspends it, and those that were refuted in time.
 	WrongResults     uint32 `protobuf:"varint,60,opt,name=wrong_results,json=wrongResults,proto3" json:"wrong_results,omitempty"`
 	SharedWrongRoots uint32 `protobuf:"varint,61,opt,name=shared_wrong_roots,json=sharedWrongRoots,proto3" json:"shared_wrong_roots,omitempty"`
-	// It is in doubt: this many more of its results will be recalled once accepted.
+	// Its party is in doubt for this many more results.
 	RecallsDue uint32 `protobuf:"varint,62,opt,name=recalls_due,json=recallsDue,proto3" json:"recalls_due,omitempty"`
+	Party      string `protobuf:"bytes,130,opt,name=party,proto3" json:"party,omitempty"`
+	// It adds nothing to its party's weight until the operator brings it back.
+	Withdrawn bool `protobuf:"varint,131,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// The size that the operator declared, or zero.
 	Slots         uint32 `protobuf:"varint,40,opt,name=slots,proto3" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1710,7 +1831,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[11]
+	mi := &file_twinstep_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1843,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[11]
+	mi := &file_twinstep_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1856,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Owner) GetName() string {
@@ -1787,6 +1908,20 @@ func (x *Owner) GetRecallsDue() uint32 {
 	return 0
 }
 
+func (x *Owner) GetParty() string {
+	if x != nil {
+		return x.Party
+	}
+	return ""
+}
+
+func (x *Owner) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
 func (x *Owner) GetSlots() uint32 {
 	if x != nil {
 		return x.Slots
@@ -1801,21 +1936,26 @@ type Token struct {
 	Id           string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	SecretDigest []byte `protobuf:"bytes,2,opt,name=secret_digest,json=secretDigest,proto3" json:"secret_digest,omitempty"`
 	Role         Role   `protobuf:"varint,3,opt,name=role,proto3,enum=twinstep.v1.Role" json:"role,omitempty"`
-	// The owner for a join token; otherwise a note on whose it is.
+	// The owner for a join token, and the party for an invitation; otherwise a note on whose it is.
 	Holder    string `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
 	CreatedMs int64  `protobuf:"varint,5,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
 	ExpiresMs int64  `protobuf:"varint,6,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	Revoked   bool   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	// A submitter's or reader's token that has a lab reaches only that lab's batches
 	// and programs. One that has none reaches those of every lab.
-	Lab           string `protobuf:"bytes,70,opt,name=lab,proto3" json:"lab,omitempty"`
+	Lab string `protobuf:"bytes,70,opt,name=lab,proto3" json:"lab,omitempty"`
+	// For an invitation: the volunteers that it has admitted, and the most that it may.
+	Uses    uint32 `protobuf:"varint,130,opt,name=uses,proto3" json:"uses,omitempty"`
+	MaxUses uint32 `protobuf:"varint,131,opt,name=max_uses,json=maxUses,proto3" json:"max_uses,omitempty"`
+	// For a volunteer's join token: the id of the invitation that admitted it.
+	Invitation    string `protobuf:"bytes,132,opt,name=invitation,proto3" json:"invitation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[12]
+	mi := &file_twinstep_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1967,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[12]
+	mi := &file_twinstep_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1980,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Token) GetId() string {
@@ -1899,6 +2039,27 @@ func (x *Token) GetLab() string {
 	return ""
 }
 
+func (x *Token) GetUses() uint32 {
+	if x != nil {
+		return x.Uses
+	}
+	return 0
+}
+
+func (x *Token) GetMaxUses() uint32 {
+	if x != nil {
+		return x.MaxUses
+	}
+	return 0
+}
+
+func (x *Token) GetInvitation() string {
+	if x != nil {
+		return x.Invitation
+	}
+	return ""
+}
+
 // HistoryEntry records a change that somebody made with a token.
 type HistoryEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1917,7 +2078,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[13]
+	mi := &file_twinstep_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2090,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[13]
+	mi := &file_twinstep_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2103,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HistoryEntry) GetAtMs() int64 {
@@ -2002,7 +2163,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[14]
+	mi := &file_twinstep_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2175,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[14]
+	mi := &file_twinstep_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2188,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Program) GetName() string {
@@ -2062,7 +2223,7 @@ var File_twinstep_v1_records_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\xc6\x04\n" +
+	"\x19twinstep/v1/records.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\"\xda\x05\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x123\n" +
@@ -2077,24 +2238,33 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"unresolved\x18\v \x01(\rR\n" +
 	"unresolved\x12#\n" +
 	"\ropen_disputes\x18\f \x01(\rR\fopenDisputes\x12\x16\n" +
-	"\x06failed\x18\r \x01(\rR\x06failed\x12!\n" +
+	"\x06failed\x18\r \x01(\rR\x06failed\x12\x17\n" +
+	"\x06paused\x18\x8c\x01 \x01(\tR\x06paused\x12!\n" +
 	"\fsubmitted_ms\x18\x0e \x01(\x03R\vsubmittedMs\x12\x19\n" +
 	"\bended_ms\x18\x0f \x01(\x03R\aendedMs\x12\x18\n" +
 	"\astopped\x18\x10 \x01(\tR\astopped\x12\x1d\n" +
 	"\n" +
-	"dropped_ms\x18\x12 \x01(\x03R\tdroppedMs\x12\x14\n" +
-	"\x05audit\x18\x14 \x01(\bR\x05audit\x12\x16\n" +
-	"\x06alarms\x18\x15 \x01(\rR\x06alarms\x12\x19\n" +
-	"\bleft_out\x18\x17 \x01(\rR\aleftOut\x12!\n" +
-	"\fwrong_traces\x18< \x01(\rR\vwrongTraces\x12!\n" +
-	"\fopen_recalls\x18= \x01(\rR\vopenRecalls\x12\x18\n" +
-	"\arecalls\x18> \x01(\rR\arecalls\"\x9d\x01\n" +
+	"dropped_ms\x18\x12 \x01(\x03R\tdroppedMs\x12\x16\n" +
+	"\x06alarms\x18\x15 \x01(\rR\x06alarms\x12!\n" +
+	"\fopen_recalls\x18= \x01(\rR\vopenRecalls\x12'\n" +
+	"\x0fblocked_recalls\x18n \x01(\rR\x0eblockedRecalls\x12)\n" +
+	"\x10recalled_sources\x18o \x03(\tR\x0frecalledSources\x12!\n" +
+	"\flost_outputs\x18p \x01(\rR\vlostOutputs\x12\x18\n" +
+	"\arecalls\x18> \x01(\rR\arecalls\x12%\n" +
+	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsJ\x04\b\x14\x10\x15J\x04\b\x17\x10\x18J\x04\b<\x10=R\x05auditR\bleft_outR\fwrong_traces\"\xd3\x01\n" +
 	"\fBatchOptions\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x05R\bpriority\x12*\n" +
 	"\x11deadline_after_ms\x18\x02 \x01(\x03R\x0fdeadlineAfterMs\x12#\n" +
 	"\rtrusted_share\x18\x03 \x01(\x01R\ftrustedShare\x12 \n" +
 	"\fboth_at_once\x18\x04 \x01(\bR\n" +
-	"bothAtOnce\"\xef\x01\n" +
+	"bothAtOnce\x12\x1d\n" +
+	"\n" +
+	"draw_share\x18d \x01(\x01R\tdrawShare\x12\x15\n" +
+	"\x06run_ms\x18e \x01(\x03R\x05runMs\"b\n" +
+	"\x04Odds\x12\x14\n" +
+	"\x05draws\x18\x01 \x01(\rR\x05draws\x12!\n" +
+	"\fsecond_draws\x18\x02 \x01(\rR\vsecondDraws\x12!\n" +
+	"\fleast_weight\x18\x03 \x01(\x04R\vleastWeight\"\xa6\x02\n" +
 	"\x06Result\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.twinstep.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12,\n" +
@@ -2102,7 +2272,10 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12\x16\n" +
 	"\x06owners\x18\x05 \x03(\tR\x06owners\x12\x19\n" +
 	"\bended_ms\x18\x06 \x01(\x03R\aendedMs\x12(\n" +
-	"\x05files\x18\x0f \x01(\v2\x12.twinstep.v1.FilesR\x05files\"\xd6\x02\n" +
+	"\x05files\x18\x0f \x01(\v2\x12.twinstep.v1.FilesR\x05files\x12%\n" +
+	"\vfailed_step\x18\x8c\x01 \x01(\x04H\x00R\n" +
+	"failedStep\x88\x01\x01B\x0e\n" +
+	"\f_failed_step\"\xff\x02\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2113,18 +2286,16 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x05drawn\x18\a \x01(\bR\x05drawn\x12+\n" +
 	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12+\n" +
 	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x14\n" +
-	"\x05alarm\x18= \x01(\bR\x05alarm\"\xae\x02\n" +
+	"\x05alarm\x18= \x01(\bR\x05alarm\x12'\n" +
+	"\x0fawaited_parties\x18d \x03(\tR\x0eawaitedParties\"\xf8\x01\n" +
 	"\x05Alarm\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12/\n" +
 	"\baccepted\x18\x03 \x01(\v2\x13.twinstep.v1.ResultR\baccepted\x12\x18\n" +
-	"\aworkers\x18\x04 \x03(\tR\aworkers\x12\x14\n" +
-	"\x05audit\x18\x05 \x01(\tR\x05audit\x12\x1b\n" +
-	"\taudit_job\x18\x06 \x01(\tR\bauditJob\x12/\n" +
-	"\breplayed\x18\a \x01(\v2\x13.twinstep.v1.ResultR\breplayed\x12\x16\n" +
+	"\aworkers\x18\x04 \x03(\tR\aworkers\x12\x16\n" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12\x1b\n" +
 	"\traised_ms\x18\x0e \x01(\x03R\braisedMs\x12\x19\n" +
-	"\bbuilt_on\x18\x0f \x01(\tR\abuiltOn\"\xc0\x03\n" +
+	"\bbuilt_on\x18\x0f \x01(\tR\abuiltOnJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bR\x05auditR\taudit_jobR\breplayed\"\xdd\x03\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2141,8 +2312,9 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\arefuted\x18\x0f \x01(\v2\x12.twinstep.v1.StepsR\arefuted\x12\x18\n" +
 	"\averdict\x18\x10 \x01(\x04R\averdict\x12;\n" +
 	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\x12\x15\n" +
-	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x16\n" +
-	"\x06covers\x182 \x01(\x04R\x06covers\"\x90\x01\n" +
+	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x12\n" +
+	"\x04late\x18d \x01(\bR\x04late\x12\x19\n" +
+	"\afailure\x18\x8c\x01 \x01(\tR\afailureJ\x04\b2\x103\"\x90\x01\n" +
 	"\aDispute\x12\x12\n" +
 	"\x04left\x18\x01 \x01(\x04R\x04left\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x04R\x05right\x12/\n" +
@@ -2190,7 +2362,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\bfailures\x18\x03 \x01(\rR\bfailures\x12\x1b\n" +
 	"\ttested_ms\x18\x04 \x01(\x03R\btestedMs\x12\x1f\n" +
 	"\vdrift_milli\x18\x05 \x01(\rR\n" +
-	"driftMilli\"\xfe\x01\n" +
+	"driftMilli\"\xb4\x02\n" +
 	"\x05Owner\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x18\n" +
@@ -2200,8 +2372,10 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\rwrong_results\x18< \x01(\rR\fwrongResults\x12,\n" +
 	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRoots\x12\x1f\n" +
 	"\vrecalls_due\x18> \x01(\rR\n" +
-	"recallsDue\x12\x14\n" +
-	"\x05slots\x18( \x01(\rR\x05slots\"\xe5\x01\n" +
+	"recallsDue\x12\x15\n" +
+	"\x05party\x18\x82\x01 \x01(\tR\x05party\x12\x1d\n" +
+	"\twithdrawn\x18\x83\x01 \x01(\bR\twithdrawn\x12\x14\n" +
+	"\x05slots\x18( \x01(\rR\x05slots\"\xb7\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rsecret_digest\x18\x02 \x01(\fR\fsecretDigest\x12%\n" +
@@ -2212,7 +2386,12 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\x12\x18\n" +
 	"\arevoked\x18\a \x01(\bR\arevoked\x12\x10\n" +
-	"\x03lab\x18F \x01(\tR\x03lab\"\x9e\x01\n" +
+	"\x03lab\x18F \x01(\tR\x03lab\x12\x13\n" +
+	"\x04uses\x18\x82\x01 \x01(\rR\x04uses\x12\x1a\n" +
+	"\bmax_uses\x18\x83\x01 \x01(\rR\amaxUses\x12\x1f\n" +
+	"\n" +
+	"invitation\x18\x84\x01 \x01(\tR\n" +
+	"invitation\"\x9e\x01\n" +
 	"\fHistoryEntry\x12\x13\n" +
 	"\x05at_ms\x18\x01 \x01(\x03R\x04atMs\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x16\n" +
@@ -2229,13 +2408,14 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x16\n" +
 	"\x12OUTCOME_BOTH_WRONG\x10\x02\x12\x16\n" +
-	"\x12OUTCOME_UNRESOLVED\x10\x03*q\n" +
+	"\x12OUTCOME_UNRESOLVED\x10\x03*\x85\x01\n" +
 	"\x06Recall\x12\x16\n" +
 	"\x12RECALL_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vRECALL_OPEN\x10\x01\x12\x14\n" +
 	"\x10RECALL_CONFIRMED\x10\x02\x12\x12\n" +
 	"\x0eRECALL_REFUTED\x10\x03\x12\x14\n" +
-	"\x10RECALL_UNCHECKED\x10\x04*\xb9\x01\n" +
+	"\x10RECALL_UNCHECKED\x10\x04\x12\x12\n" +
+	"\x0eRECALL_BLOCKED\x10n*\xb9\x01\n" +
 	"\fAttemptState\x12\x1d\n" +
 	"\x19ATTEMPT_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15ATTEMPT_STATE_RUNNING\x10\x01\x12\x1b\n" +
@@ -2259,13 +2439,14 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x11ACTION_QUARANTINE\x10\x02\x12\x14\n" +
 	"\x10ACTION_REINSTATE\x10\x03\x12\x10\n" +
 	"\fACTION_TRUST\x10\x04\x12\x12\n" +
-	"\x0eACTION_UNTRUST\x10\x05*c\n" +
+	"\x0eACTION_UNTRUST\x10\x05*x\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rROLE_OPERATOR\x10\x01\x12\x12\n" +
 	"\x0eROLE_SUBMITTER\x10\x02\x12\x0f\n" +
 	"\vROLE_READER\x10\x03\x12\r\n" +
-	"\tROLE_JOIN\x10\x04B;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
+	"\tROLE_JOIN\x10\x04\x12\x13\n" +
+	"\x0fROLE_INVITATION\x10\x05B;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
 
 var (
 	file_twinstep_v1_records_proto_rawDescOnce sync.Once
@@ -2280,7 +2461,7 @@ func file_twinstep_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_twinstep_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_twinstep_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_twinstep_v1_records_proto_goTypes = []any{
 	(Outcome)(0),         // 0: twinstep.v1.Outcome
 	(Recall)(0),          // 1: twinstep.v1.Recall
@@ -2291,49 +2472,50 @@ var file_twinstep_v1_records_proto_goTypes = []any{
 	(Role)(0),            // 6: twinstep.v1.Role
 	(*Batch)(nil),        // 7: twinstep.v1.Batch
 	(*BatchOptions)(nil), // 8: twinstep.v1.BatchOptions
-	(*Result)(nil),       // 9: twinstep.v1.Result
-	(*Job)(nil),          // 10: twinstep.v1.Job
-	(*Alarm)(nil),        // 11: twinstep.v1.Alarm
-	(*Attempt)(nil),      // 12: twinstep.v1.Attempt
-	(*Dispute)(nil),      // 13: twinstep.v1.Dispute
-	(*Round)(nil),        // 14: twinstep.v1.Round
-	(*Verdict)(nil),      // 15: twinstep.v1.Verdict
-	(*Worker)(nil),       // 16: twinstep.v1.Worker
-	(*Admission)(nil),    // 17: twinstep.v1.Admission
-	(*Owner)(nil),        // 18: twinstep.v1.Owner
-	(*Token)(nil),        // 19: twinstep.v1.Token
-	(*HistoryEntry)(nil), // 20: twinstep.v1.HistoryEntry
-	(*Program)(nil),      // 21: twinstep.v1.Program
-	(*Content)(nil),      // 22: twinstep.v1.Content
-	(*Files)(nil),        // 23: twinstep.v1.Files
-	(*Spec)(nil),         // 24: twinstep.v1.Spec
-	(*Steps)(nil),        // 25: twinstep.v1.Steps
-	(VerdictKind)(0),     // 26: twinstep.v1.VerdictKind
-	(*Ruling)(nil),       // 27: twinstep.v1.Ruling
-	(*Bundle)(nil),       // 28: twinstep.v1.Bundle
+	(*Odds)(nil),         // 9: twinstep.v1.Odds
+	(*Result)(nil),       // 10: twinstep.v1.Result
+	(*Job)(nil),          // 11: twinstep.v1.Job
+	(*Alarm)(nil),        // 12: twinstep.v1.Alarm
+	(*Attempt)(nil),      // 13: twinstep.v1.Attempt
+	(*Dispute)(nil),      // 14: twinstep.v1.Dispute
+	(*Round)(nil),        // 15: twinstep.v1.Round
+	(*Verdict)(nil),      // 16: twinstep.v1.Verdict
+	(*Worker)(nil),       // 17: twinstep.v1.Worker
+	(*Admission)(nil),    // 18: twinstep.v1.Admission
+	(*Owner)(nil),        // 19: twinstep.v1.Owner
+	(*Token)(nil),        // 20: twinstep.v1.Token
+	(*HistoryEntry)(nil), // 21: twinstep.v1.HistoryEntry
+	(*Program)(nil),      // 22: twinstep.v1.Program
+	(*Content)(nil),      // 23: twinstep.v1.Content
+	(*Files)(nil),        // 24: twinstep.v1.Files
+	(*Spec)(nil),         // 25: twinstep.v1.Spec
+	(*Steps)(nil),        // 26: twinstep.v1.Steps
+	(VerdictKind)(0),     // 27: twinstep.v1.VerdictKind
+	(*Ruling)(nil),       // 28: twinstep.v1.Ruling
+	(*Bundle)(nil),       // 29: twinstep.v1.Bundle
 }
 var file_twinstep_v1_records_proto_depIdxs = []int32{
 	8,  // 0: twinstep.v1.Batch.options:type_name -> twinstep.v1.BatchOptions
-	0,  // 1: twinstep.v1.Result.outcome:type_name -> twinstep.v1.Outcome
-	22, // 2: twinstep.v1.Result.output:type_name -> twinstep.v1.Content
-	23, // 3: twinstep.v1.Result.files:type_name -> twinstep.v1.Files
-	24, // 4: twinstep.v1.Job.spec:type_name -> twinstep.v1.Spec
-	12, // 5: twinstep.v1.Job.attempts:type_name -> twinstep.v1.Attempt
-	13, // 6: twinstep.v1.Job.disputes:type_name -> twinstep.v1.Dispute
-	9,  // 7: twinstep.v1.Job.result:type_name -> twinstep.v1.Result
-	1,  // 8: twinstep.v1.Job.recall:type_name -> twinstep.v1.Recall
-	9,  // 9: twinstep.v1.Alarm.accepted:type_name -> twinstep.v1.Result
-	9,  // 10: twinstep.v1.Alarm.replayed:type_name -> twinstep.v1.Result
+	9,  // 1: twinstep.v1.Batch.odds:type_name -> twinstep.v1.Odds
+	0,  // 2: twinstep.v1.Result.outcome:type_name -> twinstep.v1.Outcome
+	23, // 3: twinstep.v1.Result.output:type_name -> twinstep.v1.Content
+	24, // 4: twinstep.v1.Result.files:type_name -> twinstep.v1.Files
+	25, // 5: twinstep.v1.Job.spec:type_name -> twinstep.v1.Spec
+	13, // 6: twinstep.v1.Job.attempts:type_name -> twinstep.v1.Attempt
+	14, // 7: twinstep.v1.Job.disputes:type_name -> twinstep.v1.Dispute
+	10, // 8: twinstep.v1.Job.result:type_name -> twinstep.v1.Result
+	1,  // 9: twinstep.v1.Job.recall:type_name -> twinstep.v1.Recall
+	10, // 10: twinstep.v1.Alarm.accepted:type_name -> twinstep.v1.Result
 	2,  // 11: twinstep.v1.Attempt.state:type_name -> twinstep.v1.AttemptState
-	25, // 12: twinstep.v1.Attempt.refuted:type_name -> twinstep.v1.Steps
-	26, // 13: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	26, // 12: twinstep.v1.Attempt.refuted:type_name -> twinstep.v1.Steps
+	27, // 13: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
 	3,  // 14: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
-	14, // 15: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
-	27, // 16: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
+	15, // 15: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
+	28, // 16: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
 	4,  // 17: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
-	17, // 18: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
+	18, // 18: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
 	6,  // 19: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
-	28, // 20: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
+	29, // 20: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -2348,13 +2530,14 @@ func file_twinstep_v1_records_proto_init() {
 	}
 	file_twinstep_v1_content_proto_init()
 	file_twinstep_v1_game_proto_init()
+	file_twinstep_v1_records_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_records_proto_rawDesc), len(file_twinstep_v1_records_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

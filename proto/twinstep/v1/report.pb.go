@@ -51,6 +51,19 @@ type BatchReport struct {
 	// The two owners on whom most of on_two_owners rest, and how many do.
 	LargestPair   []string `protobuf:"bytes,14,rep,name=largest_pair,json=largestPair,proto3" json:"largest_pair,omitempty"`
 	OnLargestPair uint32   `protobuf:"varint,15,opt,name=on_largest_pair,json=onLargestPair,proto3" json:"on_largest_pair,omitempty"`
+	// The earlier jobs whose outputs it was built on, directly or not, and those of them
+	// that rest on two owners.
+	Ancestors            uint32 `protobuf:"varint,110,opt,name=ancestors,proto3" json:"ancestors,omitempty"`
+	AncestorsOnTwoOwners uint32 `protobuf:"varint,111,opt,name=ancestors_on_two_owners,json=ancestorsOnTwoOwners,proto3" json:"ancestors_on_two_owners,omitempty"`
+	// Its accepted jobs with no alarm that were built on a doubtful result, and the batches
+	// that have those results, oldest first.
+	BuiltOnDoubtful uint32   `protobuf:"varint,112,opt,name=built_on_doubtful,json=builtOnDoubtful,proto3" json:"built_on_doubtful,omitempty"`
+	DoubtfulSources []string `protobuf:"bytes,113,rep,name=doubtful_sources,json=doubtfulSources,proto3" json:"doubtful_sources,omitempty"`
+	// The chain is too long to read whole, so those four fields count only the nearest ancestors.
+	MoreAncestors bool `protobuf:"varint,114,opt,name=more_ancestors,json=moreAncestors,proto3" json:"more_ancestors,omitempty"`
+	// Its accepted jobs that never opened something that they were given from an earlier
+	// job. The reason says what the first of them left unread.
+	Unread        *Shortfall `protobuf:"bytes,140,opt,name=unread,proto3" json:"unread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +201,48 @@ func (x *BatchReport) GetOnLargestPair() uint32 {
 		return x.OnLargestPair
 	}
 	return 0
+}
+
+func (x *BatchReport) GetAncestors() uint32 {
+	if x != nil {
+		return x.Ancestors
+	}
+	return 0
+}
+
+func (x *BatchReport) GetAncestorsOnTwoOwners() uint32 {
+	if x != nil {
+		return x.AncestorsOnTwoOwners
+	}
+	return 0
+}
+
+func (x *BatchReport) GetBuiltOnDoubtful() uint32 {
+	if x != nil {
+		return x.BuiltOnDoubtful
+	}
+	return 0
+}
+
+func (x *BatchReport) GetDoubtfulSources() []string {
+	if x != nil {
+		return x.DoubtfulSources
+	}
+	return nil
+}
+
+func (x *BatchReport) GetMoreAncestors() bool {
+	if x != nil {
+		return x.MoreAncestors
+	}
+	return false
+}
+
+func (x *BatchReport) GetUnread() *Shortfall {
+	if x != nil {
+		return x.Unread
+	}
+	return nil
 }
 
 type WorkerReport struct {
@@ -509,7 +564,7 @@ var File_twinstep_v1_report_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_report_proto_rawDesc = "" +
 	"\n" +
-	"\x18twinstep/v1/report.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/records.proto\"\x93\x05\n" +
+	"\x18twinstep/v1/report.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/records.proto\"\x97\a\n" +
 	"\vBatchReport\x12(\n" +
 	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\x123\n" +
 	"\aworkers\x18\x02 \x03(\v2\x19.twinstep.v1.WorkerReportR\aworkers\x12*\n" +
@@ -528,7 +583,13 @@ const file_twinstep_v1_report_proto_rawDesc = "" +
 	"\ron_two_owners\x18\f \x01(\rR\vonTwoOwners\x12\x1a\n" +
 	"\bdoubtful\x18\r \x01(\rR\bdoubtful\x12!\n" +
 	"\flargest_pair\x18\x0e \x03(\tR\vlargestPair\x12&\n" +
-	"\x0fon_largest_pair\x18\x0f \x01(\rR\ronLargestPair\"\xd4\x01\n" +
+	"\x0fon_largest_pair\x18\x0f \x01(\rR\ronLargestPair\x12\x1c\n" +
+	"\tancestors\x18n \x01(\rR\tancestors\x125\n" +
+	"\x17ancestors_on_two_owners\x18o \x01(\rR\x14ancestorsOnTwoOwners\x12*\n" +
+	"\x11built_on_doubtful\x18p \x01(\rR\x0fbuiltOnDoubtful\x12)\n" +
+	"\x10doubtful_sources\x18q \x03(\tR\x0fdoubtfulSources\x12%\n" +
+	"\x0emore_ancestors\x18r \x01(\bR\rmoreAncestors\x12/\n" +
+	"\x06unread\x18\x8c\x01 \x01(\v2\x16.twinstep.v1.ShortfallR\x06unread\"\xd4\x01\n" +
 	"\fWorkerReport\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -581,13 +642,14 @@ var file_twinstep_v1_report_proto_depIdxs = []int32{
 	1, // 1: twinstep.v1.BatchReport.workers:type_name -> twinstep.v1.WorkerReport
 	6, // 2: twinstep.v1.BatchReport.alarms:type_name -> twinstep.v1.Alarm
 	2, // 3: twinstep.v1.BatchReport.shortfalls:type_name -> twinstep.v1.Shortfall
-	4, // 4: twinstep.v1.Account.confirmed:type_name -> twinstep.v1.Work
-	4, // 5: twinstep.v1.Account.reversed:type_name -> twinstep.v1.Work
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 4: twinstep.v1.BatchReport.unread:type_name -> twinstep.v1.Shortfall
+	4, // 5: twinstep.v1.Account.confirmed:type_name -> twinstep.v1.Work
+	4, // 6: twinstep.v1.Account.reversed:type_name -> twinstep.v1.Work
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_report_proto_init() }

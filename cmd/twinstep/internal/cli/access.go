@@ -42,12 +42,15 @@ func (a *App) ReadToken() (string, error) {
 		"Set "+TokenVariable+", or pass --token-file. `twinstep init` writes admin.token, and `twinstep owner add` prints a worker's.")
 }
 
+// HasToken reports whether the flags or the environment name a token.
+func (a *App) HasToken() bool { return a.token+a.tokenFile+os.Getenv(TokenVariable) != "" }
+
 func (a *App) connect() (*client.Client, error) {
 	token, err := a.ReadToken()
 	if err != nil {
 		return nil, err
 	}
-	c, err := client.New(token)
+	c, err := client.New(withRememberedNodes(token))
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +68,7 @@ func (a *App) Remote(command *cobra.Command, run func(ctx context.Context, c *cl
 			return err
 		}
 		defer c.Close()
+		defer rememberNodes(c)
 		c.Delayed = func(why error) { terminal.Note("%v; still trying", why) }
 		err = run(cmd.Context(), c, args)
 		if a.watching[command] && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, context.Canceled) {

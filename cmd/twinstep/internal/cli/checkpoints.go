@@ -14,6 +14,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/network/identity"
 )
 
 // Each user remembers the latest checkpoint of each cluster in a file. The next one must
@@ -87,16 +88,21 @@ type memory struct {
 	checkpoint *client.Checkpoint // or nil
 }
 
-func recall(c *client.Client) (m memory) {
+// stateFile returns where this user remembers something of a cluster, or "" if there is no home.
+func stateFile(cluster identity.Pin, suffix string) string {
 	dir := os.Getenv("XDG_STATE_HOME")
 	if !filepath.IsAbs(dir) {
 		home, err := os.UserHomeDir()
 		if err != nil {
-			return m
+			return ""
 		}
 		dir = filepath.Join(home, ".local", "state")
 	}
-	m.path = filepath.Join(dir, "twinstep", c.Pin().String()+".checkpoint")
+	return filepath.Join(dir, "twinstep", cluster.String()+suffix)
+}
+
+func recall(c *client.Client) (m memory) {
+	m.path = stateFile(c.Pin(), ".checkpoint")
 	text, err := os.ReadFile(m.path)
 	if err != nil {
 		return m

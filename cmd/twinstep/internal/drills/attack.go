@@ -23,21 +23,22 @@ func attackCommand() *cobra.Command {
 	var (
 		each   drill.Siege
 		stage  drill.Stage
-		only   string
+		only   []string
 		asJSON bool
 	)
 	command := &cobra.Command{
 		Use:   "attack",
 		Short: "Let two hostile owners attack the scheduler, in every way that we know",
-		Long: `Runs a batch on 40 honest machines, beside two hostile owners. They collude carefully,
-collude and always lie, give jobs back, creep, say that they are preparing, commit random
-roots at once, or stay silent. Each does so with its true slots and with 1,024, and under
-one name and under ever fresh ones. Runs are paced by sleeping, and every attack has a
-cluster of its own, so all are played side by side.
+		Long: `Runs a batch on 40 honest machines, beside two hostile ones, with every size declared.
+They collude, lie, give jobs back, creep, stall, hide, make false claims or stay silent. The
+classic attacks are also played with 1,024 slots claimed, and under ever fresh names. Runs are
+paced by sleeping, and every attack has a cluster of its own, so many are played side by side.
 
-No wrong output may lack an alarm, and careful colluders may get none accepted. No job may
-be unresolved. A batch may take 1.25 times as long as under the attack "none", which may
-take 1.15 times its ideal. The coordinators may take 1% of the ideal's steps.`,
+Colluders in one party, and volunteers, may get no wrong output accepted. Colluders in separate
+parties may have a lie accepted with a chance of at most twice their share of the weight, allowing
+for luck, and it must be recalled once one of them is convicted. No job may be unresolved. A batch
+may take 1.25 times as long as under the attack "none", which may take 1.15 times its ideal. The
+coordinators may take 1% of the ideal's steps.`,
 		Example: `  twinstep drill attack --json
   twinstep drill attack --only creeping --run 4s`,
 		Args: cli.Arguments(),
@@ -46,22 +47,19 @@ take 1.15 times its ideal. The coordinators may take 1% of the ideal's steps.`,
 	flags.IntVar(&stage.Nodes, "coordinators", 3, "run this many nodes in each cluster: 1, 3 or 5")
 	flags.IntVar(&each.Jobs, "jobs", 540, "run this many jobs under each attack")
 	flags.DurationVar(&each.Run, "run", 10*time.Second, "the time of an honest run")
-	flags.StringVar(&only, "only", "", "play only the attacks with `TEXT` in their names")
+	flags.StringSliceVar(&only, "only", []string{""}, "play only the attacks with one of these `TEXTS` in their names")
 	flags.BoolVar(&asJSON, "json", false, "print one JSON object per attack")
 	command.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		var sieges []*drill.Siege
-		for i, attack := range drill.Attacks() {
-			if i == 0 || strings.Contains(attack.String(), only) {
-				sieges = append(sieges, &drill.Siege{Attack: attack, Jobs: each.Jobs, Run: each.Run})
-			}
-		}
+		sieges := slices.DeleteFunc(drill.Sieges(each.Jobs, each.Run), func(s *drill.Siege) bool {
+			return s.Plot != nil && !slices.ContainsFunc(only, func(text string) bool { return strings.Contains(s.Name, text) })
+		})
 		switch {
 		case !slices.Contains([]int{1, 3, 5}, stage.Nodes):
 			return cli.BadInput(errors.New("--coordinators must be 1, 3 or 5"))
 		case each.Jobs < 1 || each.Run <= 0:
 			return cli.BadInput(errors.New("it takes at least one job, and runs of some length"))
-		case len(sieges) == 1 && only != "none":
-			return cli.BadInput(fmt.Errorf("no attack has %q in its name", only))
+		case len(sieges) == 1 && !slices.Contains(only, "none"):
+			return cli.BadInput(fmt.Errorf("no attack has %q in its name", strings.Join(only, ",")))
 		}
 		if stage.Binary, err = os.Executable(); err != nil {
 			return err
@@ -74,7 +72,7 @@ take 1.15 times its ideal. The coordinators may take 1% of the ideal's steps.`,
 		for i, siege := range sieges {
 			stage := stage
 			stage.Say = func(format string, args ...any) {
-				fmt.Fprintf(os.Stderr, "%v: %s\n", siege.Attack, terminal.Printable(fmt.Sprintf(format, args...)))
+				fmt.Fprintf(os.Stderr, "%v: %s\n", siege.Name, terminal.Printable(fmt.Sprintf(format, args...)))
 			}
 			playing.Go(func() { failures[i] = stage.Play(ctx, siege) })
 			time.Sleep(stagger)
@@ -91,13 +89,13 @@ take 1.15 times its ideal. The coordinators may take 1% of the ideal's steps.`,
 // reportSieges prints the damage of each siege that got as far as that. The first
 // is the one with no attack.
 func reportSieges(sieges []*drill.Siege, failures []error, asJSON bool) error {
-	table := terminal.Table{Headers: []string{"ATTACK", "WRONG, NO ALARM", "WRONG, ALARM", "UNRESOLVED", "RATIO", "SLOWDOWN", "TRUSTED"}}
+	table := terminal.Table{Headers: []string{"ATTACK", "LIES", "WRONG, NO ALARM", "WRONG, ALARM", "UNRESOLVED", "RATIO", "SLOWDOWN", "TRUSTED"}}
 	failed := 0
 	for i, siege := range sieges {
 		if d, calm := &siege.Damage, sieges[0].Damage; d.Seconds > 0 && calm.Seconds > 0 {
 			d.Slowdown = d.Seconds / calm.Seconds
 			failures[i] = errors.Join(siege.Excess(), failures[i])
-			table.Add(d.Attack, d.WrongUnflagged, d.WrongFlagged, d.Unresolved,
+			table.Add(d.Attack, d.Lies, d.WrongUnflagged, d.WrongFlagged, d.Unresolved,
 				fmt.Sprintf("%.2f", d.Ratio), fmt.Sprintf("%.2f", d.Slowdown), fmt.Sprintf("%.2f%%", 100*d.TrustedShare))
 			if asJSON {
 				terminal.WriteJSON(os.Stdout, d)
@@ -106,7 +104,7 @@ func reportSieges(sieges []*drill.Siege, failures []error, asJSON bool) error {
 		if failures[i] != nil {
 			failed++
 			for line := range strings.SplitSeq(failures[i].Error(), "\n") {
-				fmt.Fprintf(os.Stderr, "%v: %s\n", siege.Attack, terminal.Printable(line))
+				fmt.Fprintf(os.Stderr, "%v: %s\n", siege.Name, terminal.Printable(line))
 			}
 		}
 	}

@@ -22,7 +22,7 @@ import (
 // Drill returns `twinstep drill`.
 func Drill(a *cli.App) *cobra.Command {
 	command := cli.Parent("drill", "Rehearse faults and load, and check the promises",
-		disputesCommand(), stormCommand(), disksCommand(), rehearsalCommand(), attackCommand(), loadCommand(a), hostCommand(a))
+		disputesCommand(), stormCommand(), disksCommand(), chaosCommand(), rehearsalCommand(), attackCommand(), loadCommand(a), hostCommand(a))
 	command.Long = `Each drill starts a cluster of its own on loopback, acts as a lab, and records what it
 sent and got back. It then holds the record against the five promises: outputs against
 a local replay, and verdicts against what the cheats confessed. It exits 1 on a
@@ -122,6 +122,27 @@ for the third, and then catch up with every result and blob.`,
 			return nil, errors.New("it takes 3 coordinators, and at least one job")
 		}
 		return disks, nil
+	})
+}
+
+func chaosCommand() *cobra.Command {
+	var chaos drill.Chaos
+	command := &cobra.Command{
+		Use:   "chaos",
+		Short: "Run chains of jobs through drops, backups, restores and faults",
+		Long: `Two labs run an unmodified executable night after night, each on the outputs of the night
+before, and drop old nights in the middle of backups. Meanwhile nodes and workers are
+killed, paused, wiped, rolled back and damaged, and the cluster is restored. Every output
+must equal that of a run outside the jail, and the backups must restore all that the
+labs had seen. It needs a C compiler and the jail.`,
+	}
+	command.Flags().IntVar(&chaos.Rounds, "rounds", 1, "play each kind of fault on the nodes this often; a round takes about 15 s")
+	command.Flags().Uint64Var(&chaos.Seed, "seed", 1, "draw the order and the targets of the faults from this")
+	return staged(command, func(stage *drill.Stage) (drill.Scenario, error) {
+		if stage.Nodes < 3 || chaos.Rounds < 1 {
+			return nil, errors.New("it takes at least 3 coordinators, and one round")
+		}
+		return chaos, nil
 	})
 }
 

@@ -15,13 +15,8 @@ import (
 // Tally says how the jobs of a batch have ended.
 func Tally(b *pb.Batch) string {
 	text := fmt.Sprintf("%d accepted", b.Accepted)
-	if b.Audit {
-		text = fmt.Sprintf("%d replayed, %s", b.Accepted, terminal.Count(b.Alarms, "alarm"))
-	} else if b.Alarms > 0 {
+	if b.Alarms > 0 {
 		text += fmt.Sprintf(" (%d with an alarm)", b.Alarms)
-	}
-	if b.WrongTraces > 0 {
-		text += fmt.Sprintf(", %s with the right output", terminal.Count(b.WrongTraces, "wrong trace"))
 	}
 	if b.BothWrong > 0 {
 		text += fmt.Sprintf(", %d both-wrong", b.BothWrong)
@@ -32,29 +27,57 @@ func Tally(b *pb.Batch) string {
 	if b.Stopped != "" {
 		text += " (" + b.Stopped + ")"
 	}
-	if b.LeftOut > 0 {
-		text += "; " + leftOut(b)
-	}
 	return text
 }
 
-func leftOut(audit *pb.Batch) string {
-	if audit.LeftOut == 0 {
-		return ""
+// Unsettled says which recalls and lost outputs keep a batch from being whole, or is empty.
+func Unsettled(b *pb.Batch) string {
+	var parts []string
+	if b.LostOutputs > 0 {
+		parts = append(parts, terminal.Count(b.LostOutputs, "output")+" lost from storage")
 	}
-	return terminal.Count(audit.LeftOut, "more job") + " could not be replayed, since large inputs were dropped"
+	if b.BlockedRecalls > 0 {
+		parts = append(parts, terminal.Count(b.BlockedRecalls, "recall")+" blocked, for want of a third party or of a lost input")
+	}
+	if len(b.RecalledSources) > 0 {
+		parts = append(parts, "built on recalled results of "+strings.Join(b.RecalledSources, " and "))
+	}
+	return strings.Join(parts, "; ")
+}
+
+// Audit shows how an audit has ended.
+func Audit(out *terminal.Output, a *pb.AuditResponse) error {
+	replayed := a.Confirmed + a.WrongTraces + a.Alarms
+	if out.JSON {
+		return terminal.WriteJSON(out, map[string]uint32{
+			"jobs": a.Jobs, "confirmed": a.Confirmed, "wrong_traces": a.WrongTraces, "alarms": a.Alarms, "left_out": a.LeftOut,
+		})
+	}
+	text := fmt.Sprintf("%d replayed, %s", replayed, terminal.Count(a.Alarms, "alarm"))
+	if a.WrongTraces > 0 {
+		text += fmt.Sprintf(", %s with the right output", terminal.Count(a.WrongTraces, "wrong trace"))
+	}
+	if a.LeftOut > 0 {
+		text += fmt.Sprintf("; %s could not be replayed, since large inputs were dropped", terminal.Count(a.LeftOut, "more job"))
+	}
+	out.Line("The audit has ended: %s.", text)
+	return nil
 }
 
 func batchState(b *pb.Batch) string {
 	switch {
 	case b.Alarms > 0:
 		return "alarm"
-	case b.DroppedMs != 0:
-		return "dropped"
 	case b.OpenRecalls > 0 && client.Ended(b) == b.Jobs:
 		return "rechecking"
+	case b.BlockedRecalls+b.LostOutputs > 0 && client.Ended(b) == b.Jobs:
+		return "blocked"
+	case b.DroppedMs != 0:
+		return "dropped"
 	case b.Accepted == b.Jobs:
 		return "done"
+	case b.Paused != "":
+		return "paused"
 	case b.Stopped != "":
 		return "stopped"
 	case client.Ended(b) == b.Jobs:
@@ -79,35 +102,35 @@ func ExplainedBatches(waits map[string]string) View[*pb.Batch] {
 				until = time.Now().UnixMilli()
 			}
 			return []any{b.Name, coloured(batchState(b)), terminal.Cell{Text: fmt.Sprintf("%d%%", percent(b)), Right: true},
-				b.Jobs, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.OpenRecalls, terminal.Between(b.SubmittedMs, until), cmp.Or(b.Stopped, waits[b.Name], leftOut(b))}
+				b.Jobs, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.OpenRecalls + b.BlockedRecalls, terminal.Between(b.SubmittedMs, until), cmp.Or(b.Stopped, b.Paused, waits[b.Name], Unsettled(b))}
 		},
 		json: func(b *pb.Batch) any {
 			return struct {
-				Batch        string  `json:"batch"`
-				State        string  `json:"state"`
-				Jobs         uint32  `json:"jobs"`
-				Started      uint32  `json:"started"`
-				Accepted     uint32  `json:"accepted"`
-				BothWrong    uint32  `json:"both_wrong"`
-				Unresolved   uint32  `json:"unresolved"`
-				OpenDisputes uint32  `json:"open_disputes"`
-				OpenRecalls  uint32  `json:"open_recalls"`
-				Recalls      uint32  `json:"recalls"`
-				WrongTraces  uint32  `json:"wrong_traces,omitempty"`
-				Alarms       uint32  `json:"alarms"`
-				Audit        bool    `json:"audit,omitempty"`
-				LeftOut      uint32  `json:"left_out,omitempty"`
-				Priority     int32   `json:"priority"`
-				TrustedShare float64 `json:"trusted_share"`
-				BothAtOnce   bool    `json:"both_at_once,omitempty"`
-				SubmittedMs  int64   `json:"submitted_ms"`
-				EndedMs      int64   `json:"ended_ms,omitempty"`
-				DroppedMs    int64   `json:"dropped_ms,omitempty"`
-				Reason       string  `json:"reason,omitempty"`
-				Waiting      string  `json:"waiting,omitempty"`
+				Batch           string   `json:"batch"`
+				State           string   `json:"state"`
+				Jobs            uint32   `json:"jobs"`
+				Started         uint32   `json:"started"`
+				Accepted        uint32   `json:"accepted"`
+				BothWrong       uint32   `json:"both_wrong"`
+				Unresolved      uint32   `json:"unresolved"`
+				OpenDisputes    uint32   `json:"open_disputes"`
+				OpenRecalls     uint32   `json:"open_recalls"`
+				BlockedRecalls  uint32   `json:"blocked_recalls"`
+				RecalledSources []string `json:"recalled_sources,omitempty"`
+				LostOutputs     uint32   `json:"lost_outputs"`
+				Recalls         uint32   `json:"recalls"`
+				Alarms          uint32   `json:"alarms"`
+				Priority        int32    `json:"priority"`
+				TrustedShare    float64  `json:"trusted_share"`
+				BothAtOnce      bool     `json:"both_at_once,omitempty"`
+				SubmittedMs     int64    `json:"submitted_ms"`
+				EndedMs         int64    `json:"ended_ms,omitempty"`
+				DroppedMs       int64    `json:"dropped_ms,omitempty"`
+				Reason          string   `json:"reason,omitempty"`
+				Waiting         string   `json:"waiting,omitempty"`
 			}{b.Name, batchState(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes,
-				b.OpenRecalls, b.Recalls, b.WrongTraces, b.Alarms, b.Audit, b.LeftOut,
-				b.GetOptions().GetPriority(), b.GetOptions().GetTrustedShare(), b.GetOptions().GetBothAtOnce(), b.SubmittedMs, b.EndedMs, b.DroppedMs, b.Stopped, waits[b.Name]}
+				b.OpenRecalls, b.BlockedRecalls, b.RecalledSources, b.LostOutputs, b.Recalls, b.Alarms,
+				b.GetOptions().GetPriority(), b.GetOptions().GetTrustedShare(), b.GetOptions().GetBothAtOnce(), b.SubmittedMs, b.EndedMs, b.DroppedMs, cmp.Or(b.Stopped, b.Paused), waits[b.Name]}
 		},
 	}
 }

@@ -72,30 +72,41 @@ func tokenState(t *pb.Token) string {
 		return "revoked"
 	case t.ExpiresMs != 0 && time.Now().UnixMilli() >= t.ExpiresMs:
 		return "expired"
+	case t.MaxUses != 0 && t.Uses >= t.MaxUses:
+		return "used-up"
 	}
 	return "active"
 }
 
 // Tokens shows tokens, without their secrets.
 var Tokens = View[*pb.Token]{
-	headers: []string{"ID", "ROLE", "HOLDER", "STATE", "CREATED", "EXPIRES", "LAB"},
+	headers: []string{"ID", "ROLE", "HOLDER", "STATE", "CREATED", "EXPIRES", "LAB", "USES"},
 	cells: func(t *pb.Token) []any {
 		expires := ""
 		if t.ExpiresMs != 0 {
 			expires = terminal.Clock(t.ExpiresMs)
 		}
-		return []any{t.Id, terminal.Word(t.Role, "ROLE_"), t.Holder, coloured(tokenState(t)), terminal.Clock(t.CreatedMs), expires, t.Lab}
+		uses := ""
+		if t.MaxUses != 0 {
+			uses = fmt.Sprintf("%d of %d", t.Uses, t.MaxUses)
+		} else if t.Role == pb.Role_ROLE_INVITATION {
+			uses = fmt.Sprint(t.Uses)
+		}
+		return []any{t.Id, terminal.Word(t.Role, "ROLE_"), t.Holder, coloured(tokenState(t)), terminal.Clock(t.CreatedMs), expires, t.Lab, uses}
 	},
 	json: func(t *pb.Token) any {
 		return struct {
-			ID        string `json:"id"`
-			Role      string `json:"role"`
-			Holder    string `json:"holder"`
-			State     string `json:"state"`
-			CreatedMs int64  `json:"created_ms"`
-			ExpiresMs int64  `json:"expires_ms,omitempty"`
-			Lab       string `json:"lab,omitempty"`
-		}{t.Id, terminal.Word(t.Role, "ROLE_"), t.Holder, tokenState(t), t.CreatedMs, t.ExpiresMs, t.Lab}
+			ID         string `json:"id"`
+			Role       string `json:"role"`
+			Holder     string `json:"holder"`
+			State      string `json:"state"`
+			CreatedMs  int64  `json:"created_ms"`
+			ExpiresMs  int64  `json:"expires_ms,omitempty"`
+			Lab        string `json:"lab,omitempty"`
+			Uses       uint32 `json:"uses,omitempty"`
+			MaxUses    uint32 `json:"max_uses,omitempty"`
+			Invitation string `json:"invitation,omitempty"`
+		}{t.Id, terminal.Word(t.Role, "ROLE_"), t.Holder, tokenState(t), t.CreatedMs, t.ExpiresMs, t.Lab, t.Uses, t.MaxUses, t.Invitation}
 	},
 }
 

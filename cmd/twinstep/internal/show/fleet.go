@@ -12,10 +12,10 @@ func suspicion(w *pb.Worker) float64 { return float64(w.GetSuspicionMilli()) / 1
 // Workers shows workers and their standing.
 var Workers = View[*pb.WorkerStatus]{
 	none:    "No worker has enrolled yet. `twinstep owner add NAME` prints a token to enrol with.",
-	headers: []string{"WORKER", "OWNER", "STATE", "TRUSTED", "SLOTS", "RUNNING", "VOUCHED", "FAULTS", "DRIFTS", "SUSPICION", "VERSION"},
+	headers: []string{"WORKER", "OWNER", "STATE", "REASON", "TRUSTED", "SLOTS", "RUNNING", "VOUCHED", "FAULTS", "DRIFTS", "SUSPICION", "VERSION"},
 	cells: func(s *pb.WorkerStatus) []any {
 		w := s.Worker
-		return []any{w.GetName(), w.GetOwner(), coloured(s.State), map[bool]string{true: "yes"}[w.GetTrusted()], s.Slots, s.Running, w.GetVouched(), w.GetFaults(), w.GetDrifts(),
+		return []any{w.GetName(), w.GetOwner(), coloured(s.State), s.Reason, map[bool]string{true: "yes"}[w.GetTrusted()], s.Slots, s.Running, w.GetVouched(), w.GetFaults(), w.GetDrifts(),
 			terminal.Cell{Text: fmt.Sprintf("%.1f", suspicion(w)), Right: true}, w.GetVersion()}
 	},
 	json: func(s *pb.WorkerStatus) any {
@@ -24,6 +24,7 @@ var Workers = View[*pb.WorkerStatus]{
 			Name      string  `json:"name"`
 			Owner     string  `json:"owner"`
 			State     string  `json:"state"`
+			Reason    string  `json:"reason,omitempty"`
 			Trusted   bool    `json:"trusted"`
 			Slots     uint32  `json:"slots"`
 			Running   uint32  `json:"running"`
@@ -33,53 +34,75 @@ var Workers = View[*pb.WorkerStatus]{
 			Suspicion float64 `json:"suspicion"`
 			Version   string  `json:"version"`
 			Removed   bool    `json:"removed,omitempty"`
-		}{w.GetName(), w.GetOwner(), s.State, w.GetTrusted(), s.Slots, s.Running, w.GetVouched(), w.GetFaults(), w.GetDrifts(), suspicion(w), w.GetVersion(), w.GetRemoved()}
+		}{w.GetName(), w.GetOwner(), s.State, s.Reason, w.GetTrusted(), s.Slots, s.Running, w.GetVouched(), w.GetFaults(), w.GetDrifts(), suspicion(w), w.GetVersion(), w.GetRemoved()}
 	},
 }
 
-func ownerState(o *pb.Owner) string {
-	if o.GetSuspended() {
-		return "suspended"
+// ownerStanding words an owner's standing in the terms of a worker's.
+func ownerStanding(o *pb.Owner) (state, reason string) {
+	switch {
+	case o.GetSuspended():
+		return "barred", "suspended"
+	case o.GetWithdrawn():
+		return "limited", "no-weight"
+	case o.GetRecallsDue() > 0:
+		return "limited", "in-doubt"
 	}
-	if o.GetRecallsDue() > 0 {
-		return "in-doubt"
-	}
-	return "active"
+	return "active", ""
 }
-
-// HeldBack returns how many of the slots that an owner offers lie outside its window.
-func HeldBack(s *pb.OwnerStatus) uint32 { return s.OnlineSlots - min(s.OnlineSlots, s.WindowSlots) }
 
 // Owners shows owners, each with the sum of its workers.
 var Owners = View[*pb.OwnerStatus]{
 	none:    "There are no owners yet. `twinstep owner add NAME` registers one.",
-	headers: []string{"OWNER", "STATE", "WORKERS", "SLOTS", "HELD-BACK", "VOUCHED", "FAULTS", "CONVICTED", "DRIFTS", "BENCHED", "SUSPICION", "SUSPECT", "WRONG-IN-A-PAIR"},
+	headers: []string{"OWNER", "PARTY", "STATE", "REASON", "WORKERS", "LIMITED", "BARRED", "SLOTS", "VOUCHED", "FAULTS", "DRIFTS", "SUSPICION", "WRONG-IN-A-PAIR"},
 	cells: func(s *pb.OwnerStatus) []any {
-		return []any{s.Owner.GetName(), coloured(ownerState(s.Owner)), s.Owner.GetWorkers(), s.OnlineSlots, HeldBack(s), s.Vouched, s.Faults, s.Convicted,
-			s.Drifts, s.Benched, terminal.Cell{Text: fmt.Sprintf("%.1f", float64(s.SuspicionMilli)/1000), Right: true}, s.Suspect,
-			s.Owner.GetWrongResults() + s.Owner.GetSharedWrongRoots()}
+		o := s.Owner
+		state, reason := ownerStanding(o)
+		return []any{o.GetName(), o.GetParty(), coloured(state), reason, o.GetWorkers(), s.Limited, s.Barred, s.OnlineSlots, s.Vouched, s.Faults,
+			s.Drifts, terminal.Cell{Text: fmt.Sprintf("%.1f", float64(s.SuspicionMilli)/1000), Right: true}, o.GetWrongResults() + o.GetSharedWrongRoots()}
 	},
 	json: func(s *pb.OwnerStatus) any {
+		o := s.Owner
+		state, reason := ownerStanding(o)
 		return struct {
 			Name             string  `json:"name"`
 			State            string  `json:"state"`
+			Reason           string  `json:"reason,omitempty"`
+			Party            string  `json:"party"`
 			Workers          uint32  `json:"workers"`
 			MaxWorkers       uint32  `json:"max_workers,omitempty"`
+			Limited          uint32  `json:"limited"`
+			Barred           uint32  `json:"barred"`
 			Slots            uint32  `json:"slots"`
 			Declared         uint32  `json:"declared_slots,omitempty"`
-			HeldBack         uint32  `json:"held_back_slots"`
 			Vouched          uint64  `json:"vouched"`
 			Faults           uint32  `json:"faults"`
-			Convicted        uint32  `json:"convicted"`
 			Drifts           uint32  `json:"drifts"`
-			Benched          uint32  `json:"benched"`
 			Suspicion        float64 `json:"suspicion"`
-			Suspect          uint32  `json:"suspect"`
 			WrongResults     uint32  `json:"wrong_results"`
 			SharedWrongRoots uint32  `json:"shared_wrong_roots"`
-			RecallsDue       uint32  `json:"recalls_due"`
-		}{s.Owner.GetName(), ownerState(s.Owner), s.Owner.GetWorkers(), s.Owner.GetMaxWorkers(),
-			s.OnlineSlots, s.Owner.GetSlots(), HeldBack(s), s.Vouched, s.Faults, s.Convicted,
-			s.Drifts, s.Benched, float64(s.SuspicionMilli) / 1000, s.Suspect, s.Owner.GetWrongResults(), s.Owner.GetSharedWrongRoots(), s.Owner.GetRecallsDue()}
+		}{o.GetName(), state, reason, o.GetParty(), o.GetWorkers(), o.GetMaxWorkers(), s.Limited, s.Barred, s.OnlineSlots, o.GetSlots(),
+			s.Vouched, s.Faults, s.Drifts, float64(s.SuspicionMilli) / 1000, o.GetWrongResults(), o.GetSharedWrongRoots()}
+	},
+}
+
+// Parties shows parties and their weights.
+var Parties = View[*pb.Party]{
+	none:    "There are no parties yet. `twinstep owner add NAME` registers one.",
+	headers: []string{"PARTY", "INVITED", "OWNERS", "SLOTS", "WEIGHT", "SHARE", "DOUBT"},
+	cells: func(p *pb.Party) []any {
+		return []any{p.Name, map[bool]string{true: "yes"}[p.Invited], p.Owners, p.OnlineSlots, p.Weight,
+			terminal.Cell{Text: fmt.Sprintf("%.1f%%", 100*p.Share), Right: true}, p.Doubt}
+	},
+	json: func(p *pb.Party) any {
+		return struct {
+			Name    string  `json:"name"`
+			Invited bool    `json:"invited"`
+			Owners  uint32  `json:"owners"`
+			Slots   uint32  `json:"slots"`
+			Weight  uint32  `json:"weight"`
+			Share   float64 `json:"share"`
+			Doubt   uint32  `json:"doubt"`
+		}{p.Name, p.Invited, p.Owners, p.OnlineSlots, p.Weight, p.Share, p.Doubt}
 	},
 }

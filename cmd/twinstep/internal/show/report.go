@@ -23,9 +23,6 @@ func Report(out *terminal.Output, r *pb.BatchReport) error {
 	}
 	colour := map[report.Answer]terminal.Colour{report.Yes: terminal.Green, report.No: terminal.Red}[s.Answer]
 	question := fmt.Sprintf("Can %s be trusted?", r.Batch.Name)
-	if r.Batch.Audit {
-		question = r.Batch.Name + ":"
-	}
 	fmt.Fprintln(out, terminal.Printable(question), terminal.Paint(os.Stdout, cmp.Or(colour, terminal.Yellow), s.Headline))
 	reportLine(out, "", s.Next)
 	for _, section := range s.Sections {
@@ -73,11 +70,13 @@ func reportJSON(r *pb.BatchReport, s report.Summary) any {
 	return map[string]any{
 		"batch": b.Name, "answer": s.Answer, "headline": s.Headline, "jobs": b.Jobs, "accepted": b.Accepted, "alarms": b.Alarms, "workers": workers,
 		"recalls": map[string]any{
-			"open": b.OpenRecalls, "confirmed": r.RecallsConfirmed, "alarm": r.RecallsWithAlarm,
+			"open": b.OpenRecalls, "blocked": b.BlockedRecalls, "confirmed": r.RecallsConfirmed, "alarm": r.RecallsWithAlarm,
 			"wrong_trace": r.RecallsWithWrongTrace, "unchecked": r.RecallsUnchecked,
 		},
 		"on_trusted_replay": r.OnTrustedReplay, "on_three_owners": r.OnThreeOwners, "on_two_owners": r.OnTwoOwners,
+		"lost_outputs": b.LostOutputs, "ancestors": r.Ancestors, "built_on_doubtful": r.BuiltOnDoubtful, "with_unread_inputs": r.Unread.GetJobs(),
 		"doubtful": r.Doubtful, "blind_pairing": !b.Options.GetBothAtOnce(),
+		"odds": map[string]any{"draws": b.Odds.GetDraws(), "second_draws": b.Odds.GetSecondDraws(), "least_weight": b.Odds.GetLeastWeight()},
 	}
 }
 

@@ -18,6 +18,10 @@ func standingOf(job *pb.JobResult) string {
 	switch {
 	case job.Alarm:
 		return "alarm"
+	case job.Lost:
+		return "lost"
+	case job.RecallBlocked:
+		return "blocked"
 	case job.Recalled:
 		return "recalled"
 	}
@@ -33,29 +37,38 @@ var Results = View[*pb.JobResult]{
 	headers: []string{"JOB", "OUTCOME", "SHA-256", "VOUCHED FOR BY", "REASON"},
 	cells: func(job *pb.JobResult) []any {
 		r := job.Result
-		digest, _ := content.OfResult(r)
+		digest, _ := usableOutput(r)
 		return []any{job.Name, coloured(standingOf(job)), shortHex(digest), strings.Join(r.GetOwners(), ", "), r.GetReason()}
 	},
 	json: func(job *pb.JobResult) any { return newResultLine(job.Name, job.Result, job.Alarm) },
 }
 
 type resultLine struct {
-	Name    string   `json:"name"`
-	Outcome string   `json:"outcome,omitempty"`
-	SHA256  string   `json:"sha256,omitempty"`
-	Bytes   uint64   `json:"bytes,omitempty"`
-	Files   uint32   `json:"files,omitempty"`
-	Owners  []string `json:"owners,omitempty"`
-	Reason  string   `json:"reason,omitempty"`
-	Alarm   bool     `json:"alarm,omitempty"`
+	Name       string   `json:"name"`
+	Outcome    string   `json:"outcome,omitempty"`
+	SHA256     string   `json:"sha256,omitempty"`
+	Bytes      uint64   `json:"bytes,omitempty"`
+	Files      uint32   `json:"files,omitempty"`
+	Owners     []string `json:"owners,omitempty"`
+	Reason     string   `json:"reason,omitempty"`
+	FailedStep *uint64  `json:"failed_step,omitempty"`
+	Alarm      bool     `json:"alarm,omitempty"`
 }
 
 func newResultLine(name string, r *pb.Result, alarm bool) resultLine {
 	if r == nil {
 		return resultLine{Name: name}
 	}
-	digest, size := content.OfResult(r)
-	return resultLine{name, outcome(r), hex.EncodeToString(digest), size, r.Files.GetCount(), r.Owners, r.Reason, alarm}
+	digest, size := usableOutput(r)
+	return resultLine{name, outcome(r), hex.EncodeToString(digest), size, r.Files.GetCount(), r.Owners, r.Reason, r.FailedStep, alarm}
+}
+
+// usableOutput leaves out the files of a job that failed, which a script might take for its output.
+func usableOutput(r *pb.Result) (digest []byte, size uint64) {
+	if content.Failed(r) {
+		return nil, 0
+	}
+	return content.OfResult(r)
 }
 
 // Downloads lists only the jobs that fell short, and counts the outputs saved in dir.
@@ -68,7 +81,7 @@ func Downloads(out *terminal.Output, results iter.Seq2[*pb.JobResult, error], di
 		if err != nil {
 			return err
 		}
-		if r.GetResult().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && (withAlarms || !r.Alarm) {
+		if r.GetResult().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && !r.Lost && (withAlarms || !r.Alarm) {
 			saved++
 		}
 		if standingOf(r) != "accepted" {

@@ -1,6 +1,7 @@
 package show
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"strings"
@@ -57,10 +58,17 @@ func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 		} else {
 			out.Line("Output   %d bytes, SHA-256 %x", size, digest)
 		}
+	case content.Failed(result):
+		out.Line("Outcome  unresolved at %s, on the word of %s: %s", terminal.Clock(result.EndedMs), strings.Join(result.Owners, " and "), result.Reason)
+		if result.Files != nil {
+			out.Line("Output   %s written before it failed; --out saves them", terminal.Count(result.Files.Count, "file"))
+		}
 	case result != nil:
 		out.Line("Outcome  %s at %s: %s", outcome(result), terminal.Clock(result.EndedMs), result.Reason)
 	case len(job.GetAttempts()) == 0:
-		out.Line("Outcome  none yet: it is waiting for workers of two different owners")
+		out.Line("Outcome  none yet: it is waiting for its first worker")
+	case len(job.AwaitedParties) > 0:
+		out.Line("Outcome  none yet: it is waiting for a worker of %s, which was drawn to run it", strings.Join(job.AwaitedParties, " and of "))
 	default:
 		out.Line("Outcome  none yet")
 	}
@@ -68,7 +76,11 @@ func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 		out.Line("Recall   %s: %s", recallState(job), recallMeanings[job.Recall])
 	}
 	if job.GetAlarm() {
-		out.Line("ALARM    this output is wrong; `twinstep retry %s` runs the job again", batch)
+		wrong := "this output is wrong"
+		if content.Failed(job.Result) {
+			wrong = "this failure is false"
+		}
+		out.Line("ALARM    %s; `twinstep retry %s` runs the job again", wrong, batch)
 	}
 
 	attempts := terminal.Table{Headers: []string{"ATTEMPT", "WORKER", "OWNER", "GRANTED", "TOOK", "STATE", "ROOT", "NOTE"}}
@@ -101,10 +113,11 @@ func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 }
 
 var recallMeanings = map[pb.Recall]string{
-	pb.Recall_RECALL_OPEN:      "another owner runs it again, since one that vouched for it was wrong elsewhere",
-	pb.Recall_RECALL_CONFIRMED: "another owner came to the same result",
+	pb.Recall_RECALL_OPEN:      "it is run again: one that vouched for it was wrong elsewhere, it is audited, or its output is lost",
+	pb.Recall_RECALL_BLOCKED:   "it waits for a third party to enrol, or for a lost input",
+	pb.Recall_RECALL_CONFIRMED: "a third party or a trusted replay came to the same result",
 	pb.Recall_RECALL_REFUTED:   "the referee has shown that the accepted run went wrong",
-	pb.Recall_RECALL_UNCHECKED: "there was no other owner to run it, or the batch was cancelled; `twinstep audit` can check it",
+	pb.Recall_RECALL_UNCHECKED: "the batch was cancelled before it was checked; `twinstep audit` can check it",
 }
 
 func recallState(job *pb.Job) string {
@@ -125,10 +138,10 @@ func attemptNote(at *pb.Attempt) terminal.Cell {
 		return terminal.Cell{Text: fmt.Sprintf("refuted in steps %d to %d", at.Refuted.First, at.Refuted.Last), Colour: terminal.Yellow}
 	case at.Silent && at.Error == "":
 		return terminal.Cell{Text: "left a question unanswered", Colour: terminal.Yellow}
-	case at.Covers != 0 && at.Error == "":
-		return terminal.Cell{Text: fmt.Sprint("a spare for attempt ", at.Covers)}
+	case at.Late && at.Error == "":
+		return terminal.Cell{Text: "missed its deadline"}
 	}
-	return terminal.Cell{Text: at.Error}
+	return terminal.Cell{Text: cmp.Or(at.Error, at.Failure)}
 }
 
 type storyLine struct {

@@ -86,9 +86,9 @@ func outputDigest(r *pb.Result) string {
 // Alarms shows accepted jobs whose output has been shown to be wrong.
 var Alarms = View[*pb.Alarm]{
 	none:    "There are no alarms.",
-	headers: []string{"BATCH", "JOB", "VOUCHED-BY", "RAISED", "REASON", "AUDIT", "AUDIT-JOB"},
+	headers: []string{"BATCH", "JOB", "VOUCHED-BY", "RAISED", "REASON"},
 	cells: func(m *pb.Alarm) []any {
-		return []any{m.Batch, m.Job, strings.Join(m.Workers, ", "), terminal.Clock(m.RaisedMs), m.Reason, m.Audit, m.AuditJob}
+		return []any{m.Batch, m.Job, strings.Join(m.Workers, ", "), terminal.Clock(m.RaisedMs), m.Reason}
 	},
 	json: func(m *pb.Alarm) any {
 		return struct {
@@ -97,11 +97,8 @@ var Alarms = View[*pb.Alarm]{
 			Reason   string   `json:"reason"`
 			Workers  []string `json:"workers"`
 			Accepted string   `json:"accepted_sha256"`
-			Replayed string   `json:"replayed_sha256,omitempty"`
-			Audit    string   `json:"audit,omitempty"`
-			AuditJob string   `json:"audit_job,omitempty"`
 			RaisedMs int64    `json:"raised_ms"`
 			BuiltOn  string   `json:"built_on,omitempty"`
-		}{m.Batch, m.Job, m.Reason, m.Workers, outputDigest(m.Accepted), outputDigest(m.Replayed), m.Audit, m.AuditJob, m.RaisedMs, m.BuiltOn}
+		}{m.Batch, m.Job, m.Reason, m.Workers, outputDigest(m.Accepted), m.RaisedMs, m.BuiltOn}
 	},
 }

@@ -58,11 +58,11 @@ func coloured(word string) terminal.Cell {
 	switch word {
 	case "accepted", "active", "done", "follower", "leader":
 		cell.Colour = terminal.Green
-	case "benched", "drained", "drift", "in-doubt", "incomplete", "probation", "recalled", "rechecking", "recovering", "stopped", "suspect", "timed-out", "unresolved":
+	case "blocked", "drift", "incomplete", "limited", "lost", "paused", "recalled", "rechecking", "recovering", "stopped", "timed-out", "unresolved":
 		cell.Colour = terminal.Yellow
-	case "alarm", "bad-proof", "both-wrong", "convicted", "failed", "quarantined", "revoked", "suspended", "unreachable", "wrong-step":
+	case "alarm", "bad-proof", "barred", "both-wrong", "failed", "revoked", "unreachable", "wrong-step":
 		cell.Colour = terminal.Red
-	case "cancelled", "expired", "offline":
+	case "cancelled", "expired", "offline", "used-up":
 		cell.Colour = terminal.Faint
 	}
 	return cell

@@ -13,9 +13,9 @@ export const link = (page, query, ...children) => h("a", { href: address(page, q
 const tones = {
   good: ["accepted", "active", "done", "follower", "leader"],
   busy: ["running", "open", "committed", "disputed"],
-  warn: ["waiting", "unresolved", "incomplete", "stopped", "suspect", "timed-out", "silent", "recovering", "drained", "abandoned", "probation", "failed", "refuted", "recalled", "rechecking"],
-  bad: ["both-wrong", "wrong-step", "bad-proof", "convicted", "quarantined", "suspended", "revoked", "unreachable", "alarm"],
-  drift: ["drift", "benched"],
+  warn: ["waiting", "unresolved", "incomplete", "paused", "stopped", "limited", "timed-out", "silent", "recovering", "abandoned", "in-doubt", "failed", "refuted", "recalled", "rechecking", "blocked"],
+  bad: ["both-wrong", "wrong-step", "bad-proof", "barred", "unreachable", "alarm"],
+  drift: ["drift"],
 };
 
 export const toneOf = (word) => Object.keys(tones).find((tone) => tones[tone].includes(word)) ?? "plain";

@@ -78,6 +78,11 @@ export class Cluster {
     await until(name, async () => (await this.list("workers")).some((w) => w.name === name && w.state !== "offline"));
   }
 
+  // An owner whose machines are gone keeps its weight in the draws until the operator withdraws it.
+  async withdraw(...owners) {
+    for (const owner of owners) await this.do("owner", "add", owner, "--slots", "0");
+  }
+
   submit(batch, names, steps, grid = "nx=16 ny=16") {
     const jobs = names.map((name, i) => JSON.stringify({ name, program: "ocean", steps, input: `${grid} seed=${i + 1} wind=100` }));
     writeFileSync(join(this.dir, "jobs"), jobs.join("\n"));

@@ -102,7 +102,7 @@ test("a batch says why it waits, and moves on without a reload", async () => {
   await visit("batch", { batch: "first" });
   await see("No worker is online.");
   await cluster.hire("fjord-1", "fjord-cloud");
-  await see("Only one owner is online.");
+  await see("Only one party is online.");
   await inspect("waiting");
   await cluster.hire("campus-7", "university");
   await see("Every job is accepted.");
@@ -173,7 +173,9 @@ test("each verdict leads to its dispute, and to evidence that verifies", async (
     // A forger can also give itself away outside any dispute, with an output or as a witness.
     const [{ disputes }] = await cluster.list("job", v.batch, v.job);
     const disputed = disputes.some((d) => d.state === "ruled" && [d.left, d.right].includes(String(v.attempt)));
-    assert.equal(await page.locator(".round").count(), disputed || v.kind !== "bad-proof" ? v.rounds : 0);
+    const alone = v.kind === "bad-proof" && !disputed;
+    if (alone) assert.equal(v.rounds, 1, "a verdict of several rounds has lost its dispute");
+    assert.equal(await page.locator(".round").count(), alone ? 0 : v.rounds);
     assert.equal(await card.locator(".hash code").count(), v.kind === "bad-proof" ? 0 : 3);
     if (v.kind !== "bad-proof") assert.equal(await page.locator(".step").last().innerText(), `step ${v.step.toLocaleString("en")}`);
     await inspect(`dispute-${v.worker}`);
@@ -185,13 +187,17 @@ test("each verdict leads to its dispute, and to evidence that verifies", async (
 
 test("the fleet leads from an owner to the worker to pull, and to a job's timeline", async () => {
   await visit("fleet");
-  await see("2 convicted");
+  await see("2 barred");
   await inspect("fleet");
+  await follow("Parties and weights");
+  await see("cheap-cycles");
+  await inspect("parties");
+  await visit("fleet");
   await follow("cheap-cycles");
   await titled("cheap-cycles");
   await inspect("owner");
   await follow("bargain");
-  await see("This worker is convicted.");
+  await see("This worker is barred.");
   await inspect("worker");
   await page.getByRole("link", { name: /^m0/ }).first().click();
   await see("Dispute 1");
@@ -218,6 +224,7 @@ test("a dispute of many rounds is drawn whole", async () => {
 
 test("a dispute with a silent side ends with no blame", async () => {
   await cluster.kill("campus-7", "odd-sums", "bargain", "old-ram", "forger");
+  await cluster.withdraw("university", "cheap-cycles", "olaf");
   await cluster.hire("clam", "oyster", "mute");
   await cluster.submit("quiet", ["hush"], 20_000);
   await visit("job", { batch: "quiet", job: "hush" });
@@ -234,6 +241,7 @@ test("a dispute with a silent side ends with no blame", async () => {
 
 test("jobs that were not accepted are listed with their reasons", async () => {
   await cluster.kill("fjord-1", "clam", "pearl");
+  await cluster.withdraw("fjord-cloud", "oyster", "diver");
   await cluster.hire("left", "lefty", "lie:seed=1,step=500");
   await cluster.hire("right", "righty", "lie:seed=2,step=500");
   await cluster.submit("doomed", Array.from({ length: 500 }, (_, i) => `d${i}`), 1000);
@@ -255,11 +263,12 @@ test("jobs that were not accepted are listed with their reasons", async () => {
 });
 
 test("an alarm is shown above every page", async () => {
+  await cluster.withdraw("lefty", "righty");
   await cluster.hire("b", "bonnie", "lie:seed=7,step=200000");
   await cluster.hire("c", "clyde", "lie:seed=7,step=200000");
   await cluster.submit("rigged", ["heist"], 400_000, "nx=4 ny=4");
   await cluster.do("wait", "rigged");
-  await assert.rejects(cluster.do("audit", "rigged", "--name", "check"), /1 alarm/);
+  await assert.rejects(cluster.do("audit", "rigged"), /1 alarm/);
   await visit("fleet");
   await see("1 accepted output is wrong.");
   await follow("See which, and who vouched.");
@@ -325,7 +334,7 @@ test("hostile names and errors are shown as text on every page", async () => {
   const [v] = await cluster.list("verdicts", "monday"), { batch, job, attempt } = v;
   const hostile = (value) => (typeof value === "string" ? markup : value);
   const edit = (field, value) => {
-    if (/^(name|owner|worker|batch|job|text|headline|command|audit|auditJob|error|reason|stopped|address|\d+)$/.test(field)) return hostile(value);
+    if (/^(name|owner|worker|batch|job|text|headline|command|error|reason|stopped|address|\d+)$/.test(field)) return hostile(value);
     return field === "inline" ? btoa(markup) : value;
   };
   const pages = {

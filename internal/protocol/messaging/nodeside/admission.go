@@ -29,15 +29,17 @@ type Test struct {
 	Probe *pb.Probe
 	// Root is empty if the program cannot even start, and nor should it on the worker.
 	Root []byte
+	// Batch is that of the job whose first steps it runs. Its inputs may go once that has ended.
+	Batch uint32
 }
 
 // NewTest sets a test on the first steps of a real job, which is the one source
-// of valid inputs that every program has.
-func NewTest(ctx context.Context, prover trace.Prover, real trace.Job, r *rand.Rand) (Test, error) {
+// of valid inputs that every program has. The caller has time for maxSteps.
+func NewTest(ctx context.Context, prover trace.Prover, real trace.Job, maxSteps uint64, r *rand.Rand) (Test, error) {
 	// A test takes at most a sixteenth of the job's steps, unless that is too few to tell anything.
 	const fewestSteps, mostSteps, share, budgetBytes = 8, 512, 16, 256 << 20
 	job := real.Task.Spec
-	steps := min(job.Steps, max(fewestSteps, min(mostSteps, job.Steps/share, budgetBytes/max(resources.StateBytes(job), 1))))
+	steps := min(job.Steps, maxSteps, max(fewestSteps, min(mostSteps, job.Steps/share, budgetBytes/max(resources.StateBytes(job), 1))))
 	spec := trace.Beginning(job, steps-r.Uint64N(steps/2+1))
 	run := func() ([]byte, error) {
 		return prover.Run(ctx, trace.Job{Task: &pb.Task{Spec: spec}, Input: real.Input, Disk: real.Disk}, trace.ForRootOnly(), func(uint64) {})
@@ -69,7 +71,7 @@ type examiner struct {
 
 // examine sets a test if one is due. Otherwise it returns when one will be.
 func (e *examiner) examine(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *pb.Capacity, now time.Time) (next time.Time) {
-	if e.test != nil && w.Admission(e.test.Probe.Spec.Program).GetTestedMs() == e.afterMs {
+	if e.test != nil && e.stillDue(l, w, tests) {
 		return next
 	}
 	e.test = nil
@@ -91,11 +93,20 @@ func (e *examiner) examine(l *ledger.Ledger, w *ledger.Worker, tests []Test, c *
 		}
 		e.sat++
 		// Its own id, so that sitting the same test twice takes two runs.
-		e.test = &Test{Probe: &pb.Probe{Id: test.Probe.Id + uint64(e.sat), Spec: test.Probe.Spec}, Root: test.Root}
+		e.test = &Test{Probe: &pb.Probe{Id: test.Probe.Id + uint64(e.sat), Spec: test.Probe.Spec}, Root: test.Root, Batch: test.Batch}
 		e.afterMs, e.marked = admission.GetTestedMs(), false
 		return time.Time{}
 	}
 	return next
+}
+
+// stillDue reports whether the worker should carry on with its test. A test is withdrawn
+// when its batch has left the stock, or an input is lost. The worker might otherwise wait for ever
+// for the download, and it sits no other test meanwhile. One whose result is on its way to the log stays.
+func (e *examiner) stillDue(l *ledger.Ledger, w *ledger.Worker, stock []Test) bool {
+	spec := e.test.Probe.Spec
+	possible := !l.Parked(spec) && slices.ContainsFunc(stock, func(t Test) bool { return t.Batch == e.test.Batch })
+	return (possible || e.marked) && w.Admission(spec.Program).GetTestedMs() == e.afterMs
 }
 
 func (e *examiner) testDue(a *pb.Admission, now time.Time) time.Time {

@@ -51,7 +51,7 @@ func TestAnAnswerToNoQuestionIsLost(t *testing.T) {
 	}
 }
 
-// Progress keeps a lease alive, and a claim of too little might end it.
+// Progress keeps a run from timing out, and a claim of too little might end it.
 func TestProgressCountsOnceAndOnlyForTheWorkersOwnRuns(t *testing.T) {
 	v := newVisit(t)
 	for step := range uint64(2) {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,6 +26,9 @@ import (
 
 const (
 	maxErrorBytes = 500
+	// An answer that has come to nothing this often is still examined, but no longer stops its
+	// question's clock. Otherwise a liar could hold up its job by sending garbage.
+	maxDrops = 3
 	// More than any honest answer takes. A larger one would wait in memory for
 	// the referee, only to be thrown out.
 	maxAnswerBytes = trace.MaxStatementBytes + (trace.MaxReruns+1)*content.MaxInlineBytes
@@ -46,6 +50,8 @@ type Conversation struct {
 
 	// News that this node is seeing to, so that repeats cost nothing.
 	inHand map[item]bool
+	// How often the answer to each open question has come to nothing.
+	drops map[item]int
 
 	sent    *pb.Orders // the latest
 	sendAt  time.Time  // when orders go out, changed or not; zero for never
@@ -65,7 +71,7 @@ type item struct {
 // New returns the conversation for a worker that has proved that it holds key.
 func New(worker uint32, key ed25519.PublicKey) *Conversation {
 	return &Conversation{
-		worker: worker, key: key, held: map[uint64]bool{}, inHand: map[item]bool{}, sent: &pb.Orders{},
+		worker: worker, key: key, held: map[uint64]bool{}, inHand: map[item]bool{}, drops: map[item]int{}, sent: &pb.Orders{},
 		examiner: examiner{markedAt: map[string]time.Time{}},
 	}
 }
@@ -91,6 +97,8 @@ type Answer struct {
 	*pb.Answer
 	Task *pb.Task
 	Ask  *pb.Ask
+	// Held is the time from the grant of the attempt to its commitment, by the ledger's clock.
+	Held time.Duration
 }
 
 // Hear takes in a report. Whatever is not about the worker's own attempts, or is
@@ -128,13 +136,12 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 			continue
 		}
 		if h, ok := d.take(l, item{a.Attempt, a.Serial}); ok {
-			news.answers = append(news.answers, Answer{a, h.Task(), h.Ask()})
+			news.answers = append(news.answers, Answer{a, h.Task(), h.Ask(), time.Duration(h.EndedMs-h.GrantedMs) * time.Millisecond})
 		}
 	}
 	for _, f := range r.Failures {
 		if _, ok := d.take(l, item{attempt: f.Attempt}); ok {
-			text := strings.ToValidUTF8(f.Error[:min(len(f.Error), maxErrorBytes)], "")
-			fail := &ledgerpb.Fail{Attempt: f.Attempt, Error: text, InProgram: f.InProgram}
+			fail := &ledgerpb.Fail{Attempt: f.Attempt, Error: printable(f.Error), InProgram: f.InProgram}
 			news.commands = append(news.commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Fail{Fail: fail}})
 		}
 	}
@@ -150,6 +157,16 @@ func (d *Conversation) Hear(l *ledger.Ledger, r *pb.Report, now time.Time) News 
 		d.sendBy(now)
 	}
 	return news
+}
+
+// printable cuts a worker's text short, and makes it safe to show in a terminal.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if !unicode.IsPrint(r) {
+			return ' '
+		}
+		return r
+	}, strings.ToValidUTF8(text[:min(len(text), maxErrorBytes)], ""))
 }
 
 // wanted returns the attempt if the ledger is waiting for this item of it.
@@ -182,7 +199,7 @@ func (d *Conversation) Check(news News) (commands []*ledgerpb.Command, answers [
 			delete(d.inHand, item{attempt: c.Attempt})
 			continue
 		}
-		commit := &ledgerpb.Commit{Attempt: c.Attempt, Root: c.Root, RunUs: c.RunUs, Signature: c.Signature, Key: d.key}
+		commit := &ledgerpb.Commit{Attempt: c.Attempt, Root: c.Root, RunUs: c.RunUs, Signature: c.Signature, Key: d.key, Failure: printable(c.Failure)}
 		if !c.known {
 			commit.Outline = c.Outline
 		}
@@ -199,7 +216,10 @@ func (d *Conversation) Check(news News) (commands []*ledgerpb.Command, answers [
 }
 
 // Dropped says that an answer came to nothing, so that it may be sent again.
-func (d *Conversation) Dropped(a Answer) { delete(d.inHand, item{a.Attempt, a.Serial}) }
+func (d *Conversation) Dropped(a Answer) {
+	delete(d.inHand, item{a.Attempt, a.Serial})
+	d.drops[item{a.Attempt, a.Serial}]++
+}
 
 // Found returns the command that logs what the referee made of an answer.
 func (a Answer) Found(f *pb.Finding) *ledgerpb.Command {
@@ -215,7 +235,9 @@ func (d *Conversation) Heartbeat(uploading bool) *ledgerpb.Heartbeat {
 	}
 	p := &ledgerpb.Heartbeat{Worker: d.worker, Capacity: d.capacity, Progress: d.progress}
 	for it := range d.inHand {
-		p.Answering = append(p.Answering, it.attempt)
+		if d.drops[it] < maxDrops {
+			p.Answering = append(p.Answering, it.attempt)
+		}
 	}
 	if uploading {
 		for _, ask := range d.sent.Asks {

@@ -183,7 +183,7 @@ func TestARevokedRunIsCalledOffAtOnce(t *testing.T) {
 
 // sit has ada take every test that she is set for ten minutes, and counts them.
 func (v *visit) sit(t *testing.T, pass bool) (sat int) {
-	test, err := nodeside.NewTest(context.Background(), trace.Honest(ledgertest.Toy{}), trace.Job{Task: &pb.Task{Spec: visitSpec}, Input: visitSpec.Input.Inline}, rand.New(rand.NewPCG(1, 1)))
+	test, err := nodeside.NewTest(context.Background(), trace.Honest(ledgertest.Toy{}), trace.Job{Task: &pb.Task{Spec: visitSpec}, Input: visitSpec.Input.Inline}, trace.MaxSteps, rand.New(rand.NewPCG(1, 1)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -207,7 +207,7 @@ func (v *visit) sit(t *testing.T, pass bool) (sat int) {
 
 func TestAnAdmissionTestIsASmallShareOfItsJob(t *testing.T) {
 	job := &pb.Spec{Input: visitSpec.Input, StateBytes: visitSpec.StateBytes, Steps: 200}
-	test, err := nodeside.NewTest(t.Context(), trace.Honest(ledgertest.Toy{}), trace.Job{Task: &pb.Task{Spec: job}, Input: job.Input.Inline}, rand.New(rand.NewPCG(1, 1)))
+	test, err := nodeside.NewTest(t.Context(), trace.Honest(ledgertest.Toy{}), trace.Job{Task: &pb.Task{Spec: job}, Input: job.Input.Inline}, trace.MaxSteps, rand.New(rand.NewPCG(1, 1)))
 	if steps := test.Probe.GetSpec().GetSteps(); err != nil || steps < 2 || steps > job.Steps/16 {
 		t.Errorf("it has %d steps, and the error is %v", steps, err)
 	}
@@ -226,7 +226,7 @@ func TestAWorkerThatPassesIsNotTestedOverAndOverWhateverTheClocksSay(t *testing.
 func TestAWorkerThatFailsIsBenchedAndTestedLessAndLess(t *testing.T) {
 	v := newVisit(t)
 	v.NowMs, v.now = v.NowMs+(24*time.Hour).Milliseconds(), v.now.Add(24*time.Hour)
-	if sat, w := v.sit(t, false), v.Worker(1); sat < 5 || sat > 20 || v.Standing(w) != "benched" || w.Faults > 0 {
+	if sat, w := v.sit(t, false), v.Worker(1); sat < 5 || sat > 20 || w.Standing().Reason != "drift" || w.Faults > 0 {
 		t.Errorf("it sat %d tests, and is %v", sat, w.Worker)
 	}
 }

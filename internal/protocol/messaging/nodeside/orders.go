@@ -44,6 +44,10 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 		_, ok := d.wanted(l, it)
 		return !ok
 	})
+	maps.DeleteFunc(d.drops, func(it item, _ int) bool {
+		_, ok := d.wanted(l, it)
+		return !ok
+	})
 	if !slices.Equal(orders.Run, d.sent.Run) || !slices.Equal(orders.Keep, d.sent.Keep) ||
 		len(orders.Asks) != len(d.sent.Asks) || orders.Notice != d.sent.Notice {
 		d.sendBy(now.Add(tidyWithin))
@@ -67,7 +71,7 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 }
 
 func (d *Conversation) compose(l *ledger.Ledger, w *ledger.Worker) *pb.Orders {
-	orders := &pb.Orders{Horizon: l.Horizon(), Notice: notices[l.Standing(w)]}
+	orders := &pb.Orders{Horizon: l.Horizon(), Notice: notices[w.Standing().Reason]}
 	room := maxTaskBytes
 	addTask := func(h ledger.Held) {
 		orders.Tasks = append(orders.Tasks, h.Task())
@@ -138,10 +142,10 @@ func earliest(a, b time.Time) time.Time {
 
 var notices = map[string]string{
 	"convicted":   "this worker gave a wrong result and gets no more work; the operator has the evidence",
-	"quarantined": "the operator has quarantined this worker",
+	"quarantined": "the operator has quarantined this worker, or it has the key or the name of one that is barred",
 	"suspended":   "this worker's owner is suspended, by the operator or for a wrong result; the operator can lift that",
 	"drained":     "the operator has drained this worker",
-	"benched":     "this worker's arithmetic differs from the referee's; that is no fault, and it will be tested again",
-	"probation":   "another of this owner's workers was convicted lately, so this new one gets less work at first",
-	"suspect":     "this worker has missed deadlines or given work back, and gets less until it has finished some",
+	"drift":       "this worker's arithmetic differs from the referee's; that is no fault, and it will be tested again",
+	"no-weight":   "this worker's party has no weight, so it gets no work; the operator can declare its slots",
+	"timeouts":    "this worker has missed deadlines or given work back, and gets less until it has finished some",
 }

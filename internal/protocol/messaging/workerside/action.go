@@ -48,13 +48,13 @@ type Reply struct {
 }
 
 // Upload gives the current node those of States that are blobs. Bytes[i] is
-// what States[i] names. If Chunks is a blob, it comes from the latest reply from
+// what States[i] names. The Packs are blobs that come from the latest reply from
 // Trace. It ends with [Planner.Uploaded].
 type Upload struct {
 	ID     ID
 	States []*pb.Content
 	Bytes  [][]byte
-	Chunks *pb.Content
+	Packs  []*pb.Content
 	Trace  ID
 }
 

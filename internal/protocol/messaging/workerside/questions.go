@@ -20,7 +20,7 @@ const (
 
 	// An answer stays in memory until the log has it. These bound how many
 	// there are, and the size of the large states that they are about. Beside
-	// those, one answer at a time may be about states that are larger still.
+	// those, one answer at a time may be about states that are larger still, and one more if it is quick.
 	maxAnswers         = 128
 	maxLargeStateBytes = 16 << 20
 
@@ -53,6 +53,13 @@ func (q *question) largeStateBytes() uint64 {
 	return 0
 }
 
+// quick reports whether the answer is about an executable and takes none of its steps, like most
+// deliveries. Such answers have a line of their own, or they would wait minutes for each replay.
+func (q *question) quick() bool {
+	spec := q.task.GetSpec()
+	return trace.Chunked(spec) && trace.ReplayTime(spec, q.ask.GetQuestion(), time.Hour) == 0
+}
+
 // Replied ends a [Reply] with its signed answer. states[i] is what
 // answer.States[i] names. It reports whether the answer is still wanted.
 func (a *Planner) Replied(id ID, answer *pb.Answer, states [][]byte) (wanted bool) {
@@ -62,7 +69,7 @@ func (a *Planner) Replied(id ID, answer *pb.Answer, states [][]byte) (wanted boo
 		return false
 	}
 	q.reply, q.answer = None, answer
-	if slices.ContainsFunc(answer.States, content.IsBlob) || content.IsBlob(answer.Chunks) {
+	if slices.ContainsFunc(answer.States, content.IsBlob) || len(content.PackBlobs(answer)) > 0 {
 		q.states = states
 	}
 	return true
@@ -111,11 +118,11 @@ func (q *question) is(ask *pb.Ask, task *pb.Task) bool {
 func (a *Planner) planReplies(now time.Time) {
 	var answers int
 	var largeBytes uint64
-	var huge int
+	huge := map[bool]int{} // by whether they are quick
 	count := func(q *question) {
 		answers++
 		if n := q.largeStateBytes(); n > maxLargeStateBytes {
-			huge++
+			huge[q.quick()]++
 		} else {
 			largeBytes += n
 		}
@@ -130,7 +137,7 @@ func (a *Planner) planReplies(now time.Time) {
 		case q.begun():
 			a.planUpload(now, q)
 		case answers >= maxAnswers || a.count(replying) >= maxReplies:
-		case n > maxLargeStateBytes && huge >= a.hugeAnswers(q):
+		case n > maxLargeStateBytes && huge[q.quick()] >= a.hugeAnswers(q):
 		case n <= maxLargeStateBytes && largeBytes+n > maxLargeStateBytes:
 		default:
 			count(q)
@@ -162,6 +169,6 @@ func (a *Planner) traceFor(ask *pb.Ask) ID {
 func (a *Planner) planUpload(now time.Time, q *question) {
 	if q.states != nil && !q.uploaded && q.upload == None && a.link.up && a.count(uploading) < maxUploads && a.due(now, q.retryAt) {
 		q.upload = a.begin(uploading, None)
-		a.do(Upload{q.upload, q.answer.States, q.states, q.answer.Chunks, a.traceFor(q.ask)})
+		a.do(Upload{q.upload, q.answer.States, q.states, content.PackBlobs(q.answer), a.traceFor(q.ask)})
 	}
 }

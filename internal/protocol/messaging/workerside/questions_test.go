@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/referee"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -80,6 +81,17 @@ func TestHugeStatesAreAnsweredOneAtATimeAndHoldUpNoOthers(t *testing.T) {
 	o.Asks = o.Asks[1:]
 	s.orders(o)
 	s.expect("stop excuse 1.1, excuse 2.1")
+}
+
+func TestAnExecutablesOutputDoesNotWaitForAReplay(t *testing.T) {
+	s := connected(t, 1)
+	o := ask(9, 1, 1, 2, 3, 4)
+	for i, task := range o.Tasks {
+		task.Spec.Steps, task.Spec.Bundle = 1000, &pb.Bundle{MemoryBytes: 128 << 20, DiskBytes: 1 << 20}
+		o.Asks[i].Question = referee.Delivery(task.Spec, i < 2, 5)
+	}
+	s.orders(o)
+	s.expect("excuse 1.1, excuse 3.1")
 }
 
 func TestAFloodOfQuestionsIsAnsweredWithinBounds(t *testing.T) {

@@ -102,7 +102,7 @@ func (a *Planner) reportDue(now time.Time) bool {
 }
 
 // beat is the longest that the node goes without a report. The younger a run,
-// the sooner its lease needs a sign of progress, and an open question has less
+// the sooner the leader needs a sign of progress, and an open question has less
 // time still.
 func (a *Planner) beat() time.Duration {
 	if len(a.questions) > 0 {

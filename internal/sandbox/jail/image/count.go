@@ -1,65 +1,47 @@
 package image
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
-	"sort"
-)
-
-// CounterAddr is where an image that counts calls keeps its count, in 8 bytes.
-const CounterAddr = lowestAddr - 4*PageBytes
-
-const (
-	jumpBytes = 5
-	// A jump reaches 2 GiB each way. This leaves room for what the moved instructions refer to.
-	maxJump = 1 << 29
 )
 
 var errCannotCount = errors.New("its first instructions cannot be moved to make room for counting its calls; name another function")
 
-// CountCalls rewrites a function, so that each call first takes one from the count,
-// and traps if that leaves zero. It returns the address after the trap, from which
-// the call goes on. Only calls that end a step then have to stop the process.
+// CountCalls rewrites a function, so that each call first takes one from the count at
+// [CounterAddr], and traps if that leaves zero. It returns the address after the trap, from
+// which the call goes on. Only calls that end a step then have to stop the process. It is
+// an edit for [Load].
 //
-// The function's first instructions make way for a jump, and move to a new page
-// together with the counting. The flags, which that changes, are dead at a call.
+// The function's first instructions make way for a jump, and move to a stub together with
+// the counting. That sets all the arithmetic flags, which are dead at a call. So a state
+// holds no flag that an instruction has left undefined, and on which processors could differ.
 func (img *Image) CountCalls(function Span) (afterTrap uint64, err error) {
-	code, owner := img.Constant(function.Addr), img.objectAt(function.Addr)
-	if owner == nil || uint64(len(code)) < max(function.Size, jumpBytes) ||
-		!img.Code[Find(img.Code, function.Addr)].Executable || function.Addr-owner.Addr > maxJump {
+	code := img.Constant(function.Addr)
+	if uint64(len(code)) < max(function.Size, jumpBytes) || !img.Code[Find(img.Code, function.Addr)].Executable {
 		return 0, errCannotCount
 	}
 	code = code[:function.Size]
-	page := owner.Addr - 2*PageBytes                                                      // below that of its clocks
-	stub := binary.LittleEndian.AppendUint32([]byte{0x48, 0xff, 0x0c, 0x25}, CounterAddr) // decq counter
-	stub = append(stub, 0x75, 1, 0xcc)                                                    // jnz over; int3
-	afterTrap = page + uint64(len(stub))
-
-	moved := 0
-	for moved < jumpBytes {
-		d := decodeAt(code, moved)
-		if stub = appendMoved(stub, page, code[moved:], function.Addr+uint64(moved), d); stub == nil {
-			return 0, errCannotCount
+	var moved int
+	stub := img.placeNear(function.Addr, func(a *assembler) {
+		a.tick()
+		a.absolute("\x48\x83", 5, CounterAddr).emit("\x01\x75\x01\xcc") // subq $1, counter; jnz over; int3
+		afterTrap = a.addr + uint64(len(a.code))
+		for moved = 0; moved < jumpBytes; {
+			i := instruction{decodeAt(code, min(moved, len(code))), function.Addr + uint64(moved), code[min(moved, len(code)):]}
+			moved += max(i.length, 1)
+			a.move(i, moved >= jumpBytes)
 		}
-		moved += d.length
-	}
-	lost := Span{function.Addr, uint64(moved)}
-	if jumpsInto(code, moved) || slices.ContainsFunc(img.Unpinned, func(u Instruction) bool { return lost.Holds(u.Addr, 1) }) {
+		a.emit(jump).relative(function.Addr+uint64(moved), 0)
+	})
+	if stub == nil || jumpsInto(code, moved) {
 		return 0, errCannotCount
 	}
-	stub = appendRelative(append(stub, 0xe9), page, lost.End())
-	copy(code, appendRelative([]byte{0xe9}, function.Addr, page))
-
-	at := sort.Search(len(img.Code), func(i int) bool { return img.Code[i].Addr > page })
-	img.Code = slices.Insert(img.Code, at, Segment{Span: Span{page, PageBytes}, DataAddr: page, Data: stub})
-	img.Writable = slices.Insert(img.Writable, 0, Segment{Span: Span{CounterAddr, PageBytes}})
+	const nop = 0x90
+	copy(code, bytes.Repeat([]byte{nop}, moved))
+	copy(code, (&assembler{addr: function.Addr}).emit(jump).relative(stub.addr, 0).code)
+	img.stretches = append(img.stretches, stretch{stub.addr, stub.code, len(stub.code), true})
 	return afterTrap, nil
-}
-
-// appendRelative ends an instruction with the distance to target. The code starts at addr.
-func appendRelative(code []byte, addr, target uint64) []byte {
-	return binary.LittleEndian.AppendUint32(code, uint32(target-(addr+uint64(len(code))+4)))
 }
 
 // branch returns how far beyond its own end an instruction jumps or calls, if it does.
@@ -74,32 +56,33 @@ func branch(d decoded, code []byte) (distance int64, ok bool) {
 	return 0, false
 }
 
-// appendMoved appends to the code at page an instruction that was at addr. It
-// returns nil if that would not do the same there.
-func appendMoved(stub []byte, page uint64, code []byte, addr uint64, d decoded) []byte {
-	distance, branches := branch(d, code)
-	target := addr + uint64(d.length) + uint64(distance)
+// move adds an instruction that does what this one does at its own address.
+func (a *assembler) move(i instruction, last bool) {
+	const callThroughPointer, jumpThroughPointer, mayUseRSP = 2, 4, 4
+	distance, branches := branch(i.decoded, i.code)
+	target := i.end() + uint64(distance)
 	switch {
-	case d.length == 0 || distance < -maxJump || distance > maxJump || branches && d.table == 0 && d.opcode&0xfc == 0xe0: // loop and jrcxz
-		return nil
-	case branches && d.opcode == 0xe8:
-		return appendRelative(append(stub, 0xe8), page, target)
-	case branches && (d.opcode == 0xe9 || d.opcode == 0xeb):
-		return appendRelative(append(stub, 0xe9), page, target)
+	case i.length == 0 || branches && i.table == 0 && i.opcode&0xfc == 0xe0: // loop and jrcxz have no long form
+		a.failed = true
+	case branches && i.opcode == 0xe8:
+		a.pushReturn(i).emit(jump).relative(target, 0)
+	case i.table == 0 && i.opcode == 0xff && i.reg() == callThroughPointer && last && i.modRM&7 != mayUseRSP:
+		// The others are made from the stub: an earlier one would return into our jump, and a push would change %rsp.
+		a.pushReturn(i).emit(string(i.code[:i.modRMAt])).operands(i, jumpThroughPointer)
+	case branches && (i.opcode == 0xe9 || i.opcode == 0xeb):
+		a.emit(jump).relative(target, 0)
 	case branches: // on a condition
-		return appendRelative(append(stub, 0x0f, 0x80|d.opcode&0x0f), page, target)
+		a.emit(string([]byte{0x0f, 0x80 | i.opcode&0x0f})).relative(target, 0)
+	case i.modRMAt > 0:
+		a.emit(string(i.code[:i.modRMAt])).operands(i, i.reg())
+	default:
+		a.emit(string(i.code[:i.length]))
 	}
-	start := len(stub)
-	stub = append(stub, code[:d.length]...)
-	if d.modRMAt > 0 && d.modRM&0xc7 == 0x05 { // an operand that is relative to the instruction
-		field := stub[start+d.modRMAt+1:]
-		shifted := int64(int32(binary.LittleEndian.Uint32(field))) + int64(addr-page) - int64(start)
-		if shifted != int64(int32(shifted)) {
-			return nil
-		}
-		binary.LittleEndian.PutUint32(field, uint32(shifted))
-	}
-	return stub
+}
+
+// pushReturn makes a call that has moved return to its own function, because an exception could not pass through the stub.
+func (a *assembler) pushReturn(call instruction) *assembler {
+	return a.emit("\x68").word(uint32(call.end())).emit("\xc7\x44\x24\x04").word(uint32(call.end() >> 32)) // push $low; movl $high, 4(%rsp)
 }
 
 // jumpsInto reports whether a function jumps to any of its first n bytes. A call of

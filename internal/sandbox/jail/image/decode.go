@@ -33,7 +33,9 @@ type decoded struct {
 	// table is 0 for one-byte opcodes, and 1, 2 and 3 for those after 0F, 0F38 and 0F3A.
 	table, opcode, modRM byte
 	modRMAt              int // 0 if it has none
-	vex, evex            bool
+	// rex has the bits W, R, X and B of a REX prefix, and 0x40 if there is one. Of a VEX prefix it has only R.
+	rex       byte
+	vex, evex bool
 }
 
 func (d decoded) reg() byte      { return d.modRM >> 3 & 7 }
@@ -54,12 +56,14 @@ func decodeAt(code []byte, at int) decoded {
 
 func decode(code *[decodeBytes]byte) (d decoded) {
 	const maxPrefixes = 14
-	at, operandBytes, addressBytes, wide := 0, 4, 8, false
+	at, operandBytes, addressBytes := 0, 4, 8
 	for ; at < maxPrefixes; at++ {
 		if kind := oneByteOperands[code[at]]; kind != 'p' && kind != 'r' {
 			break
 		}
-		wide = code[at]&0xf8 == 0x48
+		if d.rex = 0; code[at]&0xf0 == 0x40 {
+			d.rex = code[at]
+		}
 		switch code[at] {
 		case 0x66:
 			operandBytes = 2
@@ -67,6 +71,7 @@ func decode(code *[decodeBytes]byte) (d decoded) {
 			addressBytes = 4
 		}
 	}
+	wide := d.rex&8 != 0
 	if wide {
 		operandBytes = 4
 	}
@@ -78,9 +83,9 @@ func decode(code *[decodeBytes]byte) (d decoded) {
 	case first == 0x0f:
 		d.table, at = 1, at+1
 	case first == 0xc5:
-		d.table, d.vex, at = 1, true, at+2
+		d.table, d.vex, d.rex, at = 1, true, ^second>>7<<2, at+2
 	case first == 0xc4:
-		d.table, d.vex, at = second&0x1f, true, at+3
+		d.table, d.vex, d.rex, at = second&0x1f, true, ^second>>7<<2, at+3
 	case first == 0x62:
 		d.table, d.evex, at = second&7, true, at+4
 	}

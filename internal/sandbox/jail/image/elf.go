@@ -25,6 +25,7 @@ type Object struct {
 	code          []Segment
 	headersOffset uint64
 	sections      []elf.Section64
+	namesSection  int // the index of the one that names the others
 	codeOnStack   bool
 }
 
@@ -56,7 +57,7 @@ func parse(name string, file []byte, base uint64) (*Object, error) {
 	}
 	o := &Object{
 		Name: name, File: file, Base: base, Entry: base + h.Entry, HeaderCount: uint64(h.Phnum), headersOffset: h.Phoff,
-		sections: table[elf.Section64](file, h.Shoff, uint64(h.Shnum)),
+		sections: table[elf.Section64](file, h.Shoff, uint64(h.Shnum)), namesSection: int(h.Shstrndx),
 	}
 	var loadedBytes uint64
 	for _, p := range table[elf.Prog64](file, h.Phoff, o.HeaderCount) {
@@ -124,11 +125,26 @@ func (o *Object) Read(to []byte, offset uint64) int {
 	return n
 }
 
+// section returns the one with this name, or an empty one.
+func (o *Object) section(name string) elf.Section64 {
+	if o.namesSection < len(o.sections) {
+		names := slice(o.File, o.sections[o.namesSection].Off, o.sections[o.namesSection].Size)
+		for _, s := range o.sections {
+			if string(slice(names, uint64(s.Name), uint64(len(name)+1))) == name+"\x00" {
+				return s
+			}
+		}
+	}
+	return elf.Section64{}
+}
+
 // A Symbol is a named function or variable.
 type Symbol struct {
 	Span
 	Name     []byte
 	Function bool
+	// Local says that only its own source file can refer to it.
+	Local bool
 }
 
 // Symbols yields those that the file defines.
@@ -148,7 +164,7 @@ func (o *Object) Symbols() iter.Seq[Symbol] {
 				}
 				name := names[s.Name:]
 				name, _, _ = bytes.Cut(name[:min(len(name), maxSymbolLength)], []byte{0})
-				if !yield(Symbol{Span{o.Base + s.Value, s.Size}, name, elf.ST_TYPE(s.Info) == elf.STT_FUNC}) {
+				if !yield(Symbol{Span{o.Base + s.Value, s.Size}, name, elf.ST_TYPE(s.Info) == elf.STT_FUNC, elf.ST_BIND(s.Info) == elf.STB_LOCAL}) {
 					return
 				}
 			}

@@ -86,32 +86,39 @@ type Image struct {
 	// MemoryBytes is the size of all that is writable.
 	MemoryBytes uint64
 
-	// Unpinned lists, in order of address, the instructions whose results can differ
-	// between machines or between runs. Most libraries hold some that never run.
-	Unpinned []Instruction
-	// IsStrict says that it comes from [Image.Strict].
-	IsStrict bool
+	Clock Clock
+	// Experiment is empty in a cluster.
+	Experiment Experiment
+
+	sites []site // in order of address
+
+	// While it is being loaded:
+	stretches []stretch
+	stubs     []*assembler
+	stubBytes uint64
+	taken     []Span // by objects and stubs, in order of address
 }
 
 // Load lays out a program that may write to memoryBytes in all. An eighth of that
 // is its stack, and what its static data leaves of the rest is its heap.
-func Load(files Files, memoryBytes uint64) (*Image, error) {
+//
+// The edits may rewrite its code. After them, every instruction is pinned (see pin.go).
+func Load(files Files, memoryBytes uint64, edits ...func(*Image) error) (*Image, error) {
 	if memoryBytes > maxMemoryBytes || len(files.Libraries) > maxLibraries {
 		return nil, fmt.Errorf("a program has at most 1 TiB of memory and %d libraries", maxLibraries)
 	}
-	img := &Image{Libraries: map[string]*Object{}, MemoryBytes: memoryBytes &^ (PageBytes - 1)}
+	img := &Image{Libraries: map[string]*Object{}, MemoryBytes: memoryBytes &^ (PageBytes - 1), Clock: UsualClock}
+	img.Code, img.Writable = []Segment{constants()}, []Segment{{Span: Span{pageAddr, PageBytes}}}
 	next := uint64(movableAddr)
 	add := func(name string, file []byte) (*Object, error) {
 		o, err := parse(name, file, next)
-		if err == nil {
-			img.Unpinned, err = o.pin(img.Unpinned)
-		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 		if next = max(next, o.End()&^(objectSpacing-1)+2*objectSpacing); next > heapAddr {
 			return nil, errors.New("the program's files take too many addresses")
 		}
+		img.stretches, img.taken = append(img.stretches, o.stretches()...), append(img.taken, o.Span)
 		img.Code = append(img.Code, o.code...)
 		img.Writable = append(img.Writable, o.Writable...)
 		return o, nil
@@ -135,7 +142,12 @@ func Load(files Files, memoryBytes uint64) (*Image, error) {
 		}
 		img.Entry = img.Linker.Entry
 	}
-	return img, img.addHeapAndStack()
+	for _, edit := range edits {
+		if err := edit(img); err != nil {
+			return nil, err
+		}
+	}
+	return img, cmp.Or(img.addHeapAndStack(), img.pin())
 }
 
 func (img *Image) addHeapAndStack() error {
@@ -156,7 +168,6 @@ func (img *Image) addHeapAndStack() error {
 		codeOnStack = codeOnStack || o.codeOnStack
 	}
 	img.Writable = append(img.Writable, Segment{Span: img.Heap}, Segment{Span: img.Stack, Executable: codeOnStack})
-	slices.SortFunc(img.Code, func(a, b Segment) int { return cmp.Compare(a.Addr, b.Addr) })
 	return nil
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 )
 
-func load(t *testing.T, code string) *Image {
+func loadCode(t *testing.T, code string) *Image {
 	t.Helper()
 	img, err := Load(Files{Executable: jailtest.Executable(code)}, 1<<20)
 	if err != nil {
@@ -22,61 +22,83 @@ func load(t *testing.T, code string) *Image {
 }
 
 func TestOnlyInstructionsAreRewritten(t *testing.T) {
-	const cpuid, operand, data = "\x0f\xa2", "\xb8\x0f\xa2\x00\x00", "\x06\x0f\xa2\x06"
-	gap := strings.Repeat("\x90", 200)
-	got := load(t, operand+cpuid+gap+data+cpuid).Constant(jailtest.CodeAddr)
-	if want := operand + PinnedCPUID + gap + data + PinnedCPUID; string(got) != want {
-		t.Errorf("got %x\nwant %x", got, want)
+	const cpuid, nonsense, ret, padding = "\x0f\xa2", "\x06", "\xc3", "\x0f\x1f\x00"
+	far := strings.Repeat("\x90", 200)
+	for code, rewritten := range map[string]bool{
+		"\xb8" + cpuid + "\x01\x01":                 false, // an operand
+		nonsense + cpuid + ret:                      false,
+		cpuid + nonsense:                            false,
+		"\xff\xff\x90" + cpuid + ret:                false,
+		cpuid + "\x00\x00":                          false,
+		nonsense + far + cpuid + far + nonsense:     true,
+		nonsense + padding + cpuid + ret + nonsense: true,
+	} {
+		if got := loadCode(t, code).Constant(jailtest.CodeAddr); (string(got) != code) != rewritten {
+			t.Errorf("%x became %x", code, got)
+		}
 	}
 }
 
-func TestTheStrictImageFaultsOnWhatIsNotPinned(t *testing.T) {
-	instructions := []string{
-		"\x48\x0f\xc7\xf0", "\xf3\x0f\xc7\xf8", // rdrand, rdpid
-		"\x0f\x53\xc1", "\xc5\xfc\x52\xc1", // rcpps, vrsqrtps
-		"\xd9\xfe", "\xd9\x30", "\x0f\xae\x20", // fsin, fnstenv, xsave
-		"\x0f\x03\xc0", "\x62\xf1\xfd\x48\x58\xc1", // lsl, vaddpd on zmm
-	}
-	const harmless = "\x0f\xae\xf0\x0f\xae\x18\xd9\x38\xc5\xfc\x51\xc1" // mfence, stmxcsr, fnstcw, vsqrtps
-	code, want := harmless+strings.Join(instructions, ""), harmless
-	for _, instruction := range instructions {
-		want += "\xf4" + instruction[1:]
-	}
-	img := load(t, code)
-	if got := img.Strict().Constant(jailtest.CodeAddr); string(got) != want {
-		t.Errorf("got %x\nwant %x", got, want)
-	}
-	if string(img.Constant(jailtest.CodeAddr)) != code {
-		t.Error("the plain image has changed")
+func TestWhatCannotBePinnedFaultsAndHasACure(t *testing.T) {
+	for instruction, cure := range map[string]string{
+		"\x48\x0f\xc7\xf0":         "seed",      // rdrand
+		"\xf3\x0f\xc7\xf8":         "seed",      // rdpid
+		"\x0f\x03\xc0":             "C library", // lsl
+		"\xcd\x80":                 "C library",
+		"\x62\xf1\xfd\x48\x58\xc1": "x86-64-v3", // vaddpd on zmm
+		"\xc5\xfc\x46\xc8":         "x86-64-v3", // kxnorw
+		"\x0f\x38\xcb\xc1":         "x86-64-v3", // sha256rnds2
+		"\x66\x0f\x38\xf6\xc1":     "x86-64-v3", // adcx
+		"\xc4\xe2\x7d\xdc\xc1":     "x86-64-v3", // vaesenc on ymm
+		"\xc4\xe2\x7d\x50\xc1":     "x86-64-v3", // vpdpbusd
+		"\x0f\xc7\x20":             "x86-64-v3", // xsavec
+		"\x0f\xae\xf0":             "",          // mfence
+		"\x0f\xae\x18":             "",          // stmxcsr
+		"\xd9\x38":                 "",          // fnstcw
+		"\xc5\xfc\x51\xc1":         "",          // vsqrtps
+		"\xc4\xe2\x79\xdc\xc1":     "",          // vaesenc on xmm
+		"\xc4\xe2\x7d\xb8\xc1":     "",          // vfmadd231ps
+	} {
+		img := loadCode(t, instruction)
+		_, reason := img.Fault(img.Entry)
+		if faults := img.Constant(img.Entry)[0] == hlt; faults != (cure != "") || !strings.Contains(reason, cure) {
+			t.Errorf("%x became %x, with the reason %q", instruction, img.Constant(img.Entry), reason)
+		}
 	}
 }
 
 func TestCallsAreNotCountedWhereThatWouldChangeTheFunction(t *testing.T) {
+	count := func(code string, function Span) error {
+		_, err := Load(Files{Executable: jailtest.Executable(code)}, 1<<20, func(img *Image) error {
+			_, err := img.CountCalls(function)
+			return err
+		})
+		return err
+	}
 	for why, function := range map[string]string{
-		"it is too short":                 "\x90\xc3",
-		"it loops to its first byte":      "\x90\x90\x90\xff\xc9\x75\xf9\xc3",
-		"it loops to its second":          "\x90\x90\x90\xff\xc9\x75\xfa\xc3",
-		"it starts with jrcxz":            "\xe3\x04\x90\x90\x90\x90\xc3",
-		"it starts with what is unpinned": "\x0f\x53\xc1\x90\x90\xc3",
+		"it is too short":            "\x90\xc3",
+		"it loops to its first byte": "\x90\x90\x90\xff\xc9\x75\xf9\xc3",
+		"it loops to its second":     "\x90\x90\x90\xff\xc9\x75\xfa\xc3",
+		"it starts with jrcxz":       "\xe3\x04\x90\x90\x90\x90\xc3",
 	} {
-		if _, err := load(t, function+"\x90\x90\x90\x90").CountCalls(Span{jailtest.CodeAddr, uint64(len(function))}); err == nil {
+		if count(function+"\x90\x90\x90\x90", Span{jailtest.CodeAddr, uint64(len(function))}) == nil {
 			t.Errorf("no error, although %s", why)
 		}
 	}
-	if _, err := load(t, "\x90").CountCalls(Span{jailtest.DataAddr, 0}); err == nil {
+	if count("\x90", Span{jailtest.DataAddr, 0}) == nil {
 		t.Error("no error for an empty function among the data")
 	}
 }
 
-func TestAFileOfNothingButUnpinnedInstructionsIsRefused(t *testing.T) {
-	if _, err := Load(Files{Executable: jailtest.Executable(strings.Repeat("\xd9\xfe", maxFindings))}, 1<<20); err == nil {
-		t.Error("it was loaded")
+func TestAFileOfNothingButInstructionsThatNeedPinningIsRefused(t *testing.T) {
+	if _, err := Load(Files{Executable: jailtest.Executable(strings.Repeat("\xd9\x74\x24\x08", maxStubs+1))}, 1<<20); err != errTooManySites {
+		t.Error(err)
 	}
 }
 
 func TestWritableMemoryAddsUpToTheLimit(t *testing.T) {
 	var total uint64
-	for _, s := range load(t, "\x90").Writable {
+	for _, s := range loadCode(t, "\x90").Writable {
 		total += s.Size
 	}
 	if total != 1<<20 {
@@ -121,14 +143,15 @@ func FuzzLoad(f *testing.F) {
 	f.Fuzz(func(t *testing.T, file []byte) {
 		const memoryBytes = 16 << 20
 		for _, libraries := range []map[string][]byte{nil, {"ld-linux-x86-64.so.2": file}} {
-			img, err := Load(Files{file, libraries}, memoryBytes)
+			img, err := Load(Files{file, libraries}, memoryBytes, func(img *Image) error {
+				img.CountCalls(Span{img.Entry, uint64(len(img.Constant(img.Entry)))})
+				return nil
+			})
 			if err != nil {
 				continue
 			}
 			img.Symbol("main")
 			img.Locate(img.Entry)
-			img.CountCalls(Span{img.Entry, uint64(len(img.Constant(img.Entry)))})
-			img.Strict()
 			for _, segments := range [][]Segment{img.Code, img.Writable} {
 				end := uint64(CounterAddr)
 				for _, s := range segments {

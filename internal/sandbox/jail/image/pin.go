@@ -1,219 +1,282 @@
 package image
 
 import (
-	"bytes"
-	"debug/elf"
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
+	"sort"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/x87"
 )
 
+// An instruction is pinned if it gives the same result on every machine. Most are by nature.
+// This file finds the others, and does one of three things with each:
+//
+//   - It asks about the processor: it faults, and the jail gives the answer.
+//   - Processors compute it differently: it jumps to a stub that gives one result everywhere.
+//   - Some machines lack it, or it has no right answer: it faults, and the program has failed.
+//     Most libraries hold such instructions, but run them only if cpuid says that they may.
+
 // Instructions that tell one processor from another are replaced by privileged ones
-// of the same length. Those fault, and the jail then gives the answer.
+// of the same length.
 const (
 	PinnedCPUID  = "\x0f\x06"     // clts
 	PinnedXGETBV = "\x0f\x01\xd1" // xsetbv
+
+	hlt = 0xf4
 )
 
-// An Instruction is one that cannot be pinned.
-type Instruction struct {
-	Addr uint64
-	Name string
+// An instruction is one of the program's, at its place.
+type instruction struct {
+	decoded
+	addr uint64
+	code []byte // from its first byte to the end of its segment
 }
 
-// ClockCalls are the system calls that read a clock, by number. In the jail they
-// all give zero: each clears Bytes bytes at its Argument, counted from 0.
-var ClockCalls = map[uint64]struct{ Argument, Bytes byte }{
-	96:  {0, 16},  // gettimeofday
-	98:  {1, 144}, // getrusage
-	100: {0, 32},  // times
-	201: {0, 8},   // time
-	228: {1, 16},  // clock_gettime
+func (i instruction) end() uint64 { return i.addr + uint64(i.length) }
+
+// A remedy is what is done about an instruction. It has one of substitute, stub and cure.
+type remedy struct {
+	name       string
+	substitute string
+	stub       func(*assembler, instruction)
+	cure       string // for the program's author
+	// inexact says that the stub's result can differ from the processor's.
+	inexact bool
 }
 
-// maxFindings bounds the memory that a hostile file can take. Fifty of Debian's
-// libraries, NetCDF and all that it needs, have 12,000 between them.
-const maxFindings = 1 << 21
+// A site is an instruction that needs a remedy.
+type site struct {
+	addr uint64
+	*remedy
+	// detour is the address of its stub, if it could not jump there and so faults.
+	detour uint64
+}
 
-// pin rewrites the object's code, and appends the instructions that it cannot pin.
-func (o *Object) pin(unpinned []Instruction) ([]Instruction, error) {
-	clocks := Segment{Span: Span{o.Addr - PageBytes, PageBytes}, DataAddr: o.Addr - PageBytes}
-	for i := range o.code {
-		s := &o.code[i]
-		if !s.Executable {
-			continue
-		}
-		s.Data = bytes.Clone(s.Data)
-		from, to := o.instructionsIn(s)
-		findings := sweep(s.Data[from:to])
-		if len(unpinned)+len(findings) >= maxFindings {
-			return nil, errors.New("it has millions of instructions that cannot be pinned, such as those of AVX-512")
-		}
-		for _, found := range findings {
-			at := from + uint64(found.offset)
-			code, addr := s.Data[at:], s.DataAddr+at
-			switch found.name {
-			case "cpuid":
-				copy(code, PinnedCPUID)
-			case "xgetbv":
-				copy(code, PinnedXGETBV)
-			case "clock":
-				inlineClock(code, addr, &clocks)
-			default:
-				unpinned = append(unpinned, Instruction{addr, found.name})
-			}
+// These bound the memory and the time that a hostile file can take. Fifty of Debian's
+// libraries, NetCDF and all that it needs, have 12,000 sites between them.
+const maxSites, maxStubs, maxStubBytes = 1 << 21, 1 << 16, 32 << 20
+
+var errTooManySites = errors.New("it has too many instructions whose results differ between processors")
+
+// pin applies the remedies, and must be the last change to the code.
+func (img *Image) pin() error {
+	slices.SortFunc(img.stretches, func(a, b stretch) int { return cmp.Compare(a.addr, b.addr) })
+	firstSites := make([]int, len(img.stretches))
+	for n, s := range img.stretches {
+		firstSites[n] = len(img.sites)
+		if img.sites = s.sweep(img.sites); len(img.sites) >= maxSites {
+			return errTooManySites
 		}
 	}
-	if clocks.Data != nil {
-		o.code = slices.Insert(o.code, 0, clocks)
-	}
-	return unpinned, nil
-}
-
-// instructionsIn returns the part of a segment's data that runs from its first section of
-// code to its last. Some linkers put constants around that, which must not be rewritten.
-func (o *Object) instructionsIn(s *Segment) (from, to uint64) {
-	data := Span{s.DataAddr, uint64(len(s.Data))}
-	from = data.Size
-	for _, section := range o.sections {
-		if addr := o.Base + section.Addr; elf.SectionFlag(section.Flags)&elf.SHF_EXECINSTR != 0 && data.Holds(addr, section.Size) {
-			from, to = min(from, addr-data.Addr), max(to, addr-data.Addr+section.Size)
+	// From last to first, because a jump to a stub relies on the bytes that follow it.
+	for n, index := len(img.stretches)-1, len(img.sites)-1; index >= 0; index-- {
+		for firstSites[n] > index {
+			n--
+		}
+		addr := img.sites[index].addr
+		code := img.stretches[n].code[addr-img.stretches[n].addr:]
+		if img.apply(index, instruction{decodeAt(code, 0), addr, code}); len(img.stubs) > maxStubs || img.stubBytes > maxStubBytes {
+			return errTooManySites
 		}
 	}
-	if from >= to { // the file has no table of sections
-		return 0, data.Size
-	}
-	return from, to
+	img.stretches = nil
+	img.mapStubs()
+	return nil
 }
 
-type finding struct {
-	offset int
-	name   string
-}
-
-// sweep decodes code from start to end, and returns the instructions of interest.
-//
-// Hand-written assembly keeps tables among its code, which must not be rewritten.
-// About one random byte in eight starts no instruction, so a finding that has such
-// bytes close by on both sides is taken to be in a table.
-func sweep(code []byte) (found []finding) {
-	const near = 128
-	lastData, settled := -near, 0
-	for at := 0; at < len(code) && len(found) < maxFindings; {
-		d := decodeAt(code, at)
-		if d.length == 0 {
-			kept := slices.DeleteFunc(found[settled:], func(f finding) bool { return f.offset-lastData < near && at-f.offset < near })
-			settled += len(kept)
-			found, lastData = found[:settled], at
-			at++
-			continue
+func (img *Image) apply(index int, i instruction) {
+	s := &img.sites[index]
+	write := func(a *assembler) {
+		if s.inexact {
+			a.absolute("\xc7", 0, ReplacedAddr).word(uint32(index + 1)) // movl $number, replaced
 		}
-		if name := nameOf(d, code[at:]); name != "" {
-			found = append(found, finding{at, name})
-		}
-		at += d.length
+		s.stub(a, i)
+		a.emit(jump).relative(i.end(), 0)
 	}
-	return found
+	if s.remedy == clockCall {
+		i.length += len(syscall)
+	}
+	switch {
+	case s.substitute != "":
+		copy(i.code, s.substitute)
+	case img.Experiment == LeastRewriting:
+	case s.stub == nil:
+		i.code[0] = hlt
+	case !img.divert(i, write):
+		if stub := img.placeNear(i.addr, write); stub != nil {
+			s.detour = stub.addr
+		}
+		i.code[0] = hlt
+	}
 }
 
-// x87Functions are computed differently by Intel and AMD. They follow the opcode D9.
-var x87Functions = [256]string{
-	0xf0: "f2xm1", 0xf1: "fyl2x", 0xf2: "fptan", 0xf3: "fpatan", 0xf9: "fyl2xp1", 0xfb: "fsincos", 0xfe: "fsin", 0xff: "fcos",
+// Fault says what follows when the instruction at addr has faulted. If pinning made it fault,
+// either the program goes on at a detour, or it has failed for the reason given.
+func (img *Image) Fault(addr uint64) (detour uint64, reason string) {
+	n := sort.Search(len(img.sites), func(n int) bool { return img.sites[n].addr >= addr })
+	if n == len(img.sites) || img.sites[n].addr != addr {
+		return 0, ""
+	}
+	s := img.sites[n]
+	if s.detour != 0 {
+		return s.detour, ""
+	}
+	return 0, fmt.Sprintf("it ran %s at %s, which would not give the same result on every machine: %s",
+		s.name, img.Locate(addr), cmp.Or(s.cure, "link it with -pie, so that there is room for a replacement"))
 }
 
-// nameOf names an instruction whose result does not follow from the program's state alone.
-func nameOf(d decoded, code []byte) string {
+// Replaced describes the last instruction that ran with another result than the processor
+// might have given. Its argument is the number at [ReplacedAddr].
+func (img *Image) Replaced(number uint32) (name, place string, ok bool) {
+	if uint64(number-1) >= uint64(len(img.sites)) {
+		return "", "", false
+	}
+	return img.sites[number-1].name, img.Locate(img.sites[number-1].addr), true
+}
+
+const syscall = "\x0f\x05"
+
+var (
+	cpuid  = &remedy{name: "cpuid", substitute: PinnedCPUID}
+	xgetbv = &remedy{name: "xgetbv", substitute: PinnedXGETBV}
+
+	clockCall = &remedy{name: "a call of a clock", stub: func(a *assembler, i instruction) {
+		a.readClock(ClockCalls[uint64(binary.LittleEndian.Uint32(i.code[1:]))])
+	}}
+	rcpps       = &remedy{name: "rcpps", stub: (*assembler).reciprocal, inexact: true}
+	rsqrtps     = &remedy{name: "rsqrtps", stub: (*assembler).reciprocal, inexact: true}
+	x87Function = &remedy{name: "a function of the x87, such as fyl2x", inexact: true, stub: func(a *assembler, i instruction) {
+		a.emit(x87.Code(i.modRM, scratchAddr))
+	}}
+	floatState = &remedy{name: "fnstenv or xsave", stub: (*assembler).storeFloatState}
+
+	avx512    = &remedy{name: "an instruction of AVX-512", cure: buildForV3}
+	extension = &remedy{name: "an instruction that x86-64-v3 does not have", cure: buildForV3}
+	rdrand    = &remedy{name: "rdrand, rdseed or rdpid", cure: "pass it a seed as an argument or in a file"}
+	system    = &remedy{name: "an instruction that deals with the host's system", cure: "use the C library in its place"}
+)
+
+const buildForV3 = "build it with -march=x86-64-v3 in place of -march=native"
+
+// remedyFor returns nil for an instruction whose result follows from the program's state alone.
+func remedyFor(d decoded, code []byte) *remedy {
 	switch {
 	case d.evex:
-		return "AVX-512"
+		return avx512
 	case d.table == 0:
-		return nameOfOneByte(d, code)
-	case d.table != 1:
-	case d.opcode == 0x52:
-		return "rsqrtps or rsqrtss"
-	case d.opcode == 0x53:
-		return "rcpps or rcpss"
-	case d.vex:
-	case d.opcode == 0xa2 && d.length == 2:
-		return "cpuid"
-	case d.opcode == 0x01 && d.modRM == 0xd0 && d.length == 3:
-		return "xgetbv"
-	case d.opcode == 0xc7 && d.reg() >= 6 && !d.onMemory():
-		return "rdrand, rdseed or rdpid"
-	case d.onMemory() && (d.opcode == 0xae && (d.reg() == 0 || d.reg() == 4 || d.reg() == 6) || d.opcode == 0xc7 && d.reg() == 4):
-		return "fxsave or xsave"
-	case d.opcode <= 0x03 && !(d.opcode == 0x01 && d.modRM == 0xf9): // but for rdtscp, which faults
-		return "a system instruction"
+		return remedyInOneByte(d, code)
+	case d.table == 1 && d.opcode == 0x52:
+		return rsqrtps
+	case d.table == 1 && d.opcode == 0x53:
+		return rcpps
+	case d.table == 1 && !d.vex:
+		return remedyAfter0F(d, code)
+	case isExtension(d, code):
+		return extension
 	}
-	return ""
+	return nil
 }
 
-func nameOfOneByte(d decoded, code []byte) string {
-	switch {
-	case code[0] == 0xb8 && len(code) >= 7 && code[5] == 0x0f && code[6] == 0x05: // mov $number, %eax; syscall
-		if _, ok := ClockCalls[uint64(binary.LittleEndian.Uint32(code[1:]))]; ok {
-			return "clock"
+func remedyInOneByte(d decoded, code []byte) *remedy {
+	switch d.opcode {
+	case 0xb8: // mov $number, %eax; syscall
+		if d.length == 5 && string(code[5:min(7, len(code))]) == syscall && ClockCalls[uint64(binary.LittleEndian.Uint32(code[1:]))].Bytes > 0 {
+			return clockCall
 		}
-	case (d.opcode == 0xd9 || d.opcode == 0xdd) && d.reg() == 6 && d.onMemory():
-		return "fnstenv or fnsave"
-	case d.opcode == 0xd9:
-		return x87Functions[d.modRM]
-	case d.opcode == 0xc7 && d.modRM == 0xf8:
-		return "xbegin"
-	}
-	return ""
-}
-
-// inlineClock makes a call to a clock jump to a stub that gives the same answer as
-// the jail would. Models time every routine, and a system call costs a stop.
-func inlineClock(code []byte, addr uint64, stubs *Segment) {
-	const stubBytes, callBytes = 27, 7
-	stubAddr := stubs.Addr + uint64(len(stubs.Data))
-	if len(stubs.Data)+stubBytes > PageBytes || addr-stubAddr > maxJump {
-		return // it stays a system call
-	}
-	call := ClockCalls[uint64(binary.LittleEndian.Uint32(code[1:]))]
-	pointer := 7 - call.Argument // %rdi or %rsi
-	stubs.Data = append(stubs.Data,
-		0x31, 0xc0, // xor %eax, %eax
-		0x48, 0x85, 0xc0|pointer<<3|pointer, // test pointer, pointer
-		0x74, 15, // jz done
-		0xb9, call.Bytes, 0, 0, 0, // mov $bytes, %ecx
-		0x48, 0x89, 0x44, 0x08|pointer, 0xf8, // again: mov %rax, -8(pointer,%rcx)
-		0x83, 0xe9, 8, // sub $8, %ecx
-		0x75, 0xf6, // jnz again
-		0xe9, // done: jmp back
-	)
-	stubs.Data = appendRelative(stubs.Data, stubs.Addr, addr+callBytes)
-	copy(code, appendRelative([]byte{0xe9}, addr, stubAddr))
-}
-
-const hlt = 0xf4
-
-// Strict returns the same image, except that every unpinned instruction faults. A
-// step that runs to its end in that image gives the same state on every machine.
-func (img *Image) Strict() *Image {
-	strict := *img
-	strict.IsStrict, strict.Code = true, slices.Clone(img.Code)
-	for i, s := range strict.Code {
-		if s.Executable {
-			strict.Code[i].Data = bytes.Clone(s.Data)
+	case 0xd9, 0xdd:
+		if d.reg() == 6 && d.onMemory() {
+			return ifPlain(floatState, d, 1)
+		}
+		if d.opcode == 0xd9 && x87.IsFunction(d.modRM) {
+			return x87Function
+		}
+	case 0xc6, 0xc7:
+		if d.modRM == 0xf8 { // xabort, xbegin
+			return extension
+		}
+	case 0x8f:
+		if d.reg() != 0 { // AMD's XOP
+			return extension
+		}
+	case 0xcd:
+		if code[d.length-1] == 0x80 { // a system call of 32-bit Linux
+			return system
 		}
 	}
-	for _, instruction := range img.Unpinned {
-		strict.Constant(instruction.Addr)[0] = hlt
-	}
-	return &strict
+	return nil
 }
 
-// Forbidden names the instruction at addr, if this is a strict image that faults on it.
-func (img *Image) Forbidden(addr uint64) string {
-	i := slices.IndexFunc(img.Unpinned, func(u Instruction) bool { return u.Addr == addr })
-	switch {
-	case img.IsStrict && bytes.HasPrefix(img.Constant(addr), []byte("\x0f\xa2")):
-		return "a cpuid that looks like data"
-	case !img.IsStrict || i < 0:
-		return ""
+// ifPlain refuses an instruction with a prefix other than REX, which its stub would not heed.
+func ifPlain(r *remedy, d decoded, opcodeBytes int) *remedy {
+	if d.modRMAt == opcodeBytes || d.modRMAt == opcodeBytes+1 && d.rex != 0 {
+		return r
 	}
-	return img.Unpinned[i].Name
+	return extension
+}
+
+func remedyAfter0F(d decoded, code []byte) *remedy {
+	const rdtscp = 0xf9 // which the kernel makes fault
+	switch d.opcode {
+	case 0xa2:
+		if d.length == len(PinnedCPUID) {
+			return cpuid
+		}
+		return system
+	case 0x00, 0x01, 0x02, 0x03:
+		if string(code[:d.length]) == "\x0f\x01\xd0" {
+			return xgetbv
+		} else if d.opcode != 0x01 || d.modRM != rdtscp {
+			return system
+		}
+	case 0xae:
+		if d.onMemory() && d.reg()%2 == 0 && d.reg() != 2 { // fxsave, xsave, xsaveopt
+			return ifPlain(floatState, d, 2)
+		} else if code[0] == 0xf3 || code[0] == 0xf2 || code[0] == 0x66 { // rdfsbase, clflushopt, umwait and others
+			return extension
+		}
+	case 0xc7:
+		if !d.onMemory() {
+			return rdrand
+		} else if d.reg() != 1 { // xsavec and others
+			return extension
+		}
+	case 0x0e, 0x0f, 0x78, 0x79: // AMD's 3DNow! and SSE4a
+		return extension
+	case 0x2b:
+		if code[0] == 0xf2 || code[0] == 0xf3 { // SSE4a
+			return extension
+		}
+	}
+	return nil
+}
+
+// extensions are the opcodes that came after x86-64-v3, as pairs of first and last, for each
+// table. AES and pclmulqdq are not among them: the golden trace shows that a machine has those.
+var legacyExtensions, vexExtensions = [4]string{
+	2: "\x80\xda\xf2\xff", // SHA, GFNI, ADX, movdiri
+	3: "\xcc\xcf\xf0\xff", // SHA, GFNI
+}, [4]string{
+	1: "\x41\x4b\x90\x99",                                 // AVX-512's masks
+	2: "\x48\x57\x5b\x72\xb0\xb5\xc0\xda\xe0\xef",         // AMX, VNNI, IFMA, GFNI, SM3, cmpccxadd
+	3: "\x30\x33\x48\x49\x5c\x5f\x68\x7f\xc0\xde\xe0\xef", // masks, FMA4, GFNI
+}
+
+func isExtension(d decoded, code []byte) bool {
+	ranges := legacyExtensions[d.table]
+	if d.vex {
+		ranges = vexExtensions[d.table]
+		isAES := d.table == 2 && d.opcode&0xfc == 0xdc || d.table == 3 && d.opcode == 0x44
+		if isAES && code[d.modRMAt-2]&4 != 0 { // on a whole ymm register
+			return true
+		}
+	}
+	for ; ranges != ""; ranges = ranges[2:] {
+		if ranges[0] <= d.opcode && d.opcode <= ranges[1] {
+			return true
+		}
+	}
+	return false
 }

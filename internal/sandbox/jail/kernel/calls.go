@@ -1,20 +1,41 @@
 package kernel
 
 import (
-	"encoding/binary"
+	"cmp"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-const (
-	process, user = 2, 1000
+// A call is answered as Linux would answer it, or is harmless, or fails the program by name.
+// It is never refused with an error number that Linux might not give. Libraries take such a
+// refusal in silence and go another way: glibc's qsort changed its order of ties when sysinfo failed.
 
-	// workingDirectory is AT_FDCWD, where a call takes a directory's descriptor.
-	workingDirectory = 1<<32 - 100
-)
+// harmless are the calls that get a fixed answer, each with the reason why no result can depend on that.
+var harmless = map[string]error{
+	// Nothing that is written can be lost.
+	"fsync": nil, "fdatasync": nil, "sync": nil, "syncfs": nil, "sync_file_range": nil, "msync": nil,
+	// There is no other process or thread.
+	"flock": nil, "set_robust_list": nil, "sched_yield": nil, "membarrier": nil,
+	// They affect only speed.
+	"fadvise64": nil, "readahead": nil, "mlock": nil, "munlock": nil, "mlockall": nil, "munlockall": nil, "sched_setaffinity": nil, "setpriority": nil,
+	// Only a program that would have crashed can tell.
+	"mprotect": nil,
+	// The job's own limits hold, and a program that passes one fails.
+	"setrlimit": nil,
+	// Files have no modes, owners or times here, and outputs get none.
+	"fchmod": nil, "fchown": nil, "utime": nil, "utimes": nil, "utimensat": nil,
+	// Older kernels lack them, and glibc and libstdc++ then get the same result by other calls.
+	"rseq": notImplemented, "statx": notImplemented, "sendfile": notImplemented, "copy_file_range": notImplemented,
+	// This is the answer of a kernel without NUMA.
+	"get_mempolicy": notImplemented, "set_mempolicy": notImplemented, "mbind": notImplemented,
+	// Some file systems lack it, and glibc then writes zeros.
+	"fallocate": notSupported,
+}
+
+// workingDirectory is AT_FDCWD, where a call takes a directory's descriptor.
+const workingDirectory = 1<<32 - 100
 
 type arguments [6]uint64
 
@@ -22,196 +43,178 @@ func failure(format string, args ...any) error {
 	return &jail.Failure{Reason: fmt.Sprintf(format, args...)}
 }
 
-// answer is the list of all the calls that there are.
+// unanswered fails a program that has made a call, or one form of a call, that we do not have.
+func unanswered(format string, args ...any) error {
+	return failure("it made the system call %s, which the jail does not answer", fmt.Sprintf(format, args...))
+}
+
 func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
-	switch r.Orig_rax {
+	call := nameOf(r.Orig_rax)
+	switch call {
 	// Memory.
-	case sysBrk:
+	case "brk":
 		return k.brk(a[0]), nil
-	case sysMmap:
+	case "mmap":
 		return k.mmap(a[0], a[1], a[2], a[3], a[4], a[5])
-	case sysMunmap:
+	case "mremap":
+		return k.mremap(a[0], a[1], a[2], a[3])
+	case "munmap":
 		return 0, k.munmap(a[0], a[1])
-	case sysMadvise:
-		k.madvise(a[0], a[1], a[2])
-		return 0, nil
+	case "madvise":
+		return 0, k.madvise(a[0], a[1], a[2])
 
 	// Open files.
-	case sysRead, sysWrite, sysPread, sysPwrite, sysReadv, sysWritev, sysLseek, sysFtruncate, sysFstat, sysGetdents,
-		sysClose, sysDup, sysDup2, sysDup3, sysFcntl, sysIoctl, sysFsync, sysFdatasync, sysFlock, sysFchmod, sysFadvise:
-		return k.onDescriptor(r.Orig_rax, a)
+	case "read", "write", "pread64", "pwrite64", "readv", "writev", "preadv", "pwritev", "lseek", "ftruncate", "fstat", "fstatfs",
+		"getdents64", "fchdir", "close", "dup", "dup2", "dup3", "fcntl", "ioctl":
+		return k.onDescriptor(call, a)
+	case "poll":
+		return k.poll(a[0], a[1], int32(a[2]))
 
 	// Names.
-	case sysOpen:
+	case "open":
 		return k.open(workingDirectory, a[0], a[1])
-	case sysCreat:
+	case "creat":
 		return k.open(workingDirectory, a[0], create|writeOnly|truncate)
-	case sysOpenat:
+	case "openat":
 		return k.open(a[0], a[1], a[2])
-	case sysStat, sysLstat:
+	case "stat", "lstat":
 		return 0, k.stat(workingDirectory, a[0], a[1])
-	case sysFstatat:
+	case "newfstatat":
 		return 0, k.stat(a[0], a[1], a[2])
-	case sysAccess, sysChmod:
-		return 0, k.access(workingDirectory, a[0])
-	case sysFaccessat, sysFaccessat2:
-		return 0, k.access(a[0], a[1])
-	case sysReadlink:
+	case "statfs":
 		if err := k.access(workingDirectory, a[0]); err != nil {
 			return 0, err
 		}
-		return 0, invalid // there are no links
-	case sysMkdir:
+		return 0, k.put(a[1], fileSystem)
+	case "access", "chmod", "chown": // as for fchmod, there is nothing to change
+		return 0, k.access(workingDirectory, a[0])
+	case "faccessat", "faccessat2", "fchmodat", "fchownat":
+		return 0, k.access(a[0], a[1])
+	case "readlink":
+		return k.readlink(workingDirectory, a[0], a[1], a[2])
+	case "readlinkat":
+		return k.readlink(a[0], a[1], a[2], a[3])
+	case "mkdir":
 		return 0, k.mkdir(workingDirectory, a[0])
-	case sysMkdirat:
+	case "mkdirat":
 		return 0, k.mkdir(a[0], a[1])
-	case sysUnlink, sysRmdir:
-		return 0, k.remove(workingDirectory, a[0], r.Orig_rax == sysRmdir)
-	case sysUnlinkat:
+	case "unlink", "rmdir":
+		return 0, k.remove(workingDirectory, a[0], call == "rmdir")
+	case "unlinkat":
 		return 0, k.remove(a[0], a[1], uint32(a[2]) != 0)
-	case sysRename:
+	case "rename":
 		return 0, k.rename(workingDirectory, a[0], workingDirectory, a[1])
-	case sysRenameat:
+	case "renameat":
 		return 0, k.rename(a[0], a[1], a[2], a[3])
-	case sysTruncate:
+	case "truncate":
 		return 0, k.truncate(a[0], a[1])
-	case sysChdir:
-		return 0, k.chdir(a[0])
-	case sysGetcwd:
+	case "chdir":
+		f, err := k.lookUp(workingDirectory, a[0])
+		if err != nil {
+			return 0, err
+		}
+		return 0, k.chdir(f)
+	case "getcwd":
 		if uint64(len(k.Directory)) >= a[1] {
 			return 0, outOfRange
 		}
 		return uint64(len(k.Directory)) + 1, k.put(a[0], []byte(string(k.Directory)+"\x00"))
 
 	// The one process.
-	case sysExit, sysExitGroup:
+	case "exit", "exit_group":
 		return 0, &Exit{uint8(a[0])}
-	case sysClone, sysClone3, sysFork, sysVfork, sysExecve, sysExecveat:
-		return 0, k.secondProcess(r.Orig_rax, a[0])
-	case sysKill, sysTkill:
-		return 0, signalled(a[1])
-	case sysTgkill:
-		return 0, signalled(a[2])
-	case sysFutex:
+	case "clone", "clone3", "fork", "vfork", "execve", "execveat":
+		return 0, k.secondProcess(call, a[0])
+	case "wait4", "waitid":
+		return 0, noChild
+	case "futex":
 		return 0, k.futex(a[0], a[1], uint32(a[2]), a[3])
-	case sysPause, sysSigsuspend:
-		return 0, failure("it waits for a signal, which would never come")
-	case sysArchPrctl:
-		const setFS = 0x1002
-		if a[0] != setFS || a[1] > k.image.Stack.End() {
-			return 0, invalid
-		}
-		r.Fs_base = a[1]
-		return 0, nil
-	case sysGetpid, sysGettid, sysSetTidAddress:
+	case "arch_prctl":
+		return 0, k.setThreadPointer(r, a[0], a[1])
+	case "prctl":
+		return k.prctl(uint32(a[0]), a[1])
+	case "getpid", "gettid", "set_tid_address", "getpgrp", "getpgid", "getsid":
 		return process, nil
-	case sysGetppid:
+	case "getppid":
 		return 1, nil
-	case sysGetuid, sysGetgid, sysGeteuid, sysGetegid:
+	case "getuid", "getgid", "geteuid", "getegid":
 		return user, nil
-	case sysUmask:
-		return 0o22, nil
-	case sysGetrlimit:
+	case "getgroups", "sched_getscheduler", "sched_get_priority_min", "sched_get_priority_max":
+		return 0, nil
+	case "getpriority":
+		const usualNiceness = 20
+		return usualNiceness, nil
+	case "umask":
+		old := k.Umask
+		k.Umask = a[0] & 0o777
+		return old, nil
+	case "getrlimit":
 		return 0, k.limit(a[0], a[1])
-	case sysPrlimit:
+	case "prlimit64": // as for setrlimit, a new limit is ignored
 		return 0, k.limit(a[1], a[3])
 
-	// The machine.
-	case sysUname:
-		var name [6][65]byte
-		for i, s := range []string{"Linux", "twinstep", "6.1.0", "1", "x86_64"} {
-			copy(name[i][:], s)
-		}
-		return 0, k.put(a[0], name)
-	case sysSchedGetaffinity:
-		return 8, k.put(a[2], uint64(1))
-	case sysGetrandom:
-		view, err := k.writable(a[0], a[1])
-		return k.random(view), err
-	case sysClockGetres:
-		if a[1] == 0 {
+	// Signals.
+	case "rt_sigaction":
+		return 0, k.sigaction(uint32(a[0]), a[1], a[2])
+	case "rt_sigprocmask":
+		return 0, k.sigprocmask(uint32(a[0]), a[1], a[2])
+	case "sigaltstack":
+		const disabled = 2 // no handler ever runs, so it needs no stack
+		return 0, k.putIfAsked(a[1], [3]uint64{1: disabled})
+	case "kill", "tkill":
+		return 0, k.raise(a[0], uint32(a[1]))
+	case "tgkill":
+		return 0, k.raise(a[1], uint32(a[2]))
+	case "pause", "rt_sigsuspend":
+		return 0, failure("it waits for a signal, which would never come")
+	case "alarm": // a timer may only be cancelled
+		if uint32(a[0]) == 0 {
 			return 0, nil
 		}
-		return 0, k.put(a[1], [2]uint64{0, 1})
+	case "setitimer":
+		if timer := [4]uint64{}; k.get(a[1], &timer) == nil && timer == [4]uint64{} {
+			return 0, k.putIfAsked(a[2], timer)
+		}
 
-	// No signal is ever delivered, so no handler or mask is kept.
-	case sysSigaction:
-		return 0, k.putZeros(a[2], 32)
-	case sysSigprocmask:
-		return 0, k.putZeros(a[2], 8)
-	case sysSigaltstack:
-		return 0, k.putZeros(a[1], 24)
-	case sysMprotect, sysSetRobustList, sysSetrlimit, sysSchedYield, sysNanosleep, sysClockNanosleep, sysAlarm, sysSetitimer:
-		return 0, nil
-	}
-	if clock, ok := image.ClockCalls[r.Orig_rax]; ok {
-		return 0, k.putZeros(a[clock.Argument], uint64(clock.Bytes))
-	}
-	return 0, notImplemented
-}
+	// Time.
+	case "clock_gettime", "gettimeofday", "time", "times", "getrusage":
+		return k.readClock(image.ClockCalls[r.Orig_rax], a)
+	case "clock_getres":
+		return 0, k.putIfAsked(a[1], timespec{Nanoseconds: 1})
+	case "nanosleep":
+		return 0, k.sleep(a[0])
+	case "clock_nanosleep":
+		if uint32(a[1]) != 0 {
+			return 0, k.sleepUntil(a[0], a[2])
+		}
+		return 0, k.sleep(a[2])
+	case "pselect6":
+		if uint32(a[0]) == 0 && a[4] != 0 { // with no descriptors
+			return 0, k.sleep(a[4])
+		}
 
-// secondProcess ends the program. An error number would often be ignored, or end in
-// a message that hides the cause.
-func (k *Kernel) secondProcess(number, flags uint64) error {
-	const thread = 0x1_0000
-	if view, err := k.readable(flags, 8); err == nil && number == sysClone3 {
-		flags = binary.LittleEndian.Uint64(view)
+	// The machine.
+	case "uname":
+		return 0, k.put(a[0], k.systemName())
+	case "sysinfo":
+		return 0, k.put(a[0], k.sysinfo())
+	case "sched_getaffinity":
+		return 8, k.put(a[2], uint64(1))
+	case "getcpu":
+		return 0, cmp.Or(k.putIfAsked(a[0], uint32(0)), k.putIfAsked(a[1], uint32(0)))
+	case "getrandom":
+		return k.getrandom(a[0], a[1], uint32(a[2]))
+	case "getpeername", "getsockname", "getsockopt":
+		return 0, notSocket
+	case "socket":
+		// glibc asks a local cache for names of users, and reads the files itself if there is none.
+		if local := uint32(1); uint32(a[0]) == local {
+			return 0, noSuchFamily
+		}
+		return 0, failure("it made the system call socket, and a program has no network: give it its data as files")
 	}
-	if (number == sysClone || number == sysClone3) && flags&thread != 0 {
-		return failure("it started a thread, and a program may have only one: build it without threads or MPI")
+	if answer, ok := harmless[call]; ok {
+		return 0, answer
 	}
-	return failure("it started another process, which a program may not: it may call no system(), fork() or MPI launcher")
-}
-
-func signalled(signal uint64) error {
-	const abort = 6
-	switch uint32(signal) {
-	case 0:
-		return nil
-	case abort:
-		return failure("it aborted")
-	}
-	return failure("it raised signal %d", uint32(signal))
-}
-
-func (k *Kernel) futex(addr, operation uint64, expected uint32, timeout uint64) error {
-	const operations, wait, waitForBits = 0x7f, 0, 9
-	if operation &= operations; operation != wait && operation != waitForBits {
-		return nil // there is nobody to wake
-	}
-	word, err := k.readable(addr, 4)
-	switch {
-	case err != nil:
-		return err
-	case binary.LittleEndian.Uint32(word) != expected:
-		return tryAgain
-	case timeout != 0:
-		return timedOut
-	}
-	return failure("it waits for a lock that nothing can release")
-}
-
-func (k *Kernel) limit(resource, to uint64) error {
-	const stack, descriptors = 3, 7
-	limit := ^uint64(0)
-	switch uint32(resource) {
-	case stack:
-		limit = k.image.Stack.Size
-	case descriptors:
-		limit = maxDescriptors
-	}
-	if to == 0 {
-		return nil
-	}
-	return k.put(to, [2]uint64{limit, limit})
-}
-
-// random gives bytes that look random, and are the same in every run.
-func (k *Kernel) random(to []byte) uint64 {
-	const maxBytes = 1 << 20 // a caller must expect a short read
-	var seed [32]byte
-	binary.LittleEndian.PutUint64(seed[:], k.RandomCalls)
-	k.RandomCalls++
-	n, _ := rand.NewChaCha8(seed).Read(to[:min(len(to), maxBytes)])
-	return uint64(n)
+	return 0, unanswered("%s", call)
 }

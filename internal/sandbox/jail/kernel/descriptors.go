@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"encoding/binary"
 	"path"
 	"slices"
@@ -25,8 +26,10 @@ const (
 	regular   kind = iota // its name is the folder's
 	directory             // its name is an absolute path
 	library               // its name is the image's
+	system                // its name is an absolute path, in /proc or /sys
 	standardInput
 	null
+	zeroDevice
 	randomDevice
 )
 
@@ -36,11 +39,13 @@ type openFile struct {
 	Name   []byte // not a string, which JSON would change unless it is UTF-8
 	Flags  uint64
 	Offset uint64
+	// Listed is the last name that a directory has given. Counting entries would skip some, if others were removed meanwhile.
+	Listed []byte `json:",omitempty"`
 }
 
 func (k *Kernel) soundFiles(t *tables) bool {
 	sound := func(f *openFile) bool {
-		return f.Kind <= randomDevice && len(f.Name) <= maxPathBytes && f.Offset <= maxOffset &&
+		return f.Kind <= randomDevice && max(len(f.Name), len(f.Listed)) <= maxPathBytes && f.Offset <= maxOffset &&
 			(f.Kind != library || k.image.Libraries[string(f.Name)] != nil) && (f.Kind != regular || k.Files != nil)
 	}
 	return len(t.Descriptors) <= maxDescriptors && len(t.Open) <= maxDescriptors && len(t.Directory) <= maxPathBytes &&
@@ -54,10 +59,7 @@ func (k *Kernel) createOutputs() error {
 		return nil
 	}
 	k.HasOutputs = true
-	if err := k.Files.Create(stdoutName); err != nil {
-		return err
-	}
-	return k.Files.Create(stderrName)
+	return cmp.Or(k.Files.Create(stdoutName), k.Files.Create(stderrName), k.Files.Mkdir(scratchDirectory))
 }
 
 func (k *Kernel) file(descriptor uint64) (*openFile, error) {
@@ -103,44 +105,62 @@ func (k *Kernel) assign(descriptor uint32, f *openFile) error {
 	return nil
 }
 
-func (k *Kernel) onDescriptor(number uint64, a arguments) (uint64, error) {
+func (k *Kernel) onDescriptor(call string, a arguments) (uint64, error) {
 	f, err := k.file(a[0])
 	if err != nil {
 		return 0, err
 	}
-	switch number {
-	case sysRead, sysWrite:
-		return k.transfer(f, number == sysWrite, a[1], a[2], &f.Offset)
-	case sysPread, sysPwrite:
-		return k.transfer(f, number == sysPwrite, a[1], a[2], &a[3])
-	case sysReadv, sysWritev:
-		return k.transferEach(f, number == sysWritev, a[1], a[2])
-	case sysLseek:
+	switch call {
+	case "read", "write":
+		return k.transfer(f, call == "write", a[1], a[2], &f.Offset)
+	case "pread64", "pwrite64":
+		return k.transfer(f, call == "pwrite64", a[1], a[2], &a[3])
+	case "readv", "writev":
+		return k.transferEach(f, call == "writev", a[1], a[2], &f.Offset)
+	case "preadv", "pwritev":
+		return k.transferEach(f, call == "pwritev", a[1], a[2], &a[3])
+	case "lseek":
 		return k.seek(f, a[1], uint32(a[2]))
-	case sysFtruncate:
-		if f.Kind != regular || f.Flags&accessModes == readOnly || a[1] > maxOffset {
+	case "ftruncate":
+		if f.Kind != regular || f.Flags&accessModes == readOnly {
 			return 0, invalid
 		}
-		return 0, k.Files.Truncate(string(f.Name), a[1])
-	case sysFstat:
+		return 0, k.resize(string(f.Name), a[1])
+	case "fstat":
 		return 0, k.describe(f, a[1])
-	case sysGetdents:
+	case "fstatfs":
+		return 0, k.put(a[1], fileSystem)
+	case "fchdir":
+		return 0, k.chdir(f)
+	case "getdents64":
 		return k.list(f, a[1], uint64(uint32(a[2])))
-	case sysClose:
+	case "close":
 		return 0, k.assign(uint32(a[0]), nil)
-	case sysDup:
+	case "dup":
 		return k.addDescriptor(f, 0)
-	case sysDup2, sysDup3:
+	case "dup2", "dup3":
 		if uint32(a[1]) >= maxDescriptors {
 			return 0, badDescriptor
 		}
 		return uint64(uint32(a[1])), k.assign(uint32(a[1]), f)
-	case sysFcntl:
+	case "fcntl":
 		return k.control(f, uint32(a[1]), a[2])
-	case sysIoctl:
-		return 0, notTerminal
 	}
-	return 0, nil // syncing, locking, modes and advice change nothing here
+	return 0, k.ioctl(f, uint32(a[1]), a[2])
+}
+
+func (k *Kernel) ioctl(f *openFile, request uint32, argument uint64) error {
+	const forTerminals, bytesLeft, keepOnExec, closeOnExec = 'T', 0x541b, 0x5450, 0x5451
+	switch {
+	case request == bytesLeft: // libstdc++'s in_avail and readsome
+		size, err := k.size(f)
+		return cmp.Or(err, k.put(argument, uint32(size-min(f.Offset, size))))
+	case request == keepOnExec || request == closeOnExec:
+		return nil
+	case byte(request>>8) == forTerminals:
+		return notTerminal
+	}
+	return unanswered("ioctl(%#x)", request)
 }
 
 func (k *Kernel) addDescriptor(f *openFile, from uint32) (uint64, error) {
@@ -152,7 +172,8 @@ func (k *Kernel) addDescriptor(f *openFile, from uint32) (uint64, error) {
 }
 
 func (k *Kernel) control(f *openFile, command uint32, argument uint64) (uint64, error) {
-	const duplicate, getFlags, setFlags, getLock, duplicateCloseOnExec = 0, 3, 4, 5, 1030
+	const duplicate, getCloseOnExec, setCloseOnExec, getFlags, setFlags, duplicateCloseOnExec = 0, 1, 2, 3, 4, 1030
+	const getLock, lock, waitForLock, getOwnLock, ownLock, waitForOwnLock = 5, 6, 7, 36, 37, 38
 	switch command {
 	case duplicate, duplicateCloseOnExec:
 		return k.addDescriptor(f, uint32(argument))
@@ -160,9 +181,12 @@ func (k *Kernel) control(f *openFile, command uint32, argument uint64) (uint64, 
 		return f.Flags, nil
 	case setFlags:
 		f.Flags = f.Flags&accessModes | argument&appendOnly
-	case getLock:
+	case getLock, getOwnLock:
 		const unlocked uint16 = 2
 		return 0, k.put(argument, unlocked)
+	case lock, waitForLock, ownLock, waitForOwnLock, getCloseOnExec, setCloseOnExec: // there is no other process, and no exec
+	default:
+		return 0, unanswered("fcntl(%d)", command)
 	}
 	return 0, nil
 }
@@ -192,7 +216,7 @@ func (k *Kernel) transfer(f *openFile, write bool, addr, n uint64, offset *uint6
 	return done, err
 }
 
-func (k *Kernel) transferEach(f *openFile, write bool, vector, count uint64) (total uint64, err error) {
+func (k *Kernel) transferEach(f *openFile, write bool, vector, count uint64, offset *uint64) (total uint64, err error) {
 	// One call may move only so much, so that the limit on a step's time is soon checked again.
 	const maxCount, pieceBytes, enoughBytes = 1024, 16, 1 << 30
 	if count > maxCount {
@@ -201,7 +225,7 @@ func (k *Kernel) transferEach(f *openFile, write bool, vector, count uint64) (to
 	pieces, err := k.readable(vector, count*pieceBytes)
 	for piece := range slices.Chunk(slices.Clone(pieces), pieceBytes) {
 		wanted := binary.LittleEndian.Uint64(piece[8:])
-		done, err := k.transfer(f, write, binary.LittleEndian.Uint64(piece), wanted, &f.Offset)
+		done, err := k.transfer(f, write, binary.LittleEndian.Uint64(piece), wanted, offset)
 		if total += done; err != nil || done < wanted || total > enoughBytes {
 			return total, err
 		}
@@ -218,9 +242,16 @@ func (k *Kernel) readAt(f *openFile, to []byte, offset uint64) (uint64, error) {
 		return 0, isDirectory
 	case library:
 		return uint64(k.image.Libraries[string(f.Name)].Read(to, offset)), nil
+	case system:
+		text, _ := k.systemFile(string(f.Name))
+		return uint64(copy(to, text[min(offset, uint64(len(text))):])), nil
+	case zeroDevice:
+		clear(to)
+		return uint64(len(to)), nil
 	case standardInput:
 		return uint64(copy(to, k.Stdin[min(offset, uint64(len(k.Stdin))):])), nil
 	case randomDevice:
+		k.AskedForRandomness = true
 		return k.random(to), nil
 	}
 	return 0, nil
@@ -229,12 +260,15 @@ func (k *Kernel) readAt(f *openFile, to []byte, offset uint64) (uint64, error) {
 func (k *Kernel) writeAt(f *openFile, data []byte, offset *uint64) (err error) {
 	switch string(f.Name) {
 	case stdoutName:
-		k.lastOutput = keepEnd(k.lastOutput, data)
+		k.LastOutput = keepEnd(k.LastOutput, data)
 	case stderrName:
-		k.lastError = keepEnd(k.lastError, data)
+		k.LastError = keepEnd(k.LastError, data)
 	}
 	if f.Kind != regular || len(data) == 0 {
 		return nil
+	}
+	if err := k.mayChange(string(f.Name)); err != nil {
+		return err
 	}
 	if f.Flags&appendOnly != 0 {
 		if *offset, err = k.size(f); err != nil {
@@ -275,7 +309,9 @@ func (k *Kernel) seek(f *openFile, offset uint64, whence uint32) (uint64, error)
 	if offset > maxOffset {
 		return 0, invalid
 	}
-	f.Offset = offset
+	if offset != f.Offset {
+		f.Offset, f.Listed = offset, nil
+	}
 	return offset, nil
 }
 
@@ -293,7 +329,7 @@ func (k *Kernel) describe(f *openFile, to uint64) error {
 	switch f.Kind {
 	case directory:
 		s.Mode = directoryMode | 0o755
-	case null, randomDevice:
+	case null, zeroDevice, randomDevice:
 		s.Mode = characterMode | 0o666
 	}
 	return k.put(to, s)
@@ -304,34 +340,53 @@ func inodeOf(name []byte) uint64 { return xxh3.Hash(name)>>1 | 1 }
 
 // list is getdents64. The offset of a directory counts entries.
 func (k *Kernel) list(f *openFile, addr, size uint64) (uint64, error) {
-	if f.Kind != directory {
+	const isDirectory, isRegular = 4, 8
+	dir, inFolder := k.folderName(string(f.Name))
+	switch {
+	case f.Kind != directory:
 		return 0, notDirectory
+	case !inFolder:
+		return 0, unanswered("getdents64 on %.100q", f.Name)
 	}
 	view, err := k.writable(addr, size)
 	if err != nil {
 		return 0, err
 	}
-	names := []string{".", ".."}
-	if name, ok := k.folderName(string(f.Name)); ok && !path.IsAbs(name) {
-		inside, err := k.Files.List(name)
-		if err != nil {
-			return 0, err
-		}
-		names = append(names, inside...)
+	names, err := k.Files.List(dir)
+	if err != nil {
+		return 0, err
+	}
+	if f.Listed != nil {
+		names = slices.DeleteFunc(names, func(name string) bool { return name <= string(f.Listed) })
+	} else {
+		names = append([]string{".", ".."}, names...)
+		names = names[min(f.Offset, uint64(len(names))):]
 	}
 	var entries []byte
-	for ; f.Offset < uint64(len(names)); f.Offset++ {
-		const headerBytes = 19 // an inode, the next offset, a length, and a type that we leave unknown
-		name := names[f.Offset]
+	for _, name := range names {
+		const headerBytes = 19 // an inode, the next offset, a length and a type
 		entry := make([]byte, (headerBytes+len(name)+8)&^7)
 		if len(entries)+len(entry) > len(view) {
 			break
 		}
-		binary.LittleEndian.PutUint64(entry, inodeOf([]byte(name)))
-		binary.LittleEndian.PutUint64(entry[8:], f.Offset+1)
+		inside, err := k.find(path.Join(string(f.Name), name))
+		if err != nil {
+			return 0, err
+		}
+		f.Offset = min(f.Offset+1, maxOffset)
+		binary.LittleEndian.PutUint64(entry, inodeOf(inside.Name))
+		binary.LittleEndian.PutUint64(entry[8:], f.Offset)
 		binary.LittleEndian.PutUint16(entry[16:], uint16(len(entry)))
+		if entry[18] = isRegular; inside.Kind == directory {
+			entry[18] = isDirectory
+		}
 		copy(entry[headerBytes:], name)
-		entries = append(entries, entry...)
+		if entries = append(entries, entry...); name != "." && name != ".." {
+			f.Listed = []byte(name)
+		}
+	}
+	if len(entries) == 0 && len(names) > 0 {
+		return 0, invalid
 	}
 	return uint64(copy(view, entries)), nil
 }

@@ -1,5 +1,5 @@
 // Package kernel answers a jailed program's system calls, as a small Linux would
-// that has one process, one thread, a stopped clock and no network.
+// that has one process, one thread, a clock of its own and no network.
 //
 // It makes no system call of its own. Every answer follows from the program's
 // memory, its job's files and the few tables that [Kernel.Save] returns, so the
@@ -22,7 +22,7 @@ import (
 
 // Memory is the program's writable memory, as a [jail.Process] has it.
 type Memory interface {
-	Memory(addr, n uint64) ([]byte, bool)
+	image.Memory
 	Clear(image.Span)
 }
 
@@ -43,16 +43,22 @@ type Kernel struct {
 	memory Memory
 	tables
 
-	// The ends of what it has printed. They serve only to explain a failure.
-	lastOutput, lastError []byte
 	// MostHeapBytes is the most of its heap that the program has had at once, since it started here.
 	MostHeapBytes uint64
+	// AskedForRandomness says whether it has done so since then.
+	AskedForRandomness bool
+	// Missed are the first absolute paths outside its job's folder at which it has found no file.
+	Missed []string
 }
 
 // The tables are the kernel's part of a state.
 type tables struct {
 	Break  uint64       // the end of the memory that brk has given
 	Mapped []image.Span // by mmap, in order of address, none touching another
+	// Shared names the files that are mapped with MAP_SHARED, by address.
+	Shared map[uint64][]byte
+	// FromFiles are the parts of the heap that mmap has filled from any file.
+	FromFiles []image.Span `json:",omitempty"`
 
 	// Descriptors holds indexes into Open, or closed. Duplicates share an index.
 	Descriptors []int
@@ -60,7 +66,14 @@ type tables struct {
 	Directory   []byte // the working directory
 	HasOutputs  bool   // whether "stdout" and "stderr" have been created
 
+	Umask uint64
+
+	Actions map[uint32]action // by signal
+	Blocked uint64
+
 	Unlinked, RandomCalls uint64 // how many there have been
+	// The ends of what it has printed. They are here so that a restored run explains a failure as the first did.
+	LastOutput, LastError []byte
 }
 
 // An Exit is the end of the program.
@@ -72,7 +85,8 @@ func (e *Exit) Error() string { return fmt.Sprint("it exited with status ", e.St
 func New(img *image.Image, memory Memory, cfg Config) *Kernel {
 	k := &Kernel{Config: cfg, image: img, memory: memory}
 	k.tables = tables{
-		Break: img.Heap.Addr, Directory: []byte(jobDirectory), Descriptors: []int{0, 1, 2},
+		Break: img.Heap.Addr, Directory: []byte(jobDirectory), Descriptors: []int{0, 1, 2}, Umask: 0o22,
+		Shared: map[uint64][]byte{}, Actions: map[uint32]action{},
 		Open: []*openFile{
 			{Kind: standardInput},
 			{Kind: regular, Name: []byte(stdoutName), Flags: writeOnly},
@@ -85,9 +99,13 @@ func New(img *image.Image, memory Memory, cfg Config) *Kernel {
 	return k
 }
 
-var environment = []string{
-	// Binding a function at its first call saves registers in a layout that differs
-	// between processors, and would leave that on the stack.
+// ProgramName is the first argument of every program.
+const ProgramName = "model"
+
+// Environment is that of every program.
+var Environment = []string{
+	// A missing symbol then fails the job at once. Binding a function at its first call would
+	// also write over the stack, where old Fortran keeps variables.
 	"LD_BIND_NOW=1",
 	"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "MKL_NUM_THREADS=1",
 	"GFORTRAN_ERROR_BACKTRACE=0", // it would push the error itself out of the last words
@@ -96,12 +114,12 @@ var environment = []string{
 
 // Boot puts on the stack what Linux would: arguments, environment and auxiliary vector.
 func (k *Kernel) Boot(r *jail.Registers) error {
-	args := append([]string{"model"}, k.Args...)
-	text := "the same 16 byte" + strings.Join(append(args, environment...), "\x00") + "\x00"
+	args := append([]string{ProgramName}, k.Args...)
+	text := "the same 16 byte" + strings.Join(append(args, Environment...), "\x00") + "\x00"
 	textAddr := k.image.Stack.End() - uint64(len(text))
 	const randomBytes = 16
 	words, next := []uint64{uint64(len(args))}, textAddr+randomBytes
-	for _, list := range [][]string{args, environment} {
+	for _, list := range [][]string{args, Environment} {
 		for _, s := range list {
 			words, next = append(words, next), next+uint64(len(s))+1
 		}
@@ -134,7 +152,7 @@ func (k *Kernel) Call(r *jail.Registers) error {
 	}
 	result, err := k.answer(r, arguments{r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9})
 	if refusal, ok := errors.AsType[folder.Error](err); ok {
-		err = errnoOf(refusal)
+		err = answerTo(refusal)
 	}
 	if number, ok := err.(errno); ok {
 		result, err = -uint64(number), nil
@@ -156,20 +174,20 @@ func (k *Kernel) Save() []byte {
 func (k *Kernel) Restore(saved []byte) error {
 	var t tables
 	// A few bytes of JSON make a much larger record, so those are counted first.
-	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*maxMapped+8*maxDescriptors ||
-		json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image.Heap) || !k.soundFiles(&t) {
+	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*maxMapped+16*maxDescriptors ||
+		json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image.Heap) || !k.soundFiles(&t) || t.Actions == nil || len(t.Actions) > maxSignal {
 		return errors.New("the state's tables of memory and files make no sense")
 	}
-	k.tables, k.lastOutput, k.lastError = t, nil, nil
+	k.tables = t
 	return nil
 }
 
 // LastWords returns, as one line, the end of what the program has printed as errors,
 // or else as output.
 func (k *Kernel) LastWords() string {
-	text := k.lastError
+	text := keepEnd(nil, k.LastError)
 	if len(bytes.TrimSpace(text)) == 0 {
-		text = k.lastOutput
+		text = keepEnd(nil, k.LastOutput)
 	}
 	printable := strings.Map(func(r rune) rune {
 		if r < ' ' || r > '~' {
@@ -211,13 +229,20 @@ func (k *Kernel) put(addr uint64, value any) error {
 	return err
 }
 
-// putZeros clears n bytes, unless the program gave no address for them.
-func (k *Kernel) putZeros(addr, n uint64) error {
+// putIfAsked is for a result that the program may decline, by giving no address for it.
+func (k *Kernel) putIfAsked(addr uint64, value any) error {
 	if addr == 0 {
 		return nil
 	}
-	view, err := k.writable(addr, n)
-	clear(view)
+	return k.put(addr, value)
+}
+
+// get reads a value of fixed size from the program's memory.
+func (k *Kernel) get(addr uint64, value any) error {
+	view, err := k.readable(addr, uint64(binary.Size(value)))
+	if err == nil {
+		binary.Decode(view, binary.LittleEndian, value)
+	}
 	return err
 }
 

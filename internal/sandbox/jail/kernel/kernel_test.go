@@ -34,7 +34,8 @@ func (m plainMemory) Clear(s image.Span) {
 }
 
 // The program's data holds these paths, each at a multiple of pathBytes.
-var paths = []string{"a", "b", "d", "d/a", ".", "..", "/tmp/a", "/dev/null", "/dev/urandom", "/dev/stdout", "/lib/libx.so", "stdout", "", "\xff", "/unlinked/1"}
+var paths = []string{"a", "b", "d", "d/a", ".", "..", "/tmp/a", "/dev/null", "/dev/urandom", "/dev/stdout", "/lib/libx.so", "stdout", "", "\xff", "/unlinked/1",
+	"/proc/self/stat", "/proc/kcore", "/sys/kernel/mm", "/proc/self/exe", "/dev/zero", "a\\b"}
 
 const pathBytes = 16
 
@@ -60,10 +61,17 @@ func newKernel(t testing.TB) *Kernel {
 	return New(img, memory, Config{Stdin: []byte("input"), Files: folder.New(chunk.Map{}, nil, 1<<20)})
 }
 
-func call(k *Kernel, number uint64, args ...uint64) (uint64, error) {
+func numberOf(call string) uint64 {
+	if i := slices.Index(laterCalls, call); i >= 0 {
+		return uint64(firstLaterCall + i)
+	}
+	return uint64(slices.Index(earlierCalls, call))
+}
+
+func call(k *Kernel, name string, args ...uint64) (uint64, error) {
 	var a arguments
 	copy(a[:], args)
-	r := jail.Registers{Orig_rax: number, Rdi: a[0], Rsi: a[1], Rdx: a[2], R10: a[3], R8: a[4], R9: a[5]}
+	r := jail.Registers{Orig_rax: numberOf(name), Rdi: a[0], Rsi: a[1], Rdx: a[2], R10: a[3], R8: a[4], R9: a[5]}
 	err := k.Call(&r)
 	return r.Rax, err
 }
@@ -71,7 +79,7 @@ func call(k *Kernel, number uint64, args ...uint64) (uint64, error) {
 func TestMemoryThatIsGivenBackIsClearedAndUsedAgain(t *testing.T) {
 	k := newKernel(t)
 	allocate := func(pages uint64) uint64 {
-		addr, err := call(k, sysMmap, 0, pages*page, 3, 0x22)
+		addr, err := call(k, "mmap", 0, pages*page, 3, 0x22)
 		view, ok := k.memory.Memory(addr, pages*page)
 		if err != nil || !ok || slices.Max(view) != 0 {
 			t.Fatalf("got %#x, %v", addr, err)
@@ -80,18 +88,18 @@ func TestMemoryThatIsGivenBackIsClearedAndUsedAgain(t *testing.T) {
 		return addr
 	}
 	first := allocate(6)
-	call(k, sysMunmap, first+page, 2*page)
+	call(k, "munmap", first+page, 2*page)
 	if view, _ := k.memory.Memory(first+page-1, 2*page+2); bytes.Count(view, []byte{1}) != 2 {
 		t.Error("munmap cleared the wrong bytes")
 	}
 	if large, small := allocate(3), allocate(2); large != first-3*page || small != first+page || len(k.Mapped) != 1 {
 		t.Errorf("they are at %#x and %#x, in %x", large, small, k.Mapped)
 	}
-	if end, _ := call(k, sysBrk, k.Mapped[0].Addr+1); end != k.image.Heap.Addr {
+	if end, _ := call(k, "brk", k.Mapped[0].Addr+1); end != k.image.Heap.Addr {
 		t.Error("brk ran into what mmap has given")
 	}
-	call(k, sysBrk, k.Mapped[0].Addr)
-	if _, err := call(k, sysMmap, 0, page, 3, 0x22); err == nil || !strings.Contains(err.Error(), "memory") {
+	call(k, "brk", k.Mapped[0].Addr)
+	if _, err := call(k, "mmap", 0, page, 3, 0x22); err == nil || !strings.Contains(err.Error(), "memory") {
 		t.Errorf("with a full heap, mmap gave %v", err)
 	}
 }
@@ -99,17 +107,17 @@ func TestMemoryThatIsGivenBackIsClearedAndUsedAgain(t *testing.T) {
 func TestAFileThatIsReplacedWhileOpenKeepsItsContents(t *testing.T) {
 	k := newKernel(t)
 	const buffer = jailtest.DataAddr + page
-	old, _ := call(k, sysOpen, pathAddr("a"), create|2)
-	call(k, sysWrite, old, pathAddr("stdout"), 6)
-	call(k, sysCreat, pathAddr("b"))
-	call(k, sysRename, pathAddr("b"), pathAddr("a"))
-	if n, _ := call(k, sysPread, old, buffer, 100, 0); n != 6 {
+	old, _ := call(k, "open", pathAddr("a"), create|2)
+	call(k, "write", old, pathAddr("stdout"), 6)
+	call(k, "creat", pathAddr("b"))
+	call(k, "rename", pathAddr("b"), pathAddr("a"))
+	if n, _ := call(k, "pread64", old, buffer, 100, 0); n != 6 {
 		t.Errorf("the old file has %d bytes", int64(n))
 	}
 	if info, err := k.Files.Stat("a"); err != nil || info.Size != 0 {
 		t.Errorf("the new file is %v, %v", info, err)
 	}
-	call(k, sysClose, old)
+	call(k, "close", old)
 	if _, err := k.Files.Stat(unlinkedPrefix + "1"); err != folder.ErrNotExist {
 		t.Errorf("the old file still takes room: %v", err)
 	}
@@ -119,10 +127,79 @@ func TestDescriptorsRunOut(t *testing.T) {
 	k := newKernel(t)
 	var result uint64
 	for range maxDescriptors {
-		result, _ = call(k, sysOpen, pathAddr("/dev/null"))
+		result, _ = call(k, "open", pathAddr("/dev/null"))
 	}
 	if errno(-result) != tooManyFiles || k.Restore(k.Save()) != nil {
 		t.Errorf("the last open gave %d", int64(result))
+	}
+}
+
+func TestACallThatIsNotAnsweredFailsByName(t *testing.T) {
+	for want, c := range map[string]struct {
+		name string
+		args []uint64
+	}{
+		"system call symlink,":  {"symlink", nil},
+		"system call number 1":  {"none that Linux has", nil},
+		"system call alarm,":    {"alarm", []uint64{1}},
+		"no network":            {"socket", []uint64{2}},
+		"ioctl(0x1234)":         {"ioctl", []uint64{0, 0x1234}},
+		"fcntl(1024)":           {"fcntl", []uint64{0, 1024}},
+		`open of "/proc/kcore"`: {"open", []uint64{pathAddr("/proc/kcore")}},
+		"rename of the direc":   {"rename", []uint64{pathAddr("."), pathAddr("b")}},
+		"MAP_SHARED":            {"mmap", []uint64{0, page, 3, 1, 1}},
+		"backslash":             {"creat", []uint64{pathAddr("a\\b")}},
+	} {
+		_, err := call(newKernel(t), c.name, c.args...)
+		if _, ok := err.(*jail.Failure); !ok || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gave %v", c.name, err)
+		}
+	}
+	for name := range harmless {
+		if nameOf(numberOf(name)) != name {
+			t.Errorf("Linux has no call %s", name)
+		}
+	}
+}
+
+func TestAFileMayNotChangeBehindASharedMapping(t *testing.T) {
+	k := newKernel(t)
+	file, _ := call(k, "open", pathAddr("a"), create|2)
+	addr, _ := call(k, "mmap", 0, page, 1, 1, file)
+	if _, err := call(k, "write", file, pathAddr("a"), 1); err == nil {
+		t.Error("the mapping is now out of date")
+	}
+	call(k, "munmap", addr, page)
+	if n, err := call(k, "write", file, pathAddr("a"), 1); n != 1 {
+		t.Error(err)
+	}
+}
+
+func TestAMappedFileNeverTurnsToZeros(t *testing.T) {
+	const shared, private, dontNeed, mayMove = 1, 2, 4, 1
+	for _, flags := range []uint64{shared, private} {
+		k := newKernel(t)
+		file, _ := call(k, "open", pathAddr("a"), create|2)
+		addr, _ := call(k, "mmap", 0, 2*page, 1, flags, file)
+		if _, err := call(k, "madvise", addr+page, page, dontNeed); err == nil {
+			t.Error("madvise has cleared a part of the file")
+		}
+		if _, err := call(k, "mremap", addr, 2*page, 3*page, mayMove); err == nil {
+			t.Error("mremap has given zeros for more of the file")
+		}
+		call(k, "munmap", addr, 2*page)
+		addr, _ = call(k, "mmap", 0, 2*page, 3, 0x22)
+		if _, err := call(k, "madvise", addr, page, dontNeed); err != nil {
+			t.Errorf("on memory that is no longer a file's: %v", err)
+		}
+	}
+}
+
+func TestLastWordsOutlastARestore(t *testing.T) {
+	k, restored := newKernel(t), newKernel(t)
+	call(k, "write", 2, pathAddr("stdout"), 3)
+	if err := restored.Restore(k.Save()); err != nil || restored.LastWords() != "std" {
+		t.Error(restored.LastWords(), err)
 	}
 }
 
@@ -139,8 +216,8 @@ func FuzzCalls(f *testing.F) {
 		}[kind%13]
 	}
 	fresh := newKernel(f).Save()
-	for number := range uint16(sysFaccessat2 + 1) {
-		opening := []byte{sysOpen, 0, 1, 0, 5, 1, 0, 0, 0, 0, 0, 0, 0, 0}
+	for number := range uint16(firstLaterCall + len(laterCalls)) {
+		opening := []byte{byte(numberOf("open")), 0, 1, 0, 5, 1, 0, 0, 0, 0, 0, 0, 0, 0}
 		f.Add(fresh, append(binary.LittleEndian.AppendUint16(opening, number), 0, 3, 1, 1, 0, 9, 0, 34, 0, 3, 0, 0))
 	}
 	f.Fuzz(func(t *testing.T, tables, calls []byte) {
@@ -151,7 +228,7 @@ func FuzzCalls(f *testing.F) {
 			for i := range a {
 				a[i] = argument(k, calls[2+2*i], calls[3+2*i])
 			}
-			if _, err := call(k, uint64(binary.LittleEndian.Uint16(calls)%512), a[:]...); err != nil {
+			if _, err := call(k, nameOf(uint64(binary.LittleEndian.Uint16(calls)%512)), a[:]...); err != nil {
 				return
 			}
 		}

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/twinstep/twinstep/program/folder"
 )
@@ -9,31 +10,51 @@ import (
 // This file has the numbers of Linux on x86-64, which package syscall has only when
 // it is built for that platform.
 
-const (
-	sysRead, sysWrite, sysOpen, sysClose, sysStat, sysFstat, sysLstat = 0, 1, 2, 3, 4, 5, 6
+// The system calls, in the order of their numbers, which have a gap.
+const firstLaterCall = 424
 
-	sysLseek, sysMmap, sysMprotect, sysMunmap, sysBrk    = 8, 9, 10, 11, 12
-	sysSigaction, sysSigprocmask, sysIoctl               = 13, 14, 16
-	sysPread, sysPwrite, sysReadv, sysWritev, sysAccess  = 17, 18, 19, 20, 21
-	sysSchedYield, sysMadvise, sysDup, sysDup2, sysPause = 24, 28, 32, 33, 34
-	sysNanosleep, sysAlarm, sysSetitimer, sysGetpid      = 35, 37, 38, 39
-	sysClone, sysFork, sysVfork, sysExecve, sysExit      = 56, 57, 58, 59, 60
-	sysKill, sysUname, sysFcntl, sysFlock                = 62, 63, 72, 73
-	sysFsync, sysFdatasync, sysTruncate, sysFtruncate    = 74, 75, 76, 77
-	sysGetcwd, sysChdir, sysRename, sysMkdir, sysRmdir   = 79, 80, 82, 83, 84
-	sysCreat, sysUnlink, sysReadlink                     = 85, 87, 89
-	sysChmod, sysFchmod, sysUmask, sysGetrlimit          = 90, 91, 95, 97
-	sysGetuid, sysGetgid, sysGeteuid, sysGetegid         = 102, 104, 107, 108
-	sysGetppid, sysSigsuspend, sysSigaltstack            = 110, 130, 131
-	sysArchPrctl, sysSetrlimit, sysGettid, sysTkill      = 158, 160, 186, 200
-	sysFutex, sysSchedGetaffinity, sysGetdents           = 202, 204, 217
-	sysSetTidAddress, sysFadvise, sysClockGetres         = 218, 221, 229
-	sysClockNanosleep, sysExitGroup, sysTgkill           = 230, 231, 234
-	sysOpenat, sysMkdirat, sysFstatat, sysUnlinkat       = 257, 258, 262, 263
-	sysRenameat, sysFaccessat, sysSetRobustList          = 264, 269, 273
-	sysDup3, sysPrlimit, sysGetrandom                    = 292, 302, 318
-	sysExecveat, sysClone3, sysFaccessat2                = 322, 435, 439
-)
+var earlierCalls, laterCalls = strings.Fields(`
+	read write open close stat fstat lstat poll lseek mmap mprotect munmap brk rt_sigaction rt_sigprocmask rt_sigreturn ioctl pread64
+	pwrite64 readv writev access pipe select sched_yield mremap msync mincore madvise shmget shmat shmctl dup dup2 pause nanosleep
+	getitimer alarm setitimer getpid sendfile socket connect accept sendto recvfrom sendmsg recvmsg shutdown bind listen getsockname
+	getpeername socketpair setsockopt getsockopt clone fork vfork execve exit wait4 kill uname semget semop semctl shmdt msgget msgsnd
+	msgrcv msgctl fcntl flock fsync fdatasync truncate ftruncate getdents getcwd chdir fchdir rename mkdir rmdir creat link unlink
+	symlink readlink chmod fchmod chown fchown lchown umask gettimeofday getrlimit getrusage sysinfo times ptrace getuid syslog getgid
+	setuid setgid geteuid getegid setpgid getppid getpgrp setsid setreuid setregid getgroups setgroups setresuid getresuid setresgid
+	getresgid getpgid setfsuid setfsgid getsid capget capset rt_sigpending rt_sigtimedwait rt_sigqueueinfo rt_sigsuspend sigaltstack
+	utime mknod uselib personality ustat statfs fstatfs sysfs getpriority setpriority sched_setparam sched_getparam sched_setscheduler
+	sched_getscheduler sched_get_priority_max sched_get_priority_min sched_rr_get_interval mlock munlock mlockall munlockall vhangup
+	modify_ldt pivot_root _sysctl prctl arch_prctl adjtimex setrlimit chroot sync acct settimeofday mount umount2 swapon swapoff
+	reboot sethostname setdomainname iopl ioperm create_module init_module delete_module get_kernel_syms query_module quotactl
+	nfsservctl getpmsg putpmsg afs_syscall tuxcall security gettid readahead setxattr lsetxattr fsetxattr getxattr lgetxattr fgetxattr
+	listxattr llistxattr flistxattr removexattr lremovexattr fremovexattr tkill time futex sched_setaffinity sched_getaffinity
+	set_thread_area io_setup io_destroy io_getevents io_submit io_cancel get_thread_area lookup_dcookie epoll_create epoll_ctl_old
+	epoll_wait_old remap_file_pages getdents64 set_tid_address restart_syscall semtimedop fadvise64 timer_create timer_settime
+	timer_gettime timer_getoverrun timer_delete clock_settime clock_gettime clock_getres clock_nanosleep exit_group epoll_wait
+	epoll_ctl tgkill utimes vserver mbind set_mempolicy get_mempolicy mq_open mq_unlink mq_timedsend mq_timedreceive mq_notify
+	mq_getsetattr kexec_load waitid add_key request_key keyctl ioprio_set ioprio_get inotify_init inotify_add_watch inotify_rm_watch
+	migrate_pages openat mkdirat mknodat fchownat futimesat newfstatat unlinkat renameat linkat symlinkat readlinkat fchmodat
+	faccessat pselect6 ppoll unshare set_robust_list get_robust_list splice tee sync_file_range vmsplice move_pages utimensat
+	epoll_pwait signalfd timerfd_create eventfd fallocate timerfd_settime timerfd_gettime accept4 signalfd4 eventfd2 epoll_create1
+	dup3 pipe2 inotify_init1 preadv pwritev rt_tgsigqueueinfo perf_event_open recvmmsg fanotify_init fanotify_mark prlimit64
+	name_to_handle_at open_by_handle_at clock_adjtime syncfs sendmmsg setns getcpu process_vm_readv process_vm_writev kcmp
+	finit_module sched_setattr sched_getattr renameat2 seccomp getrandom memfd_create kexec_file_load bpf execveat userfaultfd
+	membarrier mlock2 copy_file_range preadv2 pwritev2 pkey_mprotect pkey_alloc pkey_free statx io_pgetevents rseq
+`), strings.Fields(`
+	pidfd_send_signal io_uring_setup io_uring_enter io_uring_register open_tree move_mount fsopen fsconfig fsmount fspick pidfd_open
+	clone3 close_range openat2 pidfd_getfd faccessat2 process_madvise epoll_pwait2 mount_setattr quotactl_fd landlock_create_ruleset
+	landlock_add_rule landlock_restrict_self memfd_secret process_mrelease futex_waitv set_mempolicy_home_node cachestat fchmodat2
+`)
+
+func nameOf(number uint64) string {
+	switch {
+	case number < uint64(len(earlierCalls)):
+		return earlierCalls[number]
+	case number-firstLaterCall < uint64(len(laterCalls)):
+		return laterCalls[number-firstLaterCall]
+	}
+	return "number " + strconv.FormatUint(number, 10)
+}
 
 // Flags of open.
 const (
@@ -48,13 +69,15 @@ type errno uint64
 
 const (
 	noSuchFile     errno = 2
+	noSuchProcess  errno = 3
+	noSuchDevice   errno = 6
 	badDescriptor  errno = 9
+	noChild        errno = 10
 	tryAgain       errno = 11
 	noMemory       errno = 12
 	denied         errno = 13
 	badAddress     errno = 14
 	exists         errno = 17
-	noDevice       errno = 19
 	notDirectory   errno = 20
 	isDirectory    errno = 21
 	invalid        errno = 22
@@ -64,13 +87,16 @@ const (
 	nameTooLong    errno = 36
 	notImplemented errno = 38
 	notEmpty       errno = 39
+	notSocket      errno = 88
 	notSupported   errno = 95
+	noSuchFamily   errno = 97
 	timedOut       errno = 110
 )
 
 func (e errno) Error() string { return "errno " + strconv.Itoa(int(e)) }
 
-func errnoOf(refusal folder.Error) errno {
+// answerTo returns what Linux would say in place of the folder.
+func answerTo(refusal folder.Error) error {
 	switch refusal {
 	case folder.ErrNotExist:
 		return noSuchFile
@@ -83,7 +109,7 @@ func errnoOf(refusal folder.Error) errno {
 	case folder.ErrNotEmpty:
 		return notEmpty
 	}
-	return invalid
+	return failure("it used a name that a job's files cannot have: one that is too long, is not UTF-8, or has a backslash or a control character")
 }
 
 // A stat is Linux's struct stat. All its times are zero.

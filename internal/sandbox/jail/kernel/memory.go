@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
@@ -13,7 +14,7 @@ import (
 const maxMapped = 1 << 16
 
 func (t *tables) soundMemory(heap image.Span) bool {
-	if !heap.Holds(t.Break, 0) || len(t.Mapped) > maxMapped {
+	if !heap.Holds(t.Break, 0) || len(t.Mapped) > maxMapped || t.Shared == nil || max(len(t.Shared), len(t.FromFiles)) > maxDescriptors {
 		return false
 	}
 	free := image.RoundUp(t.Break)
@@ -54,10 +55,14 @@ func (k *Kernel) mmap(addr, size, protection, flags, descriptor, offset uint64) 
 		if file, err = k.file(descriptor); err != nil {
 			return 0, err
 		}
-		// A mapping is a copy, so what is written to it would never reach the file.
-		if flags&shared != 0 && protection&mayWrite != 0 {
-			return 0, noDevice
+		if file.Kind == zeroDevice {
+			file = nil
 		}
+	}
+	// A mapping is a copy. So a file that is shared may be written neither through it nor beside it.
+	isShared := file != nil && file.Kind == regular && flags&shared != 0
+	if isShared && (protection&mayWrite != 0 || len(k.Shared) == maxDescriptors) {
+		return 0, unanswered("mmap with MAP_SHARED, to write to the file %.100q", file.Name)
 	}
 	if flags&fixed == 0 {
 		if file != nil && file.Kind == library && flags&denyWrite != 0 { // only the dynamic linker sets that
@@ -73,14 +78,72 @@ func (k *Kernel) mmap(addr, size, protection, flags, descriptor, offset uint64) 
 	case !writable && file != nil && file.Kind == library:
 		return span.Addr, nil // its code is there already
 	case !writable:
-		return 0, noMemory
+		return 0, unanswered("mmap at an address of its own choice")
+	case isShared:
+		k.Shared[span.Addr] = file.Name
 	}
 	k.memory.Clear(span)
+	if k.FromFiles = without(k.FromFiles, span); file != nil && k.image.Heap.Holds(span.Addr, span.Size) {
+		k.FromFiles = append(k.FromFiles, span)
+	}
+	if len(k.FromFiles) > maxDescriptors {
+		return 0, unanswered("mmap of more than %d files at once", maxDescriptors)
+	}
 	if file == nil {
 		return span.Addr, nil
 	}
 	_, err := k.readAt(file, view, offset)
 	return span.Addr, err
+}
+
+// isFromFile reports whether any of these bytes are mapped from a file. Where a call gives other
+// memory zeros, Linux gives such memory the file's bytes. The jail has only a copy, so it cannot.
+func (k *Kernel) isFromFile(addr, size uint64) bool {
+	return slices.ContainsFunc(k.FromFiles, func(s image.Span) bool { return s.Addr < addr+size && addr < s.End() })
+}
+
+// mayChange fails a program that changes a file while a mapping should show it the change.
+func (k *Kernel) mayChange(name string) error {
+	for _, mapped := range k.Shared {
+		if string(mapped) == name {
+			return failure("it changed the file %.100q, which it had mapped with MAP_SHARED, and the jail cannot show that in the mapping", name)
+		}
+	}
+	return nil
+}
+
+// moveMappings follows a file to its new name, which is empty if it has been removed.
+func (k *Kernel) moveMappings(name, newName string) {
+	for addr, mapped := range k.Shared {
+		if string(mapped) == name {
+			k.Shared[addr] = []byte(newName)
+		}
+	}
+}
+
+func (k *Kernel) mremap(addr, size, newSize, flags uint64) (uint64, error) {
+	const mayMove = 1
+	if addr%image.PageBytes != 0 || newSize == 0 || max(size, newSize) > 1<<62 {
+		return 0, invalid
+	}
+	size, newSize = image.RoundUp(size), image.RoundUp(newSize)
+	switch {
+	case uint32(flags) > mayMove || !k.image.Heap.Holds(addr, size) || k.isFromFile(addr, size):
+		return 0, unanswered("mremap(%#x) of something other than anonymous memory from mmap", uint32(flags))
+	case newSize <= size:
+		return addr, k.munmap(addr+newSize, size-newSize)
+	case uint32(flags) != mayMove:
+		return 0, noMemory
+	}
+	newAddr, err := k.allocate(newSize)
+	if err != nil {
+		return 0, err
+	}
+	k.memory.Clear(image.Span{Addr: newAddr, Size: newSize})
+	from, _ := k.memory.Memory(addr, size)
+	to, _ := k.memory.Memory(newAddr, size)
+	copy(to, from)
+	return newAddr, k.munmap(addr, size)
 }
 
 // allocate takes the highest free part of the heap that is large enough.
@@ -131,8 +194,19 @@ func (k *Kernel) munmap(addr, size uint64) error {
 		return nil // a library, which keeps its place
 	}
 	freed := image.Span{Addr: addr, Size: image.RoundUp(size)}
-	var left []image.Span
-	for _, s := range k.Mapped {
+	mapped, fromFiles := without(k.Mapped, freed), without(k.FromFiles, freed)
+	if len(mapped) > maxMapped || len(fromFiles) > maxDescriptors {
+		return noMemory
+	}
+	k.Mapped, k.FromFiles = mapped, fromFiles
+	maps.DeleteFunc(k.Shared, func(addr uint64, _ []byte) bool { return freed.Holds(addr, 1) })
+	k.memory.Clear(freed)
+	return nil
+}
+
+// without returns what is left of some spans when one is cut out of them.
+func without(spans []image.Span, freed image.Span) (left []image.Span) {
+	for _, s := range spans {
 		if s.Addr < freed.Addr {
 			left = append(left, image.Span{Addr: s.Addr, Size: min(s.End(), freed.Addr) - s.Addr})
 		}
@@ -140,17 +214,22 @@ func (k *Kernel) munmap(addr, size uint64) error {
 			left = append(left, image.Span{Addr: from, Size: s.End() - from})
 		}
 	}
-	if len(left) > maxMapped {
-		return noMemory
-	}
-	k.Mapped = left
-	k.memory.Clear(freed)
-	return nil
+	return left
 }
 
-func (k *Kernel) madvise(addr, size, advice uint64) {
+// madvise ignores all advice but the one that changes what memory holds.
+func (k *Kernel) madvise(addr, size, advice uint64) error {
 	const dontNeed = 4
-	if uint32(advice) == dontNeed && addr%image.PageBytes == 0 && k.image.Heap.Holds(addr, size) {
+	switch {
+	case addr%image.PageBytes != 0:
+		return invalid
+	case uint32(advice) != dontNeed:
+	case k.isFromFile(addr, size):
+		return unanswered("madvise(MADV_DONTNEED) on a mapped file")
+	case k.image.Heap.Holds(addr, size):
 		k.memory.Clear(image.Span{Addr: addr, Size: image.RoundUp(size)})
+	default:
+		return unanswered("madvise(MADV_DONTNEED) outside its heap")
 	}
+	return nil
 }

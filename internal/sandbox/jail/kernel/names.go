@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"path"
 	"slices"
 	"strconv"
@@ -58,7 +59,7 @@ func (k *Kernel) folderName(abs string) (name string, ok bool) {
 	case abs == jobDirectory:
 		return ".", true
 	}
-	return abs, strings.HasPrefix(abs, scratchDirectory+"/")
+	return abs, strings.HasPrefix(abs+"/", scratchDirectory+"/")
 }
 
 // changeable resolves a path at which the program wants to change something.
@@ -80,9 +81,10 @@ func (k *Kernel) find(abs string) (*openFile, error) {
 			return &openFile{Kind: directory, Name: []byte(abs)}, nil
 		case err == nil:
 			return &openFile{Kind: regular, Name: []byte(name)}, nil
-		case err != folder.ErrNotExist:
+		case err != folder.ErrNotExist && err != folder.ErrBadName:
 			return nil, err
 		}
+		k.miss(abs)
 		return nil, noSuchFile
 	}
 	switch abs {
@@ -90,19 +92,37 @@ func (k *Kernel) find(abs string) (*openFile, error) {
 		return &openFile{Kind: directory, Name: []byte(abs)}, nil
 	case "/dev/null":
 		return &openFile{Kind: null}, nil
+	case "/dev/zero":
+		return &openFile{Kind: zeroDevice}, nil
+	case "/dev/tty":
+		return nil, noSuchDevice
 	case "/dev/random", "/dev/urandom":
 		return &openFile{Kind: randomDevice}, nil
+	}
+	if _, ok := k.systemFile(abs); ok {
+		return &openFile{Kind: system, Name: []byte(abs)}, nil
 	}
 	if name := path.Base(abs); k.image.Libraries[name] != nil {
 		return &openFile{Kind: library, Name: []byte(name)}, nil
 	}
+	k.miss(abs)
 	return nil, noSuchFile
+}
+
+func (k *Kernel) miss(abs string) {
+	const mostMissed = 256
+	if len(k.Missed) < mostMissed && !strings.HasPrefix(abs, jobDirectory+"/") && !slices.Contains(k.Missed, abs) {
+		k.Missed = append(k.Missed, abs)
+	}
 }
 
 func (k *Kernel) lookUp(from, addr uint64) (*openFile, error) {
 	abs, err := k.resolve(from, addr)
 	if err != nil {
 		return nil, err
+	}
+	if n, ok := descriptorAt(abs); ok {
+		return k.file(n)
 	}
 	return k.find(abs)
 }
@@ -112,14 +132,16 @@ func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	if n := slices.Index([]string{"/dev/stdin", "/dev/stdout", "/dev/stderr"}, abs); n >= 0 {
-		return k.onDescriptor(sysDup, arguments{uint64(n)})
+	if n, ok := descriptorAt(abs); ok {
+		return k.onDescriptor("dup", arguments{n})
 	}
 	f, err := k.find(abs)
 	name, inFolder := k.folderName(abs)
 	switch changing := flags&accessModes != readOnly; {
 	case flags&unnamed != 0:
 		return 0, notSupported // callers then make a file and remove it
+	case err == noSuchFile && !isOptional(abs):
+		return 0, unanswered("open of %.100q", abs)
 	case err == noSuchFile && flags&create != 0 && !inFolder:
 		return 0, denied
 	case err == noSuchFile && flags&create != 0:
@@ -131,16 +153,36 @@ func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
 		return 0, notDirectory
 	case changing && f.Kind == directory:
 		return 0, isDirectory
-	case changing && f.Kind == library:
+	case changing && (f.Kind == library || f.Kind == system):
 		return 0, denied
 	case changing && f.Kind == regular && flags&truncate != 0:
-		err = k.Files.Create(name)
+		err = cmp.Or(k.mayChange(name), k.Files.Create(name))
 	}
 	if err != nil {
 		return 0, err
 	}
 	f.Flags = flags & (accessModes | appendOnly)
 	return k.addDescriptor(f, 0)
+}
+
+// descriptorAt recognises the paths that stand for a descriptor.
+func descriptorAt(abs string) (uint64, bool) {
+	if n := slices.Index([]string{"/dev/stdin", "/dev/stdout", "/dev/stderr"}, abs); n >= 0 {
+		return uint64(n), true
+	}
+	dir, name := path.Split(abs)
+	n, err := strconv.ParseUint(name, 10, 32)
+	return n, err == nil && (dir == "/dev/fd/" || dir == "/proc/self/fd/")
+}
+
+func (k *Kernel) readlink(from, addr, to, size uint64) (uint64, error) {
+	abs, err := k.resolve(from, addr)
+	if abs != "/proc/self/exe" {
+		return 0, cmp.Or[error](err, k.access(from, addr), invalid) // there are no other links
+	}
+	target := jobDirectory + "/" + ProgramName
+	target = target[:min(uint64(len(target)), size)]
+	return uint64(len(target)), k.put(to, []byte(target))
 }
 
 func (k *Kernel) stat(from, addr, to uint64) error {
@@ -159,11 +201,7 @@ func (k *Kernel) access(from, addr uint64) error {
 	return err
 }
 
-func (k *Kernel) chdir(addr uint64) error {
-	f, err := k.lookUp(workingDirectory, addr)
-	if err != nil {
-		return err
-	}
+func (k *Kernel) chdir(f *openFile) error {
 	if f.Kind != directory {
 		return notDirectory
 	}
@@ -172,6 +210,9 @@ func (k *Kernel) chdir(addr uint64) error {
 }
 
 func (k *Kernel) mkdir(from, addr uint64) error {
+	if k.access(from, addr) == nil {
+		return exists
+	}
 	name, err := k.changeable(from, addr)
 	if err != nil {
 		return err
@@ -184,10 +225,14 @@ func (k *Kernel) truncate(addr, size uint64) error {
 	if err != nil {
 		return err
 	}
+	return k.resize(name, size)
+}
+
+func (k *Kernel) resize(name string, size uint64) error {
 	if size > maxOffset {
 		return invalid
 	}
-	return k.Files.Truncate(name, size)
+	return cmp.Or(k.mayChange(name), k.Files.Truncate(name, size))
 }
 
 func (k *Kernel) remove(from, addr uint64, dir bool) error {
@@ -205,6 +250,7 @@ func (k *Kernel) remove(from, addr uint64, dir bool) error {
 	case k.isOpen(name):
 		return k.unlink(name)
 	}
+	k.moveMappings(name, "")
 	return k.Files.Remove(name)
 }
 
@@ -218,7 +264,10 @@ func (k *Kernel) rename(from, addr, toFrom, toAddr uint64) error {
 		return err
 	}
 	info, err := k.Files.Stat(name)
-	if err == nil && !info.Dir && name != newName && k.isOpen(newName) {
+	if err == nil && info.Dir {
+		return unanswered("rename of the directory %.100q", name)
+	}
+	if err == nil && name != newName && k.isOpen(newName) {
 		err = k.unlink(newName)
 	}
 	if err != nil || name == newName {
@@ -237,6 +286,8 @@ func (k *Kernel) move(name, newName string) error {
 	if err := k.Files.Rename(name, newName); err != nil {
 		return err
 	}
+	k.moveMappings(newName, "")
+	k.moveMappings(name, newName)
 	for _, f := range k.Open {
 		if f.is(name) {
 			f.Name = []byte(newName)

@@ -8,13 +8,14 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-// The number changes whenever the jail would give a build different states, because
+// The version changes whenever the jail would give a build different states, because
 // two versions of twinstep must never run the same build and disagree.
-const firstLine = bundle.ExecutablePrefix + "1\n"
+var firstLine = bundle.ExecutablePrefix + format.Commitment.Version + "\n"
 
 const maxEvery = 1 << 32
 
@@ -75,22 +76,21 @@ func Unpack(file []byte) (*Build, error) {
 
 // layOut returns the build's image, which counts the calls of its function, and the
 // address at which it stops between steps.
-func (b *Build) layOut(memoryBytes uint64) (*image.Image, uint64, error) {
+func (b *Build) layOut(memoryBytes uint64, experiment image.Experiment) (*image.Image, uint64, error) {
 	if b.Every < 1 || b.Every > maxEvery {
 		return nil, 0, fmt.Errorf("one step is from 1 to %d calls of the function", uint64(maxEvery))
 	}
-	img, err := image.Load(b.Files, memoryBytes)
-	if err != nil {
-		return nil, 0, err
-	}
-	for s := range functions(img) {
-		if string(s.Name) == b.Function {
-			afterTrap, err := img.CountCalls(s.Span)
-			if err != nil {
-				return nil, 0, fmt.Errorf("%s: %w", b.Function, err)
+	var afterTrap uint64
+	img, err := image.Load(b.Files, memoryBytes, experiment.Apply, func(img *image.Image) (err error) {
+		for s := range functions(img) {
+			if string(s.Name) == b.Function {
+				if afterTrap, err = img.CountCalls(s.Span); err != nil {
+					return fmt.Errorf("%s: %w", b.Function, err)
+				}
+				return nil
 			}
-			return img, afterTrap, nil
 		}
-	}
-	return nil, 0, fmt.Errorf("it has no function %.100q", b.Function)
+		return fmt.Errorf("it has no function %.100q", b.Function)
+	})
+	return img, afterTrap, err
 }

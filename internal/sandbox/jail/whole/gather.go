@@ -52,7 +52,7 @@ func Gather(executable string, plugins []string, function string, every, memoryB
 	if b.Function, err = symbolOf(img, function); err != nil {
 		return nil, err
 	}
-	_, _, err = b.layOut(memoryBytes)
+	_, _, err = b.layOut(memoryBytes, "")
 	return b, err
 }
 
@@ -107,18 +107,28 @@ func symbolOf(img *image.Image, function string) (string, error) {
 	name, lower := regexp.QuoteMeta(function), regexp.QuoteMeta(strings.ToLower(function))
 	decorated := regexp.MustCompile(fmt.Sprintf(`^(%s|%s_?|\w+_(MOD|mp)_%[2]s_?|_ZL?%d%[1]s\w+)(\.(\d+|isra|constprop|lto_priv))*$`,
 		name, lower, len(function)))
-	var found []string
+	var global, local []string
 	for s := range functions(img) {
-		if len(found) > 0 && !img.Executable.Holds(s.Addr, 1) {
+		if len(global)+len(local) > 0 && !img.Executable.Holds(s.Addr, 1) {
 			break // a namesake in a library is no rival to one in the executable
 		}
-		if string(s.Name) == function {
-			return function, nil
-		}
-		if decorated.Match(s.Name) && !slices.Contains(found, string(s.Name)) {
-			found = append(found, string(s.Name))
+		switch {
+		case !decorated.Match(s.Name):
+		case s.Local:
+			local = append(local, string(s.Name))
+		default:
+			global = append(global, string(s.Name))
 		}
 	}
+	found := global
+	if len(found) == 0 { // a static libgfortran has a local "advance" of its own
+		found = local
+	}
+	if slices.Contains(found, function) {
+		return function, nil
+	}
+	slices.Sort(found)
+	found = slices.Compact(found)
 	switch len(found) {
 	case 0:
 		return "", fmt.Errorf("the executable has no function %s: the compiler may have inlined it, or the executable is stripped; `nm` lists those that it has", function)

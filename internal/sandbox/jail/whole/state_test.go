@@ -6,11 +6,8 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/cpu"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
@@ -24,56 +21,57 @@ func tiny(t testing.TB, code string) *Program {
 	jailtest.Require(t, jail.Probe())
 	const caller = "\xe8\x02\x00\x00\x00\xeb\xf9" // again: call function; jmp again
 	function := "\x90\x90\x90\x90\x90" + code + "\xc3"
-	img, err := image.Load(image.Files{Executable: jailtest.Executable(caller + function)}, 1<<20)
+	p := &Program{build: &Build{Function: "f", Every: 1}, stepLimit: 10 * time.Second}
+	var err error
+	p.image, err = image.Load(image.Files{Executable: jailtest.Executable(caller + function)}, 1<<20, func(img *image.Image) (err error) {
+		p.boundary, err = img.CountCalls(image.Span{Addr: img.Entry + uint64(len(caller)), Size: uint64(len(function))})
+		return err
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := &Program{build: &Build{Function: "f", Every: 1}, image: img, stepLimit: 10 * time.Second, ctx: t.Context()}
-	if p.boundary, err = img.CountCalls(image.Span{Addr: img.Entry + uint64(len(caller)), Size: uint64(len(function))}); err != nil {
-		t.Fatal(err)
-	}
-	if p.jail, err = jail.New(img); err != nil {
+	if p.jail, err = jail.New(p.image); err != nil {
 		t.Fatal(err)
 	}
 	return p
 }
 
-func TestWhatIsDeadBetweenStepsIsNoPartOfTheState(t *testing.T) {
-	// Each pair differs only in what it leaves where no caller may look.
-	for place, pair := range map[string][2]string{
-		"the flags":      {"\xf8", "\xf9"},                                                 // clc, stc
-		"the dead stack": {"\x6a\x01\x48\x8d\x64\x24\x08", "\x6a\x02\x48\x8d\x64\x24\x08"}, // push; lea 8(%rsp), %rsp
-		"the x87 stack":  {"\xd9\xe8", "\xd9\xee"},                                         // fld1, fldz
+func TestNothingIsLostBetweenSteps(t *testing.T) {
+	// Each function adds one to a number that it keeps in this place, and copies that to %rbx.
+	for place, code := range map[string]string{
+		"below the stack pointer": "\x48\xff\x84\x24\x00\xe0\xff\xff\x48\x8b\x9c\x24\x00\xe0\xff\xff",
+		// test %ebx, %ebx; jnz over; fldz; over: fld1; faddp; fistl -8(%rsp); mov -8(%rsp), %ebx
+		"on the x87's stack": "\x85\xdb\x75\x02\xd9\xee\xd9\xe8\xde\xc1\xdb\x54\x24\xf8\x8b\x5c\x24\xf8",
+		// pushf; pop %rax; bt $10, %eax; jc on; mov $0, %ebx; on: inc %ebx; std
+		"with the direction flag set": "\x9c\x58\x0f\xba\xe0\x0a\x72\x05\xbb\x00\x00\x00\x00\xff\xc3\xfd",
 	} {
-		var states [2][]byte
-		for i, code := range pair {
-			m := start(t, tiny(t, code), newJob(chunk.Map{}))
-			if err := m.Step(); err != nil {
+		p, job := tiny(t, code), newJob(chunk.Map{})
+		job.Partial = true
+		m := start(t, p, job)
+		for range steps {
+			next := start(t, p, job)
+			if err := errors.Join(next.Restore(bytes.NewReader(save(t, m))), next.Step()); err != nil {
 				t.Fatal(err)
 			}
-			states[i] = save(t, m)
+			m = next
 		}
-		if !bytes.Equal(states[0], states[1]) {
-			t.Errorf("the state holds %s", place)
+		if m.Regs.Rbx != steps {
+			t.Errorf("%s, it counted to %d", place, m.Regs.Rbx)
 		}
 	}
 }
 
-// A compiler that sees which registers a function leaves alone keeps values in them across a call.
-func TestAVX512RegistersAreNeverSilentlyLost(t *testing.T) {
-	if !cpu.X86.HasAVX512F {
-		t.Skip("this processor has no AVX-512")
-	}
-	for register, setToOnes := range map[string]string{
-		"k1":    "\xc5\xfc\x46\xc8",
-		"zmm0":  "\x62\xf3\x7d\x48\x25\xc0\xff",
-		"zmm16": "\x62\xa3\x7d\x40\x25\xc0\xff",
-		"zmm31": "\x62\x03\x05\x40\x25\xff\xff",
-	} {
-		err := start(t, tiny(t, setToOnes), newJob(chunk.Map{})).Step()
-		if failure, ok := errors.AsType[*jail.Failure](err); !ok || !strings.Contains(failure.Reason, "-march=x86-64-v3") {
-			t.Errorf("with a value in %s, the error is %v", register, err)
+func TestFlagsThatAnInstructionLeavesUndefinedAreNoPartOfTheState(t *testing.T) {
+	var headers [2]header
+	for i, code := range []string{"\xf8\xd9\xe8\xd9\xe4\xdd\xd8", "\xf9\xd9\xee\xd9\xe4\xdd\xd8"} { // clc or stc; fld1 or fldz; ftst; fstp
+		m := start(t, tiny(t, code), newJob(chunk.Map{}))
+		if err := m.Step(); err != nil {
+			t.Fatal(err)
 		}
+		headers[i] = m.header
+	}
+	if headers[0] != headers[1] {
+		t.Errorf("the registers are\n%v\n%v", headers[0], headers[1])
 	}
 }
 
@@ -115,7 +113,7 @@ func TestHostileRegistersHarmNobody(t *testing.T) {
 	}
 	record, random := recordOf(t, honest), rand.New(rand.NewPCG(1, 2))
 	p.stepLimit = 50 * time.Millisecond
-	const firstRegister, words = 9, 28 // the last holds the floating-point controls
+	const firstRegister, words = 9, 29 // the last two hold the floating-point controls
 	for word := range words {
 		for _, value := range []uint64{0, 0x23, 1 << 47, 1<<64 - 1, random.Uint64()} {
 			hostile := bytes.Clone(record)
@@ -157,7 +155,7 @@ func FuzzUnpack(f *testing.F) {
 	f.Add((&Build{image.Files{Executable: jailtest.Executable("\x90"), Libraries: map[string][]byte{"a": {1}}}, "f", 1}).Pack())
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if b, err := Unpack(file); err == nil {
-			b.layOut(1 << 20)
+			b.layOut(1<<20, "")
 		}
 	})
 }

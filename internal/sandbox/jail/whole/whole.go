@@ -9,13 +9,11 @@
 //	state s      about to enter the function for call number s*n + 1
 //	last state   after the exit, when only the files are left
 //
-// Between two steps, whatever the calling convention says is dead gets cleared: the
-// flags, the x87 stack, and the stack below its pointer. Those are where processors
-// leave things that differ between Intel and AMD.
+// Nothing is cleared between two steps, not even the stack below its pointer, where old Fortran
+// keeps variables that it has forgotten to SAVE. So the result does not depend on where the steps fall.
 package whole
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -36,51 +34,32 @@ type Program struct {
 	jail      *jail.Program
 	boundary  uint64 // the address at which it stops between steps
 	stepLimit time.Duration
-	ctx       context.Context // kills its instances
 }
 
 // Load prepares a build. A step may take stepLimit of processor time.
 func Load(b *Build, memoryBytes uint64, stepLimit time.Duration) (*Program, error) {
-	img, boundary, err := b.layOut(memoryBytes)
+	return LoadExperiment(b, memoryBytes, stepLimit, "")
+}
+
+// LoadExperiment is [Load] with one thing about the jail changed.
+func LoadExperiment(b *Build, memoryBytes uint64, stepLimit time.Duration, e image.Experiment) (*Program, error) {
+	img, boundary, err := b.layOut(memoryBytes, e)
 	if err != nil {
 		return nil, err
 	}
-	p := &Program{build: b, image: img, boundary: boundary, stepLimit: stepLimit, ctx: context.Background()}
+	p := &Program{build: b, image: img, boundary: boundary, stepLimit: stepLimit}
 	p.jail, err = jail.New(img)
 	return p, err
 }
 
-// Use calls work with the program, whose instances are killed if ctx ends.
-func (p *Program) Use(ctx context.Context, work func(program.Program)) { work(p.until(ctx)) }
-
-func (p *Program) until(ctx context.Context) *Program {
-	bound := *p
-	bound.ctx = ctx
-	return &bound
-}
-
 // Check returns an error if no process of the program can be started.
-func (p *Program) Check(context.Context) error {
+func (p *Program) Check() error {
 	process, err := p.jail.Start()
 	if err == nil {
 		process.Close()
 	}
 	return err
 }
-
-// Strict returns the same program, except that a step fails with an [*Unpinned] if
-// it runs an instruction whose result can differ between machines.
-func (p *Program) Strict() (_ *Program, err error) {
-	strict := *p
-	strict.image = p.image.Strict()
-	strict.jail, err = jail.New(strict.image)
-	return &strict, err
-}
-
-// An Unpinned is an instruction that a strict program has reached.
-type Unpinned struct{ Instruction, Place string }
-
-func (u *Unpinned) Error() string { return fmt.Sprintf("it runs %s, at %s", u.Instruction, u.Place) }
 
 // StateSize returns the size of the reference that stands for a state.
 func (p *Program) StateSize([]byte) (int, error) { return chunk.RefBytes, nil }
@@ -102,15 +81,16 @@ func (p *Program) start(job program.Job) (*instance, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &instance{Program: p, job: job, process: process, release: context.AfterFunc(p.ctx, process.Kill)}
+	m := &instance{Program: p, job: job, process: process}
 	m.kernel = kernel.New(p.image, process, kernel.Config{Args: job.Args, Stdin: job.Input, Files: job.Files})
-	if err = m.kernel.Boot(&process.Regs); err == nil {
-		err = m.settle()
-	}
-	if err != nil {
+	// State 0 is never read from the process, whose registers are at first as the host has left them.
+	m.Regs, m.Floats = jail.Registers{Rip: p.image.Entry, Eflags: fixedFlags}, jail.InitialFloats
+	process.Regs = m.Regs
+	if err = m.kernel.Boot(&process.Regs); err != nil {
 		m.Close()
 		return nil, err
 	}
+	m.Regs.Rsp = process.Regs.Rsp
 	return m, nil
 }
 
@@ -119,7 +99,6 @@ type instance struct {
 	job     program.Job
 	process *jail.Process
 	kernel  *kernel.Kernel
-	release func() bool // from ctx
 	header
 }
 
@@ -182,31 +161,46 @@ func (m *instance) run(wanted uint64) (calls uint64, err error) {
 
 // explain adds to an error of the program what will help its author.
 func (m *instance) explain(err error) error {
-	if crash, ok := errors.AsType[*jail.Failure](err); ok {
-		if name := m.image.Forbidden(crash.Addr); name != "" {
-			return &Unpinned{name, m.image.Locate(crash.Addr)}
-		}
-	}
 	if words := m.kernel.LastWords(); words != "" {
 		return fmt.Errorf("%w; its last words were: %s", err, words)
 	}
 	return err
 }
 
-// settle takes the registers into the header, and clears what is dead.
+// Of the flags, some are always set, and the program can change the arithmetic ones and
+// that for direction. The rest are the host's business.
+const fixedFlags, programsFlags = 0x202, 0xcd5
+
+// settle takes the registers into the header.
 func (m *instance) settle() (err error) {
-	const plainFlags = 0x202
 	m.Regs = m.process.Regs
-	m.Regs.Eflags, m.Regs.Orig_rax = plainFlags, 0
+	m.Regs.Eflags, m.Regs.Orig_rax = m.Regs.Eflags&programsFlags|fixedFlags, 0
 	m.Regs.Cs, m.Regs.Ss, m.Regs.Ds, m.Regs.Es, m.Regs.Fs, m.Regs.Gs = 0, 0, 0, 0, 0, 0
-	if stack := m.image.Stack; stack.Holds(m.Regs.Rsp, 0) {
-		// Freeing the pages instead would make every step fault them in again.
-		for addr, run := range m.process.Touched(image.Span{Addr: stack.Addr, Size: image.RoundUp(m.Regs.Rsp - stack.Addr)}) {
-			clear(run[:min(uint64(len(run)), m.Regs.Rsp-addr)])
-		}
-	}
 	m.Floats, err = m.process.Floats()
 	return err
+}
+
+// Observed is what a run has done that can make its result differ from one outside the jail.
+type Observed struct {
+	ReadClock, AskedForRandomness bool
+	// Replaced is the last approximate instruction that ran, or nil. The jail gives it an exact result.
+	Replaced *Place
+	// Missed are paths at which it looked for a file and found none.
+	Missed []string
+}
+
+// A Place is an instruction, and where it is.
+type Place struct{ Instruction, Place string }
+
+// observed reads the process's memory, which is cleared when the last step has ended.
+func (m *instance) observed() Observed {
+	readClock, _ := m.process.Memory(image.ReadClockAddr, 1)
+	replaced, _ := m.process.Memory(image.ReplacedAddr, 4)
+	o := Observed{ReadClock: readClock[0] != 0, AskedForRandomness: m.kernel.AskedForRandomness, Missed: m.kernel.Missed}
+	if name, place, ok := m.image.Replaced(binary.LittleEndian.Uint32(replaced)); ok {
+		o.Replaced = &Place{name, place}
+	}
+	return o
 }
 
 func (m *instance) clearMemory() {
@@ -238,8 +232,4 @@ func (m *instance) Memory() []byte {
 func (m *instance) Sums() []byte                  { return nil }
 func (m *instance) StepWith([]byte) (bool, error) { return true, m.Step() }
 func (m *instance) Files() *folder.Folder         { return m.job.Files }
-
-func (m *instance) Close() {
-	m.release()
-	m.process.Close()
-}
+func (m *instance) Close()                        { m.process.Close() }

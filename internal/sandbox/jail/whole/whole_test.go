@@ -169,16 +169,18 @@ func TestAFlippedBitChangesEveryState(t *testing.T) {
 func TestAFailureSaysWhy(t *testing.T) {
 	_, p := compile(t)
 	for deed, reason := range map[string]string{
-		"exit":   "it exited early, after 3 calls of advance, so the job's steps should be 1 and not 4",
-		"fail":   "it exited with status 3; its last words were: the grid is; unstable",
-		"crash":  "it crashed with a segmentation fault on address 0x8, at ",
-		"abort":  "Assertion `CELLS < 0' failed",
-		"hang":   "one step took more than its 200ms",
-		"fork":   "it started another process",
-		"system": "it started another process",
-		"thread": "it started a thread",
-		"grow":   "it needs more than its 32 MiB of memory",
-		"fill":   "4 MiB",
+		"exit":    "it exited early, after 3 calls of advance, so the job's steps should be 1 and not 4",
+		"fail":    "it exited with status 3; its last words were: the grid is; unstable",
+		"crash":   "it crashed with a segmentation fault on a null pointer, at ",
+		"abort":   "Assertion `CELLS < 0' failed",
+		"hang":    "one step took more than its 200ms",
+		"network": "a program has no network",
+		"unknown": "the system call number 9999",
+		"fork":    "it started another process",
+		"system":  "it started another process",
+		"thread":  "it started a thread",
+		"grow":    "it needs more than its 32 MiB of memory",
+		"fill":    "4 MiB",
 	} {
 		limited := *p
 		if deed == "hang" {
@@ -198,7 +200,8 @@ func TestTooFewStepsFailUnlessTheyAreOnlyTheFirst(t *testing.T) {
 	if err := finish(start(t, p, job)); err == nil || !strings.Contains(err.Error(), "the job needs more steps") {
 		t.Error(err)
 	}
-	job.Partial = true
+	job = newJob(chunk.Map{}, "calm")
+	job.Steps, job.Partial = steps-1, true
 	if err := finish(start(t, p, job)); err != nil {
 		t.Error(err)
 	}
@@ -216,31 +219,19 @@ func TestAProgramLearnsNothingOfItsMachine(t *testing.T) {
 		}
 		printed = append(printed, read(t, m, "stdout"))
 	}
-	if printed[0] != printed[1] || !strings.HasPrefix(printed[0], "0 0 0 ") {
+	if printed[0] != printed[1] || !strings.HasPrefix(printed[0], "946684800 ") {
 		t.Errorf("it saw %q", printed)
 	}
 }
 
-func TestAStrictProgramStopsOnlyAtAnInstructionThatRuns(t *testing.T) {
+func TestATrialCountsCallsAndSeesWhatCanChangeAResult(t *testing.T) {
 	_, p := compile(t)
-	strict, err := p.Strict()
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := errors.Join(finish(start(t, strict, newJob(chunk.Map{}, "files"))), finish(start(t, p, newJob(chunk.Map{}, "approximate")))); err != nil {
-		t.Error(err)
-	}
-	err = finish(start(t, strict, newJob(chunk.Map{}, "approximate")))
-	if unpinned, ok := errors.AsType[*Unpinned](err); !ok || !strings.Contains(unpinned.Instruction, "rcpps") {
-		t.Error(err)
-	}
-}
-
-func TestATrialCountsCallsAndFindsWhatCannotBePinned(t *testing.T) {
-	_, p := compile(t)
-	for _, deed := range []string{"calm", "approximate"} {
-		trial, err := p.Try(t.Context(), func(p program.Program) (program.Instance, error) { return p.Start(newJob(chunk.Map{}, deed)) }, time.Minute)
-		if err != nil || trial.Calls != 10 || !trial.Exited || trial.MemoryBytes < 8*40_000 || (trial.Unpinned != nil) != (deed == "approximate") {
+	for _, deed := range []string{"calm", "approximate", "clock", "random"} {
+		trial, err := p.Try(func(p program.Program) (program.Instance, error) { return p.Start(newJob(chunk.Map{}, deed)) }, time.Minute)
+		if err != nil || trial.Calls != 10 || trial.Extra == 0 || !trial.Exited || trial.MemoryBytes < 8*40_000 {
+			t.Fatalf("%s: %+v, %v", deed, trial, err)
+		}
+		if trial.ReadClock != (deed == "clock") || trial.AskedForRandomness != (deed == "random") || (trial.Replaced != nil) != (deed == "approximate") {
 			t.Fatalf("%s: %+v, %v", deed, trial, err)
 		}
 		tight, err := Load(p.build, trial.Limit, time.Minute)

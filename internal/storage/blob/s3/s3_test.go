@@ -95,7 +95,7 @@ func (n node) spread(data []byte) error {
 }
 
 func (n node) read(data []byte) error {
-	f, err := n.Open(context.Background(), sha256.Sum256(data), int64(len(data)))
+	f, err := n.Open(context.Background(), sha256.Sum256(data))
 	if err != nil {
 		return err
 	}

@@ -7,13 +7,19 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/twinstep/twinstep/internal/protocol/format"
 )
 
 // Identity says whose disk this is.
 type Identity struct {
 	Cluster      string
-	Node, Nodes  int // 0 on a restored disk that no node has used yet
-	StateVersion int // of the rules under which the log's entries were proposed
+	Node, Nodes  int    // 0 on a restored disk that no node has used yet
+	StateVersion int    // of the rules under which the log's entries were proposed
+	Format       string // the version of [format.Data]
+	// Edition is the name that the earliest builds had for StateVersion. They would
+	// take a disk without it for an older one, and run on it.
+	Edition int
 
 	// History is drawn at random when a cluster is founded or restored, and is
 	// empty until the node has joined one. Positions from different histories
@@ -25,6 +31,12 @@ type Identity struct {
 	// If the cluster has grown: where this log ended then, and how many nodes had written it.
 	GrewAt   Position
 	GrewFrom int
+}
+
+// Versioned returns the identity with this program's format, and a state version.
+func (id Identity) Versioned(stateVersion int) Identity {
+	id.Format, id.StateVersion, id.Edition = format.Data.Version, stateVersion, stateVersion
+	return id
 }
 
 // vote is Raft's record of its last vote. It need not survive the process: the

@@ -37,6 +37,8 @@ const (
 	LabServiceSubmitProcedure = "/twinstep.v1.LabService/Submit"
 	// LabServiceCancelProcedure is the fully-qualified name of the LabService's Cancel RPC.
 	LabServiceCancelProcedure = "/twinstep.v1.LabService/Cancel"
+	// LabServicePauseProcedure is the fully-qualified name of the LabService's Pause RPC.
+	LabServicePauseProcedure = "/twinstep.v1.LabService/Pause"
 	// LabServiceRetryProcedure is the fully-qualified name of the LabService's Retry RPC.
 	LabServiceRetryProcedure = "/twinstep.v1.LabService/Retry"
 	// LabServiceListBatchesProcedure is the fully-qualified name of the LabService's ListBatches RPC.
@@ -79,8 +81,13 @@ type LabServiceClient interface {
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Cancel ends the batch's remaining jobs as unresolved, and gives up its recalls.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
+	// Pause keeps a batch from starting more jobs, or lets it go on. The jobs that have
+	// started run to their end. A batch also pauses by itself if a random sample of
+	// its jobs all fail. One that has no job left to start stays as it is.
+	Pause(context.Context, *v1.PauseRequest) (*v1.PauseResponse, error)
 	// Retry makes a new batch of the jobs of an ended one that were not accepted or
-	// have an alarm, with the same priority and trusted share, and no deadline.
+	// have an alarm, with the same priority and trusted share, and no deadline. A job
+	// that was built on an output with an alarm is given that of the output's own retry.
 	Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error)
 	ListBatches(context.Context, *v1.ListBatchesRequest) (*v1.ListBatchesResponse, error)
 	ListResults(context.Context, *v1.ListResultsRequest) (*v1.ListResultsResponse, error)
@@ -93,9 +100,8 @@ type LabServiceClient interface {
 	// GetCheckpoint returns the receipt log's size and root hash, signed, and proves
 	// that the log has only grown since earlier checkpoints.
 	GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error)
-	// Audit makes a batch of trusted replays of accepted jobs. Each whose output
-	// differs raises an alarm. The same request again returns that audit as it is;
-	// another request under its name is refused.
+	// Audit recalls accepted jobs for a trusted replay each. One whose output differs
+	// gets an alarm. A job that has been replayed before is not replayed again.
 	Audit(context.Context, *v1.AuditRequest) (*v1.AuditResponse, error)
 	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
 	// AddProgram gives a name to a bundle that has been uploaded to this node. Only
@@ -133,6 +139,12 @@ func NewLabServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			httpClient,
 			baseURL+LabServiceCancelProcedure,
 			connect.WithSchema(labServiceMethods.ByName("Cancel")),
+			connect.WithClientOptions(opts...),
+		),
+		pause: connect.NewClient[v1.PauseRequest, v1.PauseResponse](
+			httpClient,
+			baseURL+LabServicePauseProcedure,
+			connect.WithSchema(labServiceMethods.ByName("Pause")),
 			connect.WithClientOptions(opts...),
 		),
 		retry: connect.NewClient[v1.RetryRequest, v1.RetryResponse](
@@ -232,6 +244,7 @@ func NewLabServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 type labServiceClient struct {
 	submit        *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
 	cancel        *connect.Client[v1.CancelRequest, v1.CancelResponse]
+	pause         *connect.Client[v1.PauseRequest, v1.PauseResponse]
 	retry         *connect.Client[v1.RetryRequest, v1.RetryResponse]
 	listBatches   *connect.Client[v1.ListBatchesRequest, v1.ListBatchesResponse]
 	listResults   *connect.Client[v1.ListResultsRequest, v1.ListResultsResponse]
@@ -261,6 +274,15 @@ func (c *labServiceClient) Submit(ctx context.Context, req *v1.SubmitRequest) (*
 // Cancel calls twinstep.v1.LabService.Cancel.
 func (c *labServiceClient) Cancel(ctx context.Context, req *v1.CancelRequest) (*v1.CancelResponse, error) {
 	response, err := c.cancel.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Pause calls twinstep.v1.LabService.Pause.
+func (c *labServiceClient) Pause(ctx context.Context, req *v1.PauseRequest) (*v1.PauseResponse, error) {
+	response, err := c.pause.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -411,8 +433,13 @@ type LabServiceHandler interface {
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Cancel ends the batch's remaining jobs as unresolved, and gives up its recalls.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
+	// Pause keeps a batch from starting more jobs, or lets it go on. The jobs that have
+	// started run to their end. A batch also pauses by itself if a random sample of
+	// its jobs all fail. One that has no job left to start stays as it is.
+	Pause(context.Context, *v1.PauseRequest) (*v1.PauseResponse, error)
 	// Retry makes a new batch of the jobs of an ended one that were not accepted or
-	// have an alarm, with the same priority and trusted share, and no deadline.
+	// have an alarm, with the same priority and trusted share, and no deadline. A job
+	// that was built on an output with an alarm is given that of the output's own retry.
 	Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error)
 	ListBatches(context.Context, *v1.ListBatchesRequest) (*v1.ListBatchesResponse, error)
 	ListResults(context.Context, *v1.ListResultsRequest) (*v1.ListResultsResponse, error)
@@ -425,9 +452,8 @@ type LabServiceHandler interface {
 	// GetCheckpoint returns the receipt log's size and root hash, signed, and proves
 	// that the log has only grown since earlier checkpoints.
 	GetCheckpoint(context.Context, *v1.GetCheckpointRequest) (*v1.GetCheckpointResponse, error)
-	// Audit makes a batch of trusted replays of accepted jobs. Each whose output
-	// differs raises an alarm. The same request again returns that audit as it is;
-	// another request under its name is refused.
+	// Audit recalls accepted jobs for a trusted replay each. One whose output differs
+	// gets an alarm. A job that has been replayed before is not replayed again.
 	Audit(context.Context, *v1.AuditRequest) (*v1.AuditResponse, error)
 	ListAlarms(context.Context, *v1.ListAlarmsRequest) (*v1.ListAlarmsResponse, error)
 	// AddProgram gives a name to a bundle that has been uploaded to this node. Only
@@ -461,6 +487,12 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 		LabServiceCancelProcedure,
 		svc.Cancel,
 		connect.WithSchema(labServiceMethods.ByName("Cancel")),
+		connect.WithHandlerOptions(opts...),
+	)
+	labServicePauseHandler := connect.NewUnaryHandlerSimple(
+		LabServicePauseProcedure,
+		svc.Pause,
+		connect.WithSchema(labServiceMethods.ByName("Pause")),
 		connect.WithHandlerOptions(opts...),
 	)
 	labServiceRetryHandler := connect.NewUnaryHandlerSimple(
@@ -559,6 +591,8 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 			labServiceSubmitHandler.ServeHTTP(w, r)
 		case LabServiceCancelProcedure:
 			labServiceCancelHandler.ServeHTTP(w, r)
+		case LabServicePauseProcedure:
+			labServicePauseHandler.ServeHTTP(w, r)
 		case LabServiceRetryProcedure:
 			labServiceRetryHandler.ServeHTTP(w, r)
 		case LabServiceListBatchesProcedure:
@@ -604,6 +638,10 @@ func (UnimplementedLabServiceHandler) Submit(context.Context, *v1.SubmitRequest)
 
 func (UnimplementedLabServiceHandler) Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.Cancel is not implemented"))
+}
+
+func (UnimplementedLabServiceHandler) Pause(context.Context, *v1.PauseRequest) (*v1.PauseResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.Pause is not implemented"))
 }
 
 func (UnimplementedLabServiceHandler) Retry(context.Context, *v1.RetryRequest) (*v1.RetryResponse, error) {

@@ -61,6 +61,9 @@ const (
 	// OperatorServiceListOwnersProcedure is the fully-qualified name of the OperatorService's
 	// ListOwners RPC.
 	OperatorServiceListOwnersProcedure = "/twinstep.v1.OperatorService/ListOwners"
+	// OperatorServiceListPartiesProcedure is the fully-qualified name of the OperatorService's
+	// ListParties RPC.
+	OperatorServiceListPartiesProcedure = "/twinstep.v1.OperatorService/ListParties"
 	// OperatorServiceSetOwnerProcedure is the fully-qualified name of the OperatorService's SetOwner
 	// RPC.
 	OperatorServiceSetOwnerProcedure = "/twinstep.v1.OperatorService/SetOwner"
@@ -74,7 +77,8 @@ type OperatorServiceClient interface {
 	// call is harmless. A join token's owner is registered too, if new.
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	// Backup sends a tar file, in pieces: the ledger with every write confirmed
-	// before the call, and every blob that it names.
+	// before the call, and every blob that it names. If no node has one of those, the
+	// rest is sent, and the stream then ends with "data_loss".
 	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error)
 	// DropOutputs gives up a batch's outputs for good, and the large inputs that
 	// nothing else needs. It is a "failed_precondition" until its last job closes.
@@ -82,7 +86,7 @@ type OperatorServiceClient interface {
 	ListWorkers(context.Context, *v1.ListWorkersRequest) (*v1.ListWorkersResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// RevokeTokens is for good. Workers that enrolled with a revoked token are
-	// cut off until they enrol with another. It is a "failed_precondition" to
+	// barred until they enrol with another. It is a "failed_precondition" to
 	// revoke the last operator token that never expires.
 	RevokeTokens(context.Context, *v1.RevokeTokensRequest) (*v1.RevokeTokensResponse, error)
 	TakeAction(context.Context, *v1.TakeActionRequest) (*v1.TakeActionResponse, error)
@@ -90,6 +94,8 @@ type OperatorServiceClient interface {
 	// under their owner's limit. Each keeps its record, and has it again if it returns.
 	RemoveWorkers(context.Context, *v1.RemoveWorkersRequest) (*v1.RemoveWorkersResponse, error)
 	ListOwners(context.Context, *v1.ListOwnersRequest) (*v1.ListOwnersResponse, error)
+	// ListParties leaves out the parties that have no owner and are not invited.
+	ListParties(context.Context, *v1.ListPartiesRequest) (*v1.ListPartiesResponse, error)
 	SetOwner(context.Context, *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error)
 }
 
@@ -164,6 +170,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("ListOwners")),
 			connect.WithClientOptions(opts...),
 		),
+		listParties: connect.NewClient[v1.ListPartiesRequest, v1.ListPartiesResponse](
+			httpClient,
+			baseURL+OperatorServiceListPartiesProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("ListParties")),
+			connect.WithClientOptions(opts...),
+		),
 		setOwner: connect.NewClient[v1.SetOwnerRequest, v1.SetOwnerResponse](
 			httpClient,
 			baseURL+OperatorServiceSetOwnerProcedure,
@@ -185,6 +197,7 @@ type operatorServiceClient struct {
 	takeAction    *connect.Client[v1.TakeActionRequest, v1.TakeActionResponse]
 	removeWorkers *connect.Client[v1.RemoveWorkersRequest, v1.RemoveWorkersResponse]
 	listOwners    *connect.Client[v1.ListOwnersRequest, v1.ListOwnersResponse]
+	listParties   *connect.Client[v1.ListPartiesRequest, v1.ListPartiesResponse]
 	setOwner      *connect.Client[v1.SetOwnerRequest, v1.SetOwnerResponse]
 }
 
@@ -274,6 +287,15 @@ func (c *operatorServiceClient) ListOwners(ctx context.Context, req *v1.ListOwne
 	return nil, err
 }
 
+// ListParties calls twinstep.v1.OperatorService.ListParties.
+func (c *operatorServiceClient) ListParties(ctx context.Context, req *v1.ListPartiesRequest) (*v1.ListPartiesResponse, error) {
+	response, err := c.listParties.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetOwner calls twinstep.v1.OperatorService.SetOwner.
 func (c *operatorServiceClient) SetOwner(ctx context.Context, req *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error) {
 	response, err := c.setOwner.CallUnary(ctx, connect.NewRequest(req))
@@ -291,7 +313,8 @@ type OperatorServiceHandler interface {
 	// call is harmless. A join token's owner is registered too, if new.
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	// Backup sends a tar file, in pieces: the ledger with every write confirmed
-	// before the call, and every blob that it names.
+	// before the call, and every blob that it names. If no node has one of those, the
+	// rest is sent, and the stream then ends with "data_loss".
 	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error
 	// DropOutputs gives up a batch's outputs for good, and the large inputs that
 	// nothing else needs. It is a "failed_precondition" until its last job closes.
@@ -299,7 +322,7 @@ type OperatorServiceHandler interface {
 	ListWorkers(context.Context, *v1.ListWorkersRequest) (*v1.ListWorkersResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// RevokeTokens is for good. Workers that enrolled with a revoked token are
-	// cut off until they enrol with another. It is a "failed_precondition" to
+	// barred until they enrol with another. It is a "failed_precondition" to
 	// revoke the last operator token that never expires.
 	RevokeTokens(context.Context, *v1.RevokeTokensRequest) (*v1.RevokeTokensResponse, error)
 	TakeAction(context.Context, *v1.TakeActionRequest) (*v1.TakeActionResponse, error)
@@ -307,6 +330,8 @@ type OperatorServiceHandler interface {
 	// under their owner's limit. Each keeps its record, and has it again if it returns.
 	RemoveWorkers(context.Context, *v1.RemoveWorkersRequest) (*v1.RemoveWorkersResponse, error)
 	ListOwners(context.Context, *v1.ListOwnersRequest) (*v1.ListOwnersResponse, error)
+	// ListParties leaves out the parties that have no owner and are not invited.
+	ListParties(context.Context, *v1.ListPartiesRequest) (*v1.ListPartiesResponse, error)
 	SetOwner(context.Context, *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error)
 }
 
@@ -377,6 +402,12 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("ListOwners")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceListPartiesHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceListPartiesProcedure,
+		svc.ListParties,
+		connect.WithSchema(operatorServiceMethods.ByName("ListParties")),
+		connect.WithHandlerOptions(opts...),
+	)
 	operatorServiceSetOwnerHandler := connect.NewUnaryHandlerSimple(
 		OperatorServiceSetOwnerProcedure,
 		svc.SetOwner,
@@ -405,6 +436,8 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 			operatorServiceRemoveWorkersHandler.ServeHTTP(w, r)
 		case OperatorServiceListOwnersProcedure:
 			operatorServiceListOwnersHandler.ServeHTTP(w, r)
+		case OperatorServiceListPartiesProcedure:
+			operatorServiceListPartiesHandler.ServeHTTP(w, r)
 		case OperatorServiceSetOwnerProcedure:
 			operatorServiceSetOwnerHandler.ServeHTTP(w, r)
 		default:
@@ -454,6 +487,10 @@ func (UnimplementedOperatorServiceHandler) RemoveWorkers(context.Context, *v1.Re
 
 func (UnimplementedOperatorServiceHandler) ListOwners(context.Context, *v1.ListOwnersRequest) (*v1.ListOwnersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.ListOwners is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) ListParties(context.Context, *v1.ListPartiesRequest) (*v1.ListPartiesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.OperatorService.ListParties is not implemented"))
 }
 
 func (UnimplementedOperatorServiceHandler) SetOwner(context.Context, *v1.SetOwnerRequest) (*v1.SetOwnerResponse, error) {

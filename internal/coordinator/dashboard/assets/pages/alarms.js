@@ -20,7 +20,7 @@ export async function alarms(query) {
       table(found.alarms, [
         ["Job", (m) => [link("job", { batch: m.batch, job: m.job }, h("strong", m.job)), h(".note", m.batch)], ".name"],
         ["Vouched for by", (m) => m.workers.map(voucher), ".name"],
-        ["Reason", (m) => [sentence(m.reason), m.audit && h(".note", link("job", { batch: m.audit, job: m.auditJob }, m.audit))], ".grow.wide"],
+        ["Reason", (m) => sentence(m.reason), ".grow.wide"],
         ["Raised", (m) => clock(m.raisedMs), ".number.wide"],
       ], "There are no alarms."),
       pager("alarms", query, found.nextPage),

@@ -23,7 +23,9 @@ async function find(query) {
 function state(b) {
   if (b.alarms) return "alarm";
   if (b.endedMs && b.openRecalls) return "rechecking";
+  if (b.endedMs && (b.blockedRecalls || b.lostOutputs)) return "blocked";
   if (b.accepted === b.jobs) return "done";
+  if (b.paused) return "paused";
   if (b.stopped) return "stopped";
   if (b.endedMs) return "incomplete";
   if (b.wait) return "waiting";
@@ -71,7 +73,7 @@ export async function batches(query) {
       table(all, [
         ["Batch", (b) => [link("batch", { batch: b.name }, h("strong", b.name)), h(".note", clock(b.submittedMs))], ".name"],
         ["State", (b) => badge(state(b))],
-        ["Progress", (b) => [progress(b), h(".note", (b.wait || b.stopped) ? sentence(b.wait || b.stopped) : `${number(ended(b))} of ${number(b.jobs)}`)], ".grow"],
+        ["Progress", (b) => [progress(b), h(".note", (b.paused || b.wait || b.stopped) ? sentence(b.paused || b.wait || b.stopped) : `${number(ended(b))} of ${number(b.jobs)}`)], ".grow"],
         ["Not accepted", (b) => figure(b.bothWrong + b.unresolved, "warn"), ".number.wide"],
         ["Open disputes", (b) => figure(b.openDisputes, "busy"), ".number.wide"],
         ["Rate", (b) => h(".spark", bars(b, peak(b))), ".wide"],

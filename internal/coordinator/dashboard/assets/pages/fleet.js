@@ -1,4 +1,4 @@
-// The fleet by owner, one owner's workers, and one worker.
+// The fleet by owner and by party, one owner's workers, and one worker.
 
 import { get, programName, Refusal } from "../api.js";
 import { h } from "../dom.js";
@@ -6,11 +6,12 @@ import { badge, card, facts, figure, finder, heading, link, notice, pager, table
 import { clock, count, hex, number } from "../words.js";
 import { verdictTable } from "./verdicts.js";
 
+// What each reason for a standing means.
 const meanings = {
   convicted: "It is proved to have given a wrong answer, and gets no more work. Pull it, and send its owner the evidence.",
-  suspect: "It often times out or gives work back, so it gets less. That is no blame, and fades with good work.",
-  benched: "It sums in another order, or failed an admission test. It gets no runs of that program until it passes again.",
-  probation: "It gets little work until it has proved itself.",
+  timeouts: "It often times out or gives work back, so it gets less. That is no blame, and fades with good work.",
+  drift: "It sums in another order, or failed an admission test. It gets no runs of that program until it passes again.",
+  "no-weight": "Its party has no weight, so it gets no work until the operator declares its slots.",
   drained: "The operator has it finish what it holds.",
   quarantined: "The operator has taken its work away, and its word no longer counts.",
   suspended: "Its owner is suspended, by the operator or for vouching for a wrong result.",
@@ -18,10 +19,10 @@ const meanings = {
 };
 
 const summary = (t) => tiles(
-  ["Online", `${number(t.online)} of ${number(t.workers)}`, count(t.slots, "slot")],
-  ["Faults", figure(t.faults, "bad"), `proved · ${number(t.convicted)} convicted`],
-  ["Suspicion", figure(t.suspicionMilli / 1000, "warn"), `timeouts, no blame · ${number(t.suspect)} suspect`],
-  ["Drift", figure(t.drifts, "drift"), `rounding, no blame · ${number(t.benched)} benched`]);
+  ["Online", `${number(t.online)} of ${number(t.workers)}`, `${count(t.slots, "slot")} · ${number(t.limited)} limited`],
+  ["Faults", figure(t.faults, "bad"), `proved · ${number(t.barred)} barred`],
+  ["Suspicion", figure(t.suspicionMilli / 1000, "warn"), "timeouts, no blame"],
+  ["Drift", figure(t.drifts, "drift"), "rounding, no blame"]);
 
 const record = (of) => [
   ["Vouched for", (row) => number(of(row).vouched), ".number.wide"],
@@ -33,7 +34,7 @@ const record = (of) => [
 const workers = (page, query, found) => [
   table(found.workers, [
     ["Worker", ({ worker }) => [link("worker", { worker: worker.id }, h("strong", worker.name)), !query.owner && h(".note", worker.owner)], ".name"],
-    ["State", (w) => badge(w.state)],
+    ["State", (w) => [badge(w.state), w.reason && h(".note", w.reason)]],
     ["Slots", (w) => w.slots, ".number.wide"],
     ["In hand", (w) => w.running, ".number.wide"],
     ...record((w) => w.worker),
@@ -41,13 +42,13 @@ const workers = (page, query, found) => [
   pager(page, query, found.nextPage),
 ];
 
-const flags = (owner) => ["convicted", "suspect", "benched"].map((state) =>
+const flags = (owner) => ["barred", "limited"].map((state) =>
   owner[state] > 0 && h("span.badge", { tone: toneOf(state) }, `${number(owner[state])} ${state}`));
 
 export async function fleet(query) {
   const [found, matches] = await Promise.all([get("owners", query), query.find && get("workers", query)]);
   return [
-    heading([], "Fleet"),
+    heading([], "Fleet", link("parties", {}, "Parties and weights")),
     summary(found.total),
     card(matches ? count(matches.total.workers, "worker") : count(found.count, "owner"), finder(query, "Find a worker…"),
       matches ? workers("fleet", query, matches) : [
@@ -59,6 +60,23 @@ export async function fleet(query) {
         ], ["No worker has enrolled. ", h("code", "twinstep owner add NAME"), " prints a token for one."]),
         pager("fleet", query, found.nextPage),
       ]),
+  ];
+}
+
+export async function parties(query) {
+  const found = await get("parties", query);
+  return [
+    heading([link("fleet", {}, "Fleet")], "Parties"),
+    card(`${number(found.count)} ${found.count === 1 ? "party" : "parties"}`, "",
+      table(found.parties, [
+        ["Party", (party) => h("strong", party.name), ".name"],
+        ["", (party) => [party.invited && badge("invited"), party.doubt > 0 && badge("in-doubt")], ".wide.flags"],
+        ["Owners", (party) => number(party.owners), ".number.wide"],
+        ["Slots online", (party) => number(party.onlineSlots), ".number"],
+        ["Weight", (party) => number(party.weight), ".number"],
+        ["Share", (party) => `${(100 * party.share).toFixed(1)}%`, ".number"],
+      ], ["There are no parties yet. ", h("code", "twinstep owner add NAME"), " registers one."]),
+      pager("parties", query, found.nextPage)),
   ];
 }
 
@@ -74,13 +92,13 @@ export async function owner(query) {
 export async function worker(query) {
   const [found, verdicts] = await Promise.all([get("workers", { worker: query.worker }), get("verdicts", query)]);
   if (found.workers.length !== 1) throw new Refusal(404, "there is no such worker");
-  const [{ worker, state, slots, running }] = found.workers;
+  const [{ worker, state, reason, slots, running }] = found.workers;
   const admissions = await Promise.all(worker.admissions.map(async (a) => h("",
     await programName(a.program), " ", h("code.note", hex(a.program).slice(0, 12)), " ",
     a.passesNeeded ? `must pass ${count(a.passesNeeded, "test")}` : "admitted")));
   return [
     heading([link("fleet", {}, "Fleet"), link("owner", { owner: worker.owner }, worker.owner)], worker.name, badge(state)),
-    h("", meanings[state] && notice(toneOf(state), `This worker is ${state === "probation" ? "on probation" : state}.`, meanings[state])),
+    h("", meanings[reason] && notice(toneOf(state), `This worker is ${state}.`, meanings[reason])),
     tiles(
       ["Vouched for", number(worker.vouched), "accepted jobs"],
       ["Faults", figure(worker.faults, "bad"), "proved"],

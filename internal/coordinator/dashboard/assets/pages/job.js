@@ -11,6 +11,7 @@ const maxInputShown = 400;
 export function jobState(job) {
   if (job.alarm) return "alarm";
   if (word(job.recall) === "open") return "recalled";
+  if (word(job.recall) === "blocked") return "blocked";
   if (job.result) return word(job.result.outcome);
   if (job.disputes.some((d) => word(d.state) === "open")) return "disputed";
   return job.attempts.length > 0 ? "running" : "queued";
@@ -83,9 +84,11 @@ function timeline(story, query) {
 
 function outcome({ result, alarm, recall }) {
   if (!result) return "";
-  if (alarm) return notice("bad", "This output is wrong. Do not use it.", `It was accepted at ${clock(result.endedMs)}, on the word of ${result.owners.join(" and ")}.`);
-  if (word(recall) === "open") return notice("warn", "Accepted, and being checked again.", "One who vouched for it was wrong elsewhere.");
+  if (alarm && result.reason && result.owners.length > 0) return notice("bad", "This failure is false. Run the job again.", sentence(result.reason));
   if (result.reason) return notice(toneOf(word(result.outcome)), `No result, as of ${clock(result.endedMs)}.`, sentence(result.reason));
+  if (alarm) return notice("bad", "This output is wrong. Do not use it.", `It was accepted at ${clock(result.endedMs)}, on the word of ${result.owners.join(" and ")}.`);
+  if (word(recall) === "open") return notice("warn", "Accepted, and being run again.", "One who vouched for it was wrong elsewhere, or it is audited, or its output is lost.");
+  if (word(recall) === "blocked") return notice("warn", "Accepted, but its recall cannot be made yet.", "It waits for a third party to enrol, or for a lost input.");
   return notice("good", `Accepted at ${clock(result.endedMs)},`, `on the word of ${result.owners.join(" and ")}.`);
 }
 
@@ -98,7 +101,7 @@ function inputFile({ name, from, outputOf, pack }) {
 }
 
 const downloads = (batch, { name, result }) => [
-  download("Download the output", "output", { batch, job: name }, result.files ? `${name}.tar` : name),
+  download(result.reason ? "Download what it wrote before it failed" : "Download the output", "output", { batch, job: name }, result.files ? `${name}.tar` : name),
   download("Download the receipt", "receipt", { batch, job: name }, `${name}.receipt`),
 ];
 

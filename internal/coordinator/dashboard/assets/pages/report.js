@@ -7,13 +7,13 @@ import { link } from "../parts.js";
 const tones = { yes: "good", no: "bad", "not-yet": "busy", "check-first": "warn", partly: "warn" };
 
 export async function report(batch, b) {
-  const changes = [b.alarms, b.endedMs, b.openRecalls > 0, b.recalls];
+  const changes = [b.alarms, b.endedMs, b.openRecalls > 0, b.blockedRecalls, b.lostOutputs, b.recalls];
   const { answer, headline, next, sections } = await get("report", { batch, changes: changes.join() });
   const line = ({ text, command, job, grave }) =>
     h("p", { tone: grave && "bad" }, text,
       job && [" ", link("job", { batch, job }, "See the job.")],
       command && [" ", h("code.command", command)]);
   return h("section.card.report",
-    h(".answer", { tone: tones[answer] }, !b.audit && h(".note", "Can this batch be trusted?"), h("h2", headline), line(next)),
+    h(".answer", { tone: tones[answer] }, h(".note", "Can this batch be trusted?"), h("h2", headline), line(next)),
     h("dl.facts", sections.map(({ title, lines }) => [h("dt", title), h("dd", lines.map(line))])));
 }

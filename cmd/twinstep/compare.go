@@ -1,0 +1,151 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/outside"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// compare runs the whole job in the jail and then outside, and says how their times and files differ.
+func (c *executableCheck) compare(ctx context.Context, executable string, runner sandbox.Runner, job trace.Job, t *whole.Trial) error {
+	dir, err := os.MkdirTemp("", "twinstep-check-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	jailed, bare := filepath.Join(dir, "jail"), filepath.Join(dir, "outside")
+	job.Task.Spec.Steps = t.Steps(c.limits.every) // all of its run, whatever --steps says
+	if job, err = sandbox.NewJob(ctx, runner, job, job.Task.Spec.Steps); err != nil {
+		return err
+	}
+	inJail, err := rehearseJob(ctx, runner, job, jailed)
+	if err != nil {
+		return err
+	}
+	c.say("A worker's whole run takes %v, and the referee's check of it gave the same states.", rounded(inJail))
+	if c.jailOnly {
+		return nil
+	}
+
+	terminal.Note("Next, %s will run on this machine outside the jail, unconfined and with your rights, on copies of its files. --jail-only leaves that out.", executable)
+	// It may hang outside, but must have time for a cold start on a busy machine.
+	const slower, startTime = 10, 30 * time.Second
+	unconfined := c.outsideJob(executable, job, startTime+slower*inJail)
+	took, err := unconfined.Run(ctx, bare)
+	if err != nil {
+		return fmt.Errorf("it ran to its end in the jail, but outside it failed: %w", err)
+	}
+	c.say("Outside it takes %v. So a worker's run, with the jail, commitment and checkpoints, takes %.2f times as long.", rounded(took), inJail.Seconds()/took.Seconds())
+	if took < time.Second {
+		c.say("For a job this short, much of that is the cost of starting.")
+	}
+	files, differences, err := outside.Compare([2]string{jailed, bare})
+	if err != nil {
+		return err
+	}
+	if len(differences) == 0 {
+		c.say("Its %s are the same in the jail and outside, byte for byte.", terminal.Count(files, "file"))
+		if t.Replaced != nil {
+			c.say("Warning: the last digits of other jobs may differ. %s", aboutReplaced(t.Replaced))
+		}
+		return nil
+	}
+	c.say("Warning: the runs in the jail and outside differ in %d of their %s.", len(differences), terminal.Count(files, "file"))
+	c.show(differences)
+	i := inquiry{executableCheck: c, seen: t, unconfined: unconfined, dir: dir, jailed: jailed, bare: bare}
+	return i.explain(ctx, differences)
+}
+
+func (c *executableCheck) show(differences []outside.Difference) {
+	const mostShown = 20
+	for _, d := range differences[:min(len(differences), mostShown)] {
+		for _, line := range d.Describe([2]string{"in the jail", "outside"}) {
+			c.say("  %s", line)
+		}
+	}
+	if len(differences) > mostShown {
+		c.say("  Those are the first %d.", mostShown)
+	}
+}
+
+func aboutReplaced(r *whole.Place) string {
+	return fmt.Sprintf("It runs %s, at %s. That instruction only estimates its result, and Intel and AMD estimate differently. "+
+		"The jail gives the exact result on every machine. This can change the last digits of what it computes, and a chaotic model makes such a change grow.", r.Instruction, r.Place)
+}
+
+// rehearseJob does what a worker and the referee will do with a job, and saves the output
+// that the cluster would accept in dir. It returns the time of the worker's run.
+func rehearseJob(ctx context.Context, runner sandbox.Runner, job trace.Job, dir string) (time.Duration, error) {
+	draft, err := job.Disk.Draft()
+	if err != nil {
+		return 0, err
+	}
+	traceFile, began := &freshTrace{Draft: draft}, time.Now()
+	root, err := runner.Run(ctx, job, traceFile, nil)
+	took := time.Since(began)
+	if err != nil {
+		return 0, failedInJail(err)
+	}
+	// The referee re-runs the last stretch, as it may for a job in its sample.
+	layout, _ := trace.LayoutOf(job.Task.Spec)
+	question, ending := referee.Delivery(job.Task.Spec, false, 0), layout.Ending()
+	question.Reruns = []*pb.Rerun{{FirstState: ending.First, LastState: ending.Last}}
+	delivery := referee.Case{Job: job, Ask: &pb.Ask{Root: root, Question: question}}
+	if delivery.Answer, _, err = runner.Reply(ctx, job, delivery.Ask, traceFile); err != nil {
+		return 0, err
+	}
+	f, _, err := runner.Examine(ctx, delivery)
+	if err != nil {
+		return 0, err
+	}
+	if f.Files == nil {
+		return 0, fmt.Errorf("the referee could not repeat a worker's run of it: %v", f)
+	}
+	return took, saveEnding(sandbox.Ending{Output: f.Output, Files: f.Files}, job.Disk, dir)
+}
+
+// A freshTrace is a [trace.File] for one run, which starts on it empty and so has nothing to cut.
+type freshTrace struct {
+	pack.Draft
+	size int64
+}
+
+func (t *freshTrace) Write(p []byte) (int, error) {
+	t.size += int64(len(p))
+	return t.Draft.Write(p)
+}
+
+func (t *freshTrace) Size() int64          { return t.size }
+func (t *freshTrace) Truncate(int64) error { return nil }
+
+// outsideJob gives the executable the lab's own environment, so that the comparison shows
+// whatever depends on that. But it gets no token, and one thread, as in the jail.
+func (c *executableCheck) outsideJob(executable string, job trace.Job, timeout time.Duration) outside.Job {
+	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, cli.TokenVariable+"=") })
+	for _, v := range kernel.Environment {
+		if strings.Contains(v, "_NUM_THREADS=") {
+			env = append(env, v)
+		}
+	}
+	j := outside.Job{Executable: executable, Args: append([]string{kernel.ProgramName}, c.arguments...), Env: env, Stdin: job.Input, Timeout: timeout}
+	for i, flag := range c.paths {
+		j.Inputs = append(j.Inputs, outside.Input{Name: job.Task.Spec.Files[i].Name, Path: batchfile.ParseFile(flag).Path})
+	}
+	return j
+}

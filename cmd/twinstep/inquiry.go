@@ -1,0 +1,168 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/outside"
+	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
+)
+
+// An inquiry finds out why a job's files differ between the jail and outside. It is not enough that a
+// cause is present: nearly every model reads a clock. So it runs the job again with one cause
+// changed, and blames that cause only for what then changes.
+type inquiry struct {
+	*executableCheck
+	seen       *whole.Trial
+	unconfined outside.Job
+	// dir holds the folder of each run. The first two runs are in jailed and bare.
+	dir, jailed, bare string
+}
+
+// explain returns an error unless every difference comes from the processor, the clock or chance.
+func (q inquiry) explain(ctx context.Context, differences []outside.Difference) error {
+	again := filepath.Join(q.dir, "again")
+	if _, err := q.unconfined.Run(ctx, again); err != nil {
+		return fmt.Errorf("running it outside the jail again: %w", err)
+	}
+	harmless := []outside.Experiment{{q.bare, again}}
+	if names, err := namesOfDiffering(harmless[0]); err != nil {
+		return err
+	} else if names != "" {
+		q.say("Two runs outside the jail also differ from each other, in: %.500s. In the jail every run is the same.", names)
+	}
+	if q.seen.ReadClock {
+		harmless = append(harmless, q.inOtherJail(ctx, image.OtherClock))
+		if names, err := namesOfDiffering(harmless[1]); err != nil {
+			return err
+		} else if names != "" {
+			q.say("Some of its output differs because of the jail's clock, in: %.500s.", names)
+		}
+	}
+	compared := [2]string{q.jailed, q.bare}
+	left, err := outside.Remaining(compared, differences, harmless...)
+	if err == nil && len(left) > 0 {
+		// The processor can change every number. To leave those out would hide any other cause, so the comparison starts again from this run.
+		onHost := q.inOtherJail(ctx, image.HostProcessor)
+		compared[0] = onHost[1]
+		if err = q.blameProcessor(ctx, onHost); err == nil {
+			_, differences, err = outside.Compare(compared)
+		}
+		if err == nil {
+			left, err = outside.Remaining(compared, differences, harmless...)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if len(left) == 0 {
+		q.say("Apart from that, its files are the same.")
+		return nil
+	}
+	q.say("What follows does not come from the clock, the processor or chance.")
+	q.show(left)
+	return q.nameCause(ctx, compared, left, harmless)
+}
+
+func (q inquiry) blameProcessor(ctx context.Context, onHost outside.Experiment) error {
+	names, err := namesOfDiffering(onHost)
+	if names == "" {
+		return err
+	}
+	// If no replaced instruction has run, rewriting can have changed a result only by mistake.
+	if q.seen.Replaced == nil {
+		if harmed, err := namesOfDiffering(q.inOtherJail(ctx, image.LeastRewriting)); err != nil {
+			return err
+		} else if harmed != "" {
+			return cli.Exit(errors.New("the jail gives it wrong results, because it takes some constants for instructions and rewrites them"), cli.ExitFailed,
+				"Look for hand-written assembly that keeps a table among its code, and move the table to .rodata.")
+		}
+	}
+	q.say("This machine's processor gives it other results than the jail's, in: %.500s.", names)
+	if q.seen.Replaced != nil {
+		q.say("%s", aboutReplaced(q.seen.Replaced))
+	} else {
+		q.say("The jail has x86-64-v3 on every machine. Outside, a library such as that of Fortran's matmul chooses its code by the processor. This can change the last digits of what it computes, and a chaotic model makes such a change grow.")
+	}
+	return nil
+}
+
+// nameCause returns the error for differences that the lab should look into.
+func (q inquiry) nameCause(ctx context.Context, compared [2]string, left []outside.Difference, harmless []outside.Experiment) error {
+	accountsForAll := func(e outside.Experiment) bool {
+		rest, err := outside.Remaining(compared, left, append(slices.Clip(harmless), e)...)
+		return err == nil && len(rest) == 0
+	}
+	withJailsVariables, plain := q.unconfined, filepath.Join(q.dir, "environment")
+	withJailsVariables.Env = kernel.Environment
+	// The dynamic linker's cache is looked for by every program.
+	missed := slices.DeleteFunc(q.seen.Missed, func(path string) bool {
+		info, err := os.Stat(path)
+		return err != nil || info.IsDir() || path == "/etc/ld.so.cache"
+	})
+	cause := "and twinstep cannot tell why"
+	if accountsForAll(q.inOtherJail(ctx, image.OtherMachine)) {
+		cause = "because it uses the machine's name or the size of its memory, which the jail makes up"
+	} else if _, err := withJailsVariables.Run(ctx, plain); err == nil && accountsForAll(outside.Experiment{q.bare, plain}) {
+		cause = "because it uses a variable of your environment, which the jail does not pass on"
+	} else if len(missed) > 0 {
+		cause = fmt.Sprintf("perhaps because it looks for files that this machine has and the jail has not: %.500s", strings.Join(missed, ", "))
+	}
+	return cli.Exit(errors.New("the jail gives it other results than it gets outside, "+cause), cli.ExitFailed,
+		"Give it all that it needs with --arg and --file. docs/port-your-model.md lists what is different in the jail. If the difference does no harm, add it with --jail-only.")
+}
+
+// inOtherJail runs the job with one thing changed. If that fails, the experiment accounts for nothing.
+func (q inquiry) inOtherJail(ctx context.Context, e image.Experiment) outside.Experiment {
+	t, out := q.trial, filepath.Join(q.dir, string(e))
+	t.programs.Experiment, t.limits.every = e, q.seen.Calls
+	if e == image.OtherClock {
+		// A model may stop early at its limit on wall time, and the clock would be blamed for all its files. With a second step, that fails.
+		t.limits.every--
+	}
+	t.limits.step = max(t.limits.step, q.unconfined.Timeout.Truncate(time.Second))
+	if err := t.runPlainly(ctx, q.unconfined.Executable, q.seen.Steps(t.limits.every), out); err != nil {
+		q.say("Warning: to see what depends on the %s, it was run with another one, but %v.", e, err)
+		out = q.jailed
+	}
+	return outside.Experiment{q.jailed, out}
+}
+
+func (t *trial) runPlainly(ctx context.Context, executable string, steps uint64, out string) error {
+	job, builds, release, err := t.load(ctx, []string{executable})
+	if err != nil {
+		return err
+	}
+	defer release()
+	if job, err = sandbox.NewJob(ctx, builds[bundle.Native], job, steps); err != nil {
+		return err
+	}
+	end, err := builds[bundle.Native].Walk(ctx, sandbox.Walk{Job: job, Output: true})
+	if err != nil {
+		return err
+	}
+	if end.Failure != "" {
+		return errors.New(end.Failure)
+	}
+	return saveEnding(end, job.Disk, out)
+}
+
+func namesOfDiffering(e outside.Experiment) (string, error) {
+	_, differences, err := outside.Compare(e)
+	var names []string
+	for _, d := range differences {
+		names = append(names, d.Name)
+	}
+	return strings.Join(names, ", "), err
+}

@@ -1,0 +1,68 @@
+package outside
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestCompareShowsWhereEachFileDiffers(t *testing.T) {
+	dirs := [2]string{t.TempDir(), t.TempDir()}
+	for name, sides := range map[string][2]string{
+		"binary":  {"\x00\x01\x02\x03", "\x00\x01\x07\x07"},
+		"input":   {"", "given"},
+		"longer":  {"a\n", "a\nb\n"},
+		"only":    {"here", ""},
+		"same":    {"same", "same"},
+		"written": {"day 1\nheat 13.60 K\nend\n", "day 1\nheat 10.06 K\nend\n"},
+	} {
+		for i, contents := range sides {
+			if contents != "" {
+				os.WriteFile(filepath.Join(dirs[i], name), []byte(contents), 0o600)
+			}
+		}
+	}
+	os.Chtimes(filepath.Join(dirs[1], "input"), untouched, untouched)
+	files, differences, err := Compare(dirs)
+	var lines []string
+	for _, d := range differences {
+		lines = append(lines, d.Describe([2]string{"in", "out"})...)
+	}
+	want := strings.Join([]string{
+		"binary differs from offset 2 on, in 2 of its 4 bytes.",
+		"longer differs from line 2 on, and has 2 bytes in but 4 out:", "   in: ", "  out: b",
+		"only was written only in.",
+		"written differs from line 2 on, in 3 of its 23 bytes:", "   in: heat 13.60 K", "  out: heat 10.06 K",
+	}, "\n")
+	if got := strings.Join(lines, "\n"); files != 5 || err != nil || got != want {
+		t.Errorf("of %d files, with the error %v:\n%s", files, err, got)
+	}
+}
+
+func TestAnExperimentAccountsOnlyForWhatItChanges(t *testing.T) {
+	block := strings.Repeat("\x00", 16)
+	for _, c := range []struct {
+		jail, otherClock, outside string
+		remains                   bool
+	}{
+		{"at 0 heat 5\n", "at 11 heat 5\n", "at 27 heat 5\n", false},
+		{"at 0 heat 5\n", "at 11 heat 5\n", "at 27 heat 6\n", true},
+		{"at 0\nheat 5\n", "at 11\nheat 5\n", "at 27\nheat 5\nwarning\n", true},
+		{"at 0\nheat 5\n", "at 11\nheat 5\n", "at 27\nheat  5\n", true},
+		{"2000" + block + "5", "2011" + block + "5", "2027" + block + "5", false},
+		{"2000" + block + "5", "2011" + block + "5", "2027" + block + "6", true},
+	} {
+		holding := func(contents string) string {
+			dir := t.TempDir()
+			os.WriteFile(filepath.Join(dir, "file"), []byte(contents), 0o600)
+			return dir
+		}
+		dirs := [2]string{holding(c.jail), holding(c.outside)}
+		_, differences, _ := Compare(dirs)
+		left, err := Remaining(dirs, differences, Experiment{dirs[0], holding(c.otherClock)})
+		if err != nil || (len(left) > 0) != c.remains {
+			t.Errorf("of %q against %q, there remains %v, %v", c.jail, c.outside, left, err)
+		}
+	}
+}

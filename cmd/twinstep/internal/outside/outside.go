@@ -1,0 +1,111 @@
+// Package outside runs a lab's executable with no jail, and finds where its files differ
+// from those of another run. Two owners who agree prove only what the jail computes. This
+// is how a lab learns that it is also what the program computes.
+package outside
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// A Job is one run of an executable.
+type Job struct {
+	Executable string
+	// Args begin with the name that the program is told it has.
+	Args, Env []string
+	Stdin     []byte
+	Inputs    []Input
+	Timeout   time.Duration
+}
+
+// An Input is the file or directory at Path, which the job has under Name.
+type Input struct{ Name, Path string }
+
+// untouched is the time of change of every input's copy. It tells them from outputs.
+var untouched = time.Unix(1e9, 0)
+
+// Run runs the job in dir, which it creates with one file beside it, and returns how long that took. The job gets
+// copies of its inputs, so it cannot change them. As in the jail, what it prints becomes
+// the files "stdout" and "stderr".
+func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
+	executable, err := filepath.Abs(j.Executable)
+	err = errors.Join(err, os.Mkdir(dir, 0o777))
+	for _, in := range j.Inputs {
+		err = errors.Join(err, copyAll(filepath.Join(dir, in.Name), in.Path))
+	}
+	if err != nil {
+		return 0, err
+	}
+	stdout, err := os.Create(filepath.Join(dir, "stdout"))
+	if err != nil {
+		return 0, err
+	}
+	defer stdout.Close()
+	stderr, err := os.Create(filepath.Join(dir, "stderr"))
+	if err != nil {
+		return 0, err
+	}
+	defer stderr.Close()
+	// Standard input is a file, as it is in the jail. Fortran models rewind it, which a pipe does not allow.
+	if err := os.WriteFile(dir+".stdin", j.Stdin, 0o666); err != nil {
+		return 0, err
+	}
+	stdin, err := os.Open(dir + ".stdin")
+	if err != nil {
+		return 0, err
+	}
+	defer stdin.Close()
+	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, executable)
+	cmd.Args, cmd.Env, cmd.Dir = j.Args, j.Env, dir
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, stderr
+	began := time.Now()
+	if err := cmd.Run(); err != nil {
+		return 0, fmt.Errorf("%w%s", err, lastWords(stderr))
+	}
+	return time.Since(began), nil
+}
+
+func lastWords(stderr *os.File) string {
+	const maxBytes = 240
+	end := make([]byte, maxBytes)
+	size, _ := stderr.Seek(0, io.SeekEnd)
+	n, _ := stderr.ReadAt(end, max(0, size-maxBytes))
+	if words := strings.Fields(string(end[:n])); len(words) > 0 {
+		return "; its last words were: " + strings.Join(words, " ")
+	}
+	return ""
+}
+
+// copyAll follows links, as the packing of inputs does. To copy one would let the job write through it.
+func copyAll(to, from string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	if inside, err := source.ReadDir(0); err == nil {
+		err = os.MkdirAll(to, 0o777)
+		for _, entry := range inside {
+			err = errors.Join(err, copyAll(filepath.Join(to, entry.Name()), filepath.Join(from, entry.Name())))
+		}
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(to), 0o777); err != nil {
+		return err
+	}
+	copied, err := os.Create(to)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(copied, source)
+	return errors.Join(err, copied.Close(), os.Chtimes(to, untouched, untouched))
+}

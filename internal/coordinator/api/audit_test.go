@@ -1,0 +1,45 @@
+package api
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/coordinator/auth"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// ofNoLab is the context of a caller who reaches every lab.
+type ofNoLab struct{ context.Context }
+
+func (ofNoLab) Value(any) any { return auth.Caller{} }
+
+func TestAnAuditCountsTheJobsWhoseInputsWereDropped(t *testing.T) {
+	table := NewTable(func(err error) { t.Fatal(err) })
+	pair := []uint32{table.Seat("north", "n", Player{}), table.Seat("south", "s", Player{})}
+	small, large := Spec(Lasting, 1, 10), Spec(Lasting, 2, 10)
+	large.Files = []*pb.Mount{{Pack: &pb.Content{Sha256: make([]byte, 32), Size: 1 << 20}}}
+	table.Do(Command(Stage("night", nil, small, large)))
+	for index := range uint32(2) {
+		for _, id := range pair {
+			table.Do(table.Grant(ledger.JobID{Batch: 1, Index: index}, id))
+			table.Do(table.Run(table.Worker(id).Held[0]))
+		}
+		table.Do(table.Answer(table.Worker(pair[1]).Held[0]))
+	}
+	for _, wantLeftOut := range []uint32{0, 1} { // at the drop, and a day later
+		table.Do(Command(&ledgerpb.Drop{Batch: 1}))
+		a := &audit{&pb.AuditResponse{}, &pb.AuditRequest{}, nil, map[uint32]*ledgerpb.Batch{}, map[uint32][]uint32{}}
+		a.AsOf, _ = ledger.ReadLog(table.Store)
+		for _, job := range ledger.ReadJobs(table.Store, ledger.ReadBatch(table.Store, "night"), nil) {
+			a.consider(ofNoLab{t.Context()}, table.Store, job)
+		}
+		if a.LeftOut != wantLeftOut || a.Jobs != 2-wantLeftOut {
+			t.Errorf("got {%v}, and want %d left out", a.AuditResponse, wantLeftOut)
+		}
+		table.NowMs += (24 * time.Hour).Milliseconds()
+	}
+}

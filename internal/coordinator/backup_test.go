@@ -1,0 +1,178 @@
+package coordinator_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/storage/backup"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+	api "github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
+)
+
+// ageBlobs makes every copy old enough to be deleted as soon as nothing needs it.
+func (r *rig) ageBlobs() {
+	for _, path := range r.blobFiles("*") {
+		must(0, os.Chtimes(path, time.Time{}, time.Now().Add(-24*time.Hour)))
+	}
+}
+
+const outputsInBackup = 12
+
+// interruptedBackup runs the batch "monday", and calls interrupt once node 1 has begun to send a backup.
+func (r *rig) interruptedBackup(interrupt func()) (backup.Manifest, error) {
+	r.hire("north", "")
+	r.hire("south", "")
+	// The outputs are more than the connection buffers, so the node waits for the reader.
+	var inputs []string
+	for seed := range outputsInBackup {
+		inputs = append(inputs, fmt.Sprintf("nx=256 ny=256 seed=%d wind=100", seed))
+	}
+	r.submit("monday", nil, 1, inputs...)
+	must(r.Wait(r.ctx, "monday"))
+	r.until("every node has every output", func() bool { return len(r.blobFiles("*")) == 3*outputsInBackup })
+	r.ageBlobs()
+	// The node that writes the backup must fetch them all, so a pin on that node alone would not do.
+	for _, path := range must(filepath.Glob(filepath.Join(r.dir, "node1", "blobs", "??", "*"))) {
+		must(0, os.Remove(path))
+	}
+
+	stream := must(api.NewOperatorServiceClient(r.web(&r.admin, nil), r.url(), connect.WithAcceptCompression("gzip", nil, nil)).Backup(r.ctx, &pb.BackupRequest{}))
+	defer stream.Close()
+	var file bytes.Buffer
+	for stream.Receive() {
+		if file.Len() == 0 {
+			interrupt()
+		}
+		file.Write(stream.Msg().Data)
+	}
+	if err := stream.Err(); err != nil {
+		return backup.Manifest{}, err
+	}
+	return backup.Check(&file)
+}
+
+func TestADropDuringABackupTakesNothingFromIt(t *testing.T) {
+	r := newRig(t, 3)
+	m, err := r.interruptedBackup(func() {
+		must(r.DropOutputs(r.ctx, "monday"))
+		time.Sleep(2 * time.Second) // in which every node sweeps
+	})
+	if err != nil || m.Blobs != outputsInBackup || m.Statements != outputsInBackup {
+		t.Fatalf("the backup is %+v: %v", m, err)
+	}
+	r.until("the space is freed once the backup has ended", func() bool {
+		return len(must(filepath.Glob(filepath.Join(r.dir, "node[23]", "blobs", "??", "*")))) == 0
+	})
+}
+
+func TestABackupIsTriedAgainIfWhatItCannotFindHasBeenDropped(t *testing.T) {
+	r := newRig(t, 3)
+	_, err := r.interruptedBackup(func() {
+		must(r.DropOutputs(r.ctx, "monday"))
+		time.Sleep(time.Second) // in which node 1 applies the drop
+		for _, path := range r.blobFiles("*") {
+			must(0, os.Remove(path))
+		}
+	})
+	if connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("it ended with %v", err)
+	}
+	must(r.Backup(r.ctx, filepath.Join(r.dir, "backup.tar")))
+}
+
+// cutOnce relays connections to node 1. When it has sent so many bytes on one, it calls interrupt and cuts that one.
+func (r *rig) cutOnce(afterBytes int64, interrupt func()) (address string) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	context.AfterFunc(r.ctx, func() { listener.Close() })
+	var cut atomic.Bool
+	relay := func(caller net.Conn) {
+		defer caller.Close()
+		node, err := net.Dial("tcp", r.admin.Nodes[0])
+		if err != nil {
+			return
+		}
+		defer node.Close()
+		go io.Copy(node, caller)
+		if _, err := io.CopyN(caller, node, afterBytes); err == nil && !cut.Swap(true) {
+			interrupt()
+			return
+		}
+		io.Copy(caller, node)
+	}
+	go func() {
+		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
+			go relay(caller)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestABackupThatBeginsAgainFailsOnlyIfABatchWasDroppedMeanwhile(t *testing.T) {
+	r := newRig(t, 1)
+	r.hire("north", "")
+	r.hire("south", "")
+	for i, batch := range []string{"sunday", "monday", "tuesday"} {
+		r.submit(batch, nil, 1, fmt.Sprintf("nx=256 ny=256 seed=%d wind=100", i))
+		must(r.Wait(r.ctx, batch))
+	}
+	must(r.DropOutputs(r.ctx, "sunday"))
+	path := filepath.Join(r.dir, "nightly.tar")
+	backUp := func(interrupt func()) error {
+		const midOutputBytes = 100 << 10
+		token, interrupted := r.admin, make(chan struct{})
+		token.Nodes = []string{r.cutOnce(midOutputBytes, func() { interrupt(); close(interrupted) })}
+		_, err := r.as(token).Backup(r.ctx, path)
+		select {
+		case <-interrupted:
+		default:
+			t.Fatalf("the backup was not interrupted: %v", err)
+		}
+		return err
+	}
+
+	must(0, backUp(func() {}))
+	earlier := must(os.ReadFile(path))
+	err := backUp(func() { must(r.DropOutputs(r.ctx, "monday")) })
+	if _, poorer := errors.AsType[*client.PoorerBackupError](err); !poorer || !bytes.Equal(earlier, must(os.ReadFile(path))) {
+		t.Errorf("with a drop before its second try: %v", err)
+	}
+	must(r.Backup(r.ctx, path))
+}
+
+func TestABackupReplacesNoneThatMayHoldMore(t *testing.T) {
+	r := newRig(t, 1)
+	path := filepath.Join(r.dir, "nightly.tar")
+	must(r.Backup(r.ctx, path))
+	own := must(r.Backup(r.ctx, path))
+	written := func(m backup.Manifest) []byte {
+		var file bytes.Buffer
+		w := must(backup.NewWriter(&file))
+		must(w.Write([]byte("the image")))
+		must(0, w.Finish(m))
+		return file.Bytes()
+	}
+	const formatBytes = 1024 // the first entry, which early builds did not write
+	for name, earlier := range map[string][]byte{
+		"from before the cluster lost its disk": written(backup.Manifest{CA: own.CA, Statements: 1}),
+		"of another cluster":                    written(backup.Manifest{CA: "another"}),
+		"of another version":                    written(own)[formatBytes:],
+	} {
+		must(0, os.WriteFile(path, earlier, 0o600))
+		_, err := r.Backup(r.ctx, path)
+		if _, poorer := errors.AsType[*client.PoorerBackupError](err); !poorer || !bytes.Equal(earlier, must(os.ReadFile(path))) {
+			t.Errorf("over a backup %s: %v", name, err)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package leader
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// withParked adds to the reasons why batches wait: some of their jobs need a lost blob.
+// That goes before any other reason, since the lab may have to act on it.
+func (l *Leadership) withParked(reasons map[string]string) map[string]string {
+	l.ledger.View(func(state *ledger.Ledger, r ledger.Reader) {
+		if ledger.ReadLost(r) == nil {
+			return
+		}
+		if reasons == nil {
+			reasons = map[string]string{}
+		}
+		parked := map[uint32][]*ledgerpb.Job{}
+		for _, id := range state.OpenJobs() {
+			if job := state.Job(id); job.Result == nil && state.Parked(job.Spec) {
+				parked[id.Batch] = append(parked[id.Batch], job)
+			}
+		}
+		for _, b := range state.Batches() {
+			jobs, atLeast := parked[b.Id], ""
+			// Of the jobs that have not started, only the next is read.
+			if ledger.Running(b.Batch) && b.Started < b.Jobs {
+				if next := ledger.ReadJob(r, ledger.JobID{Batch: b.Id, Index: b.Started}); state.Parked(next.Spec) {
+					jobs = append(jobs, next)
+				}
+				atLeast = "at least "
+			}
+			if len(jobs) > 0 {
+				reasons[b.Name] = fmt.Sprintf("%s%s parked: %s needs %s",
+					atLeast, english.Plural(len(jobs), "job is", "jobs are"), jobs[0].Name, whatIsLost(state, r, jobs[0].Spec))
+			}
+		}
+	})
+	return reasons
+}
+
+// whatIsLost names a lost blob that a parked job needs, and says what will bring it back.
+func whatIsLost(state *ledger.Ledger, r ledger.Reader, spec *pb.Spec) string {
+	if state.Lost(spec.Program) {
+		return "its program, which is lost; run the same `twinstep program add` again"
+	}
+	input := "its input"
+	for _, m := range spec.Files {
+		if !state.Lost(m.Pack.GetSha256()) {
+			continue
+		}
+		if _, source := ledger.ReadSource(r, m); source == nil {
+			input = fmt.Sprintf("its input %q", m.Name)
+		} else if ledger.Recalled(source) {
+			return fmt.Sprintf("the output of %s, which is lost and is being computed again", m.OutputOf)
+		} else {
+			return fmt.Sprintf("the output of %s, which is lost and cannot be computed again, since its own inputs are lost or dropped", m.OutputOf)
+		}
+	}
+	return input + ", which is lost; run the same `twinstep submit` again, to upload it"
+}

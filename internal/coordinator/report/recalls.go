@@ -1,0 +1,133 @@
+package report
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// A job that was built on a wrong output is wrong, however well it was run. So while a
+// result is in question, every job that descends from it is in question too.
+//
+// That is worked out here for each request, and is not stored. The walk starts from the
+// pending recalls, of which there are usually none, and so it costs a quiet cluster nothing.
+
+// A Hold is what keeps an accepted job from being final. An open recall counts before a
+// blocked one, because it is worth waiting for.
+type Hold int
+
+// The holds.
+const (
+	Free Hold = iota
+	Blocked
+	Open
+)
+
+// Recalls answers for any batch of one snapshot.
+type Recalls struct {
+	store     ledger.Reader
+	inherited func() map[uint32]BatchRecalls
+	lost      func() map[uint32]map[uint32]bool
+}
+
+// BatchRecalls has the jobs of one batch by their indexes.
+type BatchRecalls struct {
+	Holds map[uint32]Hold
+	Lost  map[uint32]bool
+	// The earlier batches from which jobs have inherited their holds.
+	sources map[uint32]bool
+}
+
+// NewRecalls reads nothing until it is asked.
+func NewRecalls(r ledger.Reader) *Recalls {
+	return &Recalls{
+		store:     r,
+		inherited: sync.OnceValue(func() map[uint32]BatchRecalls { return inheritedHolds(r) }),
+		lost:      sync.OnceValue(func() map[uint32]map[uint32]bool { return lostOutputs(r) }),
+	}
+}
+
+// In returns the recalls that bear on a batch.
+func (x *Recalls) In(b *ledgerpb.Batch) BatchRecalls {
+	in := BatchRecalls{Holds: map[uint32]Hold{}}
+	if b.BuiltOnOthers {
+		maps.Copy(in.Holds, x.inherited()[b.Id].Holds)
+		in.sources = x.inherited()[b.Id].sources
+	}
+	for id, recall := range ledger.ReadPendingRecalls(x.store, b.Id) {
+		in.Holds[id.Index] = max(in.Holds[id.Index], holdOf(recall))
+	}
+	if b.DroppedMs == 0 {
+		in.Lost = x.lost()[b.Id]
+	}
+	return in
+}
+
+// Count returns how many jobs have a hold.
+func (in BatchRecalls) Count(hold Hold) (n uint32) {
+	for _, h := range in.Holds {
+		if h == hold {
+			n++
+		}
+	}
+	return n
+}
+
+// Sources names the earlier batches from which jobs have inherited their holds.
+func (x *Recalls) Sources(in BatchRecalls) []string { return batchNames(x.store, in.sources) }
+
+func holdOf(recall *ledgerpb.PendingRecall) Hold {
+	if recall.Blocked {
+		return Blocked
+	}
+	return Open
+}
+
+// inheritedHolds passes each pending check down to all that was built on its job. The
+// recall of an output that is only lost is not passed down: nothing is known against it.
+func inheritedHolds(r ledger.Reader) map[uint32]BatchRecalls {
+	batches := map[uint32]BatchRecalls{}
+	for source, recall := range ledger.ReadPendingRecalls(r, 0) {
+		if !recall.Checking {
+			continue
+		}
+		for queue := ledger.ReadUsers(r, source); len(queue) > 0; queue = queue[1:] {
+			id := queue[0]
+			if batches[id.Batch].Holds == nil {
+				batches[id.Batch] = BatchRecalls{Holds: map[uint32]Hold{}, sources: map[uint32]bool{}}
+			}
+			if in := batches[id.Batch]; in.Holds[id.Index] < holdOf(recall) {
+				in.Holds[id.Index], in.sources[source.Batch] = holdOf(recall), true
+				queue = append(queue, ledger.ReadUsers(r, id)...)
+			}
+		}
+	}
+	return batches
+}
+
+func lostOutputs(r ledger.Reader) map[uint32]map[uint32]bool {
+	batches := map[uint32]map[uint32]bool{}
+	for _, digest := range ledger.ReadLost(r) {
+		for _, id := range ledger.ReadProducers(r, digest) {
+			if ledger.Alarmed(r, id) {
+				continue
+			}
+			if batches[id.Batch] == nil {
+				batches[id.Batch] = map[uint32]bool{}
+			}
+			batches[id.Batch][id.Index] = true
+		}
+	}
+	return batches
+}
+
+// batchNames returns the names of some batches, oldest first.
+func batchNames(r ledger.Reader, ids map[uint32]bool) (names []string) {
+	for _, id := range slices.Sorted(maps.Keys(ids)) {
+		names = append(names, ledger.ReadBatchByID(r, id).Name)
+	}
+	return names
+}

@@ -1,0 +1,47 @@
+package verifier
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// paced is a program whose steps only take time.
+type paced struct {
+	trace.Prover
+	first, later time.Duration
+}
+
+func (p paced) time(steps uint64) time.Duration { return p.first + time.Duration(steps-1)*p.later }
+
+func (p paced) Run(ctx context.Context, job trace.Job, _ trace.File, _ func(uint64)) ([]byte, error) {
+	notify.Sleep(ctx, p.time(job.Task.Spec.Steps))
+	return []byte("root"), ctx.Err()
+}
+
+func TestAnAdmissionTestTakesSecondsWhateverTheModel(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		paced
+		fewestSteps uint64
+	}{
+		"quick steps":       {paced{first: ms / 1000, later: ms / 1000}, 256},
+		"steps of 10 ms":    {paced{first: 10 * ms, later: 10 * ms}, 25},
+		"steps of 2 s":      {paced{first: 2000 * ms, later: 2000 * ms}, 1},
+		"a quick first one": {paced{first: ms, later: 2000 * ms}, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			test, err := newShortTest(t.Context(), c.paced, trace.Job{Task: &pb.Task{Spec: &pb.Spec{Steps: 1 << 20, StateBytes: 64}}})
+			steps := test.Probe.GetSpec().GetSteps()
+			if toSet := time.Since(began); err != nil || steps < c.fewestSteps || toSet+c.time(steps) > 4*time.Second {
+				t.Errorf("%s: a test of %d steps takes %v to set and %v to sit: %v", name, steps, toSet, c.time(steps), err)
+			}
+		})
+	}
+}

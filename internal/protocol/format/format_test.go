@@ -1,0 +1,226 @@
+package format_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/dynamicpb"
+
+	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/statement"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/storage/backup"
+	"github.com/twinstep/twinstep/internal/storage/evidence"
+	"github.com/twinstep/twinstep/internal/storage/inputfiles"
+	"github.com/twinstep/twinstep/internal/storage/receipt"
+	"github.com/twinstep/twinstep/internal/testbed/logbook"
+	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/ocean"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+var record = flag.Bool("record", false, "add the versions that "+recordFile+" lacks; it never changes a line")
+
+const recordFile = "testdata/versions.txt"
+
+// The record has a line for each version of each format, with the digest of a sample of it.
+func TestNoFormatChangesUnlessItsVersionIsRaised(t *testing.T) {
+	recorded := string(must(os.ReadFile(recordFile)))
+	for _, c := range []struct {
+		format.Format
+		raise  string
+		sample func(io.Writer)
+	}{
+		{format.Commitment, "commitment, in format.go", sampleCommitment},
+		{format.Evidence, "evidence, in format.go", sampleEvidence},
+		{format.Receipt, "receipt, in format.go", sampleReceipt},
+		{format.Data, "data, in format.go", sampleBackup},
+		{
+			format.Format{Name: "records", Version: fmt.Sprintf("%s/%d", format.Data.Version, ledger.StateVersion)},
+			"ledger.StateVersion, and data in format.go too unless old records still mean the same", sampleRecords,
+		},
+	} {
+		digest := sha256.New()
+		c.sample(digest)
+		version := fmt.Sprintf("\n%s %s ", c.Name, c.Version)
+		switch line := fmt.Sprintf("%s%.8x\n", version, digest.Sum(nil)); {
+		case strings.Contains(recorded, line):
+		case strings.Contains(recorded, version):
+			t.Errorf("the format of the %s has changed, but still has version %s. Raise %s. If that version "+
+				"has never been released, you may delete its line from %s instead. Then run this test with -record.", c.Name, c.Version, c.raise, recordFile)
+		case *record:
+			recorded += line[1:]
+			must(0, os.WriteFile(recordFile, []byte(recorded), 0o666))
+		default:
+			t.Errorf("version %s of the %s is new: run this test with -record", c.Version, c.Name)
+		}
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+var workerKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+func oceanJob() trace.Job {
+	input := []byte("nx=64 ny=64 seed=7 wind=100") // its states are blobs
+	size := must(ocean.Program{}.StateSize(input))
+	spec := &pb.Spec{Program: []byte("ocean"), Input: content.Of(input), Steps: 300, StateBytes: uint64(size)}
+	return trace.Job{Task: &pb.Task{Attempt: 1, Spec: spec}, Input: input}
+}
+
+// logbookJob has files. Its forcing is enough for so many steps, and then it fails.
+func logbookJob(forcedSteps int) trace.Job {
+	forcing := must(inputfiles.OfBytes(bytes.Repeat([]byte("wind"), forcedSteps*logbook.ForcingBytes/4)))
+	packed := must(io.ReadAll(io.NewSectionReader(forcing, 0, int64(forcing.Content.Size))))
+	spec := &pb.Spec{
+		Program: []byte("logbook"), Input: content.Of(nil), Steps: 100, StateBytes: uint64(must(logbook.Program{}.StateSize(nil))),
+		Args: []string{"2", "3"}, Files: []*pb.Mount{forcing.Mount("forcing")}, Bundle: &pb.Bundle{MemoryBytes: 1 << 20, DiskBytes: 1 << 30},
+	}
+	return trace.Job{Task: &pb.Task{Attempt: 1, Spec: spec}, Disk: pack.MemoryDisk{string(forcing.Content.Sha256): packed}}
+}
+
+// play runs a job, and answers the first question of a dispute, and that for the output.
+// A signature covers all that it signs, so the signatures are a sample of all of it.
+func play(p program.Program, job trace.Job) (signatures []byte, last *pb.Evidence, states [][]byte) {
+	ctx, prover, traceFile := context.Background(), trace.Honest(p), new(trace.MemoryFile)
+	c := &pb.Commitment{Root: must(prover.Run(ctx, job, traceFile, func(uint64) {}))}
+	trace.SignCommitment(workerKey, job.Task, c)
+	signatures = slices.Concat(c.Signature, must(trace.ReadOutline(job.Task.Spec, traceFile, c.Root)))
+	for _, q := range []*pb.Question{referee.Opening(job.Task.Spec), referee.Delivery(job.Task.Spec, true, 1)} {
+		last = &pb.Evidence{Task: job.Task, Ask: &pb.Ask{Attempt: 1, Serial: 1, Root: c.Root, Question: q}}
+		var err error
+		last.Answer, states, err = prover.Reply(ctx, job, last.Ask, traceFile)
+		trace.SignAnswer(workerKey, job.Task, last.Ask, must(last.Answer, err))
+		signatures = append(signatures, last.Answer.Signature...)
+	}
+	return signatures, last, states
+}
+
+func sampleCommitment(w io.Writer) {
+	sample := func(p program.Program, job trace.Job) {
+		signatures, _, _ := play(p, job)
+		w.Write(signatures)
+	}
+	sample(ocean.Program{}, oceanJob())
+	sample(logbook.Program{}, logbookJob(100))
+	sample(logbook.Program{}, logbookJob(50))
+	// Not every machine has the jail, so this takes the digest of its golden trace from the source.
+	fromSource(w, "../../sandbox/jail/whole/golden.go", `goldenDigest = (".*")`)
+}
+
+func sampleEvidence(w io.Writer) {
+	_, e, states := play(ocean.Program{}, oceanJob())
+	ca, disk := must(identity.NewCA()), pack.MemoryDisk{}
+	e.WorkerCertificate = must(ca.CertifyWorker("north", "laptop", workerKey.Public().(ed25519.PublicKey)))
+	for _, state := range states {
+		disk[string(content.Of(state).Sha256)] = state
+	}
+	var file bytes.Buffer
+	must(0, evidence.Write(&file, e, ca.Certificate(), disk))
+	outlineOf(w, file.Bytes())
+	schemaOf(w, e)
+}
+
+func sampleReceipt(w io.Writer) {
+	result := &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Output: content.Of([]byte("the output")), Root: []byte("the root")}
+	s := statement.OfResult("mon", "a", logbookJob(100).Task.Spec, result)
+	onlyLeaf := tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
+		return slices.Repeat([]tlog.Hash{tlog.RecordHash(s.Encode())}, len(indexes)), nil
+	})
+	outlineOf(w, must(must(receipt.NewIssuer(must(identity.NewCA()))).Receipt(s, 0, 1, onlyLeaf)))
+	fieldsOf(w, reflect.TypeOf(s))
+}
+
+func sampleBackup(w io.Writer) {
+	file := must(backup.NewWriter(w))
+	must(file.Write([]byte("the image")))
+	must(0, file.Blob(sha256.Sum256([]byte("a blob")), 6, strings.NewReader("a blob")))
+	must(0, file.Finish(backup.Manifest{}))
+	fromSource(w, "../../storage/replica/store/image.go", `imageMagic = (".*")`)
+}
+
+func sampleRecords(w io.Writer) {
+	stored := []proto.Message{&ledgerpb.Proposal{}, &pb.Verdict{}, &pb.Evidence{}, &pb.Alarm{}}
+	records := ledgerpb.File_twinstep_ledger_state_proto.Messages()
+	for i := range records.Len() {
+		stored = append(stored, dynamicpb.NewMessage(records.Get(i)))
+	}
+	schemaOf(w, stored...)
+	fromSource(w, "../ledger/store.go", `table = ('.')`)
+}
+
+// outlineOf writes a file's text without the lines of base64 and the long numbers, which differ from one CA to the next.
+func outlineOf(w io.Writer, text []byte) {
+	text = regexp.MustCompile(`(?m)^[A-Za-z0-9+/=]+\n`).ReplaceAll(text, nil)
+	w.Write(regexp.MustCompile(`[A-Za-z0-9+/=]{32,}`).ReplaceAll(text, nil))
+}
+
+// schemaOf writes the number and type of every field in some messages, and in all that they can hold.
+func schemaOf(w io.Writer, messages ...proto.Message) {
+	lines := map[string]bool{}
+	var add func(protoreflect.MessageDescriptor)
+	add = func(m protoreflect.MessageDescriptor) {
+		for i := range m.Fields().Len() {
+			f := m.Fields().Get(i)
+			line := fmt.Sprintln(m.FullName(), f.Number(), f.Cardinality(), f.Kind())
+			isNew := !lines[line]
+			if lines[line] = true; isNew && f.Message() != nil {
+				add(f.Message())
+			}
+		}
+	}
+	for _, m := range messages {
+		add(m.ProtoReflect().Descriptor())
+	}
+	fmt.Fprint(w, slices.Sorted(maps.Keys(lines)))
+}
+
+// fieldsOf writes the JSON names of a type's fields, and of theirs.
+func fieldsOf(w io.Writer, t reflect.Type) {
+	switch t.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array:
+		fieldsOf(w, t.Elem())
+	case reflect.Struct:
+		for f := range t.Fields() {
+			fmt.Fprintln(w, f.Tag)
+			fieldsOf(w, f.Type)
+		}
+	}
+}
+
+// fromSource writes the values of constants that their package does not export.
+func fromSource(w io.Writer, path, pattern string) {
+	matches := regexp.MustCompile(pattern).FindAllSubmatch(must(os.ReadFile(path)), -1)
+	if len(matches) == 0 {
+		panic(fmt.Sprintf("%s no longer has %s", path, pattern))
+	}
+	for _, match := range matches {
+		w.Write(match[1])
+	}
+}

@@ -1,0 +1,204 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/draw"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A job's first attempt may go to anyone. The party that checks its root is drawn, here
+// in the ledger and only once that root is logged. So the first party has to decide
+// whether to lie before anyone knows who will check it, and package draw bounds the
+// chance that it is an accomplice. The leader supplies only the ranking, so nothing that
+// fools the scheduler can change the odds.
+
+// checksLacking returns how many more draws must end in agreement, before the attempts
+// that vouch for one root are enough to accept it. It is zero or less if none must.
+//
+// A draw counts for the root if it was held to check one of those attempts, and an
+// independent party met it with another. A party that was drawn to check a different
+// root does not count, since nobody gambled on that draw for this one.
+//
+// A draw counts against the root if its party has not committed in time. Otherwise a liar
+// could choose a job that honest parties are slow to finish, and wait through one draw after
+// another until an accomplice won. As it is, colluders must win more draws than they
+// lose. If they win each with a chance of p, then by the gambler's ruin they ever get
+// ahead with a chance of at most p / (1 - p), even if no honest party finishes at all.
+//
+// A trusted replay needs no draw, and a batch can do without them at its own risk.
+func (l *Ledger) checksLacking(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) int {
+	lacking := 1
+	if l.options(job).GetBothAtOnce() || slices.ContainsFunc(vouchers, trusted) {
+		if l.hasIndependentPair(vouchers, (*ledgerpb.Attempt).GetParty) {
+			lacking--
+		}
+		return lacking
+	}
+	for _, d := range job.Draws {
+		checked, checker := withID(job.Attempts, d.Checks), withID(job.Attempts, d.Attempt)
+		switch {
+		case checked == nil || len(vouchers) == 0 || differ(checked, vouchers[0]):
+		case d.Lapsed || checker != nil && !committed(checker) && !underWay(checker):
+			lacking++
+		case slices.Contains(vouchers, checked) && slices.Contains(vouchers, checker) && l.Independent(checked.Party, checker.Party):
+			lacking--
+		}
+	}
+	return lacking
+}
+
+// Checkable returns the attempts whose root a draw could now be held to check.
+func (l *Ledger) Checkable(job *ledgerpb.Job) []*ledgerpb.Attempt {
+	if job.Result != nil || l.options(job).GetBothAtOnce() {
+		return nil
+	}
+	return l.vouchers(job)
+}
+
+// Ranks turns the names of parties into their places in [Ledger.Parties].
+func (l *Ledger) Ranks(names []string) (ranking []int) {
+	for _, name := range names {
+		if i, ok := slices.BinarySearchFunc(l.Parties(), name, func(p *Party, name string) int { return cmp.Compare(p.Name, name) }); ok {
+			ranking = append(ranking, i)
+		}
+	}
+	return ranking
+}
+
+// Weights returns the weight of each of [Ledger.Parties] in a draw that checks an
+// attempt, or in a draw for a recall if checked is nil.
+//
+// Only the parties whose word would be of no use are left out. One that is offline, or
+// that has failed this job before, stays in the total. Otherwise a liar could wait
+// until the honest parties had dropped out one by one.
+func (l *Ledger) Weights(job *ledgerpb.Job, checked *ledgerpb.Attempt) []uint64 {
+	weights := make([]uint64, len(l.Parties()))
+	for i, p := range l.Parties() {
+		if checked != nil && l.Independent(checked.Party, p.Name) || checked == nil && !l.Barred(job, p.Name) {
+			weights[i] = uint64(p.Weight())
+		}
+	}
+	return weights
+}
+
+// DrawShare returns the share of the weight that a batch's draws are held among.
+func DrawShare(b *ledgerpb.Batch) float64 { return cmp.Or(b.Options.GetDrawShare(), draw.DefaultShare) }
+
+// Shortlist returns the parties among which a job's next draw would be held, or false if
+// there can be none with this ranking. Parties that have failed the job go last, so
+// they take turns if there is nobody else.
+func (l *Ledger) Shortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking []int) (draw.Shortlist, bool) {
+	weights := l.Weights(job, checked)
+	times := failures(job)
+	failed := func(i int) int { return times[l.Parties()[i].Name] }
+	if len(times) > 0 {
+		ranking = slices.DeleteFunc(slices.Clone(ranking), func(i int) bool { return weights[i] == 0 || failed(i) >= maxFailuresOfOneParty })
+		slices.SortStableFunc(ranking, func(i, j int) int { return failed(i) - failed(j) })
+	}
+	if !bounded(job, checked) {
+		// The run will need a checker of its own, so this draw only spreads the work. It
+		// can leave out those that are offline, and those that have failed more than others.
+		all := weights
+		weights = make([]uint64, len(all))
+		for _, i := range ranking {
+			if failed(i) == failed(ranking[0]) {
+				weights[i] = all[i]
+			}
+		}
+	}
+	return draw.Prepare(weights, ranking, DrawShare(l.batches[job.Batch].Batch))
+}
+
+// bounded reports whether acceptance, or the end of a recall, would rest on a draw.
+func bounded(job *ledgerpb.Job, checked *ledgerpb.Attempt) bool {
+	return checked != nil || job.Result != nil
+}
+
+// failures counts how often each party has let a job down.
+func failures(job *ledgerpb.Job) map[string]int {
+	times := map[string]int{}
+	for _, a := range job.Attempts {
+		if !underWay(a) && (!committed(a) || refuted(a) || unresponsive(a)) {
+			times[a.Party]++
+		}
+	}
+	for _, d := range job.Draws {
+		if d.Lapsed {
+			times[d.Party]++
+		}
+	}
+	return times
+}
+
+func (t *tx) holdDraws(c *ledgerpb.HoldDraws) {
+	ranking := t.Ranks(c.Ranking)
+	for _, want := range c.Jobs {
+		job := t.jobs[JobID{want.Batch, want.Index}]
+		if job == nil || len(job.Draws) != int(want.After) || Exhausted(job) || t.Needs(job).Runs == 0 {
+			continue
+		}
+		checked := withID(t.Checkable(job), want.Checks)
+		if checked == nil && want.Checks != 0 {
+			continue
+		}
+		list, ok := t.Shortlist(job, checked, ranking)
+		if !ok {
+			continue
+		}
+		d := &ledgerpb.Draw{
+			Party: t.Parties()[list.Pick(t.rand.Uint64())].Name, Checks: want.Checks, Bounded: bounded(job, checked),
+			SinceMs: t.ClockMs(), AllowedMs: want.AllowedMs,
+		}
+		if checked != nil {
+			t.countOdds(job, d, list)
+			// The party may have this root already, or be running the job. Once is enough.
+			for _, a := range job.Attempts {
+				if a.Party == d.Party && (underWay(a) || t.vouches(job, a) && !differ(a, checked) && !unresponsive(a)) {
+					d.Attempt = a.Id
+				}
+			}
+		}
+		job.Draws = append(job.Draws, d)
+		t.reconsider(job)
+	}
+}
+
+// countOdds adds a draw to its batch's record, for the report.
+func (t *tx) countOdds(job *ledgerpb.Job, d *ledgerpb.Draw, list draw.Shortlist) {
+	b := t.batches[job.Batch]
+	b.Odds = cmp.Or(b.Odds, &pb.Odds{LeastWeight: list.Weight()})
+	b.Odds.Draws++
+	b.Odds.LeastWeight = min(b.Odds.LeastWeight, list.Weight())
+	if slices.ContainsFunc(job.Draws, func(earlier *ledgerpb.Draw) bool { return earlier.Checks == d.Checks }) {
+		b.Odds.SecondDraws++
+	}
+	t.dirtyBatches.add(b)
+}
+
+func (t *tx) lapse(c *ledgerpb.Lapse) {
+	job := t.jobs[JobID{c.Batch, c.Index}]
+	if int(c.Draw) < len(job.GetDraws()) && Owed(job.Draws[c.Draw]) {
+		job.Draws[c.Draw].Lapsed = true
+		t.reconsider(job)
+	}
+}
+
+// Owed reports whether a drawn party has yet to start its run.
+func Owed(d *ledgerpb.Draw) bool { return d.Attempt == 0 && !d.Lapsed }
+
+// owedBy returns the draws of a job that a party has yet to meet. One run meets them all.
+func owedBy(job *ledgerpb.Job, party string) []*ledgerpb.Draw {
+	return slices.DeleteFunc(slices.Clone(job.Draws), func(d *ledgerpb.Draw) bool { return !Owed(d) || d.Party != party })
+}
+
+func withID(attempts []*ledgerpb.Attempt, id uint64) *ledgerpb.Attempt {
+	if i := slices.IndexFunc(attempts, func(a *ledgerpb.Attempt) bool { return a.Id == id }); i >= 0 {
+		return attempts[i]
+	}
+	return nil
+}
+
+func (l *Ledger) options(job *ledgerpb.Job) *pb.BatchOptions { return l.batches[job.Batch].Options }

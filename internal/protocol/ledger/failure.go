@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// A program's failure is a result. It is under the root, so it is agreed on, disputed and
+// recalled by the same rules as an output. What is left for this file is its reason, and
+// the job that gives no root on any machine, for example because a step never ends.
+
+const (
+	// A party pays this much toward a trusted replay of a job that it gave back. Each
+	// result that it vouches for pays off one.
+	replayStake = 500
+	// Its give-backs bring no more replays while it owes this much.
+	maxReplayDebt = 4 * replayStake
+)
+
+// Agreed reports whether a job has ended with a root: it is accepted, or its program failed.
+func Agreed(job *ledgerpb.Job) bool { return job.GetResult().GetRoot() != nil }
+
+// reasonForFailure words the failure that the vouchers have committed to. Its text is not
+// under the root, so a text that they do not all give is marked as its owner's word.
+func reasonForFailure(step uint64, vouchers []*ledgerpb.Attempt) string {
+	where, text := fmt.Sprint("at step ", step), vouchers[0].Failure
+	if step == 0 {
+		where = "at its start"
+	}
+	if slices.ContainsFunc(vouchers, func(a *ledgerpb.Attempt) bool { return a.Failure != text }) {
+		var words []string
+		for _, a := range vouchers {
+			words = append(words, fmt.Sprintf("%s says %q", a.Owner, a.Failure))
+		}
+		text = strings.Join(words, "; ")
+	}
+	return fmt.Sprintf("the program failed %s: %s", where, text)
+}
+
+// defeated reports whether an attempt blames the job for not getting to its output. Either
+// it gave the job back, or the program failed on an answer.
+func defeated(a *ledgerpb.Attempt) bool { return a.State == failed || a.Unanswerable }
+
+// noteUnanswerable is for an answer on which the program failed. A bug in the code that restores
+// a state does that on every machine, and the job would go from worker to worker until its
+// attempts ran out. So this counts toward a trusted replay, as a give-back does. An excuse gains
+// a worker nothing: it earns the suspicion of silence, and is repaid only if the replay fails too.
+func (t *tx) noteUnanswerable(h Held, reason string) {
+	if h.Error = reason; h.Job.Result == nil {
+		h.Unanswerable = true
+		t.stakeReplay(h.Job)
+	}
+}
+
+// stakeReplay sends a job to a trusted replay once two independent parties are [defeated]
+// by it. Nothing proves that, so only that replay can end the job.
+//
+// The trusted workers are few, and a give-back costs a hostile worker nothing. So the
+// parties pay in advance, and are repaid unless the job then gets a root after all.
+// Whatever a party says, it can cause only four needless replays, and then one more for
+// every 500 of its results.
+func (t *tx) stakeReplay(job *ledgerpb.Job) {
+	var stakers []*ledgerpb.Attempt
+	for _, a := range job.Attempts {
+		if defeated(a) && !trusted(a) && t.Party(a.Party).ReplayDebt+replayStake <= maxReplayDebt &&
+			(stakers == nil || len(stakers) == 1 && t.Independent(stakers[0].Party, a.Party)) {
+			stakers = append(stakers, a)
+		}
+	}
+	if len(stakers) < 2 || slices.ContainsFunc(job.Attempts, (*ledgerpb.Attempt).GetStaked) {
+		return
+	}
+	job.NeedsReplay = true
+	for _, a := range stakers {
+		a.Staked = true
+		t.Party(a.Party).ReplayDebt += replayStake
+		t.dirtyParties.add(t.Party(a.Party))
+	}
+}
+
+// repay returns a defeated attempt's stake, and the suspicion that it has earned.
+func (t *tx) repay(a *ledgerpb.Attempt, suspicionMilli uint32) {
+	if a.Staked {
+		t.payOff(a, replayStake)
+	}
+	w := t.Worker(a.Worker)
+	w.SuspicionMilli -= min(w.SuspicionMilli, suspicionMilli)
+	t.dirtyWorkers.add(w)
+}
+
+func (t *tx) payOff(a *ledgerpb.Attempt, amount uint32) {
+	if p := t.Party(a.Party); p != nil && p.ReplayDebt > 0 {
+		p.ReplayDebt -= min(p.ReplayDebt, amount)
+		t.dirtyParties.add(p)
+	}
+}
+
+// unfinishable returns the trusted replay that a job has defeated, as it did two parties, or nil.
+func unfinishable(job *ledgerpb.Job) *ledgerpb.Attempt {
+	i := slices.IndexFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && defeated(a) })
+	if i < 0 || !slices.ContainsFunc(job.Attempts, (*ledgerpb.Attempt).GetStaked) {
+		return nil
+	}
+	return job.Attempts[i]
+}

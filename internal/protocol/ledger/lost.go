@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A blob is lost while no node has a sound copy of it. Only a node can say so, and never
+// a worker, which could otherwise stop jobs or order reruns. A node that is mistaken costs
+// only time: the blob is found again as soon as any node has it.
+//
+// A lost output is computed again, in a recall. An input file or a program cannot be, so
+// the lab has to upload it again. Either way the jobs that need the blob are parked.
+
+// Lost reports whether a blob is lost.
+func (l *Ledger) Lost(digest []byte) bool { return l.lost[string(digest)] }
+
+// Parked reports whether a job's program or one of its inputs is lost. A parked job has no
+// running attempts, which would hold their slots while they waited for the download.
+func (l *Ledger) Parked(spec *pb.Spec) bool { return needsAny(spec, l.lost) }
+
+func needsAny(spec *pb.Spec, digests map[string]bool) bool {
+	listed := func(c *pb.Content) bool { return digests[string(c.Sha256)] }
+	return len(digests) > 0 && (digests[string(spec.Program)] || slices.ContainsFunc(content.InputBlobs(spec), listed))
+}
+
+// outputLost reports whether a job's output is lost, and is worth having again.
+func (l *Ledger) outputLost(job *ledgerpb.Job) bool {
+	return l.Lost(job.Result.GetOutput().GetSha256()) && !job.Alarm
+}
+
+func (t *tx) setLost(digest []byte, lost bool) {
+	switch k := lostBlobs.key().bytes(digest); {
+	case lost && !t.Lost(digest) && ReadBlob(t.store, digest) != nil:
+		t.lost[string(digest)] = true
+		t.store.Set(k, nil)
+	case !lost && t.Lost(digest):
+		delete(t.lost, string(digest))
+		t.store.Delete(k)
+	default:
+		return
+	}
+	t.lostOrFound[string(digest)], t.recallsStale = true, true
+	for _, id := range ReadProducers(t.store, digest) {
+		if job := t.findJob(id); recallPending(job) || lost && t.recallable(job) {
+			t.openRecall(job) // if nothing is left for it to do, it ends at once
+		}
+	}
+}
+
+// reviewParking parks or frees the open jobs that need a blob which has just been lost or found.
+func (t *tx) reviewParking() {
+	for _, id := range t.OpenJobs() {
+		if job := t.jobs[id]; needsAny(job.Spec, t.lostOrFound) {
+			t.reconsider(job)
+			if t.Parked(job.Spec) {
+				t.callOff(job)
+			}
+		}
+	}
+}
+
+func (t *tx) askForLostOutput(job *ledgerpb.Job) {
+	if t.outputLost(job) {
+		contested := func(a *ledgerpb.Attempt) bool { return !stands(job, a) || opposed(job, a) }
+		t.askForOutput(job, slices.DeleteFunc(slices.Clone(job.Attempts), contested))
+	}
+}
+
+// ReadLost returns the digests of the blobs that are lost.
+func ReadLost(r Reader) (digests [][]byte) {
+	for digest := range scanIndex(r, lostBlobs.key(), nil) {
+		digests = append(digests, digest)
+	}
+	return digests
+}
+
+// ReadProducers returns the accepted jobs that have a blob as their output.
+func ReadProducers(r Reader, digest []byte) []JobID {
+	return readJobIDs(r, producers.key().bytes(digest))
+}

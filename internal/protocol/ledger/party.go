@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/roster"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// Party is a group of owners that count as one voice.
+type Party = roster.Party
+
+// ReadParty returns a party's record, or nil.
+func ReadParty(r Reader, name string) *ledgerpb.Party {
+	return get[ledgerpb.Party](r, parties.key().name(name))
+}
+
+// ReadParties lists the parties, by name.
+func ReadParties(r Reader, page []byte) iter.Seq2[[]byte, *ledgerpb.Party] {
+	return scan[ledgerpb.Party](r, parties.key(), page)
+}
+
+// hasIndependentPair reports whether two of the attempts are by independent parties.
+// It skips an attempt for which party returns "".
+func (l *Ledger) hasIndependentPair(attempts []*ledgerpb.Attempt, party func(*ledgerpb.Attempt) string) bool {
+	first := ""
+	for _, a := range attempts {
+		// If all are dependent on the first, they are the same party or are all invited.
+		if first = cmp.Or(first, party(a)); party(a) != "" && l.Independent(first, party(a)) {
+			return true
+		}
+	}
+	return false
+}
+
+// voices counts the parties of some attempts. All invited parties count as one.
+func (l *Ledger) voices(attempts []*ledgerpb.Attempt) (n int) {
+	for i, a := range attempts {
+		if !slices.ContainsFunc(attempts[:i], func(b *ledgerpb.Attempt) bool { return !l.Independent(a.Party, b.Party) }) {
+			n++
+		}
+	}
+	return n
+}
+
+// setOwner follows an owner that moves to another party. What it has said about open jobs
+// becomes the word of that party. So two owners who are joined stop confirming each other
+// at once, and an owner cannot confirm from its new party what it said in its old one.
+func (t *tx) setOwner(c *ledgerpb.SetOwner) {
+	before := t.PartyOf(c.Name)
+	if t.edit.SetOwner(c); before != nil && t.PartyOf(c.Name) != before {
+		for _, id := range t.OpenJobs() {
+			t.updateParties(t.jobs[id])
+		}
+	}
+}
+
+// updateParties gives each attempt of an open job the party that its owner is in now.
+func (t *tx) updateParties(job *ledgerpb.Job) {
+	for _, a := range job.Attempts {
+		if party := t.Owner(a.Owner).GetParty(); !trusted(a) && a.Party != party {
+			a.Party = party
+			t.reconsider(job)
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+const (
+	// SampleJobs is the size of the random sample that a large batch begins with.
+	SampleJobs = 20
+	// MinJobsToSample is the size of the smallest batch that has a sample.
+	MinJobsToSample = 5 * SampleJobs
+)
+
+// Starting reports whether a batch may start more jobs. While it is paused, the
+// jobs that have started go on to their end.
+func Starting(b *ledgerpb.Batch) bool { return Running(b) && b.Paused == "" }
+
+// hasSample reports whether a batch is paused if its first jobs all fail.
+//
+// A retry is never paused. Its jobs have mostly failed before, so its sample would fail
+// again, and hold up the few jobs that the lab hopes to get.
+func hasSample(b *ledgerpb.Batch) bool { return b.Jobs >= MinJobsToSample && b.RetryOf == 0 }
+
+// SampleFailures counts the jobs of a batch's sample that have failed, or that a worker
+// says have failed. It returns zero if the sample is decided, or if any run of it has succeeded.
+func (l *Ledger) SampleFailures(b *ledgerpb.Batch) int {
+	if !hasSample(b) || b.FailedInSample == SampleJobs {
+		return 0
+	}
+	var ended, reported uint32
+	for index := range min(b.Started, SampleJobs) {
+		job := l.Job(JobID{Batch: b.Id, Index: index})
+		switch {
+		case job == nil || job.Result != nil:
+			ended++
+		case slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return len(a.Root) > 0 && a.Failure == "" }):
+			return 0
+		case slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Failure != "" }):
+			reported++
+		}
+	}
+	if ended > b.FailedInSample {
+		return 0
+	}
+	return int(ended + reported)
+}
+
+// pause pauses a batch that has jobs left to start. With no reason, it resumes it.
+func (t *tx) pause(b *Batch, reason string) {
+	if b != nil && Running(b.Batch) && b.Started < b.Jobs && (reason == "") != (b.Paused == "") {
+		b.Paused = reason
+		t.dirtyBatches.add(b)
+	}
+}
+
+// countFailure pauses a batch once every job of its sample has failed, so that the fleet
+// does not spend a night on a program that cannot run. That happens at most once.
+//
+// It waits for the whole sample, because a job that fails ends long before one that
+// succeeds. A batch in which half of the jobs fail is paused once in a million times.
+// Hostile workers would have to get a false failure agreed for all of those very jobs.
+func (t *tx) countFailure(b *Batch, job *ledgerpb.Job) {
+	b.Failed++
+	if !hasSample(b.Batch) || job.Index >= SampleJobs {
+		return
+	}
+	if b.FailedInSample++; b.FailedInSample == SampleJobs {
+		t.pause(b, fmt.Sprintf("%d jobs drawn at random have all failed, such as %s, where %s", SampleJobs, job.Name, job.Result.Reason))
+	}
+}

@@ -1,0 +1,194 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/roster"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// This file says whose word ends a recall. If the new root is the accepted one, the result
+// is confirmed. If it differs, the two are judged as in absence.go. Only the referee's own
+// steps can lead to an alarm, or else a hostile worker could withhold a true output.
+
+const (
+	// After this many attempts, a job or a recall is offered to a trusted replay.
+	// In a recall, as many draws will do, since a party that never starts uses up no attempt.
+	maxAttemptsBeforeReplay = MaxAttempts / 4
+	// Or after this many timeouts, each of which takes longer than the last.
+	maxTimeoutsBeforeReplay = 6
+	// A recall is blocked once this many trusted replays have ended with no root. That proves
+	// nothing against the result, since a node that is paused runs out of time too.
+	maxFailedReplays = 3
+
+	partiesToClearColluders = 3
+)
+
+// recheck takes away the reasons for a recall that its runs have answered.
+func (t *tx) recheck(job *ledgerpb.Job) {
+	if replay := t.replayOf(job); replay != nil {
+		t.refuteOverruled(job, replay)
+	}
+	if challenged(job) {
+		t.recall(job) // another root is a reason for doubt, whatever the job was run for
+	}
+	switch recheckers := t.recheckers(job); {
+	case t.cleared(job, recheckers):
+		job.Doubted, job.Unchecked = false, false
+		job.Audited = job.Audited && !slices.ContainsFunc(recheckers, trusted)
+		t.confirm(job, recheckers)
+		for _, a := range recheckers {
+			t.noteVoucher(job, a) // if it is exposed in its turn, the job is recalled again
+		}
+	case job.Doubted && overturned(job) && !slices.ContainsFunc(recheckers, (*ledgerpb.Attempt).GetSameOutput):
+		t.askForOutput(job, recheckers) // a trace can go wrong and still end right
+	}
+}
+
+// recheckers returns the attempts on whose word a recall may end, or nil. They hold
+// the one root that stands, and no run is under way that could be the honest one.
+func (l *Ledger) recheckers(job *ledgerpb.Job) (recheckers []*ledgerpb.Attempt) {
+	if challenged(job) && !overturned(job) {
+		return nil
+	}
+	for _, a := range job.Attempts {
+		if stands(job, a) && opposed(job, a) {
+			return nil
+		}
+		if l.replays(job, a) || !trusted(a) && l.vouches(job, a) && !l.vouchedFor(job, a.Party) {
+			recheckers = append(recheckers, a)
+		}
+	}
+	if expectedRuns(job) > 0 && !slices.ContainsFunc(recheckers, trusted) {
+		return nil
+	}
+	return recheckers
+}
+
+// cleared reports whether these recheckers show that a job's output is right. One party's
+// word will do, except for proven colluders' results: a wave of their lies is recalled all
+// at once, and a few accomplices that have kept clean would be sure to draw some of it.
+func (l *Ledger) cleared(job *ledgerpb.Job, recheckers []*ledgerpb.Attempt) bool {
+	// The output follows from the root, so it does not matter which of them delivered it.
+	if overturned(job) && !slices.ContainsFunc(recheckers, (*ledgerpb.Attempt).GetSameOutput) {
+		return false
+	}
+	// A party that was not drawn, such as one whose first attempt ended late, may have chosen this job.
+	recheckers = slices.DeleteFunc(slices.Clone(recheckers), func(a *ledgerpb.Attempt) bool { return !a.Drawn && !trusted(a) })
+	if l.restsOnColluders(job) && !slices.ContainsFunc(recheckers, trusted) {
+		return l.voices(recheckers) >= partiesToClearColluders
+	}
+	return len(recheckers) > 0
+}
+
+// replays reports whether a is a trusted replay that stands, by a worker that is still trusted.
+func (l *Ledger) replays(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
+	return trusted(a) && stands(job, a) && l.Worker(a.Worker).Trusted
+}
+
+func (l *Ledger) replayOf(job *ledgerpb.Job) *ledgerpb.Attempt {
+	if i := slices.IndexFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return l.replays(job, a) }); i >= 0 {
+		return job.Attempts[i]
+	}
+	return nil
+}
+
+// vouchedFor reports whether a job was accepted on the word of a party, or of one that it
+// may not check. An owner that has moved since then counts for both of its parties, and a
+// trusted worker counts for its owner's party.
+func (l *Ledger) vouchedFor(job *ledgerpb.Job, party string) bool {
+	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
+		return a.VouchedAs != "" && !(l.Independent(a.VouchedAs, party) && l.Independent(l.Owner(l.Worker(a.Worker).Owner).Party, party))
+	})
+}
+
+// anyParty reports whether a party that passes a test has a worker that may be given work.
+func (l *Ledger) anyParty(test func(party string) bool) bool {
+	mayWork := func(m *roster.Member) bool { return !m.Trusted && l.MayWork(l.Worker(m.Id)) }
+	return slices.ContainsFunc(l.Parties(), func(p *Party) bool { return p.Weight() > 0 && test(p.Name) && l.AnyMember(p, mayWork) })
+}
+
+// barredFromRecall reports whether a party's run could not remove the doubt about a job.
+func (l *Ledger) barredFromRecall(job *ledgerpb.Job, party string) bool {
+	return job.Doubted && party != Referee && l.vouchedFor(job, party)
+}
+
+// recallNeeds is Needs for a job that has its result.
+func (l *Ledger) recallNeeds(job *ledgerpb.Job) Need {
+	if !Recalled(job) || expectedRuns(job) > 0 || busy(job) {
+		return Need{}
+	}
+	return l.recallLacks(job)
+}
+
+// recallLacks returns the next run that would help a recall. If none would, it is blocked.
+func (l *Ledger) recallLacks(job *ledgerpb.Job) Need {
+	timeouts := count(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.State == TimedOut })
+	failedReplays := count(job.Attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && a.State == failed })
+	// One bad machine has hundreds of results recalled. That is too many for the trusted
+	// side, so it stands in for a third party only where more than that is amiss.
+	pressing := challenged(job) || overturned(job) || l.restsOnColluders(job) || l.outputLost(job)
+	switch {
+	case l.Parked(job.Spec) || Exhausted(job) || failedReplays >= maxFailedReplays:
+		return Need{}
+	case job.Audited:
+		return Need{Replay: true, Background: !job.Doubted && !l.outputLost(job)}
+	case !pressing && !l.anyParty(func(party string) bool { return !l.vouchedFor(job, party) }):
+		return Need{}
+	case awaitsReplay(job), max(len(job.Attempts), len(job.Draws)) >= maxAttemptsBeforeReplay, timeouts >= maxTimeoutsBeforeReplay,
+		!l.anyParty(func(party string) bool { return !l.Barred(job, party) }):
+		return Need{Replay: true}
+	}
+	return Need{Runs: 1}
+}
+
+// redelivered takes an output that a recalled job was asked for. It may be the lost one,
+// and it may be that of the root which overturned the result.
+func (t *tx) redelivered(job *ledgerpb.Job, a *ledgerpb.Attempt, again *pb.Result) {
+	switch {
+	case !overturned(job) || !slices.Contains(t.recheckers(job), a):
+	case sameOutput(again, job.Result):
+		a.SameOutput = true
+	default:
+		t.condemn(job, "the referee refuted its root, and another run gave another output")
+	}
+	// The digest is all the proof that a lost output needs, so anybody may bring it.
+	if bytes.Equal(again.Output.GetSha256(), job.Result.Output.GetSha256()) {
+		t.setLost(again.Output.GetSha256(), false)
+	} else if t.outputLost(job) {
+		a.Silent, a.Error = true, "its output is not the one that was lost"
+	}
+}
+
+// busy reports whether a root that stands owes an answer that is not yet late.
+func busy(job *ledgerpb.Job) bool {
+	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return Awaited(a) && !a.Bypassed && stands(job, a) })
+}
+
+// holdsAccepted reports whether a committed the root with which its job was accepted.
+func holdsAccepted(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
+	return committed(a) && bytes.Equal(a.Root, job.Result.GetRoot())
+}
+
+// Vouchers returns the workers that committed an accepted job's root.
+func Vouchers(job *ledgerpb.Job) (workers []uint32) {
+	for _, a := range job.Attempts {
+		if holdsAccepted(job, a) && !slices.Contains(workers, a.Worker) {
+			workers = append(workers, a.Worker)
+		}
+	}
+	return workers
+}
+
+// challenged reports whether a root other than the accepted one stands.
+func challenged(job *ledgerpb.Job) bool {
+	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return stands(job, a) && !holdsAccepted(job, a) })
+}
+
+// overturned reports whether the referee has refuted a job's accepted root. A verdict
+// on its holder does not, since a cheat that holds the true root can lose on purpose.
+func overturned(job *ledgerpb.Job) bool {
+	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return holdsAccepted(job, a) && a.Refuted != nil })
+}

@@ -1,0 +1,58 @@
+package ledger
+
+import (
+	"github.com/twinstep/twinstep/internal/protocol/reputation"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// This file has the suspicion that attempts earn their workers, and how it fades.
+
+func (t *tx) suspect(worker uint32, amount uint32) {
+	w := t.Worker(worker)
+	w.SuspicionMilli = reputation.Raise(w.SuspicionMilli, amount)
+	t.dirtyWorkers.add(w)
+}
+
+// suspectOfOutage is suspect for a timeout or a give-back. One outage fails all the
+// attempts that a worker holds, and only the first of them counts.
+func (t *tx) suspectOfOutage(a *ledgerpb.Attempt, amount uint32) {
+	if w := t.Worker(a.Worker); a.Id >= w.OutageHorizon {
+		w.OutageHorizon = t.Horizon()
+		t.suspect(w.Id, amount)
+	}
+}
+
+// Fades returns how often suspicion has faded with time.
+func (l *Ledger) Fades() uint64 { return l.counters.Fades }
+
+func (t *tx) fade(c *ledgerpb.Fade) {
+	if c.After != t.counters.Fades {
+		return
+	}
+	t.counters.Fades++
+	for _, w := range t.workers {
+		if w.SuspicionMilli > 0 {
+			w.SuspicionMilli = reputation.Fade(w.SuspicionMilli)
+			t.dirtyWorkers.add(w)
+		}
+	}
+}
+
+// credit updates the standing of those who worked on a job, as it closes.
+func (t *tx) credit(job *ledgerpb.Job) {
+	for _, a := range job.Attempts {
+		switch w := t.Worker(a.Worker); {
+		case a.Released:
+		case a.State == failed && (!Agreed(job) || unfinishable(job) != nil): // nothing shows that any machine could have finished
+			t.repay(a, reputation.ForGivingBack)
+		case a.Unanswerable && !Agreed(job) && unfinishable(job) != nil:
+			t.repay(a, reputation.ForTimeout)
+		case !Agreed(job), refuted(a):
+		case a.State == failed:
+			t.suspect(a.Worker, reputation.ForLostRoot)
+		case committed(a) && !a.Silent:
+			t.edit.Confirmed(w.Member, job.Spec.Program)
+			t.payOff(a, 1)
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package referee
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A delivery gets a job's output from an attempt whose root is agreed.
+//
+// If one of those who agree is honest, the root is that of the true trace. So it is enough
+// to prove the output against the root. An executable's last state holds the digest of its
+// output's listing, and the worker hands over that state and the output. The referee only hashes.
+//
+// Two honest machines can both be wrong if they drift alike, which only re-running can
+// show. A step function can drift, so the referee re-runs its first and its last stretch,
+// and computes the output itself. An executable cannot, unless the jail has a flaw. A sample
+// of deliveries has one more stretch re-run, and for an executable that watches for such a flaw.
+
+// SampleOneIn returns how many deliveries of jobs like this there are for each that is
+// sampled. See journal/delivery.md.
+func SampleOneIn(spec *pb.Spec) int {
+	// An executable's sample moves all its memory. If a stretch is much of its run, samples
+	// are rarer still, so that the referee takes only one of so many steps.
+	const stepFunctions, executables, executablesSteps = 16, 100, 1000
+	g, ok := trace.LayoutOf(spec)
+	if !ok || !trace.Chunked(spec) {
+		return stepFunctions
+	}
+	return max(executables, int(executablesSteps*g.Stretch(0).Len()/(spec.Steps+1)))
+}
+
+// Delivery returns the question that gets a job's output from an attempt. If sample
+// is set, it also calls for a stretch that is chosen by draw.
+func Delivery(spec *pb.Spec, sample bool, draw uint64) *pb.Question {
+	g, ok := trace.LayoutOf(spec)
+	if !ok {
+		return &pb.Question{}
+	}
+	all := trace.Span{First: 0, Last: spec.Steps}
+	switch {
+	case trace.Chunked(spec) && sample:
+		return question(delivery, all, g.Draw(all, draw))
+	case trace.Chunked(spec):
+		return question(delivery, all)
+	}
+	var reruns []trace.Span
+	beginning, ending := g.Stretch(0), g.Ending()
+	if ending.First > 0 {
+		reruns = append(reruns, beginning)
+	}
+	if sample && ending.First > beginning.Last+1 {
+		reruns = append(reruns, g.Draw(trace.Span{First: beginning.Last + 1, Last: ending.First - 1}, draw))
+	}
+	return question(delivery, all, append(reruns, ending)...)
+}
+
+// MayMiss reports whether a delivery can pass although its trace first goes wrong in these steps.
+func MayMiss(spec *pb.Spec, steps *pb.Steps) bool {
+	g, _ := trace.LayoutOf(spec)
+	return trace.Chunked(spec) || steps.Last > g.Stretch(0).Last && steps.First < g.Ending().First
+}
+
+// deliverState returns the finding that gives a step function's output, from a machine at
+// the last state. One that has failed leaves nothing.
+func (h *hearing) deliverState(m *trace.Machine) (f *pb.Finding, output []byte, err error) {
+	if end := m.End(); end != nil {
+		return &pb.Finding{FailedStep: &end.Step}, nil, nil
+	}
+	last, err := m.Save(false)
+	output = bytes.Clone(last)
+	return &pb.Finding{Output: content.Of(output), OutputPath: h.disclosed.PathToEnd()}, output, err
+}
+
+// deliverFiles returns the finding that gives an executable's output, which it has even if it failed.
+//
+// Other files than the last state names are as good as silence, and no fault: an honest
+// worker's memory or disk can spoil a pack after the run, and that says nothing of its root.
+func (h *hearing) deliverFiles() (*pb.Finding, error) {
+	spec, output := h.Job.Task.Spec, h.Answer.Output
+	last := h.disclosed.States[spec.Steps]
+	end, ended := h.disclosed.Layout.ParseEnd(last)
+	if !ended || output == nil {
+		return &pb.Finding{Unavailable: true}, nil
+	}
+	data, err := pack.Bytes(h.Job.Disk, output)
+	if err != nil {
+		return nil, fmt.Errorf("%w: the answer's output: %w", program.ErrUnfit, err)
+	}
+	files, err := pack.CheckOutput(output, data)
+	if err != nil || trace.Hash(files.Sha256) != end.Listing || files.Size > spec.Bundle.DiskBytes {
+		return &pb.Finding{Unavailable: true}, nil
+	}
+	files.MountsRead = end.MountsRead()
+	f := &pb.Finding{Output: output, Files: files, LastState: last, OutputPath: h.disclosed.PathToEnd()}
+	if end.Failed {
+		f.FailedStep = &end.Step
+	}
+	return f, nil
+}

@@ -1,0 +1,43 @@
+package referee
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+)
+
+// timeFor is how much of a run is timed, unless its steps take longer than that.
+const timeFor = 15 * time.Millisecond
+
+// Time estimates how long a run of so many steps would take, from its first ones.
+// The program's start is left out, unless the run ends that soon. run makes the run
+// and reports its progress, until its context ends. The estimate is zero if the program fails.
+func Time(ctx context.Context, steps uint64, now func() time.Time, run func(context.Context, func(step uint64)) error) (time.Duration, error) {
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	var first uint64
+	var estimate time.Duration
+	began := now()
+	firstAt := began
+	err := run(running, func(step uint64) {
+		switch timed := now().Sub(firstAt); {
+		case first == 0:
+			first, firstAt = step, now()
+		case estimate == 0 && step > first && timed >= timeFor:
+			const longest = float64(365 * 24 * time.Hour)
+			estimate = time.Duration(min(longest, float64(timed)*float64(steps)/float64(step-first)))
+			stop()
+		}
+	})
+	switch {
+	case estimate > 0:
+		return estimate, nil
+	case errors.Is(err, trace.ErrProgram):
+		return 0, nil
+	case err == nil:
+		return now().Sub(began), nil
+	}
+	return 0, err
+}

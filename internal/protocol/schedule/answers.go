@@ -1,0 +1,171 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// An answer is waited for in two ways. Its timeout is long, because that ends the
+// questioning and brings suspicion. Much sooner, a batch that has started all its jobs
+// bypasses the answer: the job goes on without it, and the question stays open.
+
+// overdue reports whether a wait has passed its limit, and the leader may act on that.
+//
+// When the whole fleet is slow to answer, as behind a congested link, a fixed limit
+// would fail honest workers by the hundred. What is added for that never shrinks during
+// one wait, since the last worker to get through a bad spell does so after the rest.
+func (s *Scheduler) overdue(w *worker, a *attempt, waited, limit time.Duration) bool {
+	a.congestion = max(a.congestion, min(congestionFactor*(s.lag-usualDelay), 2*DefaultTimeouts.Answer))
+	if w.present {
+		limit += a.congestion
+	}
+	return waited > limit && s.now >= w.excusedUntil && !s.full()
+}
+
+// hearAnswering stops the clock on the answers that a node has in hand. A worker gives
+// one large answer at a time, so that also stops the clock on its other large ones.
+func (s *Scheduler) hearAnswering(w *worker, answering []uint64) {
+	blocked := false
+	for _, id := range answering {
+		if a := w.attempt(id); a != nil && ledger.Awaited(a.Attempt) {
+			a.since, blocked = s.now, blocked || a.hasLargeStates()
+		}
+	}
+	for i := 0; blocked && i < len(w.attempts); i++ {
+		if a := w.attempts[i]; a.hasLargeStates() && ledger.Awaited(a.Attempt) {
+			a.since = s.now
+		}
+	}
+}
+
+// checkAnswers gives up on questions that have gone unanswered. An answer may
+// mean rebuilding states from a checkpoint, and may wait behind others.
+func (s *Scheduler) checkAnswers(w *worker) {
+	var making, usualMaking, uploading time.Duration
+	for _, a := range w.attempts {
+		if !ledger.Awaited(a.Attempt) {
+			continue
+		}
+		if a.serial != a.Serial || a.heldUp {
+			a.serial, a.congestion, a.began, a.since = a.Serial, 0, s.now, s.now
+			a.behind = 0
+			if a.hasLargeStates() {
+				a.behind = w.longestReplay(a)
+			}
+		}
+		run := a.believedRun()
+		making += timeToAnswer(a, run)
+		usualMaking += timeToAnswer(a, a.usualRun())
+		uploading += timeToMove(trace.MaxReruns*a.Job.Spec.StateBytes+trace.MaxPackBytes(a.Job.Spec), slowLinkBytesPerSecond)
+		limit := s.timeouts.Answer
+		// Once a job has its outcome and one side is silent, the others may well have gone too.
+		if a.Job.Result != nil && slices.ContainsFunc(a.Job.Attempts, (*ledgerpb.Attempt).GetSilent) {
+			limit /= 4
+		}
+		// A worker can keep an answer on its way for ever, so that too has a limit.
+		onItsWay := (giveUpAfterAnswers-1)*(limit+a.usualRun()/2+usualMaking) + uploading
+		limit += run/2 + making + a.behind
+		if s.overdue(w, a, s.now-a.since, limit) || s.overdue(w, a, s.now-a.began, limit+onItsWay) {
+			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: &ledgerpb.Silence{Attempt: a.Id, Serial: a.Serial}}})
+		} else {
+			s.bypassIfLate(w, a, usualMaking, uploading)
+		}
+	}
+}
+
+// timeToAnswer returns how long a worker may need for an attempt's question, if the run took this long.
+func timeToAnswer(a *attempt, run time.Duration) time.Duration {
+	// An answer is made beside the worker's runs, so it may get only half of a core.
+	const sharing = 2
+	return sharing*trace.ReplayTime(a.Job.Spec, a.Question, run) + handling(a.Job.Spec) + shortCommitInterval
+}
+
+// longestReplay returns how long the worker may be busy with a large answer that it has begun
+// already. It works on one at a time, and does not put that one aside for a new question.
+func (w *worker) longestReplay(besides *attempt) (longest time.Duration) {
+	for _, a := range w.attempts {
+		if a != besides && a.hasLargeStates() && ledger.Awaited(a.Attempt) {
+			longest = max(longest, timeToAnswer(a, a.believedRun()))
+		}
+	}
+	return longest
+}
+
+func (a *attempt) hasLargeStates() bool {
+	return resources.StateBytes(a.Job.Spec) > content.MaxInlineBytes
+}
+
+// believedRun returns the time that an attempt's run took, for as long as it may have been honest.
+func (a *attempt) believedRun() time.Duration {
+	if a.Refuted != nil { // it is not a slow honest run, whose worker must be waited for
+		return a.usualRun()
+	}
+	return time.Duration(a.RunUs) * time.Microsecond
+}
+
+// usualRun returns the time that an attempt's run took, but no more than a deadline allows for.
+// A worker can drag its run out, and must not hold up its job's questions for longer by that.
+func (a *attempt) usualRun() time.Duration {
+	return min(time.Duration(a.RunUs)*time.Microsecond, a.timing.allowedRun(a.Job.Spec, maxAllowedSlowness))
+}
+
+// bypassIfLate has a job go on without an answer that is late. making and uploading are the
+// times that the worker needs for it.
+func (s *Scheduler) bypassIfLate(w *worker, a *attempt, making, uploading time.Duration) {
+	q := s.queues[a.Job.Batch]
+	if q == nil || !q.allStarted() || a.Bypassed || s.full() || !holdsUpJob(a) {
+		return
+	}
+	late := s.now - a.since - s.timeouts.delay()
+	if w.present {
+		late -= making + 2*s.lag
+	}
+	// Asking the output's other holder is cheap, even beside an answer that is on its way.
+	// Anything else costs more, and waits longer.
+	if s.ledger.HasOtherHolder(a.Held) {
+		late = max(late, s.now-a.began-s.timeouts.Answer-making)
+	} else {
+		// Half of a job's attempts are kept for the runs that it cannot do without. The
+		// cluster's clock ends the wait for a worker that never finds any of the leaders.
+		if s.findingUs(w) && s.now-s.at(a.SinceMs) < s.timeouts.Answer || len(a.Job.Attempts) >= ledger.MaxAttempts/2 {
+			return
+		}
+		if !w.present {
+			late = max(late, s.now-s.at(a.SinceMs)-s.timeouts.Answer)
+		}
+		// A worker can keep an answer on its way for ever, by sending what the referee must drop.
+		late = max(late, s.now-a.began-s.timeouts.Answer-2*making-uploading-2*s.lag)
+		late -= s.timeouts.delay() + time.Duration(q.batch.OpenDisputes)*timePerDispute
+		if a.Purpose == ledgerpb.Purpose_PURPOSE_DELIVERY {
+			late -= a.usualRun() / 2
+		}
+	}
+	if late >= 0 {
+		s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Bypass{Bypass: &ledgerpb.Bypass{Attempt: a.Id, Serial: a.Serial}}})
+	}
+}
+
+func holdsUpJob(a *attempt) bool {
+	return (a.Job.Result == nil || ledger.Recalled(a.Job)) && a.Purpose != ledgerpb.Purpose_PURPOSE_SPOT_CHECK
+}
+
+// learnLag moves the fleet's lag a little toward the time that an output took to come.
+// Steps of one size track the median, which no few workers can move.
+func (s *Scheduler) learnLag(a *attempt) {
+	if a.serial == 0 && a.Serial > 0 {
+		a.began = s.now // it was asked and answered between two sweeps
+	}
+	switch step := max(s.lag/4, briefRun); {
+	case a.Serial == 0 || len(a.Job.Disputes) > 0: // in a dispute, a side may be stalling
+	case s.now-a.began-handling(a.Job.Spec)-shortCommitInterval > s.lag: // few deliveries replay anything
+		s.lag += step
+	default:
+		s.lag = max(0, s.lag-step)
+	}
+}

@@ -1,0 +1,197 @@
+package schedule
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+)
+
+// A budget limits the attempts that an owner holds, whatever slots its workers claim
+// and whatever names they take. A party's budget is the sum of its owners'.
+//
+// It is charged by what the ledger saw. Every attempt that comes to nothing costs the
+// same, whichever reason its worker gave, and more if the referee had work with it.
+type budget struct {
+	slots float64
+	// In slots. unconfirmed includes open, and open includes late.
+	open, unconfirmed, late float64
+	// Attempts that came to nothing of late. It fades.
+	lost float64
+}
+
+// overdraft returns how far a budget is from having room for one more attempt, in
+// slots. It is negative while there is room. Unconfirmed roots do not count, because only
+// checks can confirm them: owners that all had too many would wait for each other for ever.
+func (b *budget) overdraft() float64 { return b.lost + b.open - openPerSlot*b.slots }
+
+// awaitsChecks reports whether so many results are unconfirmed that no new job may start.
+// The rest of the budget is kept for checks, which are what confirms results.
+func (b *budget) awaitsChecks() bool { return b.unconfirmed >= unconfirmedPerSlot*b.slots }
+
+// risk returns the share of recent work that is late or was lost.
+func (b *budget) risk() float64 { return (b.lost + b.late) / (b.lost + b.late + max(b.slots, 1)) }
+
+// An owner is the ledger's record of one, and what the leader has seen of its workers.
+type owner struct {
+	*ledgerpb.Owner
+	budget
+
+	// From the last sweep, over its untrusted workers that may be given work.
+	offered int  // slots
+	known   bool // one of them has vouched for a result, and is not suspect
+}
+
+// A party is what the leader has seen of one's workers, at the last sweep.
+type party struct {
+	workers []*worker // untrusted, and may be given work
+	owners  []*owner  // of those
+	// Volunteers choose their own names, so those that have yet to prove themselves also
+	// share this one budget. Otherwise fresh names could take all of the party's slots.
+	newcomers budget
+	// The runs that it was drawn for of late, and did not start. It fades like a budget's losses.
+	lapsed float64
+}
+
+func (s *Scheduler) owner(name string) *owner {
+	if s.owners[name] == nil {
+		s.owners[name] = &owner{Owner: s.ledger.Owner(name), budget: budget{slots: 1}}
+	}
+	return s.owners[name]
+}
+
+func (s *Scheduler) party(name string) *party {
+	if s.parties[name] == nil {
+		s.parties[name] = &party{}
+	}
+	return s.parties[name]
+}
+
+// A charge is what some attempts take up in a budget.
+type charge struct{ open, unconfirmed, late float64 }
+
+// charge adds to what w's attempts take up in each of its budgets.
+func (w *worker) charge(c charge) {
+	w.charged = charge{w.charged.open + c.open, w.charged.unconfirmed + c.unconfirmed, w.charged.late + c.late}
+	for _, b := range w.budgets {
+		b.open, b.unconfirmed, b.late = b.open+c.open, b.unconfirmed+c.unconfirmed, b.late+c.late
+	}
+}
+
+// resetCharges takes w's attempts out of its budgets, and looks up which those are now.
+func (s *Scheduler) resetCharges(w *worker) {
+	w.charge(charge{-w.charged.open, -w.charged.unconfirmed, -w.charged.late})
+	w.budgets = w.budgets[:0]
+	if w.Trusted {
+		return
+	}
+	w.budgets = append(w.budgets, &w.owner.budget)
+	if !w.owner.known && s.ledger.Party(w.Party()).Invited {
+		w.budgets = append(w.budgets, &s.party(w.Party()).newcomers)
+	}
+}
+
+func (w *worker) withinBudget() bool {
+	return !slices.ContainsFunc(w.budgets, func(b *budget) bool { return b.overdraft() >= 0 })
+}
+
+// settle charges for an attempt that is over or refuted, if it came to nothing.
+func (s *Scheduler) settle(w *worker, a *attempt) {
+	if a.settled {
+		return
+	}
+	a.settled = true
+	var trustedRuns float64
+	switch {
+	case a.Refuted != nil:
+		trustedRuns = float64(a.Refuted.Last-a.Refuted.First) / float64(max(a.Job.Spec.Steps, 1))
+	case a.State == ledger.Committed && a.Verdict == 0 && !a.Silent:
+		s.learnLag(a)
+		return
+	case a.State != ledger.TimedOut && a.State != ledger.Committed && a.Error == "":
+		return // the cluster called it off
+	}
+	for _, b := range w.budgets {
+		b.lost += a.timing.load(a.Job.Spec) * (1 + min(trustedRuns, 1.0/32)*trustedWorkCosts/lossLastsRuns)
+	}
+}
+
+// setBudgets lets losses fade, and gives each owner its size.
+func (s *Scheduler) setBudgets(elapsed time.Duration) {
+	kept := math.Exp(-float64(elapsed) / float64(lossLastsRuns*s.meanRun))
+	for _, p := range s.parties {
+		p.workers, p.owners, p.newcomers.lost, p.lapsed = p.workers[:0], p.owners[:0], p.newcomers.lost*kept, p.lapsed*kept
+	}
+	for _, o := range s.owners {
+		o.offered, o.known, o.lost = 0, false, o.lost*kept
+	}
+	for _, w := range s.active {
+		if o := w.owner; s.working(w) && !w.Trusted {
+			p := s.party(w.Party())
+			if p.workers = append(p.workers, w); o.offered == 0 {
+				p.owners = append(p.owners, o)
+			}
+			o.offered, o.known = o.offered+w.slots, o.known || w.Vouched > 0 && !w.Suspect()
+		}
+	}
+	s.slots, s.weight, s.usualRisk = 0, 0, 0
+	var online float64
+	for _, record := range s.ledger.Parties() {
+		p, weight := s.party(record.Name), float64(record.Weight())
+		s.weight += int(record.Weight())
+		slots := 0
+		if record.Invited {
+			p.shareAmongVolunteers(weight)
+		}
+		for _, o := range p.owners {
+			if !record.Invited {
+				o.slots = float64(declaredSlots(o.Owner))
+			}
+			slots += min(o.offered, int(openPerSlot*o.slots))
+		}
+		if record.Invited {
+			slots = min(slots, int(openPerSlot*weight))
+		}
+		s.slots += slots
+		for _, w := range p.workers {
+			w.weight = weight / float64(len(p.workers))
+			online, s.usualRisk = online+w.weight, s.usualRisk+w.weight*w.risk()
+		}
+	}
+	s.usualRisk /= max(online, 1)
+}
+
+func declaredSlots(o *ledgerpb.Owner) uint32 {
+	if o.Slots == 0 {
+		return DefaultSlots
+	}
+	return o.Slots
+}
+
+// shareAmongVolunteers divides an invited party's slots. Known volunteers come first,
+// and the newcomers share what is left.
+func (p *party) shareAmongVolunteers(slots float64) {
+	var known, newcomers []*owner
+	for _, o := range p.owners {
+		if o.known {
+			known = append(known, o)
+		} else {
+			newcomers = append(newcomers, o)
+		}
+	}
+	p.newcomers.slots = max(shareEvenly(known, slots), newcomersShare*slots)
+	shareEvenly(newcomers, p.newcomers.slots)
+}
+
+// shareEvenly gives each owner what it offers or an even share, whichever is less, and
+// returns the slots that are left. So a large claim only gets what nobody else wants.
+func shareEvenly(owners []*owner, slots float64) (left float64) {
+	slices.SortStableFunc(owners, func(a, b *owner) int { return a.offered - b.offered })
+	for i, o := range owners {
+		share := min(float64(o.offered), slots/float64(len(owners)-i))
+		o.slots, slots = max(share, 1.0/openPerSlot), slots-share
+	}
+	return slots
+}

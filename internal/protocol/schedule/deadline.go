@@ -1,0 +1,197 @@
+package schedule
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Every run has one deadline. It is logged with the grant or the draw, on the cluster's
+// clock. Its own worker cannot move it: it grows only if the referee or most of the fleet
+// finds the batch's runs to be longer. A run that passes it is late: the job is drawn
+// again, and the late run goes on. That costs the worker no standing, so a deadline can
+// be short, and an estimate that is far too low does little harm.
+//
+// A run is taken back, with suspicion, only if it stops making progress, or if it is so
+// late that no estimate can be that wrong.
+
+// allowed returns the time until the deadline of a run that should be over within finish.
+func (s *Scheduler) allowed(q *queue, job *ledgerpb.Job, finish time.Duration) time.Duration {
+	usual := scale(s.usualAllowance(job, finish), doubling(job))
+	// Nobody waits for a run while its batch has much else to do, and a miss would waste one.
+	left := scale(s.backlog(q), float64(max(s.slots, 1))/float64(max(s.slots, s.weight, 1)))
+	return max(usual, min(scale(left, relaxedShare), scale(usual, maxRelaxed)))
+}
+
+func (s *Scheduler) usualAllowance(job *ledgerpb.Job, finish time.Duration) time.Duration {
+	slack := scale(s.timeouts.Progress, deadlineSlack) + s.timeouts.delay() + 2*s.lag
+	moving := handling(job.Spec) + timeToMove(inputBytes(job.Spec), usualLinkBytesPerSecond)
+	// A job that took one party long will take the next as long, whatever the estimate says.
+	for _, a := range job.Attempts {
+		if a.Late && a.State == ledger.Committed {
+			finish = max(finish, time.Duration(a.RunUs)*time.Microsecond)
+		}
+	}
+	return slack + moving + scale(finish, deadlineFactor) + scale(s.timing(job).expected(job.Spec), deadlineMargin)
+}
+
+// doubling lengthens a job's deadlines once so many runs have missed theirs that the job
+// itself is probably long. Once two runs have ended, later misses say nothing new about that,
+// and only stallers would gain if they counted.
+func doubling(job *ledgerpb.Job) float64 {
+	var ended, inTime int
+	var missedBy []string
+	for _, a := range job.Attempts {
+		if ended < 2 && (a.Late || a.State == ledger.TimedOut) {
+			// A party counts at most twice, for the same reason.
+			if first := slices.Index(missedBy, a.Party); first < 0 || !slices.Contains(missedBy[first+1:], a.Party) {
+				missedBy = append(missedBy, a.Party)
+			}
+		}
+		if a.State == ledger.Committed && a.Verdict == 0 && a.Refuted == nil {
+			if ended++; !a.Late {
+				inTime++
+			}
+		}
+	}
+	if inTime >= 2 {
+		return 1
+	}
+	return math.Exp2(float64(min(max(0, len(missedBy)-missesBeforeDoubling), maxDoublings)))
+}
+
+// allowedRun returns the run time that a deadline allows a worker of this slowness.
+func (t *timing) allowedRun(spec *pb.Spec, slowness float64) time.Duration {
+	return scale(t.expected(spec), min(slowness, maxAllowedSlowness))
+}
+
+// allowedFor returns the time from an attempt's grant to its deadline, or false if it has
+// none yet. If the referee or most of the fleet has since found the runs to be longer, that counts.
+func (s *Scheduler) allowedFor(a *attempt) (time.Duration, bool) {
+	if a.AllowedMs > 0 {
+		return max(milliseconds(a.AllowedMs), scale(a.timing.expected(a.Job.Spec), deadlineFactor+deadlineMargin)), true
+	}
+	usual := s.usualAllowance(a.Job, lead+a.timing.allowedRun(a.Job.Spec, unknownSlowness))
+	return scale(usual, doubling(a.Job)), a.timing.known()
+}
+
+// patience returns how long a run may go without progress. A new leader cannot tell that
+// until it has timed the batch again.
+func (s *Scheduler) patience(w *worker, a *attempt) time.Duration {
+	spec, run := a.Job.Spec, a.timing.expected(a.Job.Spec)
+	steps := scale(run, unknownSlowness*stepsPerProgress/float64(max(spec.Steps, 1)))
+	limit := max(s.timeouts.Progress, 2*milliseconds(spec.Bundle.GetStepMs())) + handling(spec) + run/progressPerRun + steps
+	if !a.started && w.present && w.capacity.GetPreparing() {
+		limit += timeToMove(spec.Bundle.GetSize()+inputBytes(spec), slowLinkBytesPerSecond)
+	}
+	return scale(limit, doubling(a.Job))
+}
+
+// handling returns the time that a worker is allowed for moving one of a job's states
+// about, and for reading its input.
+func handling(spec *pb.Spec) time.Duration {
+	return timeToMove(resources.StateBytes(spec)+spec.Input.GetSize(), diskBytesPerSecond)
+}
+
+func inputBytes(spec *pb.Spec) (size uint64) {
+	for _, blob := range content.InputBlobs(spec) {
+		size += blob.Size
+	}
+	return size
+}
+
+func (s *Scheduler) hearProgress(w *worker, p *pb.Progress) {
+	a := w.attempt(p.Attempt)
+	if a == nil || a.State != ledger.Granted {
+		return
+	}
+	step := min(p.Step, a.Job.Spec.Steps)
+	// A restarted run goes back to its last checkpoint, which may be its start, and what it redoes
+	// is progress. That is believed only a few times, or a staller could go to and fro for ever.
+	restarted := step < a.step && a.restarts < maxRestarts
+	if restarted {
+		a.restarts++
+	}
+	if step > a.step || restarted || !a.started {
+		if !a.started {
+			a.queuedFor = min(s.now-a.began, a.queuedFor)
+		}
+		a.started, a.step, a.ran = true, step, duration(float64(p.RunUs)*float64(time.Microsecond))
+		a.ran = max(a.ran, s.seenRunning(a))
+		a.since, w.advancedAt = s.now, s.now
+	}
+}
+
+// checkRuns finds a worker's runs that are late, and those that are to be taken back.
+func (s *Scheduler) checkRuns(w *worker, elapsed time.Duration) {
+	for _, a := range w.queue {
+		if a.heldUp { // by the cluster, so its time stands still
+			a.began, a.since = a.began+elapsed, s.now
+		}
+		if !a.started { // it waits for a slot for as long as the runs before it advance
+			a.since = max(a.since, w.advancedAt)
+		}
+		allowed, due := s.allowedFor(a)
+		switch taken := s.now - a.began; {
+		case !due || s.full():
+		case a.timing.known() && s.overdue(w, a, s.now-a.since, s.patience(w, a)), taken > scale(allowed, giveUpAfterDeadlines):
+			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Revoke{Revoke: &ledgerpb.Revoke{Attempt: a.Id}}})
+		case !a.Late && (taken > allowed && s.now >= rollCall || s.deserted(w, a)):
+			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Miss{Miss: &ledgerpb.Miss{Attempt: a.Id}}})
+		}
+	}
+}
+
+// deserted reports whether a run's worker has gone, at a time when its batch has nothing
+// else left to do. The deadline is not waited for then.
+func (s *Scheduler) deserted(w *worker, a *attempt) bool {
+	q := s.queues[a.Job.Batch]
+	return !w.present && !s.findingUs(w) && q != nil && q.allStarted() && s.now-w.heardAt > s.graceForAbsence(q)
+}
+
+// findingUs reports whether a worker lost its node or its leader so lately that it is
+// probably on its way to another.
+func (s *Scheduler) findingUs(w *worker) bool {
+	return s.now < w.excusedUntil-absentAfter+usualReconnection
+}
+
+// checkDraws finds the drawn parties that are late to start, or that have gone.
+func (s *Scheduler) checkDraws(q *queue) {
+	for _, record := range s.ledger.Parties() {
+		owed := q.owed[record.Name]
+		if owed == nil {
+			continue
+		}
+		if q.tidy(owed); len(owed.debts) == 0 {
+			delete(q.owed, record.Name)
+			continue
+		}
+		next := owed.debts[0].job
+		if slices.ContainsFunc(s.party(record.Name).workers, func(w *worker) bool { return s.canRun(w, next) }) {
+			owed.ableAt = s.now
+		}
+		// Its workers may be on their way to this leader, or to another node.
+		gone := s.now-max(owed.ableAt, s.upsetAt+usualReconnection) > s.graceForAbsence(q)
+		for _, d := range owed.debts {
+			if (gone || s.timeUntil(d) < 0 && s.now >= rollCall) && !s.full() {
+				s.party(record.Name).lapsed += s.timing(d.job).load(d.job.Spec)
+				lapse := &ledgerpb.Lapse{Batch: d.job.Batch, Index: d.job.Index, Draw: uint32(slices.Index(d.job.Draws, d.Draw))}
+				s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Lapse{Lapse: lapse}})
+			}
+		}
+	}
+}
+
+// graceForAbsence returns how long a batch waits for a worker or a party that has gone.
+func (s *Scheduler) graceForAbsence(q *queue) time.Duration {
+	if q.allStarted() {
+		return s.timeouts.delay() + q.run/gracesPerRun
+	}
+	return max(absentAfter, q.run/gracesPerRun)
+}

@@ -1,0 +1,269 @@
+package schedule
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/draw"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/resources"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A ranking lists the parties that could run a job, by when they would finish it. The
+// ledger draws among the first of them, so a good ranking keeps every slot busy and
+// gives a batch's last runs to the quickest. A bad one costs time and nothing else.
+type ranking struct {
+	job     *ledgerpb.Job
+	at      time.Duration
+	parties []*contender
+	byParty map[string]*contender
+	// The least memory and disk of any worker that it counts on.
+	room *pb.Capacity
+	// The weight of all parties and of those that it lists, and the part of each that is invited.
+	total, totalInvited, listed, listedInvited uint64
+	// The weight of the listed parties whose roots can be checked, and of those among them that are not in doubt.
+	checkable, beyondDoubt uint64
+}
+
+// A contender is one party's place in a ranking.
+type contender struct {
+	*ledger.Party
+	// How long the job would wait behind those that it owes already, and then take. finish
+	// is their sum, with a penalty if the party has lately failed to start its runs.
+	wait, run, finish time.Duration
+	owing             time.Duration // the part of that wait which is for runs that it owes
+	quickest          time.Duration // the best prospect of any of its workers
+}
+
+// ranked returns a recent ranking that holds for a job.
+func (s *Scheduler) ranked(q *queue, job *ledgerpb.Job) *ranking {
+	t := s.timing(job)
+	if r := t.ranking; r == nil || s.now-r.at > max(s.sweepInterval(), s.rankInterval()) || !r.holdsFor(job) {
+		s.rank(q, job)
+	}
+	return t.ranking
+}
+
+// holdsFor reports whether every worker that a ranking counts on can run another job too. A
+// smaller job may suit more workers than those. But if each size had a ranking of its own, one
+// small machine would have the whole fleet ranked again for every job.
+func (r *ranking) holdsFor(job *ledgerpb.Job) bool {
+	return job == r.job || string(job.Spec.Program) == string(r.job.Spec.Program) && resources.ToRun(job.Spec).Within(r.room)
+}
+
+// rankInterval returns the least time between two rankings for one batch. Each visits the
+// whole fleet, so the more batches there are, the less often each is ranked.
+func (s *Scheduler) rankInterval() time.Duration {
+	return time.Duration(len(s.active)*len(s.queues)) * rankTimePerWorker
+}
+
+// owedElsewhere returns the run time that each party owes to the batches that q does not go ahead of.
+func (s *Scheduler) owedElsewhere(q *queue) map[string]time.Duration {
+	owing := map[string]time.Duration{}
+	for _, other := range s.queues {
+		if other != q && (other.urgent || !q.urgent) {
+			for party, o := range other.owed {
+				owing[party] += scale(other.run, float64(len(o.debts)))
+			}
+		}
+	}
+	return owing
+}
+
+// rank makes a new ranking, and keeps it for [Scheduler.ranked].
+func (s *Scheduler) rank(q *queue, job *ledgerpb.Job) *ranking {
+	r := &ranking{job: job, at: s.now, byParty: map[string]*contender{}, room: &pb.Capacity{}}
+	elsewhere := s.owedElsewhere(q)
+	for _, p := range s.ledger.Parties() {
+		weight, invited := uint64(p.Weight()), uint64(0)
+		if p.Invited {
+			invited = weight
+		}
+		r.total, r.totalInvited = r.total+weight, r.totalInvited+invited
+		if c := s.contend(q, r, p, elsewhere[p.Name]); c != nil {
+			r.parties, r.byParty[p.Name] = append(r.parties, c), c
+			r.listed, r.listedInvited = r.listed+weight, r.listedInvited+invited
+		}
+	}
+	for _, c := range r.parties {
+		if s.ledger.MayStart(c.Name) && r.canCheck(q, c.Party) {
+			if r.checkable += uint64(c.Weight()); !c.InDoubt() {
+				r.beyondDoubt += uint64(c.Weight())
+			}
+		}
+	}
+	s.rand.Shuffle(len(r.parties), func(i, j int) { r.parties[i], r.parties[j] = r.parties[j], r.parties[i] })
+	slices.SortStableFunc(r.parties, func(a, b *contender) int { return cmp.Compare(a.finish, b.finish) })
+	s.timing(job).ranking = r
+	return r
+}
+
+// contend works out when a party would finish a ranking's job, or returns nil if it
+// cannot run it. The runs that it owes already take its slots in turn as they come free.
+func (s *Scheduler) contend(q *queue, r *ranking, p *ledger.Party, owedElsewhere time.Duration) *contender {
+	c, free := &contender{Party: p, quickest: longest}, s.freeSlots[:0]
+	counted := map[*owner]int{}
+	for _, w := range s.party(p.Name).workers {
+		if !s.working(w) || !s.canRun(w, r.job) {
+			continue
+		}
+		r.room.MemoryBytes, r.room.DiskBytes = tighter(r.room.MemoryBytes, w.capacity.GetMemoryBytes()), tighter(r.room.DiskBytes, w.capacity.GetDiskBytes())
+		run := max(s.prospect(w, r.job), 1)
+		c.quickest = min(c.quickest, run)
+		slots := max(0, min(w.usableSlots(), int(openPerSlot*w.owner.slots)-counted[w.owner]))
+		counted[w.owner] += slots
+		free = s.appendSlots(free, w, slots, run, q.urgent)
+	}
+	if s.freeSlots = free; len(free) == 0 {
+		return nil
+	}
+	heap.Init(&free)
+	unburdened := free[0].finish
+	for range q.owedBy(p.Name) {
+		free[0].finish = min(free[0].finish+free[0].run, longest)
+		heap.Fix(&free, 0)
+	}
+	c.finish = free[0].finish + owedElsewhere/time.Duration(len(free))
+	c.run, c.wait, c.owing = free[0].run, c.finish-free[0].run, c.finish-unburdened
+	lapsed := s.party(p.Name).lapsed
+	c.finish += scale(s.usualAllowance(r.job, c.quickest), lapsed/(lapsed+float64(max(p.Weight(), 1))))
+	return c
+}
+
+func tighter(a, b uint64) uint64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// appendSlots adds so many of a worker's slots, with the time at which each would finish a
+// new run. An urgent run waits only for those that have started or are urgent themselves.
+func (s *Scheduler) appendSlots(free slots, w *worker, n int, run time.Duration, urgent bool) slots {
+	// An owner that has used up its budget must wait for its losses to fade.
+	var overdrawn, behind time.Duration
+	for _, b := range w.budgets {
+		if b.overdraft() >= 0 && b.lost+b.late > 0 {
+			overdrawn = max(overdrawn, scale(s.meanRun, 1+b.overdraft()/b.slots))
+		}
+	}
+	first := len(free)
+	for range n {
+		free = append(free, slot{run: run})
+	}
+	for i, a := range w.queue {
+		switch {
+		case urgent && !a.Urgent && !a.started && i >= n:
+		case i < n:
+			free[first+i].finish = s.timeLeft(w, a)
+		default:
+			behind += s.timeLeft(w, a) / time.Duration(max(n, 1))
+		}
+	}
+	for i := range n {
+		free[first+i].finish = max(free[first+i].finish+behind, overdrawn) + run
+	}
+	return free
+}
+
+// slots is a heap, with the slot that would finish first at the top.
+type slots []slot
+
+type slot struct{ finish, run time.Duration }
+
+func (h slots) Len() int           { return len(h) }
+func (h slots) Less(i, j int) bool { return h[i].finish < h[j].finish }
+func (h slots) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *slots) Push(any)          { panic("the number of slots is fixed") }
+func (h *slots) Pop() any          { panic("the number of slots is fixed") }
+
+// canCheck reports whether a draw could be held for a root of p's, as things stand.
+func (r *ranking) canCheck(q *queue, p *ledger.Party) bool {
+	total, listed := r.total-r.totalInvited, r.listed-r.listedInvited
+	if weight := uint64(p.Weight()); !p.Invited {
+		if total, listed = r.total-min(r.total, weight), r.listed; r.byParty[p.Name] != nil {
+			listed -= min(listed, weight)
+		}
+	}
+	return q.batch.Options.GetBothAtOnce() || listed >= draw.Needed(total, ledger.DrawShare(q.batch))
+}
+
+// mayGoFirst reports whether a party should be given a run whose root another must then
+// check. What a party in doubt starts is run a third time, and a root that no draw can be held
+// for has to wait. So such parties start jobs only if too few others can.
+func (s *Scheduler) mayGoFirst(q *queue, r *ranking, party string) bool {
+	p := s.ledger.Party(party)
+	return s.ledger.MayStart(party) && (r.canCheck(q, p) || r.checkable == 0) &&
+		(!p.InDoubt() || float64(r.beyondDoubt) < leastStarters*float64(r.listed))
+}
+
+// requestDraws asks the ledger to draw parties for a batch's jobs that wait for one. Each
+// draw makes the ranking a little less true, and the scheduler learns who won only from the
+// next entry. So a wave of jobs is drawn a part at a time.
+func (s *Scheduler) requestDraws(q *queue) {
+	if len(q.undrawn.entries) == 0 || s.now < q.drawAt || s.full() {
+		return
+	}
+	q.drawAt = s.now + max(s.rankInterval(), negligible(q.run)/2)
+	r := s.rank(q, q.undrawn.pick(s.rand, func(waiting) bool { return true }))
+	checks, starts := &ledgerpb.HoldDraws{}, &ledgerpb.HoldDraws{}
+	for _, c := range r.parties {
+		if checks.Ranking = append(checks.Ranking, c.Name); s.mayGoFirst(q, r, c.Name) {
+			starts.Ranking = append(starts.Ranking, c.Name)
+		}
+	}
+	checkers, starters := s.ledger.Ranks(checks.Ranking), s.ledger.Ranks(starts.Ranking)
+	most := int(max(1, drawsPerSlot*float64(s.slots)*max(1, float64(lead)/float64(max(q.run, 1)))))
+	for tries := 0; tries < most+maxSearch && len(checks.Jobs)+len(starts.Jobs) < min(most, maxCommands); tries++ {
+		if tries >= len(q.undrawn.entries) {
+			break
+		}
+		e := q.undrawn.shuffleTo(s.rand, tries)
+		if !r.holdsFor(e.job) {
+			continue
+		}
+		candidates := s.ledger.Checkable(e.job)
+		if ledger.Recalled(e.job) {
+			candidates = []*ledgerpb.Attempt{nil}
+		}
+		if slices.ContainsFunc(candidates, func(a *ledgerpb.Attempt) bool { return s.requestDraw(checks, q, r, e.job, a, checkers) }) {
+			continue
+		}
+		// If too few are online to check the root that a job has, another party's may do.
+		if q.batch.Options.GetBothAtOnce() && e.job.Result == nil {
+			s.requestDraw(checks, q, r, e.job, nil, checkers)
+		} else if len(candidates) == 0 || e.job.Result == nil && r.checkable > 0 && s.now-e.since > max(q.run, absentAfter) {
+			s.requestDraw(starts, q, r, e.job, nil, starters)
+		}
+	}
+	for _, c := range []*ledgerpb.HoldDraws{checks, starts} {
+		if len(c.Jobs) > 0 {
+			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_HoldDraws{HoldDraws: c}})
+		}
+	}
+	if len(checks.Jobs)+len(starts.Jobs) == 0 {
+		q.drawAt = s.now + s.sweepInterval()
+	}
+}
+
+// requestDraw adds a job to a command, and reports false if the ledger would hold no draw
+// for it. The deadline allows for the worst-ranked party that can be drawn. If that one owes
+// too much already, the job is left for later, since a deadline cannot allow for any wait.
+func (s *Scheduler) requestDraw(c *ledgerpb.HoldDraws, q *queue, r *ranking, job *ledgerpb.Job, checked *ledgerpb.Attempt, ranks []int) bool {
+	list, ok := s.ledger.Shortlist(job, checked, ranks)
+	if !ok {
+		return false
+	}
+	last, t := r.byParty[s.ledger.Parties()[list.Last()].Name], s.timing(job)
+	if last.owing > maxAllowedWaitRuns*s.meanRun/2 {
+		return true
+	}
+	wait := min(last.wait, maxAllowedWaitRuns*s.meanRun)
+	if s.startsFirst(q) {
+		wait += scale(q.run, float64(q.unstarted())/float64(max(s.slots, 1)))
+	}
+	finish := wait + t.allowedRun(job.Spec, float64(last.run)/float64(max(t.run(r.job.Spec), 1)))
+	c.Jobs = append(c.Jobs, &ledgerpb.DrawFor{
+		Batch: job.Batch, Index: job.Index, After: uint32(len(job.Draws)), Checks: checked.GetId(), AllowedMs: s.allowed(q, job, finish).Milliseconds(),
+	})
+	return true
+}

@@ -1,0 +1,167 @@
+package trace
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/folder"
+)
+
+// An End is the state of a run that is over. A step that fails makes one, and every later
+// step repeats it. So a trace has the same shape whether or not its run failed, and a false
+// claim of failure is a wrong step like any other. The last step of an executable also makes
+// one, so that its output can be proved against the root without running the program.
+//
+// It holds only what every honest machine finds alike. Memory and registers after a
+// crash differ between processors. The reason differs between builds, and may quote
+// what the process printed in earlier steps.
+type End struct {
+	// Step is the one that ended the run, or 0 if the program failed on its input.
+	Step   uint64
+	Failed bool
+	// Listing is the [pack.Listing] of the output, if the job has files.
+	Listing Hash
+	// files is the state of the job's folder, if it has one.
+	files []byte
+}
+
+// The label says why the run ended.
+const failedLabel, finishedLabel = "twinstep failed\n", "twinstep finished\n"
+
+// MaxEndBytes bounds the bytes of an [End].
+const MaxEndBytes = len(finishedLabel) + 8 + folder.StateBytes + sha256.Size + 1
+
+// encodeEnd returns the bytes of e. They never have the size of the program's own
+// states, so no program can make a state that passes for an end.
+func (g Layout) encodeEnd(e End) []byte {
+	label := finishedLabel
+	if e.Failed {
+		label = failedLabel
+	}
+	state := binary.BigEndian.AppendUint64([]byte(label), e.Step)
+	if g.chunked {
+		state = slices.Concat(state, e.files, e.Listing[:])
+	}
+	if uint64(len(state)) == g.stateBytes {
+		state = append(state, 0)
+	}
+	return state
+}
+
+// ParseEnd returns false unless the bytes are exactly those of an end that a run of this job can have.
+func (g Layout) ParseEnd(state []byte) (e End, ok bool) {
+	fields, failed := bytes.CutPrefix(state, []byte(failedLabel))
+	if !failed {
+		fields = bytes.TrimPrefix(state, []byte(finishedLabel))
+	}
+	if len(fields) < 8 {
+		return End{}, false
+	}
+	e = End{Step: binary.BigEndian.Uint64(fields), Failed: failed}
+	if fields = fields[8:]; g.chunked && len(fields) >= folder.StateBytes+sha256.Size {
+		e.files, e.Listing = fields[:folder.StateBytes], Hash(fields[folder.StateBytes:])
+	}
+	possible := failed && e.Step <= g.steps || g.chunked && e.Step == g.steps
+	return e, possible && g.chunked == (e.files != nil) && bytes.Equal(state, g.encodeEnd(e))
+}
+
+// MountsRead is that of the job's [folder.Folder].
+func (e End) MountsRead() uint64 {
+	f := folder.New(nil, nil, 0)
+	f.Restore(e.files) // it has the right size, and nothing else can be wrong with it
+	return f.MountsRead()
+}
+
+// endMark returns the mark of an end with these bytes. Its sums are zeros.
+func (g Layout) endMark(state []byte, sumsBytes int) []byte {
+	return append(g.AppendFingerprint(nil, program.Declared(state).Fingerprint()), make([]byte, sumsBytes)...)
+}
+
+// A padding is the stretches that follow the one in which a run ended. They hold nothing
+// but the end, so they are not stored, and subtrees of one height have one hash. That
+// makes the root of a run that ended early cost about log(steps) hashes.
+type padding struct {
+	Layout
+	first uint64 // the first stretch of the padding
+	state []byte
+	mark  []byte
+	even  []Hash // by height, of the subtrees whose stretches all have the full length
+}
+
+func (g Layout) paddingAfter(e End, sumsBytes int) *padding {
+	state := g.encodeEnd(e)
+	p := &padding{Layout: g, first: g.stretchOf(e.Step) + 1, state: state, mark: g.endMark(state, sumsBytes)}
+	p.even = []Hash{p.leafOf(g.stretchStates).hash()}
+	for below := range bits.Len64(g.stretches()) {
+		p.even = append(p.even, subtreeHash(p.even[below], p.even[below]))
+	}
+	return p
+}
+
+func (p *padding) marksOf(states uint64) []byte { return bytes.Repeat(p.mark, int(states)) }
+
+func (p *padding) leafOf(states uint64) Leaf {
+	return Leaf{sha256.Sum256(p.marksOf(states)), sha256.Sum256(p.state)}
+}
+
+// hash returns the hash of any subtree. It asks recorded for those that lie wholly
+// before the padding, from left to right.
+func (p *padding) hash(subtree Span, recorded func(Span) Hash) Hash {
+	const unevenStretches = 2 // the last two may be short
+	even := func(s Span) bool {
+		return s.First >= p.first && s.Last+unevenStretches < p.stretches() && bits.OnesCount64(s.Len()) == 1
+	}
+	return fold(subtree, func(s Span) bool { return s.Last >= p.first && !even(s) }, func(s Span) Hash {
+		switch {
+		case s.Last < p.first:
+			return recorded(s)
+		case even(s):
+			return p.even[bits.TrailingZeros64(s.Len())]
+		}
+		return p.leafOf(p.states(s.First).Len()).hash()
+	})
+}
+
+// complete returns the hash of a subtree whose leaves before the padding are in f.
+func (p *padding) complete(subtree Span, f frontier) Hash {
+	if subtree.Last < p.first {
+		return f.root()
+	}
+	return p.hash(subtree, func(Span) Hash { return pop(&f.peaks) })
+}
+
+// The trace file of a run that ended stops after the hashes of its last recorded
+// stretch, with a note. The note has the size of the end's bytes, those bytes, and the
+// reason for a failure, padded with zeros. Its own digest follows, so that nothing else passes for it.
+const (
+	// MaxReasonBytes is where the reason for a failure is cut off.
+	MaxReasonBytes = 500
+	// NoteBytes is the size of the note, with its digest.
+	NoteBytes = 1 + MaxEndBytes + MaxReasonBytes + sha256.Size
+)
+
+func encodeNote(state []byte, reason string) []byte {
+	note := make([]byte, NoteBytes-sha256.Size)
+	note[0] = byte(copy(note[1:], state))
+	copy(note[1+MaxEndBytes:], reason)
+	digest := sha256.Sum256(note)
+	return append(note, digest[:]...)
+}
+
+// readNote returns false if the trace file does not end with a sound note.
+func (g Layout) readNote(traceFile File) (e End, reason string, ok bool) {
+	note := make([]byte, NoteBytes)
+	if at := traceFile.Size() - int64(NoteBytes); at >= 0 {
+		traceFile.ReadAt(note, at) // if this fails, the digest will not fit
+	}
+	note, digest := note[:NoteBytes-sha256.Size], note[NoteBytes-sha256.Size:]
+	if sha256.Sum256(note) != Hash(digest) {
+		return End{}, "", false
+	}
+	e, ok = g.ParseEnd(note[1:][:note[0]])
+	return e, string(bytes.TrimRight(note[1+MaxEndBytes:], "\x00")), ok
+}

@@ -1,0 +1,114 @@
+package image
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// The program's clock cannot follow real time, which differs between machines. It moves
+// by one Tick whenever it is read and whenever a call is counted, and by the length of each
+// sleep. None of those depends on where the steps fall.
+//
+// A clock that is too slow makes a program wait or measure for longer. One that is too fast
+// makes a model stop early at its limit on wall time, which is worse. A Tick is about the
+// real time between two readings in a model that times each of its routines.
+const Tick = uint64(100 * time.Microsecond)
+
+// A Clock has a tick in nanoseconds, and the date at which every run begins.
+type Clock struct{ tick, epochSeconds uint32 }
+
+var (
+	// UsualClock begins on 1 January 2000.
+	UsualClock = Clock{uint32(Tick), 946_684_800}
+	// otherClock differs in every field of a date, and in a length of time however it is rounded.
+	otherClock = Clock{1_234_567_891, uint32(time.Date(2011, 12, 23, 14, 36, 47, 0, time.UTC).Unix())}
+)
+
+// Read moves a process's clock on by a tick, and returns its nanoseconds. A reading that
+// is noted shows at [ReadClockAddr].
+func (clock Clock) Read(m Memory, noted bool) uint64 {
+	if mark, _ := m.Memory(ReadClockAddr, 1); noted {
+		mark[0] = 1
+	}
+	return PassTime(m, uint64(clock.tick))
+}
+
+// PassTime moves a process's clock on, and returns its nanoseconds.
+func PassTime(m Memory, nanoseconds uint64) uint64 {
+	clock, _ := m.Memory(ClockAddr, 8)
+	now := binary.LittleEndian.Uint64(clock) + nanoseconds
+	binary.LittleEndian.PutUint64(clock, now)
+	return now
+}
+
+// A ClockCall is a system call that reads a clock.
+type ClockCall struct {
+	// Argument, counted from 0, points to the Bytes that it fills, or is null.
+	Argument, Bytes byte
+	// The first word is the time in Units of nanoseconds. If there is a Fraction, the second
+	// word is the remainder in that unit; if not, the call also returns the first word.
+	// All other words are zero.
+	Unit, Fraction uint32
+	// Dates has a bit for each clock, named by the first argument, that gives a date. The other clocks begin at zero.
+	Dates uint32
+}
+
+const (
+	second, microsecond = uint32(time.Second), uint32(time.Microsecond)
+
+	realTimeClocks = 1<<0 | 1<<5 | 1<<8 | 1<<11 // CLOCK_REALTIME, its coarse and alarm forms, and CLOCK_TAI
+	always         = 1<<32 - 1
+)
+
+// ClockCalls are by number.
+var ClockCalls = map[uint64]ClockCall{
+	96:  {0, 16, second, microsecond, always}, // gettimeofday
+	98:  {1, 144, second, microsecond, 0},     // getrusage
+	100: {0, 32, second / 100, 0, 0},          // times
+	201: {0, 8, second, 0, always},            // time
+	228: {1, 16, second, 1, realTimeClocks},   // clock_gettime
+}
+
+// Answer returns a call's first two words, given its first argument and the time in [ClockAddr].
+func (clock Clock) Answer(c ClockCall, argument, now uint64) (whole, fraction uint64) {
+	whole = now/uint64(c.Unit) + uint64(clock.epochSeconds*(c.Dates>>(argument%32)&1))
+	if c.Fraction != 0 {
+		fraction = now % uint64(c.Unit) / uint64(c.Fraction)
+	}
+	return whole, fraction
+}
+
+// tick moves the clock on. It changes the flags.
+func (a *assembler) tick() {
+	a.absolute("\x48\x81", 0, ClockAddr).word(a.clock.tick) // addq $tick, clock
+}
+
+// readClock answers a clock call as the kernel would, but with no stop of the process,
+// because models time every routine. Like a system call, it changes only %rax, %rcx and %r11.
+func (a *assembler) readClock(c ClockCall) {
+	a.tick()
+	a.absolute("\xc6", 0, ReadClockAddr).emit("\x01")       // movb $1, readClock
+	a.absolute("\x48\x89", rdx, scratchAddr)                // mov %rdx, scratch
+	a.absolute("\x48\x8b", rax, ClockAddr).emit("\x31\xd2") // mov clock, %rax; xor %edx, %edx
+	a.emit("\xb9").word(c.Unit).emit("\x48\xf7\xf1")        // mov $unit, %ecx; div %rcx
+	a.emit("\xb9").word(c.Dates).emit("\x0f\xa3\xf9")       // mov $dates, %ecx; bt %edi, %ecx
+	a.emit("\x73\x06\x48\x05").word(a.clock.epochSeconds)   // jnc over; add $epoch, %rax
+	a.emit("\x49\x89\xc3")                                  // over: mov %rax, %r11
+	if c.Fraction != 0 {
+		a.emit("\x89\xd0\x31\xd2\xb9").word(c.Fraction).emit("\xf7\xf1") // mov %edx, %eax; xor %edx, %edx; mov $fraction, %ecx; div %ecx
+	}
+	a.emit([]string{"\x48\x89\xf9", "\x48\x89\xf1"}[c.Argument]) // mov %rdi or %rsi, %rcx
+
+	var fill assembler
+	fill.emit("\xba").word(uint32(c.Bytes))           // mov $bytes, %edx
+	fill.emit("\x48\xc7\x44\x11\xf8\x00\x00\x00\x00") // again: movq $0, -8(%rcx,%rdx)
+	fill.emit("\x83\xea\x08\x75\xf2")                 // sub $8, %edx; jnz again
+	fill.emit("\x4c\x89\x19")                         // mov %r11, (%rcx)
+	result := "\x4c\x89\xd8"                          // mov %r11, %rax
+	if c.Fraction != 0 {
+		fill.emit("\x48\x89\x41\x08") // mov %rax, 8(%rcx)
+		result = "\x31\xc0"           // xor %eax, %eax
+	}
+	a.skip("\xe3", fill) // jrcxz, if the pointer is null
+	a.emit(result).absolute("\x48\x8b", rdx, scratchAddr)
+}

@@ -1,0 +1,51 @@
+package image
+
+// A patch is four bytes at an offset.
+type patch struct{ offset, value uint32 }
+
+// Instructions that store the floating-point unit's state also store the addresses of its last
+// instruction and operand. What those hold depends on the processor, and on when the host last
+// switched tasks. gfortran runs fnstenv in every procedure that uses an IEEE module. So the stubs
+// run the instruction, and then overwrite those fields.
+var (
+	environmentPatches = []patch{{12, 0}, {16, 0}, {20, 0}, {24, 0xffff_0000}}
+	// The last is the mask of the bits that MXCSR has.
+	areaPatches = []patch{{6, 0}, {8, 0}, {12, 0}, {16, 0}, {20, 0}, {28, 0xffff}}
+)
+
+// storeFloatState does the work of fnstenv, fnsave, fxsave, xsave or xsaveopt.
+func (a *assembler) storeFloatState(i instruction) {
+	const xsave, partsOffset = 4, 512
+	saved := []byte{rcx, rax, rdx}
+	for n, register := range saved {
+		a.absolute("\x48\x89", register, scratchAddr+8*uint32(n))
+	}
+	a.emit(string([]byte{0x48 | i.rex&3, 0x8d})).operands(i, rcx) // lea operand, %rcx
+	patches, codesOffset, rex := areaPatches, byte(3), 0x40|i.rex&8
+	switch {
+	case i.table == 0:
+		a.code, patches, codesOffset = append(a.code, i.opcode, i.reg()<<3|rcx), environmentPatches, 5
+		for _, reserved := range []byte{2, 6, 10} {
+			a.code = append(a.code, 0x66, 0xc7, 0x41, reserved, 0xff, 0xff) // movw $-1, reserved(%rcx)
+		}
+	case i.reg() < xsave:
+		a.code = append(a.code, rex, 0x0f, 0xae, rcx) // fxsave (%rcx)
+	default:
+		// Only the parts that our processor has are saved, and all are said to be in use.
+		a.emit("\xba\x07\x00\x00\x00\xc4\xe2\x7a\xf5\xc2") // mov $7, %edx; pext %edx, %eax, %eax
+		a.emit("\xba\x00\x00\x00\x00")                     // mov $0, %edx
+		a.code = append(a.code, rex, 0x0f, 0xae, xsave<<3|rcx)
+		a.emit("\x88\x81").word(partsOffset) // mov %al, parts(%rcx)
+	}
+	// Most instructions leave the condition codes undefined. This clears them, and changes no flag.
+	a.code = append(a.code, 0x8a, 0x41, codesOffset)   // mov codes(%rcx), %al
+	a.emit("\xba\xb8\x00\x00\x00")                     // mov $others, %edx
+	a.emit("\xc4\xe2\x7a\xf5\xc2\xc4\xe2\x7b\xf5\xc2") // pext %edx, %eax, %eax; pdep %edx, %eax, %eax
+	a.code = append(a.code, 0x88, 0x41, codesOffset)   // mov %al, codes(%rcx)
+	for _, p := range patches {
+		a.emit("\xc7\x81").word(p.offset).word(p.value) // movl $value, offset(%rcx)
+	}
+	for n, register := range saved {
+		a.absolute("\x48\x8b", register, scratchAddr+8*uint32(n))
+	}
+}

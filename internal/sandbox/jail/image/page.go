@@ -1,0 +1,29 @@
+package image
+
+// Every image has one writable page that belongs to the jail. The stubs use it, and so
+// does the parent. It is memory like any other: it is part of every state, and nothing
+// that is read from it may be trusted.
+const (
+	pageAddr = lowestAddr - 4*PageBytes
+
+	// CounterAddr holds how many more calls are to be counted, in 8 bytes. See [Image.CountCalls].
+	CounterAddr = pageAddr
+	// ClockAddr holds the nanoseconds that have passed for the program, in 8 bytes.
+	ClockAddr = pageAddr + 8
+	// ReadClockAddr holds a byte that is set when the program reads a clock.
+	ReadClockAddr = pageAddr + 16
+	// ReplacedAddr holds, in 4 bytes, the argument for [Image.Replaced].
+	ReplacedAddr = pageAddr + 20
+
+	// scratchAddr is where a stub keeps values while it runs. It may not use the stack,
+	// because the program may have left something below the stack pointer.
+	scratchAddr = pageAddr + 2*vectorBytes
+)
+
+// vectorBytes is the size of a ymm register.
+const vectorBytes = 32
+
+// Memory is the writable memory of a process that was started from an image.
+type Memory interface {
+	Memory(addr, n uint64) ([]byte, bool)
+}

@@ -1,0 +1,134 @@
+package kernel
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+)
+
+// This file describes the machine that every program sees: one core, and plenty of memory.
+
+const release = "6.1.0"
+
+func (k *Kernel) systemName() (name [6][65]byte) {
+	host := "twinstep"
+	if k.image.Experiment == image.OtherMachine {
+		host = "other"
+	}
+	for i, s := range []string{"Linux", host, release, "1", "x86_64"} {
+		copy(name[i][:], s)
+	}
+	return name
+}
+
+// machineBytes is the machine's memory, which is not the job's limit. glibc's qsort is stable only for
+// arrays up to a quarter of it, so it must be large, and the result should not change with the limit.
+func (k *Kernel) machineBytes() uint64 {
+	const usual, timesTheLimit = 64 << 30, 4
+	size := max(usual, timesTheLimit*k.image.MemoryBytes)
+	if k.image.Experiment == image.OtherMachine {
+		return 2 * size
+	}
+	return size
+}
+
+// usedBytes is the memory that the program has been given, apart from its stack.
+func (k *Kernel) usedBytes() uint64 {
+	used := k.image.MemoryBytes - k.image.Heap.Size - k.image.Stack.Size + image.RoundUp(k.Break) - k.image.Heap.Addr
+	for _, s := range k.Mapped {
+		used += s.Size
+	}
+	return used
+}
+
+// A sysinfo is Linux's struct of that name.
+type sysinfo struct {
+	Uptime      uint64
+	_           [3]uint64
+	Total, Free uint64
+	_           [4]uint64
+	Processes   uint64
+	_           [2]uint64
+	UnitBytes   uint64
+}
+
+func (k *Kernel) sysinfo() sysinfo {
+	uptime := image.PassTime(k.memory, 0) / uint64(time.Second)
+	return sysinfo{Uptime: uptime, Total: k.machineBytes(), Free: k.machineBytes() - k.usedBytes(), Processes: 1, UnitBytes: 1}
+}
+
+// fileSystem is Linux's struct statfs, for a tmpfs of 1 TiB that is empty. The job's own limit is met by failing.
+var fileSystem = [15]uint64{0x0102_1994, image.PageBytes, 1 << 28, 1 << 28, 1 << 28, 1 << 28, 1 << 28, 0, 255, image.PageBytes}
+
+// systemFile returns the text of a file in /proc or /sys.
+func (k *Kernel) systemFile(path string) (text string, ok bool) {
+	used := k.usedBytes()
+	switch strings.Replace(path, fmt.Sprintf("/proc/%d/", process), "/proc/self/", 1) {
+	case "/sys/devices/system/cpu/online", "/sys/devices/system/cpu/possible", "/sys/devices/system/cpu/present":
+		return "0\n", true
+	case "/proc/cpuinfo":
+		return "processor\t: 0\nvendor_id\t: GenuineIntel\ncpu family\t: 6\nmodel\t\t: 60\nmodel name\t: x86-64-v3\ncpu MHz\t\t: 1000.000\n" +
+			"physical id\t: 0\nsiblings\t: 1\ncore id\t\t: 0\ncpu cores\t: 1\n" +
+			"flags\t\t: fpu cx8 cmov mmx fxsr sse sse2 pni ssse3 fma cx16 sse4_1 sse4_2 movbe popcnt xsave avx f16c lm abm bmi1 avx2 bmi2\n\n", true
+	case "/proc/stat":
+		return "cpu  0 0 0 0 0 0 0 0 0 0\ncpu0 0 0 0 0 0 0 0 0 0 0\n", true
+	case "/proc/loadavg":
+		return fmt.Sprintf("0.00 0.00 0.00 1/1 %d\n", process), true
+	case "/proc/meminfo":
+		free := (k.machineBytes() - used) >> 10
+		return fmt.Sprintf("MemTotal: %d kB\nMemFree: %d kB\nMemAvailable: %[2]d kB\nBuffers: 0 kB\nCached: 0 kB\nSwapTotal: 0 kB\nSwapFree: 0 kB\n",
+			k.machineBytes()>>10, free), true
+	case "/proc/version":
+		return "Linux version " + release + "\n", true
+	case "/proc/filesystems":
+		return "nodev\ttmpfs\n", true
+	case "/proc/mounts", "/proc/self/mounts":
+		return "tmpfs / tmpfs rw 0 0\n", true
+	case "/proc/self/mountinfo":
+		return "1 1 0:1 / / rw - tmpfs tmpfs rw\n", true
+	case "/proc/self/cgroup":
+		return "0::/\n", true
+	case "/proc/self/cmdline":
+		return strings.Join(append([]string{ProgramName}, k.Args...), "\x00") + "\x00", true
+	case "/proc/self/stat":
+		return fmt.Sprintf("%d (%s) R 1 %[1]d %[1]d 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 0 %[3]d %d%s\n",
+			process, ProgramName, used, used/image.PageBytes, strings.Repeat(" 0", 28)), true
+	case "/proc/self/statm":
+		return fmt.Sprintf("%d %[1]d 0 0 0 %[1]d 0\n", used/image.PageBytes), true
+	case "/proc/self/status":
+		return fmt.Sprintf("Name:\t%s\nPid:\t%d\nTracerPid:\t0\nVmPeak:\t%d kB\nVmSize:\t%[3]d kB\nVmHWM:\t%[3]d kB\nVmRSS:\t%[3]d kB\n"+
+			"Threads:\t1\nCpus_allowed:\t1\nMems_allowed:\t1\n", ProgramName, process, used>>10), true
+	case "/proc/self/maps": // in which glibc looks for the stack
+		heap, stack := k.image.Heap, k.image.Stack
+		return fmt.Sprintf("%x-%x rw-p 00000000 00:00 0 [heap]\n%x-%x rw-p 00000000 00:00 0 [stack]\n", heap.Addr, heap.End(), stack.Addr, stack.End()), true
+	}
+	return "", false
+}
+
+// isOptional reports whether a file of the system is one that a real Linux may lack too: a setting
+// or a part of /sys. A program that opens any other that we lack has counted on it.
+func isOptional(path string) bool {
+	return strings.HasPrefix(path, "/proc/sys/") || !strings.HasPrefix(path, "/proc/")
+}
+
+func (k *Kernel) getrandom(addr, n uint64, flags uint32) (uint64, error) {
+	// glibc takes one word in this way for malloc's checks, and for the names of temporary files.
+	const wordBytes, noBlocking = 8, 1
+	k.AskedForRandomness = k.AskedForRandomness || n != wordBytes || flags != noBlocking
+	view, err := k.writable(addr, n)
+	return k.random(view), err
+}
+
+// random gives bytes that look random, and are the same in every run.
+func (k *Kernel) random(to []byte) uint64 {
+	const maxBytes = 1<<25 - 1 // as Linux long had it
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], k.RandomCalls)
+	k.RandomCalls++
+	n, _ := rand.NewChaCha8(seed).Read(to[:min(len(to), maxBytes)])
+	return uint64(n)
+}

@@ -1,0 +1,97 @@
+package whole
+
+import (
+	"bytes"
+	"crypto/sha256"
+	_ "embed"
+	"encoding/binary"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/chunk"
+	"github.com/twinstep/twinstep/program/folder"
+)
+
+// The golden trace is a small job whose states are known. A machine whose processor or kernel
+// gives other states would be convicted for honest work, or, as a referee, would convict others.
+// So it takes no native work. This protects honest machines only: a cheat can skip it, and gains
+// nothing, since no verdict relies on it.
+
+//go:generate cc -nostdlib -static -Wl,--build-id=none,-z,noseparate-code -o golden/golden.elf golden/golden.S
+//go:embed golden/golden.elf
+var goldenExecutable []byte
+
+// goldenDigest changes with anything that changes states. So must the version of format.Commitment.
+const goldenDigest = "b36820b6964d65f725951f7fe8cf21cf"
+
+// Probe returns nil if this machine can set the jail up and reproduces the golden trace in it.
+// Otherwise it says why not.
+func Probe() error { return probe() }
+
+var probe = sync.OnceValue(func() error {
+	if err := jail.Probe(); err != nil {
+		return err
+	}
+	return reproduce(goldenExecutable)
+})
+
+func reproduce(executable []byte) error {
+	const steps, memoryBytes, diskBytes = 4, 1 << 20, 1 << 20
+	store := chunk.Map{}
+	job := func() program.Job {
+		return program.Job{Steps: steps, Chunks: store, Files: folder.New(store, nil, diskBytes)}
+	}
+	var digest string
+	p, err := Load(&Build{image.Files{Executable: executable}, "advance", 1}, memoryBytes, time.Minute)
+	if err == nil {
+		defer p.jail.Close()
+		digest, _, err = p.digestOfRun(job)
+	}
+	if err == nil && digest != goldenDigest {
+		err = fmt.Errorf("its states have the digest %s, and should have %s", digest, goldenDigest)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: it does not reproduce the jail's golden trace, so its processor or kernel would make its honest results differ from others': %v",
+			program.ErrUnfit, err)
+	}
+	return nil
+}
+
+// digestOfRun runs a job, and returns a digest of all its states and their fingerprints, and the files
+// that it left. Halfway, it moves to a new process. All the jobs that it is given must share their chunks.
+func (p *Program) digestOfRun(newJob func() program.Job) (string, *folder.Folder, error) {
+	m, err := p.start(newJob())
+	if err != nil {
+		return "", nil, err
+	}
+	defer func() { m.Close() }()
+	for digest := sha256.New(); ; {
+		halfway := m.Steps == m.job.Steps/2
+		state, err := m.Save(halfway)
+		if err != nil {
+			return "", nil, err
+		}
+		digest.Write(binary.LittleEndian.AppendUint64(state, m.Fingerprint()))
+		if m.Exited {
+			return fmt.Sprintf("%.16x", digest.Sum(nil)), m.job.Files, nil
+		}
+		if halfway {
+			next, err := p.start(newJob())
+			if err != nil {
+				return "", nil, err
+			}
+			m.Close()
+			m = next
+			if err := m.Restore(bytes.NewReader(state)); err != nil {
+				return "", nil, err
+			}
+		}
+		if err := m.Step(); err != nil {
+			return "", nil, err
+		}
+	}
+}

@@ -1,0 +1,35 @@
+//go:build unix
+
+package receipt
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestALinkOrAPipeIsNoOutputThoughItGivesTheRightBytes(t *testing.T) {
+	for want, replace := range map[string]func(real, path string){
+		"is a link": func(real, path string) { must(0, os.Symlink(real, path)) },
+		"is a pipe": func(_, path string) {
+			must(0, unix.Mkfifo(path, 0o666))
+			go os.WriteFile(path, []byte(output), 0o666)
+		},
+	} {
+		for _, inFolder := range []bool{false, true} {
+			dir, path, receipt, folder := writeOutput(t)
+			real := filepath.Join(t.TempDir(), "real")
+			must(0, os.Rename(path, real))
+			replace(real, path)
+			if inFolder {
+				receipt, path = folder, dir
+			}
+			if err := receipt.CheckOutput(path); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("want %q, got %v", want, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A toy job is shorter than the lab's, which has 200,000 steps.
+const defaultSteps, stretchStates = 1023, 32
+
+// A Batch is a number of like jobs.
+type Batch struct {
+	Name string
+	Jobs int
+	// Run is how long a job takes at speed 1.
+	Run time.Duration
+	// RunOf, if set, says that for each job instead.
+	RunOf func(index int) time.Duration
+	// Crashes, if set, says in which jobs the program fails, once their time is up.
+	Crashes func(index int) bool
+	// Steps is 1,023 unless set. Progress is reported in whole steps.
+	Steps   uint64
+	Options *pb.BatchOptions
+	// Executable charges its answers as those about a model with 100 MB of memory.
+	Executable bool
+}
+
+// submitted is a batch, and how it has fared.
+type submitted struct {
+	Batch
+	id        uint32
+	work      time.Duration // of one run of each job, at speed 1
+	at, whole time.Duration
+}
+
+// Submit logs a batch at once, and returns its id.
+func (n *Night) Submit(b Batch) uint32 {
+	s := &submitted{Batch: b, at: n.now, whole: Forever}
+	specs := make([]*pb.Spec, b.Jobs)
+	for i := range specs {
+		// The toy's seed has 16 bits. The third byte keeps more jobs apart.
+		serial := len(n.runTimes)
+		run, nature := b.Run, ledgertest.Lasting
+		if b.Crashes != nil && b.Crashes(i) {
+			nature = ledgertest.Failing
+		}
+		spec := ledgertest.Spec(nature, uint16(serial), cmp.Or(b.Steps, defaultSteps))
+		spec.Input = content.Of(append(spec.Input.Inline, byte(serial>>16)))
+		spec.Layout = &pb.Layout{StretchStates: stretchStates, FingerprintBytes: 4}
+		if b.RunOf != nil {
+			run = b.RunOf(i)
+		}
+		specs[i], n.runTimes[string(spec.Input.Sha256)] = spec, run
+		n.executables[string(spec.Input.Sha256)] = b.Executable
+		s.work += run
+	}
+	n.setTest(specs[0])
+	n.Until(time.Hour, func() bool { return n.log.leader != nil })
+	n.Do(ledgertest.Stage(b.Name, cmp.Or(b.Options, &pb.BatchOptions{}), specs...))
+	s.id = ledger.ReadBatch(n.Store, b.Name).Id
+	if len(n.batches) == 0 {
+		n.meter.hostileShare = n.hostileShare()
+	}
+	n.batches = append(n.batches, s)
+	n.meter.openBatches++
+	return s.id
+}
+
+// RunTime returns how long a job takes at speed 1.
+func (n *Night) RunTime(spec *pb.Spec) time.Duration { return n.runTimes[string(spec.Input.Sha256)] }
+
+// Started returns the share of the live batches' jobs that have started.
+func (n *Night) Started() float64 {
+	var started, jobs uint32
+	for _, b := range n.Ledger().Batches() {
+		started, jobs = started+b.Started, jobs+b.Jobs
+	}
+	return float64(started) / float64(max(jobs, 1))
+}
+
+// Took returns the time from a batch's submission until it was whole, or
+// [Forever] if it is not whole yet.
+func (n *Night) Took(name string) time.Duration {
+	for _, b := range n.batches {
+		if b.Name == name && b.whole != Forever {
+			return b.whole - b.at
+		}
+	}
+	return Forever
+}
+
+// noteEnds notes which batches have just become whole: every job has ended, and every recall.
+func (n *Night) noteEnds() {
+	for _, b := range n.batches {
+		if live := n.Ledger().Batch(b.id); b.whole == Forever && (live == nil || !ledger.Working(live.Batch)) {
+			b.whole = n.now
+			n.meter.openBatches--
+		}
+	}
+}

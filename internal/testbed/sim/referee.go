@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/messaging/nodeside"
+	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// The lab's job has 448 stretches in 56 sections, and the referee's checks are charged as if
+// on that job. One stretch of the toy stands for either. That errs on the high side, since
+// the lab's first and last stretches are shorter than the rest.
+const labStretches, labSections = 448, 56
+
+// examine returns what the referee makes of an answer, and what that costs with a worker of this speed.
+func (n *Night) examine(task *pb.Task, ask *pb.Ask, answer *pb.Answer, speed float64) (*pb.Finding, bill, error) {
+	var steps atomic.Uint64
+	finding, _, err := referee.Examine(context.Background(), builtin.Counted(ledgertest.Toy{}, &steps), referee.Case{
+		Job: ledgertest.JobOf(task), Ask: ask, Answer: answer,
+	})
+	if n.executables[string(task.Spec.Input.Sha256)] && !answer.Unavailable {
+		return finding, executableBill(ask, n.RunTime(task.Spec), speed), err
+	}
+	parts := time.Duration(labStretches)
+	if ask.Question.Kind == pb.QuestionKind_QUESTION_KIND_SECTION {
+		parts = labSections
+	}
+	// The worker rebuilds as many stretches as the referee then re-runs.
+	work := n.RunTime(task.Spec) / parts * time.Duration(steps.Load()) / stretchStates
+	return finding, bill{worker: work, referee: work}, err
+}
+
+// cores returns what the node has for the referee's work.
+func (n *node) cores() Machine {
+	if n.replays == nil {
+		return Machine{Slots: 1, Speed: 1}
+	}
+	return n.replays.Machine
+}
+
+// queueCheck gives a check to the core that is free first, and returns how soon it will be done.
+func (n *node) queueCheck(work time.Duration) time.Duration {
+	if n.meter.checked += work; work == 0 {
+		return 0
+	}
+	for len(n.coreFreeAt) < n.cores().Slots {
+		n.coreFreeAt = append(n.coreFreeAt, 0)
+	}
+	first := &n.coreFreeAt[slices.Index(n.coreFreeAt, slices.Min(n.coreFreeAt))]
+	*first = max(*first, n.now) + time.Duration(float64(work)/n.cores().Speed)
+	return *first - n.now
+}
+
+// The referee's timing of a job is up to this share too long or too short, since it rests on a few steps.
+const timingError = 0.2
+
+// time has the real estimator time a job, on a clock that the job's steps advance. The
+// scheduler hears of it once those steps have been taken.
+func (n *node) time(job *ledgerpb.Job) {
+	if n.timing[job] {
+		return
+	}
+	n.timing[job] = true
+	var spent time.Duration
+	step := float64(n.RunTime(job.Spec)) / float64(job.Spec.Steps) / n.cores().Speed * (1 + timingError*(2*n.rand.Float64()-1))
+	clock := func() time.Time { return epoch.Add(spent) }
+	estimate, err := referee.Time(context.Background(), job.Spec.Steps, clock, func(ctx context.Context, progress func(uint64)) error {
+		for s := uint64(1); s <= job.Spec.Steps && ctx.Err() == nil; s++ {
+			spent += time.Duration(step)
+			progress(s)
+		}
+		_, err := trace.Honest(ledgertest.Toy{}).Run(ctx, ledgertest.JobOf(&pb.Task{Spec: job.Spec}), trace.ForRootOnly(), nil)
+		return err
+	})
+	n.fail(err)
+	n.meter.checked += time.Duration(float64(spent) * n.cores().Speed)
+	n.later(spent, func() {
+		if delete(n.timing, job); n.scheduler != nil {
+			n.scheduler.Timed(job, estimate)
+		}
+	})
+}
+
+// setTest adds an admission test.
+func (n *Night) setTest(spec *pb.Spec) {
+	test, err := nodeside.NewTest(context.Background(), trace.Honest(ledgertest.Toy{}), ledgertest.JobOf(&pb.Task{Spec: spec}), spec.Steps, n.rand)
+	n.fail(err)
+	n.tests = append(n.tests, test)
+	for _, node := range n.nodes {
+		for _, s := range node.open() {
+			node.ringBy(&s.alarm, 0, s.order)
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/messaging/workerside"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/testbed/gang"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A run is work in a slot and, once it has finished or been interrupted, a trace.
+type run struct {
+	*gang.Run
+	id         workerside.ID
+	traceFile  trace.MemoryFile
+	commitment *pb.Commitment
+	progress   *pb.Progress // when it was last interrupted
+	stopped    bool
+}
+
+func (w *Worker) run(a workerside.Run) {
+	from := w.disk.traces[a.Resume]
+	delete(w.disk.traces, a.Resume)
+	if w.now < w.fullUntil {
+		w.ending(0, func() { w.planner.Failed(w.clock(), a.ID, "the disk is full", false) })
+		return
+	}
+	r := &run{id: a.ID}
+	if from != nil {
+		w.tell("%s resumes attempt %d", w.name, a.Task.Attempt)
+		w.tally["runs resumed"]++
+		r.traceFile, r.progress = beginning(&from.traceFile, from.traceFile.Size()), from.progress
+	}
+	w.runs = append(w.runs, r)
+	r.Run = w.host.Take(a.Task, r.ranBefore(), 1+w.weather.unevenness*w.rand.Float64(), func() {
+		w.ending(0, func() { w.finish(r) })
+	})
+}
+
+func (r *run) ranBefore() time.Duration {
+	return time.Duration(r.progress.GetRunUs()) * time.Microsecond
+}
+
+func beginning(file *trace.MemoryFile, size int64) (copied trace.MemoryFile) {
+	io.Copy(&copied, io.NewSectionReader(file, 0, size))
+	return copied
+}
+
+// compute makes the whole of a run's trace, in no simulated time.
+func (w *Worker) compute(r *run) (root []byte, err error) {
+	return r.Player.Prover(w.auditor.Confess).Run(context.Background(), ledgertest.JobOf(r.Task), &r.traceFile, nil)
+}
+
+// save leaves on the disk as much of a run as had been done.
+func (w *Worker) save(r *run) {
+	if _, err := w.compute(r); err == nil {
+		r.traceFile = beginning(&r.traceFile, r.traceFile.Size()*int64(r.Step())/int64(r.Task.Spec.Steps))
+		r.progress, r.stopped = &pb.Progress{Step: r.Step(), RunUs: uint64(r.Ran().Microseconds())}, true
+		w.disk.traces[r.id] = r
+	}
+}
+
+// finish ends a run that still has its slot. It reports whether the player was willing.
+func (w *Worker) finish(r *run) bool {
+	if !slices.Contains(w.runs, r) {
+		return true
+	}
+	root, err := w.compute(r)
+	if errors.Is(err, ledgertest.ErrNever) {
+		return false
+	}
+	w.endRun(r)
+	var outline []byte
+	if err == nil {
+		outline, err = trace.ReadOutline(r.Task.Spec, &r.traceFile, root)
+	}
+	if err != nil {
+		w.planner.Failed(w.clock(), r.id, err.Error(), errors.Is(err, trace.ErrProgram))
+		return true
+	}
+	w.Finished++
+	w.commit(r, root, outline)
+	w.disk.traces[r.id] = r
+	w.planner.Finished(r.id, r.commitment)
+	return true
+}
+
+func (w *Worker) commit(r *run, root, outline []byte) {
+	r.commitment = &pb.Commitment{Root: root, Outline: outline, RunUs: uint64(r.Ran().Microseconds())}
+	r.commitment.Failure = trace.ReadFailure(r.Task.Spec, &r.traceFile)
+	trace.SignCommitment(w.disk.key, r.Task, r.commitment)
+}
+
+// endRun frees a run's slot, and reports whether it still had one.
+func (w *Worker) endRun(r *run) bool {
+	i := slices.Index(w.runs, r)
+	if i >= 0 {
+		w.runs = slices.Delete(w.runs, i, i+1)
+		r.Drop()
+		w.meter.spend(w, r.Ran()-r.ranBefore())
+	}
+	return i >= 0
+}
+
+// stop cuts a run short, or finds that it is too late to. Other work is brief,
+// and ends by itself.
+func (w *Worker) stop(id workerside.ID) {
+	i := slices.IndexFunc(w.runs, func(r *run) bool { return r.id == id })
+	if i < 0 {
+		return
+	}
+	r := w.runs[i]
+	r.stopped = true
+	w.ending(w.upTo(5*time.Millisecond), func() {
+		if tooLate := w.Behaviour == nil && w.chance(0.1) && w.finish(r); !tooLate && w.endRun(r) {
+			w.planner.Stopped(id)
+		}
+	})
+}
+
+// reply answers a question.
+func (w *Worker) reply(a workerside.Reply) {
+	answer := &pb.Answer{Unavailable: true}
+	if r := w.disk.traces[a.Trace]; r != nil {
+		var err error
+		if answer, _, err = r.Player.Prover(w.auditor.Confess).Reply(context.Background(), ledgertest.JobOf(a.Task), a.Ask, &r.traceFile); err == nil {
+			answer = r.Defend(a.Ask, answer)
+		}
+		if answer == nil {
+			w.ending(0, func() { w.planner.Stopped(a.ID) })
+			return
+		}
+	}
+	trace.SignAnswer(w.disk.key, a.Task, a.Ask, answer)
+	_, cost, _ := w.examine(a.Task, a.Ask, answer, w.Speed)
+	w.ending(w.upTo(10*time.Millisecond)+time.Duration(float64(cost.worker)/w.Speed), func() {
+		w.upload(cost.uploadedBytes, func() { w.planner.Replied(a.ID, answer, nil) })
+	})
+}
+
+// damage returns the disk as a loss of power may leave it: trace files are not synced.
+func (w *Worker) damage(d workerDisk) workerDisk {
+	damaged := workerDisk{key: d.key, traces: map[workerside.ID]*run{}}
+	for _, id := range slices.Sorted(maps.Keys(d.traces)) {
+		r := *d.traces[id]
+		data := make([]byte, r.traceFile.Size())
+		r.traceFile.ReadAt(data, 0)
+		if at := w.rand.IntN(len(data) + 1); w.chance(0.5) {
+			data = data[:at]
+		} else {
+			copy(data[at:], bytes.Repeat([]byte{0}, 64))
+		}
+		r.traceFile = trace.MemoryFile{}
+		r.traceFile.Write(data)
+		damaged.traces[id] = &r
+	}
+	return damaged
+}
