@@ -1,5 +1,8 @@
 # Attacking the scheduler
 
+This is about the scheduler of 1fffd0c and before. Its three tools are now [one simulator](one-simulator.md), and the figures and commands for
+today's scheduler are in [attacking the draw](attacking-the-draw.md).
+
 ## The problem
 
 The referee had been attacked from every side, and the scheduler never. Its tests used one-slot workers and runs of a tenth of a

@@ -15,7 +15,7 @@ Both are built, and a batch chooses with `--both-at-once` (3e53189).
 A large batch keeps every slot busy either way, so blindness should cost only at its end. To keep that small, the last two jobs for each slot all
 start before any more second attempts do. Those then fill the fleet until the end.
 
-These are modelled batches on 300 slots of uneven speed (`go test ./internal/testbed/night -full -run Blind -v`).
+These are modelled batches on 300 slots of uneven speed (`go test ./internal/testbed/sim -full -run Blind -v`).
 
 | batch | blind | both at once |
 | --- | --- | --- |
@@ -34,6 +34,6 @@ waits for one long job, and trusts its two owners not to collude, can turn it of
 
 ## Wrong guesses
 
-- We thought that the order of grants was enough. It is not, if an accomplice can arrange to be next: see [the draw](draw.md).
+- We thought that the order of grants was enough. It is not, if an accomplice can arrange to be next: see [the draw](tickets.md).
 - A spare for a late first attempt looked harmless. A review and the [exhaustive search](search.md) both found that it could put two
   colluders on one job before either had committed. That was fixed in 9051bda.

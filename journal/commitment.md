@@ -1,5 +1,7 @@
 # The commitment
 
+The number of checkpoints has since [been reduced](checkpoints.md).
+
 A worker must commit to every state, or a fault cannot be named at its step. With the SHA-256 of every state, a run cost
 2.7 times the bare model, and no work on the coordinators could bring the night's ratio below that.
 

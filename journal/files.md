@@ -1,5 +1,7 @@
 # States with files
 
+The way in which an output is delivered has since been [replaced](delivery.md).
+
 ## The problem
 
 The game was built on a state that is one array of a fixed size. The worker hashed it, wrote it to its trace file, and handed it to the

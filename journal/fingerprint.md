@@ -1,5 +1,7 @@
 # A fingerprint made of AES rounds
 
+The way that the lanes are folded has [changed since](#folding-in-pairs-and-not-vaes).
+
 **Problem.** A trace has a fingerprint of every state, so that a bit which flips once is named at its step. A step of the night's model takes
 1.25 µs and its state has 3 KB, so the fingerprint is most of what a commitment costs. In a prototype of the jail, XXH3 made a run 1.17 times as long as the bare
 model's. The limit for the whole night is 1.15.
@@ -32,3 +34,30 @@ the damage from a flip is often just the pattern that such a sum cannot see. One
 every sum was slower than at 256.
 
 No contender avoids the work. Hashing only every few steps is cheaper, but then a flip that the worker cannot repeat has no exact step.
+
+## Folding in pairs, and not VAES
+
+An independent check proposed VAES again, with twice as many lanes. We timed it against cheaper changes, on an AMD EPYC, as medians of 1,601 turns.
+
+| at 16 x 16 | times a bare step |
+| --- | --- |
+| as it was: eight lanes, folded in a chain | 1.035 |
+| the same function, computed with VAES | 1.035 |
+| a new function with 16 lanes and VAES, 256 and 512 bits wide | 1.023, 1.025 |
+| **eight lanes, folded in pairs, with AES-NI** (f0b7f51) | **1.026** |
+| eight lanes and no folding at all, as a bound | 1.025 |
+
+We had thought that the loop over the state was the cost. A third of it was the fold, whose 17 rounds each waited for the last. In pairs the longest path has
+9. At 8 x 8 that takes 1.092 to 1.058, and it missed none of 4.7 million accidents. VAES would save 0.3 points more. But the jail makes
+VAES fault on every machine, so that no state can depend on the host, and that is not worth an exception.
+
+## The rest of a step function's run
+
+About 5% of a run's samples were outside the jailed program: 0.6 points in SHA-256, 0.5 in copying the marks, 1.0 in Go's monitor thread, and most of the rest in
+moving 1.7 MB of trace to the worker's disk.
+
+- The monitor polls every 20 µs whenever the child is awake. Giving the child 2 ms of timer slack (56f3453) saved 0.6 and 0.8 points in two comparisons.
+- A tighter loop for the marks took 0.52 points to 0.49, and was dropped. The time is spent waiting for memory.
+
+With both changes, 30 runs of the ocean take **1.047** times the processor time of the bare model, counting every process, where they took 1.068. Those
+are medians of five, each with the three variants on one core at once ([why](huge-pages.md#how-it-was-measured)).

@@ -34,14 +34,28 @@ Two things had to be added:
   during growth would have hidden a real loss: three nodes growing to five, with two of the old disks wiped.
 - **An old copy of a lone node is a whole cluster.** If someone restores that machine, with its old configuration, it elects itself.
   It now stops at the first message from the larger cluster's leader. Growth also lifts the term by 2^20, so that its stray entries
-  cannot be mistaken for the cluster's. While it is cut off from the others, though, it can confirm writes that will be lost. The
-  runbook says to destroy the old configuration.
+  cannot be mistaken for the cluster's. While it is cut off from the others, only its callers can know better: see below.
+
+## A copy that is cut off
+
+At first such a copy confirmed writes, which were then lost, and the runbook only said to destroy the old configuration. Nothing on the
+copy can tell: its disk and its configuration are those of a sound cluster of one.
+
+| option | why, or why not |
+| --- | --- |
+| Revoke the old tokens when the cluster grows | The copy never hears of the revocation. |
+| The client checks the list of nodes in the response | The write has been made by then, and the client must guess whether it counts. |
+| A node stops when any caller names a larger cluster | One hostile worker could stop a sound lone node. |
+| **Each write lists the nodes that its caller knows of, and a node that has only the first of them refuses it** | A false claim harms only its maker. |
+
+We first sent only the number of nodes (7ffc212), which also locked out a token with a stray address in it. Workers send the list too, so none works for the copy. The price is that the new `admin.token` cannot write between `cluster grow` and the
+restart of the old nodes. What remains: an old token that has never reached the grown cluster, and reads, which the copy still answers.
 
 ## Tokens
 
 A token that names only node 1 is valid after growth, but fails with node 1, which is what growing was meant to prevent. So every
-response lists the nodes. A worker remembers them in its directory. A command has no directory, so `token refresh` prints the same
-secret with the new list. That also mends tokens after `cluster move`, which used to need a new token for every holder.
+response lists the nodes. A worker remembers them in its directory. The command line remembers them beside its checkpoints, and
+`token refresh` prints the same secret with the new list. That also mends tokens after `cluster move`, which used to need a new token for every holder.
 
 ## Evidence
 

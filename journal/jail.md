@@ -1,5 +1,8 @@
 # The jail
 
+*The section on instructions that cannot be pinned no longer holds: [they are now replaced or refused](approximate-instructions.md), and no step is excused.
+[The clocks now move, and an unknown call fails the job](system-calls.md).*
+
 ## The problem
 
 A lab's model had two ways to reach a worker. As WebAssembly it took 4.5 times as long as bare C, and Fortran could not get there. As a

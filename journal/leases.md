@@ -1,5 +1,7 @@
 # One lease and one hedge
 
+**Replaced** by [one deadline](deadlines.md) (97faf59). A worker could keep its runs from ever getting a lease, and a spare never saved the wait for one.
+
 ## The problem
 
 The scheduler had nine kinds of waiting, each added for one bad night, and each believed a claim. A worker that reported one more step every

@@ -42,7 +42,8 @@ once. A job now remembers the owners of its trusted vouchers.
 
 ## What still survives
 
-`internal/testbed/mutate/survivors.txt` lists 392, and the tool's `-only` flag tries them again. Not all were run again after the new
+Of the 392 that survived, 274 are in code that still exists. `internal/testbed/mutate/survivors.txt` lists those, and the tool's `-only` flag
+tries them again. The code written since, such as the draw, the roster and late runs, has not been mutated. Not all were run again after the new
 tests, so some of them may fail now. That they are harmless is our judgement from reading them, by these kinds:
 
 | kind | examples | why it is harmless |

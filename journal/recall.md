@@ -1,5 +1,10 @@
 # Recalling results
 
+[Doubt](doubt.md) has since replaced the credits and excuses below, and how far back a party's results are recalled.
+
+Since this was written, an audit has become a kind of recall, and a recall that cannot be made is blocked and no longer given up. See
+[three reasons for a recall](recall-reasons.md).
+
 ## The problem
 
 Two owners who hold both attempts of a job can have anything accepted. With blind pairing the first of them has to gamble, and is caught about

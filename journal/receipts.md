@@ -63,8 +63,7 @@ step is to keep each key once for its worker, not in every attempt.
 The first sketch put the output's digest next to the signatures. That binds nothing: a coordinator could attach any output to two honest signatures. The
 referee already sees the path from the last state to the root when the output is delivered, so the statement now includes it. For 50,000 steps that is five hashes.
 
-This works for step functions only. An executable's last state names its files through its whole process image, and the link to the folder's digest is still the
-referee's word.
+At first this worked for step functions only. An executable's last state now [holds its folder's digest](delivery.md), so the same path serves it.
 
 ## Alarms
 

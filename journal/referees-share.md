@@ -1,5 +1,7 @@
 # Keeping the referee's work small
 
+For executables, the checks before acceptance have been [replaced](delivery.md).
+
 The coordinators are under 1% of the fleet's cores, and a verdict is meant to cost them one step. A review found two places where they did far more, and one where a liar could dodge them.
 
 ## The checks before acceptance

@@ -1,5 +1,7 @@
 # Standing, audits and hostile callers
 
+Probation has since been removed ([doubt](doubt.md)), and the many standings became [three](invitations.md#three-standings).
+
 The first version had the records for faults, suspicion and drift, but the operator could do nothing about them, and nobody
 had attacked it. We read it as a hostile worker would. The [threat model](../docs/threat-model.md) says where that ended.
 Every figure here was taken on a very busy machine.

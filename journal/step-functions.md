@@ -1,5 +1,7 @@
 # Step functions in the jail
 
+The supervisor of these processes has since moved into [the confined child](confined-child.md).
+
 **Problem.** The night's ratio counts on the lab's own build of its model. As a shared library that was 1.36, with no sandbox, so no volunteer could run it. As WebAssembly it was 4.5.
 [The jail](jail.md) runs native code at full speed, but stopping a jailed process costs 25 to 45 µs and a step of the ocean takes 1.25 µs. A trace needs a fingerprint of every state.
 

@@ -14,6 +14,6 @@ Two rules, both in the ledger, so that an election changes nothing (3e53189).
 
 We did not count by time, as in "once in ten minutes". That needs a constant that suits runs of milliseconds and of days, and a clock in the ledger.
 
-The server now makes 1,004 runs in those 8 hours, and its twin 1,019 (`go test ./internal/testbed/night -run Outage -v`).
+The server now makes 1,004 runs in those 8 hours, and its twin 1,019 (`go test ./internal/testbed/sim -full -run Scenario/server-outage -v`).
 
 Being so lenient is safe only because suspicion no longer has to stop an attacker, who would take a fresh name anyway. The owner's [window](windows.md) does that.

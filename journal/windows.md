@@ -1,5 +1,7 @@
 # Rationing work by owner
 
+**Replaced** by [budgets](budgets.md) (97faf59). Earned windows also served as weights in the draw, which workers could then influence.
+
 ## The problem
 
 A worker got as much work as the slots that it claimed. Two colluding machines among 42 claimed 1,024 slots each, and had 500 of 540 wrong
@@ -28,7 +30,7 @@ nights with **no** owner declared, one seed each at first (`go test ./internal/t
 | 32 | 2 | 4 | and slow workers leave a batch's last runs to others | 1.137 | 270 |
 | 32 | 2 | 4 | that, with 8 unconfirmed results for each slot and not 4 | 1.163 | 271 |
 | 64 | 2 | 4 | the same as the third row | 1.122 | 523 |
-| 32 | 2 | 4 | cec3aa4, which has the final [draw](draw.md); two seeds | 1.154, 1.146 | 272, 268 |
+| 32 | 2 | 4 | cec3aa4, which has the final [draw](tickets.md); two seeds | 1.154, 1.146 | 272, 268 |
 | 48 | 2 | 4 | the same | 1.144, 1.129 | 398, 392 |
 | **32** | **2** | **6** | the same | **1.138, 1.124** | 269, 267 |
 

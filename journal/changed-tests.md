@@ -1,0 +1,49 @@
+# An independent check of the tests that changed
+
+The new draw, deadlines and recalls made many fault tests impossible to keep as they were. A changed fault test must be as strict as the old one, so
+an independent check read every change to an existing test, transcript, drill or checker since 1fffd0c. It planted bugs where reading was not enough.
+
+## Weaker than they needed to be, and now mended
+
+| test | what had been lost | now |
+| --- | --- | --- |
+| `drill attack`, and the modelled attacks | The draw's bound replaced "no wrong output without an alarm". But liars are often convicted after 2 to 10 lies, which is too few to exceed any bound. A ledger that recalled no earlier result passed. | A wrong output must also be recalled once a worker that vouched for it is convicted. That needs no luck. |
+| the modelled attacks | Careful colluders were held only to the bound. Starving was not checked when the ratio was under 1. | They may get nothing accepted, as in the drill. Starving is always checked. |
+| promise 2 in the simulator | A late honest run could be cancelled unheard. 1,500 nights of faults did not notice that bug, even with a check for it. | Such a run must go on until the alarm, and a scenario brings the case about. |
+| nights of faults | The new operator could rescue any number of stuck nights. | It may help in one night of twenty. It helped in 134 of 10,000. |
+| the auditor | It checked a recall only when that ended. | It checks again when the job closes. |
+| a claim of speed must not oust an honest run | It could no longer fail. Runs are now timed for each batch, and the claim was made in another one. | The claims are in the same batch, and have most of the weight. |
+| no claim of progress holds a job for ever | It asked only that the run be late. | The run must also be taken back. |
+| the exhaustive search | Spares had been searched with three attempts and blind pairing. Late runs were not. | That scope is in `three`: 261,191 positions, and no finding. |
+| CI | It no longer played five of the old sabotages, or two of the old attacks on real processes. | It does. |
+| single cases | a trusted replay that fails on an accepted job; a true result confirmed after two hostile runs; an audit of dropped inputs; a receipt signed in a trusted replay; where the jail's memory ends | Each is tested again. |
+
+## Weaker because of the design
+
+- **Promise 2 holds for runs that are on time.** Colluders can have a wrong result accepted while the honest run is late, and its batch can be called whole. The alarm
+  comes when that run ends. Two tests of the scheduler now allow this, and both fail if late runs are cancelled.
+- **Separate parties win some draws.** With a draw planted to favour the best-ranked party, and no recall of earlier results, `drill attack` failed on both counts: the
+  colluders won 222 of 380 lies against a bound of 0.095, and 192 were not recalled. It will not notice odds that are only a little too good. The modelled nights are for that.
+- **Sizes are declared in most tests**, since a draw waits for half of the weight. Without that, the volunteers of unlike speeds have a worst ratio of 1.23, against a limit of 1.2.
+  No test plays the sabotages with sizes undeclared any more. The scenario `undeclared-night` kept its old limit of 1.15, and failed it. It was then changed, so that its operator declares the sizes after ten minutes.
+  A second check found that weaker, since nothing then tested that a night ends if the operator does nothing. We tried that with no limit on the ratio, at a tenth of the size (479f657),
+  and it failed. After 48 hours 50 of 4,000 jobs were still open, and the trusted side had taken 1.53%. No output was wrong. The hostile 2% of the slots held a third of the weight.
+  The same night ends, at a ratio of 1.69, if no machine leaves. That easier night is the scenario `never-declared-night`. The night with departures is an open defect, and its test should be added with its fix.
+- **Twelve equal machines lose one wave of runs.** All 20 seeds have a ratio of 1.16 to 1.18, where the median was under 1.05.
+- **The operator withdraws parties** in nights of faults, and between the waves of `drill disputes`. That drill cannot wait for third runs before its crash, because none is drawn while a dispute is open.
+- **Recalls reach less far** ([doubt](doubt.md)), and a party in doubt may end one. A trusted replay that gives no root blocks a recall, and raises no alarm.
+- **An audit opens all of its jobs at once**, so the test of how few it opens went. So did those of probation, credits, earned windows and strict images, with their mechanisms.
+- **An executable's delivery loads a state only if it is sampled**, so the test of states that do not load asks for a sample.
+
+The browser test of a bad proof that came of no dispute (b257561) is as strict as before, now that it also requires such a verdict to have one round.
+
+## `drill disputes` on a busy machine
+
+The drill stuck in CI, on a machine with a load of over 100: 88 of 3,000 disputes never began. Its workers hold twenty questions each and answer none. An owner's budget
+allows two unanswered questions for each declared slot, and a run of under two seconds counts as that share of a slot. So the drill passed only while a run took less than about 0.2 s.
+The budget is right: without it a cheat could take checks without limit. The drill now declares a slot for each dispute that it holds. Its jobs, faults and assertions are the same.
+With 100 disputes of 3,000,000 steps the old drill sticks and the new one passes. An independent check accepted the change. It noted that the budget can now hardly bind after the
+crash, and that the penalties for lapses are smaller. The drill asserts neither.
+
+The same check accepted three later changes. The chaos drill became stricter in two ways: with no fault in force a backup must begin, and every copy of a dropped output must go. One planted bug, blame on a
+timeout, called a function that had been removed, and was rewritten. The exhaustive search gained a scope, with a late honest run beside two liars, which it needs to find another planted bug.
