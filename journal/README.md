@@ -3,6 +3,10 @@
 One file for each design decision: the problem and how we knew of it, the options with their numbers and commits, and why
 one won. What failed stays in. Figures from the study that came before the code are marked as such.
 
+A commit marked † is not in this repository. The commits between 1fffd0c and aa88f15 were lost with the machine that held them, and only their
+final tree was saved, as aa88f15. Their figures are as we measured them, and the names still tell which figures come from the same code.
+But those figures cannot be reproduced from history, and neither can the designs that were built and removed in that time.
+
 | | |
 | --- | --- |
 | **The target** | [the main job](main-job.md), and the baseline; [the calm night's two misses](calm-night.md) |

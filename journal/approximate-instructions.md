@@ -8,7 +8,7 @@ The manuals give `rcpps` and `rsqrtps` only a bound on their error, and Intel an
 hands a `log` in a loop to glibc's vector library, which starts from `rcpps`. In an independent check, a liar on such a model got 20 verdicts of drift and no fault,
 and honest owners with a simulated other processor were suspended. The x87's `fyl2x`, `f2xm1` and others, behind every function of `long double`, have the same trouble.
 
-Now each is replaced by a stub that gives one result everywhere (b39c431). On a real cluster, the same liar was convicted at its exact step in all 8 of its disputes.
+Now each is replaced by a stub that gives one result everywhere (b39c431†). On a real cluster, the same liar was convicted at its exact step in all 8 of its disputes.
 
 ## Getting to the stub
 
@@ -31,8 +31,8 @@ The stub divides. But a division raises exceptions that `rcpps` does not: glibc 
 | --- | --- | --- | --- |
 | outside the jail | 0.91 | 0.44 | 0.52 |
 | divide, and let the exceptions through (wrong; never committed) | 1.52 | 0.95 | 0.70 |
-| **mask them in MXCSR, divide, restore it** (b39c431) | 1.68 | 1.14 | 1.20 |
-| clamp the operand with integer instructions, and patch the special lanes (7525192, removed in f89b8cf) | 2.53 | 1.26 | 1.02 |
+| **mask them in MXCSR, divide, restore it** (b39c431†) | 1.68 | 1.14 | 1.20 |
+| clamp the operand with integer instructions, and patch the special lanes (7525192, removed in f89b8cf†) | 2.53 | 1.26 | 1.02 |
 
 Each figure is the best of 3 runs, or of 24 on Zen 5, and they are noisy: an earlier round on Zen 4 gave 0.68, 2.07 and 2.20 for the first, third and fourth rows. We had expected
 `ldmxcsr` to be far the slower, and it was not. Neither wins on both processors. Masking has 7 instructions for about 30, ignores the program's rounding mode, and leaves no flag behind, so we kept it.
@@ -40,8 +40,8 @@ A loop of nothing but `log` takes two to three times as long as outside. Intel w
 
 ## The x87's functions: code in the process won over the parent
 
-First the stub stopped the process, and the parent computed the result with `math/big` (b39c431). That seemed enough for a rare type. But clang with libstdc++ calls `logl` twice for every
-random number that it draws. So now a small generator writes the series as x87 code, in pairs of numbers (335c993).
+First the stub stopped the process, and the parent computed the result with `math/big` (b39c431†). That seemed enough for a rare type. But clang with libstdc++ calls `logl` twice for every
+random number that it draws. So now a small generator writes the series as x87 code, in pairs of numbers (335c993†).
 
 | a loop of `logl` and `expl` | for each call |
 | --- | --- |

@@ -19,9 +19,9 @@ none, without asking what it would replace.
 
 The pin covers all blobs and not a list, because the list is as long as the ledger.
 
-In the first version (9db402c) the handler ended its own pin, and any other ran out after 15 minutes. The chaos drill then waited in vain for dropped
+In the first version (9db402c†) the handler ended its own pin, and any other ran out after 15 minutes. The chaos drill then waited in vain for dropped
 outputs to be deleted. Every backup contains its own pin, so every restored cluster began with one, and so did a node that was killed during
-a backup. Now each node ends those of its pins for which it has no backup running (7ab4739). The 15 minutes remain for a node that never returns.
+a backup. Now each node ends those of its pins for which it has no backup running (7ab4739†). The 15 minutes remain for a node that never returns.
 
 ## What a backup may replace
 

@@ -8,7 +8,7 @@ trusted replay, because a run that it blamed on the program cost it less than on
 
 ## The choice
 
-The operator now declares sizes for [the draw](draw.md), so the same number can be the budget (97faf59). An owner may have two attempts open for each declared slot. Nothing is earned, and nothing is logged.
+The operator now declares sizes for [the draw](draw.md), so the same number can be the budget (97faf59†). An owner may have two attempts open for each declared slot. Nothing is earned, and nothing is logged.
 
 Every attempt that comes to nothing keeps its place in the budget for about two more runs, whatever reason its worker gave. If the referee had to re-run steps of it, it keeps that place for a
 hundred times as long as those steps took. So a party can cause at most about 1% of its declared size in trusted work.

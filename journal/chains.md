@@ -6,7 +6,7 @@ A forecast starts from last night's. In an independent review, colluders got Mon
 was dropped, as the documents allowed. Then the colluders were convicted. A dropped batch was never recalled, so all 16 later results stayed wrong with no
 alarm, and `report` said yes. Even without the drop, only an alarm was passed down. While Monday was being checked, Wednesday looked final.
 
-Three decisions follow (f6a2513). The options that lost were reasoned about, and not built.
+Three decisions follow (f6a2513†). The options that lost were reasoned about, and not built.
 
 ## A drop keeps what a recall needs
 

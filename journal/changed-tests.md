@@ -26,7 +26,7 @@ an independent check read every change to an existing test, transcript, drill or
   colluders won 222 of 380 lies against a bound of 0.095, and 192 were not recalled. It will not notice odds that are only a little too good. The modelled nights are for that.
 - **Sizes are declared in most tests**, since a draw waits for half of the weight. Without that, the volunteers of unlike speeds have a worst ratio of 1.23, against a limit of 1.2.
   No test plays the sabotages with sizes undeclared any more. The scenario `undeclared-night` kept its old limit of 1.15, and failed it. It was then changed, so that its operator declares the sizes after ten minutes.
-  A second check found that weaker, since nothing then tested that a night ends if the operator does nothing. We tried that with no limit on the ratio, at a tenth of the size (479f657),
+  A second check found that weaker, since nothing then tested that a night ends if the operator does nothing. We tried that with no limit on the ratio, at a tenth of the size (479f657†),
   and it failed. After 48 hours 50 of 4,000 jobs were still open, and the trusted side had taken 1.53%. No output was wrong. The hostile 2% of the slots held a third of the weight.
   The same night ends, at a ratio of 1.69, if no machine leaves. That easier night is the scenario `never-declared-night`. The night with departures is an open defect, and its test should be added with its fix.
 - **Twelve equal machines lose one wave of runs.** All 20 seeds have a ratio of 1.16 to 1.18, where the median was under 1.05.

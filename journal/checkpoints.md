@@ -18,7 +18,7 @@ The number of checkpoints followed from the job alone, and a job does not say ho
 | a smaller fixed number | 2; 2; 2 | Not built. A short run still writes 200 MB, and a restart loses eight hours of a day. |
 | a number that follows from the limit on a step's time | 1; 7; 7 | Not built alone. That limit is usually ten times the real time. It is used for the disk that a job reserves. |
 | one checkpoint, replaced every few minutes | 0; 2; 240 | Not built. It needs the least space, but writes the most, and a trace file can only be appended to. |
-| **seven places, of which a run skips those that come too soon** (e13f000) | 0; 2; 7 | |
+| **seven places, of which a run skips those that come too soon** (e13f000†) | 0; 2; 7 | |
 
 The counts are worked out for a limit of 176 MiB and steps of half a second. A run earns a checkpoint with 2 s for each MiB of its limit on
 memory, or with 10 minutes if that is less. At 2.4 ms for each megabyte, checkpoints then cost about a thousandth of a run.
@@ -37,13 +37,13 @@ The price is that the referee re-runs up to 32 steps for a sample or a silent wo
 
 Megabytes on the trace file of one run. [The entry on huge pages](huge-pages.md#results) has the processor time of the same runs.
 
-| | before (fd3286e) | now |
+| | before (fd3286e†) | now |
 | --- | --- | --- |
 | a stencil over 100 MB, for 20 s or a minute | 574 | 4.2 |
 | MITgcm's gyre, 21 s | 111 | 6.0 |
 | miniWeather, 44 s | 116 | 5.7 |
 
-On a cluster of real processes with 57 jobs of the stencil, a liar, a worker that flips bits and a killed leader, the workers wrote 21 MB for each run (one run, at c8250fe).
+On a cluster of real processes with 57 jobs of the stencil, a liar, a worker that flips bits and a killed leader, the workers wrote 21 MB for each run (one run, at c8250fe†).
 That includes the outputs' packs and the states of four disputes, each of which named its step. An independent check had measured 645 MB.
 
 ## What else assumed a near checkpoint
@@ -55,7 +55,7 @@ A dispute about a short run now recomputes it from the start. Four waits had rel
 | for an answer | It allowed a 16th of the run for rebuilding a state. | `trace.ReplayTime` says what the question needs, and the leader allows twice that, since the answer shares a core. A question that needs no steps gets no such time. |
 | for an answer behind another | A worker makes one large answer at a time, so a quick one could time out behind a replay. | It is also allowed the longest answer that was open when it was asked. That is fixed once, or a worker could add to it for ever. |
 | for progress after a restart | Only a step above the highest so far was progress, so a run that began again looked stuck. | A lower step counts too, three times (8646342). |
-| for progress after a failure | A worker repeats a failed step before it commits, and reported nothing on the way back to it. | It reports those steps (c8250fe). |
+| for progress after a failure | A worker repeats a failed step before it commits, and reported nothing on the way back to it. | It reports those steps (c8250fe†). |
 
 We first let every change of step count as progress, reasoning that a staller can invent higher steps just as well. The simulator's night of faults then failed on 4 of
 300 seeds: a run that went to and fro kept its job open for as long as the night lasted.

@@ -10,7 +10,7 @@ the cost of commitment, and left the start-up out of its warning about slow step
 
 ## What is compared
 
-The check now does all that a cluster would (9c8c7dd): a committed run, the answer to a delivery, and the referee's examination. It compares the
+The check now does all that a cluster would (9c8c7dd†): a committed run, the answer to a delivery, and the referee's examination. It compares the
 output that would be accepted with the files of a plain run.
 
 A plain walk through the steps would have been shorter to write. But a model that rewrites a restart file of 40 MB in each time step fills the trace file, and only a

@@ -16,7 +16,7 @@ WebAssembly already ran in a child, so there were two mechanisms: `module.go` fo
 | --- | --- | --- |
 | `recover` in the parent | none | Not built. It catches a panic, but not a loop or a leak, and the key stays within reach. |
 | a child that takes one step for each request | one exchange for each step | Not built. An exchange costs as much as 100 steps of the ocean ([programs](programs.md)). |
-| **a child that does a whole run, answer or examination** (d52696d) | none for a step; files in pieces | The jail's supervisor moves into the child that WebAssembly had. |
+| **a child that does a whole run, answer or examination** (d52696d†) | none for a step; files in pieces | The jail's supervisor moves into the child that WebAssembly had. |
 
 The parent cancels by killing the child, and the kernel then kills the jail. So the contexts, the pool of supervising goroutines and the
 lock around a process's id all went from `native`, `whole` and `jail`. The built-in ocean stays in the parent, because it is our own code.
@@ -31,7 +31,7 @@ Processor time outside the jail, in milliseconds, as medians of five runs side b
 single runs varied by a third. The ocean is the C step function, at 200,000 steps and about 450 ms a run. The basin is an
 executable with 100 MB of memory, whose run writes 722 MB of checkpoints and whose delivery reads 95 MB.
 
-| | in the parent (1fffd0c) | first child (d52696d) | tuned (e5b040f) |
+| | in the parent (1fffd0c) | first child (d52696d†) | tuned (e5b040f†) |
 | --- | --- | --- | --- |
 | ocean, a run | 46 | 66 | 50 |
 | ocean, answering a delivery | 0.2 | 1.6 | 2.5 |
@@ -58,7 +58,7 @@ Reading ahead halved the wake-ups of an examination. To pass descriptors would r
 its files, and some packs are not files at all, so it would be a second mechanism beside this one.
 
 There is one more cost, which we had not foreseen. Each child has its own copy of the program, where all runs used to share one. For a Fortran model with
-66 MB of libraries that is 160 MB in each slot. A job now counts three times its program's size as memory (539dc0c). Children are used again, so a slot loads a program once.
+66 MB of libraries that is 160 MB in each slot. A job now counts three times its program's size as memory (539dc0c†). Children are used again, so a slot loads a program once.
 
 ## Whose failure it is
 
@@ -76,7 +76,7 @@ gains nothing by claiming so: it earns the suspicion of silence, and gets that b
 
 ## A node's memory and time
 
-**Replays** (c2f67da). The node's own worker now has a limit like any other, of half the node's memory. We considered a semaphore over all the
+**Replays** (c2f67da†). The node's own worker now has a limit like any other, of half the node's memory. We considered a semaphore over all the
 node's children, but a long replay would then hold up examinations. A job that does not fit is refused when it is submitted, since it might never end.
 On a node with 126 GiB and four slots, four replays with a limit of 25,000 MiB ran one after another, and four of 16 MiB ran together.
 

@@ -11,7 +11,7 @@ A [lease](leases.md) began when a run reached a slot, and the worker said how ma
 
 ## The choice
 
-A deadline is logged with the grant or the draw, on a clock that the ledger keeps (97faf59). Missing it takes nothing from the worker: the run goes on and may still
+A deadline is logged with the grant or the draw, on a clock that the ledger keeps (97faf59†). Missing it takes nothing from the worker: the run goes on and may still
 count, and the job is drawn again. So it can be short, at about twice the expected run, and it does the work of both the lease and the spare. A run is taken back, with suspicion,
 only when it stops making progress. That cannot happen to an honest worker because of a bad estimate, since a program has a limit on the time of one step.
 
@@ -40,9 +40,9 @@ two runs of the longest job, at the end of a short batch. Longer deadlines in th
 ## What we got wrong
 
 - **We dropped the leader's own check on claims of speed**, because the odds no longer depend on it. But time does. Slow machines that claimed to be fast won draws that they could not
-  start, and the night took 1.25 times as long. A run now counts as at least as long as the leader saw it take, and a party that lets draws lapse ranks lower (e2a7480).
+  start, and the night took 1.25 times as long. A run now counts as at least as long as the leader saw it take, and a party that lets draws lapse ranks lower (e2a7480†).
 - **We capped the fleet's vote on the run time at four times the referee's.** A model that slows down after its first steps would then have made every run late. Claims of progress keep that cap, and finished runs do not.
-- **Stallers doubled a job's deadline a thousandfold** after two honest parties had finished it, and a new leader took back honest long runs before it had timed the batch. An independent attack found both (0e2a3e2).
+- **Stallers doubled a job's deadline a thousandfold** after two honest parties had finished it, and a new leader took back honest long runs before it had timed the batch. An independent attack found both (0e2a3e2†).
 
 ## What is left
 

@@ -19,7 +19,7 @@ drift alike, and [the jail](jail.md) now leaves an executable no room for that.
 | Upload the chunks that the last state names. The referee loads the state in the jail, and packs the files. | 20 MB by the code: the upload, a draft and three copies | the program's loader | no |
 | **The last state holds the digest of the output's listing. The worker uploads the finished pack.** | **12.5 MB: three copies** | **nothing** | **yes** |
 
-The second row was an earlier trial of 20 lines, which wrote 40 MB for each job once disputes were counted. We chose the third (d744d9b).
+The second row was an earlier trial of 20 lines, which wrote 40 MB for each job once disputes were counted. We chose the third (d744d9b†).
 
 A failed run already ended in a small state with no memory. An executable's last step now makes such an end too, and both kinds hold the digest that `sha256sum` gives
 for the listing of the files. So a failed run's files, a recall and a lost output are all delivered in the same way. The receipt carries that state, which is 122 bytes.
@@ -33,17 +33,17 @@ What it costs:
 - Colluders who have won a draw need no longer compute the first and the last stretch. So a wrong trace of an executable now exposes its worker wherever it goes wrong.
 - A worker and a node must write the same tar. A test pins its bytes.
 - The node itself now reads a stranger's tar, outside the confined child. Our first version could be attacked through that: 4,000 names of 500 directories each took 637 MB and 11 s
-  before the limit on entries was checked, and 65,536 such names were allowed. The limit is now checked on the way (202fe79).
+  before the limit on entries was checked, and 65,536 such names were allowed. The limit is now checked on the way (202fe79†).
 
 ## The sample
 
 One job in 100 has a stretch re-run, drawn after the commitment. It watches for a flaw in the jail that many machines share, and is no defence against colluders. The stretch of a
-short run can be a third of it, so such jobs are sampled more rarely, and the referee takes at most one step in 1,000 (b11fe54). A sampled job stays sampled. Before, a worker
+short run can be a third of it, so such jobs are sampled more rarely, and the referee takes at most one step in 1,000 (b11fe54†). A sampled job stays sampled. Before, a worker
 that disliked the question could keep silent, and its accomplice was then asked with a fresh draw.
 
 ## What each question costs
 
-An executable with 100 MB of memory, 10 MB of output and 1,000 steps, on a busy AMD EPYC at f1c5bfd. Its run takes 46 s of processor time. These are single runs of
+An executable with 100 MB of memory, 10 MB of output and 1,000 steps, on a busy AMD EPYC at f1c5bfd†. Its run takes 46 s of processor time. These are single runs of
 
     go test ./internal/sandbox -run XXX -bench LargeExecutable -benchtime 1x
 
@@ -56,7 +56,7 @@ An executable with 100 MB of memory, 10 MB of output and 1,000 steps, on a busy 
 
 The node that receives an upload also keeps it for about two hours. The referee's time leaves out receiving and copying, which took roughly 15 to 20 ms for each MB on three nodes together.
 A sample and a section are 62 steps, so they grow with the run, to about 56 s for one of 15 minutes. A dispute is three steps. The workers' time is mostly for
-replaying the first half of a run that was too short to [keep a checkpoint](checkpoints.md). With a checkpoint at every stretch (d744d9b), the last three rows were 7, 3 and 24 s, on a run of 73 s.
+replaying the first half of a run that was too short to [keep a checkpoint](checkpoints.md). With a checkpoint at every stretch (d744d9b†), the last three rows were 7, 3 and 24 s, on a run of 73 s.
 
 ## Where the rest went
 
@@ -64,21 +64,21 @@ We read the nodes' own counters every 10 s, through a batch of 17 s runs with tw
 
 | cause | seen | change |
 | --- | --- | --- |
-| The referee copied the chunks of every disputed step, in case they became evidence, and then copied the evidence into the store. | up to 300 MB for a dispute, by the code | It notes only their digests. The evidence is usually the very pack that was uploaded (d744d9b). |
-| The third node fetched a blob while it was still being pushed there. | an extra 95 MB in four of five disputes | A fetch waits up to 5 s for an upload of the same blob (5ef5172). |
-| Each node set an admission test of four to eight steps, after giving up on a longer one, and each worker then ran it. | 20 s before the first job | A test is one step, or as many as fit in half a second (d744d9b). |
-| An idle node woke about 65 times a second. | 0.03 core on each node | Two of its timers no longer wake it (ae9a252). Followers use a sixth less; we could not measure a gain on the leader. |
+| The referee copied the chunks of every disputed step, in case they became evidence, and then copied the evidence into the store. | up to 300 MB for a dispute, by the code | It notes only their digests. The evidence is usually the very pack that was uploaded (d744d9b†). |
+| The third node fetched a blob while it was still being pushed there. | an extra 95 MB in four of five disputes | A fetch waits up to 5 s for an upload of the same blob (5ef5172†). |
+| Each node set an admission test of four to eight steps, after giving up on a longer one, and each worker then ran it. | 20 s before the first job | A test is one step, or as many as fit in half a second (d744d9b†). |
+| An idle node woke about 65 times a second. | 0.03 core on each node | Two of its timers no longer wake it (ae9a252†). Followers use a sixth less; we could not measure a gain on the leader. |
 
-After these changes we ran 81 such jobs on 6 cores of a busy machine, with three disputes and a killed leader (f1c5bfd, one run). The first jobs started 3 to 5 s after `submit`. The nodes wrote
+After these changes we ran 81 such jobs on 6 cores of a busy machine, with three disputes and a killed leader (f1c5bfd†, one run). The first jobs started 3 to 5 s after `submit`. The nodes wrote
 25 MB for each job: 12.5 for outputs, and the rest for the disputes. They used 91 s of processor time, which is 3.3% of so small a fleet. About half of that is for merely being up and answering
 `status` four times a second, and a third is steps for disputes, tests and timings. Little of it grows with the fleet, so we expect about 1.5% on 16 cores and 1% on 32, but did not measure those.
 
-**That guess was not borne out.** On an idle machine of 32 cores, `accept real_size --scale 0.15` (b905750) gave the coordinators 3.2%, 31 MB stored for each job, 20 MB written for each run, and
-a ratio of 1.75. That is 65 jobs, only two for each core, so the fixed costs and the last wave weigh heavily. It was also the only one of six runs to finish. Two runs of 1fffd0c and one of b905750 were
-stopped because no job ended for 180 s, and two more found the disk full of the leftovers of failed runs. We did not establish why b905750 stopped. It may have been the disk. Another possible cause is that a batch's last jobs, two for
+**That guess was not borne out.** On an idle machine of 32 cores, `accept real_size --scale 0.15` (b905750†) gave the coordinators 3.2%, 31 MB stored for each job, 20 MB written for each run, and
+a ratio of 1.75. That is 65 jobs, only two for each core, so the fixed costs and the last wave weigh heavily. It was also the only one of six runs to finish. Two runs of 1fffd0c and one of b905750† were
+stopped because no job ended for 180 s, and two more found the disk full of the leftovers of failed runs. We did not establish why b905750† stopped. It may have been the disk. Another possible cause is that a batch's last jobs, two for
 each slot, all start before any check does, so that a batch this small has no result until its third wave. The workload has yet to be run in full.
 
-`accept calm --scale 0.05` on the ocean model's executable, timed alternately on an idle machine, had ratios of 1.095, 1.077 and 1.080 (848a074), and 1fffd0c had 1.123, 1.114 and 1.113.
+`accept calm --scale 0.05` on the ocean model's executable, timed alternately on an idle machine, had ratios of 1.095, 1.077 and 1.080 (848a074†), and 1fffd0c had 1.123, 1.114 and 1.113.
 The machine's speed moved by a third meanwhile, and without the correction for that there is no gain.
 
 The first job still waits for one step on a node and one on its worker. We did not run the test beside the first job. Its purpose is to stop an honest machine that computes
@@ -87,17 +87,17 @@ differently *before* it commits a root for which it would be convicted.
 ## Waiting in line
 
 A node examined large answers on half of its cores and within 2 GiB, and even a list of hashes about a large job waited there. Now each line has a place for every core, the large one has a
-quarter of the node's memory, and an answer that runs no program waits in a quicker line. A worker too hands over outputs while it replays a run (f06e66e).
+quarter of the node's memory, and an answer that runs no program waits in a quicker line. A worker too hands over outputs while it replays a run (f06e66e†).
 
 ## The modelled night
 
-The simulator can charge a batch these costs, with one uplink of 20 Mbit/s for each machine (f1c5bfd):
+The simulator can charge a batch these costs, with one uplink of 20 Mbit/s for each machine (f1c5bfd†):
 
     go test ./internal/testbed/sim -v -full -seed 1 -run 'Scenario/^executable-night'
 
 With 24 trusted cores, churn and attackers, three seeds had ratios of 1.074, 1.089 and 1.065. The trusted side took 0.05% of the ideal.
 
 The first two nights failed, with 23 and 20 honest attempts taken for silent. We traced the first: all were on the fastest machines, whose uplinks were busy for minutes with the states of many witnesses' sections.
-A real node takes an upload for a sign of life, and the model did not. Now it does (e368ced).
+A real node takes an upload for a sign of life, and the model did not. Now it does (e368ced†).
 
 The model still judges its jobs by a step function's rules. It does not charge the jail's own overhead or the cores that replays take from other runs, and it lets a machine make all its replays at once.

@@ -23,7 +23,7 @@ nothing, and it can start nothing. We had been charging both. The rule now looks
 - The doubt reaches back to the moment that the lost gamble was committed, in place of 256 results. That covers a wave of any width, and little else.
 - An invited party is always in doubt, and is given no first attempts. So it needs no count of exposures, and its volunteers need no shared history.
 
-Two strategies were played for three full nights each, by ten parties with 10% of the weight (ad38009). Gambling whenever they were not in doubt, they lost 32
+Two strategies were played for three full nights each, by ten parties with 10% of the weight (ad38009†). Gambling whenever they were not in doubt, they lost 32
 gambles and left 6 wrong outputs without an alarm. Hiding behind a clean party's late attempts, they lost 42 and left 1. So few nights show that the count of gambles is
 near the arithmetic, and say little about the odds.
 
@@ -34,10 +34,10 @@ two for each job, for three seeds or two. With no flips there are 41.
 
 | rule | extra runs |
 | --- | --- |
-| credits and excuses (7ffc212) | 2,733, 1,981, 1,355 |
-| doubt, where a party in doubt still starts jobs (729a835) | 4,053, 5,837, 2,391 |
-| it only checks, and the doubt reaches back to the grant (an early form of 97faf59) | 2,770, 2,492 |
-| **it only checks, and the doubt reaches back to the commitment** (4fbbf76) | 1,757, 1,979, 1,598 |
+| credits and excuses (7ffc212†) | 2,733, 1,981, 1,355 |
+| doubt, where a party in doubt still starts jobs (729a835†) | 4,053, 5,837, 2,391 |
+| it only checks, and the doubt reaches back to the grant (an early form of 97faf59†) | 2,770, 2,492 |
+| **it only checks, and the doubt reaches back to the commitment** (4fbbf76†) | 1,757, 1,979, 1,598 |
 
 So the stricter rule costs about what the old one did, which is 0.3% of a night for each flip. It does so only because the scheduler cooperates. The first two
 rows ran on the old scheduler, and the last two on the new one.
@@ -46,14 +46,14 @@ rows ran on the old scheduler, and the last two on the new one.
 
 A party with a share *v* of the fleet then needs 2*v* of the second attempts. That is just what a draw from the best half can give it, with nothing to spare, and it
 is idle until the night's first roots are in. This is the modelled real night at half its size, with 40% invited
-(`go test ./internal/testbed/sim -full -shrink 2 -run 'Scenario/^invited-night' -seed 1`, at 4fbbf76):
+(`go test ./internal/testbed/sim -full -shrink 2 -run 'Scenario/^invited-night' -seed 1`, at 4fbbf76†):
 
 | volunteers | ratio, two seeds | idle slots |
 | --- | --- | --- |
 | **only check** | 1.118, 1.107 | 9.8%, 8.8% |
 | start jobs too, and nothing is recalled for it. This is unsafe, and shows the most that could be won. | 1.080, 1.082 | 6.6% |
 
-Later work on the scheduler brought the first row to 1.091 and 1.095 (ad38009). We guessed that it would help to rank volunteers first whenever they have an idle slot.
+Later work on the scheduler brought the first row to 1.091 and 1.095 (ad38009†). We guessed that it would help to rank volunteers first whenever they have an idle slot.
 It did not: 1.097 and 1.091.
 
 The second row is a change of two conditions, in `InDoubt` and `MayStart`, and was not committed. These safe forms of it were rejected on paper:
@@ -71,7 +71,7 @@ Each has a test in `exposure_test.go`. The first was found while writing the rul
 | attack | the rule that allowed it | now |
 | --- | --- | --- |
 | On seeing a gamble lost, get the machine convicted by a lie as a checker. | A convicted machine's further exposures cost its party nothing. | Every lost gamble starts the 2,500 again. They do not add up, so a broken machine costs no more for spoiling many runs. |
-| Lie as the second root, while an accomplice's first root stands. If the draw is won, the accomplice lets its own root fall. | A lie was no gamble while an earlier root stood against it. | A root is a gamble if a draw was held to check it (4fbbf76). |
+| Lie as the second root, while an accomplice's first root stands. If the draw is won, the accomplice lets its own root fall. | A lie was no gamble while an earlier root stood against it. | A root is a gamble if a draw was held to check it (4fbbf76†). |
 | A clean party takes first attempts and lets them go late. The party in doubt starts them again. An independent check found this one. | The gambler was the voucher with the earliest grant. | The same. |
 
 ## Probation

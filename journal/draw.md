@@ -17,7 +17,7 @@ The odds came out of 600 lines that also had to keep the fleet busy. Each mend c
 
 Split the two tasks. The scheduler ranks the parties by when they would finish, and may believe anything that they say. The ledger takes the
 best-ranked parties until they hold half of the weight, and draws one by weight. Only the operator sets the weights. The function that does this has 30
-lines, and its comment has the proof that colluders with a share *s* win with a chance of at most 2*s* (80eea65, 97faf59).
+lines, and its comment has the proof that colluders with a share *s* win with a chance of at most 2*s* (80eea65†, 97faf59†).
 
 | question | options | chosen, and why |
 | --- | --- | --- |
@@ -31,7 +31,7 @@ The scheduler learns who won only from the next entry, so all the draws of one e
 
 ## What it gives, and what it costs
 
-All in the simulator, with declared sizes, on 5342c58 with the change that limits claims of speed (e2a7480). [Attacking the draw](attacking-the-draw.md) has the attacks, and later figures.
+All in the simulator, with declared sizes, on 5342c58† with the change that limits claims of speed (e2a7480†). [Attacking the draw](attacking-the-draw.md) has the attacks, and later figures.
 
 | | tickets (1fffd0c) | the draw |
 | --- | --- | --- |
@@ -52,10 +52,10 @@ On real processes:
 
 | | tickets (1fffd0c) | the draw |
 | --- | --- | --- |
-| `accept volunteers --scale 0.6`, timed alternately on an idle machine (cf5ee92) | ratio 1.287, 1.287, 1.325 | 1.150, 1.164, 1.163 |
-| `drill load --workers 3000`, timed alternately on an idle machine (108ab16) | 7,335, 7,435, 7,659 jobs a second | **5,585, 5,592, 5,560**, and twice the latency |
-| `accept silent` in full, on 32 busy cores (2c89322) | not measured | ratio 1.16, coordinators 1.2% |
-| `accept small_batches` in full, on 32 busy cores (2c89322 and e2a1aca) | not measured | **coordinators 3.2% and 3.7%**, where the limit is 3% |
+| `accept volunteers --scale 0.6`, timed alternately on an idle machine (cf5ee92†) | ratio 1.287, 1.287, 1.325 | 1.150, 1.164, 1.163 |
+| `drill load --workers 3000`, timed alternately on an idle machine (108ab16†) | 7,335, 7,435, 7,659 jobs a second | **5,585, 5,592, 5,560**, and twice the latency |
+| `accept silent` in full, on 32 busy cores (2c89322†) | not measured | ratio 1.16, coordinators 1.2% |
+| `accept small_batches` in full, on 32 busy cores (2c89322† and e2a1aca†) | not measured | **coordinators 3.2% and 3.7%**, where the limit is 3% |
 
 A profile of `small_batches` shows no single cause. The referee's timing of three jobs in each batch takes 16% of the coordinators' time, planning 11%, and applying the log 11%. We changed nothing for it.
 

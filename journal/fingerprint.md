@@ -44,7 +44,7 @@ An independent check proposed VAES again, with twice as many lanes. We timed it 
 | as it was: eight lanes, folded in a chain | 1.035 |
 | the same function, computed with VAES | 1.035 |
 | a new function with 16 lanes and VAES, 256 and 512 bits wide | 1.023, 1.025 |
-| **eight lanes, folded in pairs, with AES-NI** (f0b7f51) | **1.026** |
+| **eight lanes, folded in pairs, with AES-NI** (f0b7f51†) | **1.026** |
 | eight lanes and no folding at all, as a bound | 1.025 |
 
 We had thought that the loop over the state was the cost. A third of it was the fold, whose 17 rounds each waited for the last. In pairs the longest path has
@@ -56,7 +56,7 @@ VAES fault on every machine, so that no state can depend on the host, and that i
 About 5% of a run's samples were outside the jailed program: 0.6 points in SHA-256, 0.5 in copying the marks, 1.0 in Go's monitor thread, and most of the rest in
 moving 1.7 MB of trace to the worker's disk.
 
-- The monitor polls every 20 µs whenever the child is awake. Giving the child 2 ms of timer slack (56f3453) saved 0.6 and 0.8 points in two comparisons.
+- The monitor polls every 20 µs whenever the child is awake. Giving the child 2 ms of timer slack (56f3453†) saved 0.6 and 0.8 points in two comparisons.
 - A tighter loop for the marks took 0.52 points to 0.49, and was dropped. The time is spent waiting for memory.
 
 With both changes, 30 runs of the ocean take **1.047** times the processor time of the bare model, counting every process, where they took 1.068. Those

@@ -48,7 +48,7 @@ copy can tell: its disk and its configuration are those of a sound cluster of on
 | A node stops when any caller names a larger cluster | One hostile worker could stop a sound lone node. |
 | **Each write lists the nodes that its caller knows of, and a node that has only the first of them refuses it** | A false claim harms only its maker. |
 
-We first sent only the number of nodes (7ffc212), which also locked out a token with a stray address in it. Workers send the list too, so none works for the copy. The price is that the new `admin.token` cannot write between `cluster grow` and the
+We first sent only the number of nodes (7ffc212†), which also locked out a token with a stray address in it. Workers send the list too, so none works for the copy. The price is that the new `admin.token` cannot write between `cluster grow` and the
 restart of the old nodes. What remains: an old token that has never reached the grown cluster, and reads, which the copy still answers.
 
 ## Tokens

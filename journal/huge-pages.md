@@ -12,7 +12,7 @@ ordinary process, the jail would lose that much against a bare run.
 | --- | --- |
 | private memory, with `MADV_HUGEPAGE` | Not built. The parent could no longer map it, so every fingerprint would copy the whole state, and every system call its buffers. |
 | `MFD_HUGETLB`, or the kernel's `shmem_enabled` | Not built. Both need the machine's owner to act as root. |
-| **`MADV_COLLAPSE` on the parent's mapping** (dec2813) | It needs Linux 6.1 and no privilege, and an owner can still forbid it. Elsewhere nothing changes. |
+| **`MADV_COLLAPSE` on the parent's mapping** (dec2813†) | It needs Linux 6.1 and no privilege, and an owner can still forbid it. Elsewhere nothing changes. |
 
 The parent asks after 0.4 s of processor time, and again whenever that time has doubled. It asks only for ranges that are in use throughout,
 so the process takes no more memory. No state changes, and the golden trace and the corpus kept their digests.
@@ -29,7 +29,7 @@ Runs that share a core also share its cache, so an idle machine may differ.
 Processor time over that of the ordinary executable, as medians of three. On this machine an ordinary process gets no huge pages unless it asks, so
 one column has its `malloc` ask. "Now" also has [fewer checkpoints and digests](checkpoints.md). A step is 50 time steps, or 10 and 25 for miniWeather.
 
-| | bare, with huge pages | before (fd3286e) | huge pages alone | all but huge pages | **now** |
+| | bare, with huge pages | before (fd3286e†) | huge pages alone | all but huge pages | **now** |
 | --- | --- | --- | --- | --- | --- |
 | the stencil, 68 s | 0.86 | 1.01 | | | **0.84** |
 | the stencil, 22 s | 0.87 | 0.96 | 0.96 | | **0.86** |

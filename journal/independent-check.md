@@ -249,7 +249,7 @@ the promises, 4 of 90 results were wrong.
 ## After the draw and the jail were rebuilt
 
 An independent check again had only the documents and the binary. It wrote ten scenarios, and recorded what clients sent and got back while nodes and workers were killed, paused, cut off,
-wiped and rolled back. On cf5ee92 and 25b1a43 the five promises held over 14,668 jobs. It found one promise of the documents broken: a backup silently lacked the outputs of a batch that was
-dropped while it ran, if a node failed too. Such a backup now fails and says why (1b61c29). Four untrue sentences were corrected.
+wiped and rolled back. On cf5ee92† and 25b1a43† the five promises held over 14,668 jobs. It found one promise of the documents broken: a backup silently lacked the outputs of a batch that was
+dropped while it ran, if a node failed too. Such a backup now fails and says why (1b61c29†). Four untrue sentences were corrected.
 
-We ran its scenarios again, unchanged, on 2c89322. All ten passed, with 5,398 jobs, 89 faults of nodes and 94 of workers.
+We ran its scenarios again, unchanged, on 2c89322†. All ten passed, with 5,398 jobs, 89 faults of nodes and 94 of workers.

@@ -3,7 +3,7 @@
 ## Who is a volunteer?
 
 All volunteers hold the same token, so it proves nothing about which of them is calling. Yet each needs an account that no other can take, and a worker
-has always been able to enrol again with the same token and name after a lost disk. Only the last of these options was built (729a835).
+has always been able to enrol again with the same token and name after a lost disk. Only the last of these options was built (729a835†).
 
 | the owner is named by | |
 | --- | --- |
@@ -39,6 +39,6 @@ or none, and `barred` is no to both. The old words became reasons, except for pr
 
 ## The roster
 
-Tokens, owners, parties and standing never look at a job, so they became a package of their own (fb77ecb). The ledger stores its records, and is told when a worker's
+Tokens, owners, parties and standing never look at a job, so they became a package of their own (fb77ecb†). The ledger stores its records, and is told when a worker's
 standing may have changed. That took 585 lines out of the ledger, and the roster has 790, so it is a move and no saving. One rule became simpler on the way: withdrawing trust and barring a worker had
 each had their own loop over its attempts, and now share one.

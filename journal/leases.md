@@ -1,6 +1,6 @@
 # One lease and one hedge
 
-**Replaced** by [one deadline](deadlines.md) (97faf59). A worker could keep its runs from ever getting a lease, and a spare never saved the wait for one.
+**Replaced** by [one deadline](deadlines.md) (97faf59†). A worker could keep its runs from ever getting a lease, and a spare never saved the wait for one.
 
 ## The problem
 

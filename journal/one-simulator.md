@@ -20,12 +20,12 @@ to be written twice, once for `night` and once for real workers, before anyone c
 | one cluster, and a choice of two workers | fast, and loses nothing | It is still two modelled workers, and every attack needs code for both. |
 | **the real planner everywhere** | Whole nights pay for admission tests, reports and signatures, as real ones do. An attack can change only what a real worker can change. | It is slower. |
 
-We built only the third (c11970d). What made one list possible is that a real worker and a simulated one have the same two seams: the planner
+We built only the third (c11970d†). What made one list possible is that a real worker and a simulated one have the same two seams: the planner
 hands out runs, and it sends reports. A `gang.Host` sits on both seams. It decides when a run ends and what comes of it, and it rewrites the
 reports. The simulator drives it from its event queue, and the drill from timers. Attacks that read the ledger are marked as spies, and only
 the simulator plays them.
 
-The estimator moved to `referee.Time`, which takes a clock (2c5dd00). The simulator advances that clock by the steps of the job, with an
+The estimator moved to `referee.Time`, which takes a clock (2c5dd00†). The simulator advances that clock by the steps of the job, with an
 error of up to 20%. On its first run with a batch whose first job crashes, the old scheduler timed out 499 honest runs of 500 and left 45 of 100
 workers under suspicion, which neither old tool had ever shown.
 

@@ -11,7 +11,7 @@ There were two mistakes. The first jobs are not a sample, and an outcome cannot 
 
 ## The decision
 
-A batch of 100 jobs or more begins with 20 of its jobs, drawn at random. If all 20 fail, the batch is paused: it starts no more jobs, and says why (31fa8bb). The lab resumes or cancels it.
+A batch of 100 jobs or more begins with 20 of its jobs, drawn at random. If all 20 fail, the batch is paused: it starts no more jobs, and says why (31fa8bb†). The lab resumes or cancels it.
 
 | share of the jobs that fail | chance of a pause |
 | --- | --- |

@@ -14,7 +14,7 @@ of copies of jobs with its own rules for acceptance, its own receipts and its ow
 
 ## The rule
 
-There is one way (f6a2513). A recall has a set of reasons, and ends when the set is empty.
+There is one way (f6a2513†). A recall has a set of reasons, and ends when the set is empty.
 
 | reason | who may run the job | why that is enough |
 | --- | --- | --- |
@@ -47,7 +47,7 @@ gets 30 s, and only for a blob that somebody is waiting for does its silence cou
 
 ## What it cost
 
-An audit used to open its jobs a few at a time. Now they are all in memory, so one audit is limited to 100,000 jobs. These are single runs at fbac78f, on one node of a busy machine:
+An audit used to open its jobs a few at a time. Now they are all in memory, so one audit is limited to 100,000 jobs. These are single runs at fbac78f†, on one node of a busy machine:
 
 | 40,000 tiny jobs | before the audit | with all of it waiting |
 | --- | --- | --- |
@@ -69,5 +69,5 @@ two-step drop cost more. The ledger grew by about 225 lines.
   worker was admitted, so nobody downloaded the pack, which is what would have found the rot. A test that cannot be set now has its inputs checked.
 - **A result of proven colluders could wait for ever** in the ledger, if fewer than three other parties existed. Only a rule in the scheduler had rescued it.
 
-In the review's script, the other lab's batch of six jobs had not ended after a minute. At fbac78f it ends in 1.2 s, and the twenty jobs end too.
+In the review's script, the other lab's batch of six jobs had not ended after a minute. At fbac78f† it ends in 1.2 s, and the twenty jobs end too.
 Beside a batch of 20,000 jobs whose one input had rotted, a batch of 50 took 0.5 s. The 20,000 ended once their file was submitted again.

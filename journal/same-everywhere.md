@@ -8,14 +8,14 @@ host's registers, so an honest worker on a simulated kernel of 2020 was convicte
 
 ## Keep everything, and stop the differences at their source
 
-We could have cleared the stack at every call of the function. The result would then not depend on the steps, but it would be wrong for every length. So nothing is cleared now (b39c431), and each
+We could have cleared the stack at every call of the function. The result would then not depend on the steps, but it would be wrong for every length. So nothing is cleared now (b39c431†), and each
 thing that the clearing used to hide is dealt with where it arises.
 
 | what differs between machines | now |
 | --- | --- |
 | the addresses that `fnstenv` and `xsave` store | A stub clears them. gfortran runs `fnstenv` in every procedure that uses an IEEE module. |
 | flags that an instruction leaves undefined | The stub that counts calls sets all six. |
-| the x87's condition codes | They are left out of states, and out of what `fnstenv` stores (830981a). |
+| the x87's condition codes | They are left out of states, and out of what `fnstenv` stores (830981a†). |
 | registers that are not in use, which kernels report differently | They get their initial values from us. State 0 reads nothing from the host. |
 | the address and the kind of a fault | They are left out of a failure's reason. |
 
@@ -25,7 +25,7 @@ results of comparisons. We expect processors to leave undefined condition codes 
 ## The golden trace
 
 Such an argument can be wrong, and the cost is an honest owner. So each worker and node runs a program of under 2 KB when it starts, with a restore in the middle, and compares its five states with known
-ones (93faca0). It takes 13 ms. The program is written in assembly and committed as a binary too, so a machine needs no compiler. A test builds it again from its source.
+ones (93faca0†). It takes 13 ms. The program is written in assembly and committed as a binary too, so a machine needs no compiler. A test builds it again from its source.
 
 ## Evidence
 

@@ -13,7 +13,7 @@ batch. One honest party after another misses its deadline, and in the end an acc
 | Draw again. | 1 | |
 | A late run goes on, and a late party still owes its run, even after acceptance. | 1 of acceptance, and *p* of escaping an alarm | This was our first draft. An independent reading pointed out that the alarm comes after `wait` has returned 0. To make `wait` wait for late runs would let one staller hold the night. |
 | After any miss, two drawn parties must agree. | 1 | Two wins among enough draws are certain too. |
-| **Each miss must be made up for by one more draw that ends in agreement. Late runs go on as well.** | ***p* / (1 - *p*)** | Chosen (97faf59). |
+| **Each miss must be made up for by one more draw that ends in agreement. Late runs go on as well.** | ***p* / (1 - *p*)** | Chosen (97faf59†). |
 | The same, but each party's misses count once. | 1 | It was proposed because it ends sooner when stallers are many. But once every honest party has missed, further draws are free again. |
 
 The bound is the gambler's ruin: the colluders must at some time be one draw ahead. For a tenth of the weight that is 25%, where one draw gives 20%. The late runs then

@@ -9,7 +9,7 @@ trial until the clock has moved, and hung. No dispute can find such a mistake, b
 ## Calls
 
 We could have added `sysinfo` and kept the default. But the next such call would be found in the same way, by a wrong result. So the default is now to fail the job with the call's
-name (89dd238). A call escapes that only if it is answered as Linux would, or is on the list `harmless` in `kernel/calls.go`, where each has its reason. The same holds for the
+name (89dd238†). A call escapes that only if it is answered as Linux would, or is on the list `harmless` in `kernel/calls.go`, where each has its reason. The same holds for the
 forms of `ioctl`, `fcntl`, `prctl` and `futex`, and for files in `/proc`. A missing file in `/sys` or `/proc/sys` is simply missing, as it may be in any container.
 
 Reading the old answers with that question in mind found more of the kind:
@@ -21,7 +21,7 @@ Reading the old answers with that question in mind found more of the kind:
 | listed every directory in `/tmp` as empty | A program could not find its own scratch files. |
 | let a file change behind a shared mapping | The program read old data. It now fails. |
 | accepted `alarm` and never rang it | It now fails. |
-| did not give the cache's size where OpenBLAS looks (4ac166c) | OpenBLAS printed a warning into every job's `stderr`. |
+| did not give the cache's size where OpenBLAS looks (4ac166c†) | OpenBLAS printed a warning into every job's `stderr`. |
 
 The price is that a program fails on a call whose refusal it would have survived. We tried 34 of Debian's commands and 8 programs of our own. Perl, SQLite, OpenSSL, NetCDF with HDF5, LAPACK and
 OpenMP on one thread gave their usual output. `xz` failed on `pipe2`, `gpg` on `link`, `node` on `capget`, `gdb` on `/proc/self/fd`, and a profiled build on `setitimer`.
@@ -30,7 +30,7 @@ The machine claims 64 GiB of memory, and not the job's limit. Otherwise `--memor
 
 ## The clock
 
-It must move, and give the same readings on every machine and for every length of step. We weighed these, and built the last (b39c431).
+It must move, and give the same readings on every machine and for every length of step. We weighed these, and built the last (b39c431†).
 
 - *Count instructions.* The processor's counters are not exact, and most virtual machines lack them.
 - *Move it at the end of each step.* The result would depend on where the steps fall.

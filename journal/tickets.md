@@ -1,6 +1,6 @@
 # Who gets a second attempt
 
-**Replaced** by [a draw in the ledger](draw.md) (97faf59). The odds here rested on weights, tickets and eligibility, and a worker could move each of them.
+**Replaced** by [a draw in the ledger](draw.md) (97faf59†). The odds here rested on weights, tickets and eligibility, and a worker could move each of them.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Rationing work by owner
 
-**Replaced** by [budgets](budgets.md) (97faf59). Earned windows also served as weights in the draw, which workers could then influence.
+**Replaced** by [budgets](budgets.md) (97faf59†). Earned windows also served as weights in the draw, which workers could then influence.
 
 ## The problem
 
