@@ -23,13 +23,16 @@ type Program struct {
 	StepLimit time.Duration
 	// DiskBytes is the size of all the files that an unmodified executable may write.
 	DiskBytes uint64
+	// ExpectedSteps is about how many steps an executable's jobs take, or zero if that is
+	// not known. It only sets the first deadlines, and one that is too low does little harm.
+	ExpectedSteps uint64
 }
 
 // AddProgram durably stores a program, and makes it the one that name stands for
 // in later submissions. Adding the same again changes nothing.
 func (c *Client) AddProgram(ctx context.Context, name string, p Program) (*pb.Program, error) {
 	b := bundle.Bundle{Limits: bundle.DefaultLimits, Builds: p.Builds}
-	b.DiskBytes = p.DiskBytes
+	b.DiskBytes, b.ExpectedSteps = p.DiskBytes, p.ExpectedSteps
 	if p.MemoryBytes != 0 {
 		b.MemoryBytes = p.MemoryBytes
 	}

@@ -33,6 +33,10 @@ var ErrUnfit = errors.New("this machine cannot run the program")
 // except [ErrUnfit], is the job's result: workers commit to it, and can be judged by it.
 var ErrUnrepeatable = errors.New("the failure may depend on the machine")
 
+// ErrExited is no failure. An executable returns it from the step in which it exits with
+// status 0. Its files are then its output, and nothing else of its state counts.
+var ErrExited = errors.New("it has exited")
+
 // A Program starts instances. One that is built in must be safe for concurrent use.
 type Program interface {
 	// StateSize checks an input cheaply, and returns the size of its states.
@@ -48,11 +52,6 @@ type Job struct {
 	// Input is an executable's standard input.
 	Input []byte
 	Args  []string
-
-	// An executable ends in the last of its steps, unless they are Partial: only the
-	// beginning of a longer run.
-	Steps   uint64
-	Partial bool
 
 	// Files are part of the instance's state, so it saves and restores them with its own.
 	Files *folder.Folder

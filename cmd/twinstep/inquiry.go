@@ -128,7 +128,7 @@ func (q inquiry) inOtherJail(ctx context.Context, e image.Experiment) outside.Ex
 	t, out := q.trial, filepath.Join(q.dir, string(e))
 	t.programs.Experiment, t.limits.every = e, q.seen.Calls
 	if e == image.OtherClock {
-		// A model may stop early at its limit on wall time, and the clock would be blamed for all its files. With a second step, that fails.
+		// A model may stop early at its limit on wall time, and the clock would be blamed for all its files. With a second step, that shows.
 		t.limits.every--
 	}
 	t.limits.step = max(t.limits.step, q.unconfined.Timeout.Truncate(time.Second))
@@ -149,6 +149,9 @@ func (t *trial) runPlainly(ctx context.Context, executable string, steps uint64,
 		return err
 	}
 	end, err := builds[bundle.Native].Walk(ctx, sandbox.Walk{Job: job, Output: true})
+	if err == nil && end.Failure == "" && end.Step < steps {
+		return errors.New("it exited earlier than before")
+	}
 	if err != nil {
 		return err
 	}

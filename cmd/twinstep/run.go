@@ -198,8 +198,6 @@ With --program it runs a job of your own, and needs no cluster.`,
 	command.Flags().StringVar(&out, "out", "", "also write the state, or an executable's folder of files, to `PATH`")
 	command.Args = func(cmd *cobra.Command, args []string) error {
 		switch changed := cmd.Flags().Changed; {
-		case file != "" && !changed("steps"):
-			return errors.New("--program needs --steps")
 		case file != "":
 			return cli.Arguments()(cmd, args)
 		case slices.ContainsFunc([]string{"input", "input-file", "arg", "file", "memory-mib", "step-limit", "function", "every", "library", "disk-mib"}, changed):
@@ -215,19 +213,25 @@ With --program it runs a job of your own, and needs no cluster.`,
 		if file == "" {
 			return fromCluster(cmd, args)
 		}
-		return runOwn(cmd.Context(), a, file, &t, out)
+		return runOwn(cmd.Context(), a, file, &t, cmd.Flags().Changed("steps"), out)
 	}
 	return command
 }
 
-func runOwn(ctx context.Context, a *cli.App, file string, t *trial, out string) error {
+func runOwn(ctx context.Context, a *cli.App, file string, t *trial, hasSteps bool, out string) error {
 	job, builds, release, err := t.load(ctx, []string{file})
 	if err != nil {
 		return err
 	}
 	defer release()
+	spec := job.Task.Spec
+	if !hasSteps && !trace.Chunked(spec) {
+		return cli.BadInput(errors.New("--program needs --steps, unless it is an executable"))
+	} else if !hasSteps {
+		spec.Steps = trace.DefaultBound
+	}
 	runner := slices.Collect(maps.Values(builds))[0]
-	if job, err = sandbox.NewJob(ctx, runner, job, t.steps); err == nil {
+	if job, err = sandbox.NewJob(ctx, runner, job, spec.Steps); err == nil {
 		_, err = walk(ctx, a, runner, job, out)
 	}
 	return refusedIsBadInput(err)
@@ -299,7 +303,7 @@ func walk(ctx context.Context, a *cli.App, runner sandbox.Runner, job trace.Job,
 	return digest, terminal.WriteJSON(a.Out, struct {
 		Step   uint64 `json:"step"`
 		SHA256 string `json:"sha256"`
-	}{job.Task.Spec.Steps, digest})
+	}{end.Step, digest})
 }
 
 func saveEnding(end sandbox.Ending, disk pack.Disk, path string) error {

@@ -21,7 +21,7 @@ func sweepCommand(a *cli.App) *cobra.Command {
 	var job struct {
 		Name    string `json:"name"`
 		Program string `json:"program"`
-		Steps   uint64 `json:"steps"`
+		Steps   uint64 `json:"steps,omitzero"`
 		Input   string `json:"input"`
 
 		Args  []string         `json:"args,omitempty"`
@@ -33,7 +33,7 @@ func sweepCommand(a *cli.App) *cobra.Command {
 		asArgs                  bool
 	)
 	command := &cobra.Command{
-		Use:   "sweep PROGRAM INPUT --steps N",
+		Use:   "sweep PROGRAM INPUT [--steps N]",
 		Short: "Print a batch file with a job for every combination of parameters",
 		Long: `Prints a batch file with one job for every combination of the values in INPUT. It
 needs no cluster. Put INPUT in quotes, or the shell will expand the braces itself.
@@ -51,7 +51,7 @@ renames one. If there is a token, --after also asks the cluster which of the ear
 jobs have failed. It leaves those out, and names each on standard error.`,
 		Example: `  twinstep sweep ocean 'nx=16 ny=16 seed={1..50} wind={50,100}' --steps 200000 |
     twinstep submit - --batch winds --wait
-  twinstep sweep gyre "$(cat data.template)" --as-file data --file input/ --steps 720 \
+  twinstep sweep gyre "$(cat data.template)" --as-file data --file input/ \
     --after mon --take restart.in=restart.out`,
 		Args: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 2 {
@@ -62,7 +62,7 @@ jobs have failed. It leaves those out, and names each on standard error.`,
 	}
 	// write leaves out the jobs that have a reason among the failures.
 	write := func(args []string, failures map[string]string) error {
-		if job.Steps < 1 {
+		if job.Steps < 1 && command.Flags().Changed("steps") {
 			return cli.BadInput(errors.New("--steps must be at least 1"))
 		}
 		jobs, err := batchfile.Sweep(args[1])
@@ -125,14 +125,13 @@ jobs have failed. It leaves those out, and names each on standard error.`,
 		}
 		return write(args, nil)
 	}
-	command.Flags().Uint64Var(&job.Steps, "steps", 0, "run each job for `N` steps (required)")
+	command.Flags().Uint64Var(&job.Steps, "steps", 0, "run each job for `N` steps; an executable runs to its exit, and for it this is an optional upper bound")
 	addFileFlags(command, &arguments, &paths)
 	command.Flags().StringVar(&asFile, "as-file", "", "give INPUT to each job as a file with this `NAME`")
 	command.Flags().BoolVar(&asArgs, "as-args", false, "give the words of INPUT to each job as arguments")
 	command.Flags().StringVar(&after, "after", "", "give each job the output of its namesake in this `BATCH`")
 	command.Flags().StringArrayVar(&taken, "take", nil, "with --after, give it only this file or directory of that output, as `[NAME=]FILE` (repeatable)")
 	command.MarkFlagsMutuallyExclusive("as-file", "as-args")
-	command.MarkFlagRequired("steps")
 	return command
 }
 

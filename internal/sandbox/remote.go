@@ -130,10 +130,10 @@ func (b *remote) Walk(ctx context.Context, w Walk) (Ending, error) {
 		return Ending{}, err
 	}
 	packed := new(pb.Finding)
-	if len(results) != 2 || proto.Unmarshal(results[1], packed) != nil {
+	if len(results) != 3 || proto.Unmarshal(results[1], packed) != nil {
 		return Ending{}, errGarbled
 	}
-	return Ending{results[0], packed.Output, packed.Files, packed.Failure}, nil
+	return Ending{results[0], numberIn(results[2]), packed.Output, packed.Files, packed.Failure}, nil
 }
 
 // Try measures an unmodified executable, which [Sandbox.Builds] has returned, on a job.

@@ -121,7 +121,7 @@ func (s *server) do(op kind, fields [][]byte) (_ [][]byte, err error) {
 			return nil, err
 		}
 		last, err := s.local.Walk(ctx, w)
-		return [][]byte{last.State, encode(&pb.Finding{Output: last.Output, Files: last.Files, Failure: last.Failure})}, err
+		return [][]byte{last.State, encode(&pb.Finding{Output: last.Output, Files: last.Files, Failure: last.Failure}), number(last.Step)}, err
 	case tryOp:
 		trial, err := s.try(job, time.Duration(numberIn(more[0])))
 		return [][]byte{trial}, err

@@ -37,6 +37,8 @@ type Walk struct {
 // An Ending is where a walk led.
 type Ending struct {
 	State []byte
+	// Step is the number of that state.
+	Step uint64
 	// As in a [pb.Finding], if the walk was to pack files. The job's disk has the pack.
 	Output *pb.Content
 	Files  *pb.Files
@@ -88,7 +90,8 @@ func (l local) walk(ctx context.Context, w Walk, last uint64, output bool) (end 
 		return end, err
 	}
 	m.Expect(program.Plan{Steps: last - w.FromStep})
-	for s := w.FromStep + 1; s <= last && m.End() == nil; s++ {
+	// Walks are compared hash for hash, so one with hashes goes on after an exit, which then repeats.
+	for end.Step = w.FromStep; end.Step < last && (m.End() == nil || w.Hashes != nil && m.Err() == nil); end.Step++ {
 		if err := m.Step(); err != nil {
 			return end, err
 		}

@@ -34,7 +34,8 @@ class Job:
 
     name: str
     program: str
-    steps: int
+    #: An executable runs to its exit. For it this is only an upper bound, and may be None.
+    steps: int | None = None
     #: Text or bytes are the input itself. A Path names a file that holds it.
     #: For an executable it is the standard input.
     input: str | bytes | Path = b""
@@ -328,6 +329,8 @@ class Client:
 
 def _steps(job):
     """Allows 2e5, but rounds nothing: 0.3 / 0.1 is a little under 3, and only the caller knows what was meant."""
+    if job.steps is None:
+        return 0
     if isinstance(job.steps, bool) or not isinstance(job.steps, numbers.Real) or job.steps % 1 != 0:
         raise Invalid(f"the steps of {job.name} must be a whole number, not {job.steps!r}; round() it if that is what you mean")
     return int(job.steps)

@@ -27,6 +27,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/program"
@@ -176,9 +177,6 @@ func (s Lab) specify(ctx context.Context, job *pb.NewJob, programs programsNamed
 	if err := batchfile.CheckJobName(job.Name); err != nil {
 		return nil, err
 	}
-	if job.Steps < 1 || job.Steps > maxSteps {
-		return nil, fmt.Errorf("steps must be 1 to %d", uint64(maxSteps))
-	}
 	p, err := s.resolve(ctx, job.Program, programs)
 	if err != nil {
 		return nil, err
@@ -186,6 +184,12 @@ func (s Lab) specify(ctx context.Context, job *pb.NewJob, programs programsNamed
 
 	input := job.GetInput()
 	spec := &pb.Spec{Program: p.Digest, Bundle: p.Bundle, Steps: job.Steps, Input: cmp.Or(job.GetInputBlob(), content.Of(input))}
+	if spec.Steps == 0 && trace.Chunked(spec) {
+		spec.Steps = trace.DefaultBound
+	}
+	if spec.Steps < 1 || spec.Steps > maxSteps {
+		return nil, fmt.Errorf(`"steps" must be 1 to %d; only the job of an executable may leave it out`, uint64(maxSteps))
+	}
 	if !content.Valid(spec.Input) || content.IsBlob(spec.Input) != (job.GetInputBlob() != nil) {
 		return nil, fmt.Errorf("an input is uploaded as a blob if, and only if, it is over %d bytes", content.MaxInlineBytes)
 	}

@@ -100,7 +100,7 @@ func logbookJob(forcedSteps int) trace.Job {
 	packed := must(io.ReadAll(io.NewSectionReader(forcing, 0, int64(forcing.Content.Size))))
 	spec := &pb.Spec{
 		Program: []byte("logbook"), Input: content.Of(nil), Steps: 100, StateBytes: uint64(must(logbook.Program{}.StateSize(nil))),
-		Args: []string{"2", "3"}, Files: []*pb.Mount{forcing.Mount("forcing")}, Bundle: &pb.Bundle{MemoryBytes: 1 << 20, DiskBytes: 1 << 30},
+		Args: []string{"2", "3", "100"}, Files: []*pb.Mount{forcing.Mount("forcing")}, Bundle: &pb.Bundle{MemoryBytes: 1 << 20, DiskBytes: 1 << 30},
 	}
 	return trace.Job{Task: &pb.Task{Attempt: 1, Spec: spec}, Disk: pack.MemoryDisk{string(forcing.Content.Sha256): packed}}
 }

@@ -51,7 +51,7 @@ func bookJob(others map[string][]byte) trace.Job {
 	disk[string(inputs.Sha256)] = data
 	spec := &pb.Spec{
 		Program: []byte("logbook"), Input: content.Of(nil), Steps: bookSteps, StateBytes: uint64(must(book.StateSize(nil))),
-		Args: []string{"2", "3"}, Files: []*pb.Mount{{Name: ".", Pack: inputs, Root: root, From: "."}},
+		Args: []string{"2", "3", fmt.Sprint(bookSteps)}, Files: []*pb.Mount{{Name: ".", Pack: inputs, Root: root, From: "."}},
 		Bundle: &pb.Bundle{MemoryBytes: 1 << 20, DiskBytes: 1 << 30},
 	}
 	return trace.Job{Task: &pb.Task{Attempt: 1, Spec: spec}, Disk: disk}

@@ -39,7 +39,8 @@ func (l line) spec(s *Spec) line {
 	}
 	if b := s.Bundle; b != nil {
 		l = list(l.open("bundle", '{').number("size", b.Size), "platforms", b.Platforms, line.item)
-		l = l.number("memoryBytes", b.MemoryBytes).number("stepMs", b.StepMs).number("diskBytes", b.DiskBytes).close("}")
+		l = l.number("memoryBytes", b.MemoryBytes).number("stepMs", b.StepMs).number("diskBytes", b.DiskBytes)
+		l = l.number("expectedSteps", b.ExpectedSteps).close("}")
 	}
 	return l.close("}")
 }

@@ -43,6 +43,8 @@ type Bundle struct {
 	MemoryBytes uint64   `json:"memoryBytes"`
 	StepMs      uint64   `json:"stepMs"`
 	DiskBytes   uint64   `json:"diskBytes"`
+
+	ExpectedSteps uint64 `json:"expectedSteps"`
 }
 
 func specOf(p *pb.Spec) *Spec {
@@ -57,7 +59,7 @@ func specOf(p *pb.Spec) *Spec {
 		s.Layout = &Layout{l.StretchStates, l.FingerprintBytes}
 	}
 	if b := p.GetBundle(); b != nil {
-		s.Bundle = &Bundle{b.Size, b.Platforms, b.MemoryBytes, uint64(b.StepMs), b.DiskBytes}
+		s.Bundle = &Bundle{b.Size, b.Platforms, b.MemoryBytes, uint64(b.StepMs), b.DiskBytes, b.ExpectedSteps}
 	}
 	return s
 }
@@ -73,7 +75,7 @@ func (s *Spec) proto() *pb.Spec {
 		p.Layout = &pb.Layout{StretchStates: l.StretchStates, FingerprintBytes: l.FingerprintBytes}
 	}
 	if b := s.Bundle; b != nil {
-		p.Bundle = &pb.Bundle{Size: b.Size, Platforms: b.Platforms, MemoryBytes: b.MemoryBytes, StepMs: int64(b.StepMs), DiskBytes: b.DiskBytes}
+		p.Bundle = &pb.Bundle{Size: b.Size, Platforms: b.Platforms, MemoryBytes: b.MemoryBytes, StepMs: int64(b.StepMs), DiskBytes: b.DiskBytes, ExpectedSteps: b.ExpectedSteps}
 	}
 	return p
 }

@@ -20,7 +20,7 @@ func fullSpec() *pb.Spec {
 		Program: []byte{1}, Input: &pb.Content{Sha256: []byte{2}, Size: 3}, Steps: 4, StateBytes: 5, Args: []string{awkward, ""}, Partial: true,
 		Layout: &pb.Layout{StretchStates: 6, FingerprintBytes: 7},
 		Files:  []*pb.Mount{{Name: "rain", Pack: &pb.Content{Sha256: []byte{8}, Size: 9}, Root: []byte{10}, From: ".", OutputOf: "sun/a"}},
-		Bundle: &pb.Bundle{Size: 11, Platforms: []string{"wasm"}, MemoryBytes: 12, StepMs: 13, DiskBytes: 14},
+		Bundle: &pb.Bundle{Size: 11, Platforms: []string{"wasm"}, MemoryBytes: 12, StepMs: 13, DiskBytes: 14, ExpectedSteps: 15},
 	}
 }
 

@@ -65,7 +65,7 @@ func (g Layout) ParseEnd(state []byte) (e End, ok bool) {
 	if fields = fields[8:]; g.chunked && len(fields) >= folder.StateBytes+sha256.Size {
 		e.files, e.Listing = fields[:folder.StateBytes], Hash(fields[folder.StateBytes:])
 	}
-	possible := failed && e.Step <= g.steps || g.chunked && e.Step == g.steps
+	possible := (failed || g.chunked) && e.Step <= g.steps
 	return e, possible && g.chunked == (e.files != nil) && bytes.Equal(state, g.encodeEnd(e))
 }
 

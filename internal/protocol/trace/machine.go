@@ -63,15 +63,17 @@ func Start(p program.Program, job Job) (*Machine, error) {
 	return m, nil
 }
 
-// stepped follows a step that the program has taken, or has failed in.
+// stepped follows a step that the program has taken, or has exited or failed in.
 func (m *Machine) stepped(err error) error {
-	if err != nil {
-		return m.fail(err)
-	}
-	if m.files != nil && m.at == m.layout.steps && !m.job.Task.Spec.Partial {
+	switch executable := m.files != nil; {
+	case executable && errors.Is(err, program.ErrExited):
 		if err := m.endAs(End{Step: m.at}); err != nil {
 			return failedAt(m.at, err)
 		}
+	case err != nil:
+		return m.fail(err)
+	case executable && m.at >= m.job.Task.Spec.Steps && !m.job.Task.Spec.Partial:
+		return m.fail(errors.New(`it was still running at the job's bound: if it is meant to run for longer, raise the job's "steps"`))
 	}
 	return nil
 }

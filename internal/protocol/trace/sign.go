@@ -96,7 +96,7 @@ func (m message) spec(s *pb.Spec) message {
 }
 
 func (m message) bundle(b *pb.Bundle) message {
-	m = m.flag(b != nil).numbers(b.GetSize(), b.GetMemoryBytes(), b.GetDiskBytes(), uint64(b.GetStepMs()), uint64(len(b.GetPlatforms())))
+	m = m.flag(b != nil).numbers(b.GetSize(), b.GetMemoryBytes(), b.GetDiskBytes(), uint64(b.GetStepMs()), b.GetExpectedSteps(), uint64(len(b.GetPlatforms())))
 	for _, platform := range b.GetPlatforms() {
 		m = m.bytes([]byte(platform))
 	}

@@ -52,6 +52,11 @@ const (
 	MaxSumsBytes  = 64
 )
 
+// DefaultBound is the most steps that an executable may take, if its job does not say. At 50 ms
+// a step it is nearly six days: longer than a job that a lab would run without a thought
+// for its length, and yet a program that never exits gives its workers back in the end.
+const DefaultBound = 10_000_000
+
 // ErrProgram marks a failure of the program that comes with no root: one that another
 // machine might not meet, such as a step that ran out of time, or any failure in a probe.
 var ErrProgram = errors.New("the program failed")

@@ -39,6 +39,8 @@ type Limits struct {
 	StepMs int64 `json:"step_ms"`
 	// The size of all the files that an executable may write. It is zero for a step function.
 	DiskBytes uint64 `json:"disk_bytes,omitzero"`
+	// ExpectedSteps is no limit. It is how many steps an executable took in its trial, or zero.
+	ExpectedSteps uint64 `json:"expected_steps,omitzero"`
 }
 
 // DefaultLimits end an endless loop before the leader's timeout does, so that it
@@ -132,7 +134,7 @@ func Unpack(file []byte) (*Bundle, error) {
 
 // Describe returns what the ledger keeps of a bundle that packs to this size.
 func (b *Bundle) Describe(size uint64) *pb.Bundle {
-	return &pb.Bundle{Size: size, Platforms: b.Platforms(), MemoryBytes: b.MemoryBytes, StepMs: b.StepMs, DiskBytes: b.DiskBytes}
+	return &pb.Bundle{Size: size, Platforms: b.Platforms(), MemoryBytes: b.MemoryBytes, StepMs: b.StepMs, DiskBytes: b.DiskBytes, ExpectedSteps: b.ExpectedSteps}
 }
 
 // Of names the bundle of a job's program, or returns nil if that is built in.

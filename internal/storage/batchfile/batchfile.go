@@ -36,7 +36,7 @@ type Job struct {
 	Line    int // counted from 1
 	Name    string
 	Program string
-	Steps   uint64
+	Steps   uint64 // zero if the line has none, as an executable's need not
 	Input   []byte
 	// InputFile, if set, is a path that can be opened from the working directory.
 	InputFile string
@@ -140,8 +140,6 @@ func parse(text []byte) (Job, error) {
 	switch {
 	case job.Program == "":
 		return Job{}, errors.New(`the job has no "program"`)
-	case fields["steps"] == "":
-		return Job{}, errors.New(`the job has no "steps"`)
 	case hasInput && hasFile:
 		return Job{}, errors.New(`the job has both "input" and "input_file": keep one`)
 	case !hasInput && job.InputFile == "" && fields["args"] == "" && fields["files"] == "":
@@ -157,8 +155,10 @@ func parse(text []byte) (Job, error) {
 			return Job{}, err
 		}
 	}
-	if job.Steps, err = strconv.ParseUint(fields["steps"], 10, 64); err != nil || job.Steps < 1 {
-		return Job{}, fmt.Errorf(`"steps" must be a whole number of at least 1, not %.30s`, fields["steps"])
+	if steps, ok := fields["steps"]; ok {
+		if job.Steps, err = strconv.ParseUint(steps, 10, 64); err != nil || job.Steps < 1 {
+			return Job{}, fmt.Errorf(`"steps" must be a whole number of at least 1, not %.30s`, steps)
+		}
 	}
 	return job, nil
 }

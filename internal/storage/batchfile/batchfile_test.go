@@ -35,7 +35,6 @@ func TestAFaultIsReportedWithItsLine(t *testing.T) {
 		{`{"name": 7}`, "must be a string"},
 		{`{"name": "b"}`, `no "program"`},
 		{`{"name": "../b"}`, "unsafe"},
-		{job(`"input": ""`), `no "steps"`},
 		{job(`"steps": 0, "input": ""`), "at least 1"},
 		{job(`"steps": -3, "input": ""`), "at least 1"},
 		{job(`"steps": 1.5, "input": ""`), "whole number"},

@@ -2,6 +2,7 @@ package cheat
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -39,7 +40,7 @@ func (f *forgery) Start(job program.Job) (program.Instance, error) {
 		}
 		flipBit(m.Memory(), f.bit)
 	}
-	return &forger{Instance: m, forgery: f, atExit: f.step == job.Steps && job.Files != nil && !job.Partial}, nil
+	return &forger{Instance: m, forgery: f}, nil
 }
 
 type forger struct {
@@ -47,7 +48,6 @@ type forger struct {
 	forgery *forgery
 	taken   uint64
 	touched bool
-	atExit  bool // the step is an executable's last, after which only its files count
 }
 
 // Expect passes on the honest steps of a run, up to the one that it gets wrong.
@@ -82,14 +82,16 @@ func (m *forger) step(honestly func() error) error {
 		f.forged = true
 		return m.skip(honestly)
 	}
-	if err := honestly(); err != nil {
+	err := honestly()
+	exited := errors.Is(err, program.ErrExited)
+	if err != nil && !exited {
 		return err
 	}
 	if f.forged = true; f.kind == fail {
 		return errFalseFailure
 	}
-	if m.atExit {
-		return m.Files().Create(fmt.Sprint("forged-", f.bit)) // only cheats with one seed are to agree
+	if exited { // so only its files count, and only cheats with one seed are to agree on them
+		return cmp.Or(m.Files().Create(fmt.Sprint("forged-", f.bit)), err)
 	}
 	flipBit(m.Memory(), f.bit)
 	return nil

@@ -4,7 +4,7 @@
 // Each step reads the next bytes of the file "forcing", mixes them into one place in
 // its memory, and adds a line to "out/log". Every tenth step it replaces "restart".
 // The first step also writes "out/dump". Its arguments are the sizes of its memory and
-// of that dump, in chunks.
+// of that dump, in chunks, and the step in which it exits.
 package logbook
 
 import (
@@ -34,12 +34,14 @@ func (Program) StateSize([]byte) (int, error) { return 2*chunk.RefBytes + 8, nil
 
 // Start implements [program.Program].
 func (Program) Start(job program.Job) (program.Instance, error) {
-	if len(job.Args) != 2 {
-		return nil, errors.New("it takes two arguments")
+	if len(job.Args) != 3 {
+		return nil, errors.New("it takes three arguments")
 	}
 	memoryChunks, memoryErr := strconv.Atoi(job.Args[0])
 	dumpChunks, dumpErr := strconv.Atoi(job.Args[1])
-	return &instance{job: job, memory: make([]byte, memoryChunks*chunk.MaxBytes), dumpChunks: dumpChunks}, errors.Join(memoryErr, dumpErr)
+	last, lastErr := strconv.ParseUint(job.Args[2], 10, 64)
+	m := &instance{job: job, memory: make([]byte, memoryChunks*chunk.MaxBytes), dumpChunks: dumpChunks, last: last}
+	return m, errors.Join(memoryErr, dumpErr, lastErr)
 }
 
 type instance struct {
@@ -47,6 +49,7 @@ type instance struct {
 	dumpChunks int
 	memory     []byte
 	taken      uint64
+	last       uint64
 }
 
 func (m *instance) Step() error {
@@ -66,6 +69,9 @@ func (m *instance) Step() error {
 	err := files.WriteAt("out/log", line, (m.taken-1)*uint64(len(line)))
 	if m.taken%10 == 0 {
 		err = errors.Join(err, files.Create("/tmp/next"), files.WriteAt("/tmp/next", line, 0), files.Rename("/tmp/next", "restart"))
+	}
+	if err == nil && m.taken == m.last {
+		return program.ErrExited
 	}
 	return err
 }

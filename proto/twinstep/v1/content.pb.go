@@ -89,7 +89,9 @@ type Spec struct {
 	// The program's digest.
 	Program []byte   `protobuf:"bytes,1,opt,name=program,proto3" json:"program,omitempty"`
 	Input   *Content `protobuf:"bytes,2,opt,name=input,proto3" json:"input,omitempty"`
-	Steps   uint64   `protobuf:"varint,3,opt,name=steps,proto3" json:"steps,omitempty"`
+	// A step function takes exactly this many. An executable runs to its exit, and
+	// fails if it is still running after this many.
+	Steps uint64 `protobuf:"varint,3,opt,name=steps,proto3" json:"steps,omitempty"`
 	// The size of every state, as the program gave it for this input.
 	StateBytes uint64 `protobuf:"varint,4,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	// If absent, it follows from the job's size.
@@ -98,7 +100,7 @@ type Spec struct {
 	// the last one counts. The input above is its standard input.
 	Args  []string `protobuf:"bytes,6,rep,name=args,proto3" json:"args,omitempty"`
 	Files []*Mount `protobuf:"bytes,7,rep,name=files,proto3" json:"files,omitempty"`
-	// These steps are only the beginning of a run, so an executable does not end in the last.
+	// These steps are only the beginning of a run, so an executable may still be running after the last.
 	Partial bool `protobuf:"varint,8,opt,name=partial,proto3" json:"partial,omitempty"`
 	// Absent for a built-in program. Otherwise the program's digest is this bundle's.
 	Bundle        *Bundle `protobuf:"bytes,10,opt,name=bundle,proto3" json:"bundle,omitempty"`
@@ -499,7 +501,10 @@ type Bundle struct {
 	StepMs int64 `protobuf:"varint,4,opt,name=step_ms,json=stepMs,proto3" json:"step_ms,omitempty"`
 	// The size of all the files that the program may write. It is zero for a step
 	// function, which has no files and no chunks.
-	DiskBytes     uint64 `protobuf:"varint,5,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	DiskBytes uint64 `protobuf:"varint,5,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// The steps that an executable took in its trial, or zero. Until its jobs show
+	// otherwise, they are expected to take as many. No result depends on it.
+	ExpectedSteps uint64 `protobuf:"varint,6,opt,name=expected_steps,json=expectedSteps,proto3" json:"expected_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +574,13 @@ func (x *Bundle) GetDiskBytes() uint64 {
 	return 0
 }
 
+func (x *Bundle) GetExpectedSteps() uint64 {
+	if x != nil {
+		return x.ExpectedSteps
+	}
+	return 0
+}
+
 var File_twinstep_v1_content_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_content_proto_rawDesc = "" +
@@ -609,14 +621,15 @@ const file_twinstep_v1_content_proto_rawDesc = "" +
 	"\x04Task\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\x12\x1a\n" +
-	"\bplatform\x18\x03 \x01(\tR\bplatform\"\x95\x01\n" +
+	"\bplatform\x18\x03 \x01(\tR\bplatform\"\xbc\x01\n" +
 	"\x06Bundle\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x1c\n" +
 	"\tplatforms\x18\x02 \x03(\tR\tplatforms\x12!\n" +
 	"\fmemory_bytes\x18\x03 \x01(\x04R\vmemoryBytes\x12\x17\n" +
 	"\astep_ms\x18\x04 \x01(\x03R\x06stepMs\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x05 \x01(\x04R\tdiskBytesB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
+	"disk_bytes\x18\x05 \x01(\x04R\tdiskBytes\x12%\n" +
+	"\x0eexpected_steps\x18\x06 \x01(\x04R\rexpectedStepsB;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
 
 var (
 	file_twinstep_v1_content_proto_rawDescOnce sync.Once

@@ -167,19 +167,19 @@ func compileFromCorpus(t *testing.T, command string) string {
 // runAtThreeLengths returns the program's line for rootsFile, and its files, which must be the same each time.
 func runAtThreeLengths(t *testing.T, name string, b *Build) (line string, outputs map[string]string, seen Observed) {
 	store := chunk.Map{}
-	newJob := func(steps uint64) program.Job {
-		return program.Job{Input: []byte(corpusInput), Steps: steps, Chunks: store, Files: folder.New(store, nil, corpusDisk)}
+	newJob := func() program.Job {
+		return program.Job{Input: []byte(corpusInput), Chunks: store, Files: folder.New(store, nil, corpusDisk)}
 	}
 	load := func(every uint64) *Program {
 		return must(Load(&Build{b.Files, b.Function, every}, corpusMemory, time.Hour))
 	}
-	trial, err := load(1).Try(func(p program.Program) (program.Instance, error) { return p.Start(newJob(0)) }, time.Hour)
+	trial, err := load(1).Try(func(p program.Program) (program.Instance, error) { return p.Start(newJob()) }, time.Hour)
 	if err != nil {
 		t.Fatal(err)
 	}
 	root := sha256.New()
 	for _, every := range []uint64{1, 3, trial.Calls} {
-		digest, files, err := load(every).digestOfRun(func() program.Job { return newJob((trial.Calls + every - 1) / every) })
+		digest, files, err := load(every).digestOfRun(newJob, (trial.Calls+every-1)/every/2)
 		if err != nil {
 			t.Fatalf("with %d calls to a step: %v", every, err)
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	_ "embed"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -43,13 +44,13 @@ func reproduce(executable []byte) error {
 	const steps, memoryBytes, diskBytes = 4, 1 << 20, 1 << 20
 	store := chunk.Map{}
 	job := func() program.Job {
-		return program.Job{Steps: steps, Chunks: store, Files: folder.New(store, nil, diskBytes)}
+		return program.Job{Chunks: store, Files: folder.New(store, nil, diskBytes)}
 	}
 	var digest string
 	p, err := Load(&Build{image.Files{Executable: executable}, "advance", 1}, memoryBytes, time.Minute)
 	if err == nil {
 		defer p.jail.Close()
-		digest, _, err = p.digestOfRun(job)
+		digest, _, err = p.digestOfRun(job, steps/2)
 	}
 	if err == nil && digest != goldenDigest {
 		err = fmt.Errorf("its states have the digest %s, and should have %s", digest, goldenDigest)
@@ -62,16 +63,16 @@ func reproduce(executable []byte) error {
 }
 
 // digestOfRun runs a job, and returns a digest of all its states and their fingerprints, and the files
-// that it left. Halfway, it moves to a new process. All the jobs that it is given must share their chunks.
-func (p *Program) digestOfRun(newJob func() program.Job) (string, *folder.Folder, error) {
+// that it left. After step moveAt, it moves to a new process. All the jobs that it is given must share their chunks.
+func (p *Program) digestOfRun(newJob func() program.Job, moveAt uint64) (string, *folder.Folder, error) {
 	m, err := p.start(newJob())
 	if err != nil {
 		return "", nil, err
 	}
 	defer func() { m.Close() }()
 	for digest := sha256.New(); ; {
-		halfway := m.Steps == m.job.Steps/2
-		state, err := m.Save(halfway)
+		moves := m.Steps == moveAt
+		state, err := m.Save(moves)
 		if err != nil {
 			return "", nil, err
 		}
@@ -79,7 +80,7 @@ func (p *Program) digestOfRun(newJob func() program.Job) (string, *folder.Folder
 		if m.Exited {
 			return fmt.Sprintf("%.16x", digest.Sum(nil)), m.job.Files, nil
 		}
-		if halfway {
+		if moves {
 			next, err := p.start(newJob())
 			if err != nil {
 				return "", nil, err
@@ -90,7 +91,7 @@ func (p *Program) digestOfRun(newJob func() program.Job) (string, *folder.Folder
 				return "", nil, err
 			}
 		}
-		if err := m.Step(); err != nil {
+		if err := m.Step(); err != nil && !errors.Is(err, program.ErrExited) {
 			return "", nil, err
 		}
 	}

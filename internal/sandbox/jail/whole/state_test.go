@@ -46,7 +46,6 @@ func TestNothingIsLostBetweenSteps(t *testing.T) {
 		"with the direction flag set": "\x9c\x58\x0f\xba\xe0\x0a\x72\x05\xbb\x00\x00\x00\x00\xff\xc3\xfd",
 	} {
 		p, job := tiny(t, code), newJob(chunk.Map{})
-		job.Partial = true
 		m := start(t, p, job)
 		for range steps {
 			next := start(t, p, job)

@@ -121,24 +121,17 @@ func (m *instance) Step() error {
 	}
 	begun := min(m.Steps, 1) // every state but the first is at the start of a call
 	m.Steps++
-	last := m.Steps == m.job.Steps
-	calls, err := m.run(m.build.Every - begun)
+	_, err := m.run(m.build.Every - begun)
 	exit, exited := errors.AsType[*kernel.Exit](err)
 	switch {
-	case err == nil && last && !m.job.Partial:
-		return fmt.Errorf("it was still running after its last step, having called %s %d times: the job needs more steps",
-			m.build.Function, m.Steps*m.build.Every)
 	case err == nil:
 		return m.settle()
 	case !exited || exit.Status != 0:
 		return m.explain(err)
-	case !last:
-		return m.explain(fmt.Errorf("it exited early, after %d calls of %s, so the job's steps should be %d and not %d",
-			(m.Steps-1)*m.build.Every+begun+calls, m.build.Function, m.Steps, m.job.Steps))
 	}
 	m.header = header{Steps: m.Steps, Exited: true}
 	m.clearMemory()
-	return nil
+	return program.ErrExited
 }
 
 // run lets this many calls of the function begin, and stops at the start of the next.

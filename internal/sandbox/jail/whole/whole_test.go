@@ -42,7 +42,7 @@ func compile(t testing.TB, flags ...string) (executable string, p *Program) {
 }
 
 func newJob(store chunk.Map, args ...string) program.Job {
-	return program.Job{Input: []byte(stdin), Args: args, Steps: steps, Chunks: store, Files: folder.New(store, nil, diskBytes)}
+	return program.Job{Input: []byte(stdin), Args: args, Chunks: store, Files: folder.New(store, nil, diskBytes)}
 }
 
 func start(t testing.TB, p *Program, job program.Job) *instance {
@@ -56,10 +56,18 @@ func start(t testing.TB, p *Program, job program.Job) *instance {
 }
 
 func finish(m *instance) (err error) {
-	for err == nil && m.Steps < m.job.Steps {
-		err = m.Step()
+	for err == nil && !m.Exited {
+		err = step(m)
 	}
 	return err
+}
+
+// step takes one, in which the program may exit.
+func step(m *instance) error {
+	if err := m.Step(); !errors.Is(err, program.ErrExited) {
+		return err
+	}
+	return nil
 }
 
 func save(t testing.TB, m *instance) []byte {
@@ -131,7 +139,7 @@ func TestARestoredRunCannotBeToldFromTheFirst(t *testing.T) {
 	first := start(t, p, newJob(store, "files"))
 	states, fingerprints := [][]byte{save(t, first)}, []uint64{first.Fingerprint()}
 	for range steps {
-		if err := first.Step(); err != nil {
+		if err := step(first); err != nil {
 			t.Fatal(err)
 		}
 		states, fingerprints = append(states, save(t, first)), append(fingerprints, first.Fingerprint())
@@ -144,7 +152,7 @@ func TestARestoredRunCannotBeToldFromTheFirst(t *testing.T) {
 				if err != nil || !bytes.Equal(save(t, m), states[s]) || m.Fingerprint() != fingerprints[s] {
 					t.Fatalf("state %d differs after restoring state %d: %v", s, from, err)
 				}
-				err = m.Step()
+				err = step(m)
 			}
 			if err == nil {
 				t.Error("it stepped on after its exit")
@@ -169,7 +177,6 @@ func TestAFlippedBitChangesEveryState(t *testing.T) {
 func TestAFailureSaysWhy(t *testing.T) {
 	_, p := compile(t)
 	for deed, reason := range map[string]string{
-		"exit":    "it exited early, after 3 calls of advance, so the job's steps should be 1 and not 4",
 		"fail":    "it exited with status 3; its last words were: the grid is; unstable",
 		"crash":   "it crashed with a segmentation fault on a null pointer, at ",
 		"abort":   "Assertion `CELLS < 0' failed",
@@ -193,17 +200,13 @@ func TestAFailureSaysWhy(t *testing.T) {
 	}
 }
 
-func TestTooFewStepsFailUnlessTheyAreOnlyTheFirst(t *testing.T) {
+func TestItTakesStepsUntilItExits(t *testing.T) {
 	_, p := compile(t)
-	job := newJob(chunk.Map{}, "calm")
-	job.Steps--
-	if err := finish(start(t, p, job)); err == nil || !strings.Contains(err.Error(), "the job needs more steps") {
-		t.Error(err)
-	}
-	job = newJob(chunk.Map{}, "calm")
-	job.Steps, job.Partial = steps-1, true
-	if err := finish(start(t, p, job)); err != nil {
-		t.Error(err)
+	for deed, want := range map[string]uint64{"calm": steps, "exit": 1} {
+		m := start(t, p, newJob(chunk.Map{}, deed))
+		if err := finish(m); err != nil || m.Steps != want {
+			t.Errorf("%s: it ended in step %d: %v", deed, m.Steps, err)
+		}
 	}
 }
 
