@@ -47,3 +47,9 @@ crash, and that the penalties for lapses are smaller. The drill asserts neither.
 
 The same check accepted three later changes. The chaos drill became stricter in two ways: with no fault in force a backup must begin, and every copy of a dropped output must go. One planted bug, blame on a
 timeout, called a function that had been removed, and was rewritten. The exhaustive search gained a scope, with a late honest run beside two liars, which it needs to find another planted bug.
+
+## The panic that is planted in the state decoder
+
+This test failed in CI at 990760a: the job that should have met the panic was accepted, with the right output. The test made every delivery take a sample, and took it that
+a sample always decodes a state. The first stretch does not, because it begins from the job's input, so each delivery missed the planted panic by a chance of one in the number of stretches.
+The test now makes every delivery sample the second stretch. Its jobs and assertions are the same.

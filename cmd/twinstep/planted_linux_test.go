@@ -29,8 +29,9 @@ var plants = []plant{
 	}`},
 	{"whole/state.go", "Restore", `if len(m.job.Args) > 0 && m.job.Args[0] == "9996" { panic("in the decoder") }`},
 	{"image/image.go", "Load", `if memoryBytes == 17<<20 { panic("in the reader") }`},
-	// This one is no bug. A delivery decodes a state only if it is sampled, so all are.
-	{"../../protocol/referee/delivery.go", "SampleOneIn", `if trace.Chunked(spec) { return 1 }`},
+	// This one is no bug. A delivery decodes a state only if it has a sample, and the sample is not
+	// the first stretch, which begins from the job's input. So every delivery samples the second.
+	{"../../protocol/referee/delivery.go", "Delivery", `if trace.Chunked(spec) { sample, draw = true, 1 }`},
 }
 
 // buildWithPlants builds twinstep from changed copies of some of the jail's files.
