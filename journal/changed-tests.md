@@ -53,3 +53,6 @@ timeout, called a function that had been removed, and was rewritten. The exhaust
 This test failed in CI at 990760a: the job that should have met the panic was accepted, with the right output. The test made every delivery take a sample, and took it that
 a sample always decodes a state. The first stretch does not, because it begins from the job's input, so each delivery missed the planted panic by a chance of one in the number of stretches.
 The test now makes every delivery sample the second stretch. Its jobs and assertions are the same.
+
+**A thread no longer fails a job.** `TestAFailureSaysWhy` lost its case "it started a thread", because threads now run ([threads](threads.md)).
+`TestThreadsThatCannotFinishSayWhy` has the nine ways in which they can still fail, a `fork` from a thread among them.

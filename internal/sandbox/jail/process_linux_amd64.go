@@ -78,7 +78,7 @@ func (p *Process) Resume() (Stop, error) {
 		case p.Regs.Cs != codeSelector:
 			return 0, &Failure{Reason: "it left 64-bit mode"}
 		case max(p.Regs.Fs_base, p.Regs.Gs_base) >= endAddr: // ptrace could not set them again
-			return 0, &Failure{Reason: "it set a segment's base beyond its addresses"}
+			return 0, &Failure{Reason: baseOutOfRange}
 		case signal == unix.SIGTRAP|0x80:
 			p.Regs.R11 = 0 // a copy of the flags, some of which differ between processors
 			return SystemCall, nil
@@ -123,6 +123,12 @@ func (p *Process) signalled(signal unix.Signal) (Stop, error) {
 		} else if reason != "" {
 			return 0, &Failure{Reason: reason}
 		}
+	case signal == unix.SIGILL && p.Regs.Rip == image.SetThreadPointerAddr: // the host's kernel does not allow wrfsbase
+		p.Regs.Fs_base, p.Regs.Rip = p.Regs.Rax, p.Regs.Rip+image.SetThreadPointerBytes
+		if p.Regs.Fs_base >= endAddr {
+			return 0, &Failure{Reason: baseOutOfRange}
+		}
+		return 0, nil
 	case signal == unix.SIGBUS && info.code == noMemoryForPage:
 		return 0, unfit("the program's process got a signal", errors.New(signal.String()))
 	}
@@ -133,6 +139,8 @@ const (
 	// Programs once read the clock by calling into this page. Some kernels still have it.
 	oldClockPage = 0xffff_ffff_ff60_0000
 	forbiddenWay = "it made a system call by a way that the jail forbids"
+
+	baseOutOfRange = "it set a segment's base beyond its addresses"
 )
 
 // crash describes a fault, and leaves out all that could differ between machines. Which

@@ -39,6 +39,9 @@ const (
 	maxLibraries   = 512
 )
 
+// ProgramsMemory has all of the addresses but those of the jail's own pages.
+var ProgramsMemory = Span{lowestAddr, stackTop - lowestAddr}
+
 // A Span is a range of addresses.
 type Span struct{ Addr, Size uint64 }
 
@@ -108,7 +111,8 @@ func Load(files Files, memoryBytes uint64, edits ...func(*Image) error) (*Image,
 		return nil, fmt.Errorf("a program has at most 1 TiB of memory and %d libraries", maxLibraries)
 	}
 	img := &Image{Libraries: map[string]*Object{}, MemoryBytes: memoryBytes &^ (PageBytes - 1), Clock: UsualClock}
-	img.Code, img.Writable = []Segment{constants()}, []Segment{{Span: Span{pageAddr, PageBytes}}}
+	img.Code = []Segment{switchRoutine(), constants()}
+	img.Writable = []Segment{{Span: Span{turnsAddr, 2 * PageBytes}, DataAddr: turnsAddr, Data: firstRing()}}
 	next := uint64(movableAddr)
 	add := func(name string, file []byte) (*Object, error) {
 		o, err := parse(name, file, next)

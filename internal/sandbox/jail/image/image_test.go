@@ -153,7 +153,7 @@ func FuzzLoad(f *testing.F) {
 			img.Symbol("main")
 			img.Locate(img.Entry)
 			for _, segments := range [][]Segment{img.Code, img.Writable} {
-				end := uint64(CounterAddr)
+				end := uint64(switchPageAddr)
 				for _, s := range segments {
 					if s.Addr < end || s.End() > stackTop || len(s.Data) > 0 && !s.Holds(s.DataAddr, uint64(len(s.Data))) {
 						t.Fatalf("a segment at %#x is out of place", s.Addr)

@@ -45,6 +45,8 @@ type remedy struct {
 	cure       string // for the program's author
 	// inexact says that the stub's result can differ from the processor's.
 	inexact bool
+	// forThreads says that threads need it in order to take turns (see turns.go).
+	forThreads bool
 }
 
 // A site is an instruction that needs a remedy.
@@ -96,13 +98,13 @@ func (img *Image) apply(index int, i instruction) {
 		s.stub(a, i)
 		a.emit(jump).relative(i.end(), 0)
 	}
-	if s.remedy == clockCall {
+	if s.remedy == clockCall || s.remedy == yieldCall {
 		i.length += len(syscall)
 	}
 	switch {
 	case s.substitute != "":
 		copy(i.code, s.substitute)
-	case img.Experiment == LeastRewriting:
+	case img.Experiment == LeastRewriting && !s.forThreads:
 	case s.stub == nil:
 		i.code[0] = hlt
 	case !img.divert(i, write):
@@ -183,7 +185,12 @@ func remedyFor(d decoded, code []byte) *remedy {
 func remedyInOneByte(d decoded, code []byte) *remedy {
 	switch d.opcode {
 	case 0xb8: // mov $number, %eax; syscall
-		if d.length == 5 && string(code[5:min(7, len(code))]) == syscall && ClockCalls[uint64(binary.LittleEndian.Uint32(code[1:]))].Bytes > 0 {
+		if d.length != 5 || string(code[5:min(7, len(code))]) != syscall {
+			break
+		}
+		if number := binary.LittleEndian.Uint32(code[1:]); number == yieldNumber {
+			return yieldCall
+		} else if ClockCalls[uint64(number)].Bytes > 0 {
 			return clockCall
 		}
 	case 0xd9, 0xdd:

@@ -87,6 +87,7 @@ func (o *Object) unwoundFunctions() (functions []Span) {
 func (s stretch) sweep(sites []site) []site {
 	const near, mostNonsenseInCode = 128, 3
 	tableEnd, first, settled, nonsense := 0, len(sites), len(sites), 0
+	usesFutex := false
 	for at := 0; at < s.size && len(sites) < maxSites; {
 		code, addr := s.code[at:s.size], s.addr+uint64(at)
 		d := decodeAt(code, 0)
@@ -109,6 +110,11 @@ func (s stretch) sweep(sites []site) []site {
 			settled = len(sites)
 		case at >= tableEnd:
 			if r := remedyFor(d, code); r != nil {
+				sites = append(sites, site{addr: addr, remedy: r})
+			}
+		}
+		if usesFutex = usesFutex || loadsFutexNumber(d, code); at >= tableEnd {
+			if r := turnRemedy(d, s.code[:s.size], at, usesFutex); r != nil {
 				sites = append(sites, site{addr: addr, remedy: r})
 			}
 		}

@@ -16,8 +16,8 @@ import (
 var harmless = map[string]error{
 	// Nothing that is written can be lost.
 	"fsync": nil, "fdatasync": nil, "sync": nil, "syncfs": nil, "sync_file_range": nil, "msync": nil,
-	// There is no other process or thread.
-	"flock": nil, "set_robust_list": nil, "sched_yield": nil, "membarrier": nil,
+	// There is no other process, and threads never run at the same time.
+	"flock": nil, "membarrier": nil,
 	// They affect only speed.
 	"fadvise64": nil, "readahead": nil, "mlock": nil, "munlock": nil, "mlockall": nil, "munlockall": nil, "sched_setaffinity": nil, "setpriority": nil,
 	// Only a program that would have crashed can tell.
@@ -67,8 +67,16 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "read", "write", "pread64", "pwrite64", "readv", "writev", "preadv", "pwritev", "lseek", "ftruncate", "fstat", "fstatfs",
 		"getdents64", "fchdir", "close", "dup", "dup2", "dup3", "fcntl", "ioctl":
 		return k.onDescriptor(call, a)
-	case "poll":
-		return k.poll(a[0], a[1], int32(a[2]))
+	case "poll", "ppoll": // no handler ever runs, so a mask of signals changes nothing
+		return k.poll(call, a[0], a[1], a[2])
+	case "select", "pselect6":
+		return k.selectFiles(call, a)
+	case "pipe":
+		return 0, k.pipe2(a[0], 0)
+	case "pipe2":
+		return 0, k.pipe2(a[0], uint32(a[1]))
+	case "eventfd2":
+		return k.eventfd(uint32(a[0]), uint32(a[1]))
 
 	// Names.
 	case "open":
@@ -120,20 +128,39 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		}
 		return uint64(len(k.Directory)) + 1, k.put(a[0], []byte(string(k.Directory)+"\x00"))
 
+	// Threads.
+	case "clone":
+		return k.clone(r, cloneArguments{Flags: uint64(uint32(a[0])), Stack: a[1], ParentID: a[2], ChildID: a[3], ThreadPointer: a[4]})
+	case "clone3":
+		return k.clone3(r, a[0])
+	case "exit":
+		return 0, k.exitThread(uint8(a[0]))
+	case "futex":
+		return k.futex(a)
+	case "sched_yield":
+		k.endTurn()
+		return 0, nil
+	case "gettid":
+		return uint64(k.running.ID), nil
+	case "set_tid_address":
+		k.running.ClearAtEnd = a[0]
+		return uint64(k.running.ID), nil
+	case "set_robust_list":
+		k.running.RobustList = a[0]
+		return 0, nil
+
 	// The one process.
-	case "exit", "exit_group":
-		return 0, &Exit{uint8(a[0])}
-	case "clone", "clone3", "fork", "vfork", "execve", "execveat":
-		return 0, k.secondProcess(call, a[0])
+	case "exit_group":
+		return 0, k.exitProgram(uint8(a[0]))
+	case "fork", "vfork", "execve", "execveat":
+		return 0, otherProcess()
 	case "wait4", "waitid":
 		return 0, noChild
-	case "futex":
-		return 0, k.futex(a[0], a[1], uint32(a[2]), a[3])
 	case "arch_prctl":
 		return 0, k.setThreadPointer(r, a[0], a[1])
 	case "prctl":
 		return k.prctl(uint32(a[0]), a[1])
-	case "getpid", "gettid", "set_tid_address", "getpgrp", "getpgid", "getsid":
+	case "getpid", "getpgrp", "getpgid", "getsid":
 		return process, nil
 	case "getppid":
 		return 1, nil
@@ -166,7 +193,9 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "tgkill":
 		return 0, k.raise(a[1], uint32(a[2]))
 	case "pause", "rt_sigsuspend":
-		return 0, failure("it waits for a signal, which would never come")
+		return 0, k.sleep(never, nil)
+	case "rt_sigtimedwait":
+		return 0, cmp.Or[error](k.sleep(k.timeAfter(a[2])), tryAgain)
 	case "alarm": // a timer may only be cancelled
 		if uint32(a[0]) == 0 {
 			return 0, nil
@@ -182,16 +211,12 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "clock_getres":
 		return 0, k.putIfAsked(a[1], timespec{Nanoseconds: 1})
 	case "nanosleep":
-		return 0, k.sleep(a[0])
+		return 0, k.sleep(k.timeAfter(a[0]))
 	case "clock_nanosleep":
 		if uint32(a[1]) != 0 {
-			return 0, k.sleepUntil(a[0], a[2])
+			return 0, k.sleep(k.timeAt(a[0], a[2]))
 		}
-		return 0, k.sleep(a[2])
-	case "pselect6":
-		if uint32(a[0]) == 0 && a[4] != 0 { // with no descriptors
-			return 0, k.sleep(a[4])
-		}
+		return 0, k.sleep(k.timeAfter(a[2]))
 
 	// The machine.
 	case "uname":

@@ -16,6 +16,9 @@ const (
 	maxDescriptors = 1024
 	closed         = -1
 	maxOffset      = 1 << 60
+	maxBuffers     = 1024 // in one call
+
+	bytesLeft = 0x541b // the ioctl FIONREAD
 
 	stdoutName, stderrName = "stdout", "stderr"
 )
@@ -31,6 +34,9 @@ const (
 	null
 	zeroDevice
 	randomDevice
+	pipeEnd
+	eventCounter
+	kinds // how many there are
 )
 
 // An openFile is what open returns a descriptor for.
@@ -41,11 +47,12 @@ type openFile struct {
 	Offset uint64
 	// Listed is the last name that a directory has given. Counting entries would skip some, if others were removed meanwhile.
 	Listed []byte `json:",omitempty"`
+	Pipe   uint8  `json:",omitempty"` // an index into the table of pipes
 }
 
 func (k *Kernel) soundFiles(t *tables) bool {
 	sound := func(f *openFile) bool {
-		return f.Kind <= randomDevice && max(len(f.Name), len(f.Listed)) <= maxPathBytes && f.Offset <= maxOffset &&
+		return f.Kind < kinds && max(len(f.Name), len(f.Listed)) <= maxPathBytes && f.Offset <= maxOffset &&
 			(f.Kind != library || k.image.Libraries[string(f.Name)] != nil) && (f.Kind != regular || k.Files != nil)
 	}
 	return len(t.Descriptors) <= maxDescriptors && len(t.Open) <= maxDescriptors && len(t.Directory) <= maxPathBytes &&
@@ -98,7 +105,9 @@ func (k *Kernel) assign(descriptor uint32, f *openFile) error {
 		return nil
 	}
 	last := k.Open[old]
-	k.Open[old] = nil
+	if k.Open[old] = nil; last.isPipe() {
+		k.closeEnd(last)
+	}
 	if name := string(last.Name); last.Kind == regular && strings.HasPrefix(name, unlinkedPrefix) && !k.isOpen(name) {
 		return k.Files.Remove(name)
 	}
@@ -109,6 +118,11 @@ func (k *Kernel) onDescriptor(call string, a arguments) (uint64, error) {
 	f, err := k.file(a[0])
 	if err != nil {
 		return 0, err
+	}
+	if f.isPipe() {
+		if result, answered, err := k.onPipe(call, f, a); answered {
+			return result, err
+		}
 	}
 	switch call {
 	case "read", "write":
@@ -150,11 +164,16 @@ func (k *Kernel) onDescriptor(call string, a arguments) (uint64, error) {
 }
 
 func (k *Kernel) ioctl(f *openFile, request uint32, argument uint64) error {
-	const forTerminals, bytesLeft, keepOnExec, closeOnExec = 'T', 0x541b, 0x5450, 0x5451
+	const forTerminals, setBlocking, keepOnExec, closeOnExec = 'T', 0x5421, 0x5450, 0x5451
 	switch {
 	case request == bytesLeft: // libstdc++'s in_avail and readsome
 		size, err := k.size(f)
 		return cmp.Or(err, k.put(argument, uint32(size-min(f.Offset, size))))
+	case request == setBlocking:
+		var isOff uint32
+		err := k.get(argument, &isOff)
+		f.Flags = f.Flags&^noBlocking | noBlocking*uint64(min(isOff, 1))
+		return err
 	case request == keepOnExec || request == closeOnExec:
 		return nil
 	case byte(request>>8) == forTerminals:
@@ -180,7 +199,7 @@ func (k *Kernel) control(f *openFile, command uint32, argument uint64) (uint64, 
 	case getFlags:
 		return f.Flags, nil
 	case setFlags:
-		f.Flags = f.Flags&accessModes | argument&appendOnly
+		f.Flags = f.Flags&accessModes | argument&(appendOnly|noBlocking)
 	case getLock, getOwnLock:
 		const unlocked uint16 = 2
 		return 0, k.put(argument, unlocked)
@@ -218,8 +237,8 @@ func (k *Kernel) transfer(f *openFile, write bool, addr, n uint64, offset *uint6
 
 func (k *Kernel) transferEach(f *openFile, write bool, vector, count uint64, offset *uint64) (total uint64, err error) {
 	// One call may move only so much, so that the limit on a step's time is soon checked again.
-	const maxCount, pieceBytes, enoughBytes = 1024, 16, 1 << 30
-	if count > maxCount {
+	const pieceBytes, enoughBytes = 16, 1 << 30
+	if count > maxBuffers {
 		return 0, invalid
 	}
 	pieces, err := k.readable(vector, count*pieceBytes)
@@ -331,6 +350,8 @@ func (k *Kernel) describe(f *openFile, to uint64) error {
 		s.Mode = directoryMode | 0o755
 	case null, zeroDevice, randomDevice:
 		s.Mode = characterMode | 0o666
+	case pipeEnd:
+		s.Mode, s.Inode, s.BlockSize = pipeMode|0o600, 1+uint64(f.Pipe), wholeWriteBytes
 	}
 	return k.put(to, s)
 }

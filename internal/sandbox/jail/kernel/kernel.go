@@ -1,5 +1,5 @@
 // Package kernel answers a jailed program's system calls, as a small Linux would
-// that has one process, one thread, a clock of its own and no network.
+// that has one process, one core, a clock of its own and no network.
 //
 // It makes no system call of its own. Every answer follows from the program's
 // memory, its job's files and the few tables that [Kernel.Save] returns, so the
@@ -9,10 +9,12 @@ package kernel
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
@@ -20,10 +22,12 @@ import (
 	"github.com/twinstep/twinstep/program/folder"
 )
 
-// Memory is the program's writable memory, as a [jail.Process] has it.
+// Memory is what the kernel uses of a [jail.Process].
 type Memory interface {
 	image.Memory
 	Clear(image.Span)
+	Touched(image.Span) iter.Seq2[uint64, []byte]
+	Floats() (jail.FloatRegisters, error)
 }
 
 // Config is what a run is given.
@@ -42,6 +46,7 @@ type Kernel struct {
 	image  *image.Image
 	memory Memory
 	tables
+	running *thread // whose call is being answered
 
 	// MostHeapBytes is the most of its heap that the program has had at once, since it started here.
 	MostHeapBytes uint64
@@ -63,13 +68,21 @@ type tables struct {
 	// Descriptors holds indexes into Open, or closed. Duplicates share an index.
 	Descriptors []int
 	Open        []*openFile
-	Directory   []byte // the working directory
-	HasOutputs  bool   // whether "stdout" and "stderr" have been created
+	Pipes       []*pipe `json:",omitempty"`
+	Directory   []byte  // the working directory
+	HasOutputs  bool    // whether "stdout" and "stderr" have been created
 
 	Umask uint64
 
 	Actions map[uint32]action // by signal
-	Blocked uint64
+
+	// Threads are in order of their IDs.
+	Threads    []*thread
+	LastThread uint32
+	Tickets    uint64 // how many waits at a futex there have been
+	CallsLeft  uint64 // in this turn
+	// Checks counts those since the last other call. Digest is that of memory at one of them, or zero.
+	Checks, Digest uint64
 
 	Unlinked, RandomCalls uint64 // how many there have been
 	// The ends of what it has printed. They are here so that a restored run explains a failure as the first did.
@@ -87,6 +100,7 @@ func New(img *image.Image, memory Memory, cfg Config) *Kernel {
 	k.tables = tables{
 		Break: img.Heap.Addr, Directory: []byte(jobDirectory), Descriptors: []int{0, 1, 2}, Umask: 0o22,
 		Shared: map[uint64][]byte{}, Actions: map[uint32]action{},
+		Threads: []*thread{{ID: process, Context: image.FirstContextAddr}}, LastThread: process, CallsLeft: callsInTurn,
 		Open: []*openFile{
 			{Kind: standardInput},
 			{Kind: regular, Name: []byte(stdoutName), Flags: writeOnly},
@@ -108,6 +122,7 @@ var Environment = []string{
 	// also write over the stack, where old Fortran keeps variables.
 	"LD_BIND_NOW=1",
 	"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "MKL_NUM_THREADS=1",
+	"MALLOC_ARENA_MAX=1",         // or glibc would take 128 MiB of the heap for each thread
 	"GFORTRAN_ERROR_BACKTRACE=0", // it would push the error itself out of the last words
 	"HOME=" + jobDirectory, "TZ=UTC0",
 }
@@ -147,7 +162,10 @@ func (k *Kernel) Boot(r *jail.Registers) error {
 // [*Exit] if the program has ended, a [*jail.Failure] if it has asked for what it
 // can never have, and any error of the files that is more than a refusal.
 func (k *Kernel) Call(r *jail.Registers) error {
-	if err := k.createOutputs(); err != nil {
+	if r.Orig_rax == image.CheckCall {
+		return k.check()
+	}
+	if err := cmp.Or(k.createOutputs(), k.findRunning()); err != nil {
 		return err
 	}
 	result, err := k.answer(r, arguments{r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9})
@@ -157,8 +175,16 @@ func (k *Kernel) Call(r *jail.Registers) error {
 	if number, ok := err.(errno); ok {
 		result, err = -uint64(number), nil
 	}
-	r.Rax = result
-	return err
+	if err == errAgain {
+		const callBytes = 2
+		result, r.Rip, err = r.Orig_rax, r.Rip-callBytes, nil
+	} else {
+		k.running.Begun = nil
+	}
+	if r.Rax = result; err != nil {
+		return err
+	}
+	return k.endCall(r)
 }
 
 // MaxSavedBytes bounds what [Kernel.Save] returns.
@@ -174,9 +200,10 @@ func (k *Kernel) Save() []byte {
 func (k *Kernel) Restore(saved []byte) error {
 	var t tables
 	// A few bytes of JSON make a much larger record, so those are counted first.
-	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*maxMapped+16*maxDescriptors ||
-		json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image.Heap) || !k.soundFiles(&t) || t.Actions == nil || len(t.Actions) > maxSignal {
-		return errors.New("the state's tables of memory and files make no sense")
+	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*maxMapped+16*(maxDescriptors+maxThreads) ||
+		json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image.Heap) || !k.soundFiles(&t) || !t.soundPipes() ||
+		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal {
+		return errors.New("the state's tables of memory, files and threads make no sense")
 	}
 	k.tables = t
 	return nil

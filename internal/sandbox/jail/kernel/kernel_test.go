@@ -3,6 +3,7 @@ package kernel
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"strings"
 	"testing"
@@ -33,6 +34,18 @@ func (m plainMemory) Clear(s image.Span) {
 	clear(data)
 }
 
+func (m plainMemory) Touched(within image.Span) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		for span, data := range m {
+			if within.Holds(span.Addr, span.Size) && !yield(span.Addr, data) {
+				return
+			}
+		}
+	}
+}
+
+func (plainMemory) Floats() (jail.FloatRegisters, error) { return jail.InitialFloats, nil }
+
 // The program's data holds these paths, each at a multiple of pathBytes.
 var paths = []string{"a", "b", "d", "d/a", ".", "..", "/tmp/a", "/dev/null", "/dev/urandom", "/dev/stdout", "/lib/libx.so", "stdout", "", "\xff", "/unlinked/1",
 	"/proc/self/stat", "/proc/kcore", "/sys/kernel/mm", "/proc/self/exe", "/dev/zero", "a\\b"}
@@ -53,6 +66,7 @@ func newKernel(t testing.TB) *Kernel {
 	memory := plainMemory{}
 	for _, s := range img.Writable {
 		memory[s.Span] = make([]byte, s.Size)
+		copy(memory[s.Span], s.Data)
 	}
 	for _, path := range paths {
 		view, _ := memory.Memory(pathAddr(path), pathBytes)
@@ -73,6 +87,7 @@ func call(k *Kernel, name string, args ...uint64) (uint64, error) {
 	copy(a[:], args)
 	r := jail.Registers{Orig_rax: numberOf(name), Rdi: a[0], Rsi: a[1], Rdx: a[2], R10: a[3], R8: a[4], R9: a[5]}
 	err := k.Call(&r)
+	followRing(k, &r)
 	return r.Rax, err
 }
 
@@ -213,22 +228,26 @@ func FuzzCalls(f *testing.F) {
 		return [...]uint64{
 			v, jailtest.DataAddr + pathBytes*v, k.image.Heap.Addr + v*page, k.image.Heap.End() - v, v << 6, v<<6 | 2, v * page, -v,
 			1 << (v % 64), 1<<(v%64) - 1, workingDirectory, jailtest.CodeAddr + v, k.image.Libraries["libx.so"].Addr + v*page,
-		}[kind%13]
+			asThread | v<<19, image.RunningAddr + 8*v,
+		}[kind%15]
 	}
-	fresh := newKernel(f).Save()
+	fresh, busy := newKernel(f).Save(), busyKernel(f).Save()
 	for number := range uint16(firstLaterCall + len(laterCalls)) {
 		opening := []byte{byte(numberOf("open")), 0, 1, 0, 5, 1, 0, 0, 0, 0, 0, 0, 0, 0}
-		f.Add(fresh, append(binary.LittleEndian.AppendUint16(opening, number), 0, 3, 1, 1, 0, 9, 0, 34, 0, 3, 0, 0))
+		calls := append(binary.LittleEndian.AppendUint16(opening, number), 0, 3, 1, 1, 0, 9, 0, 34, 0, 3, 0, 0)
+		f.Add(fresh, calls)
+		f.Add(busy, calls)
 	}
 	f.Fuzz(func(t *testing.T, tables, calls []byte) {
 		k := newKernel(t)
 		k.Restore(tables)
+		k.put(image.RunningAddr, k.Threads[len(k.Threads)-1].Context)
 		for ; len(calls) >= callBytes; calls = calls[callBytes:] {
 			var a arguments
 			for i := range a {
 				a[i] = argument(k, calls[2+2*i], calls[3+2*i])
 			}
-			if _, err := call(k, nameOf(uint64(binary.LittleEndian.Uint16(calls)%512)), a[:]...); err != nil {
+			if _, err := call(k, nameOf(uint64(binary.LittleEndian.Uint16(calls)%512)), a[:]...); err != nil || k.check() != nil {
 				return
 			}
 		}

@@ -58,9 +58,10 @@ func nameOf(number uint64) string {
 
 // Flags of open.
 const (
-	readOnly, writeOnly, accessModes = 0, 1, 3
+	readOnly, writeOnly, readAndWrite, accessModes = 0, 1, 2, 3
 
 	create, exclusive, truncate, appendOnly = 0x40, 0x80, 0x200, 0x400
+	noBlocking, closeOnExec                 = 0x800, 0x8_0000
 	onlyDirectory, unnamed                  = 0x1_0000, 0x40_0000
 )
 
@@ -83,6 +84,8 @@ const (
 	invalid        errno = 22
 	tooManyFiles   errno = 24
 	notTerminal    errno = 25
+	cannotSeek     errno = 29
+	brokenPipe     errno = 32
 	outOfRange     errno = 34
 	nameTooLong    errno = 36
 	notImplemented errno = 38
@@ -121,4 +124,4 @@ type stat struct {
 }
 
 // Types of file, as in a stat's mode.
-const characterMode, directoryMode, regularMode = 0o20000, 0o40000, 0o100000
+const pipeMode, characterMode, directoryMode, regularMode = 0o10000, 0o20000, 0o40000, 0o100000

@@ -1,26 +1,13 @@
 package kernel
 
 import (
-	"cmp"
-	"encoding/binary"
+	"unsafe"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
 const process, user = 2, 1000
-
-// secondProcess ends the program. An error number would often be ignored, or end in
-// a message that hides the cause.
-func (k *Kernel) secondProcess(call string, flags uint64) error {
-	const thread = 0x1_0000
-	if view, err := k.readable(flags, 8); err == nil && call == "clone3" {
-		flags = binary.LittleEndian.Uint64(view)
-	}
-	if (call == "clone" || call == "clone3") && flags&thread != 0 {
-		return failure("it started a thread, and a program may have only one: build it without threads or MPI")
-	}
-	return failure("it started another process, which a program may not: it may call no system(), fork() or MPI launcher")
-}
 
 func (k *Kernel) setThreadPointer(r *jail.Registers, operation, addr uint64) error {
 	const setFS, firstForShadowStacks = 0x1002, 0x3001
@@ -31,7 +18,7 @@ func (k *Kernel) setThreadPointer(r *jail.Registers, operation, addr uint64) err
 		return unanswered("arch_prctl(%#x)", uint32(operation))
 	}
 	r.Fs_base = addr
-	return nil
+	return k.put(k.running.Context+uint64(unsafe.Offsetof(image.Context{}.ThreadPointer)), addr)
 }
 
 func (k *Kernel) prctl(operation uint32, argument uint64) (uint64, error) {
@@ -47,37 +34,12 @@ func (k *Kernel) prctl(operation uint32, argument uint64) (uint64, error) {
 	return 0, unanswered("prctl(%d)", operation)
 }
 
-func (k *Kernel) futex(addr, operation uint64, expected uint32, timeout uint64) error {
-	const operations, wait, wake, waitForBits, wakeForBits, byRealTime = 0x7f, 0, 1, 9, 10, 0x100
-	switch operation & operations {
-	case wake, wakeForBits:
-		return nil // there is nobody to wake
-	case wait, waitForBits:
-	default:
-		return unanswered("futex(%d)", operation&operations)
-	}
-	var word uint32
-	switch err := k.get(addr, &word); {
-	case err != nil:
-		return err
-	case word != expected:
-		return tryAgain
-	case timeout == 0:
-		return failure("it waits for a lock that nothing can release")
-	case operation&operations == wait:
-		return cmp.Or[error](k.sleep(timeout), timedOut)
-	case operation&byRealTime != 0:
-		return cmp.Or[error](k.sleepUntil(realTimeClock, timeout), timedOut)
-	}
-	return cmp.Or[error](k.sleepUntil(steadyClock, timeout), timedOut)
-}
-
 func (k *Kernel) limit(resource, to uint64) error {
 	const stack, descriptors = 3, 7
 	limit := ^uint64(0)
 	switch uint32(resource) {
 	case stack:
-		limit = k.image.Stack.Size
+		return k.putIfAsked(to, [2]uint64{min(usualStackBytes, k.image.Stack.Size), k.image.Stack.Size})
 	case descriptors:
 		limit = maxDescriptors
 	}
@@ -88,6 +50,9 @@ func (k *Kernel) limit(resource, to uint64) error {
 // So its handlers never run, and are kept only to be given back.
 
 const maxSignal = 64
+
+// ignored is the handler SIG_IGN.
+const ignored = 1
 
 // An action is Linux's struct sigaction. It begins with the handler.
 type action [4]uint64
@@ -108,17 +73,17 @@ func (k *Kernel) sigaction(signal uint32, from, oldTo uint64) error {
 
 func (k *Kernel) sigprocmask(how uint32, from, oldTo uint64) error {
 	const block, unblock, set = 0, 1, 2
-	old, signals := k.Blocked, uint64(0)
+	old, signals := k.running.BlockedSignals, uint64(0)
 	switch {
 	case from == 0:
 	case k.get(from, &signals) != nil:
 		return badAddress
 	case how == block:
-		k.Blocked |= signals
+		k.running.BlockedSignals |= signals
 	case how == unblock:
-		k.Blocked &^= signals
+		k.running.BlockedSignals &^= signals
 	case how == set:
-		k.Blocked = signals
+		k.running.BlockedSignals = signals
 	default:
 		return invalid
 	}
@@ -126,13 +91,15 @@ func (k *Kernel) sigprocmask(how uint32, from, oldTo uint64) error {
 }
 
 func (k *Kernel) raise(target uint64, signal uint32) error {
-	const abort, ignore = 6, 1
+	const abort, cancel = 6, 32
 	switch {
-	case signal == 0 && int32(target) > process:
+	case signal == 0 && int32(target) > process && !k.hasThread(uint32(target)):
 		return noSuchProcess
 	case signal == abort:
 		return failure("it aborted")
-	case signal == 0 || k.Actions[signal][0] == ignore:
+	case signal == cancel:
+		return failure("it called pthread_cancel on a thread that was waiting, and the jail cannot interrupt one: wake the thread and let it return")
+	case signal == 0 || k.Actions[signal][0] == ignored:
 		return nil
 	}
 	return failure("it raised signal %d, and the jail runs no handler", signal)

@@ -6,13 +6,12 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-// The program's clock is a word of its memory (see [image.Tick]). A sleep moves it on, and takes no real time.
+// The program's clock is a word of its memory (see [image.Tick]). If every thread sleeps,
+// it moves on to the end of the first sleep, and that takes no real time.
 
 const realTimeClock, steadyClock = 0, 1
 
 type timespec struct{ Seconds, Nanoseconds uint64 }
-
-func (t timespec) total() uint64 { return t.Seconds*uint64(time.Second) + t.Nanoseconds }
 
 func (k *Kernel) readClock(c image.ClockCall, a arguments) (result uint64, err error) {
 	words := make([]uint64, max(c.Bytes/8, 2))
@@ -22,56 +21,47 @@ func (k *Kernel) readClock(c image.ClockCall, a arguments) (result uint64, err e
 	return result, k.putIfAsked(a[c.Argument], words[:c.Bytes/8])
 }
 
-func (k *Kernel) sleep(lengthAddr uint64) error {
-	var length timespec
-	if err := k.get(lengthAddr, &length); err != nil {
-		return err
+// nanoseconds reads a time whose fraction has this unit. Programs give the largest time that they can
+// where they mean no limit. So a null address, and a time beyond two centuries, are both never.
+func (k *Kernel) nanoseconds(addr, unit uint64) (uint64, error) {
+	const mostSeconds = 200 * 365 * 24 * 60 * 60
+	var t timespec
+	switch {
+	case addr == 0:
+		return never, nil
+	case k.get(addr, &t) != nil:
+		return 0, badAddress
+	case int64(t.Seconds) < 0 || t.Nanoseconds >= uint64(time.Second)/unit:
+		return 0, invalid
+	case t.Seconds > mostSeconds:
+		return never, nil
 	}
-	if int64(length.Seconds) < 0 || length.Nanoseconds >= uint64(time.Second) {
-		return invalid
-	}
-	image.PassTime(k.memory, length.total())
-	return nil
+	return t.Seconds*uint64(time.Second) + t.Nanoseconds*unit, nil
 }
 
-func (k *Kernel) sleepUntil(clock, endAddr uint64) error {
+// timeAfter returns what the program's clock will show after the length of time at an address.
+func (k *Kernel) timeAfter(addr uint64) (uint64, error) { return k.timeAfterIn(addr, 1) }
+
+func (k *Kernel) timeAfterIn(addr, unit uint64) (uint64, error) {
+	length, err := k.nanoseconds(addr, unit)
+	return k.now() + min(length, never-k.now()), err
+}
+
+// timeAt returns what the program's clock will show when one of Linux's clocks shows the time at an address.
+func (k *Kernel) timeAt(clock, addr uint64) (uint64, error) {
 	const clockGettime = 228
-	var now, end timespec
-	err := k.get(endAddr, &end)
-	now.Seconds, now.Nanoseconds = k.image.Clock.Answer(image.ClockCalls[clockGettime], clock, image.PassTime(k.memory, 0))
-	if end.total() > now.total() {
-		image.PassTime(k.memory, end.total()-now.total())
+	end, err := k.nanoseconds(addr, 1)
+	if startSeconds, _ := k.image.Clock.Answer(image.ClockCalls[clockGettime], clock, 0); end != never {
+		end -= min(end, startSeconds*uint64(time.Second))
+	}
+	return end, err
+}
+
+// sleep takes the results of one of those. Even the shortest sleep lets the other threads run.
+func (k *Kernel) sleep(until uint64, err error) error {
+	if err == nil {
+		k.running.Wait = &wait{Until: until}
+		k.endTurn()
 	}
 	return err
-}
-
-// poll finds every open file ready, as Linux does for files on a disk.
-func (k *Kernel) poll(addr, count uint64, milliseconds int32) (ready uint64, err error) {
-	const readOrWrite, notOpen = 0x145, 0x20
-	if count > maxDescriptors {
-		return 0, invalid
-	}
-	files := make([]struct {
-		Descriptor    int32
-		Wanted, Found uint16
-	}, count)
-	if err := k.get(addr, files); err != nil {
-		return 0, err
-	}
-	for i, f := range files {
-		if _, err := k.file(uint64(f.Descriptor)); f.Descriptor < 0 {
-			f.Found = 0
-		} else if f.Found = f.Wanted & readOrWrite; err != nil {
-			f.Found = notOpen
-		}
-		if files[i] = f; f.Found != 0 {
-			ready++
-		}
-	}
-	if ready == 0 && milliseconds < 0 {
-		return 0, failure("it waits for an event that would never come")
-	} else if ready == 0 {
-		image.PassTime(k.memory, uint64(milliseconds)*uint64(time.Millisecond))
-	}
-	return ready, k.put(addr, files)
 }

@@ -40,8 +40,8 @@ const corpusMemory, corpusDisk = 64 << 20, 16 << 20
 // the jail has replaced an approximate instruction. Otherwise every file must be equal byte for byte.
 const single, double, extended = 1e-6, 2e-15, 1e-18
 
-// seedsItself is for a program that has no answer to compare with.
-const seedsItself = -1
+// These are for programs that have no one answer outside the jail to compare with.
+const seedsItself, hasRaces = -1, -2
 
 var corpus = map[string]struct {
 	compile   string
@@ -66,6 +66,10 @@ var corpus = map[string]struct {
 	"nbody":           {"gcc -Ofast nbody.c -lm", single},
 	"nbody-v3":        {"gcc -Ofast -march=x86-64-v3 -no-pie nbody.c -lm", single},
 	"nosave":          {compile: "gfortran -O0 nosave.f nosave-advance.f"},
+	"openmp-c":        {compile: "gcc -O2 -fopenmp openmp.c"},
+	"openmp-f":        {compile: "gfortran -O2 -fopenmp openmp.f90"},
+	"pipes":           {compile: "gcc -O2 pipes.c"},
+	"racy":            {"gcc -O2 -fopenmp racy.c", hasRaces},
 	"rate":            {compile: "gfortran -O2 rate.f90"},
 	"records":         {compile: "gfortran -O2 records.f90"},
 	"restart":         {compile: "gfortran -O2 restart.f90"},
@@ -74,6 +78,9 @@ var corpus = map[string]struct {
 	"system":          {compile: "gcc -O2 system.c"},
 	"system-static":   {compile: "gcc -O2 -static system.c"},
 	"table":           {compile: "gcc -O1 table.c"},
+	"threads-c":       {compile: "gcc -O2 threads.c -lm -Wl,--no-as-needed -lgcc_s"},
+	"threads-static":  {compile: "gcc -O2 -static threads.c -lm"},
+	"threads-cc":      {compile: "g++ -O2 -std=c++20 threads.cc"},
 	"ties":            {compile: "gcc -O2 ties.c"},
 }
 
@@ -99,7 +106,7 @@ func TestCorpus(t *testing.T) {
 			b := must(Gather(executable, nil, "advance", 1, corpusMemory))
 			line, outputs, seen := runAtThreeLengths(t, name, b)
 			switch {
-			case c.tolerance == seedsItself && seen.AskedForRandomness:
+			case c.tolerance == seedsItself && seen.AskedForRandomness, c.tolerance == hasRaces:
 			case c.tolerance == seedsItself || (c.tolerance > 0) != (seen.Replaced != nil):
 				t.Errorf("its trial saw %+v, and %v replaced", seen, seen.Replaced)
 			default:

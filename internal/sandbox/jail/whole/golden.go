@@ -27,7 +27,7 @@ import (
 var goldenExecutable []byte
 
 // goldenDigest changes with anything that changes states. So must the version of format.Commitment.
-const goldenDigest = "b36820b6964d65f725951f7fe8cf21cf"
+const goldenDigest = "d4d53ebe5290eadc877d2819ebfaaf41"
 
 // Probe returns nil if this machine can set the jail up and reproduces the golden trace in it.
 // Otherwise it says why not.

@@ -185,7 +185,6 @@ func TestAFailureSaysWhy(t *testing.T) {
 		"unknown": "the system call number 9999",
 		"fork":    "it started another process",
 		"system":  "it started another process",
-		"thread":  "it started a thread",
 		"grow":    "it needs more than its 32 MiB of memory",
 		"fill":    "4 MiB",
 	} {

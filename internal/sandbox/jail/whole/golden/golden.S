@@ -10,8 +10,16 @@ _start:
 	lea	results(%rip), %r15
 	fldpi				/* stays on the x87's stack from step to step */
 	vmovups	operands(%rip), %ymm15
+	mov	$56, %eax		/* clone, to start a thread */
+	mov	$0x90f00, %edi
+	lea	stack + 256(%rip), %rsi
+	lea	operands(%rip), %r8
+	syscall
+	test	%eax, %eax
+	jz	second
 	mov	$4, %r14d
 1:	call	advance
+	pause				/* the other thread runs, and each one's registers become part of the state */
 	dec	%r14d
 	jnz	1b
 	mov	$1, %eax		/* write */
@@ -22,6 +30,18 @@ _start:
 	mov	$231, %eax		/* exit_group */
 	xor	%edi, %edi
 	syscall
+
+second:
+	fldln2
+	fld1
+	fld1
+	faddp				/* it leaves a value in a register that is now empty */
+	vzeroupper
+1:	fadd	%st(1), %st
+	addss	%fs:0, %xmm0
+	pause
+	test	%eax, %eax
+	jmp	1b
 
 /* Each of these appends a register to the results. */
 .macro	keep register
@@ -116,4 +136,5 @@ thirds:
 	.endr
 
 	.lcomm	results, 4096
+	.lcomm	stack, 256
 	.section .note.GNU-stack, "", @progbits

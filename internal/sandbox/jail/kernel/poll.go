@@ -1,0 +1,140 @@
+package kernel
+
+import (
+	"cmp"
+	"time"
+)
+
+// Events of poll.
+const mayRead, mayWrite, hasFailed, hasHungUp, notOpen = 0x41, 0x104, 8, 0x10, 0x20
+
+// A watch is Linux's struct pollfd.
+type watch struct {
+	Descriptor    int32
+	Wanted, Found uint16
+}
+
+// events finds every file but a pipe ready, as Linux does for files on a disk.
+func (k *Kernel) events(f *openFile) (events uint16) {
+	if !f.isPipe() {
+		return mayRead | mayWrite
+	}
+	add := func(event uint16, happened bool) {
+		if happened {
+			events |= event
+		}
+	}
+	switch p := k.Pipes[f.Pipe]; {
+	case f.Kind == eventCounter:
+		add(mayRead, p.Count > 0)
+		add(mayWrite, p.Count < maxCount)
+	case f.Flags&accessModes == readOnly:
+		add(mayRead, len(p.Data) > 0)
+		add(hasHungUp, !k.hasOtherEnd(f))
+	default:
+		add(mayWrite, pipeBytes-len(p.Data) >= wholeWriteBytes)
+		add(hasFailed, !k.hasOtherEnd(f))
+	}
+	return events
+}
+
+// await fills the watches in, or makes the thread wait if they have found nothing and there is time left.
+func (k *Kernel) await(watches []watch, until uint64) (found uint64, err error) {
+	if k.running.Begun != nil {
+		until = k.running.Begun.Until
+	}
+	var pipes uint64
+	for i := range watches {
+		w := &watches[i]
+		f, err := k.file(uint64(w.Descriptor))
+		switch {
+		case w.Descriptor < 0:
+			w.Found = 0
+		case err != nil:
+			w.Found = notOpen
+		default:
+			w.Found = k.events(f) & (w.Wanted | hasFailed | hasHungUp)
+		}
+		if f.isPipe() {
+			pipes |= 1 << f.Pipe
+		}
+		if w.Found != 0 {
+			found++
+		}
+	}
+	if found == 0 && (until > k.now() || until == never) {
+		k.running.Begun, k.running.Wait = &begun{Until: until}, &wait{Until: until, Pipes: pipes}
+		return 0, errAgain
+	}
+	return found, nil
+}
+
+func (k *Kernel) poll(call string, addr, count, timeout uint64) (uint64, error) {
+	until, err := uint64(never), error(nil)
+	if call == "ppoll" {
+		until, err = k.timeAfter(timeout)
+	} else if int32(timeout) >= 0 {
+		until = k.now() + uint64(int32(timeout))*uint64(time.Millisecond)
+	}
+	if err != nil || count > maxDescriptors {
+		return 0, cmp.Or[error](err, invalid)
+	}
+	watches := make([]watch, count)
+	if err := k.get(addr, watches); err != nil {
+		return 0, err
+	}
+	found, err := k.await(watches, until)
+	return found, cmp.Or(err, k.put(addr, watches))
+}
+
+// selectFiles answers select and pselect6, whose three sets are of the files to read, to write, and to watch for urgent data.
+func (k *Kernel) selectFiles(call string, a arguments) (found uint64, err error) {
+	if int32(a[0]) < 0 {
+		return 0, invalid
+	}
+	count, timeoutAddr, unit := min(int32(a[0]), maxDescriptors), a[4], uint64(time.Nanosecond)
+	if call == "select" {
+		unit = uint64(time.Microsecond)
+	}
+	until, err := k.timeAfterIn(timeoutAddr, unit)
+	var sets [3][]uint64
+	var watches []watch
+	wanted := [3]uint16{mayRead | hasHungUp | hasFailed, mayWrite | hasFailed, 0}
+	for s := range sets {
+		if a[1+s] != 0 {
+			sets[s] = make([]uint64, (count+63)/64)
+			err = cmp.Or(err, k.get(a[1+s], sets[s]))
+		}
+		for n := range min(count, int32(64*len(sets[s]))) {
+			if sets[s][n/64]>>(n%64)&1 != 0 && wanted[s] != 0 {
+				watches = append(watches, watch{Descriptor: n, Wanted: wanted[s]})
+			}
+		}
+	}
+	if k.running.Begun != nil {
+		until = k.running.Begun.Until
+	}
+	if err == nil {
+		_, err = k.await(watches, until)
+	}
+	if err != nil {
+		return 0, err
+	}
+	for s, set := range sets {
+		clear(set)
+		for _, w := range watches {
+			if w.Found == notOpen {
+				return 0, badDescriptor
+			} else if w.Wanted == wanted[s] && w.Found&w.Wanted != 0 {
+				set[w.Descriptor/64] |= 1 << (w.Descriptor % 64)
+				found++
+			}
+		}
+	}
+	for s, set := range sets {
+		err = cmp.Or(err, k.putIfAsked(a[1+s], set))
+	}
+	left := until - min(until, k.now()) // Linux tells the program, if it can
+	k.putIfAsked(timeoutAddr, timespec{left / uint64(time.Second), left % uint64(time.Second) / unit})
+	return found, err
+}

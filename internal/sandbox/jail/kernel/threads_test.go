@@ -1,0 +1,147 @@
+package kernel
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+)
+
+const (
+	futexWait, futexWake, futexRequeue, futexWaitForBits, futexWakeForBits = 0, 1, 4, 9, 10
+
+	word, otherWord, scratch = jailtest.DataAddr + page, jailtest.DataAddr + page + 4, jailtest.DataAddr + 2*page
+)
+
+// followRing does what the routine in the process would, if the kernel has sent the process there.
+func followRing(k *Kernel, r *jail.Registers) {
+	var context uint64
+	if r.Rip == image.SwitchAddr {
+		k.get(image.RunningAddr, &context)
+		k.get(context, &context)
+		k.put(image.RunningAddr, context)
+	}
+}
+
+// whoRuns returns the running thread's number, counted from 0.
+func whoRuns(k *Kernel) uint64 {
+	id, _ := call(k, "gettid")
+	return id - process
+}
+
+func withThreads(t testing.TB, n int) *Kernel {
+	k := newKernel(t)
+	for range n - 1 {
+		if id, err := call(k, "clone", asThread); err != nil || int64(id) < 0 {
+			t.Fatal(id, err)
+		}
+	}
+	return k
+}
+
+// busyKernel has threads that wait at a futex and for a pipe.
+func busyKernel(t testing.TB) *Kernel {
+	k := withThreads(t, 4)
+	call(k, "pipe", scratch)
+	call(k, "eventfd2", 1)
+	call(k, "futex", word, futexWait)
+	call(k, "read", 3, scratch, 1)
+	return k
+}
+
+func TestAFutexWakesThoseThatWaitedLongest(t *testing.T) {
+	k := withThreads(t, 4)
+	call(k, "sched_yield")
+	call(k, "sched_yield")
+	call(k, "futex", word, futexWaitForBits, 0, 0, 0, 1) // thread 2
+	call(k, "futex", word, futexWaitForBits, 0, 0, 0, 2) // thread 3
+	call(k, "futex", word, futexWait)                    // thread 0
+	for _, c := range []struct {
+		arguments       []uint64
+		woken, nextTurn uint64
+	}{
+		{[]uint64{otherWord, futexWake, 1}, 0, 1},
+		{[]uint64{word, futexWakeForBits, 1, 0, 0, 2}, 1, 3},
+		{[]uint64{word, futexRequeue, 0, 1, otherWord}, 1, 3},
+		{[]uint64{word, futexWake, 9}, 1, 0},
+		{[]uint64{otherWord, futexWake, 9}, 1, 1},
+	} {
+		if woken, err := call(k, "futex", c.arguments...); woken != c.woken || whoRuns(k) != c.nextTurn {
+			t.Fatalf("futex%x woke %d, and then thread %d ran: %v", c.arguments, int64(woken), whoRuns(k), err)
+		}
+	}
+}
+
+func TestSleepersWakeInTheOrderOfTheirTimes(t *testing.T) {
+	k := withThreads(t, 3)
+	for _, seconds := range []uint64{3, 1, 2} {
+		k.put(scratch, timespec{Seconds: seconds})
+		call(k, "nanosleep", scratch)
+	}
+	for i, want := range []uint64{1, 2, 0} {
+		if got := whoRuns(k); got != want || k.now() != uint64(i+1)*uint64(time.Second) {
+			t.Fatalf("thread %d woke at %d ns", got, k.now())
+		}
+		call(k, "exit")
+	}
+}
+
+func TestAThreadThatPollsLetsTheOthersRun(t *testing.T) {
+	k := withThreads(t, 2)
+	for range callsInTurn {
+		call(k, "access", pathAddr("a"))
+	}
+	if whoRuns(k) != 1 {
+		t.Error("the first thread still runs")
+	}
+}
+
+func TestHostileThreadsAndPipesAreRefused(t *testing.T) {
+	honest := busyKernel(t).Save()
+	if err := newKernel(t).Restore(honest); err != nil {
+		t.Fatal(err)
+	}
+	for lie, tell := range map[string]func(*tables){
+		"no thread":               func(t *tables) { t.Threads = nil },
+		"a null thread":           func(t *tables) { t.Threads[1] = nil },
+		"an ID twice":             func(t *tables) { t.Threads[1].ID = t.Threads[0].ID },
+		"an ID that is to come":   func(t *tables) { t.LastThread-- },
+		"an ID too large":         func(t *tables) { t.LastThread = maxThreadID + 1 },
+		"registers in the code":   func(t *tables) { t.Threads[1].Context = jailtest.CodeAddr },
+		"registers across a page": func(t *tables) { t.Threads[1].Context += 8 },
+		"an endless turn":         func(t *tables) { t.CallsLeft = never },
+		"a pipe that is not":      func(t *tables) { t.Pipes[0] = nil },
+		"a pipe beyond the table": func(t *tables) { t.Pipes = t.Pipes[:1] },
+		"a pipe too full":         func(t *tables) { t.Pipes[0].Data = make([]byte, pipeBytes+1) },
+		"a count too large":       func(t *tables) { t.Pipes[1].Count = maxCount + 1 },
+		"too many pipes":          func(t *tables) { t.Pipes = append(t.Pipes, make([]*pipe, maxPipes)...) },
+		"too many threads": func(t *tables) {
+			for range maxThreads {
+				t.LastThread++
+				t.Threads = append(t.Threads, &thread{ID: t.LastThread, Context: image.FirstContextAddr})
+			}
+		},
+	} {
+		var hostile tables
+		json.Unmarshal(honest, &hostile)
+		tell(&hostile)
+		if saved, _ := json.Marshal(hostile); newKernel(t).Restore(saved) == nil {
+			t.Errorf("it took a state with %s", lie)
+		}
+	}
+}
+
+func TestMemoryThatNamesTheWrongThreadFailsOnlyTheProgram(t *testing.T) {
+	k := busyKernel(t)
+	running, _ := k.memory.Memory(image.RunningAddr, 8)
+	for _, context := range []uint64{0, never, k.Threads[0].Context} { // the first thread is waiting
+		binary.LittleEndian.PutUint64(running, context)
+		if _, err := call(k, "sched_yield"); err == nil {
+			t.Errorf("a thread ran at %#x", context)
+		}
+	}
+}

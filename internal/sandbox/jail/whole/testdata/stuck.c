@@ -1,0 +1,47 @@
+/* Threads that cannot finish. The first argument says why. */
+#include <immintrin.h>
+#include <pthread.h>
+#include <sched.h>
+#include <string.h>
+#include <unistd.h>
+
+static const char *deed;
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static volatile int never;
+static int ends[2];
+
+static int is(const char *name) { return strcmp(deed, name) == 0; }
+
+__attribute__((noipa)) void spin_on_flag(void) { while (!never) {} }
+__attribute__((noipa)) void spin_and_count(void) { for (long passes = 0; !never && passes < 1L << 40; passes++) _mm_pause(); }
+
+__attribute__((noipa)) int recurse(int kibibytes) {
+  volatile char frame[1024];
+  for (int i = 0; i < sizeof frame; i++) frame[i] = 1;
+  return kibibytes ? recurse(kibibytes - 1) + frame[0] : 0;
+}
+
+static void *other(void *nothing) {
+  if (is("lock")) pthread_mutex_lock(&lock);
+  if (is("pipe") || is("cancel")) never = read(ends[0], &nothing, 1);
+  if (is("spin")) spin_on_flag();
+  if (is("overflow")) recurse(80);
+  if (is("fork")) fork();
+  return nothing;
+}
+
+__attribute__((noipa)) void advance(void) {
+  pthread_t thread;
+  pthread_attr_t small;
+  pthread_attr_init(&small), pthread_attr_setstacksize(&small, 64 << 10);
+  pthread_mutex_lock(&lock), pipe(ends);
+  if (is("alone")) pthread_mutex_lock(&lock);
+  if (is("unread")) close(ends[0]), write(ends[1], "x", 1);
+  pthread_create(&thread, &small, other, 0);
+  while (is("crowd")) pthread_create(&thread, &small, (void *(*)(void *))pause, 0);
+  if (is("spin")) spin_and_count();
+  if (is("cancel")) sched_yield(), pthread_cancel(thread);
+  pthread_join(thread, 0);
+}
+
+int main(int count, char **values) { deed = values[1], advance(); }

@@ -1,0 +1,78 @@
+package whole
+
+import (
+	"bytes"
+	"errors"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/chunk"
+)
+
+func compileThreaded(t *testing.T, source string, flags ...string) *Program {
+	t.Helper()
+	jailtest.Require(t, jail.Probe())
+	const memoryBytes = 128 << 20
+	executable := jailtest.Compile(t, source, append(flags, "-lm", "-Wl,--no-as-needed", "-lgcc_s")...)
+	return must(Load(must(Gather(executable, nil, "advance", 1, memoryBytes)), memoryBytes, time.Hour))
+}
+
+// requireSameStates takes each step twice: in a process that has run the job from its start, and in a new one.
+func requireSameStates(t *testing.T, first, second *Program) {
+	t.Helper()
+	store := chunk.Map{}
+	for m := start(t, first, newJob(store)); !m.Exited; {
+		restored := start(t, second, newJob(store))
+		if err := errors.Join(restored.Restore(bytes.NewReader(save(t, m))), step(restored), step(m)); err != nil {
+			t.Fatal(err)
+		}
+		if !bytes.Equal(save(t, m), save(t, restored)) {
+			t.Fatalf("after step %d, the states differ", m.Steps)
+		}
+		restored.Close()
+	}
+}
+
+func TestThreadsAndPipesAreRestoredAtEveryStep(t *testing.T) {
+	for _, source := range []string{"threads.c", "pipes.c"} {
+		p := compileThreaded(t, "testdata/corpus/"+source)
+		requireSameStates(t, p, p)
+	}
+}
+
+func TestAHostWithoutWrfsbaseHasTheSameStates(t *testing.T) {
+	p := compileThreaded(t, "testdata/corpus/threads.c")
+	old, img := *p, *p.image
+	img.Code = append([]image.Segment{}, img.Code...)
+	routine := &img.Code[image.Find(img.Code, image.SetThreadPointerAddr)]
+	routine.Data = bytes.Clone(routine.Data)
+	copy(img.Constant(image.SetThreadPointerAddr), "\x0f\x0b") // ud2
+	old.jail = must(jail.New(&img))
+	requireSameStates(t, p, &old)
+}
+
+func TestThreadsThatCannotFinishSayWhy(t *testing.T) {
+	p := compileThreaded(t, "testdata/stuck.c")
+	for deed, reason := range map[string]string{
+		"alone":    "it waits for a lock.* and has no other thread",
+		"lock":     "it is deadlocked: all of its 2 threads wait, for a lock",
+		"pipe":     "it is deadlocked: .* or for a pipe",
+		"spin":     `it spins for ever at spin_and_count\+0x\w+ in the executable, and at spin_on_flag\+0x`,
+		"overflow": "overflowed its stack",
+		"crowd":    "more than 1024 threads",
+		"unread":   "a pipe that nothing reads",
+		"cancel":   "pthread_cancel",
+		"fork":     "it started another process",
+	} {
+		err := finish(start(t, p, newJob(chunk.Map{}, deed)))
+		// A failure that is the same on every machine is the job's result, and counts against no worker.
+		if _, ok := errors.AsType[*jail.Failure](err); !ok || errors.Is(err, program.ErrUnrepeatable) || !regexp.MustCompile(reason).MatchString(err.Error()) {
+			t.Errorf("%s: got %v, want %q", deed, err, reason)
+		}
+	}
+}
