@@ -1,0 +1,274 @@
+/* Datatypes, and the handles that Fortran has in Open MPI. */
+#include "onerank.h"
+#include <stdio.h>
+
+/* A predefined datatype is one value, which an int may follow. Its number is Open MPI's for Fortran. */
+static const struct predefined { MPI_Datatype handle; char name[28]; short number, bytes, alignment, int_offset; } predefined[] = {
+#define ONE(name, number, bytes) {MPI_##name, "MPI_" #name, number, bytes, bytes}
+#define TWO(name, number, bytes) {MPI_##name, "MPI_" #name, number, 2 * bytes, bytes}
+#define WITH_INT(name, number, bytes) {MPI_##name, "MPI_" #name, number, bytes, bytes < 4 ? 4 : bytes, bytes < 4 ? 4 : bytes}
+	ONE(DOUBLE, 46, 8), ONE(DOUBLE_PRECISION, 17, 8), ONE(INT, 39, 4), ONE(INTEGER, 7, 4), ONE(FLOAT, 45, 4), ONE(REAL, 13, 4),
+	ONE(BYTE, 1, 1), ONE(PACKED, 2, 1), ONE(CHAR, 34, 1), ONE(CHARACTER, 5, 1), ONE(UNSIGNED_CHAR, 35, 1), ONE(SIGNED_CHAR, 36, 1), ONE(WCHAR, 33, 4),
+	ONE(SHORT, 37, 2), ONE(UNSIGNED_SHORT, 38, 2), ONE(UNSIGNED, 40, 4), ONE(LONG, 41, 8), ONE(UNSIGNED_LONG, 42, 8),
+	ONE(LONG_LONG_INT, 43, 8), ONE(UNSIGNED_LONG_LONG, 44, 8), ONE(LONG_DOUBLE, 47, 16), ONE(AINT, 66, 8), ONE(OFFSET, 67, 8), ONE(COUNT, 72, 8),
+	ONE(INT8_T, 58, 1), ONE(UINT8_T, 59, 1), ONE(INT16_T, 60, 2), ONE(UINT16_T, 61, 2),
+	ONE(INT32_T, 62, 4), ONE(UINT32_T, 63, 4), ONE(INT64_T, 64, 8), ONE(UINT64_T, 65, 8),
+	ONE(LOGICAL, 6, 4), ONE(C_BOOL, 68, 1), ONE(CXX_BOOL, 54, 1),
+	ONE(INTEGER1, 8, 1), ONE(INTEGER2, 9, 2), ONE(INTEGER4, 10, 4), ONE(INTEGER8, 11, 8), ONE(REAL4, 14, 4), ONE(REAL8, 15, 8), ONE(REAL16, 16, 16),
+	TWO(COMPLEX, 18, 4), TWO(COMPLEX8, 19, 4), TWO(COMPLEX16, 20, 8), TWO(COMPLEX32, 21, 16), TWO(DOUBLE_COMPLEX, 22, 8),
+	TWO(C_FLOAT_COMPLEX, 69, 4), TWO(C_DOUBLE_COMPLEX, 70, 8), TWO(C_LONG_DOUBLE_COMPLEX, 71, 16),
+	TWO(CXX_FLOAT_COMPLEX, 55, 4), TWO(CXX_DOUBLE_COMPLEX, 56, 8), TWO(CXX_LONG_DOUBLE_COMPLEX, 57, 16),
+	TWO(2REAL, 23, 4), TWO(2DOUBLE_PRECISION, 24, 8), TWO(2INTEGER, 25, 4), TWO(2INT, 52, 4),
+	WITH_INT(FLOAT_INT, 48, 4), WITH_INT(DOUBLE_INT, 49, 8), WITH_INT(LONG_DOUBLE_INT, 50, 16), WITH_INT(LONG_INT, 51, 8), WITH_INT(SHORT_INT, 53, 2),
+#ifdef OPEN_MPI
+	ONE(LOGICAL1, 29, 1), ONE(LOGICAL2, 30, 2), ONE(LOGICAL4, 31, 4), ONE(LOGICAL8, 32, 8), TWO(C_COMPLEX, 69, 4),
+#endif
+};
+#define COUNT(array) (int)(sizeof(array) / sizeof *(array))
+
+static bool is_ours(intptr_t handle) { return handle >= FIRST_HANDLE && handle < END_OF_HANDLES; }
+
+static void add_run(struct type *t, MPI_Aint offset, MPI_Aint bytes) {
+	size_t n = t->run_count;
+	t->size += bytes;
+	if (n > 0 && t->runs[n - 1].offset + t->runs[n - 1].bytes == offset) {
+		t->runs[n - 1].bytes += bytes;
+		return;
+	}
+	bool is_full = (n & (n - 1)) == 0; /* the room is doubled at each power of two */
+	if (is_full && !(t->runs = realloc(t->runs, (2 * n + 1) * sizeof *t->runs))) stop("there is no memory for a datatype");
+	t->runs[t->run_count++] = (struct run){offset, bytes};
+}
+
+static void pad(struct type *t) {
+	if (!t->resized && t->alignment > 0) t->upper += -extent_of(t) & (t->alignment - 1);
+}
+
+struct type *type_of(MPI_Datatype handle) {
+	static struct type made[COUNT(predefined)];
+	for (int i = 0; !is_ours((intptr_t)handle) && i < COUNT(predefined); i++) {
+		const struct predefined *p = &predefined[i];
+		struct type *t = &made[i];
+		if (p->handle != handle) continue;
+		if (t->size > 0) return t;
+		*t = (struct type){.upper = p->bytes, .alignment = p->alignment, .element_bytes = p->bytes, .combiner = MPI_COMBINER_NAMED};
+		strcpy(t->name, p->name);
+		add_run(t, 0, p->bytes);
+		if (p->int_offset) add_run(t, p->int_offset, sizeof(int)), t->upper = p->int_offset + sizeof(int), t->element_bytes = t->size, pad(t);
+		return t;
+	}
+	return FIND(DATATYPE, handle);
+}
+
+MPI_Datatype keep_type(MPI_Datatype handle) {
+	type_of(handle)->users++;
+	return handle;
+}
+
+int MPI_Type_free(MPI_Datatype *handle) {
+	struct type *t = type_of(*handle);
+	if (is_ours((intptr_t)*handle) && --t->users == 0) {
+		for (int i = 0; i < t->type_count; i++) MPI_Type_free(&t->types[i]);
+		free(t->runs), free(t->integers), free(t->addresses), free(t->types), free(REMOVE(DATATYPE, *handle));
+	}
+	*handle = MPI_DATATYPE_NULL;
+	return MPI_SUCCESS;
+}
+
+/* Starts an empty datatype. It keeps the arguments that it is made from, for MPI_Type_get_contents. */
+static struct type *begin(MPI_Datatype *handle, int combiner, int address_count, const MPI_Aint addresses[], int type_count, const MPI_Datatype types[]) {
+	struct type *t = allocate(sizeof *t);
+	t->combiner = combiner, t->users = 1;
+	t->address_count = address_count, t->addresses = duplicate(addresses, address_count * sizeof *addresses);
+	t->type_count = type_count, t->types = duplicate(types, type_count * sizeof *types);
+	for (int i = 0; i < type_count; i++) keep_type(types[i]);
+	ADD(handle, DATATYPE, t);
+	return t;
+}
+
+static void keep_integers(struct type *t, int count, const int integers[]) {
+	if (!(t->integers = realloc(t->integers, (t->integer_count + count + 1) * sizeof(int)))) stop("there is no memory for a datatype");
+	memcpy(t->integers + t->integer_count, integers, count * sizeof(int));
+	t->integer_count += count;
+}
+#define KEEP(t, ...) keep_integers(t, COUNT(((int[]){__VA_ARGS__})), (int[]){__VA_ARGS__})
+
+/* Adds count copies of a datatype, one after the other, from an offset in bytes. */
+static void add_block(struct type *t, MPI_Aint offset, MPI_Aint count, MPI_Datatype handle) {
+	const struct type *old = type_of(handle);
+	if (count <= 0 || (old->size == 0 && !old->resized)) return;
+	MPI_Aint span = (count - 1) * extent_of(old);
+	MPI_Aint lower = offset + old->lower + (span < 0 ? span : 0), upper = offset + old->upper + (span > 0 ? span : 0);
+	/* Bounds that were set by resizing outrank those that follow from the data. */
+	bool is_first = old->resized > t->resized || (t->size == 0 && !t->resized), counts = old->resized >= t->resized;
+	if (is_first || (counts && lower < t->lower)) t->lower = lower;
+	if (is_first || (counts && upper > t->upper)) t->upper = upper;
+	t->resized |= old->resized;
+	if (old->alignment > t->alignment) t->alignment = old->alignment;
+	t->element_bytes = t->size == 0 || t->element_bytes == old->element_bytes ? old->element_bytes : 0;
+	if (is_dense(old)) return add_run(t, offset + old->runs[0].offset, count * old->size);
+	for (MPI_Aint i = 0; i < count; i++)
+		for (size_t r = 0; r < old->run_count; r++) add_run(t, offset + i * extent_of(old) + old->runs[r].offset, old->runs[r].bytes);
+}
+
+static void resize(struct type *t, MPI_Aint lower, MPI_Aint extent) { t->lower = lower, t->upper = lower + extent, t->resized = true; }
+
+#define EACH(count) for (int i = 0; i < count; i++)
+#define EXTENT(handle) extent_of(type_of(handle))
+
+CALL(Type_dup, (MPI_Datatype old, MPI_Datatype *to), add_block(begin(to, MPI_COMBINER_DUP, 0, NULL, 1, &old), 0, 1, old))
+CALL(Type_contiguous, (int n, MPI_Datatype old, MPI_Datatype *to),
+	struct type *t = begin(to, MPI_COMBINER_CONTIGUOUS, 0, NULL, 1, &old);
+	KEEP(t, n), add_block(t, 0, n, old))
+CALL(Type_vector, (int n, int length, int stride, MPI_Datatype old, MPI_Datatype *to),
+	struct type *t = begin(to, MPI_COMBINER_VECTOR, 0, NULL, 1, &old);
+	KEEP(t, n, length, stride);
+	EACH(n) add_block(t, EXTENT(old) * stride * i, length, old))
+CALL(Type_create_hvector, (int n, int length, MPI_Aint stride, MPI_Datatype old, MPI_Datatype *to),
+	struct type *t = begin(to, MPI_COMBINER_HVECTOR, 1, &stride, 1, &old);
+	KEEP(t, n, length);
+	EACH(n) add_block(t, stride * i, length, old))
+CALL(Type_indexed, (int n, const int lengths[], const int at[], MPI_Datatype old, MPI_Datatype *to),
+	struct type *t = begin(to, MPI_COMBINER_INDEXED, 0, NULL, 1, &old);
+	KEEP(t, n), keep_integers(t, n, lengths), keep_integers(t, n, at);
+	EACH(n) add_block(t, EXTENT(old) * at[i], lengths[i], old))
+CALL(Type_create_hindexed, (int n, const int lengths[], const MPI_Aint at[], MPI_Datatype old, MPI_Datatype *to),
+	struct type *t = begin(to, MPI_COMBINER_HINDEXED, n, at, 1, &old);
+	KEEP(t, n), keep_integers(t, n, lengths);
+	EACH(n) add_block(t, at[i], lengths[i], old))
+CALL(Type_create_indexed_block, (int n, int length, const int at[], MPI_Datatype old, MPI_Datatype *to),
+	struct type *t = begin(to, MPI_COMBINER_INDEXED_BLOCK, 0, NULL, 1, &old);
+	KEEP(t, n, length), keep_integers(t, n, at);
+	EACH(n) add_block(t, EXTENT(old) * at[i], length, old))
+CALL(Type_create_hindexed_block, (int n, int length, const MPI_Aint at[], MPI_Datatype old, MPI_Datatype *to),
+	struct type *t = begin(to, MPI_COMBINER_HINDEXED_BLOCK, n, at, 1, &old);
+	KEEP(t, n, length);
+	EACH(n) add_block(t, at[i], length, old))
+CALL(Type_create_struct, (int n, const int lengths[], const MPI_Aint at[], const MPI_Datatype old[], MPI_Datatype *to),
+	struct type *t = begin(to, MPI_COMBINER_STRUCT, n, at, n, old);
+	KEEP(t, n), keep_integers(t, n, lengths);
+	EACH(n) add_block(t, at[i], lengths[i], old[i]);
+	pad(t))
+CALL(Type_create_resized, (MPI_Datatype old, MPI_Aint lower, MPI_Aint extent, MPI_Datatype *to),
+	struct type *t = begin(to, MPI_COMBINER_RESIZED, 2, (MPI_Aint[]){lower, extent}, 1, &old);
+	add_block(t, 0, 1, old), resize(t, lower, extent))
+
+int MPI_Type_create_subarray(int n, const int sizes[], const int parts[], const int starts[], int order, MPI_Datatype old, MPI_Datatype *to) {
+	struct type *t = begin(to, MPI_COMBINER_SUBARRAY, 0, NULL, 1, &old);
+	KEEP(t, n), keep_integers(t, n, sizes), keep_integers(t, n, parts), keep_integers(t, n, starts), KEEP(t, order);
+	int fastest = order == MPI_ORDER_C ? n - 1 : 0, to_slower = order == MPI_ORDER_C ? -1 : 1;
+	MPI_Aint rows = 1, extent = EXTENT(old);
+	EACH(n) rows *= i == fastest ? 1 : parts[i], extent *= sizes[i];
+	for (MPI_Aint row = 0; row < rows; row++) {
+		MPI_Aint offset = starts[fastest], stride = sizes[fastest], rest = row;
+		for (int d = fastest + to_slower; d >= 0 && d < n; d += to_slower)
+			offset += (starts[d] + rest % parts[d]) * stride, rest /= parts[d], stride *= sizes[d];
+		add_block(t, offset * EXTENT(old), parts[fastest], old);
+	}
+	resize(t, 0, extent);
+	return MPI_SUCCESS;
+}
+
+CALL(Type_commit, (MPI_Datatype *type), type_of(*type))
+CALL(Type_size, (MPI_Datatype type, int *size), *size = type_of(type)->size > INT32_MAX ? MPI_UNDEFINED : type_of(type)->size)
+CALL(Type_size_x, (MPI_Datatype type, MPI_Count *size), *size = type_of(type)->size)
+CALL(Type_extent, (MPI_Datatype type, MPI_Aint *extent), *extent = EXTENT(type))
+CALL(Type_get_extent, (MPI_Datatype type, MPI_Aint *lower, MPI_Aint *extent), *lower = type_of(type)->lower, *extent = EXTENT(type))
+CALL(Type_get_extent_x, (MPI_Datatype type, MPI_Count *lower, MPI_Count *extent), *lower = type_of(type)->lower, *extent = EXTENT(type))
+CALL(Type_get_true_extent_x, (MPI_Datatype type, MPI_Count *lower, MPI_Count *extent),
+	const struct type *t = type_of(type);
+	MPI_Aint from = t->run_count ? INTPTR_MAX : 0, to = t->run_count ? INTPTR_MIN : 0;
+	for (const struct run *r = t->runs; r < t->runs + t->run_count; r++) {
+		if (r->offset < from) from = r->offset;
+		if (r->offset + r->bytes > to) to = r->offset + r->bytes;
+	}
+	*lower = from, *extent = to - from)
+CALL(Type_get_true_extent, (MPI_Datatype type, MPI_Aint *lower, MPI_Aint *extent), MPI_Type_get_true_extent_x(type, (MPI_Count *)lower, (MPI_Count *)extent))
+CALL(Type_get_envelope, (MPI_Datatype type, int *integers, int *addresses, int *types, int *combiner),
+	const struct type *t = type_of(type);
+	*integers = t->integer_count, *addresses = t->address_count, *types = t->type_count, *combiner = t->combiner)
+CALL(Type_get_contents, (MPI_Datatype type, int integer_room, int address_room, int type_room, int integers[], MPI_Aint addresses[], MPI_Datatype types[]),
+	const struct type *t = type_of(type);
+	EACH(t->integer_count) integers[i] = t->integers[i];
+	EACH(t->address_count) addresses[i] = t->addresses[i];
+	EACH(t->type_count) types[i] = keep_type(t->types[i]))
+CALL(Type_set_name, (MPI_Datatype type, const char *name), snprintf(type_of(type)->name, MPI_MAX_OBJECT_NAME, "%s", name))
+CALL(Type_get_name, (MPI_Datatype type, char *name, int *length), put_text(name, length, type_of(type)->name))
+CALL(Get_address, (const void *place, MPI_Aint *address), *address = (MPI_Aint)place)
+CALL(Address, (void *place, MPI_Aint *address), *address = (MPI_Aint)place)
+
+CALL(Type_match_size, (int class, int bytes, MPI_Datatype *type),
+	const char *name = class == MPI_TYPECLASS_REAL ? "REAL" : class == MPI_TYPECLASS_INTEGER ? "INTEGER" : "COMPLEX";
+	char wanted[sizeof predefined->name];
+	snprintf(wanted, sizeof wanted, "MPI_%s%d", name, bytes);
+	EACH(COUNT(predefined)) if (!strcmp(predefined[i].name, wanted)) return *type = predefined[i].handle, MPI_SUCCESS;
+	stop("there is no datatype %s", wanted))
+
+/* Copies the first bytes of an array of this datatype to or from their packed form. */
+static void walk(char *array, MPI_Datatype handle, char *packed, MPI_Aint bytes, bool packing) {
+	const struct type *t = type_of(handle);
+	for (; bytes > 0; array += extent_of(t))
+		for (const struct run *r = t->runs; r < t->runs + t->run_count && bytes > 0; r++) {
+			MPI_Aint n = is_dense(t) || bytes < r->bytes ? bytes : r->bytes;
+			memmove(packing ? packed : array + r->offset, packing ? array + r->offset : packed, n);
+			packed += n, bytes -= n;
+		}
+}
+
+void pack(const void *from, MPI_Datatype type, void *packed, MPI_Aint bytes) { walk((char *)from, type, packed, bytes, true); }
+void unpack(const void *packed, MPI_Aint bytes, void *to, MPI_Datatype type) { walk(to, type, (char *)packed, bytes, false); }
+
+void transfer(const void *from, int count, MPI_Datatype type, void *to, int room, MPI_Datatype to_type) {
+	if (from == MPI_IN_PLACE || to == MPI_IN_PLACE || count == 0) return;
+	const struct type *t = type_of(type);
+	MPI_Aint bytes = count * t->size;
+	if (bytes > room * type_of(to_type)->size) stop("a message of %ld bytes is longer than the buffer that receives it", bytes);
+	if (is_dense(t)) return unpack((char *)from + t->runs[0].offset, bytes, to, to_type);
+	void *packed = allocate(bytes);
+	pack(from, type, packed, bytes), unpack(packed, bytes, to, to_type);
+	free(packed);
+}
+
+static MPI_Aint advance(int *position, MPI_Aint bytes, int end) {
+	if (*position + bytes > end) stop("MPI_Pack or MPI_Unpack passed the end of its buffer");
+	*position += bytes;
+	return bytes;
+}
+
+CALL(Pack_size, (int n, MPI_Datatype type, MPI_Comm comm, int *bytes), *bytes = n * type_of(type)->size)
+CALL(Pack, (const void *from, int n, MPI_Datatype type, void *packed, int end, int *position, MPI_Comm comm),
+	char *at = (char *)packed + *position;
+	pack(from, type, at, advance(position, n * type_of(type)->size, end)))
+CALL(Unpack, (const void *packed, int end, int *position, void *to, int n, MPI_Datatype type, MPI_Comm comm),
+	const char *at = (char *)packed + *position;
+	unpack(at, advance(position, n * type_of(type)->size, end), to, type))
+
+/* Fortran numbers the predefined handles of each kind, in this order. */
+#define CONVERT(Kind, ...) \
+	static const MPI_##Kind numbered_##Kind[] = {__VA_ARGS__}; \
+	MPI_##Kind MPI_##Kind##_f2c(MPI_Fint n) { return n >= 0 && n < COUNT(numbered_##Kind) ? numbered_##Kind[n] : (MPI_##Kind)(intptr_t)n; } \
+	MPI_Fint MPI_##Kind##_c2f(MPI_##Kind handle) { \
+		EACH(COUNT(numbered_##Kind)) if (numbered_##Kind[i] == handle) return i; \
+		return (intptr_t)handle; \
+	}
+
+CONVERT(File, MPI_FILE_NULL) /* MPICH's other handles are the same in both languages */
+#ifdef OPEN_MPI
+CONVERT(Comm, MPI_COMM_WORLD, MPI_COMM_SELF, MPI_COMM_NULL)
+CONVERT(Group, MPI_GROUP_NULL, MPI_GROUP_EMPTY)
+CONVERT(Info, MPI_INFO_NULL, MPI_INFO_ENV)
+CONVERT(Errhandler, MPI_ERRHANDLER_NULL, MPI_ERRORS_ARE_FATAL, MPI_ERRORS_RETURN)
+CONVERT(Request, MPI_REQUEST_NULL)
+CONVERT(Win, MPI_WIN_NULL)
+CONVERT(Op, MPI_OP_NULL, MPI_MAX, MPI_MIN, MPI_SUM, MPI_PROD, MPI_LAND, MPI_BAND, MPI_LOR, MPI_BOR, MPI_LXOR, MPI_BXOR, MPI_MAXLOC, MPI_MINLOC, MPI_REPLACE, MPI_NO_OP)
+
+MPI_Datatype MPI_Type_f2c(MPI_Fint n) {
+	EACH(COUNT(predefined)) if (predefined[i].number == n) return predefined[i].handle;
+	return n == 0 ? MPI_DATATYPE_NULL : (MPI_Datatype)(intptr_t)n;
+}
+
+MPI_Fint MPI_Type_c2f(MPI_Datatype handle) {
+	EACH(COUNT(predefined)) if (predefined[i].handle == handle) return predefined[i].number;
+	return handle == MPI_DATATYPE_NULL ? 0 : (intptr_t)handle;
+}
+#endif
