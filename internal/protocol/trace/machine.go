@@ -46,7 +46,8 @@ func Start(p program.Program, job Job) (*Machine, error) {
 		}
 		return m, nil
 	}
-	if size := len(instance.Memory()); !g.chunked && uint64(size) != g.stateBytes {
+	if !g.chunked && uint64(len(instance.Memory())) != g.stateBytes {
+		size := len(instance.Memory())
 		instance.Close()
 		return nil, fmt.Errorf("%w: its state has %d bytes, not the job's %d", ErrProgram, size, g.stateBytes)
 	}

@@ -33,6 +33,10 @@ const (
 	SystemCall Stop = iota + 1
 	// Trap follows an int3 instruction.
 	Trap
+	// Counted says that a translated process has run the instructions that it was allowed.
+	Counted
+	// Alarm says that it has passed [Process.Alarm]. It may be anywhere, so that makes no state.
+	Alarm
 )
 
 // Registers are laid out as Linux's user_regs_struct, whose names they have.

@@ -28,6 +28,8 @@ const (
 type Process struct {
 	// Regs are those at the last stop. Changes to them take effect when it resumes.
 	Regs Registers
+	// Alarm, unless it is zero, stops the process soon after its [Process.OwnTime] has passed it.
+	Alarm time.Duration
 
 	program *Program
 	thread  int
@@ -37,8 +39,9 @@ type Process struct {
 	mapping []byte // memory, and the unused addresses around it
 	age     uint64 // in ticks
 
-	xsave  []byte
-	waiter waiter
+	xsave      []byte
+	waiter     waiter
+	translator *image.Translator // nil while it runs the program's own code
 
 	// Its time is the ticks that it has had, and what its parent has spent on it.
 	limit, ticked, parentStart time.Duration
@@ -63,6 +66,7 @@ func (p *Process) Resume() (Stop, error) {
 	if unix.Gettid() != p.thread {
 		panic("jail: a process was used by a goroutine that did not start it")
 	}
+	p.enterCopy()
 	for {
 		// The first tick may come at once, so it does not count.
 		if max(0, p.ticked-tick)+threadTime()-p.parentStart > p.limit {
@@ -85,7 +89,9 @@ func (p *Process) Resume() (Stop, error) {
 		case signal == unix.SIGPROF:
 			p.ticked += tick
 			p.age++
-			p.useHugePages()
+			if p.useHugePages(); p.Alarm != 0 && p.OwnTime() > p.Alarm {
+				return Alarm, nil
+			}
 		default:
 			if stop, err := p.signalled(signal); stop != 0 || err != nil {
 				return stop, err
@@ -112,18 +118,20 @@ func (p *Process) signalled(signal unix.Signal) (Stop, error) {
 	case info.code <= 0: // another process sent it
 		return 0, nil
 	case signal == unix.SIGTRAP && info.code == fromKernel:
-		return Trap, nil
+		return p.trapped()
 	case signal == unix.SIGSEGV && info.code == fromKernel:
 		if p.emulate() {
+			p.enterCopy()
 			return 0, nil
 		}
 		if detour, reason := p.program.image.Fault(p.Regs.Rip); detour != 0 {
 			p.Regs.Rip = detour
+			p.enterCopy()
 			return 0, nil
 		} else if reason != "" {
 			return 0, &Failure{Reason: reason}
 		}
-	case signal == unix.SIGILL && p.Regs.Rip == image.SetThreadPointerAddr: // the host's kernel does not allow wrfsbase
+	case signal == unix.SIGILL && p.place() == image.SetThreadPointerAddr: // the host's kernel does not allow wrfsbase
 		p.Regs.Fs_base, p.Regs.Rip = p.Regs.Rax, p.Regs.Rip+image.SetThreadPointerBytes
 		if p.Regs.Fs_base >= endAddr {
 			return 0, &Failure{Reason: baseOutOfRange}
@@ -147,7 +155,7 @@ const (
 // address a wide access is faulted on depends on the processor. Whether a wild address gives a
 // page fault or a protection fault depends on how many levels of page tables the host uses.
 func (p *Process) crash(signal unix.Signal, nearNull bool) error {
-	img, rip := p.program.image, p.Regs.Rip
+	img, rip := p.program.image, p.place()
 	var what string
 	switch signal {
 	case unix.SIGTRAP:

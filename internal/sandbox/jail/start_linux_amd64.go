@@ -32,9 +32,10 @@ type Program struct {
 	image *image.Image
 	code  *os.File // shared by its processes
 	// Where each writable segment lies in a process's memory file. The setup code comes first.
-	offsets   []uint64
-	fileBytes uint64
-	setup     []call
+	offsets           []uint64
+	translationOffset uint64
+	fileBytes         uint64
+	setup             []call
 }
 
 // A call is one that a process makes to confine itself.
@@ -102,6 +103,10 @@ func New(img *image.Image) (*Program, error) {
 		offset := placeInFile(s.Span, prog.fileBytes)
 		add("mapping its memory", unix.SYS_MMAP, s.Addr, s.Size, protection, shared, memoryFD, offset)
 		prog.offsets, prog.fileBytes = append(prog.offsets, offset), offset+s.Size
+	}
+	if s := img.Translation; s.Size > 0 {
+		add("mapping room for copies of its code", unix.SYS_MMAP, s.Addr, s.Size, unix.PROT_READ|unix.PROT_WRITE|unix.PROT_EXEC, shared, memoryFD, prog.fileBytes)
+		prog.translationOffset, prog.fileBytes = prog.fileBytes, prog.fileBytes+s.Size
 	}
 	// Before Linux 5.9 it keeps descriptors that we inherited, but it can never use them.
 	if unix.CloseRange(math.MaxInt32, math.MaxInt32, 0) == nil {

@@ -22,7 +22,10 @@ func New(*image.Image) (*Program, error) { return nil, Probe() }
 
 type Program struct{}
 
-type Process struct{ Regs Registers }
+type Process struct {
+	Regs  Registers
+	Alarm time.Duration
+}
 
 func (*Program) Start() (*Process, error)                     { return nil, Probe() }
 func (*Program) Close()                                       {}
@@ -33,4 +36,6 @@ func (*Process) Memory(_, _ uint64) ([]byte, bool)            { return nil, fals
 func (*Process) Touched(image.Span) iter.Seq2[uint64, []byte] { return nil }
 func (*Process) Clear(image.Span)                             {}
 func (*Process) Allow(time.Duration)                          {}
+func (*Process) OwnTime() time.Duration                       { return 0 }
+func (*Process) Translate(bool) *image.Translator             { return nil }
 func (*Process) Close()                                       {}

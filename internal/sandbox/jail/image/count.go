@@ -26,7 +26,7 @@ func (img *Image) CountCalls(function Span) (afterTrap uint64, err error) {
 	stub := img.placeNear(function.Addr, func(a *assembler) {
 		a.tick()
 		a.absolute("\x48\x83", 5, CounterAddr).emit("\x01\x75\x01\xcc") // subq $1, counter; jnz over; int3
-		afterTrap = a.addr + uint64(len(a.code))
+		afterTrap = a.here()
 		for moved = 0; moved < jumpBytes; {
 			i := instruction{decodeAt(code, min(moved, len(code))), function.Addr + uint64(moved), code[min(moved, len(code)):]}
 			moved += max(i.length, 1)
@@ -72,7 +72,7 @@ func (a *assembler) move(i instruction, last bool) {
 	case branches && (i.opcode == 0xe9 || i.opcode == 0xeb):
 		a.emit(jump).relative(target, 0)
 	case branches: // on a condition
-		a.emit(string([]byte{0x0f, 0x80 | i.opcode&0x0f})).relative(target, 0)
+		a.jumpIf(i.opcode, target)
 	case i.modRMAt > 0:
 		a.emit(string(i.code[:i.modRMAt])).operands(i, i.reg())
 	default:

@@ -93,13 +93,19 @@ type Image struct {
 	// Experiment is empty in a cluster.
 	Experiment Experiment
 
-	sites []site // in order of address
+	// Translation is the memory of a [Translator], which is no part of any state. It is empty unless the image has asked for meters.
+	Translation Span
+
+	sites      []site            // in order of address
+	taken      []Span            // by objects and stubs, in order of address
+	pinStubs   []Segment         // in order of address, without their data
+	meterTraps map[uint64]uint64 // the address of each meter, by that after its trap
 
 	// While it is being loaded:
 	stretches []stretch
 	stubs     []*assembler
 	stubBytes uint64
-	taken     []Span // by objects and stubs, in order of address
+	meters    []Meter
 }
 
 // Load lays out a program that may write to memoryBytes in all. An eighth of that

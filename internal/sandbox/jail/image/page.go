@@ -6,7 +6,7 @@ package image
 const (
 	pageAddr = lowestAddr - 4*PageBytes
 
-	// CounterAddr holds how many more calls are to be counted, in 8 bytes. See [Image.CountCalls].
+	// CounterAddr holds, in 8 bytes, how much is left of a step. See [Image.CountCalls] and [Meter].
 	CounterAddr = pageAddr
 	// ClockAddr holds the nanoseconds that have passed for the program, in 8 bytes.
 	ClockAddr = pageAddr + 8

@@ -63,7 +63,7 @@ const maxSites, maxStubs, maxStubBytes = 1 << 21, 1 << 16, 32 << 20
 
 var errTooManySites = errors.New("it has too many instructions whose results differ between processors")
 
-// pin applies the remedies, and must be the last change to the code.
+// pin applies the remedies and then installs the meters. It must be the last change to the code.
 func (img *Image) pin() error {
 	slices.SortFunc(img.stretches, func(a, b stretch) int { return cmp.Compare(a.addr, b.addr) })
 	firstSites := make([]int, len(img.stretches))
@@ -85,6 +85,11 @@ func (img *Image) pin() error {
 		}
 	}
 	img.stretches = nil
+	for _, stub := range img.stubs {
+		img.pinStubs = append(img.pinStubs, Segment{Span: Span{stub.addr, uint64(len(stub.code))}})
+	}
+	slices.SortFunc(img.pinStubs, func(a, b Segment) int { return cmp.Compare(a.Addr, b.Addr) })
+	img.installMeters()
 	img.mapStubs()
 	return nil
 }
@@ -114,6 +119,10 @@ func (img *Image) apply(index int, i instruction) {
 		i.code[0] = hlt
 	}
 }
+
+// isOurs reports whether an address is in the code that the jail runs in place of a pinned instruction.
+// No step may end there, because what depends on the processor may not have been cleared yet.
+func (img *Image) isOurs(addr uint64) bool { return addr < lowestAddr || Find(img.pinStubs, addr) >= 0 }
 
 // Fault says what follows when the instruction at addr has faulted. If pinning made it fault,
 // either the program goes on at a detour, or it has failed for the reason given.

@@ -12,6 +12,7 @@ import (
 
 const (
 	jump, jumpBytes = "\xe9", 5
+	trap            = "\xcc" // int3
 	// A jump reaches 2 GiB each way. A stub that is this near can also reach what the code around its site refers to.
 	nearBytes = 1 << 29
 
@@ -32,6 +33,11 @@ func (a *assembler) emit(code string) *assembler {
 	return a
 }
 
+// here returns the address of the next byte.
+func (a *assembler) here() uint64 { return a.addr + uint64(len(a.code)) }
+
+func (a *assembler) quad(n uint64) *assembler { return a.word(uint32(n)).word(uint32(n >> 32)) }
+
 func (a *assembler) word(n uint32) *assembler {
 	a.code = binary.LittleEndian.AppendUint32(a.code, n)
 	return a
@@ -48,6 +54,13 @@ func (a *assembler) relative(target uint64, moreBytes int) *assembler {
 	distance := int64(target - a.addr - uint64(len(a.code)+4+moreBytes))
 	a.failed = a.failed || distance != int64(int32(distance))
 	return a.word(uint32(distance))
+}
+
+// conditionalJump returns the long form of a jump, given the last byte of either form's opcode.
+func conditionalJump(opcode byte) string { return string([]byte{0x0f, 0x80 | opcode&0x0f}) }
+
+func (a *assembler) jumpIf(opcode byte, target uint64) {
+	a.emit(conditionalJump(opcode)).relative(target, 0)
 }
 
 // skip adds some code, and before it a short jump over it.
@@ -135,5 +148,5 @@ func (img *Image) mapStubs() {
 		s.Size = RoundUp(uint64(len(s.Data)))
 	}
 	slices.SortFunc(img.Code, func(a, b Segment) int { return cmp.Compare(a.Addr, b.Addr) })
-	img.stubs, img.taken = nil, nil
+	img.stubs = nil
 }

@@ -26,6 +26,8 @@ type Build struct {
 	// and Every is how many calls of it make one of our steps.
 	Function string
 	Every    uint64
+	// Pace makes the steps if there is no Function.
+	Pace Pace
 }
 
 // The manifest is the second line of a build's file. The executable follows it, and
@@ -33,13 +35,14 @@ type Build struct {
 type manifest struct {
 	Function   string            `json:"function"`
 	Every      uint64            `json:"every"`
+	Pace       Pace              `json:"pace,omitzero"`
 	Executable uint64            `json:"executable_bytes"`
 	Libraries  map[string]uint64 `json:"library_bytes"`
 }
 
 // Pack returns the build as one file.
 func (b *Build) Pack() []byte {
-	m := manifest{b.Function, b.Every, uint64(len(b.Executable)), map[string]uint64{}}
+	m := manifest{b.Function, b.Every, b.Pace, uint64(len(b.Executable)), map[string]uint64{}}
 	parts := [][]byte{[]byte(firstLine), nil, {'\n'}, b.Executable}
 	for _, name := range slices.Sorted(maps.Keys(b.Libraries)) {
 		m.Libraries[name] = uint64(len(b.Libraries[name]))
@@ -64,7 +67,7 @@ func Unpack(file []byte) (*Build, error) {
 		}
 		return part
 	}
-	b := &Build{image.Files{Executable: take(m.Executable), Libraries: map[string][]byte{}}, m.Function, m.Every}
+	b := &Build{image.Files{Executable: take(m.Executable), Libraries: map[string][]byte{}}, m.Function, m.Every, m.Pace}
 	for _, name := range slices.Sorted(maps.Keys(m.Libraries)) {
 		b.Libraries[name] = take(m.Libraries[name])
 	}
@@ -77,6 +80,10 @@ func Unpack(file []byte) (*Build, error) {
 // layOut returns the build's image, which counts the calls of its function, and the
 // address at which it stops between steps.
 func (b *Build) layOut(memoryBytes uint64, experiment image.Experiment) (*image.Image, uint64, error) {
+	if b.Function == "" {
+		img, err := image.Load(b.Files, memoryBytes, experiment.Apply, b.Pace.meter)
+		return img, 0, err
+	}
 	if b.Every < 1 || b.Every > maxEvery {
 		return nil, 0, fmt.Errorf("one step is from 1 to %d calls of the function", uint64(maxEvery))
 	}

@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 	"github.com/twinstep/twinstep/program"
@@ -31,7 +32,7 @@ var (
 	kept   = flag.String("builds", "", "a folder in which TestCorpus leaves its builds, and from which TestKeptBuilds takes them")
 )
 
-// rootsFile has a line for each program: its name, the digest of its build, and its root.
+// rootsFile has a line for each program: its name, the digest of its build, and its roots with named and with automatic steps.
 const rootsFile = "testdata/corpus/roots.txt"
 
 const corpusMemory, corpusDisk = 64 << 20, 16 << 20
@@ -105,6 +106,7 @@ func TestCorpus(t *testing.T) {
 			executable := compileFromCorpus(t, c.compile)
 			b := must(Gather(executable, nil, "advance", 1, corpusMemory))
 			line, outputs, seen := runAtThreeLengths(t, name, b)
+			line = strings.TrimSuffix(line, "\n") + " " + runWithAutomaticSteps(t, name, b, outputs) + "\n"
 			switch {
 			case c.tolerance == seedsItself && seen.AskedForRandomness, c.tolerance == hasRaces:
 			case c.tolerance == seedsItself || (c.tolerance > 0) != (seen.Replaced != nil):
@@ -135,7 +137,9 @@ func TestKeptBuilds(t *testing.T) {
 	}
 	for name, want := range pinnedRoots(t) {
 		t.Run(name, func(t *testing.T) {
-			if got, _, _ := runAtThreeLengths(t, name, must(Unpack(must(os.ReadFile(filepath.Join(*kept, name)))))); got != want {
+			b := must(Unpack(must(os.ReadFile(filepath.Join(*kept, name)))))
+			got, outputs, _ := runAtThreeLengths(t, name, b)
+			if got = strings.TrimSuffix(got, "\n") + " " + runWithAutomaticSteps(t, name, b, outputs) + "\n"; got != want {
 				t.Errorf("got %swant %s", got, want)
 			}
 		})
@@ -178,7 +182,7 @@ func runAtThreeLengths(t *testing.T, name string, b *Build) (line string, output
 		return program.Job{Input: []byte(corpusInput), Chunks: store, Files: folder.New(store, nil, corpusDisk)}
 	}
 	load := func(every uint64) *Program {
-		return must(Load(&Build{b.Files, b.Function, every}, corpusMemory, time.Hour))
+		return must(Load(&Build{Files: b.Files, Function: b.Function, Every: every}, corpusMemory, time.Hour))
 	}
 	trial, err := load(1).Try(func(p program.Program) (program.Instance, error) { return p.Start(newJob()) }, time.Hour)
 	if err != nil {
@@ -191,11 +195,7 @@ func runAtThreeLengths(t *testing.T, name string, b *Build) (line string, output
 			t.Fatalf("with %d calls to a step: %v", every, err)
 		}
 		root.Write([]byte(digest))
-		these := map[string]string{}
-		files.EachOutput(func(name string, _ uint64, contents io.Reader) error {
-			these[name] = string(must(io.ReadAll(contents)))
-			return nil
-		})
+		these := outputsIn(files)
 		if outputs != nil && !maps.Equal(these, outputs) {
 			t.Errorf("with %d calls to a step, its files are not those of 1", every)
 		}
@@ -203,6 +203,51 @@ func runAtThreeLengths(t *testing.T, name string, b *Build) (line string, output
 	}
 	_, files, _ := bytes.Cut(b.Pack(), []byte("\n")) // without the version
 	return fmt.Sprintf("%s %.8x %.16x\n", name, sha256.Sum256(files), root.Sum(nil)), outputs, trial.Observed
+}
+
+func outputsIn(files *folder.Folder) map[string]string {
+	outputs := map[string]string{}
+	files.EachOutput(func(name string, _ uint64, contents io.Reader) error {
+		outputs[name] = string(must(io.ReadAll(contents)))
+		return nil
+	})
+	return outputs
+}
+
+// runWithAutomaticSteps returns the program's root with short steps of twinstep's choice. It must give
+// the same states in translation, and the same files with no meters at all.
+func runWithAutomaticSteps(t *testing.T, name string, named *Build, want map[string]string) string {
+	b, store := *named, chunk.Map{}
+	newJob := func() program.Job {
+		return program.Job{Input: []byte(corpusInput), Chunks: store, Files: folder.New(store, nil, corpusDisk)}
+	}
+	if b.Function, b.Every = "", 0; corpus[name].tolerance == hasRaces {
+		want = nil // the calls of a named function move the clock, and so the ends of its sleeps
+	}
+	trial, err := must(Load(&b, corpusMemory, time.Hour)).Try(func(p program.Program) (program.Instance, error) { return p.Start(newJob()) }, time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := func(how string, meters []image.Meter, translated bool) string {
+		const slowly = 20 // so that even a short program has many steps
+		b.Pace = Pace{Meters: meters, Speed: slowly}
+		p := must(Load(&b, corpusMemory, time.Hour))
+		p.alwaysTranslates = translated
+		digest, files, err := p.digestOfRun(newJob, 2)
+		if err != nil {
+			t.Fatalf("%s: %v", how, err)
+		} else if want == nil {
+			want = outputsIn(files)
+		} else if !maps.Equal(outputsIn(files), want) {
+			t.Errorf("%s, its files are not those of the other runs", how)
+		}
+		return digest
+	}
+	root := run("with meters", trial.Pace.Meters, false)
+	if run("in translation", trial.Pace.Meters, true) != root {
+		t.Error("its states in translation are not those at full speed")
+	}
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(root+run("with no meters", nil, true))))
 }
 
 func runOutside(t *testing.T, executable string) map[string]string {

@@ -46,8 +46,8 @@ func Gather(executable string, plugins []string, function string, every, memoryB
 		}
 	}
 	img, err := image.Load(b.Files, memoryBytes)
-	if err != nil {
-		return nil, err
+	if err != nil || function == "" {
+		return b, err
 	}
 	if b.Function, err = symbolOf(img, function); err != nil {
 		return nil, err

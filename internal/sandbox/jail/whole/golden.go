@@ -27,7 +27,7 @@ import (
 var goldenExecutable []byte
 
 // goldenDigest changes with anything that changes states. So must the version of format.Commitment.
-const goldenDigest = "d4d53ebe5290eadc877d2819ebfaaf41"
+const goldenDigest = "e31191d0ec7355e4edf40dcfa2d87203"
 
 // Probe returns nil if this machine can set the jail up and reproduces the golden trace in it.
 // Otherwise it says why not.
@@ -47,7 +47,7 @@ func reproduce(executable []byte) error {
 		return program.Job{Chunks: store, Files: folder.New(store, nil, diskBytes)}
 	}
 	var digest string
-	p, err := Load(&Build{image.Files{Executable: executable}, "advance", 1}, memoryBytes, time.Minute)
+	p, err := Load(&Build{Files: image.Files{Executable: executable}, Function: "advance", Every: 1}, memoryBytes, time.Minute)
 	if err == nil {
 		defer p.jail.Close()
 		digest, _, err = p.digestOfRun(job, steps/2)

@@ -96,6 +96,9 @@ func (m *instance) Save(keep bool) ([]byte, error) {
 		return nil, err
 	}
 	ref, err := chunk.SaveBytes(m.job.Chunks, record, keep)
+	if keep && err == nil {
+		m.remember(ref)
+	}
 	return ref.Append(nil), err
 }
 
@@ -147,5 +150,6 @@ func (m *instance) Restore(from io.Reader) error {
 		copy(piece, data)
 		end = span.End()
 	}
+	m.remember(ref)
 	return nil
 }

@@ -151,7 +151,7 @@ func FuzzRestore(f *testing.F) {
 }
 
 func FuzzUnpack(f *testing.F) {
-	f.Add((&Build{image.Files{Executable: jailtest.Executable("\x90"), Libraries: map[string][]byte{"a": {1}}}, "f", 1}).Pack())
+	f.Add((&Build{Files: image.Files{Executable: jailtest.Executable("\x90"), Libraries: map[string][]byte{"a": {1}}}, Function: "f", Every: 1}).Pack())
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if b, err := Unpack(file); err == nil {
 			b.layOut(1<<20, "")

@@ -26,6 +26,10 @@ type Trial struct {
 	Commitment  time.Duration
 	// Limit is a limit on memory that would have done, with half as much again to spare.
 	Limit uint64
+	// For a build that names no function, Pace belongs in the build, and StepsTaken is about how many steps it
+	// makes of the trial. Such a trial measures no calls and no commitment.
+	Pace       Pace
+	StepsTaken uint64
 	Observed
 }
 
@@ -43,6 +47,9 @@ func (t *Trial) Every() uint64 {
 	}
 }
 
+// StepLimit returns the limit on a step's time for a build with the trial's pace.
+func (t *Trial) StepLimit(memoryBytes uint64) time.Duration { return t.Pace.StepLimit(memoryBytes) }
+
 // Steps returns how many steps the calls make, if this many make one.
 func (t *Trial) Steps(every uint64) uint64 { return (t.Calls + every - 1) / every }
 
@@ -57,6 +64,9 @@ func (t *Trial) LongestStep(every uint64) time.Duration {
 // Try runs a job to its exit, or for about this long, and measures it. It does not use
 // the job's number of steps. start must start the job on the program that it is given.
 func (p *Program) Try(start func(program.Program) (program.Instance, error), patience time.Duration) (*Trial, error) {
+	if p.build.Function == "" {
+		return p.findPace(start, patience)
+	}
 	started, err := start(p)
 	if err != nil {
 		return nil, err
@@ -70,6 +80,7 @@ func (p *Program) Try(start func(program.Program) (program.Instance, error), pat
 	var running time.Duration // since the first call
 	for turn, calls := uint64(0), uint64(0); running < patience && !t.Exited; turn++ {
 		begun, began := min(turn, 1), time.Now()
+		m.process.Allow(p.stepLimit)
 		made, err := m.run(calls - begun)
 		took := time.Since(began)
 		exit, exited := errors.AsType[*kernel.Exit](err)
@@ -118,11 +129,7 @@ func (t *Trial) measure(m *instance) error {
 	// Every state gets a fingerprint. In a typical run, one in this many gets a digest.
 	const stepsPerDigest = 32
 	const stopCost = 50 * time.Microsecond
-	var size uint64
-	for _, piece := range m.pieces() {
-		size += uint64(len(piece))
-	}
-	began := time.Now()
+	size, began := m.stateBytes(), time.Now()
 	err := m.settle()
 	m.Fingerprint()
 	marked := time.Now()

@@ -2,8 +2,8 @@
 // nothing of twinstep. Its state is the whole process: memory, registers and files.
 // So no variable can be forgotten, and a restored run cannot differ from the first.
 //
-// The lab names the function that makes one of the model's time steps, and how many
-// calls of it, n, make one of our steps:
+// Usually twinstep chooses the steps (see pace.go). But the lab may name the function that makes one
+// of the model's time steps, and how many calls of it, n, make one of our steps:
 //
 //	state 0      before the first instruction
 //	state s      about to enter the function for call number s*n + 1
@@ -34,6 +34,8 @@ type Program struct {
 	jail      *jail.Program
 	boundary  uint64 // the address at which it stops between steps
 	stepLimit time.Duration
+	// alwaysTranslates changes no state, and is how tests make sure of that.
+	alwaysTranslates bool
 }
 
 // Load prepares a build. A step may take stepLimit of processor time.
@@ -77,21 +79,38 @@ func (p *Program) start(job program.Job) (*instance, error) {
 	if job.Files == nil {
 		return nil, errors.New("an executable needs a job with files")
 	}
-	process, err := p.jail.Start()
+	files, err := job.Files.Save(false)
 	if err != nil {
 		return nil, err
 	}
-	m := &instance{Program: p, job: job, process: process}
+	m := &instance{Program: p, job: job, origin: origin{files: files}, translated: p.alwaysTranslates}
+	if err := m.reboot(); err != nil {
+		return nil, err
+	}
+	return m, nil
+}
+
+// reboot gives the instance a new process at state 0, and leaves its files as they are.
+func (m *instance) reboot() error {
+	p, job := m.Program, m.job
+	process, err := p.jail.Start()
+	if err != nil {
+		return err
+	}
+	if m.process != nil {
+		m.Close()
+	}
+	m.process, m.header = process, header{}
 	m.kernel = kernel.New(p.image, process, kernel.Config{Args: job.Args, Stdin: job.Input, Files: job.Files})
 	// State 0 is never read from the process, whose registers are at first as the host has left them.
 	m.Regs, m.Floats = jail.Registers{Rip: p.image.Entry, Eflags: fixedFlags}, jail.InitialFloats
 	process.Regs = m.Regs
 	if err = m.kernel.Boot(&process.Regs); err != nil {
 		m.Close()
-		return nil, err
+		return err
 	}
 	m.Regs.Rsp = process.Regs.Rsp
-	return m, nil
+	return nil
 }
 
 type instance struct {
@@ -100,6 +119,10 @@ type instance struct {
 	process *jail.Process
 	kernel  *kernel.Kernel
 	header
+
+	// These say how automatic steps are computed here, and are no part of the state. See pace.go.
+	origin                 origin
+	translated, rebuilding bool
 }
 
 // The header is the part of a state that has a fixed size.
@@ -108,25 +131,20 @@ type header struct {
 	Exited bool
 	Regs   jail.Registers
 	Floats jail.FloatRegisters
+	progress
 }
 
 func (m *instance) Step() error {
 	if m.Exited {
 		return errors.New("it has already exited")
 	}
-	// What runs is rebuilt from the header, so that nothing outside the state can last.
-	m.process.Regs = m.Regs
-	if err := m.process.SetFloats(m.Floats); err != nil {
-		return err
+	run := m.runCalls
+	if m.image.Translation.Size > 0 {
+		run = m.runPaced
 	}
-	begun := min(m.Steps, 1) // every state but the first is at the start of a call
-	m.Steps++
-	_, err := m.run(m.build.Every - begun)
-	exit, exited := errors.AsType[*kernel.Exit](err)
-	switch {
-	case err == nil:
-		return m.settle()
-	case !exited || exit.Status != 0:
+	if err := run(); err == nil {
+		return nil
+	} else if !isCleanExit(err) {
 		return m.explain(err)
 	}
 	m.header = header{Steps: m.Steps, Exited: true}
@@ -134,11 +152,38 @@ func (m *instance) Step() error {
 	return program.ErrExited
 }
 
+// begin sets the process up for a step. It does that from the header, so that nothing outside the state can last.
+func (m *instance) begin() error {
+	m.Steps++
+	m.process.Regs = m.Regs
+	m.process.Allow(m.stepLimit)
+	return m.process.SetFloats(m.Floats)
+}
+
+// runCalls takes a step of a build that names a function. An experiment that names none runs to its exit.
+func (m *instance) runCalls() error {
+	begun := min(m.Steps, 1) // every state but the first is at the start of a call
+	if err := m.begin(); err != nil {
+		return err
+	}
+	if _, err := m.run(m.build.Every - begun); err != nil {
+		return err
+	}
+	return m.settle()
+}
+
 // run lets this many calls of the function begin, and stops at the start of the next.
 func (m *instance) run(wanted uint64) (calls uint64, err error) {
-	counter, _ := m.process.Memory(image.CounterAddr, 8)
-	binary.LittleEndian.PutUint64(counter, wanted+1)
-	m.process.Allow(m.stepLimit)
+	m.setCounter(int64(wanted + 1))
+	stop, err := m.resume()
+	if stop == jail.Trap && m.process.Regs.Rip != m.boundary {
+		err = m.strayTrap()
+	}
+	return min(wanted+1-uint64(m.counter()), wanted), err
+}
+
+// resume runs the process and answers its system calls, until it stops for another reason.
+func (m *instance) resume() (jail.Stop, error) {
 	stop, err := m.process.Resume()
 	for stop == jail.SystemCall {
 		if err = m.kernel.Call(&m.process.Regs); err != nil {
@@ -146,10 +191,11 @@ func (m *instance) run(wanted uint64) (calls uint64, err error) {
 		}
 		stop, err = m.process.Resume()
 	}
-	if stop == jail.Trap && m.process.Regs.Rip != m.boundary {
-		err = &jail.Failure{Reason: "it crashed with a trap, at " + m.image.Locate(m.process.Regs.Rip)}
-	}
-	return min(wanted+1-binary.LittleEndian.Uint64(counter), wanted), err
+	return stop, err
+}
+
+func (m *instance) strayTrap() error {
+	return &jail.Failure{Reason: "it crashed with a trap, at " + m.image.Locate(m.process.Regs.Rip)}
 }
 
 // explain adds to an error of the program what will help its author.
@@ -205,6 +251,7 @@ func (m *instance) clearMemory() {
 // Memory returns the longest stretch of memory that is in use, which is where a
 // model has its fields. After the exit, it returns all that is left: some registers.
 func (m *instance) Memory() []byte {
+	m.origin.damaged = true
 	var longest, current image.Span
 	for addr, piece := range m.pieces() {
 		if addr != current.End() {

@@ -1,0 +1,105 @@
+package image
+
+// This file says what an instruction does to the flags and to the flow of control.
+
+const lock = 0xf0 // the prefix
+
+// overwritesFlags is true of the common instructions that read no arithmetic flag and leave
+// none as it was. Just before one of them the flags are dead, whoever wrote the program and
+// however it got there. So a counter may change them, and a state need not hold them.
+func overwritesFlags(i instruction) bool {
+	const addWithCarry, subtractWithBorrow, test, negate = 2, 3, 0, 3
+	isArithmetic := func(operation byte) bool { return operation != addWithCarry && operation != subtractWithBorrow }
+	switch {
+	case i.length == 0 || i.evex || i.code[0] == lock: // glibc jumps over a lock prefix, into the instruction
+		return false
+	case i.table == 1:
+		return i.opcode == 0x2e || i.opcode == 0x2f // ucomisd and its like
+	case i.table != 0:
+		return false
+	case i.opcode < 0x40 && i.opcode&7 < 6: // add, or, and, sub, xor, cmp
+		return isArithmetic(i.opcode >> 3)
+	case i.opcode == 0x80 || i.opcode == 0x81 || i.opcode == 0x83: // the same, with a constant
+		return isArithmetic(i.reg())
+	case i.opcode == 0xf6 || i.opcode == 0xf7:
+		return i.reg() == test || i.reg() == negate
+	}
+	return i.opcode == 0x84 || i.opcode == 0x85 || i.opcode == 0xa8 || i.opcode == 0xa9 // test
+}
+
+// A flow is where the program goes after an instruction.
+type flow int
+
+const (
+	toNext flow = iota
+	ifCondition
+	ifCounter // loop and jrcxz
+	byJump
+	byCall
+	byIndirectJump
+	byIndirectCall
+	byReturn
+	// toParent is for a system call, a trap, and all that faults or may fault wherever it is.
+	toParent
+)
+
+func (d decoded) flow() flow {
+	switch op := d.opcode; {
+	case d.length == 0:
+		return toParent
+	case d.vex || d.evex || d.table > 1:
+	case d.table == 1 && op&0xf0 == 0x80 || d.table == 0 && op&0xf0 == 0x70:
+		return ifCondition
+	case d.table == 1:
+		if op == 0x01 || op == 0x05 || op == 0x0b || op == 0x31 { // xsetbv and rdtscp, syscall, ud2, rdtsc
+			return toParent
+		}
+	case op&0xfc == 0xe0:
+		return ifCounter
+	case op == 0xe9 || op == 0xeb:
+		return byJump
+	case op == 0xe8:
+		return byCall
+	case op == 0xc2 || op == 0xc3:
+		return byReturn
+	case op == 0xcc || op == 0xcd || op == hlt:
+		return toParent
+	case op == 0xff:
+		return [8]flow{2: byIndirectCall, 3: toParent, 4: byIndirectJump, 5: toParent, 7: toParent}[d.reg()]
+	}
+	return toNext
+}
+
+// target returns the address to which an instruction jumps or calls, if the instruction holds it.
+func (i instruction) target() (addr uint64, ok bool) {
+	distance, ok := branch(i.decoded, i.code)
+	return i.end() + uint64(distance), ok
+}
+
+func instructionAt(addr uint64, code []byte) instruction {
+	return instruction{decodeAt(code, 0), addr, code}
+}
+
+func (i instruction) next() instruction { return instructionAt(i.end(), i.code[i.length:]) }
+
+// maxBlockLength bounds the instructions of a block.
+const maxBlockLength = 256
+
+// blockFrom returns the instructions that run one after another from this one, up to the first that may go elsewhere.
+func blockFrom(i instruction) []instruction {
+	block := []instruction{i}
+	for i.flow() == toNext && len(block) < maxBlockLength {
+		i = i.next()
+		block = append(block, i)
+	}
+	return block
+}
+
+// lastToOverwriteFlags returns an index into a block, or -1.
+func lastToOverwriteFlags(block []instruction) int {
+	n := len(block) - 1
+	for n >= 0 && !overwritesFlags(block[n]) {
+		n--
+	}
+	return n
+}

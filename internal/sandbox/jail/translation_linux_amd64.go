@@ -1,0 +1,59 @@
+package jail
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+)
+
+// Translate makes the process run on copies of its code that count instructions, from its
+// next resumption on. Its image must have room for them. See [image.Translator].
+func (p *Process) Translate(tallied bool) *image.Translator {
+	if p.translator == nil {
+		img := p.program.image
+		p.translator = image.NewTranslator(img, p, p.memory[p.program.translationOffset:][:img.Translation.Size], tallied)
+	}
+	return p.translator
+}
+
+// enterCopy leads a translated process from the program's own code to its copy.
+func (p *Process) enterCopy() {
+	if p.translator != nil {
+		p.Regs.Rip = p.translator.Enter(p.Regs.Rip)
+	}
+}
+
+// place returns the address of the program's instruction at which the process has faulted.
+func (p *Process) place() uint64 {
+	if p.translator != nil {
+		return p.translator.Origin(p.Regs.Rip)
+	}
+	return p.Regs.Rip
+}
+
+// trapped returns neither a stop nor an error if the process may carry on.
+func (p *Process) trapped() (Stop, error) {
+	r := &p.Regs
+	if p.translator == nil || !p.program.image.Translation.Holds(r.Rip, 1) {
+		return Trap, nil
+	}
+	switch p.translator.AfterTrap(image.Trapped{Rip: &r.Rip, Rax: &r.Rax, Rcx: &r.Rcx, Rdx: &r.Rdx, Eflags: &r.Eflags}) {
+	case image.Spent:
+		return Counted, nil
+	case image.Crashed:
+		return 0, p.crash(unix.SIGSEGV, false)
+	}
+	return 0, nil
+}
+
+// OwnTime returns the processor time that the process has used, or more. It leaves out its parent's.
+func (p *Process) OwnTime() time.Duration {
+	const scheduledTime = 2 // CPUCLOCK_SCHED
+	var t unix.Timespec
+	if unix.ClockGettime(int32(^p.pid<<3|scheduledTime), &t) != nil {
+		unix.ClockGettime(unix.CLOCK_MONOTONIC, &t)
+	}
+	return time.Duration(t.Nano())
+}

@@ -1,0 +1,171 @@
+package whole
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+)
+
+// This file chooses a build's meters and their weights from the profile of a trial. It decides only
+// how even and how cheap the steps are: any choice gives the same result, and steps that end.
+
+// A window is a stretch of a trial.
+type window struct {
+	instructions float64
+	stateBytes   uint64
+	runs         []blockRuns
+}
+
+type blockRuns struct{ addr, runs uint64 }
+
+// A candidate is a meter that could be placed.
+type candidate struct {
+	// block is the address of the shortest block that holds its spot.
+	block    uint64
+	unrolled bool
+	// hits says how often it would have counted in each window in which it would have.
+	hits []hit
+}
+
+type hit struct {
+	window int
+	times  float64
+}
+
+const (
+	maxMeters = 64
+	// To pass a meter takes about as long as this many instructions.
+	meterInstructions = 24
+	// A meter that is seldom passed costs nothing, but is a poor measure of a job whose inner loops are
+	// longer or shorter than the trial's. One hit in this many instructions is taken to be as bad as a cost of 100%.
+	coarseInstructions = 1 << 26
+	// To leave a window with no meter is worse than to meter the tightest loop.
+	unmeteredCost = 20
+	// A meter is worth having if it lowers the cost by this share of the trial.
+	leastGain = 0.002
+)
+
+// fit returns meters whose weights add up to about the instructions of each window.
+func fit(img *image.Image, windows []window) []image.Meter {
+	var total float64
+	for _, w := range windows {
+		total += w.instructions
+	}
+	hits := make([]float64, len(windows)) // of the chosen meters
+	coarseness := func(w int, times float64) float64 {
+		if times == 0 {
+			return unmeteredCost * windows[w].instructions
+		}
+		return windows[w].instructions * min(1, windows[w].instructions/times/coarseInstructions)
+	}
+	gainOf := func(c candidate) (gain float64) {
+		for _, h := range c.hits {
+			gain += coarseness(h.window, hits[h.window]) - coarseness(h.window, hits[h.window]+h.times) - meterInstructions*h.times
+		}
+		return gain
+	}
+	var meters []image.Meter
+	var chosen []candidate
+	for left := candidates(img, windows); len(chosen) < maxMeters; {
+		// A gain can only fall as meters are added, so a candidate that is not worth it now never will be.
+		best, bestGain, kept := -1, 0.0, left[:0]
+		for _, c := range left {
+			if gain := gainOf(c); gain > leastGain*total {
+				if kept = append(kept, c); gain > bestGain {
+					best, bestGain = len(kept)-1, gain
+				}
+			}
+		}
+		if best < 0 {
+			break
+		}
+		c := kept[best]
+		left = slices.Delete(kept, best, best+1)
+		addr, ok := img.RoomFor(c.block, c.unrolled)
+		if !ok || slices.ContainsFunc(chosen, func(other candidate) bool { return other.block == c.block }) {
+			continue
+		}
+		meters, chosen = append(meters, image.Meter{Addr: addr, Unrolled: c.unrolled}), append(chosen, c)
+		for _, h := range c.hits {
+			hits[h.window] += h.times
+		}
+	}
+	for i, weight := range weigh(chosen, windows, hits) {
+		meters[i].Weight = uint32(min(max(math.Round(weight), 1), image.MaxWeight))
+	}
+	return meters
+}
+
+// candidates returns a plain meter for each spot that the trial passed, and an unrolled one if the spot is in a short loop.
+func candidates(img *image.Image, windows []window) (all []candidate) {
+	type spot struct {
+		image.Spot
+		plain, unrolled candidate
+	}
+	spots, ofBlock := map[uint64]*spot{}, map[uint64]*spot{}
+	for n, w := range windows {
+		passes, runs := map[*spot]float64{}, map[uint64]float64{}
+		for _, b := range w.runs {
+			s, known := ofBlock[b.addr]
+			if !known {
+				if found, ok := img.SpotIn(b.addr); ok {
+					if s = spots[found.Addr]; s == nil {
+						s = &spot{Spot: found}
+					}
+					spots[found.Addr], s.plain.block = s, max(s.plain.block, b.addr)
+				}
+				ofBlock[b.addr] = s
+			}
+			if runs[b.addr] += float64(b.runs); s != nil {
+				passes[s] += float64(b.runs)
+			}
+		}
+		for s, times := range passes {
+			if s.plain.hits = append(s.plain.hits, hit{n, times}); s.Copies > 0 {
+				// It counts in the first turn of the loop, and then once in each round of its copies.
+				var entries float64
+				for _, exit := range s.Exits {
+					entries += runs[exit]
+				}
+				entries = min(entries, times)
+				s.unrolled.hits = append(s.unrolled.hits, hit{n, entries + (times-entries)/float64(s.Copies)})
+			}
+		}
+	}
+	for _, addr := range slices.Sorted(maps.Keys(spots)) {
+		s := spots[addr]
+		all = append(all, s.plain, candidate{s.plain.block, true, s.unrolled.hits})
+	}
+	return all
+}
+
+// weigh shares out each window's instructions among the hits in it, in proportion to the weights so
+// far, and repeats that until they have settled. This is the usual way to fit weights that cannot be negative.
+func weigh(meters []candidate, windows []window, hits []float64) []float64 {
+	const rounds = 100
+	wanted, carried := make([]float64, len(windows)), 0.0
+	for n, w := range windows {
+		if carried += w.instructions; hits[n] > 0 {
+			wanted[n], carried = carried, 0
+		}
+	}
+	weights := slices.Repeat([]float64{1}, len(meters))
+	for range rounds {
+		sums := make([]float64, len(windows))
+		for i, m := range meters {
+			for _, h := range m.hits {
+				sums[h.window] += weights[i] * h.times
+			}
+		}
+		for i, m := range meters {
+			var share, times float64
+			for _, h := range m.hits {
+				share, times = share+h.times*wanted[h.window]/sums[h.window], times+h.times
+			}
+			weights[i] *= share / times
+		}
+	}
+	return weights
+}

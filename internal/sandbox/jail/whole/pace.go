@@ -1,0 +1,233 @@
+package whole
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/program/chunk"
+)
+
+// This file makes the steps of a build that names no function. A step has a budget, which follows
+// from its first state, and ends at the first of these:
+//
+//  1. The meters that a trial has placed (see fit.go) have used the budget up.
+//  2. It has run a far larger number of instructions. The job is then in code that the meters do not
+//     cover, and all its later steps count instructions in place of the meters.
+//
+// Both depend on the state alone. But instructions can be counted only in translation, which is
+// slow. So a step first runs at full speed, and is timed. No processor runs more than
+// mostInstructionsPerNanosecond. If the step has ended soon enough, it therefore cannot have reached
+// the second limit, and its state is right. If not, the process goes back to the last state that
+// it can rebuild, and takes the step again in translation. The clock thus decides only how a
+// machine computes a state, and never which state it computes.
+//
+// Steps neither move the program's clock nor switch its threads, so its result does not depend on them.
+
+// A Pace is what a trial has found out about where an executable's time goes. It is part of the
+// build. The zero value is valid, and counts every instruction.
+type Pace struct {
+	Meters []image.Meter `json:"meters,omitempty"`
+	// Speed is the instructions, and so the weight, that the trial got through in a microsecond.
+	Speed uint32 `json:"speed,omitempty"`
+	// Step is the length of the shortest steps, at that speed. Every other time below is in proportion to it.
+	Step time.Duration `json:"step_ns,omitempty"`
+}
+
+const (
+	usualStep  = 20 * time.Millisecond
+	usualSpeed = 4000
+
+	// A step is one Step long for each of these in its state, so that commitment costs about 1.5%.
+	bytesPerStep = 2500 << 10
+	// Steps also grow by their first length every so many steps, up to mostGrowth times Step. A long job then
+	// has few of them, and so has one in which the meters come far more often than in the trial.
+	growthSteps, mostGrowth = 512, 50
+
+	// The widest processors run 8 instructions in a cycle, at up to 6 GHz, and real code runs half as many.
+	mostInstructionsPerNanosecond = 64
+)
+
+func (p Pace) check() error {
+	const longestStep = time.Second
+	if p.Speed > 1000*mostInstructionsPerNanosecond || p.Step < 0 || p.Step > longestStep {
+		return errors.New("its pace is out of range")
+	}
+	return nil
+}
+
+func (p Pace) step() time.Duration { return cmp.Or(p.Step, usualStep) }
+
+// budget returns the length of the step that follows this many, from a state with this much memory in use.
+func (p Pace) budget(steps, stateBytes uint64) time.Duration {
+	forSize := max(1, float64(stateBytes)/bytesPerStep)
+	grown := min(forSize*(1+float64(steps)/growthSteps), mostGrowth)
+	return time.Duration(max(forSize, grown) * float64(p.step()))
+}
+
+// instructions returns how many make a step of this length. It is enough for any block of code to run.
+func (p Pace) instructions(budget time.Duration) int64 {
+	const least = 1 << 10
+	return max(least, budget.Microseconds()*int64(cmp.Or(p.Speed, usualSpeed)))
+}
+
+// patience returns how long a step may take at full speed. It leaves room for a slower machine, for
+// work that has no meter, and for the host to hand out all of the program's memory.
+func (p Pace) patience(budget time.Duration, memoryBytes uint64) time.Duration {
+	const slower, unmeteredSteps, newBytesPerStep = 6, 16, 20 << 20
+	return slower*budget + time.Duration(unmeteredSteps+memoryBytes/newBytesPerStep)*p.step()
+}
+
+// StepLimit returns a limit on the time of one step that suits this pace. It is long, because
+// a job may have one step that runs up to the limit on instructions, in slow code, in translation.
+func (p Pace) StepLimit(memoryBytes uint64) time.Duration {
+	const timesThePatience, longest = 40, 24 * time.Hour
+	return min(timesThePatience*p.patience(p.budget(math.MaxUint32, memoryBytes), memoryBytes), longest).Round(time.Minute)
+}
+
+// progress is the part of a state's header that only automatic steps use.
+type progress struct {
+	// Elapsed is the sum of the steps' budgets.
+	Elapsed time.Duration
+	// Counted says that the meters have once failed to end a step.
+	Counted bool
+	// Seen is the fingerprint of an earlier state of the program, with which a loop that cannot end is found.
+	Seen uint64
+}
+
+// An origin is the last state that an instance can rebuild.
+type origin struct {
+	// state is nil for state 0, for which files has the folder's.
+	state, files []byte
+	// damaged says that the memory may have been changed since, by something other than a step.
+	damaged bool
+}
+
+// runPaced takes the step after the header's state.
+func (m *instance) runPaced() error {
+	if m.origin.damaged {
+		if _, err := m.Save(true); err != nil {
+			return err
+		}
+	}
+	steps := m.Steps
+	err := m.attempt()
+	if errors.Is(err, errTooLong) {
+		if err = m.rebuild(steps); err == nil {
+			m.translated = true
+			err = m.attempt()
+		}
+	}
+	return err
+}
+
+var errTooLong = errors.New("the step took too long to be sure of its state")
+
+// attempt takes a step in the way that the instance runs at present.
+func (m *instance) attempt() error {
+	pace, before := m.build.Pace, m.Regs
+	budget := pace.budget(m.Steps, m.stateBytes())
+	patience := pace.patience(budget, m.image.MemoryBytes)
+	weight, instructions := pace.instructions(budget), mostInstructionsPerNanosecond*patience.Nanoseconds()
+	if m.Counted || len(pace.Meters) == 0 {
+		weight, instructions, m.translated = math.MaxInt64, weight, true
+	}
+	if err := m.begin(); err != nil {
+		return err
+	}
+	if m.translated {
+		m.process.Translate(false).Allow(instructions)
+	} else if !m.rebuilding {
+		m.process.Alarm = m.process.OwnTime() + patience
+	}
+	stop, err := m.runMetered(weight)
+	alarm := m.process.Alarm
+	if m.process.Alarm = 0; alarm != 0 && m.process.OwnTime() > alarm {
+		return errTooLong
+	}
+	if err != nil {
+		return err
+	}
+	m.Elapsed += budget
+	m.Counted = m.Counted || stop == jail.Counted
+	m.setCounter(0)
+	if err := m.settle(); err != nil || m.Regs != before || !m.repeats() {
+		return err
+	}
+	return &jail.Failure{Reason: "it is in a loop that can never end, in " + m.function() +
+		"; if one thread waits for another there, make it sleep, yield or use a lock"}
+}
+
+// runMetered runs the process until its meters have taken this weight, or until it stops for another reason.
+func (m *instance) runMetered(weight int64) (jail.Stop, error) {
+	m.setCounter(weight)
+	stop, err := m.resume()
+	if _, atMeter := m.image.MeterBefore(m.process.Regs.Rip); stop == jail.Trap && !atMeter {
+		err = m.strayTrap()
+	}
+	return stop, err
+}
+
+func (m *instance) counter() int64 {
+	counter, _ := m.process.Memory(image.CounterAddr, 8)
+	return int64(binary.LittleEndian.Uint64(counter))
+}
+
+func (m *instance) setCounter(n int64) {
+	counter, _ := m.process.Memory(image.CounterAddr, 8)
+	binary.LittleEndian.PutUint64(counter, uint64(n))
+}
+
+// stateBytes returns the size of the memory that is not zero.
+func (m *instance) stateBytes() (size uint64) {
+	for _, piece := range m.pieces() {
+		size += uint64(len(piece))
+	}
+	return size
+}
+
+// rebuild brings the instance to the state after this many steps, which it has been in before.
+// Those steps ended in time once, so they are not timed again.
+func (m *instance) rebuild(steps uint64) error {
+	from := m.origin
+	err := m.reboot()
+	if err == nil && from.state != nil {
+		err = m.Restore(bytes.NewReader(from.state))
+	} else if err == nil {
+		err = m.job.Files.Restore(from.files)
+	}
+	m.rebuilding = true
+	for err == nil && m.Steps != steps {
+		err = m.attempt()
+	}
+	m.rebuilding = false
+	return err
+}
+
+// repeats reports whether the program has been in this very state before, and notes the state.
+// It is called only when the registers are as they were a step ago, which is rare in useful work.
+func (m *instance) repeats() bool {
+	now := m.header
+	m.Steps, m.progress = 0, progress{}
+	fingerprint := m.Fingerprint()
+	m.header = now
+	m.Seen = fingerprint
+	return now.Seen == fingerprint
+}
+
+// function names the one in which the last step ended.
+func (m *instance) function() string {
+	addr, atMeter := m.image.MeterBefore(m.Regs.Rip)
+	if !atMeter {
+		addr = m.Regs.Rip
+	}
+	return m.image.Function(addr)
+}
+
+// remember makes a state, all of whose chunks are in the job's store, the instance's origin.
+func (m *instance) remember(ref chunk.Ref) { m.origin = origin{state: ref.Append(nil)} }

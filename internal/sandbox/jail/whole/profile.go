@@ -1,0 +1,112 @@
+package whole
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
+	"github.com/twinstep/twinstep/program"
+)
+
+// findPace is [Program.Try] for a build that names no function. It runs the job in translation, to see
+// which code runs how often. Then it runs the job's beginning with the meters that it has fitted, to time them.
+func (p *Program) findPace(start func(program.Program) (program.Instance, error), patience time.Duration) (*Trial, error) {
+	if len(p.build.Pace.Meters) > 0 {
+		return nil, errors.New("the build has its meters already")
+	}
+	t := &Trial{Pace: Pace{Step: p.build.Pace.Step}}
+	windows, err := p.profile(start, patience, t)
+	if err != nil {
+		return nil, err
+	}
+	b := *p.build
+	t.Pace.Meters = fit(p.image, windows)
+	b.Pace = t.Pace
+	metered, err := Load(&b, p.image.MemoryBytes, p.stepLimit)
+	if err != nil {
+		return nil, err
+	}
+	defer metered.jail.Close()
+	if t.Pace.Speed, err = metered.speed(start, patience); err != nil {
+		return nil, err
+	}
+	var steps float64
+	for _, w := range windows {
+		steps += w.instructions / float64(t.Pace.instructions(t.Pace.budget(uint64(steps), w.stateBytes)))
+	}
+	t.StepsTaken = uint64(steps) + 1
+	return t, nil
+}
+
+func isCleanExit(err error) bool {
+	exit, exited := errors.AsType[*kernel.Exit](err)
+	return exited && exit.Status == 0
+}
+
+func (p *Program) profile(start func(program.Program) (program.Instance, error), patience time.Duration, t *Trial) (windows []window, err error) {
+	// Each window is a share of all before it, so a trial of any length has a few hundred.
+	const leastInstructions, share, mostEntries = 1 << 17, 32, 1 << 22
+	started, err := start(p)
+	if err != nil {
+		return nil, err
+	}
+	m := started.(*instance)
+	defer m.Close()
+	translator, began := m.process.Translate(true), m.process.OwnTime()
+	var total int64
+	for entries := 0; !t.Exited && m.process.OwnTime()-began < patience && entries < mostEntries; {
+		allowed := max(leastInstructions, total/share)
+		translator.Allow(allowed)
+		m.process.Allow(p.stepLimit + patience)
+		_, err := m.runMetered(math.MaxInt64)
+		if t.Exited = isCleanExit(err); err != nil && !t.Exited {
+			return nil, m.explain(err)
+		}
+		taken := max(allowed-translator.Left(), 1)
+		w := window{instructions: float64(taken), stateBytes: m.stateBytes()}
+		for addr, runs := range translator.Tallies() {
+			w.runs = append(w.runs, blockRuns{addr, runs})
+		}
+		windows, total, entries = append(windows, w), total+taken, entries+len(w.runs)
+		t.MemoryBytes = max(t.MemoryBytes, w.stateBytes)
+	}
+	t.Limit, t.Observed = m.enoughMemory(), m.observed()
+	return windows, nil
+}
+
+// speed returns the weight that the meters take in a microsecond. It is rounded to a power of
+// two, so that the same trial mostly gives the same build.
+func (p *Program) speed(start func(program.Program) (program.Instance, error), patience time.Duration) (uint32, error) {
+	// A shorter run is mostly the dynamic linker, which says little about the job.
+	const shortest, longest, slowest, fastest = 200 * time.Millisecond, 3 * time.Second, 64, 32 << 10
+	started, err := start(p)
+	if err != nil {
+		return 0, err
+	}
+	m := started.(*instance)
+	defer m.Close()
+	began := m.process.OwnTime()
+	m.process.Alarm = began + min(patience, longest)
+	m.process.Allow(p.stepLimit + patience)
+	stop, err := m.runMetered(math.MaxInt64)
+	if err != nil && !isCleanExit(err) {
+		return 0, m.explain(err)
+	}
+	took := m.process.OwnTime() - began
+	speed := float64(math.MaxInt64-m.counter()) / float64(took.Microseconds()+1)
+	if stop != jail.Alarm && took < shortest {
+		speed = max(speed, usualSpeed)
+	}
+	return uint32(math.Exp2(math.Round(math.Log2(min(max(speed, slowest), fastest))))), nil
+}
+
+// meter is an edit for [image.Load]. An experiment runs in one step, and needs no meters.
+func (p Pace) meter(img *image.Image) error {
+	if err := p.check(); err != nil || img.Experiment != "" {
+		return err
+	}
+	return img.AddMeters(p.Meters)
+}
