@@ -23,14 +23,13 @@ import (
 )
 
 // compare runs the whole job in the jail and then outside, and says how their times and files differ.
-func (c *executableCheck) compare(ctx context.Context, executable string, runner sandbox.Runner, job trace.Job, t *whole.Trial) error {
+func (c *executableCheck) compare(ctx context.Context, builds []string, runner sandbox.Runner, job trace.Job, t *whole.Trial) error {
 	dir, err := os.MkdirTemp("", "twinstep-check-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
 	jailed, bare := filepath.Join(dir, "jail"), filepath.Join(dir, "outside")
-	job.Task.Spec.Steps = t.Steps(c.limits.every) // all of its run, whatever --steps says
 	if job, err = sandbox.NewJob(ctx, runner, job, job.Task.Spec.Steps); err != nil {
 		return err
 	}
@@ -43,12 +42,19 @@ func (c *executableCheck) compare(ctx context.Context, executable string, runner
 		return nil
 	}
 
-	terminal.Note("Next, %s will run on this machine outside the jail, unconfined and with your rights, on copies of its files. --jail-only leaves that out.", executable)
+	if why := c.wouldHarm(); why != "" {
+		c.say("Warning: its files were not compared with a run outside the jail, because %s.", why)
+		return nil
+	}
 	// It may hang outside, but must have time for a cold start on a busy machine.
 	const slower, startTime = 10, 30 * time.Second
-	unconfined := c.outsideJob(executable, job, startTime+slower*inJail)
+	unconfined := c.outsideJob(builds, job, startTime+slower*inJail)
+	terminal.Note("Next, %s will run on this machine outside the jail, unconfined and with your rights, on copies of its files. --jail-only leaves that out.", unconfined.Executable)
 	took, err := unconfined.Run(ctx, bare)
-	if err != nil {
+	if err != nil && c.lenient && ctx.Err() == nil {
+		c.say("Warning: its files were not compared, because outside the jail it failed: %v.", err)
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("it ran to its end in the jail, but outside it failed: %w", err)
 	}
 	c.say("Outside it takes %v. So a worker's run, with the jail, commitment and checkpoints, takes %.2f times as long.", rounded(took), inJail.Seconds()/took.Seconds())
@@ -68,7 +74,7 @@ func (c *executableCheck) compare(ctx context.Context, executable string, runner
 	}
 	c.say("Warning: the runs in the jail and outside differ in %d of their %s.", len(differences), terminal.Count(files, "file"))
 	c.show(differences)
-	i := inquiry{executableCheck: c, seen: t, unconfined: unconfined, dir: dir, jailed: jailed, bare: bare}
+	i := inquiry{executableCheck: c, tried: t, builds: builds, unconfined: unconfined, dir: dir, jailed: jailed, bare: bare}
 	return i.explain(ctx, differences)
 }
 
@@ -136,14 +142,22 @@ func (t *freshTrace) Truncate(int64) error { return nil }
 
 // outsideJob gives the executable the lab's own environment, so that the comparison shows
 // whatever depends on that. But it gets no token, and one thread, as in the jail.
-func (c *executableCheck) outsideJob(executable string, job trace.Job, timeout time.Duration) outside.Job {
+func (c *executableCheck) outsideJob(builds []string, job trace.Job, timeout time.Duration) outside.Job {
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, cli.TokenVariable+"=") })
 	for _, v := range kernel.Environment {
 		if strings.Contains(v, "_NUM_THREADS=") {
 			env = append(env, v)
 		}
 	}
-	j := outside.Job{Executable: executable, Args: append([]string{kernel.ProgramName}, c.arguments...), Env: env, Stdin: job.Input, Timeout: timeout}
+	j := outside.Job{Env: env, Stdin: job.Input, Timeout: timeout}
+	if c.recorder == nil {
+		j.Executable, j.Args = builds[0], append([]string{kernel.ProgramName}, c.arguments...)
+	} else {
+		j.Home = c.recorder.Tree
+		j.Executable, j.Args = j.Home.Args[0], slices.Concat(j.Home.Args, c.arguments)
+		j.Env = slices.Concat(env, []string{"PYTHONDONTWRITEBYTECODE=1"}, j.Home.Variables)
+		j.MoveHome = c.seen.UsedWholePath
+	}
 	for i, flag := range c.paths {
 		j.Inputs = append(j.Inputs, outside.Input{Name: job.Task.Spec.Files[i].Name, Path: batchfile.ParseFile(flag).Path})
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outside"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
@@ -24,7 +26,8 @@ import (
 // changed, and blames that cause only for what then changes.
 type inquiry struct {
 	*executableCheck
-	seen       *whole.Trial
+	tried      *whole.Trial
+	builds     []string
 	unconfined outside.Job
 	// dir holds the folder of each run. The first two runs are in jailed and bare.
 	dir, jailed, bare string
@@ -42,7 +45,7 @@ func (q inquiry) explain(ctx context.Context, differences []outside.Difference) 
 	} else if names != "" {
 		q.say("Two runs outside the jail also differ from each other, in: %.500s. In the jail every run is the same.", names)
 	}
-	if q.seen.ReadClock {
+	if q.tried.ReadClock {
 		harmless = append(harmless, q.inOtherJail(ctx, image.OtherClock))
 		if names, err := namesOfDiffering(harmless[1]); err != nil {
 			return err
@@ -81,7 +84,7 @@ func (q inquiry) blameProcessor(ctx context.Context, onHost outside.Experiment) 
 		return err
 	}
 	// If no replaced instruction has run, rewriting can have changed a result only by mistake.
-	if q.seen.Replaced == nil {
+	if q.tried.Replaced == nil {
 		if harmed, err := namesOfDiffering(q.inOtherJail(ctx, image.LeastRewriting)); err != nil {
 			return err
 		} else if harmed != "" {
@@ -90,8 +93,8 @@ func (q inquiry) blameProcessor(ctx context.Context, onHost outside.Experiment) 
 		}
 	}
 	q.say("This machine's processor gives it other results than the jail's, in: %.500s.", names)
-	if q.seen.Replaced != nil {
-		q.say("%s", aboutReplaced(q.seen.Replaced))
+	if q.tried.Replaced != nil {
+		q.say("%s", aboutReplaced(q.tried.Replaced))
 	} else {
 		q.say("The jail has x86-64-v3 on every machine. Outside, a library such as that of Fortran's matmul chooses its code by the processor. This can change the last digits of what it computes, and a chaotic model makes such a change grow.")
 	}
@@ -105,9 +108,10 @@ func (q inquiry) nameCause(ctx context.Context, compared [2]string, left []outsi
 		return err == nil && len(rest) == 0
 	}
 	withJailsVariables, plain := q.unconfined, filepath.Join(q.dir, "environment")
-	withJailsVariables.Env = kernel.Environment
+	withJailsVariables.Env = kernel.Variables(q.unconfined.Home)
+	withJailsVariables.MoveHome = true
 	// The dynamic linker's cache is looked for by every program.
-	missed := slices.DeleteFunc(q.seen.Missed, func(path string) bool {
+	missed := slices.DeleteFunc(q.tried.Missed, func(path string) bool {
 		info, err := os.Stat(path)
 		return err != nil || info.IsDir() || path == "/etc/ld.so.cache"
 	})
@@ -115,32 +119,58 @@ func (q inquiry) nameCause(ctx context.Context, compared [2]string, left []outsi
 	if accountsForAll(q.inOtherJail(ctx, image.OtherMachine)) {
 		cause = "because it uses the machine's name or the size of its memory, which the jail makes up"
 	} else if _, err := withJailsVariables.Run(ctx, plain); err == nil && accountsForAll(outside.Experiment{q.bare, plain}) {
-		cause = "because it uses a variable of your environment, which the jail does not pass on"
+		cause = "because it uses a variable of your environment, which the jail does not pass on" + q.suspectedVariables()
 	} else if len(missed) > 0 {
 		cause = fmt.Sprintf("perhaps because it looks for files that this machine has and the jail has not: %.500s", strings.Join(missed, ", "))
 	}
-	return cli.Exit(errors.New("the jail gives it other results than it gets outside, "+cause), cli.ExitFailed,
-		"Give it all that it needs with --arg and --file. docs/port-your-model.md lists what is different in the jail. If the difference does no harm, add it with --jail-only.")
+	err := errors.New("the jail gives it other results than it gets outside, " + cause)
+	const hint = "Give it all that it needs with --file and --env. docs/port-your-model.md lists what is different in the jail."
+	if q.differs = true; q.lenient {
+		q.say("Warning: %v. %s", err, hint)
+		return nil
+	}
+	return cli.Exit(err, cli.ExitFailed, hint+" If the difference does no harm, add it with --jail-only.")
+}
+
+// suspectedVariables names those of the lab's variables that the lab's own files mention.
+func (q inquiry) suspectedVariables() string {
+	var names []string
+	for _, variable := range q.unconfined.Env {
+		name, _, _ := strings.Cut(variable, "=")
+		if q.recorder == nil || slices.Contains(kernel.Variables(q.recorder.Tree), variable) {
+			continue
+		}
+		word := regexp.MustCompile(regexp.QuoteMeta(name) + `\b`)
+		if slices.ContainsFunc(q.recorder.Sent(), func(path string) bool {
+			return len(name) > 1 && home.Package(path) == "" && word.Match(q.recorder.Entries[path].Data)
+		}) {
+			names = append(names, name)
+		}
+	}
+	if names == nil {
+		return ""
+	}
+	return " (its files mention " + strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ", ") + ")"
 }
 
 // inOtherJail runs the job with one thing changed. If that fails, the experiment accounts for nothing.
 func (q inquiry) inOtherJail(ctx context.Context, e image.Experiment) outside.Experiment {
 	t, out := q.trial, filepath.Join(q.dir, string(e))
-	t.programs.Experiment, t.limits.every = e, q.seen.Calls
-	if e == image.OtherClock {
+	t.programs.Experiment, t.limits.every = e, max(q.tried.Calls, 1) // one step, which is also what a build with no function then takes
+	if e == image.OtherClock && t.limits.every > 1 {
 		// A model may stop early at its limit on wall time, and the clock would be blamed for all its files. With a second step, that shows.
 		t.limits.every--
 	}
 	t.limits.step = max(t.limits.step, q.unconfined.Timeout.Truncate(time.Second))
-	if err := t.runPlainly(ctx, q.unconfined.Executable, q.seen.Steps(t.limits.every), out); err != nil {
+	if err := t.runPlainly(ctx, q.builds, max(q.tried.Steps(t.limits.every), 1), out); err != nil {
 		q.say("Warning: to see what depends on the %s, it was run with another one, but %v.", e, err)
 		out = q.jailed
 	}
 	return outside.Experiment{q.jailed, out}
 }
 
-func (t *trial) runPlainly(ctx context.Context, executable string, steps uint64, out string) error {
-	job, builds, release, err := t.load(ctx, []string{executable})
+func (t *trial) runPlainly(ctx context.Context, files []string, steps uint64, out string) error {
+	job, builds, release, err := t.load(ctx, files)
 	if err != nil {
 		return err
 	}

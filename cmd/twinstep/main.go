@@ -35,6 +35,7 @@ func rootCommand(a *cli.App) *cobra.Command {
 it finds the first step where they part, re-runs that one step, and names the
 worker at fault, with evidence that anyone can check.`,
 		Example: `  twinstep demo                                     # see it all happen, on this machine
+  twinstep exec --out runs -- ./model {1..100}      # run an ensemble of your own
   twinstep submit night.jsonl --batch mon --wait
   twinstep results mon --out outputs`,
 		Version: identity.Version(),
@@ -51,7 +52,7 @@ worker at fault, with evidence that anyone can check.`,
 	cobra.EnableCommandSorting = false
 	watch := a.WatchHistory
 	heading("For a lab:",
-		sweepCommand(a), watch(submitCommand(a)), watch(statusCommand(a)), watch(waitCommand(a)), watch(reportCommand(a)),
+		watch(execCommand(a)), sweepCommand(a), watch(submitCommand(a)), watch(statusCommand(a)), watch(waitCommand(a)), watch(reportCommand(a)),
 		watch(resultsCommand(a)), receiptCommand(a), checkpointCommand(a), dashboardCommand(a),
 		pauseCommand(a), resumeCommand(a), cancelCommand(a), retryCommand(a), jobCommand(a), verdictsCommand(a), evidenceCommand(a), programCommand(a), runCommand(a))
 	heading("For a worker's owner:", workerCommand(a), accountsCommand(a))

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func programCommand(a *cli.App) *cobra.Command {
@@ -21,15 +23,18 @@ func programCommand(a *cli.App) *cobra.Command {
 }
 
 func programAddCommand(a *cli.App) *cobra.Command {
-	check := executableCheck{say: terminal.Note, takeAdvice: func(string) bool { return false }}
-	limits := &check.limits
-	command := a.Listing(&cobra.Command{
-		Use:   "add NAME FILE...",
+	check := executableCheck{say: terminal.Note}
+	command := &cobra.Command{
+		Use:   "add NAME {-- COMMAND [ARG...] | FILE...}",
 		Short: "Store a program, for jobs to name",
-		Long: `With --function, stores an ordinary executable for Linux on x86-64, with the shared
-libraries that it uses on this machine. Workers run it in a jail. "program check" says
-what to give as --every. First it makes that check, on the job that --arg, --file and
---input describe. This also runs the executable OUTSIDE the jail, with your rights.
+		Long: `Runs the command as a short trial in the jail, and stores it with the libraries and data that it
+opened, at their real paths. It lists those first, because every worker can read them, and
+refuses keys and tokens. A job's "args" take the place of all the trial's arguments. The limits on
+memory and disk come from the trial. If that ends within --trial-time, the command is
+also run OUTSIDE the jail, with your rights, and the outputs are compared.
+
+With a FILE and --function, it stores an executable with only the libraries that it is linked to.
+It checks that on the job that --arg, --file and --input describe.
 
 Otherwise it stores the builds of a program that is written to twinstep.h: a WebAssembly
 module, an executable that is linked statically with twinstep.c, or both. They must give
@@ -37,28 +42,33 @@ the same bits.
 
 The builds and the limits together have one digest. A job that says NAME is pinned,
 when it is submitted, to the version added last; one that says NAME@DIGEST chooses.`,
-		Example: `  twinstep program add gyre build/mitgcmuv --function forward_step --every 20 --file input
-  twinstep program add ice ice.wasm
+		Example: `  twinstep program add gyre --file input -- build/mitgcmuv
+  twinstep program add heat -- python3 heat.py --steps 100
+  twinstep program add gyre build/mitgcmuv --function forward_step --every 20 --file input
   twinstep program add ice ice ice.wasm`,
 		Args: cobra.MinimumNArgs(2),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
-		b, err := limits.bundle(args[1:])
+	}
+	check.addFlags(command)
+	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		args, tried := commandIn(command, args)
+		switch {
+		case len(tried) > 0 && len(args) != 1:
+			return cli.BadInput(errors.New("give a NAME, and then either files, or -- and a command"))
+		case len(tried) > 0:
+			check.takesAdvice, check.lenient = true, true
+			err = check.tryCommand(ctx, tried)
+		case check.limits.function != "":
+			err = check.beforeAdding(ctx, args[1:])
+		}
 		if err != nil {
 			return err
 		}
-		if limits.function != "" {
-			if err := check.beforeAdding(ctx, args[1:]); err != nil {
-				return err
-			}
-		}
-		added, err := c.AddProgram(ctx, args[0], client.Program{Builds: b.Builds, MemoryBytes: b.MemoryBytes, StepLimit: limits.step, DiskBytes: b.DiskBytes})
+		added, err := check.limits.add(ctx, c, args[0], args[1:])
 		if err != nil {
 			return err
 		}
 		return show.Programs.Print(a.Out, show.These(added))
 	})
-	check.addFlags(command)
-	return command
 }
 
 func programListCommand(a *cli.App) *cobra.Command {
@@ -82,22 +92,42 @@ type programLimits struct {
 	every     uint64
 	libraries []string
 	diskMiB   uint32
+	// A trial sets these. A command's build is captured, and has no files to be read from.
+	captured      *whole.Build
+	expectedSteps uint64
+}
+
+func (l *programLimits) isExecutable() bool { return l.function != "" || l.captured != nil }
+
+func (l *programLimits) add(ctx context.Context, c *client.Client, name string, files []string) (*pb.Program, error) {
+	b, err := l.bundle(files)
+	if err != nil {
+		return nil, err
+	}
+	return c.AddProgram(ctx, name, client.Program{Builds: b.Builds, MemoryBytes: b.MemoryBytes, StepLimit: l.step, DiskBytes: b.DiskBytes, ExpectedSteps: l.expectedSteps})
 }
 
 func (l *programLimits) addFlags(command *cobra.Command) {
 	command.Flags().Uint32Var(&l.memoryMiB, "memory-mib", uint32(bundle.DefaultLimits.MemoryBytes>>20), "fail if the program uses over `N` MiB, not counting the input and state of a step function")
 	command.Flags().DurationVar(&l.step, "step-limit", time.Duration(bundle.DefaultLimits.StepMs)*time.Millisecond, "fail if one step takes more processor time than this")
-	command.Flags().StringVar(&l.function, "function", "", "the program is an unmodified executable, whose function `NAME` makes one time step")
+	command.Flags().StringVar(&l.function, "function", "", "count steps in calls of the executable's function `NAME`, which makes one time step")
 	command.Flags().Uint64Var(&l.every, "every", 1, "with --function: `N` calls of it make one step")
-	command.Flags().StringArrayVar(&l.libraries, "library", nil, "with --function: also bring this `FILE`, which the executable loads with dlopen")
-	command.Flags().Uint32Var(&l.diskMiB, "disk-mib", 256, "with --function: fail if the files that a job writes take over `N` MiB")
+	command.Flags().StringArrayVar(&l.libraries, "library", nil, "with a FILE and --function: also bring this `FILE`, which the executable loads with dlopen")
+	command.Flags().Uint32Var(&l.diskMiB, "disk-mib", 256, "fail if the files that a job writes take over `N` MiB")
 }
 
 // bundle reads the builds in these files.
 func (l *programLimits) bundle(files []string) (*bundle.Bundle, error) {
 	b := &bundle.Bundle{Limits: bundle.Limits{MemoryBytes: uint64(l.memoryMiB) << 20, StepMs: l.step.Milliseconds()}, Builds: map[string][]byte{}}
-	if l.function != "" {
+	if l.isExecutable() {
 		b.DiskBytes = uint64(l.diskMiB) << 20
+	}
+	if l.captured != nil {
+		build := *l.captured
+		if l.function != "" {
+			build.Every = l.every
+		}
+		b.Builds[bundle.Native] = build.Pack()
 	}
 	for _, file := range files {
 		code, err := l.read(file)

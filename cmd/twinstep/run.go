@@ -46,22 +46,32 @@ func (t *trial) addFlags(command *cobra.Command) {
 	cli.AddSandboxFlags(command, &t.programs)
 }
 
-// load returns the job and the builds, which can run until they are released. The job
-// lacks the size of its states, which [sandbox.NewJob] adds.
-func (t *trial) load(ctx context.Context, files []string) (job trace.Job, builds map[string]sandbox.Runner, release func(), err error) {
+// job returns the job with its input and files, and the disk that has those.
+func (t *trial) job() (job trace.Job, disk *inputfiles.Disk, err error) {
 	spec, disk := &pb.Spec{Steps: t.steps, Args: t.arguments}, inputfiles.NewDisk()
 	job = trace.Job{Task: &pb.Task{Spec: spec}, Disk: disk}
 	if job.Input, err = t.readInput(); err != nil {
-		return job, nil, nil, err
+		return job, nil, err
 	}
 	for _, flag := range t.paths {
 		f := batchfile.ParseFile(flag)
 		m, err := disk.Mount(f.Name, f.Path)
 		if err != nil {
-			return job, nil, nil, cli.BadInput(err)
+			return job, nil, cli.BadInput(err)
 		}
 		spec.Files = append(spec.Files, m)
 	}
+	return job, disk, nil
+}
+
+// load returns the job and the builds, which can run until they are released. The job
+// lacks the size of its states, which [sandbox.NewJob] adds.
+func (t *trial) load(ctx context.Context, files []string) (job trace.Job, builds map[string]sandbox.Runner, release func(), err error) {
+	job, disk, err := t.job()
+	if err != nil {
+		return job, nil, nil, err
+	}
+	spec := job.Task.Spec
 	h := sandbox.New(t.programs, trace.Honest)
 	builds, err = t.builds(ctx, h, files, spec)
 	if err == nil && len(spec.Args)+len(spec.Files) > 0 && !trace.Chunked(spec) {
@@ -91,11 +101,12 @@ func (t *trial) readInput() ([]byte, error) {
 // builds returns, by platform, those among the files that may run here. The name
 // of a built-in program will do, if there is no such file. It describes them in spec.
 func (t *trial) builds(ctx context.Context, h *sandbox.Sandbox, files []string, spec *pb.Spec) (map[string]sandbox.Runner, error) {
-	info, err := os.Stat(files[0])
-	isFile := err == nil && !info.IsDir() || t.limits.function != ""
-	if digest, ok := builtin.ByName(files[0]); ok && len(files) == 1 && !isFile {
-		runner, err := h.Open(&pb.Spec{Program: digest}, nil)
-		return map[string]sandbox.Runner{"this binary": runner}, err
+	if len(files) == 1 && !t.limits.isExecutable() {
+		info, err := os.Stat(files[0])
+		if digest, ok := builtin.ByName(files[0]); ok && (err != nil || info.IsDir()) {
+			runner, err := h.Open(&pb.Spec{Program: digest}, nil)
+			return map[string]sandbox.Runner{"this binary": runner}, err
+		}
 	}
 	b, err := t.limits.bundle(files)
 	if err != nil {
@@ -127,17 +138,20 @@ func refusedIsBadInput(err error) error {
 func programCheckCommand(a *cli.App) *cobra.Command {
 	var t executableCheck
 	command := &cobra.Command{
-		Use:   "check FILE... --input TEXT",
+		Use:   "check {-- COMMAND [ARG...] | FILE...}",
 		Short: "Find hidden state and nondeterminism before a night does",
-		Long: `Runs each build twice, again from restored checkpoints, and again with its declared
-sums, and compares every state, between the builds too. It names the first step that
-differs. It needs no cluster.
+		Long: `Does all that "program add" does first, and needs no cluster.
 
-With --function it tries an unmodified executable in the jail, and says what to give as
---every. Then it runs the job as a worker would, and once more OUTSIDE the jail, with your
-rights. It compares their times and their files, and shows where those differ. It exits 1
-unless further runs show that each difference comes from the clock, the processor or chance.`,
-		Example: `  twinstep program check build/ebm --function advance --file ebm.nml
+It tries a command in the jail, and lists the files that workers would be sent. Then it runs
+the job as a worker would, and once more OUTSIDE the jail, with your rights. It compares their
+times and their files, and shows where those differ. It exits 1 unless further runs show that
+each difference comes from the clock, the processor or chance. With --function it also
+says what to give as --every.
+
+It runs each build of a step function twice, again from restored checkpoints, and again with its
+declared sums, and compares every state, between the builds too. It names the first step that differs.`,
+		Example: `  twinstep program check -- ./model --seed 1
+  twinstep program check build/ebm --function advance --file ebm.nml
   twinstep program check ice.wasm --input 'floes=100 seed=1'
   twinstep program check ice.wasm ice --input-file arctic.bin --steps 50`,
 		Args: cobra.MinimumNArgs(1),
@@ -145,13 +159,20 @@ unless further runs show that each difference comes from the clock, the processo
 	t.addFlags(command)
 	command.Flags().Uint64Var(&t.steps, "steps", 1000, "take this many steps")
 	command.RunE = func(cmd *cobra.Command, files []string) error {
-		if t.limits.function != "" {
-			t.takeAdvice = func(flag string) bool { return !cmd.Flags().Changed(flag) }
+		before, tried := commandIn(cmd, files)
+		if len(tried) > 0 && len(before) > 0 {
+			return cli.BadInput(errors.New("give either files, or -- and a command"))
+		}
+		if t.limits.function != "" || len(tried) > 0 {
+			t.takesAdvice = true
 			t.say = func(format string, args ...any) {
 				a.Out.Line(format, args...)
 				a.Out.Flush() // the next run may take a while
 			}
-			return t.run(cmd.Context(), files)
+			if len(tried) > 0 {
+				return t.tryCommand(cmd.Context(), tried)
+			}
+			return t.examine(cmd.Context(), files)
 		}
 		if t.steps < 2 || t.steps > sandbox.MaxCheckedSteps {
 			return cli.BadInput(fmt.Errorf("--steps must be from 2 to %d", sandbox.MaxCheckedSteps))

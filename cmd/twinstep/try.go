@@ -22,24 +22,33 @@ import (
 // cost, and whether it gives the same files there as outside (compare.go).
 type executableCheck struct {
 	trial
+	capturing
 	patience time.Duration
 	jailOnly bool
 
-	// takeAdvice says, by the name of its flag, whether the check may choose a setting itself.
-	takeAdvice func(flag string) bool
-	say        func(format string, args ...any)
+	// given reports whether the lab has set a flag. With takesAdvice, the check chooses the other settings itself.
+	given       func(flag string) bool
+	takesAdvice bool
+	// lenient makes only a warning of files that differ outside the jail for no known cause. differs says that they did.
+	lenient, differs bool
+	say              func(format string, args ...any)
 }
 
 func (c *executableCheck) addFlags(command *cobra.Command) {
 	c.trial.addFlags(command)
-	command.Flags().DurationVar(&c.patience, "trial-time", 30*time.Second, "with --function: compare the job with a run outside the jail only if it ends within this time")
-	command.Flags().BoolVar(&c.jailOnly, "jail-only", false, "with --function: do not run the executable outside the jail")
+	c.capturing.addFlags(command)
+	c.given = command.Flags().Changed
+	command.Flags().DurationVar(&c.patience, "trial-time", 30*time.Second, "stop the trial after this time; only one that has ended is compared with a run outside the jail")
+	command.Flags().BoolVar(&c.jailOnly, "jail-only", false, "do not run the executable outside the jail")
 }
 
-// beforeAdding is run, except that a failure stops the adding only if the lab has described a job.
+// beforeAdding is examine, except that a failure stops the adding only if the lab has described a job.
 // Most programs cannot run without arguments or files, and not every machine has the jail.
 func (c *executableCheck) beforeAdding(ctx context.Context, files []string) error {
-	err := c.run(ctx, files)
+	if _, err := c.limits.bundle(files); err != nil {
+		return err
+	}
+	err := c.examine(ctx, files)
 	givenJob := len(c.arguments)+len(c.paths) > 0 || c.input != "" || c.inputFile != ""
 	switch {
 	case errors.Is(err, sandbox.ErrNoBuild):
@@ -52,28 +61,51 @@ func (c *executableCheck) beforeAdding(ctx context.Context, files []string) erro
 	return nil
 }
 
-func (c *executableCheck) run(ctx context.Context, files []string) error {
+// fit measures the program, and settles how it is cut into steps.
+func (c *executableCheck) fit(ctx context.Context, files []string) (*whole.Trial, error) {
 	t, err := c.measure(ctx, files)
+	if err != nil {
+		return nil, err
+	}
+	defer c.warn(t)
+	if c.limits.function == "" {
+		c.limits.captured.Pace, c.limits.expectedSteps = t.Pace, t.StepsTaken
+		if !c.given("step-limit") {
+			c.limits.step = t.StepLimit(uint64(c.limits.memoryMiB) << 20)
+		}
+		return t, nil
+	}
+	c.advise(t)
+	if c.takesAdvice && !c.given("every") {
+		c.limits.every = t.Every()
+	}
+	if c.takesAdvice && !c.given("memory-mib") && c.seen == nil {
+		c.limits.memoryMiB = uint32(t.Limit >> 20)
+	}
+	c.limits.expectedSteps = t.Steps(c.limits.every)
+	c.warnOfSteps(t)
+	return t, nil
+}
+
+// examine fits the program, and checks it. A command has no files.
+func (c *executableCheck) examine(ctx context.Context, files []string) error {
+	t, err := c.fit(ctx, files)
 	if err != nil {
 		return err
 	}
-	c.advise(t)
-	if c.takeAdvice("every") {
-		c.limits.every = t.Every()
-	}
-	if c.takeAdvice("memory-mib") {
-		c.limits.memoryMiB = uint32(t.Limit >> 20)
-	}
-	c.warn(t)
-
 	job, builds, release, err := c.load(ctx, files)
 	if err != nil {
 		return err
 	}
 	defer release()
-	steps := t.Steps(c.limits.every)
-	if t.Exited && time.Duration(steps)*t.Commitment < c.patience {
-		return c.compare(ctx, files[0], builds[bundle.Native], job, t)
+	steps, isShort := uint64(trace.DefaultBound), c.seen != nil && c.seen.Exited
+	if c.limits.function != "" {
+		steps = t.Steps(c.limits.every)
+		isShort = t.Exited && time.Duration(steps)*t.Commitment < c.patience
+	}
+	if isShort {
+		job.Task.Spec.Steps = steps // all of its run, whatever --steps says
+		return c.compare(ctx, files, builds[bundle.Native], job, t)
 	}
 	const checkedSteps = 3
 	job.Task.Spec.Partial, steps = true, min(checkedSteps, steps-1) // these runs stop short of its exit
@@ -91,7 +123,11 @@ func (c *executableCheck) measure(ctx context.Context, files []string) (*whole.T
 		return nil, err
 	}
 	defer release()
-	t, err := sandbox.Try(ctx, builds[bundle.Native], job, c.patience)
+	patience := c.patience
+	if c.seen != nil && !c.seen.Exited {
+		patience = c.seen.Took / 2 // so that it stays within what has been captured
+	}
+	t, err := sandbox.Try(ctx, builds[bundle.Native], job, patience)
 	if err != nil {
 		return nil, failedInJail(err)
 	}
@@ -114,7 +150,7 @@ func (c *executableCheck) advise(t *whole.Trial) {
 	c.say("Add it with --every %d --memory-mib %d. A step then takes %v.", every, t.Limit>>20, rounded(t.Call*time.Duration(every)))
 }
 
-func (c *executableCheck) warn(t *whole.Trial) {
+func (c *executableCheck) warnOfSteps(t *whole.Trial) {
 	every := c.limits.every
 	if t.Exited {
 		c.say(`With --every %d, this job has "steps": %d.`, every, t.Steps(every))
@@ -127,6 +163,9 @@ func (c *executableCheck) warn(t *whole.Trial) {
 		c.say("Warning: its longest step, counting its start-up and its exit, takes %v here. On a slower machine it could pass --step-limit %v and fail. Give it at least %v.",
 			rounded(longest), c.limits.step, (advised*longest).Truncate(time.Second)+time.Second)
 	}
+}
+
+func (c *executableCheck) warn(t *whole.Trial) {
 	if t.ReadClock {
 		c.say("Warning: it reads a clock, or one of its libraries does. The jail's clock is the same in every run, so the times and dates that it writes are not real, and members of an ensemble that seed themselves from the clock will all be alike.")
 	}

@@ -222,6 +222,9 @@ func (f *Folder) ReadAt(name string, p []byte, offset uint64) (int, error) {
 // look a file up, or to replace it, does not count.
 func (f *Folder) MountsRead() uint64 { return f.read }
 
+// UsedBytes is the size of the files that the job has written.
+func (f *Folder) UsedBytes() uint64 { return f.usedBytes }
+
 // Fingerprint is a cheap hash of all the changes that have been made.
 func (f *Folder) Fingerprint() uint64 { return f.fingerprint }
 

@@ -26,6 +26,11 @@ type axis struct {
 	values []string
 }
 
+// HasPattern reports whether a template has anything to vary.
+func HasPattern(template string) bool {
+	return strings.Contains(template, "{") && regexp.MustCompile(axisPattern).MatchString(template)
+}
+
 // Sweep yields a name and an input for every combination of the values in a
 // template such as "seed={1..100} wind={50,100}". The last varies fastest.
 func Sweep(template string) (iter.Seq2[string, string], error) {

@@ -4,6 +4,7 @@
 package outside
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
 // A Job is one run of an executable.
@@ -23,6 +27,10 @@ type Job struct {
 	Stdin     []byte
 	Inputs    []Input
 	Timeout   time.Duration
+	// Home, if set, has what the job finds in its folder besides its inputs. The executable is then sought from there.
+	Home *home.Tree
+	// MoveHome makes the job's folder its HOME, as it is in the jail, so that it writes nothing in the lab's.
+	MoveHome bool
 }
 
 // An Input is the file or directory at Path, which the job has under Name.
@@ -31,18 +39,39 @@ type Input struct{ Name, Path string }
 // untouched is the time of change of every input's copy. It tells them from outputs.
 var untouched = time.Unix(1e9, 0)
 
-// Run runs the job in dir, which it creates with one file beside it, and returns how long that took. The job gets
+// Run runs the job in dir, which it creates with some files beside it, and returns how long that took. The job gets
 // copies of its inputs, so it cannot change them. As in the jail, what it prints becomes
 // the files "stdout" and "stderr".
 func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
-	executable, err := filepath.Abs(j.Executable)
-	err = errors.Join(err, os.Mkdir(dir, 0o777))
+	root, folder := dir+".root", dir
+	var err error
+	if j.Home == nil {
+		j.Executable, err = filepath.Abs(j.Executable)
+	} else {
+		folder = root + j.Home.Folder
+	}
+	err = errors.Join(err, os.MkdirAll(folder, 0o777))
 	for _, in := range j.Inputs {
-		err = errors.Join(err, copyAll(filepath.Join(dir, in.Name), in.Path))
+		err = errors.Join(err, copyAll(filepath.Join(folder, in.Name), in.Path))
 	}
 	if err != nil {
 		return 0, err
 	}
+	if j.Home == nil {
+		return j.runIn(ctx, dir, dir+".stdin")
+	}
+	// This comes second, because an input that was copied through one of its links would change the lab's files.
+	if err := mirror(root, j.Home); err != nil {
+		return 0, err
+	}
+	if j.Env = append(slices.Clip(j.Env), "PWD="+folder); j.MoveHome {
+		j.Env = append(j.Env, "HOME="+folder)
+	}
+	took, err := j.runIn(ctx, folder, dir+".stdin")
+	return took, cmp.Or(err, os.Rename(folder, dir))
+}
+
+func (j Job) runIn(ctx context.Context, dir, stdinPath string) (time.Duration, error) {
 	stdout, err := os.Create(filepath.Join(dir, "stdout"))
 	if err != nil {
 		return 0, err
@@ -54,17 +83,17 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 	}
 	defer stderr.Close()
 	// Standard input is a file, as it is in the jail. Fortran models rewind it, which a pipe does not allow.
-	if err := os.WriteFile(dir+".stdin", j.Stdin, 0o666); err != nil {
+	if err := os.WriteFile(stdinPath, j.Stdin, 0o666); err != nil {
 		return 0, err
 	}
-	stdin, err := os.Open(dir + ".stdin")
+	stdin, err := os.Open(stdinPath)
 	if err != nil {
 		return 0, err
 	}
 	defer stdin.Close()
 	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, executable)
+	cmd := exec.CommandContext(ctx, j.Executable)
 	cmd.Args, cmd.Env, cmd.Dir = j.Args, j.Env, dir
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, stderr
 	began := time.Now()

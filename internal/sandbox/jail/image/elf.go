@@ -191,8 +191,11 @@ func table[T any](file []byte, offset, count uint64) []T {
 	return records
 }
 
-// IsDynamic reports whether an executable needs the dynamic linker.
-func IsDynamic(executable []byte) (bool, error) {
+// LinkerOf returns the path of the dynamic linker that an executable asks for, or "" if it is static.
+func LinkerOf(executable []byte) (string, error) {
 	o, err := parse("", executable, movableAddr)
-	return err == nil && o.Interpreter != "", err
+	if err != nil {
+		return "", err
+	}
+	return o.Interpreter, nil
 }

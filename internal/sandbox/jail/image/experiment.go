@@ -15,6 +15,8 @@ const (
 	// HostProcessor pins no instruction. A state does not hold all the registers that the
 	// program may then use, so the job must be one step.
 	HostProcessor Experiment = "processor"
+	// Capturing lets the heap hold code, so that a trial can load a library that nobody has yet heard of.
+	Capturing Experiment = "capture"
 )
 
 // Apply is an edit for [Load], and must be the first.

@@ -69,8 +69,10 @@ type Segment struct {
 // Files are what an image is made from. The image shares their bytes.
 type Files struct {
 	Executable []byte
-	// Libraries are by file name, with no directory, and include the dynamic linker.
+	// Libraries are by path or by file name, and include the dynamic linker.
 	Libraries map[string][]byte
+	// Linker says which of them that is, if it is not the file name that the executable asks for.
+	Linker string
 }
 
 // An Image is an address space. It does not change once a process has been started from it.
@@ -138,7 +140,7 @@ func Load(files Files, memoryBytes uint64, edits ...func(*Image) error) (*Image,
 		return nil, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(files.Libraries)) {
-		if img.Libraries[name], err = add(name, files.Libraries[name]); err != nil {
+		if img.Libraries[name], err = add(path.Base(name), files.Libraries[name]); err != nil {
 			return nil, err
 		}
 		if img.Libraries[name].Base == 0 {
@@ -147,7 +149,7 @@ func Load(files Files, memoryBytes uint64, edits ...func(*Image) error) (*Image,
 	}
 	img.Entry = img.Executable.Entry
 	if linker := img.Executable.Interpreter; linker != "" {
-		if img.Linker = img.Libraries[path.Base(linker)]; img.Linker == nil {
+		if img.Linker = img.Libraries[cmp.Or(files.Linker, path.Base(linker))]; img.Linker == nil {
 			return nil, fmt.Errorf("the executable needs the dynamic linker %.200q, which is not among its libraries", linker)
 		}
 		img.Entry = img.Linker.Entry
@@ -177,7 +179,7 @@ func (img *Image) addHeapAndStack() error {
 	for _, o := range img.Libraries {
 		codeOnStack = codeOnStack || o.codeOnStack
 	}
-	img.Writable = append(img.Writable, Segment{Span: img.Heap}, Segment{Span: img.Stack, Executable: codeOnStack})
+	img.Writable = append(img.Writable, Segment{Span: img.Heap, Executable: img.Experiment == Capturing}, Segment{Span: img.Stack, Executable: codeOnStack})
 	return nil
 }
 

@@ -143,7 +143,7 @@ func FuzzLoad(f *testing.F) {
 	f.Fuzz(func(t *testing.T, file []byte) {
 		const memoryBytes = 16 << 20
 		for _, libraries := range []map[string][]byte{nil, {"ld-linux-x86-64.so.2": file}} {
-			img, err := Load(Files{file, libraries}, memoryBytes, func(img *Image) error {
+			img, err := Load(Files{Executable: file, Libraries: libraries}, memoryBytes, func(img *Image) error {
 				img.CountCalls(Span{img.Entry, uint64(len(img.Constant(img.Entry)))})
 				return nil
 			})

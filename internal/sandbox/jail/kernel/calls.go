@@ -86,9 +86,10 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "openat":
 		return k.open(a[0], a[1], a[2])
 	case "stat", "lstat":
-		return 0, k.stat(workingDirectory, a[0], a[1])
+		return 0, k.stat(workingDirectory, a[0], a[1], call == "stat")
 	case "newfstatat":
-		return 0, k.stat(a[0], a[1], a[2])
+		const noFollowing = 0x100
+		return 0, k.stat(a[0], a[1], a[2], a[3]&noFollowing == 0)
 	case "statfs":
 		if err := k.access(workingDirectory, a[0]); err != nil {
 			return 0, err
@@ -117,10 +118,11 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "truncate":
 		return 0, k.truncate(a[0], a[1])
 	case "chdir":
-		f, err := k.lookUp(workingDirectory, a[0])
+		f, err := k.lookUp(workingDirectory, a[0], followLink)
 		if err != nil {
 			return 0, err
 		}
+		k.noteWholePath(a[0], string(f.Name))
 		return 0, k.chdir(f)
 	case "getcwd":
 		if uint64(len(k.Directory)) >= a[1] {

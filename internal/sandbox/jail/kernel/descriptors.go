@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
@@ -28,7 +29,7 @@ type kind uint8
 const (
 	regular   kind = iota // its name is the folder's
 	directory             // its name is an absolute path
-	library               // its name is the image's
+	library               // or any other file that is part of the program; its name is the image's or the home tree's
 	system                // its name is an absolute path, in /proc or /sys
 	standardInput
 	null
@@ -53,7 +54,7 @@ type openFile struct {
 func (k *Kernel) soundFiles(t *tables) bool {
 	sound := func(f *openFile) bool {
 		return f.Kind < kinds && max(len(f.Name), len(f.Listed)) <= maxPathBytes && f.Offset <= maxOffset &&
-			(f.Kind != library || k.image.Libraries[string(f.Name)] != nil) && (f.Kind != regular || k.Files != nil)
+			(f.Kind != library || k.capturedEntry(string(f.Name)) != nil) && (f.Kind != regular || k.Files != nil)
 	}
 	return len(t.Descriptors) <= maxDescriptors && len(t.Open) <= maxDescriptors && len(t.Directory) <= maxPathBytes &&
 		!slices.ContainsFunc(t.Open, func(f *openFile) bool { return f != nil && !sound(f) }) &&
@@ -136,8 +137,11 @@ func (k *Kernel) onDescriptor(call string, a arguments) (uint64, error) {
 	case "lseek":
 		return k.seek(f, a[1], uint32(a[2]))
 	case "ftruncate":
-		if f.Kind != regular || f.Flags&accessModes == readOnly {
+		if f.Flags&accessModes == readOnly {
 			return 0, invalid
+		}
+		if err := k.mayWrite(f); err != nil || f.Kind != regular {
+			return 0, cmp.Or[error](err, invalid)
 		}
 		return 0, k.resize(string(f.Name), a[1])
 	case "fstat":
@@ -260,7 +264,7 @@ func (k *Kernel) readAt(f *openFile, to []byte, offset uint64) (uint64, error) {
 	case directory:
 		return 0, isDirectory
 	case library:
-		return uint64(k.image.Libraries[string(f.Name)].Read(to, offset)), nil
+		return k.readCaptured(string(f.Name), to, offset)
 	case system:
 		text, _ := k.systemFile(string(f.Name))
 		return uint64(copy(to, text[min(offset, uint64(len(text))):])), nil
@@ -268,6 +272,7 @@ func (k *Kernel) readAt(f *openFile, to []byte, offset uint64) (uint64, error) {
 		clear(to)
 		return uint64(len(to)), nil
 	case standardInput:
+		k.ReadInput = true
 		return uint64(copy(to, k.Stdin[min(offset, uint64(len(k.Stdin))):])), nil
 	case randomDevice:
 		k.AskedForRandomness = true
@@ -283,8 +288,8 @@ func (k *Kernel) writeAt(f *openFile, data []byte, offset *uint64) (err error) {
 	case stderrName:
 		k.LastError = keepEnd(k.LastError, data)
 	}
-	if f.Kind != regular || len(data) == 0 {
-		return nil
+	if err := k.mayWrite(f); err != nil || f.Kind != regular || len(data) == 0 {
+		return err
 	}
 	if err := k.mayChange(string(f.Name)); err != nil {
 		return err
@@ -303,7 +308,7 @@ func (k *Kernel) size(f *openFile) (uint64, error) {
 		info, err := k.Files.Stat(string(f.Name))
 		return min(info.Size, maxOffset), err
 	case library:
-		return uint64(len(k.image.Libraries[string(f.Name)].File)), nil
+		return min(k.capturedEntry(string(f.Name)).Size, maxOffset), nil
 	case standardInput:
 		return uint64(len(k.Stdin)), nil
 	}
@@ -352,6 +357,13 @@ func (k *Kernel) describe(f *openFile, to uint64) error {
 		s.Mode = characterMode | 0o666
 	case pipeEnd:
 		s.Mode, s.Inode, s.BlockSize = pipeMode|0o600, 1+uint64(f.Pipe), wholeWriteBytes
+	case library:
+		e := k.capturedEntry(string(f.Name))
+		if s.Modified = e.Time; e.Kind == home.Link {
+			s.Mode, s.Size = linkMode|0o777, uint64(len(e.Target))
+		} else if e.Executable {
+			s.Mode |= 0o111
+		}
 	}
 	return k.put(to, s)
 }
@@ -361,19 +373,15 @@ func inodeOf(name []byte) uint64 { return xxh3.Hash(name)>>1 | 1 }
 
 // list is getdents64. The offset of a directory counts entries.
 func (k *Kernel) list(f *openFile, addr, size uint64) (uint64, error) {
-	const isDirectory, isRegular = 4, 8
-	dir, inFolder := k.folderName(string(f.Name))
-	switch {
-	case f.Kind != directory:
+	const isDirectory, isRegular, isLink = 4, 8, 10
+	if f.Kind != directory {
 		return 0, notDirectory
-	case !inFolder:
-		return 0, unanswered("getdents64 on %.100q", f.Name)
 	}
 	view, err := k.writable(addr, size)
 	if err != nil {
 		return 0, err
 	}
-	names, err := k.Files.List(dir)
+	names, kinds, err := k.contentsOf(string(f.Name))
 	if err != nil {
 		return 0, err
 	}
@@ -390,17 +398,20 @@ func (k *Kernel) list(f *openFile, addr, size uint64) (uint64, error) {
 		if len(entries)+len(entry) > len(view) {
 			break
 		}
-		inside, err := k.find(path.Join(string(f.Name), name))
-		if err != nil {
-			return 0, err
+		inside := path.Join(string(f.Name), name)
+		switch entry[18] = isDirectory; kinds[name] {
+		case home.Link:
+			entry[18] = isLink
+		case home.File:
+			entry[18] = isRegular
+			if e, _ := k.own(inside); e != nil {
+				inside, _ = k.folderName(inside)
+			}
 		}
 		f.Offset = min(f.Offset+1, maxOffset)
-		binary.LittleEndian.PutUint64(entry, inodeOf(inside.Name))
+		binary.LittleEndian.PutUint64(entry, inodeOf([]byte(inside)))
 		binary.LittleEndian.PutUint64(entry[8:], f.Offset)
 		binary.LittleEndian.PutUint16(entry[16:], uint16(len(entry)))
-		if entry[18] = isRegular; inside.Kind == directory {
-			entry[18] = isDirectory
-		}
 		copy(entry[headerBytes:], name)
 		if entries = append(entries, entry...); name != "." && name != ".." {
 			f.Listed = []byte(name)

@@ -15,9 +15,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/program/folder"
 )
@@ -38,6 +41,8 @@ type Config struct {
 	// Files are the program's working directory, where what it prints becomes the files
 	// "stdout" and "stderr". With none, it can open nothing but its libraries.
 	Files *folder.Folder
+	// Home is nil unless the program was added with its command.
+	Home *home.Tree
 }
 
 // A Kernel serves one process.
@@ -50,10 +55,14 @@ type Kernel struct {
 
 	// MostHeapBytes is the most of its heap that the program has had at once, since it started here.
 	MostHeapBytes uint64
-	// AskedForRandomness says whether it has done so since then.
-	AskedForRandomness bool
+	// AskedForRandomness and ReadInput say whether it has done so since then.
+	AskedForRandomness, ReadInput bool
 	// Missed are the first absolute paths outside its job's folder at which it has found no file.
 	Missed []string
+	// Beyond are the first paths outside its job's folder, other than scratch files, that it has tried to change.
+	// UsedWholePath says that it has given an absolute path to change something inside, or to go there.
+	Beyond        []string
+	UsedWholePath bool
 }
 
 // The tables are the kernel's part of a state.
@@ -98,7 +107,7 @@ func (e *Exit) Error() string { return fmt.Sprint("it exited with status ", e.St
 func New(img *image.Image, memory Memory, cfg Config) *Kernel {
 	k := &Kernel{Config: cfg, image: img, memory: memory}
 	k.tables = tables{
-		Break: img.Heap.Addr, Directory: []byte(jobDirectory), Descriptors: []int{0, 1, 2}, Umask: 0o22,
+		Break: img.Heap.Addr, Directory: []byte(k.jobDirectory()), Descriptors: []int{0, 1, 2}, Umask: 0o22,
 		Shared: map[uint64][]byte{}, Actions: map[uint32]action{},
 		Threads: []*thread{{ID: process, Context: image.FirstContextAddr}}, LastThread: process, CallsLeft: callsInTurn,
 		Open: []*openFile{
@@ -113,10 +122,10 @@ func New(img *image.Image, memory Memory, cfg Config) *Kernel {
 	return k
 }
 
-// ProgramName is the first argument of every program.
+// ProgramName is the first argument of a program that was not added with its command.
 const ProgramName = "model"
 
-// Environment is that of every program.
+// Environment is that of every program, except for the variables that the lab has named.
 var Environment = []string{
 	// A missing symbol then fails the job at once. Binding a function at its first call would
 	// also write over the stack, where old Fortran keeps variables.
@@ -124,17 +133,40 @@ var Environment = []string{
 	"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "MKL_NUM_THREADS=1",
 	"MALLOC_ARENA_MAX=1",         // or glibc would take 128 MiB of the heap for each thread
 	"GFORTRAN_ERROR_BACKTRACE=0", // it would push the error itself out of the last words
-	"HOME=" + jobDirectory, "TZ=UTC0",
+	"HOME=" + usualJobDirectory, "TZ=UTC0",
+}
+
+// Variables returns the environment of a program with this tree, which may be nil.
+func Variables(tree *home.Tree) []string {
+	if tree == nil {
+		return Environment
+	}
+	// Python's compiled modules would count as outputs.
+	all := slices.Concat(Environment, []string{"HOME=" + tree.Folder, "PYTHONDONTWRITEBYTECODE=1"}, tree.Variables)
+	values := map[string]string{}
+	for _, variable := range all {
+		name, _, _ := strings.Cut(variable, "=")
+		values[name] = variable
+	}
+	return slices.Sorted(maps.Values(values))
+}
+
+// command returns all of the program's arguments, its name first.
+func (k *Kernel) command() []string {
+	if k.Home != nil {
+		return slices.Concat(k.Home.Args, k.Args)
+	}
+	return append([]string{ProgramName}, k.Args...)
 }
 
 // Boot puts on the stack what Linux would: arguments, environment and auxiliary vector.
 func (k *Kernel) Boot(r *jail.Registers) error {
-	args := append([]string{ProgramName}, k.Args...)
-	text := "the same 16 byte" + strings.Join(append(args, Environment...), "\x00") + "\x00"
+	args, variables := k.command(), Variables(k.Home)
+	text := "the same 16 byte" + strings.Join(slices.Concat(args, variables), "\x00") + "\x00"
 	textAddr := k.image.Stack.End() - uint64(len(text))
 	const randomBytes = 16
 	words, next := []uint64{uint64(len(args))}, textAddr+randomBytes
-	for _, list := range [][]string{args, Environment} {
+	for _, list := range [][]string{args, variables} {
 		for _, s := range list {
 			words, next = append(words, next), next+uint64(len(s))+1
 		}
@@ -169,6 +201,7 @@ func (k *Kernel) Call(r *jail.Registers) error {
 		return err
 	}
 	result, err := k.answer(r, arguments{r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9})
+	err = answerForHome(err)
 	if refusal, ok := errors.AsType[folder.Error](err); ok {
 		err = answerTo(refusal)
 	}

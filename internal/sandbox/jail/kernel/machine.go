@@ -93,7 +93,7 @@ func (k *Kernel) systemFile(path string) (text string, ok bool) {
 	case "/proc/self/cgroup":
 		return "0::/\n", true
 	case "/proc/self/cmdline":
-		return strings.Join(append([]string{ProgramName}, k.Args...), "\x00") + "\x00", true
+		return strings.Join(k.command(), "\x00") + "\x00", true
 	case "/proc/self/stat":
 		return fmt.Sprintf("%d (%s) R 1 %[1]d %[1]d 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 0 %[3]d %d%s\n",
 			process, ProgramName, used, used/image.PageBytes, strings.Repeat(" 0", 28)), true

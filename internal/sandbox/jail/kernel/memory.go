@@ -66,7 +66,13 @@ func (k *Kernel) mmap(addr, size, protection, flags, descriptor, offset uint64) 
 	}
 	if flags&fixed == 0 {
 		if file != nil && file.Kind == library && flags&denyWrite != 0 { // only the dynamic linker sets that
-			return k.image.Libraries[string(file.Name)].Addr, nil
+			if o := k.image.Libraries[string(file.Name)]; o != nil {
+				return o.Addr, nil
+			}
+			// Only a trial gets past this. Its heap can hold code, until the next pass lays the library out.
+			if err := k.Home.Load(string(file.Name)); err != nil {
+				return 0, err
+			}
 		}
 		var err error
 		if span.Addr, err = k.allocate(span.Size); err != nil {

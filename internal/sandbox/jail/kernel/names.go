@@ -7,22 +7,26 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/twinstep/twinstep/program/folder"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
 // A program sees its job's files in /job, scratch files in /tmp, and a few devices.
-// Its libraries are in every other directory, so it finds them wherever it looks first.
+// If it was added with its command, the job's files are where that was given, and captured.go has
+// the rest. If not, its libraries are in every other directory, so it finds them wherever it looks first.
 const (
-	jobDirectory, scratchDirectory = "/job", "/tmp"
+	usualJobDirectory, scratchDirectory = "/job", "/tmp"
 
 	// A file that is removed while it is open moves here until it is closed.
 	unlinkedPrefix = "/unlinked/"
 
-	maxPathBytes = 4096
+	maxPathBytes = home.MaxPathBytes
 )
 
+// Whether a link at the end of a path is followed.
+const followLink, keepLink = true, false
+
 // resolve reads a path from the program's memory, and makes it absolute and clean.
-func (k *Kernel) resolve(from, addr uint64) (string, error) {
+func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 	name, err := k.text(addr)
 	switch {
 	case err != nil:
@@ -30,10 +34,9 @@ func (k *Kernel) resolve(from, addr uint64) (string, error) {
 	case name == "":
 		return "", noSuchFile
 	case path.IsAbs(name):
-		return path.Clean(name), nil
-	}
-	dir := k.Directory
-	if uint32(from) != workingDirectory {
+	case uint32(from) == workingDirectory:
+		name = "/" + string(k.Directory) + "/" + name
+	default:
 		f, err := k.file(from)
 		if err != nil {
 			return "", err
@@ -41,54 +44,80 @@ func (k *Kernel) resolve(from, addr uint64) (string, error) {
 		if f.Kind != directory {
 			return "", notDirectory
 		}
-		dir = f.Name
+		name = "/" + string(f.Name) + "/" + name
 	}
-	if name = path.Join("/", string(dir), name); len(name) > maxPathBytes {
+	if k.Home == nil {
+		name = path.Clean(name)
+	} else if name, err = home.Follow(name, follow, k.entry); name == ownExecutable && follow {
+		name = k.Home.Executable
+	}
+	if len(name) > maxPathBytes {
 		return "", nameTooLong
 	}
-	return name, nil
+	return name, err
 }
+
+const ownExecutable = "/proc/self/exe"
 
 // folderName returns what the job's folder calls a path, if it can hold it.
 func (k *Kernel) folderName(abs string) (name string, ok bool) {
-	switch name, inJob := strings.CutPrefix(abs, jobDirectory+"/"); {
+	switch name, inJob := strings.CutPrefix(abs, k.jobDirectory()+"/"); {
 	case k.Files == nil:
 		return "", false
 	case inJob:
 		return name, true
-	case abs == jobDirectory:
+	case abs == k.jobDirectory():
 		return ".", true
 	}
 	return abs, strings.HasPrefix(abs+"/", scratchDirectory+"/")
 }
 
 // changeable resolves a path at which the program wants to change something.
-func (k *Kernel) changeable(from, addr uint64) (name string, err error) {
-	abs, err := k.resolve(from, addr)
-	name, ok := k.folderName(abs)
-	if err == nil && !ok {
-		err = denied
+func (k *Kernel) changeable(from, addr uint64, follow bool) (abs, name string, err error) {
+	if abs, err = k.resolve(from, addr, follow); err != nil {
+		return "", "", err
 	}
-	return name, err
+	name, ok := k.folderName(abs)
+	k.noteWholePath(addr, abs)
+	if dir := path.Dir(abs); k.Home != nil && !home.Within(k.Home.Folder, abs) && dir != scratchDirectory {
+		e := k.Home.Entries[dir]
+		k.noteChange(abs, !ok || e != nil && e.Kind == home.Directory)
+	}
+	if !ok {
+		return "", "", denied
+	}
+	return abs, name, nil
+}
+
+// noteWholePath records whether the program has reached into its folder from the top.
+func (k *Kernel) noteWholePath(addr uint64, abs string) {
+	given, _ := k.text(addr)
+	k.UsedWholePath = k.UsedWholePath || path.IsAbs(given) && home.Within(k.jobDirectory(), abs)
 }
 
 // find returns what is at an absolute path, as if it had just been opened.
 func (k *Kernel) find(abs string) (*openFile, error) {
-	if name, ok := k.folderName(abs); ok {
-		info, err := k.Files.Stat(name)
-		switch {
-		case err == nil && info.Dir:
-			return &openFile{Kind: directory, Name: []byte(abs)}, nil
-		case err == nil:
-			return &openFile{Kind: regular, Name: []byte(name)}, nil
-		case err != folder.ErrNotExist && err != folder.ErrBadName:
-			return nil, err
-		}
-		k.miss(abs)
-		return nil, noSuchFile
+	name, inFolder := k.folderName(abs)
+	switch e, err := k.own(abs); {
+	case err != nil:
+		return nil, err
+	case e != nil && e.Kind == home.Directory:
+		return &openFile{Kind: directory, Name: []byte(abs)}, nil
+	case e != nil:
+		return &openFile{Kind: regular, Name: []byte(name)}, nil
+	}
+	switch e, err := k.captured(abs); {
+	case err != nil:
+		return nil, err
+	case e.Kind == home.Directory:
+		return &openFile{Kind: directory, Name: []byte(abs)}, nil
+	case e.Kind == home.Forbidden:
+		return nil, denied
+	case e.Kind != home.Missing:
+		return &openFile{Kind: library, Name: []byte(abs)}, nil
 	}
 	switch abs {
-	case "/", jobDirectory, scratchDirectory:
+	case "/", k.jobDirectory(), scratchDirectory:
 		return &openFile{Kind: directory, Name: []byte(abs)}, nil
 	case "/dev/null":
 		return &openFile{Kind: null}, nil
@@ -102,7 +131,7 @@ func (k *Kernel) find(abs string) (*openFile, error) {
 	if _, ok := k.systemFile(abs); ok {
 		return &openFile{Kind: system, Name: []byte(abs)}, nil
 	}
-	if name := path.Base(abs); k.image.Libraries[name] != nil {
+	if name := path.Base(abs); k.Home == nil && !inFolder && k.image.Libraries[name] != nil {
 		return &openFile{Kind: library, Name: []byte(name)}, nil
 	}
 	k.miss(abs)
@@ -111,24 +140,28 @@ func (k *Kernel) find(abs string) (*openFile, error) {
 
 func (k *Kernel) miss(abs string) {
 	const mostMissed = 256
-	if len(k.Missed) < mostMissed && !strings.HasPrefix(abs, jobDirectory+"/") && !slices.Contains(k.Missed, abs) {
+	if len(k.Missed) < mostMissed && !home.Within(k.jobDirectory(), abs) && !slices.Contains(k.Missed, abs) {
 		k.Missed = append(k.Missed, abs)
 	}
 }
 
-func (k *Kernel) lookUp(from, addr uint64) (*openFile, error) {
-	abs, err := k.resolve(from, addr)
+func (k *Kernel) lookUp(from, addr uint64, follow bool) (*openFile, error) {
+	abs, err := k.resolve(from, addr, follow)
 	if err != nil {
 		return nil, err
 	}
 	if n, ok := descriptorAt(abs); ok {
 		return k.file(n)
 	}
-	return k.find(abs)
+	f, err := k.find(abs)
+	if path.Dir(abs) == scratchDirectory { // it is making sure that the name of a scratch file is free
+		err = k.orMissing(abs, err)
+	}
+	return f, err
 }
 
 func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
-	abs, err := k.resolve(from, addr)
+	abs, err := k.resolve(from, addr, followLink)
 	if err != nil {
 		return 0, err
 	}
@@ -136,33 +169,53 @@ func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
 		return k.onDescriptor("dup", arguments{n})
 	}
 	f, err := k.find(abs)
-	name, inFolder := k.folderName(abs)
+	if flags&create != 0 {
+		err = k.orMissing(abs, err)
+	}
+	_, inFolder := k.folderName(abs)
 	switch changing := flags&accessModes != readOnly; {
 	case flags&unnamed != 0:
 		return 0, notSupported // callers then make a file and remove it
 	case err == noSuchFile && !isOptional(abs):
 		return 0, unanswered("open of %.100q", abs)
-	case err == noSuchFile && flags&create != 0 && !inFolder:
-		return 0, denied
 	case err == noSuchFile && flags&create != 0:
-		f, err = &openFile{Kind: regular, Name: []byte(name)}, k.Files.Create(name)
+		f, err = k.create(from, addr)
 	case err != nil:
+	case flags&(create|exclusive) == create|exclusive && f.Kind == library && inFolder && k.Home.Overwrite(abs):
+		f, err = k.create(from, addr)
 	case flags&(create|exclusive) == create|exclusive:
 		return 0, exists
 	case flags&onlyDirectory != 0 && f.Kind != directory:
 		return 0, notDirectory
 	case changing && f.Kind == directory:
 		return 0, isDirectory
-	case changing && (f.Kind == library || f.Kind == system):
+	case changing && (f.Kind == library && k.Home == nil || f.Kind == system):
 		return 0, denied
-	case changing && f.Kind == regular && flags&truncate != 0:
-		err = cmp.Or(k.mayChange(name), k.Files.Create(name))
+	case changing && (f.Kind == regular || f.Kind == library) && flags&truncate != 0:
+		f, err = k.create(from, addr)
+	case changing:
+		k.noteWholePath(addr, abs)
 	}
 	if err != nil {
 		return 0, err
 	}
+	if f.Kind == library && k.Home != nil {
+		k.Home.Open(abs)
+	}
 	f.Flags = flags & (accessModes | appendOnly)
 	return k.addDescriptor(f, 0)
+}
+
+// create makes an empty file, in place of any other.
+func (k *Kernel) create(from, addr uint64) (*openFile, error) {
+	abs, name, err := k.changeable(from, addr, followLink)
+	if err == nil {
+		err = k.takeOver(abs, discarded)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &openFile{Kind: regular, Name: []byte(name)}, cmp.Or(k.mayChange(name), k.Files.Create(name))
 }
 
 // descriptorAt recognises the paths that stand for a descriptor.
@@ -176,17 +229,30 @@ func descriptorAt(abs string) (uint64, bool) {
 }
 
 func (k *Kernel) readlink(from, addr, to, size uint64) (uint64, error) {
-	abs, err := k.resolve(from, addr)
-	if abs != "/proc/self/exe" {
-		return 0, cmp.Or[error](err, k.access(from, addr), invalid) // there are no other links
+	abs, err := k.resolve(from, addr, keepLink)
+	if err != nil {
+		return 0, err
 	}
-	target := jobDirectory + "/" + ProgramName
+	target := usualJobDirectory + "/" + ProgramName
+	if k.Home != nil {
+		target = k.Home.Executable
+	}
+	if abs != ownExecutable {
+		f, err := k.lookUp(from, addr, keepLink)
+		if err != nil {
+			return 0, err
+		}
+		if f.Kind != library || k.capturedEntry(string(f.Name)).Kind != home.Link {
+			return 0, invalid
+		}
+		target = k.capturedEntry(string(f.Name)).Target
+	}
 	target = target[:min(uint64(len(target)), size)]
 	return uint64(len(target)), k.put(to, []byte(target))
 }
 
-func (k *Kernel) stat(from, addr, to uint64) error {
-	f, err := k.lookUp(from, addr)
+func (k *Kernel) stat(from, addr, to uint64, follow bool) error {
+	f, err := k.lookUp(from, addr, follow)
 	if name, textErr := k.text(addr); name == "" && textErr == nil && uint32(from) != workingDirectory {
 		f, err = k.file(from) // this is how glibc does fstat
 	}
@@ -197,7 +263,7 @@ func (k *Kernel) stat(from, addr, to uint64) error {
 }
 
 func (k *Kernel) access(from, addr uint64) error {
-	_, err := k.lookUp(from, addr)
+	_, err := k.lookUp(from, addr, followLink)
 	return err
 }
 
@@ -210,10 +276,17 @@ func (k *Kernel) chdir(f *openFile) error {
 }
 
 func (k *Kernel) mkdir(from, addr uint64) error {
-	if k.access(from, addr) == nil {
-		return exists
+	abs, err := k.resolve(from, addr, keepLink)
+	if err != nil {
+		return err
 	}
-	name, err := k.changeable(from, addr)
+	if _, err := k.find(abs); k.orMissing(abs, err) != noSuchFile {
+		return cmp.Or[error](err, exists)
+	}
+	_, name, err := k.changeable(from, addr, keepLink)
+	if err == nil {
+		err = k.makeParents(abs)
+	}
 	if err != nil {
 		return err
 	}
@@ -221,7 +294,10 @@ func (k *Kernel) mkdir(from, addr uint64) error {
 }
 
 func (k *Kernel) truncate(addr, size uint64) error {
-	name, err := k.changeable(workingDirectory, addr)
+	abs, name, err := k.changeable(workingDirectory, addr, followLink)
+	if err == nil {
+		err = k.takeOver(abs, edited)
+	}
 	if err != nil {
 		return err
 	}
@@ -236,18 +312,26 @@ func (k *Kernel) resize(name string, size uint64) error {
 }
 
 func (k *Kernel) remove(from, addr uint64, dir bool) error {
-	name, err := k.changeable(from, addr)
+	abs, name, err := k.changeable(from, addr, keepLink)
 	if err != nil {
 		return err
 	}
-	switch info, err := k.Files.Stat(name); {
+	switch f, err := k.find(abs); {
 	case err != nil:
-		return err
-	case info.Dir && !dir:
+		return k.orMissing(abs, err)
+	case f.Kind == directory && !dir:
 		return isDirectory
-	case !info.Dir && dir:
+	case f.Kind != directory && dir:
 		return notDirectory
-	case k.isOpen(name):
+	case dir && k.Home != nil:
+		if inside, _, err := k.contentsOf(abs); err != nil || len(inside) > 0 {
+			return cmp.Or[error](err, notEmpty)
+		}
+	}
+	if err := k.takeOver(abs, discarded); err != nil {
+		return err
+	}
+	if k.isOpen(name) {
 		return k.unlink(name)
 	}
 	k.moveMappings(name, "")
@@ -255,22 +339,30 @@ func (k *Kernel) remove(from, addr uint64, dir bool) error {
 }
 
 func (k *Kernel) rename(from, addr, toFrom, toAddr uint64) error {
-	name, err := k.changeable(from, addr)
+	abs, name, err := k.changeable(from, addr, keepLink)
 	if err != nil {
 		return err
 	}
-	newName, err := k.changeable(toFrom, toAddr)
+	newAbs, newName, err := k.changeable(toFrom, toAddr, keepLink)
 	if err != nil {
 		return err
 	}
-	info, err := k.Files.Stat(name)
-	if err == nil && info.Dir {
+	switch f, err := k.find(abs); {
+	case err == nil && f.Kind == directory:
 		return unanswered("rename of the directory %.100q", name)
+	case err != nil || name == newName:
+		return err
 	}
-	if err == nil && name != newName && k.isOpen(newName) {
+	if f, err := k.find(newAbs); err == nil && f.Kind == directory {
+		return isDirectory
+	}
+	if err = k.takeOver(abs, moved); err == nil {
+		err = k.takeOver(newAbs, discarded)
+	}
+	if err == nil && k.isOpen(newName) {
 		err = k.unlink(newName)
 	}
-	if err != nil || name == newName {
+	if err != nil {
 		return err
 	}
 	return k.move(name, newName)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
@@ -18,6 +19,8 @@ import (
 var firstLine = bundle.ExecutablePrefix + format.Commitment.Version + "\n"
 
 const maxEvery = 1 << 32
+
+const maxManifestBytes = 8 << 20
 
 // A Build is an executable with all that it takes to run it in steps.
 type Build struct {
@@ -28,25 +31,35 @@ type Build struct {
 	Every    uint64
 	// Pace makes the steps if there is no Function.
 	Pace Pace
+	// Home is nil unless the program was added with its command. Files are then made from it.
+	Home *home.Tree
 }
 
 // The manifest is the second line of a build's file. The executable follows it, and
-// then the libraries in order of name.
+// then the libraries in order of name. If it has a Home, that tree's files follow in their place.
 type manifest struct {
 	Function   string            `json:"function"`
 	Every      uint64            `json:"every"`
 	Pace       Pace              `json:"pace,omitzero"`
 	Executable uint64            `json:"executable_bytes"`
 	Libraries  map[string]uint64 `json:"library_bytes"`
+	Home       *home.Tree        `json:"home,omitzero"`
 }
 
 // Pack returns the build as one file.
 func (b *Build) Pack() []byte {
-	m := manifest{b.Function, b.Every, b.Pace, uint64(len(b.Executable)), map[string]uint64{}}
-	parts := [][]byte{[]byte(firstLine), nil, {'\n'}, b.Executable}
-	for _, name := range slices.Sorted(maps.Keys(b.Libraries)) {
-		m.Libraries[name] = uint64(len(b.Libraries[name]))
-		parts = append(parts, b.Libraries[name])
+	m := manifest{Function: b.Function, Every: b.Every, Pace: b.Pace, Libraries: map[string]uint64{}, Home: b.Home}
+	parts := [][]byte{[]byte(firstLine), nil, {'\n'}}
+	if b.Home != nil {
+		for _, name := range b.Home.Sent() {
+			parts = append(parts, b.Home.Entries[name].Data)
+		}
+	} else {
+		m.Executable, parts = uint64(len(b.Executable)), append(parts, b.Executable)
+		for _, name := range slices.Sorted(maps.Keys(b.Libraries)) {
+			m.Libraries[name] = uint64(len(b.Libraries[name]))
+			parts = append(parts, b.Libraries[name])
+		}
 	}
 	parts[1], _ = json.Marshal(m)
 	return slices.Concat(parts...)
@@ -60,16 +73,25 @@ func Unpack(file []byte) (*Build, error) {
 	}
 	line, rest, _ := bytes.Cut(rest, []byte{'\n'})
 	var m manifest
-	ok = len(line) < 1<<20 && json.Unmarshal(line, &m) == nil
+	ok = len(line) < maxManifestBytes && json.Unmarshal(line, &m) == nil
 	take := func(n uint64) (part []byte) {
 		if ok = ok && n <= uint64(len(rest)); ok {
 			part, rest = rest[:n:n], rest[n:]
 		}
 		return part
 	}
-	b := &Build{image.Files{Executable: take(m.Executable), Libraries: map[string][]byte{}}, m.Function, m.Every, m.Pace}
+	b := &Build{Files: image.Files{Executable: take(m.Executable), Libraries: map[string][]byte{}}, Function: m.Function, Every: m.Every, Pace: m.Pace}
 	for _, name := range slices.Sorted(maps.Keys(m.Libraries)) {
 		b.Libraries[name] = take(m.Libraries[name])
+	}
+	if b.Home = m.Home; ok && b.Home != nil {
+		if err := b.Home.Check(); err != nil {
+			return nil, err
+		}
+		for _, name := range b.Home.Sent() {
+			b.Home.Entries[name].Data = take(b.Home.Entries[name].Size)
+		}
+		b.Files = b.Home.Code()
 	}
 	if !ok || len(rest) > 0 {
 		return nil, errors.New("the executable's build is malformed")

@@ -25,7 +25,7 @@ func Gather(executable string, plugins []string, function string, every, memoryB
 		return nil, err
 	}
 	b := &Build{Files: image.Files{Executable: file, Libraries: map[string][]byte{}}, Every: every}
-	dynamic, err := image.IsDynamic(file)
+	linker, err := image.LinkerOf(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", executable, err)
 	}
@@ -33,7 +33,7 @@ func Gather(executable string, plugins []string, function string, every, memoryB
 	for _, plugin := range plugins {
 		paths[filepath.Base(plugin)] = plugin
 	}
-	if dynamic {
+	if linker != "" {
 		for _, user := range append([]string{executable}, plugins...) {
 			if err := findLibraries(user, paths); err != nil {
 				return nil, err
@@ -45,15 +45,20 @@ func Gather(executable string, plugins []string, function string, every, memoryB
 			return nil, err
 		}
 	}
+	return b, b.Name(function, memoryBytes)
+}
+
+// Name sets the build's function, which may be named as in the source.
+func (b *Build) Name(function string, memoryBytes uint64) error {
 	img, err := image.Load(b.Files, memoryBytes)
 	if err != nil || function == "" {
-		return b, err
+		return err
 	}
 	if b.Function, err = symbolOf(img, function); err != nil {
-		return nil, err
+		return err
 	}
 	_, _, err = b.layOut(memoryBytes, "")
-	return b, err
+	return err
 }
 
 // lddLine matches "libm.so.6 => /lib/libm.so.6 (0x...)", "libm.so.6 => not found"
@@ -85,7 +90,7 @@ func findLibraries(file string, paths map[string]string) error {
 func functions(img *image.Image) iter.Seq[image.Symbol] {
 	objects := []*image.Object{img.Executable}
 	for _, name := range slices.Sorted(maps.Keys(img.Libraries)) {
-		if !strings.HasPrefix(name, "libc.so") { // which has a "step" and an "advance" of its own
+		if !strings.HasPrefix(path.Base(name), "libc.so") { // which has a "step" and an "advance" of its own
 			objects = append(objects, img.Libraries[name])
 		}
 	}

@@ -115,13 +115,16 @@ func (p *Program) Try(start func(program.Program) (program.Instance, error), pat
 
 func (m *instance) enoughMemory() uint64 {
 	const unit = 16 << 20
+	return (m.neededMemory()*3/2 + unit - 1) / unit * unit
+}
+
+func (m *instance) neededMemory() uint64 {
 	var stackBytes uint64
 	for addr := range m.process.Touched(m.image.Stack) {
 		stackBytes = max(stackBytes, m.image.Stack.End()-addr)
 	}
 	staticBytes := m.image.MemoryBytes - m.image.Heap.Size - m.image.Stack.Size
-	needed := max((staticBytes+m.kernel.MostHeapBytes)*image.StackShare/(image.StackShare-1), stackBytes*image.StackShare)
-	return (needed*3/2 + unit - 1) / unit * unit
+	return max((staticBytes+m.kernel.MostHeapBytes)*image.StackShare/(image.StackShare-1), stackBytes*image.StackShare)
 }
 
 // measure times what a worker does to commit to a state.

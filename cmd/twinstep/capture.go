@@ -1,0 +1,366 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/onerank"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	"github.com/twinstep/twinstep/program"
+)
+
+const (
+	// A trial may use this much, of which it takes only what it touches.
+	trialMemoryBytes, trialDiskBytes = 16 << 30, 1 << 40
+	// Other jobs get so many times what the trial needed, and never less than the floors. Most models
+	// take their memory at the start, but write their files as they go. A trial that was cut short has seen only some.
+	memoryRoom, leastMemoryMiB           = 2, 64
+	diskRoom, leastDiskMiB, cutShortDisk = 4, 64, 16 * leastDiskMiB
+	// The rest of a bundle is its manifest.
+	maxCapturedBytes = bundle.MaxBytes - 16<<20
+)
+
+// A capturing is what a trial of a command finds out: the files that it needs, and its limits.
+type capturing struct {
+	variables, included, hidden []string
+	listAll                     bool
+	// maxInputBytes, if set, is the size above which a file of the folder goes with the job and not with the program.
+	maxInputBytes uint64
+
+	recorder *home.Recorder
+	seen     *whole.Captured
+}
+
+func (c *capturing) addFlags(command *cobra.Command) {
+	command.Flags().StringArrayVar(&c.variables, "env", nil, "give the command this variable, as `NAME[=VALUE]` (repeatable)")
+	command.Flags().StringArrayVar(&c.included, "include", nil, "also send the file or directory at `PATH`, though the trial does not read it (repeatable)")
+	command.Flags().StringArrayVar(&c.hidden, "hide", nil, "never send `PATH`: the command finds nothing there (repeatable)")
+	command.Flags().BoolVar(&c.listAll, "list-all", false, "name each file that is sent, also those of installed software")
+}
+
+// commandIn returns what follows "--", and what comes before it.
+func commandIn(cmd *cobra.Command, args []string) (before, command []string) {
+	if at := cmd.ArgsLenAtDash(); at >= 0 {
+		return args[:at], args[at:]
+	}
+	return args, nil
+}
+
+// begin finds the command's executable. It returns the command without any launcher of MPI.
+func (c *executableCheck) begin(command []string) ([]string, error) {
+	if err := c.programs.NoJail(); err != nil {
+		return nil, cli.Exit(fmt.Errorf("%w: %w", sandbox.ErrNoBuild, err), cli.ExitBadInput, nativeHint)
+	}
+	if len(c.arguments)+len(c.limits.libraries) > 0 {
+		return nil, cli.BadInput(errors.New("a command needs no --arg or --library: its arguments follow it, and its trial finds its libraries"))
+	}
+	command, err := onerank.WithoutLauncher(command)
+	if err != nil {
+		return nil, cli.BadInput(err)
+	}
+	variables, err := c.namedVariables()
+	if err != nil {
+		return nil, cli.BadInput(err)
+	}
+	options := home.Options{MaxBytes: maxCapturedBytes, MaxInputBytes: c.maxInputBytes}
+	for _, path := range c.hidden {
+		options.Hidden = append(options.Hidden, realPath(path))
+	}
+	if c.recorder, err = home.NewRecorder(command[0], variables, options); err != nil {
+		return nil, refused(cli.BadInput(err))
+	}
+	return command, nil
+}
+
+// tryCommand makes a program of a command, and checks it.
+func (c *executableCheck) tryCommand(ctx context.Context, command []string) error {
+	command, err := c.begin(command)
+	if err != nil {
+		return err
+	}
+	c.arguments = command[1:]
+	if err := c.capture(ctx, c.patience); err != nil {
+		return err
+	}
+	c.announce()
+	if !c.seen.Exited {
+		c.say("Warning: the trial was stopped after %v. A job will fail if it later asks for a file outside its folder, or for memory or disk, that the trial had not yet needed. "+
+			"It is safer to try a short job that runs to its end. Otherwise, see --include and --trial-time.", rounded(c.seen.Took))
+	}
+	return c.examine(ctx, nil)
+}
+
+// realPath makes a path absolute, and follows the links in all but its last element.
+func realPath(path string) string {
+	path, _ = filepath.Abs(path)
+	if dir, err := filepath.EvalSymlinks(filepath.Dir(path)); err == nil {
+		return filepath.Join(dir, filepath.Base(path))
+	}
+	return path
+}
+
+func (c *capturing) namedVariables() (variables []string, err error) {
+	// Like PATH, this one only says where the program is. The paths in it travel in any case.
+	if value := os.Getenv("LD_LIBRARY_PATH"); value != "" {
+		variables = append(variables, "LD_LIBRARY_PATH="+value)
+	}
+	for _, v := range c.variables {
+		if value, set := os.LookupEnv(v); set {
+			v += "=" + value
+		}
+		name, _, hasValue := strings.Cut(v, "=")
+		if !hasValue || name == "" {
+			return nil, fmt.Errorf("--env: %q is not set: export it, or write NAME=VALUE", name)
+		}
+		if why := home.SecretVariable(v); why != "" {
+			return nil, fmt.Errorf("--env: %s %s, and every worker could read it", name, why)
+		}
+		variables = append(variables, v)
+	}
+	return variables, nil
+}
+
+// refused adds the cure to an error about a file that cannot be sent.
+func refused(err error) error {
+	r, ok := errors.AsType[*home.Refusal](err)
+	switch {
+	case !ok:
+		return err
+	case r.TooLarge:
+		return cli.Exit(r, cli.ExitBadInput, "Give large data to the job with --file, and have the command open it by a name in its own folder.")
+	}
+	return cli.Exit(r, cli.ExitBadInput, fmt.Sprintf("Nothing was sent, because every worker could read it. With `--hide %s` the command finds no file there.", r.Path))
+}
+
+// capture runs the job of c.arguments for at most this long, and makes the build and its limits from what that needs.
+// A second call adds to what the first has found.
+func (c *executableCheck) capture(ctx context.Context, patience time.Duration) (err error) {
+	if err := c.checkJob(); err != nil {
+		return err
+	}
+	c.seen, err = c.captureOnce(ctx, patience)
+	if r, ok := errors.AsType[*home.Refusal](err); ok && r.TooLarge && c.maxInputBytes > 0 && home.Within(c.recorder.Folder, r.Path) {
+		c.paths = append(c.paths, c.jobFile(r.Path))
+		return c.capture(ctx, patience)
+	}
+	// Our own standard input is taken only if the command wants one, since it may be that of a script around us.
+	if c.seen != nil && c.seen.ReadInput && c.takeInput() {
+		return c.capture(ctx, patience)
+	}
+	if err != nil {
+		return refused(err)
+	}
+	for _, path := range c.included {
+		absolute, _ := filepath.Abs(path)
+		if err := c.recorder.Include(absolute); err != nil {
+			return refused(err)
+		}
+	}
+	if !c.seen.Exited {
+		if err := c.recorder.Anticipate(); err != nil {
+			return err
+		}
+	}
+	c.setLimits()
+	c.limits.captured = &whole.Build{Files: c.recorder.Code(), Home: c.recorder.Tree}
+	if c.limits.function == "" {
+		return nil
+	}
+	c.limits.captured.Every = c.limits.every
+	if err := c.limits.captured.Name(c.limits.function, uint64(c.limits.memoryMiB)<<20); err != nil {
+		return cli.BadInput(err)
+	}
+	return nil
+}
+
+// takeInput gives our own standard input to a job that has none, and reports whether there was any.
+func (c *executableCheck) takeInput() bool {
+	if c.input+c.inputFile != "" || terminal.IsTerminal(os.Stdin) {
+		return false
+	}
+	input, _ := io.ReadAll(os.Stdin)
+	c.input = string(input)
+	return c.input != ""
+}
+
+// jobFile returns the value of --file that gives a job a file of the folder under its own name.
+func (c *capturing) jobFile(path string) string {
+	return strings.TrimPrefix(path, c.recorder.Folder+"/") + "=" + path
+}
+
+func (c *executableCheck) captureOnce(ctx context.Context, patience time.Duration) (*whole.Captured, error) {
+	job, disk, err := c.job()
+	if err != nil {
+		return nil, err
+	}
+	defer disk.Close()
+	room := bundle.Bundle{Limits: bundle.Limits{MemoryBytes: max(trialMemoryBytes, uint64(c.limits.memoryMiB)<<20), DiskBytes: trialDiskBytes}}
+	job.Task.Spec.Bundle, job.Task.Spec.Steps = room.Describe(0), trace.DefaultBound
+	newJob := func() (program.Job, error) {
+		job, err := job.WithChunks(job.Scratch())
+		return job.ForProgram(), err
+	}
+	defer terminal.EraseProgress()
+	seen, err := whole.Capture(ctx, c.recorder, newJob, room.MemoryBytes, patience, func(ran time.Duration) {
+		if terminal.Animated() {
+			terminal.DrawProgress(uint32(ran.Seconds()), uint32(min(patience, time.Hour).Seconds()), "trial: "+terminal.Brief(ran))
+		}
+	})
+	if _, isRefusal := errors.AsType[*home.Refusal](err); err != nil && !isRefusal && ctx.Err() == nil {
+		err = cli.Exit(fmt.Errorf("in its trial in the jail, %w", err), cli.ExitFailed,
+			"If it needs a variable of your environment, name that with --env. docs/port-your-model.md has the other reasons, and what to do.")
+	}
+	return seen, err
+}
+
+// setLimits never lowers one that an earlier trial has set.
+func (c *executableCheck) setLimits() {
+	l, diskMiB := &c.limits, uint64(leastDiskMiB)
+	if !c.seen.Exited {
+		diskMiB = cutShortDisk
+	}
+	for _, limit := range []struct {
+		flag  string
+		value *uint32
+		miB   uint64
+	}{
+		{"memory-mib", &l.memoryMiB, max(leastMemoryMiB, memoryRoom*c.seen.MemoryBytes>>20)},
+		{"disk-mib", &l.diskMiB, max(diskMiB, diskRoom*c.seen.DiskBytes>>20)},
+	} {
+		const unitMiB = 16
+		if miB := uint32((limit.miB + unitMiB - 1) / unitMiB * unitMiB); !c.given(limit.flag) && (l.captured == nil || miB > *limit.value) {
+			*limit.value = miB
+		}
+	}
+}
+
+// eachGiven visits the text that a job is given apart from the program: its arguments, its input, and the start of each of its files.
+func (c *executableCheck) eachGiven(visit func(what string, size uint64, start []byte) error) error {
+	const startBytes = 1 << 20
+	input, err := c.readInput()
+	err = errors.Join(err, visit("", 0, []byte(strings.Join(c.arguments, " "))), visit("", 0, input))
+	var walk func(path string) error
+	walk = func(path string) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		if !info.IsDir() {
+			start, err := io.ReadAll(io.LimitReader(file, startBytes))
+			real, _ := filepath.EvalSymlinks(realPath(path))
+			return errors.Join(err, visit(real, uint64(info.Size()), start))
+		}
+		inside, err := file.ReadDir(0)
+		slices.SortFunc(inside, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
+		for i := 0; i < len(inside) && err == nil; i++ {
+			err = walk(filepath.Join(path, inside[i].Name()))
+		}
+		return err
+	}
+	for _, flag := range c.paths {
+		path := batchfile.ParseFile(flag).Path
+		if info, statErr := os.Stat(path); err == nil && (statErr != nil || info.IsDir() || info.Mode().IsRegular()) {
+			err = walk(path)
+		}
+	}
+	return err
+}
+
+// checkJob refuses a job that would carry a secret.
+func (c *executableCheck) checkJob() error {
+	err := c.eachGiven(func(path string, _ uint64, start []byte) error {
+		if why := home.SecretIn(path, start); why != "" && path == "" {
+			return fmt.Errorf("what the command is given %s, and every worker could read it", why)
+		} else if why != "" {
+			return fmt.Errorf("--file: %s %s, and every worker could read it", path, why)
+		}
+		return nil
+	})
+	if err != nil {
+		return cli.BadInput(err)
+	}
+	return nil
+}
+
+// announce lists what will be sent, before it is.
+func (c *executableCheck) announce() {
+	tree, files := c.recorder.Tree, map[string]uint64{}
+	for _, path := range tree.Sent() {
+		files[path] = tree.Entries[path].Size
+	}
+	c.eachGiven(func(path string, size uint64, _ []byte) error {
+		if path != "" {
+			files[path] = size
+		}
+		return nil
+	})
+	for _, line := range show.Sent(files, tree, c.listAll) {
+		c.say("%s", line)
+	}
+	if c.recorder.ReplacedMPI {
+		c.say("Its MPI library is replaced by one of twinstep's, which has a single rank and needs no network.")
+	}
+	if c.input+c.inputFile != "" {
+		c.say("Its standard input is sent too.")
+	}
+	if old := c.recorder.OldOutputs; len(old) > 0 {
+		c.say("These stay here, because it writes them without reading them: %.500s. If it needs one, give that with --file.", strings.Join(old, ", "))
+	}
+	c.say("A job may use %d MiB of memory (--memory-mib), and write %d MiB (--disk-mib).", c.limits.memoryMiB, c.limits.diskMiB)
+	if len(c.seen.Beyond) > 0 {
+		c.say("Warning: it tries to write outside its folder, at %.500s. In the jail that is refused, or else is lost when the job ends. Have it write its outputs in its own folder.", strings.Join(c.seen.Beyond, ", "))
+	}
+}
+
+// wouldHarm says why the command must not be run outside the jail, or returns "". It would run in a
+// temporary folder, but a whole path that it has been told would lead it back to the lab's own files.
+func (c *executableCheck) wouldHarm() (why string) {
+	if c.recorder == nil {
+		return ""
+	}
+	if len(c.seen.Beyond) > 0 {
+		return "it would write to " + c.seen.Beyond[0]
+	}
+	if !c.seen.UsedWholePath {
+		return ""
+	}
+	tree := c.recorder.Tree
+	named, _ := os.Getwd() // which may lead through a link
+	check := func(_ string, _ uint64, text []byte) error {
+		if bytes.Contains(text, []byte(tree.Folder)) || bytes.Contains(text, []byte(named)) {
+			why = "it would write to " + tree.Folder + " itself"
+		}
+		return nil
+	}
+	check("", 0, []byte(strings.Join(slices.Concat(tree.Args, tree.Variables), " ")))
+	for _, e := range tree.Entries {
+		check("", 0, e.Data)
+		check("", 0, []byte(e.Target))
+	}
+	c.eachGiven(check)
+	return why
+}

@@ -1,0 +1,371 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+const (
+	// Each cure costs one run of a job on this machine.
+	maxCures = 3
+	// Every worker keeps a program in memory, but reads a job's files from its disk as it needs them.
+	maxFolderInputBytes = 16 << 20
+)
+
+// An execution is one `twinstep exec`.
+type execution struct {
+	executableCheck
+	app     *cli.App
+	cobra   *cobra.Command
+	dir     string
+	literal bool
+
+	command []string
+	members []ensemble.Member
+	// sharedFiles are the values of --file. ownFiles are, by name of member, more of those that only it is given.
+	sharedFiles []string
+	ownFiles    map[string][]string
+	memo        *memo
+}
+
+func execCommand(a *cli.App) *cobra.Command {
+	e := &execution{app: a, ownFiles: map[string][]string{}}
+	e.cobra = &cobra.Command{
+		Use:   "exec --out DIR -- COMMAND [ARG...]",
+		Short: "Run a command, or an ensemble of it, and save the verified outputs",
+		Long: `Tries the command here, lists the files that it needs, sends those to the cluster, waits,
+and saves each job's outputs in a folder of DIR. It is "program add", "sweep", "submit" and
+"results" in one. If it is interrupted, the same command carries on.
+
+Patterns in the arguments make an ensemble, with a job for each combination:
+
+  '{1..100}'   '{001..100}'   '{0.5..2..0.25}'   'wind={50,100}'
+
+Put them in quotes. If a shell has already written a range out as 1 2 3 and so on, that
+counts as the range, unless the words are names of files. --literal turns all this off.
+
+The trial runs in the jail, and changes none of your files. If it ends within --trial-time, the
+command is also run OUTSIDE the jail, in a temporary folder, and the outputs are compared.
+If jobs fail for want of a file, memory or disk that the trial did not need, one of them is
+tried here to its end, and they are submitted again with what it needed.
+
+With no token it starts a cluster on this machine. That shows the mechanism, and verifies nothing.
+It exits 3 unless DIR has every job's output.`,
+		Example: `  twinstep exec --out runs -- ./model {1..100}
+  twinstep exec --out runs --env OMP_NUM_THREADS=4 -- python3 heat.py --seed '{1..20}' --alpha '{0.1,0.2}'`,
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) == 0 {
+				return errors.New("give the command to run, after --")
+			}
+			return nil
+		},
+	}
+	e.say, e.takesAdvice, e.lenient, e.maxInputBytes = terminal.Note, true, true, maxFolderInputBytes
+	e.addFlags(e.cobra)
+	flags := e.cobra.Flags()
+	flags.SetInterspersed(false) // the command's own flags are not ours, even with no "--"
+	flags.StringVar(&e.dir, "out", "", "save each job's outputs in a folder of `DIR` (required)")
+	flags.BoolVar(&e.literal, "literal", false, "make one job, with the arguments as they are")
+	flags.MarkHidden("arg")
+	flags.MarkHidden("library")
+	e.cobra.MarkFlagRequired("out")
+	a.Listing(e.cobra, func(ctx context.Context, c *client.Client, _ []string) error { return e.run(ctx, c) })
+	withCluster := e.cobra.RunE
+	e.cobra.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := e.plan(args); err != nil {
+			return err
+		}
+		ctx, stop := cli.Interruptible(cmd.Context())
+		defer stop()
+		cmd.SetContext(ctx)
+		var err error
+		if a.HasToken() {
+			err = withCluster(cmd, args)
+		} else {
+			err = e.runLocally(ctx)
+		}
+		if err != nil && ctx.Err() != nil {
+			return cli.Exit(errors.New("interrupted"), cli.ExitFailed, "The same command carries on.")
+		}
+		return err
+	}
+	return e.cobra
+}
+
+// plan finds the command, its members, and what an earlier run of it has left.
+func (e *execution) plan(command []string) (err error) {
+	if err := checkOutputFolder(e.dir); err != nil {
+		return cli.BadInput(fmt.Errorf("--out: %w", err))
+	}
+	e.sharedFiles = e.paths
+	command, err = e.begin(command)
+	if err != nil {
+		return err
+	}
+	args := command[1:]
+	if e.command, e.members = command, ensemble.Only(args); !e.literal {
+		if e.members, err = membersOf(args); err != nil {
+			return cli.Exit(err, cli.ExitBadInput, "If those braces are not meant as a pattern, give --literal.")
+		}
+	}
+	e.memo, err = e.recall()
+	return err
+}
+
+func membersOf(args []string) ([]ensemble.Member, error) {
+	folded, pattern := ensemble.Unexpand(args)
+	if pattern != "" {
+		// A command may well be given several numbered files at once.
+		if info, err := os.Stat(args[slices.Index(folded, pattern)]); err == nil && !info.IsDir() {
+			terminal.Note("The files %s are all given to one job. For a job each, write '%[1]s' in quotes.", pattern)
+			return ensemble.Only(args), nil
+		}
+		terminal.Note("The arguments count up, so they are taken as the range %s, with a job for each. --literal would give them all to one job.", pattern)
+	}
+	return ensemble.Of(folded)
+}
+
+// run takes the members that have no output yet through as many batches as it needs.
+func (e *execution) run(ctx context.Context, c *client.Client) error {
+	b, err := e.carryOn(ctx, c)
+	if b == nil && err == nil {
+		if e.isDone() {
+			return nil
+		}
+		if err = e.prepare(ctx); err == nil {
+			b, err = e.submit(ctx, c)
+		}
+	}
+	for cures := 0; err == nil; cures++ {
+		var curable *pb.JobResult
+		if curable, err = e.collect(ctx, c, b); curable == nil || cures == maxCures {
+			break
+		}
+		if cureErr := e.cure(ctx, curable); cureErr != nil {
+			terminal.Note("That did not help: %v.", cureErr)
+			break
+		}
+		b, err = e.submit(ctx, c)
+	}
+	if e.differs && ctx.Err() == nil {
+		terminal.Note("Warning: the trial's outputs were not those of a run outside the jail, as shown above.")
+	}
+	return err
+}
+
+// carryOn returns the batch that an earlier run of the command was waiting for, or nil.
+func (e *execution) carryOn(ctx context.Context, c *client.Client) (*pb.Batch, error) {
+	if e.memo.Batch == "" {
+		return nil, nil
+	}
+	b, err := c.Batch(ctx, e.memo.Batch)
+	if errors.Is(err, client.ErrNotFound) { // it was never submitted, or has been dropped
+		return nil, nil
+	} else if err == nil {
+		terminal.Note("Carrying on with the batch %s.", b.Name)
+	}
+	return b, err
+}
+
+// prepare makes the program, from a trial of the first member.
+func (e *execution) prepare(ctx context.Context) error {
+	if e.limits.captured != nil {
+		return nil
+	}
+	first := e.members[0]
+	terminal.Note("Trying %s here, for at most %v at a time.", strings.Join(append(e.command[:1:1], first.Args...), " "), e.patience)
+	if err := e.captureMember(ctx, first, e.patience); err != nil {
+		return err
+	}
+	if !e.seen.Exited {
+		terminal.Note("The trial was stopped before its end. If jobs later need a file that it did not, they will be run again with that. To send one now, give --include.")
+	}
+	return e.examine(ctx, nil)
+}
+
+// captureMember runs a member's trial, and gives the other members their likes of the files that it has asked for.
+func (e *execution) captureMember(ctx context.Context, tried ensemble.Member, patience time.Duration) error {
+	shared := slices.Clip(e.sharedFiles)
+	e.arguments, e.paths = tried.Args, append(shared, e.ownFiles[tried.Name]...)
+	given := len(e.paths)
+	if err := e.capture(ctx, patience); err != nil {
+		return err
+	}
+	r, large := e.recorder, map[string]bool{}
+	for _, flag := range e.paths[given:] {
+		large[batchfile.ParseFile(flag).Path] = true
+	}
+	asked := slices.DeleteFunc(slices.Sorted(maps.Keys(r.Entries)), func(path string) bool {
+		entry, inFolder := r.Entries[path], home.Within(r.Folder, path)
+		return entry.Library || path == r.Executable || home.Package(path) != "" && !inFolder || !large[path] && !entry.Sent && (inFolder || entry.Kind != home.Missing)
+	})
+	for _, m := range e.members {
+		for _, path := range asked {
+			dir := ""
+			if home.Within(r.Folder, path) {
+				dir = r.Folder
+			}
+			theirs := dir + tried.Rename(path[len(dir):], m)
+			info, err := os.Stat(theirs)
+			switch {
+			case theirs == path && !large[path]:
+			case dir == "":
+				if err := r.Include(theirs); err != nil {
+					return refused(err)
+				}
+			case err != nil || !info.Mode().IsRegular() || r.Hides(theirs):
+			case !slices.Contains(e.ownFiles[m.Name], e.jobFile(theirs)):
+				e.ownFiles[m.Name] = append(e.ownFiles[m.Name], e.jobFile(theirs))
+			}
+		}
+	}
+	r.NoteUnsent(e.seen.Written)
+	// All members' files are checked and listed.
+	e.paths = append(shared, slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(e.ownFiles))...))))...)
+	if err := e.checkJob(); err != nil {
+		return err
+	}
+	e.announce()
+	e.memo.stamp(&e.executableCheck, e.seen.Written)
+	e.paths = append(shared, e.ownFiles[tried.Name]...)
+	return nil
+}
+
+// cure finds out what a job has lacked by trying it here. What its workers say that it lacked is not
+// used, or else two of them could have any file of the lab's sent to them.
+func (e *execution) cure(ctx context.Context, failed *pb.JobResult) error {
+	if err := e.prepare(ctx); err != nil {
+		return err
+	}
+	i := slices.IndexFunc(e.members, func(m ensemble.Member) bool { return m.Name == failed.Name })
+	if i < 0 {
+		return fmt.Errorf("%s is no job of this command", failed.Name)
+	}
+	terminal.Note("The job %s needed more than the trial did. It will be tried here to its end, and the jobs that failed will then run again.", failed.Name)
+	if err := e.captureMember(ctx, e.members[i], math.MaxInt64); err != nil {
+		return err
+	}
+	_, err := e.fit(ctx, nil)
+	return err
+}
+
+// isCurable reports whether a longer trial would give a job what it has failed for want of.
+func (e *execution) isCurable(r *pb.Result) bool {
+	lacks := func(flag string, words ...string) bool {
+		return !e.given(flag) && slices.ContainsFunc(words, func(w string) bool { return strings.Contains(r.Reason, w) })
+	}
+	return content.Failed(r) &&
+		(lacks("", home.UnaskedWords) || lacks("memory-mib", "MiB of memory", "overflow of its stack") || lacks("disk-mib", "MiB of disk"))
+}
+
+// submit adds the program, and makes a batch of the members that have no output yet.
+func (e *execution) submit(ctx context.Context, c *client.Client) (*pb.Batch, error) {
+	const nameBytes, suffixBytes = 24, 6
+	name := strings.Trim(regexp.MustCompile(`[^A-Za-z0-9]+`).ReplaceAllString(filepath.Base(e.command[0]), "-"), "-")
+	name = "exec-" + name[:min(len(name), nameBytes)]
+	added, err := e.limits.add(ctx, c, name, nil)
+	if err != nil {
+		return nil, err
+	}
+	input, err := e.readInput()
+	if err != nil {
+		return nil, err
+	}
+	var jobs []client.Job
+	for _, m := range e.members {
+		job := client.Job{Name: m.Name, Program: fmt.Sprintf("%s@%x", name, added.Digest), Args: m.Args, Input: input}
+		for _, flag := range slices.Concat(e.sharedFiles, e.ownFiles[m.Name]) {
+			f := batchfile.ParseFile(flag)
+			job.Files = append(job.Files, client.File{Name: f.Name, Path: f.Path})
+		}
+		if !e.memo.Saved[m.Name] {
+			jobs = append(jobs, job)
+		}
+	}
+	// The name is written down first. A crash then leaves a name with no batch, and never a batch that nobody waits for.
+	e.memo.Batch = name + "-" + strings.ToLower(rand.Text()[:suffixBytes])
+	if err := e.memo.save(); err != nil {
+		return nil, err
+	}
+	b, err := c.Submit(ctx, e.memo.Batch, jobs, new(pb.BatchOptions))
+	if err == nil {
+		terminal.Note("Submitted %s as %s.", terminal.Count(b.Jobs, "job"), b.Name)
+	}
+	return b, err
+}
+
+// collect waits for a batch, and saves its outputs. If it is not whole, it may return a job that [execution.cure] can help.
+func (e *execution) collect(ctx context.Context, c *client.Client, b *pb.Batch) (curable *pb.JobResult, err error) {
+	var missing *client.IncompleteError
+	var results []*pb.JobResult
+	for unsettled := true; unsettled; {
+		if b, err = follow(ctx, e.cobra, c, b); err != nil {
+			return nil, err
+		}
+		if results, missing, err = e.download(ctx, c); err != nil {
+			return nil, err
+		}
+		unsettled = b.Paused == "" && missing != nil && (missing.Recalled > 0 || missing.Lost > int(b.LostOutputs))
+	}
+	err = show.Downloads(e.app.Out, show.These(results...), e.dir, false)
+	if err = cmp.Or(err, e.app.Out.Flush()); err != nil || missing == nil {
+		return nil, err
+	}
+	for _, r := range results {
+		if e.isCurable(r.Result) {
+			curable = r // the last is often the largest
+		}
+	}
+	hint := fmt.Sprintf("`twinstep job %s JOB --out DIR` saves what a failed job wrote. The same command runs the missing jobs again.", b.Name)
+	switch {
+	case missing.Blocked > 0:
+		return nil, cli.Exit(missing, cli.ExitNotAccepted, fmt.Sprintf("`twinstep report %s` says what to do.", b.Name))
+	case b.Paused != "" && curable == nil:
+		return nil, paused(b)
+	case b.Paused != "": // its first jobs have all failed, and so would the rest
+		if _, err := c.Cancel(ctx, b.Name); err != nil {
+			return nil, err
+		}
+	case !e.app.HasToken():
+		hint = "The same command runs the missing jobs again."
+	}
+	e.memo.Batch = ""
+	return curable, cmp.Or(e.memo.save(), cli.Exit(missing, cli.ExitNotAccepted, hint))
+}
+
+// download saves the outputs that the batch has so far, and notes those that are not in doubt.
+func (e *execution) download(ctx context.Context, c *client.Client) (results []*pb.JobResult, missing *client.IncompleteError, err error) {
+	for r, err := range c.Download(ctx, e.memo.Batch, e.dir) {
+		if errors.As(err, &missing) {
+			break
+		} else if err != nil {
+			return nil, nil, err
+		}
+		results = append(results, r)
+		e.memo.Saved[r.Name] = r.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED && !(r.Alarm || r.Lost || r.Recalled || r.RecallBlocked)
+	}
+	return results, missing, e.memo.save()
+}

@@ -1,0 +1,57 @@
+package outside
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+)
+
+// mirror makes under root a copy of what a job sees in its folder, at the same depth as the real one. The directories
+// above it get links to the real ones' entries, so that "../data" leads where it does at home.
+func mirror(root string, tree *home.Tree) error {
+	var failures []error
+	for _, name := range slices.Sorted(maps.Keys(tree.Entries)) {
+		e, to := tree.Entries[name], root+name
+		switch {
+		case home.Within(name, tree.Folder) || e.Kind == home.Missing || e.Kind == home.Forbidden:
+		case home.Within(tree.Folder, name):
+			failures = append(failures, reproduce(to, name, e, root, tree))
+		case home.Within(path.Dir(name), tree.Folder):
+			failures = append(failures, os.Symlink(name, to))
+		}
+	}
+	for name, e := range tree.Entries {
+		for inside, kind := range e.Names {
+			if full := path.Join(name, inside); home.Within(tree.Folder, name) && tree.Entries[full] == nil {
+				failures = append(failures, reproduce(root+full, full, &home.Entry{Kind: kind}, root, tree))
+			}
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func reproduce(to, from string, e *home.Entry, root string, tree *home.Tree) error {
+	switch _, err := os.Lstat(to); {
+	case !errors.Is(err, fs.ErrNotExist): // an input is in its place
+		return nil
+	case e.Kind == home.Directory:
+		return os.Mkdir(to, 0o777)
+	case strings.HasPrefix(e.Target, tree.Folder+"/"):
+		return os.Symlink(root+e.Target, to)
+	case e.Target != "":
+		return os.Symlink(e.Target, to)
+	case e.Sent:
+		if err := copyAll(to, from); err != nil || !e.Executable {
+			return err
+		}
+		return os.Chmod(to, 0o777)
+	}
+	// The job has not read it, so only its name and size matter.
+	return errors.Join(os.WriteFile(to, nil, 0o666), os.Truncate(to, int64(e.Size)), os.Chtimes(to, untouched, untouched))
+}

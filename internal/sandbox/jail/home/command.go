@@ -1,0 +1,139 @@
+package home
+
+import (
+	"bytes"
+	"debug/elf"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+)
+
+// NewRecorder finds a command's executable as a shell and Linux would, through PATH and #! lines.
+// The command runs in the current directory, with these variables as NAME=VALUE.
+func NewRecorder(command string, variables []string, options Options) (*Recorder, error) {
+	folder, err := os.Getwd()
+	if err == nil {
+		folder, err = filepath.EvalSymlinks(folder)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if folder == "/" || IsMadeUp(folder) {
+		return nil, fmt.Errorf("a job cannot run in %s: go to another directory", folder)
+	}
+	r := &Recorder{Tree: &Tree{Folder: folder, Variables: variables, Entries: map[string]*Entry{}}, Options: options, opened: map[string]bool{}}
+	r.recorder = r
+	for _, dir := range []string{folder, "/tmp"} { // the two that a job can write to
+		if _, err := r.Find(dir); err != nil {
+			return nil, err
+		}
+	}
+	if command, err = onPath(command); err != nil {
+		return nil, err
+	}
+	r.Args = []string{command}
+	const maxScripts = 4 // as in Linux
+	for range maxScripts + 1 {
+		name, data, err := r.contents(r.Args[0])
+		if err != nil {
+			return nil, err
+		}
+		line, isScript := bytes.CutPrefix(data, []byte("#!"))
+		if !isScript {
+			r.Executable = name
+			return r, r.findLinker(data)
+		}
+		line, _, _ = bytes.Cut(line, []byte("\n"))
+		interpreter, err := r.interpreter(string(line))
+		if err != nil {
+			return nil, fmt.Errorf("the #! line of %s: %w", name, err)
+		}
+		r.Args = append(interpreter, r.Args...)
+	}
+	return nil, fmt.Errorf("the #! line of %s leads through too many scripts", command)
+}
+
+// onPath gives a command its whole path. An interpreter finds its library from that, since a job has no PATH.
+func onPath(command string) (string, error) {
+	if strings.Contains(command, "/") {
+		return command, nil
+	}
+	found, err := exec.LookPath(command)
+	switch _, here := os.Stat(command); {
+	case errors.Is(err, exec.ErrDot):
+		return "./" + path.Clean(found), nil
+	case err != nil && here == nil:
+		return "", fmt.Errorf("%s is not in your PATH: write ./%[1]s", command)
+	case err != nil:
+		return "", fmt.Errorf("%s is not in your PATH", command)
+	}
+	return found, nil
+}
+
+func (r *Recorder) contents(given string) (name string, data []byte, err error) {
+	if name = given; !path.IsAbs(name) {
+		name = r.Folder + "/" + name
+	}
+	name, e, err := r.locate(name)
+	if err != nil {
+		return "", nil, err
+	}
+	if e.Kind != File {
+		return "", nil, fmt.Errorf("there is no file %s that you can read", given)
+	}
+	data, err = r.Read(name)
+	return name, data, err
+}
+
+// interpreter reads a #! line. It does the work of env itself, because a job cannot start a second program.
+func (r *Recorder) interpreter(line string) ([]string, error) {
+	words := strings.Fields(line)
+	if len(words) == 0 {
+		return nil, errors.New("it is empty")
+	}
+	if path.Base(words[0]) != "env" {
+		if rest := strings.TrimSpace(strings.TrimSpace(line)[len(words[0]):]); rest != "" {
+			return []string{words[0], rest}, nil // Linux makes one argument of it
+		}
+		return words, nil
+	}
+	if words = words[1:]; len(words) > 0 && words[0] == "-S" {
+		words = words[1:]
+	}
+	for len(words) > 0 && strings.Index(words[0], "=") > 0 {
+		r.Variables, words = append(r.Variables, words[0]), words[1:]
+	}
+	if len(words) == 0 || strings.HasPrefix(words[0], "-") || strings.ContainsAny(line, `"'\$`) {
+		return nil, errors.New("twinstep cannot follow it, so give the interpreter as the command, and the script as its argument")
+	}
+	var err error
+	words[0], err = onPath(words[0])
+	return words, err
+}
+
+func (r *Recorder) findLinker(executable []byte) error {
+	linker, err := image.LinkerOf(executable)
+	if err != nil {
+		return fmt.Errorf("%s: %w", r.Args[0], err)
+	}
+	if linker == "" {
+		return nil
+	}
+	if r.Linker, _, err = r.contents(linker); err != nil {
+		return err
+	}
+	return r.Load(r.Linker)
+}
+
+// isLibrary reports whether a file is code that a program could load.
+func isLibrary(data []byte) bool {
+	_, err := image.LinkerOf(data)
+	const typeOffset = 16
+	return err == nil && elf.Type(data[typeOffset]) == elf.ET_DYN
+}

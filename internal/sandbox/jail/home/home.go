@@ -1,0 +1,261 @@
+// Package home holds what a program has found on the lab's own machine, so that it finds the
+// same on every worker: files, directories and links at their real paths, and the paths at
+// which there was nothing.
+//
+// A [Recorder] fills a [Tree] while the program has its trial in the jail. On a worker the tree
+// answers only what was asked then. Any other question gets an [Unasked], which fails the job. To
+// answer "no such file" would be a guess, and two workers would agree on the wrong result.
+package home
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+)
+
+// A Kind is what is at a path.
+type Kind uint8
+
+// The kinds. Forbidden is a path that the lab itself may not look at.
+const (
+	Missing Kind = iota + 1
+	Forbidden
+	Directory
+	File
+	Link
+)
+
+// An Entry is what the trial has learned about one path.
+type Entry struct {
+	Kind Kind `json:"kind"`
+	// Size and Time, in seconds, are a file's. Python checks its compiled modules against both.
+	Size       uint64 `json:"size,omitzero"`
+	Time       int64  `json:"time,omitzero"`
+	Executable bool   `json:"executable,omitzero"`
+	// Sent says that the file's Data travels, and Library that it is loaded as code.
+	Sent    bool   `json:"sent,omitzero"`
+	Library bool   `json:"library,omitzero"`
+	Data    []byte `json:"-"`
+	// Target is a link's.
+	Target string `json:"target,omitzero"`
+	// Names are all that a directory holds. It is nil unless the trial has listed it.
+	Names map[string]Kind `json:"names,omitzero"`
+}
+
+// A Tree is a command, and the part of the lab's machine that it needs.
+type Tree struct {
+	// Executable and Linker are paths with no link in them. A static executable has no linker.
+	Executable string `json:"executable"`
+	Linker     string `json:"linker,omitzero"`
+	// Args come before a job's own. They are the program's name and, for a script, what its #! line adds.
+	Args      []string `json:"args"`
+	Variables []string `json:"variables,omitzero"`
+	// Folder is where the command was given. A job has its own files there, on top of the entries.
+	Folder string `json:"folder"`
+
+	// Entries are by absolute path, with no link before the last element.
+	Entries map[string]*Entry `json:"entries"`
+	// Unsent has, in order, the checksums of the paths in Folder that exist but have no entry.
+	// Every other path there is taken as missing, because jobs choose names that the trial never used.
+	Unsent []uint32 `json:"unsent,omitzero"`
+
+	recorder *Recorder // nil but in a trial
+}
+
+// An Unasked is a path about which a job wants to know more than the trial did.
+type Unasked string
+
+// UnaskedWords are in the reason of every job that has failed with an [Unasked].
+const UnaskedWords = "which its trial never did"
+
+func (u Unasked) Error() string {
+	return fmt.Sprintf("it asked for %.300q, %s, so the answer on the lab's machine is unknown: add the program again with --include and that path, or with a trial that asks for it",
+		string(u), UnaskedWords)
+}
+
+var missing, top = &Entry{Kind: Missing}, &Entry{Kind: Directory}
+
+// Within reports whether a path is dir or is below it.
+func Within(dir, name string) bool {
+	return strings.HasPrefix(name+"/", strings.TrimSuffix(dir, "/")+"/")
+}
+
+// IsMadeUp reports whether a path is one that the jail answers for by itself, since it describes a machine.
+func IsMadeUp(name string) bool {
+	return Within("/proc", name) || Within("/sys", name) || Within("/dev", name)
+}
+
+func checksum(name string) uint32 { return uint32(xxh3.HashString(name)) }
+
+// Find returns what is at a clean absolute path. It follows no link.
+func (t *Tree) Find(name string) (*Entry, error) {
+	if e := t.Entries[name]; e != nil {
+		return e, nil
+	}
+	if t.recorder != nil {
+		return t.recorder.find(name)
+	}
+	if name == "/" {
+		return top, nil
+	}
+	_, unsent := slices.BinarySearch(t.Unsent, checksum(name))
+	switch parent := t.Entries[path.Dir(name)]; {
+	case parent == nil || parent.Kind != Directory: // the job has made that directory itself
+		return missing, nil
+	case parent.Names != nil && parent.Names[path.Base(name)] == 0:
+		return missing, nil
+	case parent.Names == nil && Within(t.Folder, name) && !unsent:
+		return missing, nil
+	}
+	return nil, Unasked(name)
+}
+
+// Read returns the contents of a file that [Tree.Find] has found.
+func (t *Tree) Read(name string) ([]byte, error) {
+	switch e := t.Entries[name]; {
+	case e != nil && e.Sent:
+		return e.Data, nil
+	case e != nil && e.Kind == File && t.recorder != nil:
+		return t.recorder.read(name)
+	}
+	return nil, Unasked(name)
+}
+
+// List returns what a directory holds.
+func (t *Tree) List(name string) (map[string]Kind, error) {
+	switch e := t.Entries[name]; {
+	case e == nil || e.Kind != Directory:
+		return nil, nil
+	case e.Names != nil:
+		return e.Names, nil
+	case t.recorder != nil:
+		return t.recorder.list(name)
+	}
+	return nil, Unasked(name + "/")
+}
+
+// Open is told of each file that the program opens.
+func (t *Tree) Open(name string) {
+	if t.recorder != nil {
+		t.recorder.opened[name] = true
+	}
+}
+
+// Load is told of a library that the program loads, and for which its image has no place.
+func (t *Tree) Load(name string) error {
+	if _, err := t.Read(name); err != nil || t.recorder == nil {
+		return cmp.Or[error](err, Unasked(name))
+	}
+	t.Entries[name].Library, t.recorder.Changed = true, true
+	return nil
+}
+
+// Overwrite is told that the program changes or removes a file, and reports whether that is an old output.
+func (t *Tree) Overwrite(name string) bool { return t.recorder != nil && t.recorder.overwrite(name) }
+
+// Follow returns where a path leads, with each link in it replaced by its target. A link at the end is
+// replaced only if last is set. find is asked about each element.
+func Follow(name string, last bool, find func(string) (*Entry, error)) (string, error) {
+	const maxLinks = 40 // as in Linux
+	at := "/"
+	for links := 0; ; {
+		element, rest, _ := strings.Cut(strings.TrimLeft(name, "/"), "/")
+		next, final := path.Join(at, element), strings.Trim(rest, "/") == ""
+		if IsMadeUp(next) || final && !last && !strings.HasSuffix(name, "/") {
+			return path.Join(next, rest), nil
+		}
+		e, err := find(next)
+		_, unasked := err.(Unasked)
+		switch {
+		case final && (unasked || err == nil && e.Kind != Link): // the caller may be about to create it
+			return next, nil
+		case err != nil:
+			return "", err
+		case e.Kind == Directory:
+			at, name = next, rest
+		case e.Kind != Link:
+			return "", Obstacle(e.Kind)
+		case links == maxLinks:
+			return "", Obstacle(Link)
+		default:
+			if links, name = links+1, e.Target+"/"+rest; path.IsAbs(e.Target) {
+				at = "/"
+			}
+		}
+	}
+}
+
+// An Obstacle is what was in the place of a directory.
+type Obstacle Kind
+
+func (o Obstacle) Error() string {
+	return map[Kind]string{Missing: "no such directory", Forbidden: "permission denied", File: "not a directory", Link: "too many links"}[Kind(o)]
+}
+
+// Code returns the files of the program's image.
+func (t *Tree) Code() image.Files {
+	files := image.Files{Executable: t.Entries[t.Executable].Data, Libraries: map[string][]byte{}, Linker: t.Linker}
+	for name, e := range t.Entries {
+		if e.Library {
+			files.Libraries[name] = e.Data
+		}
+	}
+	return files
+}
+
+// Sent returns the paths of the files whose contents travel, in order.
+func (t *Tree) Sent() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.Entries)), func(name string) bool { return !t.Entries[name].Sent })
+}
+
+// These bound the work that one system call can cause, and what is put on a program's stack.
+const (
+	MaxPathBytes    = 4096
+	maxEntries      = 1 << 17
+	maxNames        = 1 << 16
+	maxCommandBytes = 64 << 10
+)
+
+// Check returns an error unless the tree is one that the jail can serve. A submitter may have written
+// anything in it. Whatever it says, all workers read the same, so it need only be safe, and not be true.
+func (t *Tree) Check() error {
+	isPath := func(name string) bool {
+		return path.IsAbs(name) && path.Clean(name) == name && len(name) < MaxPathBytes && !strings.Contains(name, "\x00")
+	}
+	isName := func(name string) bool {
+		const maxNameBytes = 255
+		return name != "" && name != "." && name != ".." && len(name) <= maxNameBytes && !strings.ContainsAny(name, "/\x00")
+	}
+	command := strings.Join(slices.Concat(t.Args, t.Variables), " ")
+	switch executable := t.Entries[t.Executable]; {
+	case len(t.Entries) > maxEntries:
+		return fmt.Errorf("it asks about more than %d paths: give it its data with --file", maxEntries)
+	case len(t.Args) == 0 || len(command) > maxCommandBytes || strings.Contains(command, "\x00"):
+		return fmt.Errorf("its name and variables must be text of at most %d KiB", maxCommandBytes>>10)
+	case executable == nil || !executable.Sent || !isPath(t.Folder) || t.Folder == "/" || IsMadeUp(t.Folder):
+		return errors.New("it has no executable, or no folder to run in")
+	}
+	for name, e := range t.Entries {
+		if e == nil || !isPath(name) || e.Kind < Missing || e.Kind > Link || e.Library && !e.Sent || e.Sent && e.Kind != File ||
+			len(e.Target) >= MaxPathBytes || (e.Kind == Link) != (e.Target != "") {
+			return fmt.Errorf("its record of %.100q makes no sense", name)
+		}
+		if len(e.Names) > maxNames {
+			return fmt.Errorf("it lists %.100q, which holds more than %d names", name, maxNames)
+		}
+		for inside := range e.Names {
+			if !isName(inside) {
+				return fmt.Errorf("its list of %.100q makes no sense", name)
+			}
+		}
+	}
+	return nil
+}

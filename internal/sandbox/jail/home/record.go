@@ -1,0 +1,263 @@
+package home
+
+import (
+	"bytes"
+	"debug/elf"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/onerank"
+)
+
+// A Recorder answers a trial's questions from this machine, and keeps the answers in its tree.
+// It only ever reads, so a trial can neither litter nor damage the lab's files.
+type Recorder struct {
+	*Tree
+	Options
+
+	// Changed is set when a run that began now would be told something else than this one was.
+	Changed bool
+	// OldOutputs are the files in the folder that the trial wrote without reading them. They stay at home.
+	OldOutputs []string
+	// ReplacedMPI says that our MPI of one rank travels in place of the lab's.
+	ReplacedMPI bool
+
+	opened    map[string]bool
+	sentBytes uint64
+}
+
+// Options say what may be sent.
+type Options struct {
+	// Hidden are absolute paths at which the program is to find nothing.
+	Hidden []string
+	// MaxBytes bounds the contents of all files. MaxInputBytes, if set, bounds each file of data in the folder.
+	MaxBytes, MaxInputBytes uint64
+}
+
+// Hides reports whether the program is to find nothing at a path.
+func (o Options) Hides(name string) bool {
+	return slices.ContainsFunc(o.Hidden, func(hidden string) bool { return Within(hidden, name) })
+}
+
+// installed matches the top directory of some installed software.
+var installed = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^(.*/(site|dist)-packages/[^/]+|.*/lib/python3[^/]*|/usr/(lib|lib64|share)/[^/]+|/(usr/)?lib(64)?)/`)
+})
+
+// Package returns the directory of the installed software that a path belongs to, or "" if it is the lab's own.
+func Package(name string) string { return installed().FindString(name) }
+
+// A Refusal is a file that the trial has read, and that cannot be sent.
+type Refusal struct {
+	Path, Why string
+	TooLarge  bool
+}
+
+func (r *Refusal) Error() string { return fmt.Sprintf("it reads %s, which %s", r.Path, r.Why) }
+
+// The jail has one user, so the names of the lab's own need not travel.
+var standIns = map[string]string{
+	"/etc/passwd": "twinstep:x:1000:1000::/nonexistent:/bin/sh\n",
+	"/etc/group":  "twinstep:x:1000:\n",
+}
+
+func (r *Recorder) find(name string) (*Entry, error) {
+	if name != "/" {
+		if parent, err := r.Find(path.Dir(name)); err != nil || parent.Kind != Directory {
+			return missing, err
+		}
+	}
+	if !utf8.ValidString(name) {
+		return nil, &Refusal{Path: fmt.Sprintf("%q", name), Why: "has a name that is not UTF-8"}
+	}
+	e := &Entry{Kind: Missing}
+	switch info, err := os.Lstat(name); {
+	case r.Hides(name):
+	case errors.Is(err, fs.ErrPermission):
+		e.Kind = Forbidden
+	case err != nil:
+	case info.IsDir():
+		e.Kind = Directory
+	case info.Mode()&fs.ModeSymlink != 0:
+		e.Kind = Link
+		if e.Target, err = os.Readlink(name); err != nil {
+			return nil, err
+		}
+	default:
+		e = &Entry{Kind: File, Size: uint64(info.Size()), Time: info.ModTime().Unix(), Executable: info.Mode()&0o111 != 0}
+		if info.Mode().IsRegular() && !isReadable(name) {
+			e = &Entry{Kind: Forbidden}
+		}
+	}
+	r.Entries[name] = e
+	if text, ok := standIns[name]; ok && e.Kind == File {
+		*e = Entry{Kind: File, Size: uint64(len(text)), Sent: true, Data: []byte(text)}
+	}
+	return e, nil
+}
+
+func isReadable(name string) bool {
+	file, err := os.Open(name)
+	file.Close()
+	return err == nil
+}
+
+func (r *Recorder) read(name string) ([]byte, error) {
+	e := r.Entries[name]
+	switch info, err := os.Stat(name); {
+	case err != nil:
+		return nil, err
+	case !info.Mode().IsRegular():
+		return nil, &Refusal{Path: name, Why: "is a pipe or a device"}
+	case r.sentBytes+uint64(info.Size()) > r.MaxBytes:
+		return nil, &Refusal{name, fmt.Sprintf("takes its files past the %d MiB that a program may have", r.MaxBytes>>20), true}
+	}
+	data, err := os.ReadFile(name)
+	if err != nil {
+		return nil, err
+	}
+	if why := SecretIn(name, data); why != "" {
+		return nil, &Refusal{Path: name, Why: why}
+	}
+	if r.MaxInputBytes > 0 && uint64(len(data)) > r.MaxInputBytes && Within(r.Folder, name) && !bytes.HasPrefix(data, []byte(elf.ELFMAG)) {
+		return nil, &Refusal{name, "is too large to be part of the program", true}
+	}
+	if ours, ok := onerank.Replace(data); ok {
+		data, r.ReplacedMPI = ours, true
+	}
+	e.Sent, e.Data, e.Size = true, data, uint64(len(data))
+	r.sentBytes += e.Size
+	return data, nil
+}
+
+func (r *Recorder) list(name string) (map[string]Kind, error) {
+	inside, err := os.ReadDir(name)
+	if errors.Is(err, fs.ErrPermission) {
+		return nil, Obstacle(Forbidden)
+	} else if err != nil {
+		return nil, err
+	}
+	names := map[string]Kind{}
+	for _, entry := range inside {
+		full := path.Join(name, entry.Name())
+		switch known := r.Entries[full]; {
+		case known != nil && known.Kind == Missing, r.Hides(full), !utf8.ValidString(full):
+		case entry.IsDir():
+			names[entry.Name()] = Directory
+		case entry.Type()&fs.ModeSymlink != 0:
+			names[entry.Name()] = Link
+		default:
+			names[entry.Name()] = File
+		}
+	}
+	r.Entries[name].Names = names
+	return names, nil
+}
+
+// overwrite takes a file that is changed before it is read for the output of an earlier run.
+func (r *Recorder) overwrite(name string) bool {
+	e := r.Entries[name]
+	if e == nil || e.Kind != File || e.Sent {
+		return false
+	}
+	*e = Entry{Kind: Missing}
+	delete(r.Entries[path.Dir(name)].Names, path.Base(name))
+	r.OldOutputs, r.Changed = append(r.OldOutputs, name), true
+	return true
+}
+
+// locate returns where an absolute path leads, and what is there.
+func (r *Recorder) locate(name string) (string, *Entry, error) {
+	found, err := Follow(name, true, r.Find)
+	if _, blocked := err.(Obstacle); blocked || err == nil && IsMadeUp(found) {
+		return name, missing, nil
+	} else if err != nil {
+		return "", nil, err
+	}
+	e, err := r.Find(found)
+	return found, e, err
+}
+
+// Include records all that a program could ask about a path, and about everything below it.
+func (r *Recorder) Include(name string) error { return r.include(name, map[string]bool{}) }
+
+func (r *Recorder) include(name string, seen map[string]bool) error {
+	name, e, err := r.locate(name)
+	if err != nil || seen[name] {
+		return err
+	}
+	switch seen[name] = true; e.Kind {
+	case File:
+		data, err := r.Read(name)
+		if err == nil && name != r.Executable && !e.Library && isLibrary(data) {
+			return r.Load(name)
+		}
+		return err
+	case Directory:
+		names, err := r.List(name)
+		for _, inside := range slices.Sorted(maps.Keys(names)) {
+			if err := r.include(path.Join(name, inside), seen); err != nil {
+				return err
+			}
+		}
+		return err
+	}
+	return nil
+}
+
+// Anticipate is for a trial that was cut short. It records what programs commonly need only at
+// their end: the files that are open but not yet read, the time zone, and the library with which glibc ends a thread.
+func (r *Recorder) Anticipate() error {
+	late := append(slices.Sorted(maps.Keys(r.opened)), "/usr/share/zoneinfo/UTC0")
+	for name, e := range r.Entries {
+		if e.Library && path.Base(name) == "libc.so.6" {
+			late = append(late, path.Join(path.Dir(name), "libgcc_s.so.1"))
+		}
+	}
+	for _, name := range late {
+		if err := r.Include(name); err != nil {
+			if _, refused := errors.AsType[*Refusal](err); !refused { // nobody has asked for it yet
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// NoteUnsent makes a job fail if it asks for something that the folder has here, and that does not travel.
+// Old outputs are left out of that: any name that differs only in its digits from one that the trial has written.
+func (r *Recorder) NoteUnsent(written []string) {
+	digits, outputs := regexp.MustCompile(`[0-9]+`), map[string]bool{}
+	for _, name := range written {
+		for ; name != "."; name = path.Dir(name) {
+			outputs[digits.ReplaceAllString(path.Join(r.Folder, name), "0")] = true
+		}
+	}
+	r.Unsent = nil
+	for _, dir := range slices.Sorted(maps.Keys(r.Entries)) {
+		if r.Entries[dir].Kind != Directory || !Within(r.Folder, dir) {
+			continue
+		}
+		inside, _ := os.ReadDir(dir)
+		for _, entry := range inside {
+			switch name := path.Join(dir, entry.Name()); {
+			case r.Entries[name] != nil || r.Hides(name):
+			case !outputs[digits.ReplaceAllString(name, "0")]:
+				r.Unsent = append(r.Unsent, checksum(name))
+			case entry.IsDir():
+				r.Entries[name] = &Entry{Kind: Directory} // an empty one, for a job to write into
+			default:
+				delete(r.Entries[dir].Names, entry.Name())
+			}
+		}
+	}
+	slices.Sort(r.Unsent)
+}

@@ -1,0 +1,114 @@
+package whole
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
+	"github.com/twinstep/twinstep/program"
+)
+
+// Captured is what the last pass of [Capture] saw.
+type Captured struct {
+	// Exited says that the job ran to its end, and Took is how long it ran.
+	Exited bool
+	Took   time.Duration
+	// MemoryBytes is the least limit on memory that would have done, and DiskBytes the most that its files took.
+	MemoryBytes, DiskBytes uint64
+	// Written are the names of its outputs so far.
+	Written []string
+	// These are as in [kernel.Kernel].
+	Beyond                   []string
+	UsedWholePath, ReadInput bool
+}
+
+// Capture runs a job in the jail, to its exit or for this long, while r answers its questions about files
+// from this machine. Each call of newJob must give the job with a fresh folder. It calls tick often.
+//
+// The place of every library is fixed before a program starts. So a library that turns up during a pass is
+// loaded into the heap, just well enough to find the next ones, and another pass follows with all of them in
+// place. The last pass learns nothing that changes the program, and so it runs as it will on a worker.
+func Capture(ctx context.Context, r *home.Recorder, newJob func() (program.Job, error), memoryBytes uint64, patience time.Duration, tick func(time.Duration)) (*Captured, error) {
+	for {
+		job, err := newJob()
+		if err != nil {
+			return nil, err
+		}
+		r.Changed = false
+		c, err := capturePass(ctx, r, job, memoryBytes, patience, tick)
+		_, refused := errors.AsType[*home.Refusal](err)
+		// A long job that has reached its end has asked for all that it needs, and is not worth running twice.
+		const long = time.Minute
+		if !r.Changed || refused || ctx.Err() != nil || err == nil && c.Exited && c.Took > long {
+			return c, err
+		}
+	}
+}
+
+func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryBytes uint64, patience time.Duration, tick func(time.Duration)) (*Captured, error) {
+	p := &Program{build: &Build{Files: r.Code(), Home: r.Tree}}
+	var err error
+	if p.image, err = image.Load(p.build.Files, memoryBytes, image.Capturing.Apply); err != nil {
+		return nil, err
+	}
+	if p.jail, err = jail.New(p.image); err != nil {
+		return nil, err
+	}
+	defer p.jail.Close()
+	m, err := p.start(job)
+	if err != nil {
+		return nil, err
+	}
+	defer m.Close()
+	if err := m.process.SetFloats(m.Floats); err != nil {
+		return nil, err
+	}
+
+	// A pass that will be repeated ends early, once its start-up seems over.
+	const slice, quiet, startUp = 100 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second
+	c, began := new(Captured), time.Now()
+	for known, learned := 0, time.Duration(0); !c.Exited; {
+		m.process.Allow(slice)
+		err := m.answerCalls(c)
+		c.ReadInput = m.kernel.ReadInput
+		if exit, ok := errors.AsType[*kernel.Exit](err); ok && exit.Status == 0 {
+			c.Exited = true
+		} else if failure, ok := errors.AsType[*jail.Failure](err); !ok || !failure.OutOfTime {
+			return c, m.explain(err)
+		}
+		if c.Took = time.Since(began); len(r.Entries) > known {
+			known, learned = len(r.Entries), c.Took
+		}
+		if ctx.Err() != nil || c.Took > patience && (!r.Changed || c.Took > startUp) || r.Changed && c.Took > learned+quiet && learned < startUp {
+			break
+		}
+		tick(c.Took)
+	}
+	c.MemoryBytes, c.Beyond, c.UsedWholePath = m.neededMemory(), m.kernel.Beyond, m.kernel.UsedWholePath
+	return c, errors.Join(ctx.Err(), job.Files.EachOutput(func(name string, _ uint64, _ io.Reader) error {
+		c.Written = append(c.Written, name)
+		return nil
+	}))
+}
+
+// answerCalls runs the process until it ends, fails or has used the time that it was allowed.
+func (m *instance) answerCalls(c *Captured) error {
+	for {
+		stop, err := m.process.Resume()
+		if err != nil {
+			return err
+		}
+		if stop != jail.SystemCall {
+			return m.strayTrap()
+		}
+		if err := m.kernel.Call(&m.process.Regs); err != nil {
+			return err
+		}
+		c.DiskBytes = max(c.DiskBytes, m.job.Files.UsedBytes())
+	}
+}
