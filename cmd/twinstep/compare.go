@@ -109,8 +109,13 @@ func rehearseJob(ctx context.Context, runner sandbox.Runner, job trace.Job, dir 
 		return 0, failedInJail(err)
 	}
 	// The referee re-runs the last stretch, as it may for a job in its sample.
-	layout, _ := trace.LayoutOf(job.Task.Spec)
-	question, ending := referee.Delivery(job.Task.Spec, false, 0), layout.Ending()
+	spec := job.Task.Spec
+	outline, err := trace.ReadOutline(spec, traceFile, root)
+	if err != nil {
+		return 0, err
+	}
+	layout, _ := trace.LayoutOf(spec)
+	question, ending := referee.Delivery(spec, outline.Steps(spec), false, 0), layout.Stretch(outline.Steps(spec))
 	question.Reruns = []*pb.Rerun{{FirstState: ending.First, LastState: ending.Last}}
 	delivery := referee.Case{Job: job, Ask: &pb.Ask{Root: root, Question: question}}
 	if delivery.Answer, _, err = runner.Reply(ctx, job, delivery.Ask, traceFile); err != nil {

@@ -52,8 +52,9 @@ that it could not finish, and exits with status 0 when it is no longer needed. I
 not idle while it keeps the trace of a job that is still open.
 
 To rehearse faults, --misbehave takes KIND[:key=value,...]. The kinds are lie, flip,
-lazy, fail, badproof, badoutput, mute, stall, slow and reorder; the keys are rate,
-step, seed and factor. The worker then confesses each misdeed on standard output.`,
+lazy, fail, badproof, badoutput, mute, stall, slow and reorder, and for the exit of an
+executable early and endless. The keys are rate, step, seed and factor. The worker
+then confesses each misdeed on standard output.`,
 		Example: `  twinstep worker --data ~/.twinstep --token-file join.token
   twinstep worker --data "$TMPDIR/twinstep" --time-limit 8h --idle-exit 10m --nice 0
   twinstep worker --name liar --data /tmp/liar --misbehave lie:rate=0.1,seed=7`,

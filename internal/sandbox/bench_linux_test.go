@@ -72,11 +72,11 @@ func BenchmarkLargeExecutable(b *testing.B) {
 	layout, _ := trace.LayoutOf(spec)
 	sections := layout.Sections()
 	for name, ask := range map[string]func(){
-		"delivery": func() { hear(honest, nil, referee.Delivery(spec, false, 0)) },
-		"sample":   func() { hear(honest, nil, referee.Delivery(spec, true, 8)) },
+		"delivery": func() { hear(honest, nil, referee.Delivery(spec, spec.Steps, false, 0)) },
+		"sample":   func() { hear(honest, nil, referee.Delivery(spec, spec.Steps, true, 8)) },
 		"section":  func() { hear(honest, nil, referee.Section(sections[len(sections)/2])) },
 		"dispute": func() {
-			for q := referee.Opening(spec); q != nil; {
+			for q := referee.Opening(spec, nil, nil); q != nil; {
 				q, _, _ = referee.Compare(spec, q, hear(honest, nil, q), hear(liar, lie, q))
 			}
 		},

@@ -47,7 +47,7 @@ func BenchmarkOperation(b *testing.B) {
 		instance := l.machine()
 		job := l.job(instance, "nx=16 ny=16 seed=1 wind=100", 1)
 		night := l.run(instance, l.job(instance, string(job.Input), 200_000))
-		delivery := night.answer(referee.Delivery(night.job.Task.Spec, false, 0))
+		delivery := night.answer(referee.Delivery(night.job.Task.Spec, night.job.Task.Spec.Steps, false, 0))
 		for operation, do := range map[string]func(){
 			"size":     func() { must(instance.StateSize(b.Context(), job.Input)) },
 			"delivery": func() { instance.Examine(b.Context(), delivery) },

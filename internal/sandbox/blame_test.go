@@ -216,7 +216,7 @@ func TestAHostileStateHarmsOnlyItsMaker(t *testing.T) {
 				t.Errorf("%s: the finding is %v", effect, f)
 			}
 		}
-		if f := l.run(judge, job).finding(judge, referee.Delivery(job.Task.Spec, false, 0)); f.Output == nil {
+		if f := l.run(judge, job).finding(judge, referee.Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0)); f.Output == nil {
 			t.Errorf("afterwards, an honest delivery gives %v", f)
 		}
 	})

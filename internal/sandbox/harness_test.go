@@ -163,7 +163,7 @@ func (a *attempt) finding(judge Runner, q *pb.Question) *pb.Finding {
 // dispute plays a dispute to its end.
 func dispute(judge Runner, left, right *attempt) (onLeft, onRight *pb.Ruling) {
 	spec := left.job.Task.Spec
-	for q := referee.Opening(spec); q != nil; {
+	for q := referee.Opening(spec, nil, nil); q != nil; {
 		q, onLeft, onRight = referee.Compare(spec, q, left.finding(judge, q), right.finding(judge, q))
 	}
 	return onLeft, onRight

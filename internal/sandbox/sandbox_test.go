@@ -47,7 +47,7 @@ func TestAChildCommitsToAndDeliversWhatTheBuiltInModelDoes(t *testing.T) {
 		if !bytes.Equal(theirs.root, ours.root) {
 			t.Error("the roots differ")
 		}
-		f, output, err := instance.Examine(t.Context(), theirs.answer(referee.Delivery(job.Task.Spec, true, 1)))
+		f, output, err := instance.Examine(t.Context(), theirs.answer(referee.Delivery(job.Task.Spec, job.Task.Spec.Steps, true, 1)))
 		if want := must(ours.by.Walk(t.Context(), Walk{Job: job})).State; err != nil || !bytes.Equal(output, want) || !content.Names(f.Output, want) {
 			t.Errorf("the delivery gives %v, %v", f, err)
 		}
@@ -136,7 +136,7 @@ func TestAHostileProgramFailsClearlyAndSpoilsNoOtherJob(t *testing.T) {
 				t.Errorf("%s: the reason is %s", deed, reason)
 			}
 			if err == nil {
-				if f := l.run(instance, job).finding(instance, referee.Delivery(job.Task.Spec, true, 0)); f.GetFailedStep() != 3 {
+				if f := l.run(instance, job).finding(instance, referee.Delivery(job.Task.Spec, job.Task.Spec.Steps, true, 0)); f.GetFailedStep() != 3 {
 					t.Errorf("%s: its delivery gives %v", deed, f)
 				}
 			}

@@ -211,7 +211,7 @@ func (c *cluster) commit(task *pb.Task) []byte {
 // deliver asks for a run's output, and returns the referee's finding.
 func (c *cluster) deliver(task *pb.Task, input, root []byte, serial uint32) *pb.Finding {
 	c.t.Helper()
-	ask := &pb.Ask{Attempt: task.Attempt, Serial: serial, Root: root, Question: referee.Delivery(task.Spec, false, 0)}
+	ask := &pb.Ask{Attempt: task.Attempt, Serial: serial, Root: root, Question: referee.Delivery(task.Spec, task.Spec.Steps, false, 0)}
 	c.order(&pb.Orders{Keep: []uint64{task.Attempt}, Tasks: []*pb.Task{task}, Asks: []*pb.Ask{ask}})
 	var answer *pb.Answer
 	for answer.GetSerial() != serial {

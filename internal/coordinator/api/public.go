@@ -51,7 +51,7 @@ func publicAttempt(a *ledgerpb.Attempt) *pb.Attempt {
 	return &pb.Attempt{
 		Id: a.Id, Worker: a.Worker, Owner: a.Owner, State: a.State, GrantedMs: a.GrantedMs, EndedMs: a.EndedMs, Root: a.Root,
 		Error: a.Error, Serial: a.Serial, Silent: a.Silent, Refuted: a.Refuted, Verdict: a.Verdict,
-		VerdictKind: a.VerdictKind, RunUs: a.RunUs, Late: a.Late, Failure: a.Failure,
+		VerdictKind: a.VerdictKind, RunUs: a.RunUs, Late: a.Late, Failure: a.Failure, Steps: a.Steps,
 	}
 }
 

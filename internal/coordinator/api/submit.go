@@ -270,7 +270,7 @@ func putInOrder(jobs []*ledgerpb.StagedJob, digest []byte) {
 		}
 	}
 	slices.SortStableFunc(jobs, func(a, b *ledgerpb.StagedJob) int {
-		return cmp.Compare(schedule.Work(b.Spec), schedule.Work(a.Spec))
+		return cmp.Or(cmp.Compare(schedule.Work(b.Spec), schedule.Work(a.Spec)), cmp.Compare(b.Spec.Steps, a.Spec.Steps))
 	})
 }
 

@@ -40,10 +40,10 @@ func Accounts(r ledger.Reader, lab labs.Lab, req *pb.ListAccountsRequest) (accou
 					accounts = append(accounts, found[k])
 				}
 				if within(confirmedMs) {
-					addRun(found[k].Confirmed, job.Spec)
+					addRun(found[k].Confirmed, job.Spec, ledger.Steps(job, a))
 				}
 				if within(reversedMs) {
-					addRun(found[k].Reversed, job.Spec)
+					addRun(found[k].Reversed, job.Spec, ledger.Steps(job, a))
 				}
 			}
 		}
@@ -51,12 +51,12 @@ func Accounts(r ledger.Reader, lab labs.Lab, req *pb.ListAccountsRequest) (accou
 	return accounts, nil
 }
 
-func addRun(sum *pb.Work, spec *pb.Spec) {
+func addRun(sum *pb.Work, spec *pb.Spec, steps uint64) {
 	weight := float64(spec.StateBytes) / (1 << 20)
 	if trace.Chunked(spec) {
 		weight = 1 // its declared state is only a digest of the process
 	}
 	sum.Jobs++
-	sum.Steps += spec.Steps
-	sum.Units += weight * float64(spec.Steps)
+	sum.Steps += steps
+	sum.Units += weight * float64(steps)
 }

@@ -112,8 +112,8 @@ func TestLargeJobsUseAllTheCoresThatThereIsMemoryFor(t *testing.T) {
 
 func TestAnswersThatRunNoProgramDoNotWaitForThoseThatDo(t *testing.T) {
 	onCores(t, 8, func(t *testing.T, l lines) {
-		fill(t, l.toUse(memoryToExamine(executable, referee.Delivery(executable, true, 0))))
-		for _, q := range []*pb.Question{referee.Delivery(executable, false, 0), referee.Opening(executable)} {
+		fill(t, l.toUse(memoryToExamine(executable, referee.Delivery(executable, executable.Steps, true, 0))))
+		for _, q := range []*pb.Question{referee.Delivery(executable, executable.Steps, false, 0), referee.Opening(executable, nil, nil)} {
 			if got := len(fill(t, l.toUse(memoryToExamine(executable, q)))); got != 8 {
 				t.Errorf("%d answers to {%v} are examined at once", got, q)
 			}

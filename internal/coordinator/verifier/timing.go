@@ -18,7 +18,7 @@ func (b *Verifier) Time(ctx context.Context, spec *pb.Spec) (time.Duration, erro
 		return 0, err
 	}
 	defer s.leave()
-	return referee.Time(ctx, spec.Steps, time.Now, func(ctx context.Context, progress func(uint64)) error {
+	return referee.Time(ctx, trace.ExpectedSteps(spec), time.Now, func(ctx context.Context, progress func(uint64)) error {
 		_, err := s.program.Run(ctx, s.job(&pb.Task{Spec: spec}), trace.ForRootOnly(), progress)
 		if errors.Is(err, program.ErrUnfit) { // an input may have rotted
 			err = errors.Join(err, b.mendInputs(ctx, spec))

@@ -112,7 +112,7 @@ func play(p program.Program, job trace.Job) (signatures []byte, last *pb.Evidenc
 	c := &pb.Commitment{Root: must(prover.Run(ctx, job, traceFile, func(uint64) {}))}
 	trace.SignCommitment(workerKey, job.Task, c)
 	signatures = slices.Concat(c.Signature, must(trace.ReadOutline(job.Task.Spec, traceFile, c.Root)))
-	for _, q := range []*pb.Question{referee.Opening(job.Task.Spec), referee.Delivery(job.Task.Spec, true, 1)} {
+	for _, q := range []*pb.Question{referee.Opening(job.Task.Spec, nil, nil), referee.Delivery(job.Task.Spec, job.Task.Spec.Steps, true, 1)} {
 		last = &pb.Evidence{Task: job.Task, Ask: &pb.Ask{Attempt: 1, Serial: 1, Root: c.Root, Question: q}}
 		var err error
 		last.Answer, states, err = prover.Reply(ctx, job, last.Ask, traceFile)

@@ -62,12 +62,12 @@ func haveMet(job *ledgerpb.Job, a, b *ledgerpb.Attempt) bool {
 // refutes every root that reaches the section as the witness's does, and has another.
 func (t *tx) witnessed(h Held, hash []byte) {
 	section := trace.Span{First: h.Question.FirstState, Last: h.Question.LastState}
-	i, witness := slices.Index(sectionsOf(h.Job), section), t.outline(h.Job, h.Attempt)
+	i, witness := slices.Index(sectionsOf(h.Job), section), t.outline(h.Job, h.Attempt).Whole(h.Job.Spec)
 	for _, a := range h.Job.Attempts {
 		if !refutable(h.Job, a) {
 			continue
 		}
-		outline := t.outline(h.Job, a)
+		outline := t.outline(h.Job, a).Whole(h.Job.Spec)
 		if outline != nil && outline.Shared(witness) >= i && !bytes.Equal(outline.Section(i), hash) {
 			t.refute(Held{a, h.Job}, stepsOf(section))
 			t.suspect(a.Worker, reputation.ForLostRoot)
@@ -126,7 +126,8 @@ func refuted(a *ledgerpb.Attempt) bool { return a.Verdict != 0 || a.Refuted != n
 
 // firstDifference returns the first section in which two attempts differ.
 func (t *tx) firstDifference(a, b Held) (trace.Span, bool) {
-	ours, theirs, sections := t.outline(a.Job, a.Attempt), t.outline(b.Job, b.Attempt), sectionsOf(a.Job)
+	spec, sections := a.Job.Spec, sectionsOf(a.Job)
+	ours, theirs := t.outline(a.Job, a.Attempt).Whole(spec), t.outline(b.Job, b.Attempt).Whole(spec)
 	if i := ours.Shared(theirs); ours != nil && theirs != nil && i < len(sections) {
 		return sections[i], true
 	}
@@ -139,6 +140,26 @@ func (t *tx) keepOutline(job *ledgerpb.Job, c *ledgerpb.Commit) {
 	if len(c.Outline) > 0 && !HasRoot(job, c.Root) {
 		t.store.Set(outlines.key().job(IDOf(job)).bytes(c.Root), c.Outline)
 	}
+}
+
+// lengthOf returns the steps of the run to which an executable's commitment is. Its outline
+// is left out if the job has its root already, and one root has only one length.
+func lengthOf(job *ledgerpb.Job, c *ledgerpb.Commit) uint64 {
+	for _, a := range job.Attempts {
+		if committed(a) && bytes.Equal(a.Root, c.Root) {
+			return a.Steps
+		}
+	}
+	return trace.Outline(c.Outline).Steps(job.Spec)
+}
+
+// Steps returns the length of the run that an attempt has committed to. That of an
+// executable is its worker's claim, and is as sure as the root is.
+func Steps(job *ledgerpb.Job, a *ledgerpb.Attempt) uint64 {
+	if trace.Chunked(job.Spec) {
+		return a.Steps
+	}
+	return job.Spec.Steps
 }
 
 // HasRoot reports whether an attempt of the job has committed this root, in which

@@ -8,6 +8,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 
 	"github.com/twinstep/twinstep/internal/protocol/reputation"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 )
 
 // The states of an attempt, by shorter names.
@@ -74,6 +75,9 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 		h.Job.NeedsReplay = true
 	}
 	t.keepOutline(h.Job, c)
+	if trace.Chunked(h.Job.Spec) {
+		h.Steps = lengthOf(h.Job, c)
+	}
 	h.State, h.Root, h.EndedMs = Committed, c.Root, t.nowMs
 	h.Key, h.Signature, h.Failure = c.Key, c.Signature, c.Failure
 	h.RunUs = min(c.RunUs, uint64(max(0, t.nowMs-h.GrantedMs)+1)*1000) // no claim can stretch a timeout

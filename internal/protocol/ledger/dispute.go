@@ -67,7 +67,7 @@ func (t *tx) openDisputes(job *ledgerpb.Job) {
 				job.Disputes = append(job.Disputes, d)
 				t.countDisputes(job, +1)
 				t.indexDispute(job)
-				t.playRound(d, referee.Opening(job.Spec))
+				t.playRound(d, referee.Opening(job.Spec, t.outline(job, a), t.outline(job, b)))
 				break
 			}
 		}

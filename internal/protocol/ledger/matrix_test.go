@@ -27,6 +27,7 @@ type match struct {
 	nature  Nature
 	layout  *pb.Layout
 	steps   int
+	bound   uint64 // if set, the job is an executable's, which exits after its steps
 	players []Player
 	order   uint64                   // decides which of the possible moves comes next
 	watch   func(*testing.T, *Table) // may be nil
@@ -38,7 +39,9 @@ var grains = []*pb.Layout{nil, {StretchStates: 2, FingerprintBytes: 8}, {Stretch
 
 func (m match) spec() *pb.Spec {
 	spec := Spec(m.nature, uint16(m.order), uint64(m.steps))
-	spec.Layout = m.layout
+	if spec.Layout = m.layout; m.bound > 0 {
+		return AsExecutable(spec, m.bound, uint64(m.steps))
+	}
 	return spec
 }
 
@@ -109,13 +112,13 @@ func everyoneNamed(au *Auditor, job *ledgerpb.Job) error {
 }
 
 // playersOf returns a player of each kind at each step at which it can go wrong.
-func playersOf(steps int, seed uint64) (players []Player) {
-	for _, kind := range Kinds {
+func playersOf(kinds []string, steps int, seed uint64) (players []Player) {
+	for _, kind := range kinds {
 		first, last := 0, steps
 		switch kind {
 		case Honest, Slow, Stall, BadOutput, Throw:
 			last = 0
-		case Lazy, Drift:
+		case Lazy, Drift, Early, Unending:
 			first = 1
 		}
 		for step := first; step <= last; step++ {
@@ -149,7 +152,7 @@ func eachLength(t *testing.T, f func(t *testing.T, m match, sample func(n int) (
 
 func TestAnHonestWorkerBeatsEveryCheatAtEveryStep(t *testing.T) {
 	eachLength(t, func(t *testing.T, m match, sample func(int) (uint64, bool)) {
-		for _, p := range playersOf(m.steps, 1) {
+		for _, p := range playersOf(Kinds, m.steps, 1) {
 			for _, m.players = range [][]Player{{honest, p}, {p, honest}} {
 				var ok bool
 				if m.order, ok = sample(m.steps); !ok {
@@ -175,7 +178,7 @@ func TestAnHonestWorkerBeatsEveryCheatAtEveryStep(t *testing.T) {
 
 func TestThePromisesHoldBetweenAnyTwoCheats(t *testing.T) {
 	eachLength(t, func(t *testing.T, m match, sample func(int) (uint64, bool)) {
-		lefts, rights := playersOf(m.steps, 1), playersOf(m.steps, 2)
+		lefts, rights := playersOf(Kinds, m.steps, 1), playersOf(Kinds, m.steps, 2)
 		for i, left := range lefts {
 			// The order of moves is drawn, so each pair need meet only one way round.
 			for _, right := range append(rights[i:len(rights):len(rights)], left) {

@@ -55,7 +55,7 @@ func inMemory(l *ledger.Ledger) string {
 }
 
 func TestARestartOrARepeatAtAnyEntryChangesNothing(t *testing.T) {
-	r, players := rand.New(rand.NewPCG(1, 0)), playersOf(9, 1)
+	r, players := rand.New(rand.NewPCG(1, 0)), playersOf(Kinds, 9, 1)
 	for order := range uint64(60) {
 		m := match{layout: &pb.Layout{StretchStates: 2, FingerprintBytes: 8}, steps: 9, order: order, watch: checkRecovery}
 		for range 4 {

@@ -155,14 +155,15 @@ func (t *tx) askForOutput(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 	}
 	if latest != nil {
 		// A job stays in the sample, or colluders could leave it by not answering the first time.
-		job.Sampled = t.rand.IntN(referee.SampleOneIn(job.Spec)) == 0 || job.Sampled
-		t.ask(latest, delivery, referee.Delivery(job.Spec, job.Sampled, t.rand.Uint64()))
+		steps := Steps(job, latest)
+		job.Sampled = t.rand.IntN(referee.SampleOneIn(job.Spec, steps)) == 0 || job.Sampled
+		t.ask(latest, delivery, referee.Delivery(job.Spec, steps, job.Sampled, t.rand.Uint64()))
 	}
 }
 
 // delivered ends a job with a's output or failure, if a is still among those who agree.
 func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, f *pb.Finding) {
-	result := &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: f.Files, FailedStep: f.FailedStep, Root: a.Root}
+	result := &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: f.Files, FailedStep: f.FailedStep, Root: a.Root, Steps: a.Steps}
 	if f.Output != nil {
 		result.Output = &pb.Content{Sha256: f.Output.Sha256, Size: f.Output.Size}
 	}

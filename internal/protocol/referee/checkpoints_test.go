@@ -61,7 +61,7 @@ func (m slowInstance) Save(keep bool) ([]byte, error) {
 func TestAnExecutableKeepsCheckpointsByTheClockAndItsRootIsTheSame(t *testing.T) {
 	job := largeBookJob()
 	root := commit(trace.Honest(book), job).root
-	for run, want := range map[time.Duration]int{time.Minute: 0, 15 * time.Minute: 2, 24 * time.Hour: 4} {
+	for run, want := range map[time.Duration]int{time.Minute: 0, 15 * time.Minute: 2, 24 * time.Hour: 8} {
 		synctest.Test(t, func(t *testing.T) {
 			slow := &slowBook{run: run}
 			if s := commit(trace.Honest(slow), job); slow.kept != want || !bytes.Equal(s.root, root) {
@@ -77,10 +77,10 @@ func TestNoAnswerReplaysForLongerThanTheLeaderAllows(t *testing.T) {
 			job, prover := largeBookJob(), trace.Honest(&slowBook{run: run})
 			s, spec := commit(prover, job), job.Task.Spec
 			g, _ := trace.LayoutOf(spec)
-			questions := []*pb.Question{Opening(spec), Delivery(spec, false, 0)}
+			questions := []*pb.Question{Opening(spec, nil, nil), Delivery(spec, spec.Steps, false, 0)}
 			for i, states := range g.Sections() {
 				last := trace.Span{First: states.Last, Last: states.Last}
-				questions = append(questions, Section(states), Delivery(spec, true, uint64(i)),
+				questions = append(questions, Section(states), Delivery(spec, spec.Steps, true, uint64(i)),
 					question(marks, states), question(digests, states), question(step, last))
 			}
 			for _, q := range questions {

@@ -22,27 +22,28 @@ import (
 // and computes the output itself. An executable cannot, unless the jail has a flaw. A sample
 // of deliveries has one more stretch re-run, and for an executable that watches for such a flaw.
 
-// SampleOneIn returns how many deliveries of jobs like this there are for each that is
-// sampled. See journal/delivery.md.
-func SampleOneIn(spec *pb.Spec) int {
+// SampleOneIn returns how many deliveries of jobs like this, whose root has this many steps,
+// there are for each that is sampled. See journal/delivery.md.
+func SampleOneIn(spec *pb.Spec, steps uint64) int {
 	// An executable's sample moves all its memory. If a stretch is much of its run, samples
-	// are rarer still, so that the referee takes only one of so many steps.
+	// are rarer still, so that the referee takes only one of so many steps. Colluders gain nothing
+	// by claiming a short run: each of its stretches is then likelier to be re-run, not less.
 	const stepFunctions, executables, executablesSteps = 16, 100, 1000
 	g, ok := trace.LayoutOf(spec)
 	if !ok || !trace.Chunked(spec) {
 		return stepFunctions
 	}
-	return max(executables, int(executablesSteps*g.Stretch(0).Len()/(spec.Steps+1)))
+	return max(executables, executablesSteps/int(g.StretchesUpTo(steps)))
 }
 
-// Delivery returns the question that gets a job's output from an attempt. If sample
-// is set, it also calls for a stretch that is chosen by draw.
-func Delivery(spec *pb.Spec, sample bool, draw uint64) *pb.Question {
+// Delivery returns the question that gets a job's output from an attempt whose root has this
+// many steps. If sample is set, it also calls for a stretch of those that is chosen by draw.
+func Delivery(spec *pb.Spec, steps uint64, sample bool, draw uint64) *pb.Question {
 	g, ok := trace.LayoutOf(spec)
 	if !ok {
 		return &pb.Question{}
 	}
-	all := trace.Span{First: 0, Last: spec.Steps}
+	all := trace.Span{First: 0, Last: steps}
 	switch {
 	case trace.Chunked(spec) && sample:
 		return question(delivery, all, g.Draw(all, draw))
@@ -83,7 +84,7 @@ func (h *hearing) deliverState(m *trace.Machine) (f *pb.Finding, output []byte, 
 // worker's memory or disk can spoil a pack after the run, and that says nothing of its root.
 func (h *hearing) deliverFiles() (*pb.Finding, error) {
 	spec, output := h.Job.Task.Spec, h.Answer.Output
-	last := h.disclosed.States[spec.Steps]
+	last := h.disclosed.States[h.disclosed.Layout.States().Last]
 	end, ended := h.disclosed.Layout.ParseEnd(last)
 	if !ended || output == nil {
 		return &pb.Finding{Unavailable: true}, nil

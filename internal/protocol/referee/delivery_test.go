@@ -22,7 +22,7 @@ func TestAnExecutablesDeliveryIsOnlyItsOutputAndRunsNothing(t *testing.T) {
 		job := bookJob(nil)
 		s := commit(bookCheat(plan), job)
 		s.prover = trace.Honest(nil) // to start the program would panic
-		c := s.answer(Delivery(job.Task.Spec, false, 0))
+		c := s.answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0))
 		f := examineWith(nil, c)
 		if f.Files == nil || !proto.Equal(f.Output, c.Answer.Output) || c.Answer.Chunks != nil || (f.FailedStep == nil) != (plan == "lie:rate=0") {
 			t.Errorf("with %s, the answer has the chunks {%v}, and is found to be {%v}", plan, c.Answer.Chunks, f)
@@ -43,7 +43,7 @@ func TestNoOtherOutputPassesUnderTheTrueRoot(t *testing.T) {
 	job.Task.Spec.Args[1] = "1"
 	truth := commit(trace.Honest(book), job)
 	for _, sample := range []bool{false, true} {
-		c := truth.answer(Delivery(job.Task.Spec, sample, 0))
+		c := truth.answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, sample, 0))
 		output := must(pack.ReadAll(job.Disk, c.Answer.Output))
 		if examineWith(book, withOutput(c, output)).Files.GetCount() != 3 {
 			t.Fatal("the true output does not pass")
@@ -53,7 +53,7 @@ func TestNoOtherOutputPassesUnderTheTrueRoot(t *testing.T) {
 			"a pack with a hole": pack.Pad(output, len(output)+512), "files with other modes": retarred(output),
 		}
 		for _, plan := range []string{"lie:step=150", "lazy:step=150", "lie:step=300", "fail:step=150"} {
-			theirs := commit(bookCheat(plan), job).answer(Delivery(job.Task.Spec, false, 0))
+			theirs := commit(bookCheat(plan), job).answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0))
 			forgeries["the output of "+plan] = must(pack.ReadAll(job.Disk, theirs.Answer.Output))
 
 			// With the last state that does name those files, it no longer fits the root.
@@ -104,10 +104,10 @@ func TestASampleCanFallOnAnyStretchOfAnExecutableAndCatchesWhatIsWrongThere(t *t
 	}
 	for _, s := range []uint64{0, 150, bookSteps} {
 		liar := commit(bookCheat("lie:step="+strconv.FormatUint(s, 10)), job)
-		if examineWith(book, liar.answer(Delivery(spec, false, 0))).Files == nil || !MayMiss(spec, &pb.Steps{First: s, Last: s}) {
+		if examineWith(book, liar.answer(Delivery(spec, spec.Steps, false, 0))).Files == nil || !MayMiss(spec, &pb.Steps{First: s, Last: s}) {
 			t.Errorf("a lie at step %d passes a plain delivery, and must be known to", s)
 		}
-		f := examineWith(book, liar.answer(Delivery(spec, true, uint64(slices.Index(stretches, g.Stretch(s))))))
+		f := examineWith(book, liar.answer(Delivery(spec, spec.Steps, true, uint64(slices.Index(stretches, g.Stretch(s))))))
 		if f.Output != nil || f.FailedCheck == nil || f.FailedCheck.First != g.Stretch(s).First {
 			t.Errorf("the sample of a lie at step %d is found to be %s", s, describe(f))
 		}
@@ -118,7 +118,7 @@ func TestAReceiptLeadsFromTheRootToAFolderAndToNoOther(t *testing.T) {
 	job := bookJob(nil)
 	receipt := func(plan string) *statement.Statement {
 		s := commit(bookCheat(plan), job)
-		f := examineWith(book, s.answer(Delivery(job.Task.Spec, false, 0)))
+		f := examineWith(book, s.answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0)))
 		r := statement.OfResult("mon", "a", job.Task.Spec, &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Root: s.root, Output: f.Output, Files: f.Files})
 		r.OutputPath, r.LastState = f.OutputPath, f.LastState
 		return must(statement.Decode(r.Encode()))
@@ -152,10 +152,10 @@ func TestSamplesOfAnExecutableCostTheRefereeAboutAThousandthOfItsSteps(t *testin
 		const draws = 600
 		var retaken uint64
 		for draw := range uint64(draws) {
-			r := Delivery(spec, true, draw).Reruns[0]
-			retaken += r.LastState - r.FirstState + 1
+			r := Delivery(spec, spec.Steps, true, draw).Reruns[0]
+			retaken += min(r.LastState, spec.Steps) - r.FirstState + 1
 		}
-		oneIn := SampleOneIn(spec)
+		oneIn := SampleOneIn(spec, spec.Steps)
 		if share := float64(retaken) / draws / float64(spec.Steps+1) / float64(oneIn); share > 0.00101 || oneIn < 100 || oneIn > 1000 {
 			t.Errorf("of %d steps, it takes a share of %f, in one job of %d", spec.Steps, share, oneIn)
 		}

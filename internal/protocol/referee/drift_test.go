@@ -158,13 +158,13 @@ func TestAFlipInTheRefereeFailsNoDelivery(t *testing.T) {
 			flipped, m.Memory()[50] = true, m.Memory()[50]^1
 		}
 	}}
-	if f := examineWith(unlucky, commit(honest, job).answer(Delivery(job.Task.Spec, false, 0))); f.Output == nil {
+	if f := examineWith(unlucky, commit(honest, job).answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0))); f.Output == nil {
 		t.Error(f)
 	}
 }
 
 func deliver(t *testing.T, s *side, sample bool, draw uint64) (*pb.Finding, []byte) {
-	f, output, err := Examine(t.Context(), model, s.answer(Delivery(s.job.Task.Spec, sample, draw)))
+	f, output, err := Examine(t.Context(), model, s.answer(Delivery(s.job.Task.Spec, s.job.Task.Spec.Steps, sample, draw)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -190,7 +190,7 @@ func TestADeliveryCostsTheRefereeASmallShareOfTheRun(t *testing.T) {
 		taken := uint64(0)
 		counting := tampered{model, func(uint64, program.Instance) { taken++ }}
 		s := commit(honest, oceanJob(2, steps))
-		if f := examineWith(counting, s.answer(Delivery(s.job.Task.Spec, false, 0))); f.Output == nil || taken > 3*steps/100 {
+		if f := examineWith(counting, s.answer(Delivery(s.job.Task.Spec, s.job.Task.Spec.Steps, false, 0))); f.Output == nil || taken > 3*steps/100 {
 			t.Errorf("the referee took %d of %d steps, and found %v", taken, steps, f)
 		}
 	}

@@ -38,8 +38,8 @@ func TestEvidenceProvesTheVerdictOffline(t *testing.T) {
 		lastRound(t, small, 0), lastRound(t, small, 777), lastRound(t, large, 5),
 		lastRound(t, laidOut(oceanJob(2, 1000), 8, 0), 777),
 		play(t, commit(honest, small), commit(misbehaving("flip"), small)).last[1],
-		commit(misbehaving("badproof"), small).answer(Opening(small.Task.Spec)),
-		commit(misbehaving("badoutput"), small).answer(Delivery(small.Task.Spec, true, 1)),
+		commit(misbehaving("badproof"), small).answer(Opening(small.Task.Spec, nil, nil)),
+		commit(misbehaving("badoutput"), small).answer(Delivery(small.Task.Spec, small.Task.Spec.Steps, true, 1)),
 	} {
 		file := fileOf(c)
 		proof, err := verify(file)
@@ -84,8 +84,8 @@ func TestHonestAnswersAreNotEvidence(t *testing.T) {
 	for name, c := range map[string]Case{
 		"a correct step": drifted.last[0],
 		"drift":          drifted.last[1],
-		"a split":        truth.answer(Opening(job.Task.Spec)),
-		"a failed check": commit(misbehaving("reorder"), job).answer(Delivery(job.Task.Spec, false, 0)),
+		"a split":        truth.answer(Opening(job.Task.Spec, nil, nil)),
+		"a failed check": commit(misbehaving("reorder"), job).answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0)),
 		"no answer":      truth.answer(&pb.Question{}),
 	} {
 		if proof, err := verify(fileOf(c)); err == nil {

@@ -52,7 +52,7 @@ func TestAFailureAtAnyPointOfARunGivesNoRoot(t *testing.T) {
 func TestAFailureAtAnyPointOfAReplyMakesItUnavailable(t *testing.T) {
 	job := laidOut(oceanJob(3, 270), 2, 0) // so that most stretches have no checkpoint
 	s := commit(honest, job)
-	for _, q := range []*pb.Question{question(step, trace.Span{First: 101, Last: 101}), Delivery(job.Task.Spec, true, 51)} {
+	for _, q := range []*pb.Question{question(step, trace.Span{First: 101, Last: 101}), Delivery(job.Task.Spec, job.Task.Spec.Steps, true, 51)} {
 		for call := 0; ; call++ {
 			p := &cheat.Faltering{Program: model, CallsLeft: call, Failure: errors.New("it broke")}
 			s.prover = trace.Honest(p)
@@ -73,7 +73,7 @@ func TestAFailureAtAnyPointOfAnExaminationDecidesNothing(t *testing.T) {
 	g, _ := trace.LayoutOf(spec)
 	questions := []*pb.Question{
 		question(step, trace.Span{}), question(step, trace.Span{First: 6, Last: 6}),
-		Delivery(spec, true, 0), SpotCheck(spec, 4, 0), Section(g.Sections()[1]),
+		Delivery(spec, spec.Steps, true, 0), SpotCheck(spec, 4, 0), Section(g.Sections()[1]),
 	}
 	for name, prover := range map[string]trace.Prover{"honest": honest, "drifting": nudged(6, 1), "lying": misbehaving("lie:step=6")} {
 		s := commit(prover, job)
@@ -109,7 +109,7 @@ func TestAFalseFailureInTheRefereeChangesNoFinding(t *testing.T) {
 		s := commit(prover, job)
 		for _, q := range []*pb.Question{
 			question(step, trace.Span{}), question(step, trace.Span{First: 6, Last: 6}),
-			Delivery(spec, true, 0), SpotCheck(spec, 4, 0), Section(g.Sections()[1]),
+			Delivery(spec, spec.Steps, true, 0), SpotCheck(spec, 4, 0), Section(g.Sections()[1]),
 		} {
 			c := s.answer(q)
 			want := examine(c)
@@ -131,7 +131,7 @@ func TestAnExaminationThatIsCutShortFindsNothing(t *testing.T) {
 	job := oceanJob(3, 11)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if f, _, err := Examine(ctx, model, commit(honest, job).answer(Delivery(job.Task.Spec, false, 0))); err == nil {
+	if f, _, err := Examine(ctx, model, commit(honest, job).answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0))); err == nil {
 		t.Errorf("got %v", f)
 	}
 }

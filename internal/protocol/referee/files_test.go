@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
@@ -78,7 +79,7 @@ func fileWithChunks(t *testing.T, c Case, r *pb.Ruling) []byte {
 func TestAFailedJobDeliversItsFilesAndNothingOfItsMemory(t *testing.T) {
 	job := bookJob(nil)
 	job.Task.Spec.Args[1] = "0"
-	answer := commit(bookCheat("fail:step=150"), job).answer(Delivery(job.Task.Spec, false, 0))
+	answer := commit(bookCheat("fail:step=150"), job).answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0))
 	if f := examineWith(book, answer); f.GetFailedStep() != 150 || f.Files.GetCount() != 3 || answer.Answer.Chunks != nil {
 		t.Errorf("%d bytes of chunks gave %v", answer.Answer.Chunks.GetSize(), f)
 	}
@@ -103,7 +104,7 @@ func TestEveryCheatIsNamedAtItsStepInAJobWithFiles(t *testing.T) {
 			fileWithChunks(t, d.last[1], d.rulings[1])
 		}
 	}
-	delivery := commit(bookCheat("badoutput"), job).answer(Delivery(job.Task.Spec, false, 0))
+	delivery := commit(bookCheat("badoutput"), job).answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0))
 	if f := examineWith(book, delivery); f.Ruling.GetKind() != badProof {
 		t.Errorf("a damaged last state is found to be %s", describe(f))
 	}
@@ -113,7 +114,7 @@ func TestTheOutputIsTheFilesThatTheJobWrote(t *testing.T) {
 	job := bookJob(map[string][]byte{"notes": []byte("an input, and so no output")})
 	s := commit(trace.Honest(book), job)
 	for draw := range uint64(20) {
-		f := examineWith(book, s.answer(Delivery(job.Task.Spec, draw > 0, draw)))
+		f := examineWith(book, s.answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, draw > 0, draw)))
 		var listing, sizes strings.Builder
 		err := pack.Unpack(must(pack.Bytes(job.Disk, f.Output)), f.Files, func(name string, r io.Reader) error {
 			data := must(io.ReadAll(r))
@@ -146,7 +147,7 @@ func TestWithholdingAnyChunkIsSilence(t *testing.T) {
 	for name, c := range map[string]Case{
 		"an honest step": truth.answer(question(step, trace.Span{First: 150, Last: 150})),
 		"a wrong step":   liar.answer(question(step, trace.Span{First: 150, Last: 150})),
-		"a delivery":     truth.answer(Delivery(job.Task.Spec, true, 3)),
+		"a delivery":     truth.answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, true, 3)),
 	} {
 		whole, all := must(pack.Open(job.Disk, c.Answer.Chunks)), eachChunk(must(pack.ReadAll(job.Disk, c.Answer.Chunks)))
 		if len(all) < 5 || examineWith(book, c).Unavailable {
@@ -211,7 +212,7 @@ func TestStatesThatDoNotLoadBlameNobodyElseAndGiveNoOutput(t *testing.T) {
 			t.Errorf("byte %d:\n%s", at, &d.transcript)
 		}
 		// Only a sampled delivery loads one of the program's own states.
-		for _, q := range []*pb.Question{Delivery(job.Task.Spec, true, 3), question(step, trace.Span{First: 99, Last: 99})} {
+		for _, q := range []*pb.Question{Delivery(job.Task.Spec, job.Task.Spec.Steps, true, 3), question(step, trace.Span{First: 99, Last: 99})} {
 			if f := examineWith(book, s.answer(q)); f.Output != nil {
 				t.Errorf("byte %d gives an output", at)
 			}
@@ -358,28 +359,42 @@ func (f interrupted) Write(p []byte) (int, error) {
 }
 
 func TestARunWithFilesResumesFromATornOrRottenTraceFile(t *testing.T) {
-	job := bookJob(nil)
-	whole := commit(trace.Honest(book), job)
-	want := examineWith(book, whole.answer(Delivery(job.Task.Spec, false, 0))).Output
-	r, spared := rand.New(rand.NewPCG(1, 1)), 0
+	synctest.Test(t, resumeFromTornOrRottenTraceFiles)
+}
+
+// Checkpoints are kept by the clock, so the runs that are cut short take a minute of it.
+func resumeFromTornOrRottenTraceFiles(t *testing.T) {
+	job, slow := bookJob(nil), trace.Honest(&slowBook{run: time.Minute})
+	job.Task.Spec.Bundle.StepMs = 5000
+	whole := commit(slow, job)
+	want := examineWith(book, whole.answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0))).Output
+	r, sparedDespiteRot := rand.New(rand.NewPCG(1, 1)), 0
 	for i := range 40 {
 		s := &side{job: job}
-		trace.Honest(book).Run(t.Context(), job, interrupted{&s.traceFile, r.Int64N(whole.traceFile.Size())}, nil)
+		began := time.Now()
+		slow.Run(t.Context(), job, interrupted{&s.traceFile, r.Int64N(whole.traceFile.Size())}, nil)
+		reached := int(time.Since(began) * bookSteps / time.Minute)
 		if data := must(io.ReadAll(io.NewSectionReader(&s.traceFile, 0, s.traceFile.Size()))); i%2 == 1 {
 			data[r.IntN(len(data))] ^= 1
 			s.traceFile.Truncate(0)
 			s.traceFile.Write(data)
 		}
-		spared += bookSteps
+		spared := bookSteps
 		s.prover = trace.Honest(tampered{book, func(uint64, program.Instance) { spared-- }})
 		s.root = must(s.prover.Run(t.Context(), job, &s.traceFile, nil))
 		s.prover = trace.Honest(book)
-		got := examineWith(book, s.answer(Delivery(job.Task.Spec, false, 0))).Output
+		got := examineWith(book, s.answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0))).Output
 		if !bytes.Equal(s.root, whole.root) || !bytes.Equal(got.GetSha256(), want.Sha256) {
 			t.Fatal("a resumed run has another root or output")
 		}
+		const firstStretch = 8
+		if i%2 == 1 {
+			sparedDespiteRot += spared
+		} else if spared < reached/2-firstStretch {
+			t.Errorf("of the %d steps before the tear, resuming spared only %d", reached, spared)
+		}
 	}
-	if spared < 40*bookSteps/8 {
-		t.Errorf("resuming spared only %d steps", spared)
+	if sparedDespiteRot == 0 {
+		t.Error("no run resumed from before its rotten byte")
 	}
 }

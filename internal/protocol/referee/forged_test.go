@@ -220,7 +220,7 @@ func TestNoForgedFingerprintGetsAWrongOutputDelivered(t *testing.T) {
 			t.Errorf("%s delivered another output", r.plan)
 		}
 	}
-	c := all[0].answer(Delivery(job.Task.Spec, false, 0))
+	c := all[0].answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0))
 	forged := bytes.Clone(c.Answer.States[0].Inline)
 	forged[50] ^= 1
 	c.Answer.States[0] = content.Of(forged)

@@ -15,8 +15,8 @@ func sampleCases(f *testing.F) (*side, []Case) {
 	job := oceanJob(2, 700)
 	spec, truth := job.Task.Spec, commit(honest, job)
 	return truth, []Case{
-		truth.answer(Opening(spec)), truth.answer(lastRound(f, job, 0).Ask.Question), truth.answer(lastRound(f, job, 333).Ask.Question),
-		truth.answer(Delivery(spec, true, 3)), truth.answer(SpotCheck(spec, 9, 2)),
+		truth.answer(Opening(spec, nil, nil)), truth.answer(lastRound(f, job, 0).Ask.Question), truth.answer(lastRound(f, job, 333).Ask.Question),
+		truth.answer(Delivery(spec, spec.Steps, true, 3)), truth.answer(SpotCheck(spec, 9, 2)),
 		truth.answer(question(marks, trace.Span{First: 65, Last: 129})), truth.answer(question(digests, trace.Span{First: 65, Last: 129})),
 	}
 }

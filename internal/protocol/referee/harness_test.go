@@ -121,6 +121,14 @@ func commit(p trace.Prover, job trace.Job) *side {
 	return s
 }
 
+// outline returns that of an executable's trace, which a dispute starts from.
+func (s *side) outline() trace.Outline {
+	if !trace.Chunked(s.job.Task.Spec) {
+		return nil
+	}
+	return must(trace.ReadOutline(s.job.Task.Spec, &s.traceFile, s.root))
+}
+
 // answer returns the side's reply to q, not yet signed.
 func (s *side) answer(q *pb.Question) Case {
 	ask := &pb.Ask{Attempt: s.job.Task.Attempt, Serial: 1, Root: s.root, Question: q}
@@ -158,8 +166,9 @@ func play(t testing.TB, left, right *side) *dispute { return playWith(t, model, 
 
 func playWith(t testing.TB, p program.Program, left, right *side) *dispute {
 	spec, d := left.job.Task.Spec, new(dispute)
-	for q := Opening(spec); q != nil; {
-		if d.rounds++; d.rounds > bits.Len64(spec.Steps)+3 {
+	l, r := left.outline(), right.outline()
+	for q := Opening(spec, l, r); q != nil; {
+		if d.rounds++; d.rounds > bits.Len64(min(l.Steps(spec), r.Steps(spec)))+3 {
 			t.Fatalf("too many rounds:\n%s", &d.transcript)
 		}
 		fmt.Fprintf(&d.transcript, "round %d: %s, states %d to %d\n", d.rounds, short(q.Kind), q.FirstState, q.LastState)

@@ -48,13 +48,31 @@ func question(kind pb.QuestionKind, states trace.Span, reruns ...trace.Span) *pb
 	return q
 }
 
-// Opening returns the first question of a dispute, for both sides.
-func Opening(spec *pb.Spec) *pb.Question {
+// Opening returns the first question of a dispute, for both sides. For an executable it takes
+// their outlines. If one of those is gone, it starts from the root, as for a step function.
+//
+// An executable's tree is as deep as its bound makes it, so a dispute starts in the first section in
+// which the outlines differ. That section's size follows from its place, and its place is no later than
+// just after the shorter run. So if one side is honest, the rounds follow from the real length.
+func Opening(spec *pb.Spec, left, right trace.Outline) *pb.Question {
 	g, ok := trace.LayoutOf(spec)
 	if !ok {
 		return &pb.Question{} // nobody can have run such a job, and nobody can answer
 	}
-	return narrowTo(g, trace.Span{First: 0, Last: spec.Steps})
+	if !trace.Chunked(spec) {
+		return narrowTo(g, g.States())
+	}
+	sections, l, r := g.Sections(), left.Whole(spec), right.Whole(spec)
+	i := l.Shared(r)
+	switch {
+	case l == nil || r == nil || i == len(sections):
+		return narrowTo(g, g.States())
+	case i > 0 && sections[i-1].First > min(left.Steps(spec), right.Steps(spec)):
+		// The section before holds nothing but one side's end, and the other side has it too,
+		// yet claims another end. No honest trace does that. To open that state is a bad proof.
+		return question(step, trace.Span{First: sections[i].First, Last: sections[i].First})
+	}
+	return narrowTo(g, sections[i])
 }
 
 // narrowTo returns the question for two traces that first differ under this subtree.
@@ -71,7 +89,7 @@ func narrowTo(g trace.Layout, states trace.Span) *pb.Question {
 func Compare(spec *pb.Spec, q *pb.Question, left, right *pb.Finding) (next *pb.Question, leftRuling, rightRuling *pb.Ruling) {
 	g, ok := trace.LayoutOf(spec)
 	about := trace.Span{First: q.GetFirstState(), Last: q.GetLastState()}
-	if !ok || about.First > about.Last || about.Last > spec.Steps {
+	if !ok || about.First > about.Last || about.Last > g.States().Last {
 		return nil, nil, nil
 	}
 	l, r := left.GetSummary(), right.GetSummary()

@@ -38,7 +38,7 @@ func TestAnExecutableSetsNoDiskAsideForCheckpointsThatItCannotReach(t *testing.T
 	disk := func(steps uint64) uint64 {
 		return resources.ToKeep(&pb.Spec{Steps: steps, Bundle: &pb.Bundle{MemoryBytes: memoryBytes, DiskBytes: 1, StepMs: 5000}}).DiskBytes
 	}
-	if short, long := disk(20)/memoryBytes, disk(100_000)/memoryBytes; short != 0 || long != 7 {
+	if short, long := disk(20)/memoryBytes, disk(100_000)/memoryBytes; short != 0 || long != 11 {
 		t.Errorf("a short job has room for %d checkpoints, and a long one for %d", short, long)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
@@ -106,7 +107,7 @@ func (s *Scheduler) settle(w *worker, a *attempt) {
 	var trustedRuns float64
 	switch {
 	case a.Refuted != nil:
-		trustedRuns = float64(a.Refuted.Last-a.Refuted.First) / float64(max(a.Job.Spec.Steps, 1))
+		trustedRuns = float64(a.Refuted.Last-a.Refuted.First) / float64(max(trace.ExpectedSteps(a.Job.Spec), 1))
 	case a.State == ledger.Committed && a.Verdict == 0 && !a.Silent:
 		s.learnLag(a)
 		return

@@ -8,6 +8,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -26,7 +27,36 @@ func (s *Scheduler) allowed(q *queue, job *ledgerpb.Job, finish time.Duration) t
 	usual := scale(s.usualAllowance(job, finish), doubling(job))
 	// Nobody waits for a run while its batch has much else to do, and a miss would waste one.
 	left := scale(s.backlog(q), float64(max(s.slots, 1))/float64(max(s.slots, s.weight, 1)))
-	return max(usual, min(scale(left, relaxedShare), scale(usual, maxRelaxed)))
+	return max(usual, min(scale(left, relaxedShare), scale(usual, maxRelaxed)), s.outlasting(q, job))
+}
+
+// outlasting returns the least time that is allowed for one more run of an executable's job,
+// beside late ones that still go on. Such a job may be a million times as long as its program's
+// trial, and only those runs show that. Without this, it would use up its attempts before one had ended.
+//
+// A staller can keep its run going too. That moves no deadline which has been set, and lengthens
+// the next only as much as a doubling would. It gains more only until the batch has its first result.
+func (s *Scheduler) outlasting(q *queue, job *ledgerpb.Job) time.Duration {
+	i := slices.IndexFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Late && a.State == ledger.Granted })
+	if i < 0 || job.Result != nil || !trace.Chunked(job.Spec) {
+		return 0
+	}
+	age := s.now - s.at(job.Attempts[i].SinceMs)
+	if q.batch.Accepted == 0 {
+		return scale(age, unknownLengthFactor)
+	}
+	return age
+}
+
+// hopeless reports whether a late run has taken so long that no estimate can be that wrong.
+// Nothing says that of an executable, until its job has a result and the runs that gave it have a time.
+func hopeless(a *attempt, taken, allowed time.Duration) bool {
+	if trace.Chunked(a.Job.Spec) {
+		for _, other := range a.Job.Attempts {
+			allowed = max(allowed, time.Duration(other.RunUs)*time.Microsecond)
+		}
+	}
+	return taken > scale(allowed, giveUpAfterDeadlines) && (a.Job.Result != nil || !trace.Chunked(a.Job.Spec))
 }
 
 func (s *Scheduler) usualAllowance(job *ledgerpb.Job, finish time.Duration) time.Duration {
@@ -85,7 +115,7 @@ func (s *Scheduler) allowedFor(a *attempt) (time.Duration, bool) {
 // until it has timed the batch again.
 func (s *Scheduler) patience(w *worker, a *attempt) time.Duration {
 	spec, run := a.Job.Spec, a.timing.expected(a.Job.Spec)
-	steps := scale(run, unknownSlowness*stepsPerProgress/float64(max(spec.Steps, 1)))
+	steps := scale(run, unknownSlowness*stepsPerProgress/float64(max(trace.ExpectedSteps(spec), 1)))
 	limit := max(s.timeouts.Progress, 2*milliseconds(spec.Bundle.GetStepMs())) + handling(spec) + run/progressPerRun + steps
 	if !a.started && w.present && w.capacity.GetPreparing() {
 		limit += timeToMove(spec.Bundle.GetSize()+inputBytes(spec), slowLinkBytesPerSecond)
@@ -140,7 +170,7 @@ func (s *Scheduler) checkRuns(w *worker, elapsed time.Duration) {
 		allowed, due := s.allowedFor(a)
 		switch taken := s.now - a.began; {
 		case !due || s.full():
-		case a.timing.known() && s.overdue(w, a, s.now-a.since, s.patience(w, a)), taken > scale(allowed, giveUpAfterDeadlines):
+		case a.timing.known() && s.overdue(w, a, s.now-a.since, s.patience(w, a)), hopeless(a, taken, allowed):
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Revoke{Revoke: &ledgerpb.Revoke{Attempt: a.Id}}})
 		case !a.Late && (taken > allowed && s.now >= rollCall || s.deserted(w, a)):
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Miss{Miss: &ledgerpb.Miss{Attempt: a.Id}}})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -36,9 +37,10 @@ type sample struct {
 
 type vote struct{ pace, weight float64 }
 
-// Work is a job's size, in units that only compare within one program.
+// Work is a job's size, in units that only compare within one program. That of an executable is only
+// a guess, the same for all its jobs, and the paces make up for how far it is from the usual length.
 func Work(spec *pb.Spec) float64 {
-	return float64(max(spec.Steps, 1)) * float64(max(spec.StateBytes, 1))
+	return float64(max(trace.ExpectedSteps(spec), 1)) * float64(max(spec.StateBytes, 1))
 }
 
 // run returns a job's typical run time. With nothing known, it guesses just long
@@ -87,7 +89,7 @@ func (s *Scheduler) timing(job *ledgerpb.Job) *timing {
 // consider makes a job one of the samples, if more are needed. A batch starts with jobs
 // that were chosen at random, so the first that come are as good as any.
 func (t *timing) consider(job *ledgerpb.Job) {
-	steps, sampled := max(job.Spec.Steps, 1), max(t.job.Spec.Steps, 1)
+	steps, sampled := max(trace.ExpectedSteps(job.Spec), 1), max(trace.ExpectedSteps(t.job.Spec), 1)
 	if steps/comparableSteps > sampled {
 		t.job, t.samples, t.referee, t.slowest = job, nil, 0, 0
 	}
@@ -170,7 +172,14 @@ func (s *Scheduler) seenRunning(a *attempt) time.Duration {
 
 // claimedRun returns how long a running attempt will take in all, going by its
 // reports, or false if they say too little so far.
-func (a *attempt) claimedRun() (time.Duration, bool) {
+//
+// The steps of an executable do not say how many are to come. Once it has run for longer than
+// the referee or its worker's own finished runs would suggest, it is expected to need as long again as it is overdue.
+func (w *worker) claimedRun(a *attempt) (time.Duration, bool) {
+	if spec := a.Job.Spec; trace.Chunked(spec) {
+		overdue := a.ran - duration(max(a.timing.referee, w.pace(a.timing).finished())*Work(spec))
+		return a.ran + overdue, overdue > 0 && a.timing.referee > 0
+	}
 	return scale(a.ran, float64(a.Job.Spec.Steps)/float64(max(a.step, 1))), a.step > 0 && a.ran >= briefRun/2
 }
 
@@ -224,7 +233,7 @@ func (s *Scheduler) timeRuns(queues []*queue) {
 func (w *worker) currentPace(p *pace) (pace float64) {
 	pace = p.finished()
 	if i := slices.IndexFunc(w.queue, func(a *attempt) bool { return a.timing == p.timing }); i >= 0 {
-		if run, known := w.queue[i].claimedRun(); known {
+		if run, known := w.claimedRun(w.queue[i]); known {
 			pace = max(pace, float64(run)/Work(w.queue[i].Job.Spec))
 		}
 	}
@@ -273,12 +282,15 @@ func (w *worker) assumedSlowness() float64 {
 // timeLeft estimates the rest of an attempt's run. One that should have ended
 // by now is expected to take as long again as it is overdue.
 func (s *Scheduler) timeLeft(w *worker, a *attempt) time.Duration {
-	run, claimed := a.claimedRun()
+	run, claimed := w.claimedRun(a)
 	if !claimed {
 		run = w.runOn(a.timing, a.Job.Spec)
 	}
 	if !a.started || !claimed && !a.timing.known() {
 		return run
+	}
+	if trace.Chunked(a.Job.Spec) {
+		return (run - a.ran - (s.now - a.since)).Abs()
 	}
 	return (scale(run, 1-a.share()) - (s.now - a.since)).Abs()
 }

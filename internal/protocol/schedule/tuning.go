@@ -132,6 +132,8 @@ const (
 	// Deadlines double with each miss after this many. The first few are likelier to be
 	// stallers' than the job's own doing, and stallers would gain from longer deadlines.
 	missesBeforeDoubling, maxDoublings = 2, 10
+	// Until a batch has a result, a run beside a late one of unknown length may take this many times its age.
+	unknownLengthFactor = 7
 	// While a batch has much left to do, a deadline may be this share of that time, up
 	// to maxRelaxed times its usual length.
 	relaxedShare, maxRelaxed = 0.25, 8

@@ -54,3 +54,12 @@ func (s *Statement) EndsInOutput() bool {
 	finishedWithOutput := ended && !end.Failed && bytes.Equal(end.Listing[:], output.DirHash)
 	return finishedWithOutput && len(output.SHA256) == 0 && trace.EndsIn(s.Root, last[:], s.OutputPath)
 }
+
+// Steps returns the length of an accepted run. An executable's is in its last state, and so under the root.
+func (s *Statement) Steps() uint64 {
+	layout, _ := trace.LayoutOf(s.Spec.proto())
+	if end, ended := layout.ParseEnd(s.LastState); ended {
+		return end.Step
+	}
+	return s.Spec.Steps
+}

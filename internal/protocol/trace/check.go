@@ -153,6 +153,9 @@ func (c *checker) statesFit(names []*pb.Content, states [][]byte) bool {
 		if !ended && uint64(len(states[i])) != c.shape.stateBytes || !c.learnDigest(s, names[i].GetSha256()) {
 			return false
 		}
+		if last := c.tree.Last; c.shape.toExit && !c.shape.mayHold(s, states[i], c.subtrees[Span{last, last}]) {
+			return false
+		}
 		// Only a running program can take the fingerprint of a state that names chunks.
 		if !c.shape.chunked && c.shape.marks && c.Marks.states.contains(Span{s, s}) {
 			if fingerprint, _ := c.Marks.Of(s); !bytes.Equal(fingerprint, c.shape.AppendFingerprint(nil, program.Declared(states[i]).Fingerprint())) {

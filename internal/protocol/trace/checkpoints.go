@@ -2,64 +2,67 @@ package trace
 
 import (
 	"crypto/sha256"
+	"math/bits"
 	"time"
 
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Checkpoints divide a run into legs of equal numbers of steps. A restarted run, and an answer
-// that needs a state, go back to the start of a leg. Both are rare, while every run pays for its
-// checkpoints in time and in wear on its owner's disk. So there are few. See journal/checkpoints.md.
+// Checkpoints divide a run into legs. A restarted run, and an answer that needs a state, go back to
+// the start of a leg. Both are rare, while every run pays for its checkpoints in time and in wear on
+// its owner's disk. So there are few. See journal/checkpoints.md.
 //
-// An executable's checkpoint holds all of its memory, and the job does not say how long its run
-// will take. So its worker skips each checkpoint that comes too soon by the clock. That changes
-// only the worker's own file: the root is the same whichever checkpoints are kept.
+// A step function's legs have equal numbers of steps. An executable's checkpoint holds all of its
+// memory, and nobody knows how long its run will take. So its worker goes by the clock, and makes each
+// leg as long as all those before it together. Going back then costs at most half of the run, and a
+// dozen checkpoints last for weeks. That changes only the worker's own file: the root is the same
+// whichever checkpoints are kept.
 
 const (
-	// A run has as many legs as their checkpoints fit the budget, within these limits.
+	// A step function's run has as many legs as their checkpoints fit the budget, within these limits.
 	checkpointBudgetBytes = 256 << 20
 	minLegs, maxLegs      = 8, 32
 
-	// An executable's checkpoints come no faster than this, counted by its limit on memory.
+	// An executable's first leg is long enough to write its limit on memory at this rate,
 	checkpointBytesPerSecond = 512 << 10
-	// The largest come this often all the same, so that a restart loses little.
-	maxCheckpointGap = 10 * time.Minute
-	// A run may be this far ahead of that pace, which lets a small program keep all its checkpoints.
-	headStart = time.Minute
+	// within these limits.
+	minFirstLeg, maxFirstLeg = time.Second, 10 * time.Minute
+	// No disk is set aside for checkpoints that would come later than this.
+	latestCheckpoint = 14 * 24 * time.Hour
 )
 
-// legs returns how many legs a run has if it skips no checkpoint.
+// legs returns how many legs the run of a step function has.
 func (g Layout) legs() uint64 {
-	legs := min(max(checkpointBudgetBytes/max(g.stateBytes+g.memoryBytes, 1), minLegs), maxLegs)
-	if gapMs := g.checkpointGap().Milliseconds(); gapMs > 0 {
-		// No disk is set aside for checkpoints that even the slowest run would skip.
-		longestMs := float64(g.steps) * float64(max(g.stepLimitMs, 0))
-		legs = uint64(min(float64(legs), 1+(longestMs+float64(headStart.Milliseconds()))/float64(gapMs)))
-	}
-	return legs
+	return min(max(checkpointBudgetBytes/max(g.stateBytes, 1), minLegs), maxLegs)
 }
 
-// checkpointGap returns the time that pays for one checkpoint. It is zero for a step function.
-func (g Layout) checkpointGap() time.Duration {
-	return min(time.Duration(g.memoryBytes*1000/checkpointBytesPerSecond)*time.Millisecond, maxCheckpointGap)
+func (g Layout) firstLeg() time.Duration {
+	seconds := min(g.memoryBytes/checkpointBytesPerSecond, uint64(maxFirstLeg/time.Second))
+	return max(time.Duration(seconds)*time.Second, minFirstLeg)
+}
+
+// maxCheckpoints returns how many an executable may keep: those that its slowest run would reach.
+func (g Layout) maxCheckpoints() int {
+	longestMs := min(float64(g.bound)*float64(max(g.stepLimitMs, 0)), float64(latestCheckpoint.Milliseconds()))
+	return bits.Len64(uint64(longestMs) / uint64(g.firstLeg().Milliseconds()))
 }
 
 // A pace decides which of a run's checkpoints are kept.
 type pace struct {
-	gap time.Duration
-	due time.Time // of the next
-}
-
-func (g Layout) newPace() *pace {
-	return &pace{g.checkpointGap(), time.Now().Add(g.checkpointGap() - headStart)}
+	Layout
+	kept  int
+	since time.Time // when this leg began
 }
 
 // allows reports whether a checkpoint is kept now, and if so counts it.
 func (p *pace) allows() bool {
-	if p.gap > 0 && time.Now().Before(p.due) {
+	if !p.chunked {
+		return true
+	}
+	if p.kept >= p.maxCheckpoints() || time.Since(p.since) < p.firstLeg()<<max(p.kept-1, 0) {
 		return false
 	}
-	p.due = p.due.Add(p.gap)
+	p.kept, p.since = p.kept+1, time.Now()
 	return true
 }
 
@@ -91,11 +94,24 @@ func ReplayTime(spec *pb.Spec, q *pb.Question, run time.Duration) time.Duration 
 	if err != nil || sh.chunked && !sh.needsSteps() {
 		return 0
 	}
-	rebuild := min(run/time.Duration(sh.legs())+sh.checkpointGap(), run)
 	// It may go through the stretch twice: to hash its states, and to learn which chunks the
 	// referee will need. In a run of few steps, a stretch is all of it.
-	stretch := float64(sh.Stretch(sh.steps/2).Len()) / float64(sh.steps+1)
-	return rebuild + time.Duration(2*stretch*float64(run))
+	if !sh.chunked {
+		stretch := float64(sh.Stretch(sh.steps/2).Len()) / float64(sh.steps+1)
+		return run/time.Duration(sh.legs()) + time.Duration(2*stretch*float64(run))
+	}
+	rebuild := run
+	if run < sh.firstLeg()<<sh.maxCheckpoints() {
+		rebuild = max(run/2, min(run, sh.firstLeg()))
+	}
+	// The length that the worker claims plays no part. The run has at least reached these steps.
+	taken := sh.about
+	if len(q.Reruns) > 0 {
+		taken = Span{q.Reruns[0].FirstState, q.Reruns[0].LastState}
+	}
+	taken = sh.statesOf(sh.leavesOf(taken))
+	share := float64(taken.Len()) / float64(taken.First+1)
+	return time.Duration(min(float64(rebuild)+2*share*float64(run), 2*float64(run)))
 }
 
 // needsSteps reports whether an answer about an executable takes more than its trace file holds

@@ -28,7 +28,7 @@ type chunkFile struct {
 	MemoryFile // the trace, which is small, since the states are only digests
 
 	under    File
-	maxBytes int64 // of that
+	maxBytes int64 // of that, not counting the trace
 	frames   []frame
 	places   map[chunk.Digest]chunkPlace
 
@@ -52,7 +52,7 @@ const (
 // openChunkFile reads the frames up to the first that is damaged. It reads their
 // chunks only if it is to check them.
 func openChunkFile(g Layout, under File, check bool) *chunkFile {
-	f := &chunkFile{under: under, maxBytes: g.maxFileBytes(), places: map[chunk.Digest]chunkPlace{}, pending: chunk.Map{}}
+	f := &chunkFile{under: under, maxBytes: g.maxKeptBytes(), places: map[chunk.Digest]chunkPlace{}, pending: chunk.Map{}}
 	for f.readFrame(check) {
 	}
 	return f
@@ -150,7 +150,7 @@ func (f *chunkFile) Put(d chunk.Digest, data []byte) error {
 	if _, ok := f.places[d]; ok || f.pending[d] != nil {
 		return nil
 	}
-	if f.pendingBytes += len(data); f.under.Size()+int64(f.pendingBytes) > f.maxBytes {
+	if f.pendingBytes += len(data); f.under.Size()-f.Size()+int64(f.pendingBytes) > f.maxBytes {
 		return fmt.Errorf("%w: %w: their old contents fill %d MiB", ErrProgram, pack.ErrFull, f.maxBytes>>20)
 	}
 	f.pending.Put(d, data)

@@ -13,8 +13,8 @@ import (
 
 // An End is the state of a run that is over. A step that fails makes one, and every later
 // step repeats it. So a trace has the same shape whether or not its run failed, and a false
-// claim of failure is a wrong step like any other. The last step of an executable also makes
-// one, so that its output can be proved against the root without running the program.
+// claim of failure is a wrong step like any other. An executable also makes one when it
+// exits, so that its output can be proved against the root without running the program.
 //
 // It holds only what every honest machine finds alike. Memory and registers after a
 // crash differ between processors. The reason differs between builds, and may quote
@@ -65,7 +65,7 @@ func (g Layout) ParseEnd(state []byte) (e End, ok bool) {
 	if fields = fields[8:]; g.chunked && len(fields) >= folder.StateBytes+sha256.Size {
 		e.files, e.Listing = fields[:folder.StateBytes], Hash(fields[folder.StateBytes:])
 	}
-	possible := (failed || g.chunked) && e.Step <= g.steps
+	possible := (failed || g.chunked) && e.Step <= g.bound
 	return e, possible && g.chunked == (e.files != nil) && bytes.Equal(state, g.encodeEnd(e))
 }
 
@@ -82,24 +82,33 @@ func (g Layout) endMark(state []byte, sumsBytes int) []byte {
 }
 
 // A padding is the stretches that follow the one in which a run ended. They hold nothing
-// but the end, so they are not stored, and subtrees of one height have one hash. That
+// but the end, so they are not stored, and subtrees of one shape have one hash. That
 // makes the root of a run that ended early cost about log(steps) hashes.
 type padding struct {
 	Layout
 	first uint64 // the first stretch of the padding
 	state []byte
 	mark  []byte
-	even  []Hash // by height, of the subtrees whose stretches all have the full length
+	// even has the hashes of complete subtrees whose stretches have one length, by that length and by height.
+	even map[uint64][]Hash
 }
 
 func (g Layout) paddingAfter(e End, sumsBytes int) *padding {
 	state := g.encodeEnd(e)
-	p := &padding{Layout: g, first: g.stretchOf(e.Step) + 1, state: state, mark: g.endMark(state, sumsBytes)}
-	p.even = []Hash{p.leafOf(g.stretchStates).hash()}
-	for below := range bits.Len64(g.stretches()) {
-		p.even = append(p.even, subtreeHash(p.even[below], p.even[below]))
+	return &padding{Layout: g, first: g.stretchOf(e.Step) + 1, state: state, mark: g.endMark(state, sumsBytes), even: map[uint64][]Hash{}}
+}
+
+func (p *padding) evenHash(stretchStates uint64, height int) Hash {
+	hashes := p.even[stretchStates]
+	if hashes == nil {
+		hashes = []Hash{p.leafOf(stretchStates).hash()}
 	}
-	return p
+	for len(hashes) <= height {
+		below := hashes[len(hashes)-1]
+		hashes = append(hashes, subtreeHash(below, below))
+	}
+	p.even[stretchStates] = hashes
+	return hashes[height]
 }
 
 func (p *padding) marksOf(states uint64) []byte { return bytes.Repeat(p.mark, int(states)) }
@@ -111,18 +120,17 @@ func (p *padding) leafOf(states uint64) Leaf {
 // hash returns the hash of any subtree. It asks recorded for those that lie wholly
 // before the padding, from left to right.
 func (p *padding) hash(subtree Span, recorded func(Span) Hash) Hash {
-	const unevenStretches = 2 // the last two may be short
+	// Stretches only grow, except that the last two may be short. So before those, a subtree's ends tell whether it is even.
+	const unevenStretches = 2
 	even := func(s Span) bool {
-		return s.First >= p.first && s.Last+unevenStretches < p.stretches() && bits.OnesCount64(s.Len()) == 1
+		full := s.First >= p.first && s.Last+unevenStretches < p.stretches() && bits.OnesCount64(s.Len()) == 1
+		return full && p.states(s.First).Len() == p.states(s.Last).Len()
 	}
 	return fold(subtree, func(s Span) bool { return s.Last >= p.first && !even(s) }, func(s Span) Hash {
-		switch {
-		case s.Last < p.first:
+		if s.Last < p.first {
 			return recorded(s)
-		case even(s):
-			return p.even[bits.TrailingZeros64(s.Len())]
 		}
-		return p.leafOf(p.states(s.First).Len()).hash()
+		return p.evenHash(p.states(s.First).Len(), bits.TrailingZeros64(s.Len()))
 	})
 }
 
@@ -144,9 +152,13 @@ const (
 	NoteBytes = 1 + MaxEndBytes + MaxReasonBytes + sha256.Size
 )
 
+// appendEnd appends the size of an end's bytes, and those bytes, padded with zeros to one size.
+func appendEnd(to, state []byte) []byte {
+	return append(append(append(to, byte(len(state))), state...), make([]byte, MaxEndBytes-len(state))...)
+}
+
 func encodeNote(state []byte, reason string) []byte {
-	note := make([]byte, NoteBytes-sha256.Size)
-	note[0] = byte(copy(note[1:], state))
+	note := append(appendEnd(nil, state), make([]byte, MaxReasonBytes)...)
 	copy(note[1+MaxEndBytes:], reason)
 	digest := sha256.Sum256(note)
 	return append(note, digest[:]...)

@@ -54,7 +54,9 @@ type emptyFile struct{ MemoryFile }
 
 func (*emptyFile) Write(p []byte) (int, error) { return len(p), nil }
 
-// MaxFileBytes bounds the trace file of a run, whatever sums its program declares.
+// MaxFileBytes bounds the trace file of a run, whatever sums its program declares. It leaves out
+// an executable's marks after [DefaultBound], which take 5 bytes a step, so that a job with a generous
+// bound still fits on a worker's disk.
 func MaxFileBytes(spec *pb.Spec) int64 {
 	g, ok := LayoutOf(spec)
 	if !ok {
@@ -67,9 +69,13 @@ func (g Layout) maxFileBytes() int64 {
 	l := newFileLayout(g, MaxSumsBytes)
 	if g.chunked {
 		l.sumsBytes = 0 // an executable declares none
+		return l.stretchAt(g.stretchOf(min(g.bound, DefaultBound))+1) + int64(NoteBytes) + g.maxKeptBytes()
 	}
-	return l.stretchAt(g.stretches()) + int64(NoteBytes) + int64(g.chunkBytes(l.checkpointsBefore(g.stretches())))
+	return l.stretchAt(g.stretches()) + int64(NoteBytes)
 }
+
+// maxKeptBytes bounds the chunks on an executable's trace file.
+func (g Layout) maxKeptBytes() int64 { return int64(g.chunkBytes(uint64(g.maxCheckpoints()))) }
 
 // A fileLayout says where things are on a trace file. That follows from the job, so a
 // trace file has no index. After one byte that gives the size of the sums, it holds
@@ -80,7 +86,7 @@ func (g Layout) maxFileBytes() int64 {
 //	its leaf's hash, and those of the subtrees that the leaf completes
 //	if it is a checkpoint: a seal on the trace file so far, and its last state
 //
-// An executable's run may skip a checkpoint, and then writes zeros for the state (checkpoints.go).
+// Any stretch of an executable may be a checkpoint. Most are skipped, and have zeros for the state (checkpoints.go).
 // That of a run with an [End] stops there, with a note in place of the last state (end.go).
 type fileLayout struct {
 	Layout
@@ -94,10 +100,12 @@ const traceFileHeaderBytes = 1
 
 func newFileLayout(g Layout, sumsBytes int) fileLayout {
 	l := fileLayout{Layout: g, sumsBytes: sumsBytes}
-	l.every = (g.stretches() + g.legs() - 1) / g.legs()
 	if g.chunked {
-		l.first = l.every - 1
-	} else if ending := g.stretchOf(g.Ending().First); ending > 0 {
+		l.every = 1
+		return l
+	}
+	l.every = (g.stretches() + g.legs() - 1) / g.legs()
+	if ending := g.stretchOf(g.Ending().First); ending > 0 {
 		// Every job of a step function is asked for the state before its ending, so one checkpoint is there.
 		l.first = (ending - 1) % l.every
 	}

@@ -11,14 +11,18 @@ import (
 //
 // The referee re-runs the first and the last stretch of every job of a step function, so those
 // two are short. The others have one length, except that the last of them may be shorter.
+// An executable's stretches are in bands instead (exit.go).
 type Layout struct {
-	steps, stateBytes uint64
+	// steps is the number of the trace's last state, and bound is the job's steps. They
+	// differ only in a run to the exit, whose trace is padded to beyond its bound.
+	steps, bound, stateBytes uint64
 	// The states in the first stretch, in a full one, and in the last.
 	headStates, stretchStates, tailStates uint64
 	fingerprintBytes                      int
 
 	// For a job that is [Chunked], the bounds on what one state names.
-	chunked                bool
+	chunked, toExit        bool
+	bands                  []band
 	memoryBytes, diskBytes uint64
 	// stepLimitMs is the processor time that one of its steps may take.
 	stepLimitMs int64
@@ -32,10 +36,6 @@ const (
 	// A stretch between them is no longer than this part of the run, unless the
 	// run is so short that the square root of its steps is longer.
 	stretchShare = 16
-
-	// The digest of an executable's state costs as much as ten fingerprints, and the referee seldom
-	// re-runs its stretches. So they have at least this many states, or else make a run of three.
-	executableStretchStates, fewestExecutableStretches = 32, 3
 
 	maxStretchStates = 512
 	// The referee re-runs whole stretches, so those of large states are short.
@@ -52,7 +52,7 @@ func LayoutOf(spec *pb.Spec) (Layout, bool) {
 	if spec == nil || spec.Steps > MaxSteps || spec.StateBytes > MaxStateBytes {
 		return Layout{}, false
 	}
-	g := Layout{steps: spec.Steps, stateBytes: spec.StateBytes, fingerprintBytes: defaultFingerprintBytes, chunked: Chunked(spec)}
+	g := Layout{steps: spec.Steps, bound: spec.Steps, stateBytes: spec.StateBytes, fingerprintBytes: defaultFingerprintBytes, chunked: Chunked(spec)}
 	if g.chunked {
 		g.memoryBytes, g.diskBytes = min(spec.Bundle.MemoryBytes, MaxStateBytes), min(spec.Bundle.DiskBytes, MaxStateBytes)
 		g.stepLimitMs = spec.Bundle.StepMs
@@ -62,33 +62,37 @@ func LayoutOf(spec *pb.Spec) (Layout, bool) {
 		if g.stretchStates < 2 || g.stretchStates > maxStretchStates || given.FingerprintBytes > maxFingerprintBytes {
 			return Layout{}, false
 		}
-		return g.withEvenEnds(), true
+		if g.chunked {
+			return g.withBands([]band{{0, g.stretchStates}}, spec.Partial), true
+		}
+		// The first stretch is a full one, and the last has the states that are left.
+		g.headStates, g.tailStates = g.stretchStates, g.steps%g.stretchStates+1
+		return g, true
+	}
+	if g.chunked {
+		return g.withBands(executableBands, spec.Partial), true
 	}
 	// Workers pay for the number of stretches, and the referee for their length.
 	// (Square roots, unlike most of package math, are the same on all machines.)
 	balanced := uint64(math.Sqrt(float64(g.steps)))
 	longest := min(maxStretchStates, max(maxStretchBytes/max(g.stateBytes, 1), checkedSteps))
 	g.stretchStates = min(max(balanced, min(g.steps/stretchShare, checkedSteps), 2), longest)
-	if g.chunked {
-		g.stretchStates = max(g.stretchStates, min(g.steps/fewestExecutableStretches+1, executableStretchStates))
-		return g.withEvenEnds(), true
-	}
 	checked := min(max(g.steps/checkedShare, 1), checkedSteps)
 	g.headStates, g.tailStates = 1+checked, checked
 	return g, true
 }
 
-// withEvenEnds makes the first stretch a full one, and gives the last the states that are left.
-func (g Layout) withEvenEnds() Layout {
-	g.headStates, g.tailStates = g.stretchStates, g.steps%g.stretchStates+1
-	return g
-}
+// States returns all those of a trace, with any that only repeat its [End].
+func (g Layout) States() Span { return Span{0, g.steps} }
 
 // Stretch returns the states of the stretch that holds state s.
 func (g Layout) Stretch(s uint64) Span { return g.states(g.stretchOf(s)) }
 
 // Ending returns the states that the referee re-runs to get a step function's output.
 func (g Layout) Ending() Span { return g.Stretch(g.steps) }
+
+// StretchesUpTo counts the stretches from the first to the one that holds state s.
+func (g Layout) StretchesUpTo(s uint64) uint64 { return g.stretchOf(s) + 1 }
 
 // Draw returns one of the stretches that hold these states.
 func (g Layout) Draw(states Span, draw uint64) Span {
@@ -102,6 +106,8 @@ func (g Layout) stretches() uint64 { return g.stretchOf(g.steps) + 1 }
 
 func (g Layout) stretchOf(s uint64) uint64 {
 	switch tail := g.tailStart(); {
+	case g.chunked:
+		return g.bandedStretchOf(s)
 	case s < g.headStates:
 		return 0
 	case s >= tail:
@@ -120,6 +126,8 @@ func (g Layout) statesBefore(stretch uint64) uint64 {
 		return 0
 	case stretch >= g.stretches():
 		return g.steps + 1
+	case g.chunked:
+		return g.bandedStatesBefore(stretch)
 	}
 	return min(g.headStates+(stretch-1)*g.stretchStates, g.tailStart())
 }

@@ -73,7 +73,7 @@ func (m *Machine) stepped(err error) error {
 		}
 	case err != nil:
 		return m.fail(err)
-	case executable && m.at >= m.job.Task.Spec.Steps && !m.job.Task.Spec.Partial:
+	case m.layout.toExit && m.at >= m.layout.bound:
 		return m.fail(errors.New(`it was still running at the job's bound: if it is meant to run for longer, raise the job's "steps"`))
 	}
 	return nil

@@ -19,6 +19,9 @@ const maxEvenSections = 64
 // section is longer than the part of the run before it, and a worker cannot make
 // the referee take more steps than it has taken correctly itself.
 func (g Layout) sections() (sections []Span) {
+	if g.toExit {
+		return g.exitSections()
+	}
 	size := uint64(1)
 	for size*maxEvenSections < g.stretches() {
 		size *= 2
@@ -41,6 +44,9 @@ func (g Layout) Sections() []Span {
 
 // An Outline is the hash of each section of a trace, end to end. It comes with the
 // commitment, so that a root can be refuted when its worker does not answer.
+//
+// That of a run to the exit stops with the section in which the run ended. The [End] follows, as
+// its size in one byte and then its bytes, padded to [MaxEndBytes]. The later sections follow from that.
 type Outline []byte
 
 // ReadOutline returns the outline of a finished trace file with this root.
@@ -53,8 +59,15 @@ func ReadOutline(spec *pb.Spec, traceFile File, root []byte) (Outline, error) {
 	if err != nil {
 		return nil, err
 	}
+	if g.toExit && r.end == nil {
+		return nil, errors.New("the trace file has no end")
+	}
 	var outline Outline
 	for _, section := range g.sections() {
+		if g.toExit && section.First >= r.padding.first {
+			outline = appendEnd(outline, r.padding.state)
+			break
+		}
 		hash := r.hash(section)
 		outline = append(outline, hash[:]...)
 	}
@@ -70,7 +83,7 @@ func (o Outline) Fits(spec *pb.Spec, root []byte) bool {
 	if !ok {
 		return false
 	}
-	sections := g.sections()
+	sections, o := g.sections(), o.Whole(spec)
 	if len(o) != len(sections)*sha256.Size {
 		return false
 	}
@@ -82,10 +95,53 @@ func (o Outline) Fits(spec *pb.Spec, root []byte) bool {
 	return bytes.Equal(got[:], root)
 }
 
-// Section returns the hash of section i.
+// cutEnd returns the hashes and the end of the outline of a run to the exit.
+func (o Outline) cutEnd(g Layout) (hashes Outline, e End, ok bool) {
+	at := len(o) - 1 - MaxEndBytes
+	if at < 0 {
+		return nil, End{}, false
+	}
+	e, ok = g.ParseEnd(o[at+1:][:min(int(o[at]), MaxEndBytes)])
+	return o[:at:at], e, ok && bytes.Equal(o[at:], appendEnd(nil, g.encodeEnd(e)))
+}
+
+// Steps returns the length of the run: the job's steps or, for an executable, the step in
+// which it ended. If the outline fits a root, every outline that fits it has this length.
+func (o Outline) Steps(spec *pb.Spec) uint64 {
+	g, _ := LayoutOf(spec)
+	if !g.toExit {
+		return g.steps
+	}
+	_, e, _ := o.cutEnd(g)
+	return e.Step
+}
+
+// Whole returns the outline with a hash for every section and nothing else, or nil if it is malformed.
+func (o Outline) Whole(spec *pb.Spec) Outline {
+	g, _ := LayoutOf(spec)
+	if !g.toExit {
+		return o
+	}
+	whole, e, ok := o.cutEnd(g)
+	if !ok {
+		return nil
+	}
+	padding, sections := g.paddingAfter(e, 0), g.sections()
+	given := slices.IndexFunc(sections, func(s Span) bool { return s.First >= padding.first })
+	if len(whole) != given*sha256.Size {
+		return nil
+	}
+	for _, section := range sections[given:] {
+		hash := padding.hash(section, nil)
+		whole = append(whole, hash[:]...)
+	}
+	return whole
+}
+
+// Section returns the hash of section i of a [Outline.Whole] outline.
 func (o Outline) Section(i int) []byte { return o[i*sha256.Size:][:sha256.Size] }
 
-// Shared returns how many sections, from the start, two outlines have in common.
+// Shared returns how many sections, from the start, two whole outlines have in common.
 func (o Outline) Shared(other Outline) (n int) {
 	for (n+1)*sha256.Size <= min(len(o), len(other)) && bytes.Equal(o.Section(n), other.Section(n)) {
 		n++

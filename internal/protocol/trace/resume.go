@@ -17,7 +17,7 @@ func (r *recording) resume(traceFile File, m *Machine, tick *ticker) error {
 	if traceFile.Size() == 0 {
 		return nil
 	}
-	tree, last := r.lastSoundCheckpoint(traceFile, tick)
+	tree, last, count := r.lastSoundCheckpoint(traceFile, tick)
 	if err := tick.ctx.Err(); err != nil {
 		return err
 	}
@@ -30,18 +30,18 @@ func (r *recording) resume(traceFile File, m *Machine, tick *ticker) error {
 	if digest, err := m.Digest(); err != nil || digest != last {
 		return errors.New("a checkpoint read differently the second time")
 	}
-	r.tree = tree
+	r.tree, r.checkpoints = tree, count
 	return traceFile.Truncate(r.stretchAt(tree.size))
 }
 
-// lastSoundCheckpoint returns the tree up to that checkpoint, and the digest of
-// its state. A checkpoint is sound if every byte up to its end is what a run of
+// lastSoundCheckpoint returns the tree up to that checkpoint, the digest of its
+// state, and how many there are. A checkpoint is sound if every byte up to its end is what a run of
 // this job would write, given the marks and digests among them. Those in turn
 // are under the checkpoint's seal.
-func (r recording) lastSoundCheckpoint(traceFile File, tick *ticker) (sound frontier, digest Hash) {
+func (r recording) lastSoundCheckpoint(traceFile File, tick *ticker) (sound frontier, digest Hash, count int) {
 	in := bufio.NewReaderSize(io.NewSectionReader(traceFile, 0, traceFile.Size()), scanBufferBytes)
 	if sumsBytes, err := in.ReadByte(); err != nil || int(sumsBytes) != r.sumsBytes {
-		return sound, digest
+		return sound, digest, 0
 	}
 	var record []byte
 	for stretch := uint64(0); stretch < r.stretches() && tick.ctx.Err() == nil; stretch++ {
@@ -71,10 +71,10 @@ func (r recording) lastSoundCheckpoint(traceFile File, tick *ticker) (sound fron
 		} else if !held {
 			break
 		}
-		sound, digest = frontier{r.tree.size, slices.Clone(r.tree.peaks)}, last
+		sound, digest, count = frontier{r.tree.size, slices.Clone(r.tree.peaks)}, last, count+1
 		if tick.progress != nil {
 			tick.progress(r.states(stretch).Last)
 		}
 	}
-	return sound, digest
+	return sound, digest, count
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/twinstep/twinstep/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -63,7 +64,7 @@ func (h honest) record(ctx context.Context, job Job, traceFile File, progress fu
 		}
 	}
 	var record []byte
-	pace := g.newPace()
+	pace := pace{g, r.checkpoints, time.Now()}
 	for stretch := r.tree.size; stretch < g.stretches(); stretch++ {
 		m.Expect(g.planFrom(stretch))
 		if record, err = g.appendMarks(record[:0], m, g.states(stretch), r.sumsBytes, tick); err != nil {
@@ -82,7 +83,7 @@ func (h honest) record(ctx context.Context, job Job, traceFile File, progress fu
 		case keep:
 			_, err = traceFile.Write(state)
 		case r.isCheckpoint(stretch) && !rootOnly:
-			_, err = traceFile.Write(make([]byte, len(state)))
+			_, err = traceFile.Write(make([]byte, g.stateBytes))
 		}
 		if err != nil {
 			return root, nil, fmt.Errorf("writing the trace file: %w", err)
@@ -146,6 +147,8 @@ type recording struct {
 	fileLayout
 	spec *pb.Spec
 	tree frontier
+	// checkpoints is how many the trace file had when the run resumed.
+	checkpoints int
 }
 
 // finishStretch adds the next stretch to the tree. It appends to the stretch's
@@ -167,7 +170,7 @@ func (r *recording) finishStretch(marks []byte, last Hash) []byte {
 func (g Layout) planFrom(stretch uint64) program.Plan {
 	states := g.states(stretch)
 	plan := g.planFor(states)
-	if tail := g.tailStart(); states.Last < tail {
+	if tail := g.tailStart(); !g.chunked && states.Last < tail {
 		plan.Steps += (tail - 1 - states.Last) / g.stretchStates * g.stretchStates
 	}
 	return plan
@@ -175,7 +178,7 @@ func (g Layout) planFrom(stretch uint64) program.Plan {
 
 func (g Layout) planFor(stretch Span) program.Plan {
 	steps := stretch.Last + 1 - max(stretch.First, 1)
-	return program.Plan{Steps: steps, FirstSave: steps, SaveEvery: g.stretchStates}
+	return program.Plan{Steps: steps, FirstSave: steps, SaveEvery: max(g.stretchStates, steps)}
 }
 
 // appendMarks takes m through these states, and appends their marks. Nearly all

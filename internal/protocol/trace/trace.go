@@ -28,7 +28,8 @@
 // chunks. Nothing above changes for it. Its chunks are kept on the trace file too
 // (chunkfile.go), and an answer comes with those that the referee will need (chunks.go).
 //
-// If the program fails, the run's remaining states are all one [End] (end.go).
+// If the program fails or exits, the run's remaining states are all one [End] (end.go). So an
+// executable's job needs no number of steps, only a bound (exit.go).
 //
 // Every answer is the whole tree, pruned to what the question needs, so [Check]
 // needs only the question and the root. A [Prover] runs the same check before
@@ -51,11 +52,6 @@ const (
 	MaxStateBytes = 1 << 40
 	MaxSumsBytes  = 64
 )
-
-// DefaultBound is the most steps that an executable may take, if its job does not say. At 50 ms
-// a step it is nearly six days: longer than a job that a lab would run without a thought
-// for its length, and yet a program that never exits gives its workers back in the end.
-const DefaultBound = 10_000_000
 
 // ErrProgram marks a failure of the program that comes with no root: one that another
 // machine might not meet, such as a step that ran out of time, or any failure in a probe.

@@ -107,7 +107,7 @@ func TestALiarDefendsItsTraceAfterARestartAndAFlipperCannot(t *testing.T) {
 func TestAMuteWaitsForEver(t *testing.T) {
 	job := oceanJob(1, 1, 10)
 	r := rehearse(t, mute, job)
-	if _, _, err := r.prover(t, mute).Reply(t.Context(), job, &pb.Ask{Root: r.root, Question: referee.Opening(job.Task.Spec)}, &r.traceFile); !errors.Is(err, errWaiting) {
+	if _, _, err := r.prover(t, mute).Reply(t.Context(), job, &pb.Ask{Root: r.root, Question: referee.Opening(job.Task.Spec, nil, nil)}, &r.traceFile); !errors.Is(err, errWaiting) {
 		t.Error(err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/program"
 )
 
@@ -21,6 +22,7 @@ type forgery struct {
 	replaying bool
 	started   bool
 	forged    bool    // the run has reached the step, and the program did not fail there by itself
+	exitedIn  uint64  // the step in which the program exited, if that came first
 	cue       [8]byte // the fingerprint of the state before the step
 }
 
@@ -43,6 +45,9 @@ func (f *forgery) Start(job program.Job) (program.Instance, error) {
 	return &forger{Instance: m, forgery: f}, nil
 }
 
+// repeats reports whether the forgery stops computing at its step.
+func (f *forgery) repeats() bool { return f.kind == lazy || f.kind == endless }
+
 type forger struct {
 	program.Instance
 	forgery *forgery
@@ -55,7 +60,7 @@ func (m *forger) Expect(plan program.Plan) {
 	f := m.forgery
 	if m.taken < f.step {
 		plan.Steps = min(plan.Steps, f.step-1-m.taken)
-	} else if f.kind == lazy {
+	} else if f.repeats() {
 		return
 	}
 	if !f.replaying {
@@ -75,23 +80,33 @@ func (m *forger) StepWith(sums []byte) (plausible bool, err error) {
 
 func (m *forger) step(honestly func() error) error {
 	f := m.forgery
-	if !m.due() {
-		return honestly()
-	}
-	if f.kind == lazy {
-		f.forged = true
+	due := m.due()
+	if due && f.repeats() {
+		if f.forged = true; m.taken == f.exitAt && !f.replaying {
+			return program.ErrExited
+		}
 		return m.skip(honestly)
 	}
 	err := honestly()
 	exited := errors.Is(err, program.ErrExited)
-	if err != nil && !exited {
+	if exited && !f.replaying && m.taken < f.step {
+		// A step past the end means the last. Some kinds need the state before it, and must run again.
+		if due = !f.repeats() && f.kind != fail; due {
+			f.step = m.taken
+		} else {
+			f.exitedIn = m.taken
+		}
+	}
+	if !due || err != nil && !exited {
 		return err
 	}
-	if f.forged = true; f.kind == fail {
+	switch f.forged = true; {
+	case f.kind == fail:
 		return errFalseFailure
-	}
-	if exited { // so only its files count, and only cheats with one seed are to agree on them
+	case exited: // so only its files count, and only cheats with one seed are to agree on them
 		return cmp.Or(m.Files().Create(fmt.Sprint("forged-", f.bit)), err)
+	case f.kind == early:
+		return program.ErrExited
 	}
 	flipBit(m.Memory(), f.bit)
 	return nil
@@ -109,7 +124,10 @@ func (m *forger) skip(honestly func() error) error {
 		return err
 	}
 	before = bytes.Clone(before)
-	honestly() // if the program fails here, the cheat carries on all the same
+	if honestly() != nil { // the cheat carries on all the same, but the referee will list the files
+		m.Files().Save(false)
+		pack.Listing(m.Files())
+	}
 	return m.Restore(bytes.NewReader(before))
 }
 
@@ -127,7 +145,7 @@ func (m *forger) due() bool {
 	if m.taken++; m.taken == f.step {
 		f.cue = m.fingerprint()
 	}
-	return m.taken == f.step || f.kind == lazy && m.taken > f.step
+	return m.taken == f.step || f.repeats() && m.taken > f.step
 }
 
 // flipBit flips the bit that draw picks in the second half of data.

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -23,6 +24,8 @@ const (
 	flip      = "flip"      // suffers the same flip once, and cannot reproduce it
 	lazy      = "lazy"      // repeats the state before a step from there on
 	fail      = "fail"      // says that the program fails at a step, and defends that trace
+	early     = "early"     // says that an executable exits at a step, and defends that trace
+	endless   = "endless"   // is lazy, and says that an executable never exits
 	badProof  = "badproof"  // lies, and answers with hashes that do not fit its root
 	badOutput = "badoutput" // runs honestly, and hands over a damaged state
 	mute      = "mute"      // lies, and never answers
@@ -31,7 +34,7 @@ const (
 	reorder   = "reorder"   // is honest, but sums right to left
 )
 
-var kinds = []string{lie, flip, lazy, fail, badProof, badOutput, mute, stall, slow, reorder}
+var kinds = []string{lie, flip, lazy, fail, early, endless, badProof, badOutput, mute, stall, slow, reorder}
 
 const maxFactor = 1e6
 
@@ -86,6 +89,8 @@ func Parse(spec string) (Plan, error) {
 type deed struct {
 	step uint64
 	bit  uint64 // picks one in the second half of the state
+	// exitAt is the step in which a lazy run says that it exits, or 0 for none.
+	exitAt uint64
 }
 
 // deedFor returns false if the plan leaves this task alone.
@@ -105,14 +110,18 @@ func (p Plan) deedFor(task *pb.Task) (deed, bool) {
 	random := rand.NewChaCha8(sha256.Sum256(key))
 
 	affected := float64(random.Uint64()>>11)/(1<<53) < p.rate
-	d := deed{step: 1 + random.Uint64()%spec.Steps, bit: random.Uint64()}
+	d := deed{step: 1 + random.Uint64()%trace.ExpectedSteps(spec), bit: random.Uint64()}
 	switch {
 	case p.kind == reorder:
 		d.step = 1
-	case p.step != nil && p.kind == lazy:
-		d.step = min(max(*p.step, 1), spec.Steps) // state 0 has none before it to repeat
+	case p.step != nil && (p.kind == lazy || p.kind == endless || p.kind == early):
+		d.step = min(max(*p.step, 1), spec.Steps) // state 0 has none before it to repeat, and is no exit
 	case p.step != nil:
 		d.step = min(*p.step, spec.Steps)
+	}
+	// A lazy run of an executable is no shorter than others are expected to be, or it would stand out.
+	if p.kind == lazy && trace.Chunked(spec) {
+		d.exitAt = min(max(trace.ExpectedSteps(spec), d.step+1), spec.Steps)
 	}
 	return d, affected
 }

@@ -69,7 +69,14 @@ func (p *prover) Run(ctx context.Context, job trace.Job, traceFile trace.File, p
 		root, err = trace.Honest(p.program).Run(ctx, job, traceFile, progress)
 	default:
 		f := &forgery{Program: p.program, deed: d, kind: p.kind}
-		root, err = f.run(ctx, job, traceFile, progress)
+		if root, err = f.run(ctx, job, traceFile, progress); err == nil && f.exitedIn > 0 {
+			atExit := p.Plan
+			atExit.step = &f.exitedIn
+			d, _ = atExit.deedFor(job.Task)
+			f = &forgery{Program: p.program, deed: d, kind: p.kind}
+			root, err = f.run(ctx, job, traceFile, progress)
+		}
+		misdeed.Step = f.step
 		// If the program failed before the step, the trace is the true one.
 		affected = f.forged || p.kind == badProof || p.kind == mute
 	}
@@ -134,7 +141,7 @@ func (p *prover) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFil
 	switch p.kind {
 	case mute:
 		return nil, nil, p.waitForever(ctx)
-	case lie, lazy, badProof:
+	case lie, lazy, endless, badProof:
 		f := &forgery{Program: p.program, deed: d, kind: p.kind, replaying: true}
 		if _, err := traceFile.ReadAt(f.cue[:], traceFile.Size()-int64(len(f.cue)+trace.NoteBytes)); err == nil {
 			prog = f

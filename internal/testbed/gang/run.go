@@ -71,7 +71,7 @@ func (r *Run) Job() string { return string(r.Task.Spec.Input.Sha256) }
 // Lie has the run tell the lie that all colluders tell. It is in the middle of the run,
 // where acceptance does not look.
 func (r *Run) Lie() {
-	r.Player = ledgertest.Player{Kind: ledgertest.Lie, Step: int(r.Task.Spec.Steps * 2 / 5)}
+	r.Player = ledgertest.Player{Kind: ledgertest.Lie, Step: int(ledgertest.Length(r.Task.Spec) * 2 / 5)}
 }
 
 // GiveBack returns the attempt unfinished. With inProgram, the worker says that
@@ -112,7 +112,7 @@ func (r *Run) Ran() time.Duration {
 }
 
 // Step returns how many steps it has taken.
-func (r *Run) Step() uint64 { return uint64(float64(r.Task.Spec.Steps) * r.share()) }
+func (r *Run) Step() uint64 { return uint64(float64(ledgertest.Length(r.Task.Spec)) * r.share()) }
 
 func (r *Run) share() float64 { return min(1, float64(r.Ran())/float64(max(r.Takes, 1))) }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/statement"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -146,7 +147,7 @@ func checkStatement(store ledger.Reader, job *ledgerpb.Job) error {
 		return errors.New("promise 1: its statement is not the one in the receipt log")
 	case job.Alarm != (s.Kind == statement.Alarm), (accepted && !job.Alarm) != (s.Kind == statement.Accepted):
 		return fmt.Errorf("promise 1: its receipt would say %s", s.Kind)
-	case s.Kind == statement.Accepted && job.Result.Files == nil && !s.EndsInOutput():
+	case s.Kind == statement.Accepted && (job.Result.Files == nil || job.LastState != nil) && !s.EndsInOutput():
 		return errors.New("promise 1: its receipt does not lead from the output to the root")
 	}
 	return nil
@@ -224,6 +225,7 @@ func (au *Auditor) checkAttempts(l *ledger.Ledger, store ledger.Reader, job *led
 var verdictFor = map[string]pb.VerdictKind{
 	Lie: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Flip: pb.VerdictKind_VERDICT_KIND_WRONG_STEP,
 	Lazy: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Fail: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Drift: pb.VerdictKind_VERDICT_KIND_DRIFT,
+	Early: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Unending: pb.VerdictKind_VERDICT_KIND_WRONG_STEP,
 	BadProof: pb.VerdictKind_VERDICT_KIND_BAD_PROOF, BadOutput: pb.VerdictKind_VERDICT_KIND_BAD_PROOF,
 	Throw: pb.VerdictKind_VERDICT_KIND_BAD_PROOF,
 }
@@ -242,8 +244,8 @@ func (au *Auditor) checkVerdict(store ledger.Reader, v *pb.Verdict) error {
 	if e.GetTask().GetAttempt() != v.Attempt {
 		return errors.New("there is no evidence against it")
 	}
-	f, _, err := referee.Examine(context.Background(), Toy{}, referee.Case{Job: JobOf(e.Task), Ask: e.Ask, Answer: e.Answer})
-	if err != nil || f.Ruling.GetKind() != ruling.Kind || f.Ruling.GetStep() != ruling.Step {
+	again, err := referee.By(Toy{}).Reexamine(context.Background(), e, pack.MemoryDisk{})
+	if err != nil || again.Kind != ruling.Kind || again.Step != ruling.Step {
 		return errors.New("its evidence does not bear the verdict out")
 	}
 	return nil
@@ -260,8 +262,8 @@ func checkRounds(job *ledgerpb.Job) error {
 			return fmt.Errorf("promise 5: attempts %d and %d are in a second dispute", d.Left, d.Right)
 		}
 		met[pair] = true
-		if len(d.Rounds) > bits.Len64(job.Spec.Steps)+spareRounds {
-			return fmt.Errorf("promise 5: a dispute over %d steps is in round %d", job.Spec.Steps, len(d.Rounds))
+		if steps := Length(job.Spec); len(d.Rounds) > bits.Len64(steps)+spareRounds {
+			return fmt.Errorf("promise 5: a dispute over %d steps is in round %d", steps, len(d.Rounds))
 		}
 	}
 	// A dispute in which one side evades is abandoned, and may leave both in play.
@@ -331,11 +333,16 @@ func atFault(job *ledgerpb.Job, attempt uint64) bool {
 	})
 }
 
-// Replay returns the true root and output of a job. One that fails has no output.
+// Replay returns the true root and output of a job. One that fails has no output, unless it is an executable.
 func Replay(spec *pb.Spec) (root, output []byte) {
-	root, err := trace.Honest(Toy{}).Run(context.Background(), JobOf(&pb.Task{Attempt: 1, Spec: spec}), &trace.MemoryFile{}, nil)
+	prover, job, traceFile := trace.Honest(Toy{}), JobOf(&pb.Task{Attempt: 1, Spec: spec}), new(trace.MemoryFile)
+	root, err := prover.Run(context.Background(), job, traceFile, nil)
 	if err != nil {
 		return nil, nil
+	}
+	if trace.Chunked(spec) {
+		answer, _, _ := prover.Reply(context.Background(), job, &pb.Ask{Root: root, Question: referee.Delivery(spec, 0, false, 0)}, traceFile)
+		return root, answer.GetOutput().GetInline()
 	}
 	m, _ := Toy{}.Start(program.Job{Input: spec.Input.Inline})
 	for range spec.Steps {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -20,6 +21,8 @@ const (
 	Flip      = "flip"
 	Lazy      = "lazy"
 	Fail      = "fail"
+	Early     = "early"
+	Unending  = "endless"
 	BadProof  = "badproof"
 	BadOutput = "badoutput"
 	Mute      = "mute"
@@ -29,8 +32,11 @@ const (
 	Throw     = "throw" // holds the true root, and loses on purpose
 )
 
-// Kinds lists them all.
+// Kinds lists those that a step function's players can be.
 var Kinds = []string{Honest, Lie, Flip, Lazy, Fail, BadProof, BadOutput, Mute, Stall, Slow, Drift, Throw}
+
+// ExecutableKinds lists those that an executable's players can be. It cannot drift, and has an exit to lie about.
+var ExecutableKinds = []string{Honest, Lie, Flip, Lazy, Fail, Early, Unending, BadProof, BadOutput, Mute, Stall, Slow, Throw}
 
 // ErrNever is what a player returns in place of waiting for ever.
 var ErrNever = errors.New("it never comes")
@@ -96,7 +102,7 @@ type extra struct {
 func (e extra) deed(spec *pb.Spec) Deed {
 	draw := uint64(crc32.ChecksumIEEE(fmt.Append(nil, spec.Input.Sha256, spec.Steps, e.Seed)))
 	switch {
-	case spec.Steps == 0, float64(draw>>16)/(1<<16) < e.Spares:
+	case spec.Steps == 0, e.Kind == Drift && trace.Chunked(spec), float64(draw>>16)/(1<<16) < e.Spares:
 		return Deed{Kind: Honest}
 	case e.Step < 0:
 		return Deed{e.Kind, 1 + draw%spec.Steps}
@@ -122,4 +128,10 @@ func (e extra) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile 
 }
 
 // JobOf returns a task of the toy program with its input.
-func JobOf(task *pb.Task) trace.Job { return trace.Job{Task: task, Input: task.Spec.Input.Inline} }
+func JobOf(task *pb.Task) trace.Job {
+	job := trace.Job{Task: task, Input: task.Spec.Input.Inline}
+	if trace.Chunked(task.Spec) {
+		job.Disk = pack.MemoryDisk{} // its packs are small enough to travel inline
+	}
+	return job
+}

@@ -150,7 +150,7 @@ func (c *checker) outcomes() {
 
 // earns lists the misdeeds that can earn each kind of verdict.
 var earns = map[string][]string{
-	wrongStep: {"lie", "flip", "lazy", "fail", "badproof", "mute"},
+	wrongStep: {"lie", "flip", "lazy", "fail", "early", "endless", "badproof", "mute"},
 	badProof:  {"badproof", "badoutput"},
 	drift:     {"reorder"},
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -28,6 +29,9 @@ type Batch struct {
 	Options *pb.BatchOptions
 	// Executable charges its answers as those about a model with 100 MB of memory.
 	Executable bool
+	// Trial, if set, makes its jobs run to their exit, with the default bound. The program's trial
+	// took so long at speed 1, and each job has a step for each StepTime of its run.
+	Trial, StepTime time.Duration
 }
 
 // submitted is a batch, and how it has fared.
@@ -49,12 +53,16 @@ func (n *Night) Submit(b Batch) uint32 {
 		if b.Crashes != nil && b.Crashes(i) {
 			nature = ledgertest.Failing
 		}
-		spec := ledgertest.Spec(nature, uint16(serial), cmp.Or(b.Steps, defaultSteps))
-		spec.Input = content.Of(append(spec.Input.Inline, byte(serial>>16)))
-		spec.Layout = &pb.Layout{StretchStates: stretchStates, FingerprintBytes: 4}
 		if b.RunOf != nil {
 			run = b.RunOf(i)
 		}
+		spec := ledgertest.Spec(nature, uint16(serial), cmp.Or(b.Steps, defaultSteps))
+		spec.Layout = &pb.Layout{StretchStates: stretchStates, FingerprintBytes: 4}
+		if b.Trial > 0 {
+			spec = ledgertest.Spec(nature, uint16(serial), uint64(max(run/b.StepTime, 1)))
+			ledgertest.AsExecutable(spec, trace.DefaultBound, uint64(max(b.Trial/b.StepTime, 1)))
+		}
+		spec.Input = content.Of(append(spec.Input.Inline, byte(serial>>16)))
 		specs[i], n.runTimes[string(spec.Input.Sha256)] = spec, run
 		n.executables[string(spec.Input.Sha256)] = b.Executable
 		s.work += run

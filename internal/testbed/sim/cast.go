@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -39,11 +40,20 @@ func Siege(seed uint64, story io.Writer) (Tally, error) {
 	return simulate(seed, story, (*draft).besiege)
 }
 
+// RunExecutables is [Run] for jobs that run to their exit. Their bounds and their trials say little of their lengths.
+func RunExecutables(seed uint64, story io.Writer) (Tally, error) {
+	return simulate(seed, story, func(n *draft) {
+		n.toExit = true
+		n.populate()
+	})
+}
+
 // A draft is a night that is drawn from its seed.
 type draft struct {
 	*Night
 	stepTime    time.Duration // at speed 1
 	unsubmitted int           // batches
+	toExit      bool          // its jobs are those of an executable
 	// The night must end within these.
 	grace      time.Duration
 	maxEntries int
@@ -190,6 +200,10 @@ func (n *draft) renameOneOf(owner string) {
 // order has the lab submit a batch, some time in the night.
 func (n *draft) order(name string, jobs int) {
 	specs := make([]*pb.Spec, jobs)
+	var trial uint64
+	if n.toExit {
+		trial = pick[uint64](n, 0, 1, 40, 400)
+	}
 	for i := range specs {
 		nature := pick(n, ledgertest.Lasting, ledgertest.Lasting, ledgertest.Forgetful)
 		if n.chance(0.03) {
@@ -198,6 +212,10 @@ func (n *draft) order(name string, jobs int) {
 		specs[i] = ledgertest.Spec(nature, uint16(n.rand.Uint32()), 1+n.rand.Uint64N(pick[uint64](n, 40, 400)))
 		// Short stretches let a lie hide between those that are re-run.
 		specs[i].Layout = pick(n, nil, &pb.Layout{StretchStates: 2, FingerprintBytes: 8}, &pb.Layout{StretchStates: 7}, &pb.Layout{StretchStates: 16, FingerprintBytes: 8})
+		if n.toExit {
+			steps := specs[i].Steps
+			ledgertest.AsExecutable(specs[i], pick(n, steps, steps/2+1, trace.DefaultBound, trace.DefaultBound, 1<<40), trial)
+		}
 	}
 	options := &pb.BatchOptions{Priority: pick[int32](n, 0, 0, 1), TrustedShare: pick(n, 0, 0, 0, 0.3)}
 	if n.chance(0.05) {
@@ -208,7 +226,7 @@ func (n *draft) order(name string, jobs int) {
 
 func (n *draft) submitSoon(whole *ledgerpb.Stage) {
 	for _, j := range whole.Jobs {
-		n.runTimes[string(j.Spec.Input.Sha256)] = n.stepTime * time.Duration(j.Spec.Steps)
+		n.runTimes[string(j.Spec.Input.Sha256)] = n.stepTime * time.Duration(ledgertest.Length(j.Spec))
 	}
 	n.setTest(whole.Jobs[0].Spec)
 	n.unsubmitted++

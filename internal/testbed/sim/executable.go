@@ -46,7 +46,7 @@ func executableBill(ask *pb.Ask, run time.Duration, speed float64) (b bill) {
 	switch ask.Question.Kind {
 	case pb.QuestionKind_QUESTION_KIND_DELIVERY:
 		b = bill{worker: packingWork, uploadedBytes: outputBytes}
-		if binary.BigEndian.Uint32(ask.Root)%uint32(referee.SampleOneIn(labExecutable)) == 0 {
+		if binary.BigEndian.Uint32(ask.Root)%uint32(referee.SampleOneIn(labExecutable, labExecutable.Steps)) == 0 {
 			b = bill{packingWork + replay, stretch, outputBytes + stateBytes}
 		}
 	case pb.QuestionKind_QUESTION_KIND_DIGESTS:

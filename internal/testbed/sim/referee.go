@@ -70,10 +70,11 @@ func (n *node) time(job *ledgerpb.Job) {
 	}
 	n.timing[job] = true
 	var spent time.Duration
-	step := float64(n.RunTime(job.Spec)) / float64(job.Spec.Steps) / n.cores().Speed * (1 + timingError*(2*n.rand.Float64()-1))
+	steps := ledgertest.Length(job.Spec)
+	step := float64(n.RunTime(job.Spec)) / float64(steps) / n.cores().Speed * (1 + timingError*(2*n.rand.Float64()-1))
 	clock := func() time.Time { return epoch.Add(spent) }
-	estimate, err := referee.Time(context.Background(), job.Spec.Steps, clock, func(ctx context.Context, progress func(uint64)) error {
-		for s := uint64(1); s <= job.Spec.Steps && ctx.Err() == nil; s++ {
+	estimate, err := referee.Time(context.Background(), trace.ExpectedSteps(job.Spec), clock, func(ctx context.Context, progress func(uint64)) error {
+		for s := uint64(1); s <= steps && ctx.Err() == nil; s++ {
 			spent += time.Duration(step)
 			progress(s)
 		}

@@ -62,7 +62,7 @@ func (w *Worker) compute(r *run) (root []byte, err error) {
 // save leaves on the disk as much of a run as had been done.
 func (w *Worker) save(r *run) {
 	if _, err := w.compute(r); err == nil {
-		r.traceFile = beginning(&r.traceFile, r.traceFile.Size()*int64(r.Step())/int64(r.Task.Spec.Steps))
+		r.traceFile = beginning(&r.traceFile, r.traceFile.Size()*int64(r.Step())/int64(ledgertest.Length(r.Task.Spec)))
 		r.progress, r.stopped = &pb.Progress{Step: r.Step(), RunUs: uint64(r.Ran().Microseconds())}, true
 		w.disk.traces[r.id] = r
 	}

@@ -23,6 +23,10 @@ func TestThePromisesHoldThroughANightOfFaults(t *testing.T) {
 	runSeeds(t, "NightOfFaults", Run, *seeds)
 }
 
+func TestThePromisesHoldForJobsThatRunToTheirExit(t *testing.T) {
+	runSeeds(t, "RunToTheirExit", RunExecutables, *seeds/4)
+}
+
 func TestThePromisesHoldThroughASiege(t *testing.T) { runSeeds(t, "Siege", Siege, *sieges) }
 
 func runSeeds(t *testing.T, name string, run func(uint64, io.Writer) (Tally, error), count uint64) {

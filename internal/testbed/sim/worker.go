@@ -105,7 +105,7 @@ func (w *Worker) Up() {
 	w.up, w.upFrom, w.alarm = true, w.Ledger().Horizon(), alarm{}
 	w.meter.changeCapacity(w, +1)
 	w.dials = w.rand.IntN(len(w.nodes))
-	w.planner = workerside.New(workerside.Config{Slots: w.PlannedSlots(), Seed: w.rand.Uint64()})
+	w.planner = workerside.New(workerside.Config{Slots: w.PlannedSlots(), Platforms: []string{ledgertest.Platform}, Seed: w.rand.Uint64()})
 	w.host = &gang.Host{Machine: w.Machine, World: w.Night, Name: w.name, Send: w.send, Quit: w.HangUp}
 	w.host.Start()
 	if w.disk.key == nil || w.home != nil {

@@ -156,7 +156,8 @@ type Commitment struct {
 	RunUs uint64 `protobuf:"varint,4,opt,name=run_us,json=runUs,proto3" json:"run_us,omitempty"`
 	// The SHA-256 hashes of the trace's sections, end to end. They must give the
 	// root, so they need no signature. With them the referee can refute the root
-	// even if the worker never answers.
+	// even if the worker never answers. An executable's stop where its run ended, and
+	// are followed by its last state.
 	Outline []byte `protobuf:"bytes,10,opt,name=outline,proto3" json:"outline,omitempty"`
 	// Why the program failed, if the trace ends in a failure. The root commits to the
 	// failure but not to this text, which can differ between honest workers.

@@ -833,7 +833,9 @@ type Result struct {
 	// Set if the job is unresolved because its program failed: the step that failed, or
 	// 0 for its start. Such a result has a root and owners, is checked and recalled like
 	// an accepted one, and has as its output the files that were written until then.
-	FailedStep    *uint64 `protobuf:"varint,140,opt,name=failed_step,json=failedStep,proto3,oneof" json:"failed_step,omitempty"`
+	FailedStep *uint64 `protobuf:"varint,140,opt,name=failed_step,json=failedStep,proto3,oneof" json:"failed_step,omitempty"`
+	// For an executable, if there is a root: the step in which it exited or failed.
+	Steps         uint64 `protobuf:"varint,190,opt,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -920,6 +922,13 @@ func (x *Result) GetFiles() *Files {
 func (x *Result) GetFailedStep() uint64 {
 	if x != nil && x.FailedStep != nil {
 		return *x.FailedStep
+	}
+	return 0
+}
+
+func (x *Result) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
 	}
 	return 0
 }
@@ -1178,7 +1187,9 @@ type Attempt struct {
 	// It missed its deadline, so its job stopped waiting for it.
 	Late bool `protobuf:"varint,100,opt,name=late,proto3" json:"late,omitempty"`
 	// Why the program failed, if the worker says that its trace ends in a failure.
-	Failure       string `protobuf:"bytes,140,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure string `protobuf:"bytes,140,opt,name=failure,proto3" json:"failure,omitempty"`
+	// For an executable: the step in which its root says that the run ended.
+	Steps         uint64 `protobuf:"varint,190,opt,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,6 +1334,13 @@ func (x *Attempt) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *Attempt) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
 }
 
 type Dispute struct {
@@ -2264,7 +2282,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x04Odds\x12\x14\n" +
 	"\x05draws\x18\x01 \x01(\rR\x05draws\x12!\n" +
 	"\fsecond_draws\x18\x02 \x01(\rR\vsecondDraws\x12!\n" +
-	"\fleast_weight\x18\x03 \x01(\x04R\vleastWeight\"\xa6\x02\n" +
+	"\fleast_weight\x18\x03 \x01(\x04R\vleastWeight\"\xbd\x02\n" +
 	"\x06Result\x12.\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x14.twinstep.v1.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12,\n" +
@@ -2274,7 +2292,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\bended_ms\x18\x06 \x01(\x03R\aendedMs\x12(\n" +
 	"\x05files\x18\x0f \x01(\v2\x12.twinstep.v1.FilesR\x05files\x12%\n" +
 	"\vfailed_step\x18\x8c\x01 \x01(\x04H\x00R\n" +
-	"failedStep\x88\x01\x01B\x0e\n" +
+	"failedStep\x88\x01\x01\x12\x15\n" +
+	"\x05steps\x18\xbe\x01 \x01(\x04R\x05stepsB\x0e\n" +
 	"\f_failed_step\"\xff\x02\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
@@ -2295,7 +2314,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\aworkers\x18\x04 \x03(\tR\aworkers\x12\x16\n" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12\x1b\n" +
 	"\traised_ms\x18\x0e \x01(\x03R\braisedMs\x12\x19\n" +
-	"\bbuilt_on\x18\x0f \x01(\tR\abuiltOnJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bR\x05auditR\taudit_jobR\breplayed\"\xdd\x03\n" +
+	"\bbuilt_on\x18\x0f \x01(\tR\abuiltOnJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bR\x05auditR\taudit_jobR\breplayed\"\xf4\x03\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2314,7 +2333,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\fverdict_kind\x18\x11 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\vverdictKind\x12\x15\n" +
 	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x12\n" +
 	"\x04late\x18d \x01(\bR\x04late\x12\x19\n" +
-	"\afailure\x18\x8c\x01 \x01(\tR\afailureJ\x04\b2\x103\"\x90\x01\n" +
+	"\afailure\x18\x8c\x01 \x01(\tR\afailure\x12\x15\n" +
+	"\x05steps\x18\xbe\x01 \x01(\x04R\x05stepsJ\x04\b2\x103\"\x90\x01\n" +
 	"\aDispute\x12\x12\n" +
 	"\x04left\x18\x01 \x01(\x04R\x04left\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x04R\x05right\x12/\n" +

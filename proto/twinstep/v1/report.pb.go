@@ -498,7 +498,8 @@ func (x *Account) GetReversed() *Work {
 	return nil
 }
 
-// Work follows from the lab's jobs alone. Nothing that a worker says or does changes it.
+// Work follows from the lab's jobs alone, and not from how long a worker takes. An executable's
+// steps are those of its accepted result.
 type Work struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Jobs  uint64                 `protobuf:"varint,1,opt,name=jobs,proto3" json:"jobs,omitempty"`

@@ -20,7 +20,7 @@ func Receipt(out *terminal.Output, path string, r *receipt.Receipt) error {
 	}
 	spec := r.Spec
 	out.Line("Verified: %s is the output of %s/%s that was accepted at %s.", path, r.Batch, r.Job, r.Time)
-	out.Line("  program    %s, for %s", programName(spec.Program), terminal.Count(spec.Steps, "step"))
+	out.Line("  program    %s, for %s", programName(spec.Program), terminal.Count(r.Steps(), "step"))
 	out.Line("  input      %x", spec.Input.SHA256)
 	if len(spec.Args) > 0 {
 		out.Line("  arguments  %q", spec.Args)

@@ -52,6 +52,7 @@ type resultLine struct {
 	Owners     []string `json:"owners,omitempty"`
 	Reason     string   `json:"reason,omitempty"`
 	FailedStep *uint64  `json:"failed_step,omitempty"`
+	RanSteps   uint64   `json:"ran_steps,omitempty"` // of an executable
 	Alarm      bool     `json:"alarm,omitempty"`
 }
 
@@ -60,7 +61,7 @@ func newResultLine(name string, r *pb.Result, alarm bool) resultLine {
 		return resultLine{Name: name}
 	}
 	digest, size := usableOutput(r)
-	return resultLine{name, outcome(r), hex.EncodeToString(digest), size, r.Files.GetCount(), r.Owners, r.Reason, r.FailedStep, alarm}
+	return resultLine{name, outcome(r), hex.EncodeToString(digest), size, r.Files.GetCount(), r.Owners, r.Reason, r.FailedStep, r.Steps, alarm}
 }
 
 // usableOutput leaves out the files of a job that failed, which a script might take for its output.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -28,10 +29,21 @@ func programName(digest []byte) string {
 	return hex.EncodeToString(digest)
 }
 
+// length words the steps of a job. Those of an executable are only a bound, until it has a result.
+func length(spec *pb.Spec, result *pb.Result) string {
+	switch {
+	case !trace.Chunked(spec):
+		return terminal.Count(spec.GetSteps(), "step")
+	case result.GetRoot() == nil:
+		return "at most " + terminal.Count(spec.Steps, "step")
+	}
+	return fmt.Sprintf("%s, of at most %d", terminal.Count(result.Steps, "step"), spec.Steps)
+}
+
 func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 	job, spec := r.Job, r.Job.GetSpec()
 	out.Line("Job      %s, in %s", job.GetName(), batch)
-	out.Line("Program  %s, for %s", programName(spec.GetProgram()), terminal.Count(spec.GetSteps(), "step"))
+	out.Line("Program  %s, for %s", programName(spec.GetProgram()), length(spec, job.GetResult()))
 	if input := spec.GetInput(); content.IsBlob(input) || input.GetSize() > 100 {
 		out.Line("Input    %d bytes, SHA-256 %x", input.Size, input.Sha256)
 	} else if input.GetSize() > 0 {

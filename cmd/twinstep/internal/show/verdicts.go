@@ -65,7 +65,7 @@ func Proof(out *terminal.Output, p *evidence.Proof) error {
 		}{p.Task.Attempt, p.Worker, p.Owner, verdictKind(r.Kind), r.Step, p.CA.String()})
 	}
 	out.Line("Proved: %s", sentence(p.Worker, p.Owner, r))
-	out.Line("  attempt  %d: %s for %s, on the input %s", p.Task.Attempt, programName(spec.Program), terminal.Count(spec.Steps, "step"), shortHex(spec.Input.GetSha256()))
+	out.Line("  attempt  %d: %s for %s, on the input %s", p.Task.Attempt, programName(spec.Program), length(spec, nil), shortHex(spec.Input.GetSha256()))
 	for _, hash := range []struct {
 		label string
 		value []byte

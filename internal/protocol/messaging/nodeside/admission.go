@@ -39,7 +39,7 @@ func NewTest(ctx context.Context, prover trace.Prover, real trace.Job, maxSteps 
 	// A test takes at most a sixteenth of the job's steps, unless that is too few to tell anything.
 	const fewestSteps, mostSteps, share, budgetBytes = 8, 512, 16, 256 << 20
 	job := real.Task.Spec
-	steps := min(job.Steps, maxSteps, max(fewestSteps, min(mostSteps, job.Steps/share, budgetBytes/max(resources.StateBytes(job), 1))))
+	steps := min(job.Steps, maxSteps, max(fewestSteps, min(mostSteps, trace.ExpectedSteps(job)/share, budgetBytes/max(resources.StateBytes(job), 1))))
 	spec := trace.Beginning(job, steps-r.Uint64N(steps/2+1))
 	run := func() ([]byte, error) {
 		return prover.Run(ctx, trace.Job{Task: &pb.Task{Spec: spec}, Input: real.Input, Disk: real.Disk}, trace.ForRootOnly(), func(uint64) {})

@@ -88,7 +88,7 @@ func TestAnExecutablesOutputDoesNotWaitForAReplay(t *testing.T) {
 	o := ask(9, 1, 1, 2, 3, 4)
 	for i, task := range o.Tasks {
 		task.Spec.Steps, task.Spec.Bundle = 1000, &pb.Bundle{MemoryBytes: 128 << 20, DiskBytes: 1 << 20}
-		o.Asks[i].Question = referee.Delivery(task.Spec, i < 2, 5)
+		o.Asks[i].Question = referee.Delivery(task.Spec, task.Spec.Steps, i < 2, 5)
 	}
 	s.orders(o)
 	s.expect("excuse 1.1, excuse 3.1")

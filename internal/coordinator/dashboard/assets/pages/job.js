@@ -100,6 +100,10 @@ function inputFile({ name, from, outputOf, pack }) {
   return h("", h("code", name), h("span.note", origin));
 }
 
+// An executable runs to its exit, so its job's steps are only a bound.
+const executableSteps = ({ spec, result }) =>
+  result?.root ? [number(result.steps), h("span.note", ` of at most ${number(spec.steps)}`)] : `at most ${number(spec.steps)}`;
+
 const downloads = (batch, { name, result }) => [
   download(result.reason ? "Download what it wrote before it failed" : "Download the output", "output", { batch, job: name }, result.files ? `${name}.tar` : name),
   download("Download the receipt", "receipt", { batch, job: name }, `${name}.receipt`),
@@ -117,7 +121,7 @@ export async function job(query) {
     story.verdicts.length > 0 && card("Verdicts", "", verdictTable(story.verdicts)),
     card("The run", "", facts(
       ["Program", await programName(job.spec.program), h(".note", h("code", hex(job.spec.program)))],
-      ["Steps", number(job.spec.steps), !isExecutable && h("span.note", ` over states of ${count(job.spec.stateBytes, "byte")}`)],
+      ["Steps", isExecutable ? executableSteps(job) : [number(job.spec.steps), h("span.note", ` over states of ${count(job.spec.stateBytes, "byte")}`)]],
       args.length > 0 && ["Arguments", h("code", args.join(" "))],
       files.length > 0 && ["Files", files.map(inputFile)],
       input.size > 0 && ["Input", input.inline && input.size <= maxInputShown ? h("code", text(input.inline)) : digest(input)],

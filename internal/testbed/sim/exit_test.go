@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/testbed/gang"
+)
+
+// The lengths of these jobs are known to nobody before they have run. See journal/run-to-the-exit.md.
+func TestJobsOfUnknownLength(t *testing.T) {
+	const stepTime = time.Second
+	for _, c := range []struct {
+		name                     string
+		parties, slots, creepers int
+		jobs                     int
+		trial                    time.Duration
+		run                      time.Duration
+		// The longest run takes spread times as long as the shortest.
+		spread float64
+		// The batch may take as long as this many of its longest runs, and may waste this many.
+		mostRuns  float64
+		extraRuns int
+	}{
+		{"a-tenth-of-the-trial", 24, 1, 0, 160, 5 * time.Minute, 30 * time.Second, 1.2, 16, 0},
+		{"three-times-the-trial", 24, 1, 0, 160, 40 * time.Second, 2 * time.Minute, 1.2, 16, 0},
+		{"a-thousand-times-the-trial", 24, 1, 0, 160, time.Second, 15 * time.Minute, 1.2, 16, 32},
+		{"hundredfold", 24, 1, 0, 160, 10 * time.Second, 1000 * time.Second, 100, 8, 120},
+		{"endless-progress", 24, 1, 4, 160, time.Second, 2 * time.Minute, 1.2, 18, 48},
+		{"small-batch", 24, 1, 0, 6, time.Second, 15 * time.Minute, 1.2, 5, 24},
+		{"one-job", 24, 1, 0, 1, time.Second, time.Hour, 1.2, 3, 5},
+		{"one-job-and-two-parties", 2, 1, 0, 1, time.Second, time.Hour, 1.2, 3, 2},
+		{"one-job-and-three-large-parties", 3, 8, 0, 1, time.Second, time.Hour, 1.2, 3, 5},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			n := New(*seed)
+			n.AddTrusted(4)
+			for i := range c.parties * c.slots {
+				n.Add(Machine{Owner: fmt.Sprint("lab", i%c.parties)})
+			}
+			n.AddMany(c.creepers, Machine{Behaviour: gang.Named("creeping").Plot()})
+			n.DeclareAll()
+			n.Submit(Batch{Name: "a", Jobs: c.jobs, Trial: c.trial, StepTime: stepTime, RunOf: func(int) time.Duration {
+				return time.Duration(float64(c.run) / math.Pow(c.spread, n.Rand.Float64()))
+			}})
+			r := finish(t, n, 24*time.Hour)
+			if r.Suspected+r.Ousted+r.Unresolved > 0 || r.ReplayShare > 0 {
+				t.Error("want no worker suspected, no job given up, and no trusted replay")
+			}
+			runs := float64(r.Took) / float64(c.run)
+			if t.Logf("it took %.1f runs, and wasted %d", runs, r.ExtraRuns); runs > c.mostRuns || r.ExtraRuns > c.extraRuns {
+				t.Errorf("want at most %v and %d", c.mostRuns, c.extraRuns)
+			}
+		})
+	}
+}
