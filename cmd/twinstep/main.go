@@ -23,6 +23,9 @@ import (
 )
 
 func main() {
+	if len(os.Args) > 1 && (os.Args[1] == "coordinator" || os.Args[1] == "worker") {
+		restartWithSlackTimers()
+	}
 	a := cli.NewApp()
 	os.Exit(a.Run(rootCommand(a)))
 }

@@ -53,7 +53,6 @@ func startChild(cfg Config) (*child, error) {
 			c.cmd.Env = append(c.cmd.Env, name+"="+value)
 		}
 	}
-	defer slackenTimers()()
 	in, out, err := startConnected(c.cmd)
 	if err != nil {
 		return nil, fmt.Errorf("%w: starting a process: %w", program.ErrUnfit, err)
