@@ -127,6 +127,20 @@ type Marker interface {
 	AppendMarks(marks []byte, n uint64, fingerprintBytes int) (_ []byte, taken uint64)
 }
 
+// A Locator is an instance whose steps mean nothing to its author by their numbers.
+type Locator interface {
+	// Place says in a few words when and where the last step fell, or is empty. It follows from the state before that step.
+	Place() string
+}
+
+// PlaceOf returns that of m's last step, if m has any.
+func PlaceOf(m Instance) string {
+	if l, ok := m.(Locator); ok {
+		return l.Place()
+	}
+	return ""
+}
+
 // Expect gives m the plan, if it has any use for one.
 func Expect(m Instance, plan Plan) {
 	if p, ok := m.(Planner); ok {

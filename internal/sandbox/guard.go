@@ -198,6 +198,8 @@ func (m *guardedInstance) Step() error {
 	return m.Instance.Step()
 }
 
+func (m *guardedInstance) Place() string { return program.PlaceOf(m.Instance) }
+
 func (m *guardedInstance) StepWith(sums []byte) (bool, error) {
 	m.guard.enter()
 	defer m.guard.leave()

@@ -235,7 +235,7 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 		Id: h.Verdict, Batch: t.batches[h.Job.Batch].Name, Job: h.Job.Name, Attempt: h.Id,
 		Worker: w.Name, Owner: w.Owner, Rounds: uint32(rounds), IssuedMs: t.nowMs,
 		Ruling: &pb.Ruling{
-			Kind: ruling.Kind, Step: ruling.Step, Before: ruling.Before, Claimed: ruling.Claimed, Correct: ruling.Correct,
+			Kind: ruling.Kind, Step: ruling.Step, Before: ruling.Before, Claimed: ruling.Claimed, Correct: ruling.Correct, Place: ruling.Place,
 		},
 	})
 }

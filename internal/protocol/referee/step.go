@@ -63,7 +63,7 @@ func (h *hearing) retakeStep(s uint64) (*pb.Ruling, error) {
 	if sameSums && claim.fits(m.Fingerprint(), correct) {
 		return nil, nil
 	}
-	ruling := &pb.Ruling{Kind: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Step: s, Claimed: claim.digest, Correct: correct[:]}
+	ruling := &pb.Ruling{Kind: pb.VerdictKind_VERDICT_KIND_WRONG_STEP, Step: s, Claimed: claim.digest, Correct: correct[:], Place: brief(m.Place())}
 	if claim.digest == nil {
 		ruling.Claimed = claim.fingerprint
 	}

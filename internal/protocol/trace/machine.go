@@ -207,6 +207,9 @@ func (m *Machine) Expect(plan program.Plan) {
 	}
 }
 
+// Place is that of [program.Locator].
+func (m *Machine) Place() string { return program.PlaceOf(m.instance) }
+
 // Close frees the machine.
 func (m *Machine) Close() {
 	if m.instance != nil {

@@ -897,7 +897,9 @@ type Ruling struct {
 	// Set for faults only.
 	Evidence *Evidence `protobuf:"bytes,6,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// For drift: the step is right by the worker's build, which differs from the referee's.
-	BuildsDiffer  bool `protobuf:"varint,20,opt,name=builds_differ,json=buildsDiffer,proto3" json:"builds_differ,omitempty"`
+	BuildsDiffer bool `protobuf:"varint,20,opt,name=builds_differ,json=buildsDiffer,proto3" json:"builds_differ,omitempty"`
+	// For a step that twinstep chose, words for a person: when in the run it fell, and in which function.
+	Place         string `protobuf:"bytes,21,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +981,13 @@ func (x *Ruling) GetBuildsDiffer() bool {
 		return x.BuildsDiffer
 	}
 	return false
+}
+
+func (x *Ruling) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
 }
 
 // Evidence proves a fault to anyone who has the program.
@@ -1130,7 +1139,7 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\f_failed_step\"1\n" +
 	"\x05Steps\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"\xee\x01\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x84\x02\n" +
 	"\x06Ruling\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.twinstep.v1.VerdictKindR\x04kind\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x04R\x04step\x12\x16\n" +
@@ -1138,7 +1147,8 @@ const file_twinstep_v1_game_proto_rawDesc = "" +
 	"\aclaimed\x18\x04 \x01(\fR\aclaimed\x12\x18\n" +
 	"\acorrect\x18\x05 \x01(\fR\acorrect\x121\n" +
 	"\bevidence\x18\x06 \x01(\v2\x15.twinstep.v1.EvidenceR\bevidence\x12#\n" +
-	"\rbuilds_differ\x18\x14 \x01(\bR\fbuildsDiffer\"\xdf\x01\n" +
+	"\rbuilds_differ\x18\x14 \x01(\bR\fbuildsDiffer\x12\x14\n" +
+	"\x05place\x18\x15 \x01(\tR\x05place\"\xdf\x01\n" +
 	"\bEvidence\x12%\n" +
 	"\x04task\x18\x01 \x01(\v2\x11.twinstep.v1.TaskR\x04task\x12\"\n" +
 	"\x03ask\x18\x02 \x01(\v2\x10.twinstep.v1.AskR\x03ask\x12+\n" +

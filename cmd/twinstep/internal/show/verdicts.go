@@ -16,9 +16,9 @@ func verdictKind(k pb.VerdictKind) string { return terminal.Word(k, "VERDICT_KIN
 // Verdicts shows verdicts.
 var Verdicts = View[*pb.Verdict]{
 	none:    "There are no verdicts.",
-	headers: []string{"ID", "BATCH", "JOB", "WORKER", "OWNER", "KIND", "STEP", "ROUNDS", "ISSUED"},
+	headers: []string{"ID", "BATCH", "JOB", "WORKER", "OWNER", "KIND", "STEP", "ROUNDS", "ISSUED", "PLACE"},
 	cells: func(v *pb.Verdict) []any {
-		return []any{v.Id, v.Batch, v.Job, v.Worker, v.Owner, coloured(verdictKind(v.Ruling.GetKind())), v.Ruling.GetStep(), v.Rounds, terminal.Clock(v.IssuedMs)}
+		return []any{v.Id, v.Batch, v.Job, v.Worker, v.Owner, coloured(verdictKind(v.Ruling.GetKind())), v.Ruling.GetStep(), v.Rounds, terminal.Clock(v.IssuedMs), v.Ruling.GetPlace()}
 	},
 	json: func(v *pb.Verdict) any {
 		return struct {
@@ -32,7 +32,8 @@ var Verdicts = View[*pb.Verdict]{
 			Step     uint64 `json:"step"`
 			Rounds   uint32 `json:"rounds"`
 			IssuedMs int64  `json:"issued_ms"`
-		}{v.Id, v.Batch, v.Job, v.Attempt, v.Worker, v.Owner, verdictKind(v.Ruling.GetKind()), v.Ruling.GetStep(), v.Rounds, v.IssuedMs}
+			Place    string `json:"place,omitempty"`
+		}{v.Id, v.Batch, v.Job, v.Attempt, v.Worker, v.Owner, verdictKind(v.Ruling.GetKind()), v.Ruling.GetStep(), v.Rounds, v.IssuedMs, v.Ruling.GetPlace()}
 	},
 }
 
@@ -41,6 +42,9 @@ func sentence(worker, owner string, r *pb.Ruling) string {
 	who := fmt.Sprintf("%s, owned by %s,", worker, owner)
 	switch r.GetKind() {
 	case pb.VerdictKind_VERDICT_KIND_WRONG_STEP:
+		if r.Place != "" {
+			return fmt.Sprintf("%s got step %d wrong, %s.", who, r.Step, r.Place)
+		}
 		return fmt.Sprintf("%s got step %d wrong.", who, r.Step)
 	case pb.VerdictKind_VERDICT_KIND_DRIFT:
 		if r.BuildsDiffer {
@@ -62,7 +66,8 @@ func Proof(out *terminal.Output, p *evidence.Proof) error {
 			Kind    string `json:"kind"`
 			Step    uint64 `json:"step"`
 			CA      string `json:"ca"`
-		}{p.Task.Attempt, p.Worker, p.Owner, verdictKind(r.Kind), r.Step, p.CA.String()})
+			Place   string `json:"place,omitempty"`
+		}{p.Task.Attempt, p.Worker, p.Owner, verdictKind(r.Kind), r.Step, p.CA.String(), r.Place})
 	}
 	out.Line("Proved: %s", sentence(p.Worker, p.Owner, r))
 	out.Line("  attempt  %d: %s for %s, on the input %s", p.Task.Attempt, programName(spec.Program), length(spec, nil), shortHex(spec.Input.GetSha256()))

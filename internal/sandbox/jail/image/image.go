@@ -214,20 +214,6 @@ func (img *Image) Symbol(name string) (addr uint64, ok bool) {
 	return 0, false
 }
 
-// Locate names an address of code for a person: by its function, if that is known.
-func (img *Image) Locate(addr uint64) string {
-	o := img.objectAt(addr)
-	if o == nil {
-		return fmt.Sprintf("%#x", addr)
-	}
-	for s := range o.Symbols() {
-		if s.Function && s.Holds(addr, 1) {
-			return fmt.Sprintf("%.100s+%#x in %s", s.Name, addr-s.Addr, o.Name)
-		}
-	}
-	return fmt.Sprintf("%#x in %s", addr-o.Base, o.Name)
-}
-
 func (img *Image) objectAt(addr uint64) *Object {
 	for _, o := range append(slices.Collect(maps.Values(img.Libraries)), img.Executable) {
 		if o.Holds(addr, 1) {

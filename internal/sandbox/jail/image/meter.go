@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"sort"
 )
@@ -241,18 +240,4 @@ func (img *Image) RoomFor(blockAddr uint64, unrolled bool) (addr uint64, ok bool
 		}
 	}
 	return 0, false
-}
-
-// Function names the function that holds an address for a person, or else only its file.
-func (img *Image) Function(addr uint64) string {
-	o := img.objectAt(addr)
-	if o == nil {
-		return ""
-	}
-	for s := range o.Symbols() {
-		if s.Function && s.Holds(addr, 1) {
-			return fmt.Sprintf("%.100s in %s", s.Name, o.Name)
-		}
-	}
-	return o.Name
 }

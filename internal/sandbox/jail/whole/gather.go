@@ -3,15 +3,11 @@ package whole
 import (
 	"bytes"
 	"fmt"
-	"iter"
-	"maps"
 	"os"
 	"os/exec"
 	"path"
 	"path/filepath"
 	"regexp"
-	"slices"
-	"strings"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
@@ -84,61 +80,4 @@ func findLibraries(file string, paths map[string]string) error {
 		paths[name] = found
 	}
 	return nil
-}
-
-// functions yields those of the executable, and then those of its libraries.
-func functions(img *image.Image) iter.Seq[image.Symbol] {
-	objects := []*image.Object{img.Executable}
-	for _, name := range slices.Sorted(maps.Keys(img.Libraries)) {
-		if !strings.HasPrefix(path.Base(name), "libc.so") { // which has a "step" and an "advance" of its own
-			objects = append(objects, img.Libraries[name])
-		}
-	}
-	return func(yield func(image.Symbol) bool) {
-		for _, o := range objects {
-			for s := range o.Symbols() {
-				if s.Function && !yield(s) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// symbolOf finds the symbol that a compiler has given a function. Fortran's are in
-// lower case, with an underscore or their module's name. C++ adds the types of the
-// arguments. Internal procedures and optimised copies get suffixes such as ".isra.0".
-func symbolOf(img *image.Image, function string) (string, error) {
-	name, lower := regexp.QuoteMeta(function), regexp.QuoteMeta(strings.ToLower(function))
-	decorated := regexp.MustCompile(fmt.Sprintf(`^(%s|%s_?|\w+_(MOD|mp)_%[2]s_?|_ZL?%d%[1]s\w+)(\.(\d+|isra|constprop|lto_priv))*$`,
-		name, lower, len(function)))
-	var global, local []string
-	for s := range functions(img) {
-		if len(global)+len(local) > 0 && !img.Executable.Holds(s.Addr, 1) {
-			break // a namesake in a library is no rival to one in the executable
-		}
-		switch {
-		case !decorated.Match(s.Name):
-		case s.Local:
-			local = append(local, string(s.Name))
-		default:
-			global = append(global, string(s.Name))
-		}
-	}
-	found := global
-	if len(found) == 0 { // a static libgfortran has a local "advance" of its own
-		found = local
-	}
-	if slices.Contains(found, function) {
-		return function, nil
-	}
-	slices.Sort(found)
-	found = slices.Compact(found)
-	switch len(found) {
-	case 0:
-		return "", fmt.Errorf("the executable has no function %s: the compiler may have inlined it, or the executable is stripped; `nm` lists those that it has", function)
-	case 1:
-		return found[0], nil
-	}
-	return "", fmt.Errorf("%s could be any of %s; name one of those", function, strings.Join(found, ", "))
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"time"
 
@@ -131,6 +132,7 @@ var errTooLong = errors.New("the step took too long to be sure of its state")
 // attempt takes a step in the way that the instance runs at present.
 func (m *instance) attempt() error {
 	pace, before := m.build.Pace, m.Regs
+	m.stepBegan = m.Elapsed
 	budget := pace.budget(m.Steps, m.stateBytes())
 	patience := pace.patience(budget, m.image.MemoryBytes)
 	weight, instructions := pace.instructions(budget), mostInstructionsPerNanosecond*patience.Nanoseconds()
@@ -227,6 +229,27 @@ func (m *instance) function() string {
 		addr = m.Regs.Rip
 	}
 	return m.image.Function(addr)
+}
+
+// Place implements [program.Locator]. Its times are those of the machine that made the trial, roughly.
+func (m *instance) Place() string {
+	if m.image.Translation.Size == 0 || m.Steps == 0 {
+		return ""
+	}
+	unit := time.Second
+	if m.stepBegan < 10*time.Second {
+		unit /= 100
+	}
+	when := fmt.Sprintf("about %v into the run", m.stepBegan.Round(unit))
+	if m.stepBegan == 0 {
+		when = "at the start of the run"
+	}
+	if function := m.function(); m.Exited {
+		return when + ", as the program exited"
+	} else if m.Elapsed != m.stepBegan && function != "" { // a step that fails leaves the registers as they were
+		return when + ", ending in " + function
+	}
+	return when
 }
 
 // remember makes a state, all of whose chunks are in the job's store, the instance's origin.

@@ -123,6 +123,7 @@ type instance struct {
 	// These say how automatic steps are computed here, and are no part of the state. See pace.go.
 	origin                 origin
 	translated, rebuilding bool
+	stepBegan              time.Duration // what had elapsed before the last step
 }
 
 // The header is the part of a state that has a fixed size.

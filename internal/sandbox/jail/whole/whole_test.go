@@ -252,6 +252,9 @@ func TestATrialCountsCallsAndSeesWhatCanChangeAResult(t *testing.T) {
 func TestAFunctionMayBeNamedAsInItsSource(t *testing.T) {
 	for symbol, name := range map[string]string{
 		"forward_step_": "FORWARD_STEP", "__ocean_MOD_step": "Step", "_Z4stepPdi": "step", "step.3.isra.0": "step",
+		"_ZN5ocean5Model4stepEd": "ocean::Model::step", "_ZN5ocean5Model4stepEi": "Model::step(int)", "_ZN5ocean5Model4stepEv": "step",
+		"_ZNK4GridIdE4stepERKS0_": "Grid<double>::step(const Grid<double> &)", "_Z4stepIfEvPT_.isra.0": "step",
+		"_ZN12_GLOBAL__N_15Model4stepEv": "::Model::step", "_ZN5ModelclEv": "Model::operator()",
 	} {
 		jailtest.Require(t, jail.Probe())
 		executable := jailtest.Compile(t, "testdata/named.c", `-DSYMBOL="`+symbol+`"`)

@@ -53,7 +53,8 @@ function finding({ worker, ruling }) {
 function verdictCard(v) {
   const kind = word(v.ruling.kind);
   return card(`Verdict ${v.id}: ${finding(v)}`, badge(kind),
-    h(".body", kind === "bad-proof" ? h("p", "It signed an answer that does not fit the root that it had committed to. No step had to be re-run.") : hashes(v)),
+    h(".body", v.ruling.place && h("p", `That step came ${v.ruling.place}.`),
+      kind === "bad-proof" ? h("p", "It signed an answer that does not fit the root that it had committed to. No step had to be re-run.") : hashes(v)),
     kind === "drift" ? h(".foot", h("p", v.ruling.buildsDiffer ? "Its build of the program differs from the referee's." : "It summed in another order, within the error that any order may give.",
       " The run does not count, and nobody is blamed."))
       : h(".foot",
