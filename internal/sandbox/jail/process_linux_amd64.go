@@ -39,9 +39,10 @@ type Process struct {
 	mapping []byte // memory, and the unused addresses around it
 	age     uint64 // in ticks
 
-	xsave      []byte
-	waiter     waiter
-	translator *image.Translator // nil while it runs the program's own code
+	xsave  []byte
+	waiter waiter
+	// translator is nil while it runs the program's own code, and otherwise is copies.
+	translator, copies *image.Translator
 
 	// Its time is the ticks that it has had, and what its parent has spent on it.
 	limit, ticked, parentStart time.Duration

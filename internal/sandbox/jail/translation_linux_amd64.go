@@ -11,12 +11,16 @@ import (
 // Translate makes the process run on copies of its code that count instructions, from its
 // next resumption on. Its image must have room for them. See [image.Translator].
 func (p *Process) Translate(tallied bool) *image.Translator {
-	if p.translator == nil {
+	if p.copies == nil {
 		img := p.program.image
-		p.translator = image.NewTranslator(img, p, p.memory[p.program.translationOffset:][:img.Translation.Size], tallied)
+		p.copies = image.NewTranslator(img, p, p.memory[p.program.translationOffset:][:img.Translation.Size], tallied)
 	}
+	p.translator = p.copies
 	return p.translator
 }
+
+// StopTranslating makes the process run its own code again. It must not have stopped for its alarm.
+func (p *Process) StopTranslating() { p.translator = nil }
 
 // enterCopy leads a translated process from the program's own code to its copy.
 func (p *Process) enterCopy() {

@@ -38,4 +38,5 @@ func (*Process) Clear(image.Span)                             {}
 func (*Process) Allow(time.Duration)                          {}
 func (*Process) OwnTime() time.Duration                       { return 0 }
 func (*Process) Translate(bool) *image.Translator             { return nil }
+func (*Process) StopTranslating()                             {}
 func (*Process) Close()                                       {}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"math/big"
 	"os"
 	"os/exec"
@@ -231,9 +232,12 @@ func runWithAutomaticSteps(t *testing.T, name string, named *Build, want map[str
 	run := func(how string, meters []image.Meter, translated bool) string {
 		const slowly = 20 // so that even a short program has many steps
 		b.Pace = Pace{Meters: meters, Speed: slowly}
-		p := must(Load(&b, corpusMemory, time.Hour))
-		p.alwaysTranslates = translated
-		digest, files, err := p.digestOfRun(newJob, 2)
+		m := start(t, must(Load(&b, corpusMemory, time.Hour)), newJob())
+		if translated {
+			m.translateFor = math.MaxInt
+		}
+		digest, err := digestOfSteps(m)
+		files := m.Files()
 		if err != nil {
 			t.Fatalf("%s: %v", how, err)
 		} else if want == nil {

@@ -55,8 +55,8 @@ const (
 )
 
 func (p Pace) check() error {
-	const longestStep = time.Second
-	if p.Speed > 1000*mostInstructionsPerNanosecond || p.Step < 0 || p.Step > longestStep {
+	const shortestStep, longestStep = 10 * time.Microsecond, time.Second
+	if p.Speed > 1000*mostInstructionsPerNanosecond || p.step() < shortestStep || p.step() > longestStep {
 		return errors.New("its pace is out of range")
 	}
 	return nil
@@ -73,7 +73,7 @@ func (p Pace) budget(steps, stateBytes uint64) time.Duration {
 
 // instructions returns how many make a step of this length. It is enough for any block of code to run.
 func (p Pace) instructions(budget time.Duration) int64 {
-	const least = 1 << 10
+	const least = 1 << 17
 	return max(least, budget.Microseconds()*int64(cmp.Or(p.Speed, usualSpeed)))
 }
 
@@ -120,7 +120,11 @@ func (m *instance) runPaced() error {
 	err := m.attempt()
 	if errors.Is(err, errTooLong) {
 		if err = m.rebuild(steps); err == nil {
-			m.translated = true
+			// One slow step should not slow all the rest. But to go back can cost as much as the
+			// run so far, so the instance waits much longer each time before it tries again.
+			const timesLonger = 8
+			m.caution = timesLonger * max(m.caution, 1)
+			m.translateFor = m.caution
 			err = m.attempt()
 		}
 	}
@@ -136,15 +140,17 @@ func (m *instance) attempt() error {
 	budget := pace.budget(m.Steps, m.stateBytes())
 	patience := pace.patience(budget, m.image.MemoryBytes)
 	weight, instructions := pace.instructions(budget), mostInstructionsPerNanosecond*patience.Nanoseconds()
-	if m.Counted || len(pace.Meters) == 0 {
-		weight, instructions, m.translated = math.MaxInt64, weight, true
+	counted := m.Counted || len(pace.Meters) == 0
+	if counted {
+		weight, instructions = math.MaxInt64, weight
 	}
 	if err := m.begin(); err != nil {
 		return err
 	}
-	if m.translated {
+	if counted || m.translateFor > 0 {
+		m.translateFor = max(m.translateFor-1, 0)
 		m.process.Translate(false).Allow(instructions)
-	} else if !m.rebuilding {
+	} else if m.process.StopTranslating(); !m.rebuilding {
 		m.process.Alarm = m.process.OwnTime() + patience
 	}
 	stop, err := m.runMetered(weight)
@@ -194,7 +200,7 @@ func (m *instance) stateBytes() (size uint64) {
 }
 
 // rebuild brings the instance to the state after this many steps, which it has been in before.
-// Those steps ended in time once, so they are not timed again.
+// The meters ended each of those steps, so they need be neither timed nor translated.
 func (m *instance) rebuild(steps uint64) error {
 	from := m.origin
 	err := m.reboot()

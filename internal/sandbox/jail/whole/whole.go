@@ -34,8 +34,6 @@ type Program struct {
 	jail      *jail.Program
 	boundary  uint64 // the address at which it stops between steps
 	stepLimit time.Duration
-	// alwaysTranslates changes no state, and is how tests make sure of that.
-	alwaysTranslates bool
 }
 
 // Load prepares a build. A step may take stepLimit of processor time.
@@ -83,7 +81,7 @@ func (p *Program) start(job program.Job) (*instance, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &instance{Program: p, job: job, origin: origin{files: files}, translated: p.alwaysTranslates}
+	m := &instance{Program: p, job: job, origin: origin{files: files}}
 	if err := m.reboot(); err != nil {
 		return nil, err
 	}
@@ -121,9 +119,11 @@ type instance struct {
 	header
 
 	// These say how automatic steps are computed here, and are no part of the state. See pace.go.
-	origin                 origin
-	translated, rebuilding bool
-	stepBegan              time.Duration // what had elapsed before the last step
+	origin     origin
+	rebuilding bool
+	// translateFor is how many more steps are taken in translation, and caution is how many that was at first.
+	translateFor, caution int
+	stepBegan             time.Duration // what had elapsed before the last step
 }
 
 // The header is the part of a state that has a fixed size.

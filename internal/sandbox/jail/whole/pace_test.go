@@ -1,0 +1,245 @@
+package whole
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/program/chunk"
+)
+
+// loops is testdata/loops.c, with the meters of a trial of its path "wider".
+type loops struct {
+	executable, plugin string
+	build              *Build
+}
+
+// quickPace has steps of 320,000 instructions, and meters must end one within about 15 million.
+var quickPace = Pace{Speed: 32_000, Step: 10 * time.Microsecond}
+
+func fitLoops(t *testing.T, flags ...string) loops {
+	jailtest.Require(t, jail.Probe())
+	l := loops{
+		executable: jailtest.Compile(t, "testdata/loops.c", append(flags, "-ldl")...),
+		plugin:     jailtest.Compile(t, "testdata/loops.c", "-DPLUGIN", "-shared", "-fPIC"),
+	}
+	l.build = must(Gather(l.executable, []string{l.plugin}, "", 0, memoryBytes))
+	trial, err := must(Load(l.build, memoryBytes, time.Minute)).Try(func(p program.Program) (program.Instance, error) {
+		return p.Start(newJob(chunk.Map{}, "wider", "5000000"))
+	}, time.Hour)
+	if err != nil || !trial.Exited || !slices.ContainsFunc(trial.Pace.Meters, func(m image.Meter) bool { return m.Unrolled }) {
+		t.Fatalf("its trial gave %+v: %v", trial, err)
+	}
+	l.build.Pace = quickPace
+	l.build.Pace.Meters = trial.Pace.Meters
+	l.build = must(Unpack(l.build.Pack()))
+	return l
+}
+
+func (l loops) load() *Program { return must(Load(l.build, memoryBytes, time.Hour)) }
+
+// digestOfSteps runs to the exit, and returns a digest of the fingerprints of all the states.
+func digestOfSteps(m *instance) (string, error) {
+	digest := sha256.New()
+	for !m.Exited {
+		if err := step(m); err != nil {
+			return "", err
+		}
+		fmt.Fprint(digest, m.Fingerprint())
+	}
+	return fmt.Sprintf("%.16x", digest.Sum(nil)), nil
+}
+
+func TestEveryKindOfLoopIsCutIntoStepsThatAreTheSameHoweverTheyAreComputed(t *testing.T) {
+	t.Parallel()
+	for _, flags := range [][]string{{"-pie"}, {"-no-pie", "-s"}} {
+		l := fitLoops(t, flags...)
+		p := l.load()
+		prelude := start(t, p, newJob(chunk.Map{}, "none", "0"))
+		if err := finish(prelude); err != nil {
+			t.Fatal(err)
+		}
+		for path, n := range map[string]int{
+			"usual": 3e6, "wider": 3e6, "tight": 8e6, "interpreted": 4e6, "recursive": 2e6, "handWritten": 6e6,
+			"nested": 1000, "plugin": 8e6, "calling": 1000,
+		} {
+			t.Run(flags[0]+"/"+path, func(t *testing.T) {
+				t.Parallel()
+				outside := exec.Command(l.executable, path, fmt.Sprint(n), l.plugin)
+				outside.Dir = t.TempDir()
+				printed := string(must(outside.Output()))
+				var digests []string
+				for _, translateFor := range []int{0, math.MaxInt} {
+					m := start(t, p, newJob(chunk.Map{}, path, fmt.Sprint(n), "model"))
+					m.translateFor = translateFor
+					digest, err := digestOfSteps(m)
+					if err != nil {
+						t.Fatal(err)
+					}
+					if got, log := read(t, m, "stdout"), read(t, m, "log"); got != printed || strings.Count(log, "\n") != 1 {
+						t.Errorf("it printed %q and logged %q, and outside it printed %q", got, log, printed)
+					}
+					if m.Steps < prelude.Steps+2 {
+						t.Errorf("it took only %d steps, and %d without the loop", m.Steps, prelude.Steps)
+					}
+					digests = append(digests, digest)
+				}
+				if digests[0] != digests[1] {
+					t.Error("its states at full speed are not those in translation")
+				}
+			})
+		}
+	}
+}
+
+func TestMetersCoverTheTrialsPathWhateverTheLengthOfItsInnerLoop(t *testing.T) {
+	t.Parallel()
+	p := fitLoops(t).load()
+	for _, path := range []string{"usual", "wider", "tight"} {
+		m, counted := start(t, p, newJob(chunk.Map{}, path, "8000000")), false
+		for step(m) == nil && !m.Exited {
+			counted = m.Counted
+		}
+		if !m.Exited || counted != (path == "tight") {
+			t.Errorf("on the path %q, its instructions were counted: %v", path, counted)
+		}
+	}
+}
+
+// A referee starts from any state, and a worker goes back to its last checkpoint.
+func TestAnyStepCanBeTakenFromTheStateBeforeIt(t *testing.T) {
+	t.Parallel()
+	p, store := fitLoops(t).load(), chunk.Map{}
+	worker := start(t, p, newJob(store, "tight", "8000000"))
+	for !worker.Exited {
+		referee := start(t, p, newJob(store, "tight", "8000000"))
+		if worker.Steps%7 == 3 {
+			worker.Memory()[0] ^= 0 // as a rehearsal of bad hardware would ask for it
+		}
+		if err := errors.Join(referee.Restore(bytes.NewReader(save(t, worker))), step(referee), step(worker)); err != nil {
+			t.Fatal(err)
+		}
+		if !bytes.Equal(save(t, referee), save(t, worker)) || referee.Place() != worker.Place() {
+			t.Fatalf("they differ at step %d, %s", worker.Steps, worker.Place())
+		}
+		referee.Close()
+	}
+}
+
+func TestDamageToMemoryOutlastsAStepThatIsTakenAgain(t *testing.T) {
+	t.Parallel()
+	p := fitLoops(t).load()
+	m := start(t, p, newJob(chunk.Map{}, "tight", "8000000"))
+	if err := step(m); err != nil {
+		t.Fatal(err)
+	}
+	m.Memory()
+	unused, _ := m.process.Memory(p.image.Stack.Addr, 1)
+	for unused[0] = 1; !m.Counted; {
+		if err := m.Step(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if unused, _ = m.process.Memory(p.image.Stack.Addr, 1); unused[0] != 1 {
+		t.Error("the damage is gone")
+	}
+}
+
+func TestALoopThatCanNeverEndIsReportedWithItsPlace(t *testing.T) {
+	t.Parallel()
+	err := finish(start(t, fitLoops(t).load(), newJob(chunk.Map{}, "endless", "0")))
+	if err == nil || errors.Is(err, program.ErrUnrepeatable) || !strings.Contains(err.Error(), "never end") || !strings.Contains(err.Error(), "main") {
+		t.Error(err)
+	}
+}
+
+func TestAStepSaysWhenAndWhereItFell(t *testing.T) {
+	t.Parallel()
+	l := fitLoops(t)
+	l.build.Pace.Step, l.build.Pace.Speed = 10*time.Millisecond, 100
+	m := start(t, l.load(), newJob(chunk.Map{}, "usual", "1000"))
+	var places []string
+	for !m.Exited && step(m) == nil {
+		places = append(places, m.Place())
+	}
+	if !strings.HasPrefix(places[0], "at the start") || places[3] != "about 30ms into the run, ending in usual in the executable" ||
+		!strings.HasSuffix(places[len(places)-1], "as the program exited") {
+		t.Errorf("%q", places)
+	}
+}
+
+func TestStepsGrowWithTheStateAndWithTheirNumber(t *testing.T) {
+	for _, c := range []struct {
+		steps, stateBytes uint64
+		want              time.Duration
+	}{
+		{0, 1 << 20, 20 * time.Millisecond}, {512, 1 << 20, 40 * time.Millisecond}, {math.MaxUint64, 1 << 20, time.Second},
+		{0, 100_000 << 10, 800 * time.Millisecond}, {1e6, 1_000_000 << 10, 8 * time.Second},
+	} {
+		if got := (Pace{}).budget(c.steps, c.stateBytes); got != c.want {
+			t.Errorf("%+v: %v", c, got)
+		}
+	}
+}
+
+// endOf runs machine code until it exits or fails, and returns why it did and all that it left.
+func endOf(t *testing.T, code []byte, pace Pace) (end string, ended bool) {
+	const mostSteps = 20
+	p, err := Load(&Build{Files: image.Files{Executable: jailtest.Executable(string(code))}, Pace: pace}, 1<<20, time.Second)
+	if err != nil {
+		return "", false
+	}
+	defer p.jail.Close()
+	m := start(t, p, newJob(chunk.Map{}))
+	defer m.Close()
+	for err == nil && m.Steps < mostSteps {
+		err = m.runPaced()
+	}
+	if errors.Is(err, program.ErrUnfit) {
+		t.Fatal(err)
+	}
+	data, _ := m.process.Memory(jailtest.DataAddr, jailtest.DataBytes)
+	stack, _ := m.process.Memory(p.image.Stack.Addr, p.image.Stack.Size)
+	return fmt.Sprintf("%v; data %x; stack %x", err, sha256.Sum256(data), sha256.Sum256(stack)), m.Steps == 1 && !errors.Is(err, program.ErrUnrepeatable)
+}
+
+// FuzzTranslation runs any code as it is, in translation, and with a meter wherever a hostile build may put one.
+func FuzzTranslation(f *testing.F) {
+	jailtest.Require(f, jail.Probe())
+	for _, code := range []string{
+		"\xb9\x09\x00\x00\x00\x48\x01\xc8\x48\x31\x07\xe2\xf8",                         // a loop on %rcx
+		"\xe8\x03\x00\x00\x00\xeb\x06\x90\x48\xff\xc0\xc2\x08\x00",                     // a call, and ret $8
+		"\x48\x8d\x05\x02\x00\x00\x00\xff\xd0\x5b\x48\x83\xfb\x07",                     // a call through a register
+		"\x48\xb8\x00\x00\x00\x00\x00\x00\x00\x70\xff\xe0",                             // a jump to no address
+		"\x49\x8b\x2d\x00\x00\x00\x00\xc4\xc2\xd0\xf2\x35\x00\x00\x00\x00\x48\x01\xf0", // operands that are far from their copies
+		"\xf9\xeb\x00\x48\x11\xc0\x0f\xa2\x0f\x31\x9f\x0f\x05",                         // live flags, cpuid, rdtsc and a system call
+		"\x31\xc9\x48\x81\xc1\x01\x00\x00\x00\x83\xf9\x64\x72\xf4\x48\x8b\x01",         // a loop, and then a null pointer
+	} {
+		f.Add([]byte(code), uint8(2))
+	}
+	const (
+		before = "\xbf\x00\x10\x60\x00\x48\x89\xfe\x48\x81\xec\x00\x01\x00\x00" // mov $data, %edi; mov %rdi, %rsi; sub $256, %rsp
+		after  = "\x50\x51\x52\x53\x55\x56\x57\x9c\x0f\x0b"                     // push the registers and the flags; ud2
+	)
+	f.Fuzz(func(t *testing.T, middle []byte, offset uint8) {
+		code := slices.Concat([]byte(before), middle, []byte(after))
+		// A meter outside the code is left out, but the program then runs at full speed.
+		want, ended := endOf(t, code, Pace{Meters: []image.Meter{{Addr: 1}}, Step: time.Millisecond})
+		if got, endedToo := endOf(t, code, Pace{}); ended && endedToo && got != want {
+			t.Errorf("in translation: %s\nand as it is: %s", got, want)
+		}
+		addr := jailtest.CodeAddr + uint64(len(before)) + uint64(offset/2)
+		endOf(t, code, Pace{Meters: []image.Meter{{Addr: addr, Weight: 1000, Unrolled: offset%2 == 0}}, Step: quickPace.Step})
+	})
+}
