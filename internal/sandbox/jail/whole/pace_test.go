@@ -71,7 +71,7 @@ func TestEveryKindOfLoopIsCutIntoStepsThatAreTheSameHoweverTheyAreComputed(t *te
 			t.Fatal(err)
 		}
 		for path, n := range map[string]int{
-			"usual": 3e6, "wider": 3e6, "tight": 8e6, "interpreted": 4e6, "recursive": 2e6, "handWritten": 6e6,
+			"usual": 3e6, "wider": 3e6, "tight": 8e6, "interpreted": 4e6, "recursive": 2e6, "handWritten": 2e7,
 			"nested": 1000, "plugin": 8e6, "calling": 1000,
 		} {
 			t.Run(flags[0]+"/"+path, func(t *testing.T) {
