@@ -99,7 +99,8 @@ func (t *tx) fail(c *ledgerpb.Fail) {
 	if !ok {
 		return
 	}
-	h.Error = c.Error
+	// The error is what tells a give-back from a run that the cluster called off, which is free.
+	h.Error = cmp.Or(c.Error, "the worker gave no reason")
 	if c.InProgram {
 		t.takeBack(h, failed)
 		t.stakeReplay(h.Job)
