@@ -39,10 +39,26 @@ func (b *budget) risk() float64 { return (b.lost + b.late) / (b.lost + b.late + 
 type owner struct {
 	*ledgerpb.Owner
 	budget
+	metAt time.Duration
+	// Its recent results that were confirmed, in typical runs. They fade as its losses do.
+	confirmed float64
 
 	// From the last sweep, over its untrusted workers that may be given work.
 	offered int  // slots
 	known   bool // one of them has vouched for a result, and is not suspect
+}
+
+// shownSlots returns how many slots of the typical speed its confirmed work has needed of late.
+// Unlike the slots that it offers, that is no mere claim.
+func (o *owner) shownSlots() float64 { return o.confirmed / lossLastsRuns }
+
+// yields reports whether w is a volunteer that gets only the runs which the others leave. The
+// draws limit how many runs their party gets, so one that is new, or has lately had more
+// than its slots would make at the typical speed, must not take them from the rest.
+func (s *Scheduler) yields(w *worker) bool {
+	o := w.owner
+	isNew := s.now-o.metAt < min(newForRuns*s.meanRun, o.metAt) // to a new leader, all are old
+	return (isNew || o.shownSlots() > float64(o.offered)) && s.ledger.Invited(o.Party)
 }
 
 // A party is what the leader has seen of one's workers, at the last sweep.
@@ -58,7 +74,7 @@ type party struct {
 
 func (s *Scheduler) owner(name string) *owner {
 	if s.owners[name] == nil {
-		s.owners[name] = &owner{Owner: s.ledger.Owner(name), budget: budget{slots: 1}}
+		s.owners[name] = &owner{Owner: s.ledger.Owner(name), budget: budget{slots: 1}, metAt: s.now}
 	}
 	return s.owners[name]
 }
@@ -110,6 +126,7 @@ func (s *Scheduler) settle(w *worker, a *attempt) {
 		trustedRuns = float64(a.Refuted.Last-a.Refuted.First) / float64(max(trace.ExpectedSteps(a.Job.Spec), 1))
 	case a.State == ledger.Committed && a.Verdict == 0 && !a.Silent:
 		s.learnLag(a)
+		w.owner.confirmed += float64(a.timing.run(a.Job.Spec)) / float64(s.meanRun)
 		return
 	case a.State != ledger.TimedOut && a.State != ledger.Committed && a.Error == "":
 		return // the cluster called it off
@@ -126,7 +143,7 @@ func (s *Scheduler) setBudgets(elapsed time.Duration) {
 		p.workers, p.owners, p.newcomers.lost, p.lapsed = p.workers[:0], p.owners[:0], p.newcomers.lost*kept, p.lapsed*kept
 	}
 	for _, o := range s.owners {
-		o.offered, o.known, o.lost = 0, false, o.lost*kept
+		o.offered, o.known, o.lost, o.confirmed = 0, false, o.lost*kept, o.confirmed*kept
 	}
 	for _, w := range s.active {
 		if o := w.owner; s.working(w) && !w.Trusted {

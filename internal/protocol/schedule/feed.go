@@ -41,7 +41,7 @@ func (s *Scheduler) turn(store ledger.Reader, queues []*queue, n int, idleOnly b
 			s.hungry = s.hungry[:len(s.hungry)-1]
 			continue
 		}
-		if (!idleOnly || w.queued < w.slots) && s.serveSeveral(store, queues, w) {
+		if (!idleOnly || w.queued < w.slots && !s.yields(w)) && s.serveSeveral(store, queues, w) {
 			swap(i, served)
 			served++
 		}
@@ -180,11 +180,12 @@ func (s *Scheduler) grantOwed(q *queue, w *worker, backlog time.Duration) bool {
 		return false
 	}
 	// The party's quickest workers always may, and so may any that would finish before those had got
-	// through what it owes. The others may if they would not hold up the batch.
+	// through what it owes. The others may if they would not hold up the batch, and would meet the deadline.
 	d := o.debts[i]
 	standing := s.ranked(q, d.job).byParty[w.Party()]
 	if standing != nil && s.prospect(w, d.job) > max(scale(standing.quickest, aboutAsFast), standing.wait+standing.run) {
-		if w.Suspect() || !s.inTime(w, d.job, min(max(backlog, standing.wait), s.timeUntil(d)-2*q.run)) {
+		allowed := max(s.timeUntil(d), s.usualAllowance(d.job, s.timing(d.job).allowedRun(d.job.Spec, w.slowness)))
+		if w.Suspect() || !s.inTime(w, d.job, max(backlog, standing.wait)) || scale(s.prospect(w, d.job), aboutAsFast) > allowed {
 			return false
 		}
 	}

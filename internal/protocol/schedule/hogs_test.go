@@ -144,3 +144,45 @@ func TestAMuteCheatSoonGetsAlmostNoWorkAndCostsNoReplay(t *testing.T) {
 		t.Errorf("the batch is %v", b)
 	}
 }
+
+// crowdedParty returns a night in which honest volunteers fill their party, and have all had results confirmed.
+func crowdedParty(slots int, run time.Duration) (n *sim.Night, honest []*sim.Worker) {
+	n = sim.New(1)
+	n.AddTrusted(1)
+	for range 4 * slots {
+		n.Add(sim.Machine{Speed: 0.8 + 0.4*n.Rand.Float64()})
+	}
+	n.DeclareAll()
+	n.Invite("volunteers", slots)
+	honest = n.AddMany(2, sim.Machine{Invited: "volunteers", Slots: slots / 2})
+	n.Submit(sim.Batch{Name: "a", Jobs: 100 * slots, Run: run, Steps: 63})
+	n.Pass(10 * run)
+	return n, honest
+}
+
+// Each new name is free of suspicion, so only the newcomers' budget holds these back. That is an
+// eighth of the party's, and a loss keeps its place in it for about two runs.
+func TestAGiveBackWithNoReasonIsChargedLikeAnyOther(t *testing.T) {
+	const run, runs, slots = 20 * time.Second, 20, 8
+	n, _ := crowdedParty(slots, run)
+	giveBacks := 0
+	n.Add(sim.Machine{Invited: "volunteers", Slots: slots, Behaviour: &gang.Behaviour{
+		Joined:  func(h *gang.Host) { h.Later(2*run, h.Rename) },
+		Granted: func(r *gang.Run) { giveBacks++; r.GiveBack(false) },
+	}})
+	if n.Pass(runs * run); giveBacks == 0 || giveBacks > 2*runs*slots/8 {
+		t.Errorf("they gave back %d runs", giveBacks)
+	}
+}
+
+func TestVeryFastVolunteersLeaveTheOthersTheirWork(t *testing.T) {
+	const run, runs, slots = 20 * time.Second, 8, 8
+	n, honest := crowdedParty(slots, run)
+	before := honest[0].Finished
+	n.AddMany(10, sim.Machine{Invited: "volunteers", Speed: 20})
+	n.Pass(runs * run)
+	made, could := honest[0].Finished-before, runs*slots/2
+	if made < could/2 {
+		t.Errorf("an earlier volunteer made %d runs of %d", made, could)
+	}
+}

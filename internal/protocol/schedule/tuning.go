@@ -106,6 +106,8 @@ const (
 	trustedWorkCosts = 100 * openPerSlot
 	// New volunteers together get at least this share of their party's slots.
 	newcomersShare = 1.0 / 8
+	// A volunteer is served after the others until it has been there for this many runs.
+	newForRuns = 8
 )
 
 // Timing.
