@@ -108,6 +108,9 @@ const (
 	newcomersShare = 1.0 / 8
 	// A volunteer is served after the others until it has been there for this many runs.
 	newForRuns = 8
+	// An owner has far more slots than were declared if it does this many times their work. The
+	// operator is told once such owners do this share of all the work.
+	farMore, shareToReport = 1.5, 0.1
 )
 
 // Timing.

@@ -47,7 +47,7 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 				reason = fmt.Sprintf("it is behind %s, which has a higher priority", nameFor(q.batch.Name, ahead.batch.Name))
 			}
 			if reason == "" && ahead == nil && !q.allStarted() {
-				ahead, reason = q, s.heldBack()
+				ahead, reason = q, s.undersized()
 			}
 		case replays[q.batch.Id] == 1:
 			reason = "1 job is waiting for a trusted replay"
@@ -203,26 +203,35 @@ func (s *Scheduler) commandToDeclare(p *ledger.Party, slots int) string {
 	return fmt.Sprintf("twinstep owner add %s --slots %d", name, slots)
 }
 
-// heldBack names the owner that offers the most slots beyond its budget, if a tenth of the
-// fleet's slots are held back.
-func (s *Scheduler) heldBack() string {
-	var most *owner
-	beyond := func(o *owner) int { return o.offered - int(openPerSlot*o.slots) }
-	total := 0
+// undersized says which owner's size to declare next, if much of the work is done by owners that
+// count for far too little. It goes by confirmed work, and leaves the number to the operator. If
+// it went by the slots that are offered, it would ask for the most weight for the boldest liar.
+func (s *Scheduler) undersized() string {
+	var owners []*owner
+	var all, theirs float64
 	for _, p := range s.ledger.Parties() {
 		for _, o := range s.party(p.Name).owners {
-			if !p.Invited && beyond(o) > 0 {
-				if total += beyond(o); most == nil || beyond(o) > beyond(most) {
-					most = o
-				}
+			if all += o.shownSlots(); !p.Invited {
+				owners = append(owners, o)
 			}
 		}
 	}
-	if total == 0 || total < s.slots/10 {
+	// Equal owners lose nothing by all counting as one slot, until they outgrow their budgets.
+	slotsPerWeight := max(1, all/float64(max(s.weight, 1)))
+	owners = slices.DeleteFunc(owners, func(o *owner) bool {
+		countsAs := min(float64(max(o.Slots, 1))*slotsPerWeight, o.slots)
+		return min(o.shownSlots(), float64(o.offered)) < farMore*countsAs
+	})
+	for _, o := range owners {
+		theirs += o.shownSlots()
+	}
+	if theirs <= shareToReport*all {
 		return ""
 	}
-	return fmt.Sprintf("%d slots are held back because their owners offer far more than was declared, %d of them from %s; "+
-		"if it really has %d, run `twinstep owner add %[3]s --slots %[4]d`", total, beyond(most), most.Name, most.offered)
+	most := slices.MaxFunc(owners, func(a, b *owner) int { return cmp.Compare(a.confirmed, b.confirmed) })
+	return fmt.Sprintf("it is slowed by owners that have far more slots than were declared: %s counts as %d, says that it has %d, "+
+		"and does the work of %.0f. Find out its true size, and run `twinstep owner add %[1]s --slots N`. `twinstep parties` shows any others",
+		most.Name, max(most.Slots, 1), most.offered, most.shownSlots())
 }
 
 // nameFor returns what those who can read one batch may be told of another.

@@ -94,13 +94,19 @@ func (n *Night) AddVolunteers(party string, slots int) (volunteers []*Worker) {
 
 // DeclareAll declares every owner's true size.
 func (n *Night) DeclareAll() {
+	slots := n.sizes()
+	for _, owner := range slices.Sorted(maps.Keys(slots)) {
+		n.Declare(owner, slots[owner])
+	}
+}
+
+// sizes returns the slots of each owner that is not a volunteer.
+func (n *Night) sizes() map[string]int {
 	slots := map[string]int{}
 	for _, w := range n.Fleet {
 		if w.Invited == "" {
 			slots[w.Owner] += w.Slots
 		}
 	}
-	for _, owner := range slices.Sorted(maps.Keys(slots)) {
-		n.Declare(owner, slots[owner])
-	}
+	return slots
 }

@@ -33,6 +33,19 @@ func (n *Night) followAdvice() {
 	}
 }
 
+var adviceOnSize = regexp.MustCompile("`twinstep owner add (\\S+) --slots N`")
+
+// declareAsAdvised declares the true size of each owner that `status` asks about, and returns those owners.
+func (n *Night) declareAsAdvised() (owners []string) {
+	for _, reason := range n.waits() {
+		if found := adviceOnSize.FindStringSubmatch(reason); found != nil {
+			n.Declare(found[1], n.sizes()[found[1]])
+			owners = append(owners, found[1])
+		}
+	}
+	return owners
+}
+
 func (n *Night) waits() (reasons []string) {
 	if s := n.Scheduler(); s != nil {
 		return slices.Sorted(maps.Values(s.Waits(n.Store)))

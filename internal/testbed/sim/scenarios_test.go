@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -116,6 +117,20 @@ func labBatch() Batch {
 	return Batch{Name: "night", Jobs: LabJobs / *shrink, Run: LabRun, Options: drawOptions()}
 }
 
+// obeyStatus has an operator do what `status` says, once a minute, and nothing else. The
+// advice must not favour the hostile owners, who claim by far the most slots.
+func obeyStatus(t *testing.T, n *Night) {
+	n.Every(time.Minute, func() {
+		n.followAdvice()
+		for _, owner := range n.declareAsAdvised() {
+			t.Logf("at %v, %s is declared", n.Now(), owner)
+			if slices.ContainsFunc(n.Fleet, func(w *Worker) bool { return w.Owner == owner && w.Hostile() }) {
+				t.Errorf("the operator is asked to give %s more weight", owner)
+			}
+		}
+	})
+}
+
 // A scenario is a night, and what is wanted of it.
 type scenario struct {
 	name string
@@ -139,16 +154,22 @@ var scenarios = []scenario{
 		wantUnharmed(t, finish(t, n, 16*time.Hour), 1.10)
 	}},
 	// With no size declared, the large owners count for too little to keep the night's pace. What
-	// must hold is that no harm comes of it, and that the operator is told what to do.
+	// must hold is that no harm comes of it, and that it is enough to do what `status` says.
 	{"undeclared-night", true, func(t *testing.T, n *Night) {
 		realNight(n, 0)
 		n.Submit(labBatch())
-		n.Pass(10 * time.Minute)
-		if reason := n.Scheduler().Waits(n.Store)["night"]; *shrink == 1 && !strings.Contains(reason, "--slots") {
-			t.Errorf("the operator is told %q", reason)
-		}
-		n.DeclareAll()
+		obeyStatus(t, n)
 		wantUnharmed(t, finish(t, n, 16*time.Hour), 1.15)
+	}},
+	// Nobody looks until the morning. By then so many owners have left that the night is nearly at a stand.
+	{"neglected-night", true, func(t *testing.T, n *Night) {
+		realNight(n, 0)
+		n.Submit(labBatch())
+		if n.Pass(12 * time.Hour); n.Took("night") == Forever && !strings.Contains(fmt.Sprint(n.waits()), "`twinstep owner add") {
+			t.Errorf("the operator is told %q", n.waits())
+		}
+		obeyStatus(t, n)
+		wantUnharmed(t, finish(t, n, 16*time.Hour), math.Inf(1))
 	}},
 	// If the operator declares nothing, the night is slow, but it must end unharmed. No machine
 	// leaves here. Once half of the owners have left, a batch waits for the operator by design.
