@@ -86,6 +86,7 @@ func (a *assembler) tick() {
 // readClock answers a clock call as the kernel would, but with no stop of the process,
 // because models time every routine. Like a system call, it changes only %rax, %rcx and %r11.
 func (a *assembler) readClock(c ClockCall) {
+	a.yieldNowAndThen()
 	a.tick()
 	a.absolute("\xc6", 0, ReadClockAddr).emit("\x01")       // movb $1, readClock
 	a.absolute("\x48\x89", rdx, scratchAddr)                // mov %rdx, scratch

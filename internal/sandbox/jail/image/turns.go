@@ -33,6 +33,8 @@ const (
 	SwitchesLeftAddr = turnsAddr + 16
 	// FutexesAddr holds the [FutexBit] of each futex at which a thread waits.
 	FutexesAddr = turnsAddr + 24
+	// ReadingsLeftAddr counts down to the reading of a clock before which a thread calls sched_yield. Zero is never.
+	ReadingsLeftAddr = turnsAddr + 40
 	// FirstContextAddr is the context of the thread with which a program starts.
 	FirstContextAddr = turnsAddr + 64
 
@@ -97,6 +99,13 @@ func (a *assembler) endTurn(resume uint64) {
 	a.emit("\x39\xc0") // cmp %eax, %eax
 	a.absolute("\xc7", 0, ResumeAddr).word(uint32(resume)).absolute("\xc7", 0, ResumeAddr+4).word(uint32(resume >> 32))
 	a.absolute("\xff", 4, switchPageAddr) // jmp *pointer
+}
+
+// yieldNowAndThen is for a thread that watches the clock while it waits for another. It changes what a system call does.
+func (a *assembler) yieldNowAndThen() {
+	var yield assembler
+	yield.emit("\xb8").word(yieldNumber).emit(syscall)                           // mov $sched_yield, %eax
+	a.absolute("\x48\x83", 5, ReadingsLeftAddr).emit("\x01").skip("\x75", yield) // subq $1, readingsLeft; jnz
 }
 
 // wakeNobody makes a system call, unless that is FUTEX_WAKE at a futex where nobody

@@ -19,7 +19,7 @@ import (
 //   - waits, sleeps or ends,
 //   - wakes another, which would otherwise never get a lock that this one keeps taking,
 //   - calls sched_yield, runs a pause instruction, or goes round a spin (see package image), or
-//   - has made callsInTurn system calls, since it may be polling.
+//   - has made callsInTurn system calls, or read a clock as often, since it may be polling.
 //
 // Each of those is something that the program does. The end of a step is not among them, so
 // even a program with races has one result, on every machine and wherever the steps fall.
@@ -115,6 +115,7 @@ func (k *Kernel) arrangeRing() error {
 		return k.arrangeRing()
 	}
 	k.put(image.FutexesAddr, futexes)
+	k.put(image.ReadingsLeftAddr, callsInTurn*min(uint64(len(k.Threads)-1), 1))
 	next := k.nextReady(k.Threads[len(k.Threads)-1])
 	for _, t := range slices.Backward(k.Threads) {
 		if k.put(t.Context, next.Context); t.Wait == nil {

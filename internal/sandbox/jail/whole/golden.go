@@ -27,7 +27,7 @@ import (
 var goldenExecutable []byte
 
 // goldenDigest changes with anything that changes states. So must the version of format.Commitment.
-const goldenDigest = "e31191d0ec7355e4edf40dcfa2d87203"
+const goldenDigest = "0240ee475c6745816319ab7cb4577e11"
 
 // Probe returns nil if this machine can set the jail up and reproduces the golden trace in it.
 // Otherwise it says why not.

@@ -19,7 +19,7 @@ static pthread_barrier_t barrier;
 static sem_t finished;
 static pthread_t first;
 static long total, turn;
-static volatile int baton, exchanged;
+static volatile int baton, exchanged, passes;
 static __thread long own = 7;
 static char reports[THREADS][200];
 
@@ -44,7 +44,7 @@ __attribute__((target("avx"))) static double pass_baton(long id) {
   for (int round = 0; round < ROUNDS; round++) {
     __asm__ volatile("" : "+t"(extended), "+x"(vector));
     if (round == 0)
-      while (baton != id) {}
+      while (baton != id) passes++;
     else
       while (baton != round * THREADS + id) _mm_pause();
     __asm__ volatile("" : "+t"(extended), "+x"(vector));

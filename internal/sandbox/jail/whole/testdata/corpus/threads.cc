@@ -34,6 +34,11 @@ int main() {
   std::promise<int> unkept;
   std::cout << ended << ' ' << (unkept.get_future().wait_for(5ms) == std::future_status::timeout) << '\n';
 
+  std::atomic<bool> isDone;
+  std::jthread sleeper([&] { std::this_thread::sleep_for(5ms), isDone = true; });
+  for (auto end = std::chrono::steady_clock::now() + 60s; !isDone && std::chrono::steady_clock::now() < end;) {}
+  std::cout << isDone << '\n';
+
   std::latch ready(3);
   std::once_flag once;
   std::vector<std::jthread> threads;
