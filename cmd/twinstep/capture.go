@@ -328,7 +328,7 @@ func (c *executableCheck) announce() {
 		c.say("Its standard input is sent too.")
 	}
 	if old := c.recorder.OldOutputs; len(old) > 0 {
-		c.say("These stay here, because it writes them without reading them: %.500s. If it needs one, give that with --file.", strings.Join(old, ", "))
+		c.say("These stay here, because they look like outputs of an earlier run: %.500s. If it needs one, give that with --file.", strings.Join(old, ", "))
 	}
 	c.say("A job may use %d MiB of memory (--memory-mib), and write %d MiB (--disk-mib).", c.limits.memoryMiB, c.limits.diskMiB)
 	if len(c.seen.Beyond) > 0 {

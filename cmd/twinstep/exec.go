@@ -274,11 +274,8 @@ func (e *execution) cure(ctx context.Context, failed *pb.JobResult) error {
 
 // isCurable reports whether a longer trial would give a job what it has failed for want of.
 func (e *execution) isCurable(r *pb.Result) bool {
-	lacks := func(flag string, words ...string) bool {
-		return !e.given(flag) && slices.ContainsFunc(words, func(w string) bool { return strings.Contains(r.Reason, w) })
-	}
-	return content.Failed(r) &&
-		(lacks("", home.UnaskedWords) || lacks("memory-mib", "MiB of memory", "overflow of its stack") || lacks("disk-mib", "MiB of disk"))
+	mayRaise := func(flag string) bool { return strings.Contains(r.Reason, "--"+flag) && !e.given(flag) }
+	return content.Failed(r) && (strings.Contains(r.Reason, home.UnaskedWords) || mayRaise("memory-mib") || mayRaise("disk-mib"))
 }
 
 // submit adds the program, and makes a batch of the members that have no output yet.

@@ -33,7 +33,7 @@ func (f *Folder) put(name string, e *entry) error {
 // resize counts a file's change of size against the limit.
 func (f *Folder) resize(from, to uint64) error {
 	if f.usedBytes += to - from; to > f.maxBytes || f.usedBytes > f.maxBytes {
-		return fmt.Errorf("its files need more than their %d MiB of disk", f.maxBytes>>20)
+		return fmt.Errorf("its files need more than their %d MiB of disk; raise --disk-mib", f.maxBytes>>20)
 	}
 	return nil
 }

@@ -173,7 +173,7 @@ func (p *Process) crash(signal unix.Signal, nearNull bool) error {
 		case img.Heap.Holds(rip, 1):
 			return &Failure{Reason: "it ran code that it had written or mapped itself, which the jail cannot check: turn its just-in-time compiler off"}
 		case img.Stack.Addr-p.Regs.Rsp < farthestOverflow:
-			what = fmt.Sprintf("an overflow of its stack of %d MiB, which is an eighth of its memory", img.Stack.Size>>20)
+			what = fmt.Sprintf("an overflow of its stack of %d MiB, which is an eighth of its memory (raise --memory-mib)", img.Stack.Size>>20)
 		case nearNull:
 			what += " on a null pointer"
 		}

@@ -177,6 +177,8 @@ func Follow(name string, last bool, find func(string) (*Entry, error)) (string, 
 		switch {
 		case final && (unasked || err == nil && e.Kind != Link): // the caller may be about to create it
 			return next, nil
+		case unasked:
+			return "", Unasked(path.Join(next, rest))
 		case err != nil:
 			return "", err
 		case e.Kind == Directory:

@@ -168,10 +168,14 @@ func (r *Recorder) overwrite(name string) bool {
 	if e == nil || e.Kind != File || e.Sent {
 		return false
 	}
-	*e = Entry{Kind: Missing}
+	r.leaveOut(name)
+	return true
+}
+
+func (r *Recorder) leaveOut(name string) {
+	r.Entries[name] = &Entry{Kind: Missing}
 	delete(r.Entries[path.Dir(name)].Names, path.Base(name))
 	r.OldOutputs, r.Changed = append(r.OldOutputs, name), true
-	return true
 }
 
 // locate returns where an absolute path leads, and what is there.
@@ -233,13 +237,16 @@ func (r *Recorder) Anticipate() error {
 }
 
 // NoteUnsent makes a job fail if it asks for something that the folder has here, and that does not travel.
-// Old outputs are left out of that: any name that differs only in its digits from one that the trial has written.
+// Old outputs are left out of that: any name that differs only in its digits from one that the trial has written, and from none that it has read.
 func (r *Recorder) NoteUnsent(written []string) {
 	digits, outputs := regexp.MustCompile(`[0-9]+`), map[string]bool{}
 	for _, name := range written {
 		for ; name != "."; name = path.Dir(name) {
 			outputs[digits.ReplaceAllString(path.Join(r.Folder, name), "0")] = true
 		}
+	}
+	for _, name := range r.Sent() {
+		delete(outputs, digits.ReplaceAllString(name, "0"))
 	}
 	r.Unsent = nil
 	for _, dir := range slices.Sorted(maps.Keys(r.Entries)) {
@@ -255,7 +262,7 @@ func (r *Recorder) NoteUnsent(written []string) {
 			case entry.IsDir():
 				r.Entries[name] = &Entry{Kind: Directory} // an empty one, for a job to write into
 			default:
-				delete(r.Entries[dir].Names, entry.Name())
+				r.leaveOut(name)
 			}
 		}
 	}

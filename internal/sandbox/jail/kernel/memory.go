@@ -171,7 +171,7 @@ func (k *Kernel) allocate(size uint64) (uint64, error) {
 		}
 	}
 	// Most programs would crash on an error number, with no word of the cause.
-	return 0, failure("it needs more than its %d MiB of memory: it asked for %d MiB more, and its heap has %d MiB in all",
+	return 0, failure("it needs more than its %d MiB of memory: it asked for %d MiB more, and its heap has %d MiB in all; raise --memory-mib",
 		k.image.MemoryBytes>>20, (size+1<<20-1)>>20, k.image.Heap.Size>>20)
 }
 

@@ -1,0 +1,59 @@
+// errand does what its arguments say, in pairs of a verb and a path, and prints what came of each.
+#include <dirent.h>
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+static int print(FILE *f) {
+  for (int c; f && (c = getc(f)) != EOF;) putchar(c);
+  return f != NULL;
+}
+
+static int put(const char *path, const char *mode) {
+  FILE *f = fopen(path, mode);
+  return f && fputs("new\n", f) >= 0 && fclose(f) == 0;
+}
+
+static int run(const char *verb, const char *path) {
+  char text[4096] = "";
+  struct stat s;
+  if (!strcmp(verb, "read")) return print(strcmp(path, "-") ? fopen(path, "r") : stdin);
+  if (!strcmp(verb, "member")) { // which will not replace an output
+    sprintf(text, "wind_%03d.dat", atoi(path));
+    return print(fopen(text, "r")) && sprintf(text, "out_%s", path) && stat(text, &s) && put(text, "w");
+  }
+  if (!strcmp(verb, "second")) return strcmp(path, "2") || print(fopen("../late.dat", "r"));
+  if (!strcmp(verb, "write")) return put(path, "w");
+  if (!strcmp(verb, "append")) return put(path, "a");
+  if (!strcmp(verb, "remove")) return remove(path) == 0;
+  if (!strcmp(verb, "move")) return rename(path, "moved") == 0;
+  if (!strcmp(verb, "stat")) return lstat(path, &s) == 0 && printf("%o %ld ", s.st_mode & S_IFMT, (long)s.st_size);
+  if (!strcmp(verb, "link")) return readlink(path, text, sizeof text - 1) > 0 && printf("%s ", text);
+  if (!strcmp(verb, "variable")) return printf("%s ", getenv(path) ? getenv(path) : "unset");
+  if (!strcmp(verb, "exit") && atoi(path)) exit(atoi(path));
+  if (!strcmp(verb, "take")) {
+    volatile char *memory = malloc(atol(path) << 20);
+    return memory && ++*memory;
+  }
+  if (!strcmp(verb, "spin"))
+    for (volatile long n = atol(path) * 1000000; n; n--) {}
+  if (!strcmp(verb, "load")) {
+    void *library = dlopen(path, RTLD_NOW);
+    return library && printf("%d ", ((int (*)(void))dlsym(library, "answer"))());
+  }
+  if (!strcmp(verb, "list")) {
+    struct dirent **names;
+    int n = scandir(path, &names, NULL, alphasort);
+    for (int i = 0; i < n; i++) printf("%s:%d ", names[i]->d_name, names[i]->d_type);
+    return n >= 0;
+  }
+  return 1;
+}
+
+int main(int argc, char **argv) {
+  for (int i = 1; i + 1 < argc; i += 2) printf("%s: %s\n", argv[i], run(argv[i], argv[i + 1]) ? "done" : strerror(errno));
+}
