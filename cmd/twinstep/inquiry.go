@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outside"
 	"github.com/twinstep/twinstep/internal/sandbox"
@@ -36,7 +38,16 @@ type inquiry struct {
 // explain returns an error unless every difference comes from the processor, the clock or chance.
 func (q inquiry) explain(ctx context.Context, differences []outside.Difference) error {
 	again := filepath.Join(q.dir, "again")
-	if _, err := q.unconfined.Run(ctx, again); err != nil {
+	var second errgroup.Group
+	second.Go(func() error {
+		_, err := q.unconfined.Run(ctx, again)
+		return err
+	})
+	var byClock outside.Experiment
+	if q.tried.ReadClock {
+		byClock = q.inOtherJail(ctx, image.OtherClock)
+	}
+	if err := second.Wait(); err != nil {
 		return fmt.Errorf("running it outside the jail again: %w", err)
 	}
 	harmless := []outside.Experiment{{q.bare, again}}
@@ -46,8 +57,8 @@ func (q inquiry) explain(ctx context.Context, differences []outside.Difference) 
 		q.say("Two runs outside the jail also differ from each other, in: %.500s. In the jail every run is the same.", names)
 	}
 	if q.tried.ReadClock {
-		harmless = append(harmless, q.inOtherJail(ctx, image.OtherClock))
-		if names, err := namesOfDiffering(harmless[1]); err != nil {
+		harmless = append(harmless, byClock)
+		if names, err := namesOfDiffering(byClock); err != nil {
 			return err
 		} else if names != "" {
 			q.say("Some of its output differs because of the jail's clock, in: %.500s.", names)

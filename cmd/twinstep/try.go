@@ -127,6 +127,10 @@ func (c *executableCheck) measure(ctx context.Context, files []string) (*whole.T
 	if c.seen != nil && !c.seen.Exited {
 		patience = c.seen.Took / 2 // so that it stays within what has been captured
 	}
+	if c.limits.function == "" && !c.given("trial-time") {
+		const enoughForMeters = 10 * time.Second
+		patience = min(patience, enoughForMeters)
+	}
 	t, err := sandbox.Try(ctx, builds[bundle.Native], job, patience)
 	if err != nil {
 		return nil, failedInJail(err)

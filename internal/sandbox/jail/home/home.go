@@ -77,7 +77,7 @@ type Unasked string
 const UnaskedWords = "which its trial never did"
 
 func (u Unasked) Error() string {
-	return fmt.Sprintf("it asked for %.300q, %s, so the answer on the lab's machine is unknown: add the program again with --include and that path, or with a trial that asks for it",
+	return fmt.Sprintf("it asked for %.200q, %s, so the answer on the lab's machine is unknown: add the program again with --include and that path, or with a trial that asks for it",
 		string(u), UnaskedWords)
 }
 
@@ -221,7 +221,7 @@ func (t *Tree) Sent() []string {
 // These bound the work that one system call can cause, and what is put on a program's stack.
 const (
 	MaxPathBytes    = 4096
-	maxEntries      = 1 << 17
+	maxEntries      = 1 << 16
 	maxNames        = 1 << 16
 	maxCommandBytes = 64 << 10
 )

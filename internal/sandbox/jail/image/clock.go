@@ -81,6 +81,12 @@ func (clock Clock) Answer(c ClockCall, argument, now uint64) (whole, fraction ui
 // tick moves the clock on. It changes the flags.
 func (a *assembler) tick() {
 	a.absolute("\x48\x81", 0, ClockAddr).word(a.clock.tick) // addq $tick, clock
+	if a.clock == otherClock {
+		// One tick in 256 lasts 20 minutes. A clock that was only faster would not change the share of the time that each routine takes.
+		var leap assembler
+		leap.absolute("\x81", 0, ClockAddr+4).word(280)                  // addl $280, the upper half of clock
+		a.absolute("\xf6", 0, ClockAddr).emit("\xff").skip("\x75", leap) // testb $0xff, clock; jnz over
+	}
 }
 
 // readClock answers a clock call as the kernel would, but with no stop of the process,

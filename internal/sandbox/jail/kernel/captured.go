@@ -28,6 +28,11 @@ func (k *Kernel) jobDirectory() string {
 	return usualJobDirectory
 }
 
+// isScratchTop reports whether a path is /tmp, unless that is the job's folder.
+func (k *Kernel) isScratchTop(abs string) bool {
+	return abs == scratchDirectory && abs != k.jobDirectory()
+}
+
 // own returns what the job's folder has at a path, or nil.
 func (k *Kernel) own(abs string) (*home.Entry, error) {
 	name, ok := k.folderName(abs)
@@ -102,7 +107,8 @@ type contents uint8
 
 const (
 	discarded contents = iota
-	edited             // they are kept, unless the trial shows the file to be an old output
+	removed
+	edited // they are kept, unless the trial shows the file to be an old output
 	moved
 )
 
@@ -114,7 +120,7 @@ func (k *Kernel) takeOver(abs string, fate contents) error {
 		return err
 	}
 	e, err := k.captured(abs)
-	if _, unasked := err.(home.Unasked); unasked && (own != nil || fate == discarded) || err == nil && e.Kind == home.Missing {
+	if _, unasked := err.(home.Unasked); unasked && (own != nil || fate < edited) || err == nil && e.Kind == home.Missing {
 		return k.makeParents(abs)
 	} else if err != nil {
 		return err
@@ -131,18 +137,26 @@ func (k *Kernel) takeOver(abs string, fate contents) error {
 	case e.Kind == home.Link && fate == moved:
 		return unanswered("rename of the link %.100q", abs)
 	}
+	if fate == removed && slices.ContainsFunc(k.Open, func(f *openFile) bool { return f.isCaptured(abs) }) {
+		fate = moved // it can still be read
+	}
+	k.moveMappings(abs, name)
 	var data []byte
-	if oldOutput := fate != moved && k.Home.Overwrite(abs); !oldOutput && fate != discarded {
+	if oldOutput := fate != moved && k.Home.Overwrite(abs); !oldOutput && fate >= edited {
 		if data, err = k.Home.Read(abs); err != nil {
 			return err
 		}
 	}
 	for _, f := range k.Open {
-		if f != nil && f.Kind == library && string(f.Name) == abs {
+		if f.isCaptured(abs) {
 			f.Kind, f.Name = regular, []byte(name)
 		}
 	}
 	return cmp.Or(k.Files.Create(name), k.Files.WriteAt(name, data, 0))
+}
+
+func (f *openFile) isCaptured(abs string) bool {
+	return f != nil && f.Kind == library && string(f.Name) == abs
 }
 
 // mayWrite prepares an open file to be changed.
@@ -195,7 +209,7 @@ func (k *Kernel) contentsOf(abs string) (names []string, kinds map[string]home.K
 	if own == nil && (k.Home == nil || home.IsMadeUp(abs)) {
 		return nil, nil, unanswered("getdents64 on %.100q", abs)
 	}
-	if k.Home != nil && abs != scratchDirectory { // which starts empty, whatever other programs have left in the lab's
+	if k.Home != nil && !k.isScratchTop(abs) { // which starts empty, whatever other programs have left in the lab's
 		captured, err := k.Home.List(abs)
 		if err != nil {
 			return nil, nil, err

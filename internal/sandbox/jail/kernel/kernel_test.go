@@ -221,6 +221,19 @@ func TestLastWordsOutlastARestore(t *testing.T) {
 // FuzzCalls makes any calls on any tables. None may panic, and the tables must always
 // be fit to restore, or an honest worker could not defend its state.
 func FuzzCalls(f *testing.F) {
+	fresh, busy := newKernel(f).Save(), busyKernel(f).Save()
+	for number := range uint16(firstLaterCall + len(laterCalls)) {
+		opening := []byte{byte(numberOf("open")), 0, 1, 0, 5, 1, 0, 0, 0, 0, 0, 0, 0, 0}
+		calls := append(binary.LittleEndian.AppendUint16(opening, number), 0, 3, 1, 1, 0, 9, 0, 34, 0, 3, 0, 0)
+		f.Add(fresh, calls)
+		f.Add(busy, calls)
+	}
+	f.Fuzz(func(t *testing.T, tables, calls []byte) {
+		makeCalls(t, newKernel(t), tables, calls)
+	})
+}
+
+func makeCalls(t *testing.T, k *Kernel, tables, calls []byte) {
 	// A call is two bytes for its number, and two for each argument: a kind and a value.
 	const callBytes = 2 + 2*6
 	argument := func(k *Kernel, kind, value byte) uint64 {
@@ -231,29 +244,19 @@ func FuzzCalls(f *testing.F) {
 			asThread | v<<19, image.RunningAddr + 8*v,
 		}[kind%15]
 	}
-	fresh, busy := newKernel(f).Save(), busyKernel(f).Save()
-	for number := range uint16(firstLaterCall + len(laterCalls)) {
-		opening := []byte{byte(numberOf("open")), 0, 1, 0, 5, 1, 0, 0, 0, 0, 0, 0, 0, 0}
-		calls := append(binary.LittleEndian.AppendUint16(opening, number), 0, 3, 1, 1, 0, 9, 0, 34, 0, 3, 0, 0)
-		f.Add(fresh, calls)
-		f.Add(busy, calls)
+	k.Restore(tables)
+	k.put(image.RunningAddr, k.Threads[len(k.Threads)-1].Context)
+	for ; len(calls) >= callBytes; calls = calls[callBytes:] {
+		var a arguments
+		for i := range a {
+			a[i] = argument(k, calls[2+2*i], calls[3+2*i])
+		}
+		if _, err := call(k, nameOf(uint64(binary.LittleEndian.Uint16(calls)%512)), a[:]...); err != nil || k.check() != nil {
+			return
+		}
 	}
-	f.Fuzz(func(t *testing.T, tables, calls []byte) {
-		k := newKernel(t)
-		k.Restore(tables)
-		k.put(image.RunningAddr, k.Threads[len(k.Threads)-1].Context)
-		for ; len(calls) >= callBytes; calls = calls[callBytes:] {
-			var a arguments
-			for i := range a {
-				a[i] = argument(k, calls[2+2*i], calls[3+2*i])
-			}
-			if _, err := call(k, nameOf(uint64(binary.LittleEndian.Uint16(calls)%512)), a[:]...); err != nil || k.check() != nil {
-				return
-			}
-		}
-		saved := k.Save()
-		if err := k.Restore(saved); err != nil || !bytes.Equal(k.Save(), saved) {
-			t.Errorf("%v: %s", err, saved)
-		}
-	})
+	saved := k.Save()
+	if err := k.Restore(saved); err != nil || !bytes.Equal(k.Save(), saved) {
+		t.Errorf("%v: %s", err, saved)
+	}
 }

@@ -60,20 +60,21 @@ func (k *Kernel) mmap(addr, size, protection, flags, descriptor, offset uint64) 
 		}
 	}
 	// A mapping is a copy. So a file that is shared may be written neither through it nor beside it.
-	isShared := file != nil && file.Kind == regular && flags&shared != 0
+	isShared := file != nil && (file.Kind == regular || file.Kind == library) && flags&shared != 0
 	if isShared && (protection&mayWrite != 0 || len(k.Shared) == maxDescriptors) {
 		return 0, unanswered("mmap with MAP_SHARED, to write to the file %.100q", file.Name)
 	}
-	if flags&fixed == 0 {
-		if file != nil && file.Kind == library && flags&denyWrite != 0 { // only the dynamic linker sets that
-			if o := k.image.Libraries[string(file.Name)]; o != nil {
-				return o.Addr, nil
-			}
+	if file != nil && file.Kind == library && flags&denyWrite != 0 { // only the dynamic linker sets that
+		if o := k.image.Libraries[string(file.Name)]; o == nil {
 			// Only a trial gets past this. Its heap can hold code, until the next pass lays the library out.
 			if err := k.Home.Load(string(file.Name)); err != nil {
 				return 0, err
 			}
+		} else if flags&fixed == 0 {
+			return o.Addr, nil
 		}
+	}
+	if flags&fixed == 0 {
 		var err error
 		if span.Addr, err = k.allocate(span.Size); err != nil {
 			return 0, err

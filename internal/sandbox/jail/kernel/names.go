@@ -154,7 +154,7 @@ func (k *Kernel) lookUp(from, addr uint64, follow bool) (*openFile, error) {
 		return k.file(n)
 	}
 	f, err := k.find(abs)
-	if path.Dir(abs) == scratchDirectory { // it is making sure that the name of a scratch file is free
+	if k.isScratchTop(path.Dir(abs)) { // it is making sure that the name of a scratch file is free
 		err = k.orMissing(abs, err)
 	}
 	return f, err
@@ -328,7 +328,7 @@ func (k *Kernel) remove(from, addr uint64, dir bool) error {
 			return cmp.Or[error](err, notEmpty)
 		}
 	}
-	if err := k.takeOver(abs, discarded); err != nil {
+	if err := k.takeOver(abs, removed); err != nil {
 		return err
 	}
 	if k.isOpen(name) {
@@ -357,7 +357,7 @@ func (k *Kernel) rename(from, addr, toFrom, toAddr uint64) error {
 		return isDirectory
 	}
 	if err = k.takeOver(abs, moved); err == nil {
-		err = k.takeOver(newAbs, discarded)
+		err = k.takeOver(newAbs, removed)
 	}
 	if err == nil && k.isOpen(newName) {
 		err = k.unlink(newName)

@@ -20,7 +20,7 @@ var firstLine = bundle.ExecutablePrefix + format.Commitment.Version + "\n"
 
 const maxEvery = 1 << 32
 
-const maxManifestBytes = 8 << 20
+const maxManifestBytes = 16 << 20
 
 // A Build is an executable with all that it takes to run it in steps.
 type Build struct {

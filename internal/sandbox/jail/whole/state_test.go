@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 	"github.com/twinstep/twinstep/program"
@@ -152,6 +153,11 @@ func FuzzRestore(f *testing.F) {
 
 func FuzzUnpack(f *testing.F) {
 	f.Add((&Build{Files: image.Files{Executable: jailtest.Executable("\x90"), Libraries: map[string][]byte{"a": {1}}}, Function: "f", Every: 1}).Pack())
+	code := jailtest.Executable("\x90")
+	f.Add((&Build{Home: &home.Tree{Executable: "/x", Args: []string{"x"}, Folder: "/lab", Entries: map[string]*home.Entry{
+		"/x":   {Kind: home.File, Sent: true, Size: uint64(len(code)), Data: code},
+		"/lab": {Kind: home.Directory, Names: map[string]home.Kind{"a": home.Link}}, "/lab/a": {Kind: home.Link, Target: "../x"},
+	}}}).Pack())
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if b, err := Unpack(file); err == nil {
 			b.layOut(1<<20, "")

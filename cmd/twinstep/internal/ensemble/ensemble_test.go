@@ -1,0 +1,42 @@
+package ensemble
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestARangeThatAShellHasWrittenOutIsFoundAgain(t *testing.T) {
+	for given, want := range map[string]string{
+		"1 2 3":                        "{1..3}",
+		"64 64 8 9 10 11 out":          "64 64 {8..11} out",
+		"-n 5 r2-s=08 r2-s=09 r2-s=10": "-n 5 r2-s={08..10}",
+		"0 10 20 30 40":                "{0..40..10}",
+		// These are more likely a model's own parameters.
+		"1 2": "1 2", "10 20 30": "10 20 30", "7 7 7 7 7": "7 7 7 7 7", "3 2 1": "3 2 1", "1 2 3 {a,b}": "1 2 3 {a,b}",
+	} {
+		folded, _ := Unexpand(strings.Fields(given))
+		if got := strings.Join(folded, " "); got != want {
+			t.Errorf("%s became %s", given, got)
+		}
+	}
+}
+
+func TestEachMemberKeepsTheBoundsOfItsArguments(t *testing.T) {
+	members, err := Of([]string{"{a", "b}", "", "two words", "in={x/1,y}", "{1..2}"})
+	if err != nil || len(members) != 4 {
+		t.Fatal(members, err)
+	}
+	if got := fmt.Sprintf("%s %q", members[1].Name, members[1].Args); got != `in=x_1,2 ["{a" "b}" "" "two words" "in=x/1" "2"]` {
+		t.Error(got)
+	}
+}
+
+func TestAFileIsRenamedOnlyWhereItHoldsAMembersValue(t *testing.T) {
+	members, _ := Of([]string{"{7..12}", "{warm,cold}"})
+	for name, want := range map[string]string{"wind_007.nc": "wind_012.nc", "7/warm.nml": "12/cold.nml", "era1977.nc": "era1977.nc"} {
+		if got := members[0].Rename(name, members[len(members)-1]); got != want {
+			t.Errorf("%s became %s", name, got)
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package kernel
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+)
+
+// In labTree, "a" is a file of the lab's folder, "d/a" a link to it, and "b" a file that the trial has only looked at.
+const labTree = `{"executable": "/lab/a", "args": ["./a"], "folder": "/lab", "entries": {
+	"/": {"kind": 3}, "/tmp": {"kind": 3}, "/lib": {"kind": 5, "target": "lib"},
+	"/lab": {"kind": 3, "names": {"a": 4, "b": 4, "d": 3}}, "/lab/a": {"kind": 4, "size": 4, "sent": true}, "/lab/b": {"kind": 4, "size": 9},
+	"/lab/d": {"kind": 3}, "/lab/d/a": {"kind": 5, "target": "../a"}}}`
+
+// capturedKernel returns nil if no worker would take the tree.
+func capturedKernel(t testing.TB, manifest string) *Kernel {
+	tree := new(home.Tree)
+	if json.Unmarshal([]byte(manifest), tree) != nil || tree.Check() != nil {
+		return nil
+	}
+	for _, name := range tree.Sent() {
+		tree.Entries[name].Data = []byte("home")
+	}
+	k := newKernel(t)
+	k.Home, k.Directory = tree, []byte(tree.Folder)
+	return k
+}
+
+const scratchBuffer = jailtest.DataAddr + page
+
+func readBack(k *Kernel, descriptor uint64) string {
+	n, _ := call(k, "pread64", descriptor, scratchBuffer, 100, 0)
+	view, _ := k.memory.Memory(scratchBuffer, n)
+	return string(view)
+}
+
+func TestAChangeToACapturedFileShowsThroughEveryDescriptor(t *testing.T) {
+	k := capturedKernel(t, labTree)
+	reading, _ := call(k, "open", pathAddr("d/a"))
+	writing, _ := call(k, "open", pathAddr("a"), 2)
+	if _, err := k.Files.Stat("a"); err == nil {
+		t.Error("to open a file has made it an output")
+	}
+	call(k, "write", writing, pathAddr("d"), 1)
+	if got := readBack(k, reading); got != "dome" || string(k.Home.Entries["/lab/a"].Data) != "home" {
+		t.Errorf("the job reads %q, and the next job would read %q", got, k.Home.Entries["/lab/a"].Data)
+	}
+}
+
+func TestACapturedFileThatIsRemovedStaysGoneButCanBeReadWhileOpen(t *testing.T) {
+	k := capturedKernel(t, labTree)
+	old, _ := call(k, "open", pathAddr("a"))
+	call(k, "unlink", pathAddr("a"))
+	if got := readBack(k, old); got != "home" {
+		t.Errorf("the open file reads as %q", got)
+	}
+	call(k, "creat", pathAddr("a"))
+	call(k, "unlink", pathAddr("a"))
+	if result, _ := call(k, "access", pathAddr("a")); errno(-result) != noSuchFile {
+		t.Errorf("the lab's file is back: %d", int64(result))
+	}
+}
+
+func TestACapturedFileMayNotChangeBehindASharedMapping(t *testing.T) {
+	k := capturedKernel(t, labTree)
+	file, _ := call(k, "open", pathAddr("a"), 2)
+	call(k, "mmap", 0, page, 1, 1, file)
+	if _, err := call(k, "write", file, pathAddr("a"), 1); err == nil {
+		t.Error("the mapping is now out of date")
+	}
+}
+
+func TestWhatTheTrialDidNotLearnIsNeverMadeUp(t *testing.T) {
+	for name, ask := range map[string]func(*Kernel) (uint64, error){
+		"/lab/b": func(k *Kernel) (uint64, error) {
+			file, _ := call(k, "open", pathAddr("b"))
+			return call(k, "read", file, scratchBuffer, 1)
+		},
+		"/lab/d/": func(k *Kernel) (uint64, error) {
+			dir, _ := call(k, "open", pathAddr("d"))
+			return call(k, "getdents64", dir, scratchBuffer, 100)
+		},
+		"/tmp/a":      func(k *Kernel) (uint64, error) { return call(k, "open", pathAddr("/tmp/a")) },
+		"/unlinked/1": func(k *Kernel) (uint64, error) { return call(k, "access", pathAddr("/unlinked/1")) },
+	} {
+		if _, err := ask(capturedKernel(t, labTree)); err == nil || !strings.Contains(err.Error(), `"`+name+`", `+home.UnaskedWords) {
+			t.Errorf("for %s it got %v", name, err)
+		}
+	}
+	if result, err := call(capturedKernel(t, labTree), "open", pathAddr("/lib/libx.so")); errno(-result) != tooManyLinks {
+		t.Errorf("a link to itself gave %d, %v", int64(result), err)
+	}
+}
+
+// FuzzCapturedFiles is [FuzzCalls] on any tree that a submitter could get past its check.
+func FuzzCapturedFiles(f *testing.F) {
+	opened := capturedKernel(f, labTree)
+	call(opened, "open", pathAddr("a"), 2)
+	call(opened, "open", pathAddr("."))
+	for _, name := range strings.Fields("open creat stat lstat readlink unlink rmdir rename mkdir truncate chdir") {
+		for path := range byte(len(paths)) {
+			f.Add(labTree, opened.Save(), append(binary.LittleEndian.AppendUint16(nil, uint16(numberOf(name))), 1, path, 1, 1, 0, 9, 0, 0, 0, 0, 0, 0))
+		}
+	}
+	for _, name := range strings.Fields("read write ftruncate fstat getdents64 fchdir") {
+		for _, descriptor := range []byte{3, 4} {
+			f.Add(labTree, opened.Save(), append(binary.LittleEndian.AppendUint16(nil, uint16(numberOf(name))), 0, descriptor, 2, 1, 0, 99, 0, 0, 0, 0, 0, 0))
+		}
+	}
+	f.Fuzz(func(t *testing.T, manifest string, tables, calls []byte) {
+		if k := capturedKernel(t, manifest); k != nil {
+			makeCalls(t, k, tables, calls)
+		}
+	})
+}
