@@ -35,9 +35,10 @@ type Process struct {
 	thread  int
 	pid     int // 0 until it has started
 	file    *os.File
-	memory  []byte // all of file
-	mapping []byte // memory, and the unused addresses around it
-	age     uint64 // in ticks
+	memory  []byte  // all of file
+	mapping []byte  // memory, and the unused addresses around it
+	age     uint64  // in ticks
+	cleared stretch // of the file: it covers all that has been cleared and not released
 
 	xsave  []byte
 	waiter waiter
@@ -90,6 +91,7 @@ func (p *Process) Resume() (Stop, error) {
 		case signal == unix.SIGPROF:
 			p.ticked += tick
 			p.age++
+			p.releaseCleared()
 			if p.useHugePages(); p.Alarm != 0 && p.OwnTime() > p.Alarm {
 				return Alarm, nil
 			}
@@ -281,14 +283,6 @@ func (p *Process) nextRun(at uint64) (from, to uint64) {
 		return at, size
 	}
 	return uint64(data), uint64(hole)
-}
-
-// Clear sets part of a writable segment to zero, and frees its whole pages.
-func (p *Process) Clear(span image.Span) {
-	offset, ok := p.offsetOf(span)
-	if ok && unix.Fallocate(int(p.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(offset), int64(span.Size)) != nil {
-		clear(p.memory[offset:][:span.Size])
-	}
 }
 
 // Close ends the process and frees its memory. It may be called twice.

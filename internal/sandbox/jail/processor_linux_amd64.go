@@ -85,7 +85,7 @@ func cpuid(leaf, subleaf uint32) [4]uint64 {
 	case question{0x8000_0000, 0}:
 		return [4]uint64{0x8000_0006}
 	case question{0x8000_0001, 0}:
-		return [4]uint64{0, 0, 0x21, 0x2010_0800} // LAHF and LZCNT; SYSCALL, NX and 64-bit mode
+		return [4]uint64{0, 0, 0x21, 0x2810_0800} // LAHF and LZCNT; SYSCALL, NX, RDTSCP and 64-bit mode
 	case question{0x8000_0006, 0}:
 		const eightWays = 6
 		return [4]uint64{2: level2Bytes>>10<<16 | eightWays<<12 | lineBytes} // OpenBLAS prints a warning without this

@@ -34,6 +34,7 @@ func (*Process) Floats() (FloatRegisters, error)              { return FloatRegi
 func (*Process) SetFloats(FloatRegisters) error               { return Probe() }
 func (*Process) Memory(_, _ uint64) ([]byte, bool)            { return nil, false }
 func (*Process) Touched(image.Span) iter.Seq2[uint64, []byte] { return nil }
+func (*Process) Release(image.Span)                           {}
 func (*Process) Clear(image.Span)                             {}
 func (*Process) Allow(time.Duration)                          {}
 func (*Process) OwnTime() time.Duration                       { return 0 }

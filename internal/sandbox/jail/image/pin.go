@@ -157,6 +157,7 @@ var (
 	clockCall = &remedy{name: "a call of a clock", stub: func(a *assembler, i instruction) {
 		a.readClock(ClockCalls[uint64(binary.LittleEndian.Uint32(i.code[1:]))])
 	}}
+	rdtscp      = &remedy{name: "rdtscp", stub: (*assembler).readTimeStamp}
 	rcpps       = &remedy{name: "rcpps", stub: (*assembler).reciprocal, inexact: true}
 	rsqrtps     = &remedy{name: "rsqrtps", stub: (*assembler).reciprocal, inexact: true}
 	x87Function = &remedy{name: "a function of the x87, such as fyl2x", inexact: true, stub: func(a *assembler, i instruction) {
@@ -234,7 +235,6 @@ func ifPlain(r *remedy, d decoded, opcodeBytes int) *remedy {
 }
 
 func remedyAfter0F(d decoded, code []byte) *remedy {
-	const rdtscp = 0xf9 // which the kernel makes fault
 	switch d.opcode {
 	case 0xa2:
 		if d.length == len(PinnedCPUID) {
@@ -244,9 +244,10 @@ func remedyAfter0F(d decoded, code []byte) *remedy {
 	case 0x00, 0x01, 0x02, 0x03:
 		if string(code[:d.length]) == "\x0f\x01\xd0" {
 			return xgetbv
-		} else if d.opcode != 0x01 || d.modRM != rdtscp {
-			return system
+		} else if string(code[:d.length]) == "\x0f\x01\xf9" {
+			return rdtscp
 		}
+		return system
 	case 0xae:
 		if d.onMemory() && d.reg()%2 == 0 && d.reg() != 2 { // fxsave, xsave, xsaveopt
 			return ifPlain(floatState, d, 2)

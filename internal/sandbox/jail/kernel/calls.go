@@ -27,7 +27,12 @@ var harmless = map[string]error{
 	// Files have no modes, owners or times here, and outputs get none.
 	"fchmod": nil, "fchown": nil, "utime": nil, "utimes": nil, "utimensat": nil,
 	// Older kernels lack them, and glibc and libstdc++ then get the same result by other calls.
-	"rseq": notImplemented, "statx": notImplemented, "sendfile": notImplemented, "copy_file_range": notImplemented,
+	"rseq": notImplemented, "statx": notImplemented, "sendfile": notImplemented, "copy_file_range": notImplemented, "renameat2": notImplemented,
+	// No timer can be started.
+	"timer_delete": nil,
+	// This is the answer of a file system without extended attributes, which outputs would not keep.
+	"getxattr": notSupported, "lgetxattr": notSupported, "fgetxattr": notSupported, "listxattr": notSupported, "llistxattr": notSupported,
+	"flistxattr": notSupported, "setxattr": notSupported, "lsetxattr": notSupported, "fsetxattr": notSupported,
 	// This is the answer of a kernel without NUMA.
 	"get_mempolicy": notImplemented, "set_mempolicy": notImplemented, "mbind": notImplemented,
 	// Some file systems lack it, and glibc then writes zeros.
@@ -55,7 +60,7 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "brk":
 		return k.brk(a[0]), nil
 	case "mmap":
-		return k.mmap(a[0], a[1], a[2], a[3], a[4], a[5])
+		return k.mmap(a[0], a[1], a[3], a[4], a[5])
 	case "mremap":
 		return k.mremap(a[0], a[1], a[2], a[3])
 	case "munmap":
@@ -65,12 +70,16 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 
 	// Open files.
 	case "read", "write", "pread64", "pwrite64", "readv", "writev", "preadv", "pwritev", "lseek", "ftruncate", "fstat", "fstatfs",
-		"getdents64", "fchdir", "close", "dup", "dup2", "dup3", "fcntl", "ioctl":
+		"getdents64", "fchdir", "close", "dup", "dup2", "dup3", "fcntl", "ioctl", "epoll_ctl", "epoll_wait", "epoll_pwait":
 		return k.onDescriptor(call, a)
 	case "poll", "ppoll": // no handler ever runs, so a mask of signals changes nothing
 		return k.poll(call, a[0], a[1], a[2])
 	case "select", "pselect6":
 		return k.selectFiles(call, a)
+	case "epoll_create", "epoll_create1":
+		return k.epollCreate()
+	case "close_range":
+		return 0, k.closeRange(uint32(a[0]), uint32(a[1]), uint32(a[2]))
 	case "pipe":
 		return 0, k.pipe2(a[0], 0)
 	case "pipe2":
@@ -168,6 +177,16 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return 1, nil
 	case "getuid", "getgid", "geteuid", "getegid":
 		return user, nil
+	case "getresuid", "getresgid":
+		return 0, cmp.Or(k.put(a[0], uint32(user)), k.put(a[1], uint32(user)), k.put(a[2], uint32(user)))
+	case "setuid", "setgid":
+		return 0, keepUser(a[:1])
+	case "setreuid", "setregid":
+		return 0, keepUser(a[:2])
+	case "setresuid", "setresgid":
+		return 0, keepUser(a[:3])
+	case "sched_getparam":
+		return 0, k.put(a[1], uint32(0))
 	case "getgroups", "sched_getscheduler", "sched_get_priority_min", "sched_get_priority_max":
 		return 0, nil
 	case "getpriority":
@@ -201,6 +220,14 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "alarm": // a timer may only be cancelled
 		if uint32(a[0]) == 0 {
 			return 0, nil
+		}
+	case "getitimer":
+		return 0, k.put(a[1], [4]uint64{})
+	case "timer_create": // Ruby makes one in case it is needed
+		return 0, k.put(a[2], uint32(0))
+	case "timer_settime":
+		if timer := [4]uint64{}; k.get(a[2], &timer) == nil && timer == [4]uint64{} {
+			return 0, k.putIfAsked(a[3], timer)
 		}
 	case "setitimer":
 		if timer := [4]uint64{}; k.get(a[1], &timer) == nil && timer == [4]uint64{} {

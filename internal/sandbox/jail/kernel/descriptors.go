@@ -37,6 +37,7 @@ const (
 	randomDevice
 	pipeEnd
 	eventCounter
+	epollSet
 	kinds // how many there are
 )
 
@@ -49,6 +50,9 @@ type openFile struct {
 	// Listed is the last name that a directory has given. Counting entries would skip some, if others were removed meanwhile.
 	Listed []byte `json:",omitempty"`
 	Pipe   uint8  `json:",omitempty"` // an index into the table of pipes
+	// An epoll set has a Serial number, and a file that is in one has an Interest.
+	Serial   uint64    `json:",omitempty"`
+	Interest *interest `json:",omitempty"`
 }
 
 func (k *Kernel) soundFiles(t *tables) bool {
@@ -56,7 +60,7 @@ func (k *Kernel) soundFiles(t *tables) bool {
 		return f.Kind < kinds && max(len(f.Name), len(f.Listed)) <= maxPathBytes && f.Offset <= maxOffset &&
 			(f.Kind != library || k.capturedEntry(string(f.Name)) != nil) && (f.Kind != regular || k.Files != nil)
 	}
-	return len(t.Descriptors) <= maxDescriptors && len(t.Open) <= maxDescriptors && len(t.Directory) <= maxPathBytes &&
+	return len(t.Descriptors) <= maxDescriptors && len(t.Open) <= maxDescriptors && len(t.Directory) <= maxPathBytes && (len(t.Shared) == 0 || k.Files != nil) &&
 		!slices.ContainsFunc(t.Open, func(f *openFile) bool { return f != nil && !sound(f) }) &&
 		!slices.ContainsFunc(t.Descriptors, func(i int) bool { return i != closed && (uint(i) >= uint(len(t.Open)) || t.Open[i] == nil) })
 }
@@ -161,10 +165,24 @@ func (k *Kernel) onDescriptor(call string, a arguments) (uint64, error) {
 			return 0, badDescriptor
 		}
 		return uint64(uint32(a[1])), k.assign(uint32(a[1]), f)
+	case "epoll_ctl", "epoll_wait", "epoll_pwait":
+		return k.onEpollSet(call, f, a)
 	case "fcntl":
 		return k.control(f, uint32(a[1]), a[2])
 	}
 	return 0, k.ioctl(f, uint32(a[1]), a[2])
+}
+
+// closeRange leaves open those that are only to be closed at an exec, since there is none.
+func (k *Kernel) closeRange(first, last, flags uint32) (err error) {
+	const onlyAtExec = 4
+	if first > last {
+		return invalid
+	}
+	for n := first; n <= last && int(n) < len(k.Descriptors) && flags&onlyAtExec == 0 && err == nil; n++ {
+		err = k.assign(n, nil)
+	}
+	return err
 }
 
 func (k *Kernel) ioctl(f *openFile, request uint32, argument uint64) error {
@@ -259,6 +277,9 @@ func (k *Kernel) transferEach(f *openFile, write bool, vector, count uint64, off
 func (k *Kernel) readAt(f *openFile, to []byte, offset uint64) (uint64, error) {
 	switch f.Kind {
 	case regular:
+		if err := k.store(k.mappingsOf(string(f.Name), offset, uint64(len(to)))...); err != nil {
+			return 0, err
+		}
 		n, err := k.Files.ReadAt(string(f.Name), to, offset)
 		return uint64(n), err
 	case directory:
@@ -291,15 +312,12 @@ func (k *Kernel) writeAt(f *openFile, data []byte, offset *uint64) (err error) {
 	if err := k.mayWrite(f); err != nil || f.Kind != regular || len(data) == 0 {
 		return err
 	}
-	if err := k.mayChange(string(f.Name)); err != nil {
-		return err
-	}
 	if f.Flags&appendOnly != 0 {
 		if *offset, err = k.size(f); err != nil {
 			return err
 		}
 	}
-	return k.Files.WriteAt(string(f.Name), data, *offset)
+	return cmp.Or(k.Files.WriteAt(string(f.Name), data, *offset), k.load(string(f.Name), *offset, uint64(len(data))))
 }
 
 func (k *Kernel) size(f *openFile) (uint64, error) {

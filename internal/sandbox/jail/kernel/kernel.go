@@ -69,8 +69,7 @@ type Kernel struct {
 type tables struct {
 	Break  uint64       // the end of the memory that brk has given
 	Mapped []image.Span // by mmap, in order of address, none touching another
-	// Shared names the files that are mapped with MAP_SHARED, by address.
-	Shared map[uint64][]byte
+	Shared []mapping    `json:",omitempty"` // in order of address
 	// FromFiles are the parts of the heap that mmap has filled from any file.
 	FromFiles []image.Span `json:",omitempty"`
 
@@ -80,6 +79,8 @@ type tables struct {
 	Pipes       []*pipe `json:",omitempty"`
 	Directory   []byte  // the working directory
 	HasOutputs  bool    // whether "stdout" and "stderr" have been created
+
+	EpollSets uint64 `json:",omitempty"` // how many there have been
 
 	Umask uint64
 
@@ -108,7 +109,7 @@ func New(img *image.Image, memory Memory, cfg Config) *Kernel {
 	k := &Kernel{Config: cfg, image: img, memory: memory}
 	k.tables = tables{
 		Break: img.Heap.Addr, Directory: []byte(k.jobDirectory()), Descriptors: []int{0, 1, 2}, Umask: 0o22,
-		Shared: map[uint64][]byte{}, Actions: map[uint32]action{},
+		Actions: map[uint32]action{},
 		Threads: []*thread{{ID: process, Context: image.FirstContextAddr}}, LastThread: process, CallsLeft: callsInTurn,
 		Open: []*openFile{
 			{Kind: standardInput},
@@ -133,6 +134,7 @@ var Environment = []string{
 	"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "MKL_NUM_THREADS=1",
 	"MALLOC_ARENA_MAX=1",         // or glibc would take 128 MiB of the heap for each thread
 	"GFORTRAN_ERROR_BACKTRACE=0", // it would push the error itself out of the last words
+	"GODEBUG=asyncpreemptoff=1",  // or Go would interrupt its own threads with signals
 	"HOME=" + usualJobDirectory, "TZ=UTC0",
 }
 

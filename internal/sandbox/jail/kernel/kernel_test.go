@@ -162,7 +162,7 @@ func TestACallThatIsNotAnsweredFailsByName(t *testing.T) {
 		"fcntl(1024)":           {"fcntl", []uint64{0, 1024}},
 		`open of "/proc/kcore"`: {"open", []uint64{pathAddr("/proc/kcore")}},
 		"rename of the direc":   {"rename", []uint64{pathAddr("."), pathAddr("b")}},
-		"MAP_SHARED":            {"mmap", []uint64{0, page, 3, 1, 1}},
+		"timer_settime":         {"timer_settime", []uint64{0, 0, pathAddr("a")}},
 		"backslash":             {"creat", []uint64{pathAddr("a\\b")}},
 	} {
 		_, err := call(newKernel(t), c.name, c.args...)
@@ -177,16 +177,41 @@ func TestACallThatIsNotAnsweredFailsByName(t *testing.T) {
 	}
 }
 
-func TestAFileMayNotChangeBehindASharedMapping(t *testing.T) {
+// The corpus has a program that compares shared mappings with Linux's.
+func TestAFileThatMayBeWrittenIsMappedOnlyOnce(t *testing.T) {
+	const shared = 1
 	k := newKernel(t)
-	file, _ := call(k, "open", pathAddr("a"), create|2)
-	addr, _ := call(k, "mmap", 0, page, 1, 1, file)
-	if _, err := call(k, "write", file, pathAddr("a"), 1); err == nil {
-		t.Error("the mapping is now out of date")
-	}
+	file, _ := call(k, "open", pathAddr("a"), create|readAndWrite)
+	addr, _ := call(k, "mmap", 0, 2*page, 1, shared, file)
 	call(k, "munmap", addr, page)
-	if n, err := call(k, "write", file, pathAddr("a"), 1); n != 1 {
-		t.Error(err)
+	if _, err := call(k, "mmap", 0, page, 1, shared, file); err != nil {
+		t.Errorf("for the part that it has unmapped: %v", err)
+	}
+	if _, err := call(k, "mmap", 0, page, 1, shared, file, page); err == nil {
+		t.Error("one copy of the page would not show a change to the other")
+	}
+}
+
+func TestHostileMappingsAreRefused(t *testing.T) {
+	k := newKernel(t)
+	first := image.Span{Addr: k.image.Heap.Addr, Size: page}
+	for name, shared := range map[string][]mapping{
+		"outside the heap": {{Span: k.image.Stack}}, "overlapping": {{Span: first}, {Span: first}}, "beyond any file": {{Span: first, Offset: maxOffset}},
+	} {
+		if k.Shared = shared; newKernel(t).Restore(k.Save()) == nil {
+			t.Errorf("mappings that are %s were restored", name)
+		}
+	}
+}
+
+func TestMemoryAtAnAddressOfTheProgramsChoiceIsNotGivenOutAgain(t *testing.T) {
+	const anonymous, fixed = 0x22, 0x10
+	k := newKernel(t)
+	addr, _ := call(k, "mmap", 0, 2*page, 3, anonymous)
+	call(k, "munmap", addr, 2*page)
+	call(k, "mmap", addr+page, page, 3, anonymous|fixed)
+	if next, _ := call(k, "mmap", 0, page, 3, anonymous); next != addr {
+		t.Errorf("it got %#x, and already has %#x", next, addr+page)
 	}
 }
 

@@ -69,6 +69,7 @@ const (
 type errno uint64
 
 const (
+	notPermitted   errno = 1
 	noSuchFile     errno = 2
 	noSuchProcess  errno = 3
 	noSuchDevice   errno = 6

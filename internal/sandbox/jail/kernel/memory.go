@@ -1,8 +1,9 @@
 package kernel
 
 import (
-	"maps"
+	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
@@ -14,7 +15,7 @@ import (
 const maxMapped = 1 << 16
 
 func (t *tables) soundMemory(heap image.Span) bool {
-	if !heap.Holds(t.Break, 0) || len(t.Mapped) > maxMapped || t.Shared == nil || max(len(t.Shared), len(t.FromFiles)) > maxDescriptors {
+	if !heap.Holds(t.Break, 0) || len(t.Mapped) > maxMapped || !t.soundMappings(heap) || len(t.FromFiles) > maxDescriptors {
 		return false
 	}
 	free := image.RoundUp(t.Break)
@@ -42,10 +43,9 @@ func (k *Kernel) brk(wanted uint64) uint64 {
 	return k.Break
 }
 
-func (k *Kernel) mmap(addr, size, protection, flags, descriptor, offset uint64) (uint64, error) {
-	const mayWrite = 2
+func (k *Kernel) mmap(addr, size, flags, descriptor, offset uint64) (uint64, error) {
 	const shared, fixed, anonymous, denyWrite = 1, 0x10, 0x20, 0x800
-	if size == 0 || size > 1<<62 || flags&fixed != 0 && addr%image.PageBytes != 0 {
+	if size == 0 || size > 1<<62 || offset > maxOffset || flags&fixed != 0 && addr%image.PageBytes != 0 {
 		return 0, invalid
 	}
 	span := image.Span{Addr: addr, Size: image.RoundUp(size)}
@@ -59,14 +59,10 @@ func (k *Kernel) mmap(addr, size, protection, flags, descriptor, offset uint64) 
 			file = nil
 		}
 	}
-	// A mapping is a copy. So a file that is shared may be written neither through it nor beside it.
-	isShared := file != nil && (file.Kind == regular || file.Kind == library) && flags&shared != 0
-	if isShared && (protection&mayWrite != 0 || len(k.Shared) == maxDescriptors) {
-		return 0, unanswered("mmap with MAP_SHARED, to write to the file %.100q", file.Name)
-	}
 	if file != nil && file.Kind == library && flags&denyWrite != 0 { // only the dynamic linker sets that
 		if o := k.image.Libraries[string(file.Name)]; o == nil {
 			// Only a trial gets past this. Its heap can hold code, until the next pass lays the library out.
+			// The address may be fixed: the linker chooses one itself if a segment is aligned to more than a page.
 			if err := k.Home.Load(string(file.Name)); err != nil {
 				return 0, err
 			}
@@ -86,10 +82,12 @@ func (k *Kernel) mmap(addr, size, protection, flags, descriptor, offset uint64) 
 		return span.Addr, nil // its code is there already
 	case !writable:
 		return 0, unanswered("mmap at an address of its own choice")
-	case isShared:
-		k.Shared[span.Addr] = file.Name
+	case flags&fixed != 0: // other memory was cleared when it was given back
+		if err := cmp.Or(k.unshare(span), k.occupy(span)); err != nil {
+			return 0, err
+		}
+		k.memory.Clear(span)
 	}
-	k.memory.Clear(span)
 	if k.FromFiles = without(k.FromFiles, span); file != nil && k.image.Heap.Holds(span.Addr, span.Size) {
 		k.FromFiles = append(k.FromFiles, span)
 	}
@@ -100,32 +98,38 @@ func (k *Kernel) mmap(addr, size, protection, flags, descriptor, offset uint64) 
 		return span.Addr, nil
 	}
 	_, err := k.readAt(file, view, offset)
+	if err == nil && file.Kind == regular && flags&shared != 0 {
+		// The protection does not say whether it will write, because mprotect can change that.
+		err = k.share(mapping{span, file.Name, offset, file.Flags&accessModes == readAndWrite})
+	}
 	return span.Addr, err
+}
+
+// occupy marks memory that the program has chosen itself, so that it is not given out a second time.
+func (k *Kernel) occupy(span image.Span) error {
+	switch free := image.RoundUp(k.Break); {
+	case !k.image.Heap.Holds(span.Addr, span.Size) || span.End() <= free:
+		return nil
+	case span.Addr < free || len(k.Mapped)+2 > maxMapped:
+		return unanswered("mmap at an address of its own choice")
+	}
+	k.Mapped = without(k.Mapped, span)
+	i := sort.Search(len(k.Mapped), func(i int) bool { return k.Mapped[i].Addr > span.Addr })
+	k.insert(i, span)
+	return nil
+}
+
+func (k *Kernel) insert(i int, span image.Span) {
+	k.Mapped = slices.Insert(k.Mapped, i, span)
+	k.join(i)
+	k.join(i - 1)
+	k.measureHeap()
 }
 
 // isFromFile reports whether any of these bytes are mapped from a file. Where a call gives other
 // memory zeros, Linux gives such memory the file's bytes. The jail has only a copy, so it cannot.
 func (k *Kernel) isFromFile(addr, size uint64) bool {
 	return slices.ContainsFunc(k.FromFiles, func(s image.Span) bool { return s.Addr < addr+size && addr < s.End() })
-}
-
-// mayChange fails a program that changes a file while a mapping should show it the change.
-func (k *Kernel) mayChange(name string) error {
-	for _, mapped := range k.Shared {
-		if string(mapped) == name {
-			return failure("it changed the file %.100q, which it had mapped with MAP_SHARED, and the jail cannot show that in the mapping", name)
-		}
-	}
-	return nil
-}
-
-// moveMappings follows a file to its new name, which is empty if it has been removed.
-func (k *Kernel) moveMappings(name, newName string) {
-	for addr, mapped := range k.Shared {
-		if string(mapped) == name {
-			k.Shared[addr] = []byte(newName)
-		}
-	}
 }
 
 func (k *Kernel) mremap(addr, size, newSize, flags uint64) (uint64, error) {
@@ -146,7 +150,6 @@ func (k *Kernel) mremap(addr, size, newSize, flags uint64) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	k.memory.Clear(image.Span{Addr: newAddr, Size: newSize})
 	from, _ := k.memory.Memory(addr, size)
 	to, _ := k.memory.Memory(newAddr, size)
 	copy(to, from)
@@ -161,10 +164,7 @@ func (k *Kernel) allocate(size uint64) (uint64, error) {
 			bottom = k.Mapped[i-1].End()
 		}
 		if top-bottom >= size && len(k.Mapped) < maxMapped {
-			k.Mapped = slices.Insert(k.Mapped, i, image.Span{Addr: top - size, Size: size})
-			k.join(i)
-			k.join(i - 1)
-			k.measureHeap()
+			k.insert(i, image.Span{Addr: top - size, Size: size})
 			return top - size, nil
 		}
 		if i > 0 {
@@ -205,8 +205,10 @@ func (k *Kernel) munmap(addr, size uint64) error {
 	if len(mapped) > maxMapped || len(fromFiles) > maxDescriptors {
 		return noMemory
 	}
+	if err := k.unshare(freed); err != nil {
+		return err
+	}
 	k.Mapped, k.FromFiles = mapped, fromFiles
-	maps.DeleteFunc(k.Shared, func(addr uint64, _ []byte) bool { return freed.Holds(addr, 1) })
 	k.memory.Clear(freed)
 	return nil
 }

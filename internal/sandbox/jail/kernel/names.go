@@ -215,7 +215,7 @@ func (k *Kernel) create(from, addr uint64) (*openFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &openFile{Kind: regular, Name: []byte(name)}, cmp.Or(k.mayChange(name), k.Files.Create(name))
+	return &openFile{Kind: regular, Name: []byte(name)}, cmp.Or(k.Files.Create(name), k.load(name, 0, maxOffset))
 }
 
 // descriptorAt recognises the paths that stand for a descriptor.
@@ -308,7 +308,7 @@ func (k *Kernel) resize(name string, size uint64) error {
 	if size > maxOffset {
 		return invalid
 	}
-	return cmp.Or(k.mayChange(name), k.Files.Truncate(name, size))
+	return cmp.Or(k.Files.Truncate(name, size), k.load(name, size, maxOffset))
 }
 
 func (k *Kernel) remove(from, addr uint64, dir bool) error {

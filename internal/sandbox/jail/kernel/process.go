@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
@@ -8,6 +9,15 @@ import (
 )
 
 const process, user = 2, 1000
+
+// keepUser answers a call that sets IDs. Only root could set another than its own.
+func keepUser(ids []uint64) error {
+	const unchanged = 1<<32 - 1
+	if slices.ContainsFunc(ids, func(id uint64) bool { return uint32(id) != user && uint32(id) != unchanged }) {
+		return notPermitted
+	}
+	return nil
+}
 
 func (k *Kernel) setThreadPointer(r *jail.Registers, operation, addr uint64) error {
 	const setFS, firstForShadowStacks = 0x1002, 0x3001

@@ -65,6 +65,7 @@ var corpus = map[string]struct {
 	"maths-f8-O2":     {"gfortran -O2 -cpp -DWIDTH=8 maths.f90", double},
 	"maths-f8-O3":     {"gfortran -O3 -march=x86-64-v3 -ffpe-trap=zero,invalid,overflow -cpp -DWIDTH=8 maths.f90", double},
 	"maths-f10-Ofast": {"gfortran -Ofast -cpp -DWIDTH=10 maths.f90", extended},
+	"mapped":          {compile: "gcc -O2 mapped.c"},
 	"nbody":           {"gcc -Ofast nbody.c -lm", single},
 	"nbody-v3":        {"gcc -Ofast -march=x86-64-v3 -no-pie nbody.c -lm", single},
 	"nosave":          {compile: "gfortran -O0 nosave.f nosave-advance.f"},

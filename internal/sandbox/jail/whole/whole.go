@@ -245,7 +245,7 @@ func (m *instance) observed() Observed {
 
 func (m *instance) clearMemory() {
 	for _, s := range m.image.Writable {
-		m.process.Clear(s.Span)
+		m.process.Release(s.Span)
 	}
 }
 

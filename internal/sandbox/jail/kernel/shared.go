@@ -1,0 +1,126 @@
+package kernel
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/program/folder"
+)
+
+// A mapped file is a copy in the heap. With MAP_SHARED, the program must see no difference between the copy and
+// the file. Apart from the copy itself, it can see the file only through a system call. So each call that reads
+// a part of the file first stores that part of the copy, and one that changes a part then loads it into the
+// copy. The copy is also stored when it is unmapped, and at the exit.
+
+// A mapping is a part of a file that is mapped with MAP_SHARED.
+type mapping struct {
+	image.Span
+	Name     []byte // empty once the file has been removed
+	Offset   uint64
+	MayWrite bool
+}
+
+// soundMappings requires them to be in order and apart, so that no call has more than the heap to copy.
+func (t *tables) soundMappings(heap image.Span) bool {
+	free := heap.Addr
+	for _, m := range t.Shared {
+		if m.Addr < free || !heap.Holds(m.Addr, m.Size) || m.Offset > maxOffset-m.Size || len(m.Name) > maxPathBytes {
+			return false
+		}
+		free = m.End()
+	}
+	return len(t.Shared) <= maxDescriptors
+}
+
+// part returns what a mapping has of the addresses from and up to. It may be empty.
+func (m mapping) part(from, to uint64) mapping {
+	from = min(max(from, m.Addr), m.End())
+	m.Offset += from - m.Addr
+	m.Span = image.Span{Addr: from, Size: max(min(to, m.End()), from) - from}
+	return m
+}
+
+// mappingsOf returns the mappings of some bytes of a file, cut to those bytes.
+func (k *Kernel) mappingsOf(name string, offset, size uint64) (parts []mapping) {
+	for _, m := range k.Shared {
+		addrOf := func(offset uint64) uint64 { return m.Addr + min(max(offset, m.Offset)-m.Offset, m.Size) }
+		if part := m.part(addrOf(offset), addrOf(offset+size)); string(m.Name) == name && part.Size > 0 {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// store writes to their files the pages that differ. As in Linux, what lies beyond a file's end is lost.
+func (k *Kernel) store(mappings ...mapping) error {
+	for _, m := range mappings {
+		if !m.MayWrite || len(m.Name) == 0 {
+			continue
+		}
+		view, _ := k.memory.Memory(m.Addr, m.Size)
+		old := make([]byte, image.PageBytes)
+		for page := range slices.Chunk(view, image.PageBytes) {
+			n, err := k.Files.ReadAt(string(m.Name), old[:len(page)], m.Offset)
+			if err == folder.ErrNotExist || err == nil && n == 0 { // a removed file ends with its last descriptor
+				break
+			}
+			if err == nil && !bytes.Equal(page[:n], old[:n]) {
+				err = k.Files.WriteAt(string(m.Name), page[:n], m.Offset)
+			}
+			if m.Offset += image.PageBytes; err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// load shows in their mappings that these bytes of a file have changed.
+func (k *Kernel) load(name string, offset, size uint64) error {
+	for _, m := range k.mappingsOf(name, offset, size) {
+		view, _ := k.memory.Memory(m.Addr, m.Size)
+		n, err := k.Files.ReadAt(name, view, m.Offset)
+		if clear(view[n:]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *Kernel) share(m mapping) error {
+	if slices.ContainsFunc(k.mappingsOf(string(m.Name), m.Offset, m.Size), func(other mapping) bool { return m.MayWrite || other.MayWrite }) {
+		return unanswered("mmap with MAP_SHARED, for a part of the file %.100q that it may write and has already mapped", m.Name)
+	}
+	k.Shared = append(k.Shared, m)
+	slices.SortFunc(k.Shared, func(a, b mapping) int { return cmp.Compare(a.Addr, b.Addr) })
+	if !k.soundMappings(k.image.Heap) {
+		return unanswered("mmap with MAP_SHARED, outside its heap or for more than %d files at once", maxDescriptors)
+	}
+	return nil
+}
+
+// unshare ends the mappings in some memory.
+func (k *Kernel) unshare(s image.Span) error {
+	var left []mapping
+	for _, m := range k.Shared {
+		if err := k.store(m.part(s.Addr, s.End())); err != nil {
+			return err
+		}
+		left = append(left, m.part(0, s.Addr), m.part(s.End(), m.End()))
+	}
+	if k.Shared = slices.DeleteFunc(left, func(m mapping) bool { return m.Size == 0 }); len(k.Shared) > maxDescriptors {
+		return unanswered("munmap, which leaves more than %d parts of files mapped", maxDescriptors)
+	}
+	return nil
+}
+
+// moveMappings follows a file to its new name, which is empty if it has been removed.
+func (k *Kernel) moveMappings(name, newName string) {
+	for i, m := range k.Shared {
+		if string(m.Name) == name {
+			k.Shared[i].Name = []byte(newName)
+		}
+	}
+}
