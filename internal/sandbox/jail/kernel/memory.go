@@ -98,7 +98,7 @@ func (k *Kernel) mmap(addr, size, flags, descriptor, offset uint64) (uint64, err
 		return span.Addr, nil
 	}
 	_, err := k.readAt(file, view, offset)
-	if err == nil && file.Kind == regular && flags&shared != 0 {
+	if mayChange := file.Kind == regular || file.Kind == library && k.Files != nil; err == nil && mayChange && flags&shared != 0 {
 		// The protection does not say whether it will write, because mprotect can change that.
 		err = k.share(mapping{span, file.Name, offset, file.Flags&accessModes == readAndWrite})
 	}

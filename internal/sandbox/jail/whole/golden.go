@@ -27,7 +27,7 @@ import (
 var goldenExecutable []byte
 
 // goldenDigest changes with anything that changes states. So must the version of format.Commitment.
-const goldenDigest = "0240ee475c6745816319ab7cb4577e11"
+const goldenDigest = "d7981b4444844738b02269a9274987ea"
 
 // Probe returns nil if this machine can set the jail up and reproduces the golden trace in it.
 // Otherwise it says why not.
