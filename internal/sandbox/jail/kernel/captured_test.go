@@ -65,12 +65,21 @@ func TestACapturedFileThatIsRemovedStaysGoneButCanBeReadWhileOpen(t *testing.T) 
 	}
 }
 
-func TestACapturedFileMayNotChangeBehindASharedMapping(t *testing.T) {
-	k := capturedKernel(t, labTree)
-	file, _ := call(k, "open", pathAddr("a"), 2)
-	call(k, "mmap", 0, page, 1, 1, file)
-	if _, err := call(k, "write", file, pathAddr("a"), 1); err == nil {
-		t.Error("the mapping is now out of date")
+func TestACapturedFileAndItsSharedMappingStayTheSame(t *testing.T) {
+	const shared = 1
+	for mode, want := range map[uint64]string{readOnly: "dome", readAndWrite: "dose"} {
+		k := capturedKernel(t, labTree)
+		mapped, _ := call(k, "open", pathAddr("a"), mode)
+		addr, _ := call(k, "mmap", 0, page, 1, shared, mapped)
+		writing, _ := call(k, "open", pathAddr("a"), writeOnly)
+		call(k, "write", writing, pathAddr("d"), 1)
+		view, _ := k.memory.Memory(addr, 4)
+		if mode == readAndWrite {
+			view[2] = 's'
+		}
+		if got := readBack(k, mapped); got != want || string(view) != want {
+			t.Errorf("the file reads as %q and its mapping as %q, where both should be %q", got, view, want)
+		}
 	}
 }
 

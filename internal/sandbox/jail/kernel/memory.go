@@ -59,6 +59,13 @@ func (k *Kernel) mmap(addr, size, flags, descriptor, offset uint64) (uint64, err
 			file = nil
 		}
 	}
+	// The protection does not say whether it will write through a mapping, because mprotect can change that.
+	mayWrite := file != nil && flags&shared != 0 && file.Flags&accessModes == readAndWrite
+	if mayWrite {
+		if err := k.mayWrite(file); err != nil {
+			return 0, err
+		}
+	}
 	if file != nil && file.Kind == library && flags&denyWrite != 0 { // only the dynamic linker sets that
 		if o := k.image.Libraries[string(file.Name)]; o == nil {
 			// Only a trial gets past this. Its heap can hold code, until the next pass lays the library out.
@@ -99,8 +106,7 @@ func (k *Kernel) mmap(addr, size, flags, descriptor, offset uint64) (uint64, err
 	}
 	_, err := k.readAt(file, view, offset)
 	if mayChange := file.Kind == regular || file.Kind == library && k.Files != nil; err == nil && mayChange && flags&shared != 0 {
-		// The protection does not say whether it will write, because mprotect can change that.
-		err = k.share(mapping{span, file.Name, offset, file.Flags&accessModes == readAndWrite})
+		err = k.share(mapping{span, file.Name, offset, mayWrite})
 	}
 	return span.Addr, err
 }
