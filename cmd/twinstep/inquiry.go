@@ -74,6 +74,9 @@ func (q inquiry) explain(ctx context.Context, differences []outside.Difference) 
 			_, differences, err = outside.Compare(compared)
 		}
 		if err == nil {
+			differences = slices.DeleteFunc(differences, func(d outside.Difference) bool {
+				return !slices.ContainsFunc(left, func(l outside.Difference) bool { return l.Name == d.Name }) // workers get that file right
+			})
 			left, err = outside.Remaining(compared, differences, harmless...)
 		}
 	}
