@@ -57,12 +57,17 @@ func (c *capturing) addFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&c.listAll, "list-all", false, "name each file that is sent, also those of installed software")
 }
 
-// commandIn returns what follows "--", and what comes before it.
-func commandIn(cmd *cobra.Command, args []string) (before, command []string) {
-	if at := cmd.ArgsLenAtDash(); at >= 0 {
-		return args[:at], args[at:]
+// commandIn returns what follows "--", and the names that come before it. If there is no command, those include files.
+func commandIn(cmd *cobra.Command, args []string, names int) (before, command []string, err error) {
+	switch at := cmd.ArgsLenAtDash(); {
+	case at == names:
+		return args[:at], args[at:], nil
+	case at >= 0:
+		return nil, nil, cli.BadInput(fmt.Errorf("the usage is: %s", cmd.UseLine()))
+	case slices.ContainsFunc([]string{"env", "include", "hide", "list-all"}, cmd.Flags().Changed):
+		return nil, nil, cli.BadInput(errors.New("--env, --include, --hide and --list-all go with a command, after --"))
 	}
-	return args, nil
+	return args, nil, nil
 }
 
 // begin finds the command's executable. It returns the command without any launcher of MPI.

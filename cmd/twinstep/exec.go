@@ -45,14 +45,11 @@ type execution struct {
 
 	command []string
 	members []ensemble.Member
-	// sharedFiles are the values of --file. ownFiles are, by name of member, more of those that only it is given.
-	sharedFiles []string
-	ownFiles    map[string][]string
-	memo        *memo
+	memo    *memo
 }
 
 func execCommand(a *cli.App) *cobra.Command {
-	e := &execution{app: a, ownFiles: map[string][]string{}}
+	e := &execution{app: a}
 	e.cobra = &cobra.Command{
 		Use:   "exec --out DIR -- COMMAND [ARG...]",
 		Short: "Run a command, or an ensemble of it, and save the verified outputs",
@@ -60,7 +57,7 @@ func execCommand(a *cli.App) *cobra.Command {
 and saves each job's outputs in a folder of DIR. It is "program add", "sweep", "submit" and
 "results" in one. If it is interrupted, the same command carries on.
 
-Patterns in the arguments make an ensemble, with a job for each combination:
+Patterns in the arguments, or in --file, make an ensemble, with a job for each combination:
 
   '{1..100}'   '{001..100}'   '{0.5..2..0.25}'   'wind={50,100}'
 
@@ -75,7 +72,8 @@ tried here to its end, and they are submitted again with what it needed.
 With no token it starts a cluster on this machine. That shows the mechanism, and verifies nothing.
 It exits 3 unless DIR has every job's output.`,
 		Example: `  twinstep exec --out runs -- ./model {1..100}
-  twinstep exec --out runs --env OMP_NUM_THREADS=4 -- python3 heat.py --seed '{1..20}' --alpha '{0.1,0.2}'`,
+  twinstep exec --out runs --env OMP_NUM_THREADS=4 -- python3 heat.py --seed '{1..20}' --alpha '{0.1,0.2}'
+  twinstep exec --out runs --file 'data=members/{01..30}.nml' -- ./mitgcmuv`,
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) == 0 {
 				return errors.New("give the command to run, after --")
@@ -120,14 +118,13 @@ func (e *execution) plan(command []string) (err error) {
 	if err := checkOutputFolder(e.dir); err != nil {
 		return cli.BadInput(fmt.Errorf("--out: %w", err))
 	}
-	e.sharedFiles = e.paths
 	command, err = e.begin(command)
 	if err != nil {
 		return err
 	}
 	args := command[1:]
-	if e.command, e.members = command, ensemble.Only(args); !e.literal {
-		if e.members, err = membersOf(args); err != nil {
+	if e.command, e.members = command, ensemble.Only(args, e.paths); !e.literal {
+		if e.members, err = membersOf(args, e.paths); err != nil {
 			return cli.Exit(err, cli.ExitBadInput, "If those braces are not meant as a pattern, give --literal.")
 		}
 	}
@@ -135,17 +132,17 @@ func (e *execution) plan(command []string) (err error) {
 	return err
 }
 
-func membersOf(args []string) ([]ensemble.Member, error) {
+func membersOf(args, files []string) ([]ensemble.Member, error) {
 	folded, pattern := ensemble.Unexpand(args)
 	if pattern != "" {
 		// A command may well be given several numbered files at once.
 		if info, err := os.Stat(args[slices.Index(folded, pattern)]); err == nil && !info.IsDir() {
 			terminal.Note("The files %s are all given to one job. For a job each, write '%[1]s' in quotes.", pattern)
-			return ensemble.Only(args), nil
+			return ensemble.Of(args, files)
 		}
 		terminal.Note("The arguments count up, so they are taken as the range %s, with a job for each. --literal would give them all to one job.", pattern)
 	}
-	return ensemble.Of(folded)
+	return ensemble.Of(folded, files)
 }
 
 // run takes the members that have no output yet through as many batches as it needs.
@@ -206,51 +203,70 @@ func (e *execution) prepare(ctx context.Context) error {
 	return e.examine(ctx, nil)
 }
 
-// captureMember runs a member's trial, and gives the other members their likes of the files that it has asked for.
+// captureMember runs a member's trial, and says what all members will be sent.
 func (e *execution) captureMember(ctx context.Context, tried ensemble.Member, patience time.Duration) error {
-	shared := slices.Clip(e.sharedFiles)
-	e.arguments, e.paths = tried.Args, append(shared, e.ownFiles[tried.Name]...)
-	given := len(e.paths)
+	e.arguments, e.paths = tried.Args, slices.Clone(tried.Files)
 	if err := e.capture(ctx, patience); err != nil {
 		return err
 	}
-	r, large := e.recorder, map[string]bool{}
-	for _, flag := range e.paths[given:] {
-		large[batchfile.ParseFile(flag).Path] = true
+	triedFiles := e.paths
+	if err := e.provideFor(tried, e.paths[len(tried.Files):]); err != nil {
+		return err
 	}
-	asked := slices.DeleteFunc(slices.Sorted(maps.Keys(r.Entries)), func(path string) bool {
-		entry, inFolder := r.Entries[path], home.Within(r.Folder, path)
-		return entry.Library || path == r.Executable || home.Package(path) != "" && !inFolder || !large[path] && !entry.Sent && (inFolder || entry.Kind != home.Missing)
-	})
+	e.recorder.NoteUnsent(e.seen.Written)
+	e.paths = nil
 	for _, m := range e.members {
-		for _, path := range asked {
-			dir := ""
-			if home.Within(r.Folder, path) {
-				dir = r.Folder
-			}
-			theirs := dir + tried.Rename(path[len(dir):], m)
-			info, err := os.Stat(theirs)
-			switch {
-			case theirs == path && !large[path]:
-			case dir == "":
-				if err := r.Include(theirs); err != nil {
-					return refused(err)
-				}
-			case err != nil || !info.Mode().IsRegular() || r.Hides(theirs):
-			case !slices.Contains(e.ownFiles[m.Name], e.jobFile(theirs)):
-				e.ownFiles[m.Name] = append(e.ownFiles[m.Name], e.jobFile(theirs))
-			}
-		}
+		e.paths = append(e.paths, m.Files...)
 	}
-	r.NoteUnsent(e.seen.Written)
-	// All members' files are checked and listed.
-	e.paths = append(shared, slices.Compact(slices.Sorted(slices.Values(slices.Concat(slices.Collect(maps.Values(e.ownFiles))...))))...)
+	e.paths = slices.Compact(slices.Sorted(slices.Values(e.paths)))
 	if err := e.checkJob(); err != nil {
 		return err
 	}
 	e.announce()
-	e.memo.stamp(&e.executableCheck, e.seen.Written)
-	e.paths = append(shared, e.ownFiles[tried.Name]...)
+	e.stamp()
+	e.paths = triedFiles
+	return nil
+}
+
+// provideFor gives each member its likes of the files that one has asked for: if member 1 reads wind_1.nc, member 2 gets wind_2.nc.
+// large are the files that the trial has left out of the program, as values of --file.
+func (e *execution) provideFor(tried ensemble.Member, large []string) error {
+	r := e.recorder
+	// Outside the folder only a file's own name is changed, unless the arguments hold a path. /home/u1 says nothing about /home/u2.
+	holdsPath := false
+	for i, arg := range tried.Args {
+		holdsPath = holdsPath || strings.Contains(arg, "/") && slices.ContainsFunc(e.members, func(m ensemble.Member) bool { return m.Args[i] != arg })
+	}
+	for _, path := range slices.Sorted(maps.Keys(r.Entries)) {
+		entry, isLarge, inFolder := r.Entries[path], slices.Contains(large, e.jobFile(path)), home.Within(r.Folder, path)
+		isData := entry.Sent && !entry.Library && path != r.Executable
+		fixed := filepath.Dir(path)
+		switch {
+		case inFolder && (isData || isLarge):
+			fixed = r.Folder
+		case inFolder || home.Package(path) != "" || !isData && entry.Kind != home.Missing:
+			continue
+		case holdsPath:
+			fixed = ""
+		}
+		for i, m := range e.members {
+			theirs := fixed + tried.Rename(path[len(fixed):], m)
+			if !inFolder {
+				if err := r.Include(theirs); err != nil {
+					return refused(err)
+				}
+				continue
+			}
+			if theirs != path {
+				if info, err := os.Stat(theirs); err != nil || !info.Mode().IsRegular() || r.Hides(theirs) {
+					theirs = path
+				}
+			}
+			if (theirs != path || isLarge) && !slices.Contains(m.Files, e.jobFile(theirs)) {
+				e.members[i].Files = append(slices.Clip(m.Files), e.jobFile(theirs))
+			}
+		}
+	}
 	return nil
 }
 
@@ -294,7 +310,7 @@ func (e *execution) submit(ctx context.Context, c *client.Client) (*pb.Batch, er
 	var jobs []client.Job
 	for _, m := range e.members {
 		job := client.Job{Name: m.Name, Program: fmt.Sprintf("%s@%x", name, added.Digest), Args: m.Args, Input: input}
-		for _, flag := range slices.Concat(e.sharedFiles, e.ownFiles[m.Name]) {
+		for _, flag := range m.Files {
 			f := batchfile.ParseFile(flag)
 			job.Files = append(job.Files, client.File{Name: f.Name, Path: f.Path})
 		}

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
 )
 
 const memoName = ".twinstep-exec.json"
@@ -51,22 +53,34 @@ func (e *execution) recall() (*memo, error) {
 		return fresh, nil
 	}
 	old := &memo{path: fresh.path}
-	if err != nil || json.Unmarshal(text, old) != nil || old.Command != fresh.Command || old.Saved == nil || old.Stamps == nil {
-		terminal.Note("%s has the outputs of another command or cluster. Those with the same names will be replaced.", e.dir)
+	if err != nil || json.Unmarshal(text, old) != nil || old.Saved == nil || old.Stamps == nil {
 		return fresh, err
 	}
-	for _, path := range slices.Sorted(maps.Keys(old.Stamps)) {
-		if old.Stamps[path] != stampOf(path) {
-			terminal.Note("%s has changed, so all jobs run again.", path)
-			return fresh, nil
+	if change := e.changeSince(old, fresh); change != "" {
+		terminal.Note("%s has changed, so all jobs run again, and their outputs in %s will be replaced.", change, e.dir)
+		if old.Batch != "" && len(old.Saved) == 0 && e.app.HasToken() {
+			terminal.Note("The earlier batch may still be running. `twinstep cancel %s` ends it.", old.Batch)
 		}
-	}
-	if old.Input != "" && (!e.takeInput() || old.Input != digestOf(e.input)) {
-		terminal.Note("The standard input has changed, so all jobs run again.")
 		return fresh, nil
 	}
 	maps.DeleteFunc(old.Saved, func(name string, saved bool) bool { return !saved || !isThere(name) })
 	return old, nil
+}
+
+// changeSince names something that is not as it was when the old memo was written, or returns "".
+func (e *execution) changeSince(old, fresh *memo) string {
+	if old.Command != fresh.Command {
+		return "The command or the cluster"
+	}
+	for _, path := range slices.Sorted(maps.Keys(old.Stamps)) {
+		if old.Stamps[path] != stampOf(path) {
+			return path
+		}
+	}
+	if old.Input != "" && (!e.takeInput() || old.Input != digestOf(e.input)) {
+		return "The standard input"
+	}
+	return ""
 }
 
 func (e *execution) digest() string {
@@ -85,38 +99,65 @@ func (e *execution) digest() string {
 
 func digestOf(text string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(text))) }
 
-// stampOf changes when a file does, as make would judge it.
+// stampOf changes when a file does, as make would judge it. If the path ends in a slash, it changes with the names in that directory.
 func stampOf(path string) string {
 	info, err := os.Stat(path)
 	if err != nil {
 		return ""
 	}
 	real, _ := filepath.EvalSymlinks(path)
-	if info.IsDir() {
+	switch {
+	case strings.HasSuffix(path, "/"):
+		inside, _ := os.ReadDir(path)
+		return digestOf(fmt.Sprint(inside))
+	case info.IsDir():
 		return real
 	}
 	return fmt.Sprint(real, " ", info.Size(), " ", info.ModTime().UnixNano())
 }
 
-// stamp notes the files that the trial has read or found missing, and those that the jobs are given.
-func (m *memo) stamp(c *executableCheck, written []string) {
-	r := c.recorder
-	for path, e := range r.Entries {
-		isOutput := slices.Contains(r.OldOutputs, path) || slices.ContainsFunc(written, func(name string) bool { return home.Within(path, r.Folder+"/"+name) })
-		if e.Sent || e.Kind == home.Link || e.Kind == home.Missing && !isOutput {
-			m.Stamps[path] = stampOf(path)
+// stamp notes what the trial has learned of the lab's files, and those that the jobs are given.
+func (e *execution) stamp() {
+	r, written := e.recorder, map[string]bool{}
+	for _, name := range e.seen.Written {
+		for ; name != "."; name = filepath.Dir(name) {
+			written[filepath.Join(r.Folder, name)] = true
 		}
 	}
-	c.eachGiven(func(path string, _ uint64, _ []byte) error {
+	note := func(path string) { e.memo.Stamps[path] = stampOf(path) }
+	// The folders in which the lab is at work get new names all the time, such as that of a log.
+	noteNames := func(dir string) {
+		if dir != r.Folder && !home.Within(dir, realPath(e.dir)) {
+			note(dir + "/")
+		}
+	}
+	for path, entry := range r.Entries {
+		if entry.Names != nil {
+			noteNames(path)
+		} else if entry.Kind != home.Directory && !slices.Contains(r.OldOutputs, path) && (entry.Sent || !written[path]) {
+			note(path)
+		}
+	}
+	e.eachGiven(func(path string, _ uint64, _ []byte) error {
 		if path != "" {
-			m.Stamps[path] = stampOf(path)
+			note(path)
 		}
 		return nil
 	})
-	if c.inputFile != "" {
-		m.Stamps[realPath(c.inputFile)] = stampOf(c.inputFile)
-	} else if c.input != "" && !c.given("input") {
-		m.Input = digestOf(c.input)
+	for _, flag := range e.paths {
+		given := realPath(batchfile.ParseFile(flag).Path)
+		note(given)
+		filepath.WalkDir(given+"/", func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.IsDir() {
+				noteNames(filepath.Clean(path))
+			}
+			return nil
+		})
+	}
+	if e.inputFile != "" {
+		note(realPath(e.inputFile))
+	} else if e.input != "" && !e.given("input") {
+		e.memo.Input = digestOf(e.input)
 	}
 }
 

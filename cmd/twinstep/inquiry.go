@@ -17,7 +17,6 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outside"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
-	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
@@ -146,18 +145,18 @@ func (q inquiry) nameCause(ctx context.Context, compared [2]string, left []outsi
 	return cli.Exit(err, cli.ExitFailed, hint+" If the difference does no harm, add it with --jail-only.")
 }
 
-// suspectedVariables names those of the lab's variables that the lab's own files mention.
+// suspectedVariables names those of the lab's variables that the program's files mention, apart from those that most programs do.
 func (q inquiry) suspectedVariables() string {
+	if q.recorder == nil {
+		return ""
+	}
 	var names []string
+	usual, jails, sent := strings.Fields("_ HOME PATH PWD OLDPWD SHELL SHLVL TERM TMPDIR"), kernel.Variables(q.recorder.Tree), q.recorder.Sent()
 	for _, variable := range q.unconfined.Env {
 		name, _, _ := strings.Cut(variable, "=")
-		if q.recorder == nil || slices.Contains(kernel.Variables(q.recorder.Tree), variable) {
-			continue
-		}
 		word := regexp.MustCompile(regexp.QuoteMeta(name) + `\b`)
-		if slices.ContainsFunc(q.recorder.Sent(), func(path string) bool {
-			return len(name) > 1 && home.Package(path) == "" && word.Match(q.recorder.Entries[path].Data)
-		}) {
+		mentions := func(path string) bool { return word.Match(q.recorder.Entries[path].Data) }
+		if !slices.Contains(usual, name) && !slices.Contains(jails, variable) && slices.ContainsFunc(sent, mentions) {
 			names = append(names, name)
 		}
 	}

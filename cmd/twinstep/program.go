@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -49,11 +48,10 @@ when it is submitted, to the version added last; one that says NAME@DIGEST choos
 		Args: cobra.MinimumNArgs(2),
 	}
 	check.addFlags(command)
-	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) (err error) {
-		args, tried := commandIn(command, args)
+	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
+		args, tried, err := commandIn(command, args, 1)
 		switch {
-		case len(tried) > 0 && len(args) != 1:
-			return cli.BadInput(errors.New("give a NAME, and then either files, or -- and a command"))
+		case err != nil:
 		case len(tried) > 0:
 			check.takesAdvice, check.lenient = true, true
 			err = check.tryCommand(ctx, tried)

@@ -159,9 +159,9 @@ declared sums, and compares every state, between the builds too. It names the fi
 	t.addFlags(command)
 	command.Flags().Uint64Var(&t.steps, "steps", 1000, "take this many steps")
 	command.RunE = func(cmd *cobra.Command, files []string) error {
-		before, tried := commandIn(cmd, files)
-		if len(tried) > 0 && len(before) > 0 {
-			return cli.BadInput(errors.New("give either files, or -- and a command"))
+		_, tried, err := commandIn(cmd, files, 0)
+		if err != nil {
+			return err
 		}
 		if t.limits.function != "" || len(tried) > 0 {
 			t.takesAdvice = true

@@ -32,7 +32,7 @@ type Executable struct {
 	spare     *process // one that is ready to be used again, or nil
 }
 
-const howToLink = "a model that is written to twinstep.h must be linked with twinstep.c and -static; any other needs --function"
+const howToLink = "a model that is written to twinstep.h must be linked with twinstep.c and -static; give any other as a command, after --"
 
 // Load checks an executable, and runs none of it. Each instance may use memoryBytes
 // beyond its input and its state, and stepLimit of processor time for each step.

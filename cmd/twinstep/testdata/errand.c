@@ -27,6 +27,11 @@ static int run(const char *verb, const char *path) {
     return print(fopen(text, "r")) && sprintf(text, "out_%s", path) && stat(text, &s) && put(text, "w");
   }
   if (!strcmp(verb, "second")) return strcmp(path, "2") || print(fopen("../late.dat", "r"));
+  if (!strcmp(verb, "size")) {
+    long n = 0;
+    for (FILE *f = fopen(path, "r"); f && getc_unlocked(f) != EOF;) n++;
+    return printf("%ld ", n);
+  }
   if (!strcmp(verb, "write")) return put(path, "w");
   if (!strcmp(verb, "append")) return put(path, "a");
   if (!strcmp(verb, "remove")) return remove(path) == 0;

@@ -14,20 +14,21 @@ import (
 // A Member is one job.
 type Member struct {
 	Name string
-	Args []string
+	// Files are values of --file.
+	Args, Files []string
 	// values are what its patterns stand for.
 	values []string
 }
 
 // Only returns the one member of a command that is taken literally.
-func Only(args []string) []Member { return []Member{{Name: "job", Args: args}} }
+func Only(args, files []string) []Member { return []Member{{Name: "job", Args: args, Files: files}} }
 
-// Of returns a member for each combination of the patterns in some arguments, which are as for [batchfile.Sweep].
-func Of(args []string) ([]Member, error) {
+// Of returns a member for each combination of the patterns in some arguments and files, which are as for [batchfile.Sweep].
+func Of(args, files []string) ([]Member, error) {
 	const separator = " \x00" // no argument holds the second, and no pattern reaches across the first
-	template := strings.Join(args, separator)
+	template := strings.Join(slices.Concat(args, files), separator)
 	if !batchfile.HasPattern(template) {
-		return Only(args), nil
+		return Only(args, files), nil
 	}
 	jobs, err := batchfile.Sweep(template)
 	if err != nil {
@@ -35,7 +36,8 @@ func Of(args []string) ([]Member, error) {
 	}
 	var members []Member
 	for name, text := range jobs {
-		m := Member{Name: strings.ReplaceAll(name, "/", "_"), Args: strings.Split(text, separator)}
+		words := strings.Split(text, separator)
+		m := Member{Name: strings.ReplaceAll(name, "/", "_"), Args: words[:len(args)], Files: words[len(args):]}
 		if err := batchfile.CheckJobName(m.Name); err != nil {
 			return nil, err
 		}

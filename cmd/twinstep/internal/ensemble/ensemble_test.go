@@ -23,7 +23,7 @@ func TestARangeThatAShellHasWrittenOutIsFoundAgain(t *testing.T) {
 }
 
 func TestEachMemberKeepsTheBoundsOfItsArguments(t *testing.T) {
-	members, err := Of([]string{"{a", "b}", "", "two words", "in={x/1,y}", "{1..2}"})
+	members, err := Of([]string{"{a", "b}", "", "two words", "in={x/1,y}", "{1..2}"}, nil)
 	if err != nil || len(members) != 4 {
 		t.Fatal(members, err)
 	}
@@ -33,7 +33,7 @@ func TestEachMemberKeepsTheBoundsOfItsArguments(t *testing.T) {
 }
 
 func TestAFileIsRenamedOnlyWhereItHoldsAMembersValue(t *testing.T) {
-	members, _ := Of([]string{"{7..12}", "{warm,cold}"})
+	members, _ := Of([]string{"{7..12}"}, []string{"data={warm,cold}"})
 	for name, want := range map[string]string{"wind_007.nc": "wind_012.nc", "7/warm.nml": "12/cold.nml", "era1977.nc": "era1977.nc"} {
 		if got := members[0].Rename(name, members[len(members)-1]); got != want {
 			t.Errorf("%s became %s", name, got)
