@@ -106,6 +106,7 @@ func (c *executableCheck) tryCommand(ctx context.Context, command []string) erro
 	if err := c.capture(ctx, c.patience); err != nil {
 		return err
 	}
+	c.recorder.NoteUnsent(c.seen.Written)
 	c.announce()
 	if !c.seen.Exited {
 		c.say("Warning: the trial was stopped after %v. A job will fail if it later asks for a file outside its folder, or for memory or disk, that the trial had not yet needed. "+

@@ -6,14 +6,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,14 +19,12 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/protocol/content"
-	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 const (
-	// Each cure costs one run of a job on this machine.
+	// Each cure costs at least one run of a job on this machine.
 	maxCures = 3
 	// Every worker keeps a program in memory, but reads a job's files from its disk as it needs them.
 	maxFolderInputBytes = 16 << 20
@@ -66,8 +61,8 @@ counts as the range, unless the words are names of files. --literal turns all th
 
 The trial runs in the jail, and changes none of your files. If it ends within --trial-time, the
 command is also run OUTSIDE the jail, in a temporary folder, and the outputs are compared.
-If jobs fail for want of a file, memory or disk that the trial did not need, one of them is
-tried here to its end, and they are submitted again with what it needed.
+If jobs fail for want of a file, memory or disk that the trial did not need, some of them are
+tried here to their end, and all are submitted again with what those needed.
 
 With no token it starts a cluster on this machine. That shows the mechanism, and verifies nothing.
 It exits 3 unless DIR has every job's output.`,
@@ -157,8 +152,8 @@ func (e *execution) run(ctx context.Context, c *client.Client) error {
 		}
 	}
 	for cures := 0; err == nil; cures++ {
-		var curable *pb.JobResult
-		if curable, err = e.collect(ctx, c, b); curable == nil || cures == maxCures {
+		var curable map[string]bool
+		if curable, err = e.collect(ctx, c, b); len(curable) == 0 || cures == maxCures {
 			break
 		}
 		if cureErr := e.cure(ctx, curable); cureErr != nil {
@@ -185,113 +180,6 @@ func (e *execution) carryOn(ctx context.Context, c *client.Client) (*pb.Batch, e
 		terminal.Note("Carrying on with the batch %s.", b.Name)
 	}
 	return b, err
-}
-
-// prepare makes the program, from a trial of the first member.
-func (e *execution) prepare(ctx context.Context) error {
-	if e.limits.captured != nil {
-		return nil
-	}
-	first := e.members[0]
-	terminal.Note("Trying %s here, for at most %v at a time.", strings.Join(append(e.command[:1:1], first.Args...), " "), e.patience)
-	if err := e.captureMember(ctx, first, e.patience); err != nil {
-		return err
-	}
-	if !e.seen.Exited {
-		terminal.Note("The trial was stopped before its end. If jobs later need a file that it did not, they will be run again with that. To send one now, give --include.")
-	}
-	return e.examine(ctx, nil)
-}
-
-// captureMember runs a member's trial, and says what all members will be sent.
-func (e *execution) captureMember(ctx context.Context, tried ensemble.Member, patience time.Duration) error {
-	e.arguments, e.paths = tried.Args, slices.Clone(tried.Files)
-	if err := e.capture(ctx, patience); err != nil {
-		return err
-	}
-	triedFiles := e.paths
-	if err := e.provideFor(tried, e.paths[len(tried.Files):]); err != nil {
-		return err
-	}
-	e.recorder.NoteUnsent(e.seen.Written)
-	e.paths = nil
-	for _, m := range e.members {
-		e.paths = append(e.paths, m.Files...)
-	}
-	e.paths = slices.Compact(slices.Sorted(slices.Values(e.paths)))
-	if err := e.checkJob(); err != nil {
-		return err
-	}
-	e.announce()
-	e.stamp()
-	e.paths = triedFiles
-	return nil
-}
-
-// provideFor gives each member its likes of the files that one has asked for: if member 1 reads wind_1.nc, member 2 gets wind_2.nc.
-// large are the files that the trial has left out of the program, as values of --file.
-func (e *execution) provideFor(tried ensemble.Member, large []string) error {
-	r := e.recorder
-	// Outside the folder only a file's own name is changed, unless the arguments hold a path. /home/u1 says nothing about /home/u2.
-	holdsPath := false
-	for i, arg := range tried.Args {
-		holdsPath = holdsPath || strings.Contains(arg, "/") && slices.ContainsFunc(e.members, func(m ensemble.Member) bool { return m.Args[i] != arg })
-	}
-	for _, path := range slices.Sorted(maps.Keys(r.Entries)) {
-		entry, isLarge, inFolder := r.Entries[path], slices.Contains(large, e.jobFile(path)), home.Within(r.Folder, path)
-		isData := entry.Sent && !entry.Library && path != r.Executable
-		fixed := filepath.Dir(path)
-		switch {
-		case inFolder && (isData || isLarge):
-			fixed = r.Folder
-		case inFolder || home.Package(path) != "" || !isData && entry.Kind != home.Missing:
-			continue
-		case holdsPath:
-			fixed = ""
-		}
-		for i, m := range e.members {
-			theirs := fixed + tried.Rename(path[len(fixed):], m)
-			if !inFolder {
-				if err := r.Include(theirs); err != nil {
-					return refused(err)
-				}
-				continue
-			}
-			if theirs != path {
-				if info, err := os.Stat(theirs); err != nil || !info.Mode().IsRegular() || r.Hides(theirs) {
-					theirs = path
-				}
-			}
-			if (theirs != path || isLarge) && !slices.Contains(m.Files, e.jobFile(theirs)) {
-				e.members[i].Files = append(slices.Clip(m.Files), e.jobFile(theirs))
-			}
-		}
-	}
-	return nil
-}
-
-// cure finds out what a job has lacked by trying it here. What its workers say that it lacked is not
-// used, or else two of them could have any file of the lab's sent to them.
-func (e *execution) cure(ctx context.Context, failed *pb.JobResult) error {
-	if err := e.prepare(ctx); err != nil {
-		return err
-	}
-	i := slices.IndexFunc(e.members, func(m ensemble.Member) bool { return m.Name == failed.Name })
-	if i < 0 {
-		return fmt.Errorf("%s is no job of this command", failed.Name)
-	}
-	terminal.Note("The job %s needed more than the trial did. It will be tried here to its end, and the jobs that failed will then run again.", failed.Name)
-	if err := e.captureMember(ctx, e.members[i], math.MaxInt64); err != nil {
-		return err
-	}
-	_, err := e.fit(ctx, nil)
-	return err
-}
-
-// isCurable reports whether a longer trial would give a job what it has failed for want of.
-func (e *execution) isCurable(r *pb.Result) bool {
-	mayRaise := func(flag string) bool { return strings.Contains(r.Reason, "--"+flag) && !e.given(flag) }
-	return content.Failed(r) && (strings.Contains(r.Reason, home.UnaskedWords) || mayRaise("memory-mib") || mayRaise("disk-mib"))
 }
 
 // submit adds the program, and makes a batch of the members that have no output yet.
@@ -330,8 +218,8 @@ func (e *execution) submit(ctx context.Context, c *client.Client) (*pb.Batch, er
 	return b, err
 }
 
-// collect waits for a batch, and saves its outputs. If it is not whole, it may return a job that [execution.cure] can help.
-func (e *execution) collect(ctx context.Context, c *client.Client, b *pb.Batch) (curable *pb.JobResult, err error) {
+// collect waits for a batch, and saves its outputs. If it is not whole, it returns the names of the jobs that [execution.cure] can help.
+func (e *execution) collect(ctx context.Context, c *client.Client, b *pb.Batch) (curable map[string]bool, err error) {
 	var missing *client.IncompleteError
 	var results []*pb.JobResult
 	for unsettled := true; unsettled; {
@@ -347,16 +235,17 @@ func (e *execution) collect(ctx context.Context, c *client.Client, b *pb.Batch) 
 	if err = cmp.Or(err, e.app.Out.Flush()); err != nil || missing == nil {
 		return nil, err
 	}
+	curable = map[string]bool{}
 	for _, r := range results {
 		if e.isCurable(r.Result) {
-			curable = r // the last is often the largest
+			curable[r.Name] = true
 		}
 	}
 	hint := fmt.Sprintf("`twinstep job %s JOB --out DIR` saves what a failed job wrote. The same command runs the missing jobs again.", b.Name)
 	switch {
 	case missing.Blocked > 0:
 		return nil, cli.Exit(missing, cli.ExitNotAccepted, fmt.Sprintf("`twinstep report %s` says what to do.", b.Name))
-	case b.Paused != "" && curable == nil:
+	case b.Paused != "" && len(curable) == 0:
 		return nil, paused(b)
 	case b.Paused != "": // its first jobs have all failed, and so would the rest
 		if _, err := c.Cancel(ctx, b.Name); err != nil {

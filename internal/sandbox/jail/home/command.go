@@ -29,7 +29,7 @@ func NewRecorder(command string, variables []string, options Options) (*Recorder
 	}
 	r := &Recorder{Tree: &Tree{Folder: folder, Variables: variables, Entries: map[string]*Entry{}}, Options: options, opened: map[string]bool{}}
 	r.recorder = r
-	for _, dir := range []string{folder, "/tmp"} { // the two that a job can write to
+	for _, dir := range []string{folder, scratchDirectory} { // the two that a job can write to
 		if _, err := r.Find(dir); err != nil {
 			return nil, err
 		}

@@ -63,8 +63,8 @@ type Tree struct {
 
 	// Entries are by absolute path, with no link before the last element.
 	Entries map[string]*Entry `json:"entries"`
-	// Unsent has, in order, the checksums of the paths in Folder that exist but have no entry.
-	// Every other path there is taken as missing, because jobs choose names that the trial never used.
+	// Unsent has, in order, the checksums of the paths in Folder, and of the files in /tmp, that exist but have no entry.
+	// Every other path in Folder is taken as missing, because jobs choose names that the trial never used.
 	Unsent []uint32 `json:"unsent,omitzero"`
 
 	recorder *Recorder // nil but in a trial
@@ -81,6 +81,8 @@ func (u Unasked) Error() string {
 		string(u), UnaskedWords)
 }
 
+const scratchDirectory = "/tmp"
+
 var missing, top = &Entry{Kind: Missing}, &Entry{Kind: Directory}
 
 // Within reports whether a path is dir or is below it.
@@ -95,6 +97,12 @@ func IsMadeUp(name string) bool {
 
 func checksum(name string) uint32 { return uint32(xxh3.HashString(name)) }
 
+// IsUnsent reports whether a path is among [Tree.Unsent].
+func (t *Tree) IsUnsent(name string) bool {
+	_, unsent := slices.BinarySearch(t.Unsent, checksum(name))
+	return unsent
+}
+
 // Find returns what is at a clean absolute path. It follows no link.
 func (t *Tree) Find(name string) (*Entry, error) {
 	if e := t.Entries[name]; e != nil {
@@ -106,13 +114,12 @@ func (t *Tree) Find(name string) (*Entry, error) {
 	if name == "/" {
 		return top, nil
 	}
-	_, unsent := slices.BinarySearch(t.Unsent, checksum(name))
 	switch parent := t.Entries[path.Dir(name)]; {
 	case parent == nil || parent.Kind != Directory: // the job has made that directory itself
 		return missing, nil
 	case parent.Names != nil && parent.Names[path.Base(name)] == 0:
 		return missing, nil
-	case parent.Names == nil && Within(t.Folder, name) && !unsent:
+	case parent.Names == nil && Within(t.Folder, name) && !t.IsUnsent(name):
 		return missing, nil
 	}
 	return nil, Unasked(name)

@@ -236,7 +236,7 @@ func (r *Recorder) Anticipate() error {
 	return nil
 }
 
-// NoteUnsent makes a job fail if it asks for something that the folder has here, and that does not travel.
+// NoteUnsent makes a job fail if it asks for something that the folder or /tmp has here, and that does not travel.
 // Old outputs are left out of that: any name that differs only in its digits from one that the trial has written, and from none that it has read.
 func (r *Recorder) NoteUnsent(written []string) {
 	digits, outputs := regexp.MustCompile(`[0-9]+`), map[string]bool{}
@@ -264,6 +264,12 @@ func (r *Recorder) NoteUnsent(written []string) {
 			default:
 				r.leaveOut(name)
 			}
+		}
+	}
+	scratch, _ := os.ReadDir(scratchDirectory)
+	for _, entry := range scratch {
+		if name := path.Join(scratchDirectory, entry.Name()); !entry.IsDir() && r.Entries[name] == nil {
+			r.Unsent = append(r.Unsent, checksum(name))
 		}
 	}
 	slices.Sort(r.Unsent)

@@ -76,12 +76,11 @@ func (k *Kernel) entry(abs string) (*home.Entry, error) {
 	return k.captured(abs)
 }
 
-// orMissing is for a path that the program is about to create, so that it does not matter whether the lab has one.
-func (k *Kernel) orMissing(abs string, err error) error {
-	if _, unasked := err.(home.Unasked); unasked {
-		if _, changeable := k.folderName(abs); changeable {
-			return noSuchFile
-		}
+// orFree is for a path that the program is about to create or remove, or is making sure is free. A job names its
+// scratch files as it likes, so in /tmp a name is free unless the lab's machine is known to have it.
+func (k *Kernel) orFree(abs string, err error) error {
+	if _, unasked := err.(home.Unasked); unasked && k.isScratchTop(path.Dir(abs)) && !k.Home.IsUnsent(abs) {
+		return noSuchFile
 	}
 	return err
 }

@@ -93,6 +93,11 @@ func TestWhatTheTrialDidNotLearnIsNeverMadeUp(t *testing.T) {
 			dir, _ := call(k, "open", pathAddr("d"))
 			return call(k, "getdents64", dir, scratchBuffer, 100)
 		},
+		"/lab/d/a": func(k *Kernel) (uint64, error) { // as Fortran opens an input
+			delete(k.Home.Entries, "/lab/d/a")
+			k.Home.Entries["/lab/d"].Names = map[string]home.Kind{"a": home.File}
+			return call(k, "open", pathAddr("d/a"), create|2)
+		},
 		"/tmp/a":      func(k *Kernel) (uint64, error) { return call(k, "open", pathAddr("/tmp/a")) },
 		"/unlinked/1": func(k *Kernel) (uint64, error) { return call(k, "access", pathAddr("/unlinked/1")) },
 	} {

@@ -154,10 +154,7 @@ func (k *Kernel) lookUp(from, addr uint64, follow bool) (*openFile, error) {
 		return k.file(n)
 	}
 	f, err := k.find(abs)
-	if k.isScratchTop(path.Dir(abs)) { // it is making sure that the name of a scratch file is free
-		err = k.orMissing(abs, err)
-	}
-	return f, err
+	return f, k.orFree(abs, err)
 }
 
 func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
@@ -169,10 +166,13 @@ func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
 		return k.onDescriptor("dup", arguments{n})
 	}
 	f, err := k.find(abs)
-	if flags&create != 0 {
-		err = k.orMissing(abs, err)
-	}
 	_, inFolder := k.folderName(abs)
+	// Fortran opens its inputs with O_CREAT too. Only if the file is emptied does it not matter whether the lab has one.
+	if _, unasked := err.(home.Unasked); unasked && inFolder && flags&(create|truncate|exclusive) == create|truncate {
+		err = noSuchFile
+	} else if flags&create != 0 {
+		err = k.orFree(abs, err)
+	}
 	switch changing := flags&accessModes != readOnly; {
 	case flags&unnamed != 0:
 		return 0, notSupported // callers then make a file and remove it
@@ -280,7 +280,7 @@ func (k *Kernel) mkdir(from, addr uint64) error {
 	if err != nil {
 		return err
 	}
-	if _, err := k.find(abs); k.orMissing(abs, err) != noSuchFile {
+	if _, err := k.find(abs); k.orFree(abs, err) != noSuchFile {
 		return cmp.Or[error](err, exists)
 	}
 	_, name, err := k.changeable(from, addr, keepLink)
@@ -318,7 +318,7 @@ func (k *Kernel) remove(from, addr uint64, dir bool) error {
 	}
 	switch f, err := k.find(abs); {
 	case err != nil:
-		return k.orMissing(abs, err)
+		return k.orFree(abs, err)
 	case f.Kind == directory && !dir:
 		return isDirectory
 	case f.Kind != directory && dir:

@@ -1,0 +1,138 @@
+package main
+
+import (
+	"context"
+	"maps"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// prepare makes the program, from a trial of the first member.
+func (e *execution) prepare(ctx context.Context) error {
+	if e.limits.captured != nil {
+		return nil
+	}
+	first := e.members[0]
+	terminal.Note("Trying %s here, for at most %v at a time.", strings.Join(append(e.command[:1:1], first.Args...), " "), e.patience)
+	if err := e.captureMember(ctx, first, e.patience); err != nil {
+		return err
+	}
+	if err := e.declare(); err != nil {
+		return err
+	}
+	if !e.seen.Exited {
+		terminal.Note("The trial was stopped before its end. If jobs later need a file that it did not, they will be run again with that. To send one now, give --include.")
+	}
+	return e.examine(ctx, nil)
+}
+
+// captureMember adds to the program what a member's trial needs.
+func (e *execution) captureMember(ctx context.Context, tried ensemble.Member, patience time.Duration) error {
+	e.arguments, e.paths = tried.Args, slices.Clone(tried.Files)
+	if err := e.capture(ctx, patience); err != nil {
+		return err
+	}
+	return e.provideFor(tried, e.paths[len(tried.Files):])
+}
+
+// declare checks and lists what all the members will be sent.
+func (e *execution) declare() error {
+	defer func(ofTrial []string) { e.paths = ofTrial }(e.paths)
+	e.recorder.NoteUnsent(e.seen.Written)
+	e.paths = nil
+	for _, m := range e.members {
+		e.paths = append(e.paths, m.Files...)
+	}
+	e.paths = slices.Compact(slices.Sorted(slices.Values(e.paths)))
+	if err := e.checkJob(); err != nil {
+		return err
+	}
+	e.announce()
+	e.stamp()
+	return nil
+}
+
+// provideFor gives each member its likes of the files that one has asked for: if member 1 reads wind_1.nc, member 2 gets wind_2.nc.
+// large are the files that the trial has left out of the program, as values of --file.
+func (e *execution) provideFor(tried ensemble.Member, large []string) error {
+	r := e.recorder
+	// Outside the folder only a file's own name is changed, unless the arguments hold a path. /home/u1 says nothing about /home/u2.
+	holdsPath := false
+	for i, arg := range tried.Args {
+		holdsPath = holdsPath || strings.Contains(arg, "/") && slices.ContainsFunc(e.members, func(m ensemble.Member) bool { return m.Args[i] != arg })
+	}
+	for _, path := range slices.Sorted(maps.Keys(r.Entries)) {
+		entry, isLarge, inFolder := r.Entries[path], slices.Contains(large, e.jobFile(path)), home.Within(r.Folder, path)
+		isData := entry.Sent && !entry.Library && path != r.Executable
+		fixed := filepath.Dir(path)
+		switch {
+		case inFolder && (isData || isLarge):
+			fixed = r.Folder
+		case inFolder || home.Package(path) != "" || !isData && entry.Kind != home.Missing:
+			continue
+		case holdsPath:
+			fixed = ""
+		}
+		for i, m := range e.members {
+			theirs := fixed + tried.Rename(path[len(fixed):], m)
+			if !inFolder {
+				if err := r.Include(theirs); err != nil {
+					return refused(err)
+				}
+				continue
+			}
+			if theirs != path {
+				if info, err := os.Stat(theirs); err != nil || !info.Mode().IsRegular() || r.Hides(theirs) {
+					theirs = path
+				}
+			}
+			if (theirs != path || isLarge) && !slices.Contains(m.Files, e.jobFile(theirs)) {
+				e.members[i].Files = append(slices.Clip(m.Files), e.jobFile(theirs))
+			}
+		}
+	}
+	return nil
+}
+
+// cure finds out what some jobs have lacked by trying them here, each to its end. It tries at least one, and more
+// while that is quick. What their workers say that they lacked is not used, or else two could have any of the lab's files sent to them.
+func (e *execution) cure(ctx context.Context, failed map[string]bool) error {
+	if err := e.prepare(ctx); err != nil {
+		return err
+	}
+	began := time.Now()
+	for i := range slices.Backward(e.members) { // the last is often the largest
+		m := e.members[i]
+		if !failed[m.Name] {
+			continue
+		}
+		terminal.Note("The job %s needed more than the trial did, so it is tried here to its end.", m.Name)
+		if err := e.captureMember(ctx, m, math.MaxInt64); err != nil {
+			return err
+		}
+		if time.Since(began) > e.patience {
+			break
+		}
+	}
+	if err := e.declare(); err != nil {
+		return err
+	}
+	_, err := e.fit(ctx, nil)
+	return err
+}
+
+// isCurable reports whether a longer trial would give a job what it has failed for want of.
+func (e *execution) isCurable(r *pb.Result) bool {
+	mayRaise := func(flag string) bool { return strings.Contains(r.Reason, "--"+flag) && !e.given(flag) }
+	return content.Failed(r) && (strings.Contains(r.Reason, home.UnaskedWords) || mayRaise("memory-mib") || mayRaise("disk-mib"))
+}
