@@ -32,19 +32,22 @@ type candidate struct {
 type hit struct {
 	window int
 	times  float64
+	// cost is in instructions.
+	cost float64
 }
 
 const (
 	maxMeters = 64
-	// To pass a meter takes about as long as this many instructions.
-	meterInstructions = 24
+	// To go through a meter's stub takes about as long as this many instructions, and to count within an unrolled loop as this many.
+	stubCost, countCost = 12, 4
 	// A meter that is seldom passed costs nothing, but is a poor measure of a job whose inner loops are
-	// longer or shorter than the trial's. One hit in this many instructions is taken to be as bad as a cost of 100%.
-	coarseInstructions = 1 << 26
+	// longer or shorter than the trial's. So each doubling of the instructions between two hits, beyond
+	// fineInstructions, is taken to be as bad as this share of the time.
+	fineInstructions, doublingCost = 1 << 14, 0.01
 	// To leave a window with no meter is worse than to meter the tightest loop.
 	unmeteredCost = 20
 	// A meter is worth having if it lowers the cost by this share of the trial.
-	leastGain = 0.002
+	leastGain = 0.001
 )
 
 // fit returns meters whose weights add up to about the instructions of each window.
@@ -58,11 +61,11 @@ func fit(img *image.Image, windows []window) []image.Meter {
 		if times == 0 {
 			return unmeteredCost * windows[w].instructions
 		}
-		return windows[w].instructions * min(1, windows[w].instructions/times/coarseInstructions)
+		return windows[w].instructions * doublingCost * math.Log2(1+windows[w].instructions/times/fineInstructions)
 	}
 	gainOf := func(c candidate) (gain float64) {
 		for _, h := range c.hits {
-			gain += coarseness(h.window, hits[h.window]) - coarseness(h.window, hits[h.window]+h.times) - meterInstructions*h.times
+			gain += coarseness(h.window, hits[h.window]) - coarseness(h.window, hits[h.window]+h.times) - h.cost
 		}
 		return gain
 	}
@@ -123,14 +126,15 @@ func candidates(img *image.Image, windows []window) (all []candidate) {
 			}
 		}
 		for s, times := range passes {
-			if s.plain.hits = append(s.plain.hits, hit{n, times}); s.Copies > 0 {
+			if s.plain.hits = append(s.plain.hits, hit{n, times, stubCost * times}); s.Copies > 0 {
 				// It counts in the first turn of the loop, and then once in each round of its copies.
 				var entries float64
 				for _, exit := range s.Exits {
 					entries += runs[exit]
 				}
 				entries = min(entries, times)
-				s.unrolled.hits = append(s.unrolled.hits, hit{n, entries + (times-entries)/float64(s.Copies)})
+				rounds := (times - entries) / float64(s.Copies)
+				s.unrolled.hits = append(s.unrolled.hits, hit{n, entries + rounds, stubCost*entries + countCost*rounds})
 			}
 		}
 	}
