@@ -44,61 +44,84 @@ const (
 	// longer or shorter than the trial's. So each doubling of the instructions between two hits, beyond
 	// fineInstructions, is taken to be as bad as this share of the time.
 	fineInstructions, doublingCost = 1 << 14, 0.01
-	// To leave a window with no meter is worse than to meter the tightest loop.
-	unmeteredCost = 20
 	// A meter is worth having if it lowers the cost by this share of the trial.
 	leastGain = 0.001
 )
 
+// unmeteredCosts are what a window with no meter is taken to cost, in successive rounds of choosing. In the end that
+// is worse than to meter the tightest loop. It starts low, or a costly meter would win just for being in every window.
+var unmeteredCosts = []float64{0.1, 0.4, 20}
+
+// A choice is the meters that have been chosen so far.
+type choice struct {
+	img     *image.Image
+	windows []window
+	chosen  []candidate
+	meters  []image.Meter
+	hits    []float64 // of them all, in each window
+}
+
 // fit returns meters whose weights add up to about the instructions of each window.
 func fit(img *image.Image, windows []window) []image.Meter {
+	c, all := choice{img: img, windows: windows, hits: make([]float64, len(windows))}, candidates(img, windows)
+	for _, cost := range unmeteredCosts {
+		c.addBest(slices.Clone(all), cost)
+	}
+	for i, weight := range c.weights() {
+		c.meters[i].Weight = uint32(min(max(math.Round(weight), 1), image.MaxWeight))
+	}
+	return c.meters
+}
+
+// addBest adds the candidate that gains most, for as long as any is worth it.
+func (c *choice) addBest(left []candidate, unmeteredCost float64) {
 	var total float64
-	for _, w := range windows {
+	for _, w := range c.windows {
 		total += w.instructions
 	}
-	hits := make([]float64, len(windows)) // of the chosen meters
-	coarseness := func(w int, times float64) float64 {
-		if times == 0 {
-			return unmeteredCost * windows[w].instructions
-		}
-		return windows[w].instructions * doublingCost * math.Log2(1+windows[w].instructions/times/fineInstructions)
-	}
-	gainOf := func(c candidate) (gain float64) {
-		for _, h := range c.hits {
-			gain += coarseness(h.window, hits[h.window]) - coarseness(h.window, hits[h.window]+h.times) - h.cost
-		}
-		return gain
-	}
-	var meters []image.Meter
-	var chosen []candidate
-	for left := candidates(img, windows); len(chosen) < maxMeters; {
-		// A gain can only fall as meters are added, so a candidate that is not worth it now never will be.
+	for len(c.chosen) < maxMeters {
+		// Gains fall as meters are added, so a candidate that is not worth it now is dropped.
 		best, bestGain, kept := -1, 0.0, left[:0]
-		for _, c := range left {
-			if gain := gainOf(c); gain > leastGain*total {
-				if kept = append(kept, c); gain > bestGain {
+		for _, m := range left {
+			if gain := c.gain(m, unmeteredCost); gain > leastGain*total {
+				if kept = append(kept, m); gain > bestGain {
 					best, bestGain = len(kept)-1, gain
 				}
 			}
 		}
 		if best < 0 {
-			break
+			return
 		}
-		c := kept[best]
+		c.add(kept[best])
 		left = slices.Delete(kept, best, best+1)
-		addr, ok := img.RoomFor(c.block, c.unrolled)
-		if !ok || slices.ContainsFunc(chosen, func(other candidate) bool { return other.block == c.block }) {
-			continue
-		}
-		meters, chosen = append(meters, image.Meter{Addr: addr, Unrolled: c.unrolled}), append(chosen, c)
-		for _, h := range c.hits {
-			hits[h.window] += h.times
-		}
 	}
-	for i, weight := range weigh(chosen, windows, hits) {
-		meters[i].Weight = uint32(min(max(math.Round(weight), 1), image.MaxWeight))
+}
+
+// gain returns how much a meter would lower the cost of the trial, in instructions.
+func (c *choice) gain(m candidate, unmeteredCost float64) (gain float64) {
+	coarseness := func(instructions, hits float64) float64 {
+		if hits == 0 {
+			return instructions * unmeteredCost
+		}
+		return instructions * doublingCost * math.Log2(1+instructions/hits/fineInstructions)
 	}
-	return meters
+	for _, h := range m.hits {
+		instructions, hits := c.windows[h.window].instructions, c.hits[h.window]
+		gain += coarseness(instructions, hits) - coarseness(instructions, hits+h.times) - h.cost
+	}
+	return gain
+}
+
+// add does nothing if there is no room for the meter.
+func (c *choice) add(m candidate) {
+	addr, ok := c.img.RoomFor(m.block, m.unrolled)
+	if !ok || slices.ContainsFunc(c.chosen, func(other candidate) bool { return other.block == m.block }) {
+		return
+	}
+	c.meters, c.chosen = append(c.meters, image.Meter{Addr: addr, Unrolled: m.unrolled}), append(c.chosen, m)
+	for _, h := range m.hits {
+		c.hits[h.window] += h.times
+	}
 }
 
 // candidates returns a plain meter for each spot that the trial passed, and an unrolled one if the spot is in a short loop.
@@ -145,10 +168,11 @@ func candidates(img *image.Image, windows []window) (all []candidate) {
 	return all
 }
 
-// weigh shares out each window's instructions among the hits in it, in proportion to the weights so
+// weights shares out each window's instructions among the hits in it, in proportion to the weights so
 // far, and repeats that until they have settled. This is the usual way to fit weights that cannot be negative.
-func weigh(meters []candidate, windows []window, hits []float64) []float64 {
+func (c *choice) weights() []float64 {
 	const rounds = 100
+	meters, windows, hits := c.chosen, c.windows, c.hits
 	wanted, carried := make([]float64, len(windows)), 0.0
 	for n, w := range windows {
 		if carried += w.instructions; hits[n] > 0 {

@@ -48,7 +48,7 @@ const (
 	bytesPerStep = 2500 << 10
 	// Steps also grow by their first length every so many steps, up to mostGrowth times Step. A long job then
 	// has few of them, and so has one in which the meters come far more often than in the trial.
-	growthSteps, mostGrowth = 512, 50
+	growthSteps, mostGrowth = 128, 50
 
 	// The widest processors run 8 instructions in a cycle, at up to 6 GHz, and real code runs half as many.
 	mostInstructionsPerNanosecond = 64

@@ -184,7 +184,7 @@ func TestStepsGrowWithTheStateAndWithTheirNumber(t *testing.T) {
 		steps, stateBytes uint64
 		want              time.Duration
 	}{
-		{0, 1 << 20, 20 * time.Millisecond}, {512, 1 << 20, 40 * time.Millisecond}, {math.MaxUint64, 1 << 20, time.Second},
+		{0, 1 << 20, 20 * time.Millisecond}, {128, 1 << 20, 40 * time.Millisecond}, {math.MaxUint64, 1 << 20, time.Second},
 		{0, 100_000 << 10, 800 * time.Millisecond}, {1e6, 1_000_000 << 10, 8 * time.Second},
 	} {
 		if got := (Pace{}).budget(c.steps, c.stateBytes); got != c.want {
