@@ -86,7 +86,7 @@ func (r *run) block(block []instruction, fixed bool) (next uint64, more bool) {
 	if r.order = append(r.order, first.addr); r.tallied {
 		r.addKeepingFlags(talliesAt+8*(len(r.order)-1), 1)
 	}
-	count, counted := countOf(block, fixed), lastToOverwriteFlags(block)
+	count, counted := countOf(block, fixed), lastStop(block)
 	target, direct := last.target()
 	// Every loop has a jump that goes back, is indirect or leads into our own code. So every loop can be stopped.
 	mayCloseLoop := !direct || target <= last.addr || r.img.isOurs(target)

@@ -1,5 +1,7 @@
 package image
 
+import "slices"
+
 // This file says what an instruction does to the flags and to the flow of control.
 
 const lock = 0xf0 // the prefix
@@ -95,11 +97,17 @@ func blockFrom(i instruction) []instruction {
 	return block
 }
 
-// lastToOverwriteFlags returns an index into a block, or -1.
-func lastToOverwriteFlags(block []instruction) int {
-	n := len(block) - 1
-	for n >= 0 && !overwritesFlags(block[n]) {
-		n--
+// lastStop returns the index of the last instruction of a block before which a step may end, or -1.
+// A state lacks the x87's condition codes too, so a step may not end before the block has read those.
+func lastStop(block []instruction) int {
+	for n, i := range slices.Backward(block) {
+		if overwritesFlags(i) {
+			return n
+		}
+		const storeStatus, statusToAX = 7, 0xe0 // fnstsw
+		if i.table == 0 && (i.opcode == 0xdd && i.reg() == storeStatus || i.opcode == 0xdf && i.modRM == statusToAX) {
+			break
+		}
 	}
-	return n
+	return -1
 }

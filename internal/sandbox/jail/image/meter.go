@@ -57,11 +57,17 @@ func (img *Image) installMeters() {
 		paths[n] = img.pathOf(m)
 	}
 	img.meterTraps = map[uint64]uint64{}
-	for n, m := range img.meters { // from last to first, because a jump to a stub relies on the bytes that follow it
+	// From last to first, because a jump to a stub relies on the bytes that follow it.
+	following := uint64(stackTop)
+	for n, m := range img.meters {
+		p := paths[n]
+		if p.copies == 0 || p.code[p.entry].end() > following {
+			continue
+		}
 		var afterTrap uint64
-		write := func(a *assembler) { afterTrap = a.meter(paths[n], m.Weight) }
-		if paths[n].copies > 0 && img.divert(img.instructionAt(m.Addr), write) {
-			img.meterTraps[afterTrap] = m.Addr
+		write := func(a *assembler) { afterTrap = a.meter(p, m.Weight) }
+		if img.divert(img.instructionAt(m.Addr), write) {
+			img.meterTraps[afterTrap], following = m.Addr, m.Addr
 		}
 	}
 }
@@ -91,7 +97,7 @@ type meterPath struct {
 
 func (img *Image) pathOf(m Meter) meterPath {
 	block := blockFrom(img.instructionAt(m.Addr))
-	counted := slices.IndexFunc(block, overwritesFlags)
+	counted := lastStop(block)
 	if counted < 0 {
 		return meterPath{}
 	}
@@ -197,7 +203,7 @@ func (a *assembler) meter(p meterPath, weight uint32) (afterTrap uint64) {
 
 // A Spot is where a block of code could have a meter.
 type Spot struct {
-	// Addr is that of the last instruction in the block that overwrites the flags. Blocks
+	// Addr is that of the last instruction in the block before which a step may end. Blocks
 	// that begin at different addresses and end at the same one share it.
 	Addr uint64
 	// Copies is how many an unrolled meter would make of the loop around it, or 0. That loop is left to the Exits.
@@ -208,7 +214,7 @@ type Spot struct {
 // SpotIn returns the spot of the block that begins at this address, if it has one.
 func (img *Image) SpotIn(blockAddr uint64) (s Spot, ok bool) {
 	block := blockFrom(img.instructionAt(blockAddr))
-	n := lastToOverwriteFlags(block)
+	n := lastStop(block)
 	if n < 0 {
 		return s, false
 	}
@@ -228,8 +234,8 @@ func (img *Image) SpotIn(blockAddr uint64) (s Spot, ok bool) {
 // stub. It runs as often as the block that begins at blockAddr. The image does not change.
 func (img *Image) RoomFor(blockAddr uint64, unrolled bool) (addr uint64, ok bool) {
 	block := blockFrom(img.instructionAt(blockAddr))
-	block = block[:lastToOverwriteFlags(block)+1]
-	// One that is as long as a jump can reach a stub that lies beside the others.
+	block = block[:lastStop(block)+1]
+	// One that is as long as a jump can reach a stub that lies beside the others. Of those, the last needs the fewest copies.
 	slices.Reverse(block)
 	slices.SortStableFunc(block, func(a, b instruction) int { return min(b.length, jumpBytes) - min(a.length, jumpBytes) })
 	for _, i := range block {

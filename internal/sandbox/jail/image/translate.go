@@ -146,7 +146,7 @@ const (
 
 // AfterTrap deals with a trap in a copy. Unless the process goes on, it leaves the registers as the program has them.
 func (t *Translator) AfterTrap(r Trapped) Outcome {
-	const arithmeticFlags = 0x8d5
+	const arithmeticFlags, auxiliaryCarry = 0x8d5, 0x10
 	offset := uint32(*r.Rip - translationAddr)
 	e, ok := t.exits[offset]
 	switch {
@@ -162,6 +162,7 @@ func (t *Translator) AfterTrap(r Trapped) Outcome {
 	case !ok:
 		return Crashed
 	case e.link == 0:
+		*r.Eflags &^= auxiliaryCarry // it is often undefined, and no jump can test it
 		if *r.Rip = e.target; e.deadFlags {
 			*r.Eflags &^= arithmeticFlags
 		}

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math"
 	"math/big"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -217,7 +218,7 @@ func outputsIn(files *folder.Folder) map[string]string {
 }
 
 // runWithAutomaticSteps returns the program's root with short steps of twinstep's choice. It must give
-// the same states in translation, and the same files with no meters at all.
+// the same states in translation, and the same files with no meters and with a great many.
 func runWithAutomaticSteps(t *testing.T, name string, named *Build, want map[string]string) string {
 	b, store := *named, chunk.Map{}
 	newJob := func() program.Job {
@@ -226,10 +227,12 @@ func runWithAutomaticSteps(t *testing.T, name string, named *Build, want map[str
 	if b.Function, b.Every = "", 0; corpus[name].tolerance == hasRaces {
 		want = nil // the calls of a named function move the clock, and so the ends of its sleeps
 	}
-	trial, err := must(Load(&b, corpusMemory, time.Hour)).Try(func(p program.Program) (program.Instance, error) { return p.Start(newJob()) }, time.Hour)
+	unmetered := must(Load(&b, corpusMemory, time.Hour))
+	windows, err := unmetered.profile(func(p program.Program) (program.Instance, error) { return p.Start(newJob()) }, time.Hour, new(Trial))
 	if err != nil {
 		t.Fatal(err)
 	}
+	fitted := fit(unmetered.image, windows)
 	run := func(how string, meters []image.Meter, translated bool) string {
 		const slowly = 20 // so that even a short program has many steps
 		b.Pace = Pace{Meters: meters, Speed: slowly}
@@ -248,11 +251,29 @@ func runWithAutomaticSteps(t *testing.T, name string, named *Build, want map[str
 		}
 		return digest
 	}
-	root := run("with meters", trial.Pace.Meters, false)
-	if run("in translation", trial.Pace.Meters, true) != root {
+	root := run("with meters", fitted, false)
+	if run("in translation", fitted, true) != root {
 		t.Error("its states in translation are not those at full speed")
 	}
-	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(root+run("with no meters", nil, true))))
+	root += run("with no meters", nil, true) + run("with meters everywhere", metersEverywhere(unmetered.image, windows), false)
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(root)))
+}
+
+// metersEverywhere returns as many as a build may have, spread over the code that a trial ran, and unrolled where they can be.
+func metersEverywhere(img *image.Image, windows []window) (meters []image.Meter) {
+	all := slices.DeleteFunc(candidates(img, windows), func(c candidate) bool { return len(c.hits) == 0 })
+	rand.New(rand.NewPCG(1, 2)).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	for _, unrolled := range []bool{true, false} {
+		for _, c := range all {
+			if c.unrolled != unrolled || len(meters) == image.MaxMeters {
+				continue
+			}
+			if addr, ok := img.RoomFor(c.block, unrolled); ok {
+				meters = append(meters, image.Meter{Addr: addr, Weight: 10, Unrolled: unrolled})
+			}
+		}
+	}
+	return meters
 }
 
 func runOutside(t *testing.T, executable string) map[string]string {

@@ -36,6 +36,8 @@ type Pace struct {
 	Meters []image.Meter `json:"meters,omitempty"`
 	// Speed is the instructions, and so the weight, that the trial got through in a microsecond.
 	Speed uint32 `json:"speed,omitempty"`
+	// ZeroBytes are those of the trial's memory that were in use and zero. They are no part of a state, but it takes time to see that.
+	ZeroBytes uint32 `json:"zero_bytes,omitempty"`
 	// Step is the length of the shortest steps, at that speed. Every other time below is in proportion to it.
 	Step time.Duration `json:"step_ns,omitempty"`
 }
@@ -66,7 +68,7 @@ func (p Pace) step() time.Duration { return cmp.Or(p.Step, usualStep) }
 
 // budget returns the length of the step that follows this many, from a state with this much memory in use.
 func (p Pace) budget(steps, stateBytes uint64) time.Duration {
-	forSize := max(1, float64(stateBytes)/bytesPerStep)
+	forSize := max(1, float64(stateBytes+uint64(p.ZeroBytes))/bytesPerStep)
 	grown := min(forSize*(1+float64(steps)/growthSteps), mostGrowth)
 	return time.Duration(max(forSize, grown) * float64(p.step()))
 }
@@ -87,7 +89,7 @@ func (p Pace) patience(budget time.Duration, memoryBytes uint64) time.Duration {
 // StepLimit returns a limit on the time of one step that suits this pace. It is long, because
 // a job may have one step that runs up to the limit on instructions, in slow code, in translation.
 func (p Pace) StepLimit(memoryBytes uint64) time.Duration {
-	const timesThePatience, longest = 40, 24 * time.Hour
+	const timesThePatience, longest = 100, 24 * time.Hour
 	return min(timesThePatience*p.patience(p.budget(math.MaxUint32, memoryBytes), memoryBytes), longest).Round(time.Minute)
 }
 

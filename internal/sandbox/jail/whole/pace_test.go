@@ -193,6 +193,21 @@ func TestStepsGrowWithTheStateAndWithTheirNumber(t *testing.T) {
 	}
 }
 
+func TestNoStepEndsWhileTheX87sConditionCodesAreLive(t *testing.T) {
+	jailtest.Require(t, jail.Probe())
+	const code = "\xd9\xee\xb9\x00\x00\x04\x00" + // fldz; mov $turns, %ecx
+		"\xd9\xe5\x48\x81\xc3\x01\x00\x00\x00\xdf\xe0" + // again: fxam; add $1, %rbx; fnstsw %ax
+		"\x9e\x75\x09\xe2\xf0" + // sahf; jnz wrong; loop again
+		"\xb8\xe7\x00\x00\x00\x0f\x05\x0f\x0b" // exit_group(0); wrong: ud2
+	for _, meters := range [][]image.Meter{nil, {{Addr: jailtest.CodeAddr + 9, Weight: 100}}} {
+		b := &Build{Files: image.Files{Executable: jailtest.Executable(code)}, Pace: quickPace}
+		b.Pace.Meters = meters
+		if err := finish(start(t, must(Load(b, 1<<20, time.Minute)), newJob(chunk.Map{}))); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 // endOf runs machine code until it exits or fails, and returns why it did and all that it left.
 func endOf(t *testing.T, code []byte, pace Pace) (end string, ended bool) {
 	const mostSteps = 20

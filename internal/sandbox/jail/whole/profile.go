@@ -57,6 +57,7 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 	defer m.Close()
 	translator, began := m.process.Translate(true), m.process.OwnTime()
 	var total int64
+	var zeros float64 // the sum of each window's, times its instructions
 	for entries := 0; !t.Exited && m.process.OwnTime()-began < patience && entries < mostEntries; {
 		allowed := max(leastInstructions, total/share)
 		translator.Allow(allowed)
@@ -72,13 +73,16 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 		}
 		windows, total, entries = append(windows, w), total+taken, entries+len(w.runs)
 		t.MemoryBytes = max(t.MemoryBytes, w.stateBytes)
+		zeros += w.instructions * max(0, float64(m.touchedBytes())-float64(w.stateBytes))
+	}
+	if mean := zeros / float64(total); mean > bytesPerStep {
+		t.Pace.ZeroBytes = powerOfTwo(mean)
 	}
 	t.Limit, t.Observed = m.enoughMemory(), m.observed()
 	return windows, nil
 }
 
-// speed returns the weight that the meters take in a microsecond. It is rounded to a power of
-// two, so that the same trial mostly gives the same build.
+// speed returns the weight that the meters take in a microsecond.
 func (p *Program) speed(start func(program.Program) (program.Instance, error), patience time.Duration) (uint32, error) {
 	// A shorter run is mostly the dynamic linker, which says little about the job.
 	const shortest, longest, slowest, fastest = 200 * time.Millisecond, 3 * time.Second, 64, 32 << 10
@@ -100,7 +104,18 @@ func (p *Program) speed(start func(program.Program) (program.Instance, error), p
 	if stop != jail.Alarm && took < shortest {
 		speed = max(speed, usualSpeed)
 	}
-	return uint32(math.Exp2(math.Round(math.Log2(min(max(speed, slowest), fastest))))), nil
+	return powerOfTwo(min(max(speed, slowest), fastest)), nil
+}
+
+// powerOfTwo rounds what depends on the machine, so that the same trial mostly gives the same build.
+func powerOfTwo(x float64) uint32 { return 1 << min(int(math.Round(math.Log2(x))), 31) }
+
+// touchedBytes returns the size of the memory that the host has handed out.
+func (m *instance) touchedBytes() (size uint64) {
+	for _, run := range m.process.Touched(image.Span{Size: m.image.Stack.End()}) {
+		size += uint64(len(run))
+	}
+	return size
 }
 
 // meter is an edit for [image.Load]. An experiment runs in one step, and needs no meters.
