@@ -233,7 +233,7 @@ func (c *executableCheck) captureOnce(ctx context.Context, patience time.Duratio
 	})
 	if _, isRefusal := errors.AsType[*home.Refusal](err); err != nil && !isRefusal && ctx.Err() == nil {
 		err = cli.Exit(fmt.Errorf("in its trial in the jail, %w", err), cli.ExitFailed,
-			"If it needs a variable of your environment, name that with --env. docs/port-your-model.md has the other reasons, and what to do.")
+			"If it needs a variable of your environment, such as HOME, name that with --env. docs/port-your-model.md has the other reasons, and what to do.")
 	}
 	return seen, err
 }

@@ -26,7 +26,7 @@ import (
 
 const (
 	// MaxBytes bounds a packed bundle.
-	MaxBytes = 256 << 20
+	MaxBytes = 512 << 20
 
 	limitsName, buildsPrefix = "limits.json", "builds/"
 )
