@@ -118,7 +118,13 @@ func (c *executableCheck) examine(ctx context.Context, files []string) error {
 }
 
 func (c *executableCheck) measure(ctx context.Context, files []string) (*whole.Trial, error) {
-	job, builds, release, err := c.load(ctx, files)
+	roomy := c.trial
+	if c.limits.function == "" {
+		// The fitting of steps lays the program out a second time, which counts against its memory.
+		const codeCopies = 3
+		roomy.limits.memoryMiB += codeCopies * bundle.MaxBytes >> 20
+	}
+	job, builds, release, err := roomy.load(ctx, files)
 	if err != nil {
 		return nil, err
 	}
