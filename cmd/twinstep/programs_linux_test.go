@@ -26,7 +26,7 @@ var programsDir = flag.String("programs", "testdata/programs", "the folder of pr
 //
 //	command   one line, for a shell
 //	prepare   a script that compiles it or makes its inputs, if that is needed
-//	timed     the names of those outputs that record times, if it has any
+//	differing the names of those outputs that may differ from a native run's, because of the clock or the processor
 func TestRealPrograms(t *testing.T) {
 	if thorough, _ := condition("thorough"); !thorough {
 		t.Skip("it needs LAMMPS, GROMACS, cdo, NumPy and compilers; set TWINSTEP_THOROUGH=1")
@@ -54,7 +54,7 @@ func TestRealPrograms(t *testing.T) {
 type realProgram struct {
 	*site
 	home, command string
-	timed         []string
+	differing     []string
 	// checked is what adding it printed.
 	checked string
 }
@@ -63,8 +63,8 @@ func addRealProgram(t *testing.T, source string) *realProgram {
 	p := &realProgram{site: &site{t: t, dir: t.TempDir()}, home: t.TempDir()}
 	command, err := os.ReadFile(filepath.Join(source, "command"))
 	p.must(err, os.CopyFS(p.home, os.DirFS(source)))
-	timed, _ := os.ReadFile(filepath.Join(source, "timed"))
-	p.command, p.timed = strings.TrimSpace(string(command)), strings.Fields(string(timed))
+	differing, _ := os.ReadFile(filepath.Join(source, "differing"))
+	p.command, p.differing = strings.TrimSpace(string(command)), strings.Fields(string(differing))
 	p.Cluster, err = local.Start(t.Context(), "twinstep", p.dir, 1)
 	p.must(err)
 	t.Cleanup(p.Stop)
@@ -78,7 +78,8 @@ func addRealProgram(t *testing.T, source string) *realProgram {
 func (p *realProgram) shell(line string) string {
 	p.t.Helper()
 	cmd := exec.CommandContext(p.t.Context(), "sh", "-c", line)
-	cmd.Dir, cmd.Env = p.home, append(os.Environ(), cli.TokenVariable+"="+p.Token, "XDG_STATE_HOME="+p.dir, "TMPDIR="+p.t.TempDir())
+	cmd.Dir, cmd.Env = p.home, append(os.Environ(), cli.TokenVariable+"="+p.Token, "XDG_STATE_HOME="+p.dir, "TMPDIR="+p.t.TempDir(),
+		"OMP_WAIT_POLICY=passive") // or native threads spin for minutes on a busy machine
 	said, err := cmd.CombinedOutput()
 	if err != nil {
 		p.t.Fatalf("%s: %v\n%s", line, err, said)
@@ -119,7 +120,7 @@ func (p *realProgram) catch(misdeed string) {
 	}
 }
 
-// compareWithNativeRun requires the same files, apart from those that record times. The check must have named any of those that differ.
+// compareWithNativeRun requires the same files, apart from those that are known to differ. The check must have named any of those that do.
 func (p *realProgram) compareWithNativeRun() {
 	p.twinstep("wait", "night")
 	p.twinstep("results", "night", "--out", "outputs")
@@ -127,7 +128,7 @@ func (p *realProgram) compareWithNativeRun() {
 		p.t.Errorf("only the two cheats should have verdicts:\n%s", verdicts)
 	}
 	inputs, _ := fs.Glob(os.DirFS(p.home), "*")
-	p.shell("OPENBLAS_NUM_THREADS=1 " + p.command + " >stdout 2>stderr")
+	p.shell("OPENBLAS_NUM_THREADS=1 OPENBLAS_CORETYPE=Haswell " + p.command + " >stdout 2>stderr")
 	accepted, native := os.DirFS(filepath.Join(p.dir, "outputs", "run")), os.DirFS(p.home)
 	names, _ := fs.Glob(native, "*")
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return slices.Contains(inputs, name) }) {
@@ -135,7 +136,7 @@ func (p *realProgram) compareWithNativeRun() {
 		got, acceptedErr := fs.ReadFile(accepted, name)
 		switch p.must(cmp.Or(err, acceptedErr)); {
 		case bytes.Equal(got, want):
-		case !slices.Contains(p.timed, name):
+		case !slices.Contains(p.differing, name):
 			p.t.Errorf("%s differs from that of a native run", name)
 		case !strings.Contains(p.checked, name):
 			p.t.Errorf("%s differs from that of a native run, and the check did not say so", name)

@@ -64,10 +64,13 @@ func TestApproximateInstructionsAreExactAndChangeNothingElse(t *testing.T) {
 	for _, next := range []string{trap + "\x10\x10\x10\x10", "\x90\x90\x90\x90" + trap} {
 		for _, form := range forms {
 			p := start(t, form.code+next)
-			for first := range operands {
+			for n := range 2 * len(operands) * len(lanes{}) {
+				// First the lanes all differ. Then all but one are ordinary, which may let the stub take its quick way.
 				var in lanes
 				for i := range in {
-					in[i] = operands[(first+i)%len(operands)]
+					if in[i] = operands[(n+i)%len(operands)]; n >= len(operands)*len(in) && i != n%len(in) {
+						in[i] = operands[i%2]
+					}
 				}
 				// Only the exception for an inexact result is masked, and it has happened before.
 				f := FloatRegisters{X87Control: 0x37f, MXCSR: 0x1020}
@@ -84,7 +87,7 @@ func TestApproximateInstructionsAreExactAndChangeNothingElse(t *testing.T) {
 					copy(out[4:], in[4:])
 				}
 				const flags = initialFlags | 0x8d5
-				p.Regs.Rip, p.Regs.Rdi, p.Regs.Eflags = jailtest.CodeAddr, jailtest.DataAddr, flags
+				p.Regs.Rip, p.Regs.Rdi, p.Regs.Rcx, p.Regs.Eflags = jailtest.CodeAddr, jailtest.DataAddr, ours, flags
 				if err := p.SetFloats(f); err != nil {
 					t.Fatal(err)
 				}
@@ -93,7 +96,7 @@ func TestApproximateInstructionsAreExactAndChangeNothingElse(t *testing.T) {
 					out[i] = exactly(in[i], form.root)
 				}
 				f.set(form.to, out)
-				if got, err := p.Floats(); got != f || p.Regs.Eflags&0xfff != flags {
+				if got, err := p.Floats(); got != f || p.Regs.Eflags&0xfff != flags || p.Regs.Rcx != ours {
 					t.Fatalf("%x of %x: %v, flags %x\n got %x\nwant %x", form.code, in, err, p.Regs.Eflags, got, f)
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 // The manuals give rcpps and rsqrtps, and their scalar and AVX forms, only a bound on
@@ -16,14 +17,22 @@ const constantsAddr = pageAddr + PageBytes
 const (
 	one = constantsAddr + vectorBytes*iota
 	quietControls
+	zero
+	infinity
+	allButSign
+	rangeOffset
+	rangeEnd
 )
 
 func constants() Segment {
 	// As a value of MXCSR, this masks every exception, rounds to nearest, and takes denormal
 	// operands and results to be zero, as the approximate instructions do.
 	const quiet = 0x9fff
+	// These floats, and all between them, are normal and have normal reciprocals. With the offset
+	// added, one signed comparison finds any other.
+	const smallest, largest, sign = 0x0080_0000, 0x7e7f_ffff, 1 << 31
 	var data []byte
-	for _, lane := range []uint32{math.Float32bits(1), quiet} {
+	for _, lane := range []uint32{math.Float32bits(1), quiet, 0, 0x7f80_0000, sign - 1, sign - smallest, sign + largest - smallest} {
 		data = append(data, bytes.Repeat(binary.LittleEndian.AppendUint32(nil, lane), vectorBytes/4)...)
 	}
 	return Segment{Span: Span{constantsAddr, PageBytes}, DataAddr: constantsAddr, Data: data}
@@ -34,9 +43,13 @@ func constants() Segment {
 type operation struct{ prefix, table, opcode byte }
 
 var (
-	load, store  = operation{0, 1, 0x28}, operation{0, 1, 0x29} // movaps
-	divide, root = operation{0, 1, 0x5e}, operation{0, 1, 0x51} // divps, sqrtps
-	blend        = operation{1, 3, 0x0c}                        // blendps
+	load, store    = operation{0, 1, 0x28}, operation{0, 1, 0x29} // movaps
+	divide, root   = operation{0, 1, 0x5e}, operation{0, 1, 0x51} // divps, sqrtps
+	blend          = operation{1, 3, 0x0c}                        // blendps
+	and, or        = operation{0, 1, 0x54}, operation{0, 1, 0x56} // andps, orps
+	equal, greater = operation{1, 1, 0x76}, operation{1, 1, 0x66} // pcmpeqd, pcmpgtd
+	add            = operation{1, 1, 0xfe}                        // paddd
+	shuffle, signs = operation{1, 1, 0x70}, operation{0, 1, 0x50} // pshufd, movmskps
 )
 
 // A vector adds instructions that work on one register and on fixed addresses. With one
@@ -48,23 +61,45 @@ type vector struct {
 	vex, wide bool
 }
 
-func (v vector) do(op operation, addr uint32) vector {
-	var head []byte
-	if v.vex {
-		source := v.register
-		if op == load || op == store || op == root {
-			source = 0 // they have none
-		}
-		head = []byte{0xc4, ^v.register&8<<4 | 0x60 | op.table, ^source&15<<3 | op.prefix}
-		if v.wide {
-			head[2] |= 4
-		}
-	} else {
-		head = append([]byte{0x66}[:op.prefix], 0x40|v.register&8>>1, 0x0f)
-		head = append(head, []string{2: "\x38", 3: "\x3a"}[op.table]...)
+// head returns an instruction up to its opcode. In front of that, two bits may extend the numbers of its registers.
+func (v vector) head(op operation, extendsFirst, extendsSecond bool) string {
+	var extensions byte // as in REX
+	if extendsFirst {
+		extensions |= 4
 	}
-	v.absolute(string(append(head, op.opcode)), v.register, addr)
+	if extendsSecond {
+		extensions |= 1
+	}
+	if !v.vex {
+		return "\x66"[:op.prefix] + string([]byte{0x40 | extensions, 0x0f}) + []string{2: "\x38", 3: "\x3a"}[op.table] + string([]byte{op.opcode})
+	}
+	source := v.register
+	if slices.Contains([]operation{load, store, root, shuffle, signs}, op) {
+		source = 0 // they have none
+	}
+	head := []byte{0xc4, ^extensions<<5 | op.table, ^source&15<<3 | op.prefix, op.opcode}
+	if v.wide {
+		head[2] |= 4
+	}
+	return string(head)
+}
+
+func (v vector) do(op operation, addr uint32) vector {
+	v.absolute(v.head(op, v.register >= 8, false), v.register, addr)
 	return v
+}
+
+// signsToRCX gathers the sign of each lane.
+func (v vector) signsToRCX() {
+	v.code = append(v.emit(v.head(signs, false, v.register >= 8)).code, 0xc0|rcx<<3|v.register&7)
+}
+
+// invert puts in the register the reciprocal of what is at addr, or of its square root. It overwrites that.
+func (v vector) invert(addr uint32, ofRoot bool) vector {
+	if ofRoot {
+		v.do(root, addr).do(store, addr)
+	}
+	return v.do(load, one).do(divide, addr)
 }
 
 // reciprocal does the work of rcpps, rsqrtps or one of their forms.
@@ -73,6 +108,9 @@ func (a *assembler) reciprocal(i instruction) {
 		x = scratchAddr + vectorBytes*iota
 		otherLanes
 		saved
+		savedRCX
+		nonZero
+		infinities
 	)
 	const squareRoot, move = 0x52, 0x10
 	v, head := vector{assembler: a, register: i.rex&4<<1 | i.reg(), vex: i.vex}, bytes.Clone(i.code[:i.modRMAt])
@@ -92,15 +130,32 @@ func (a *assembler) reciprocal(i instruction) {
 	head[last] = move // movups or movss, with the same operands
 	a.emit(string(head)).operands(i, i.reg())
 
-	// The original raises no exception, and so the division must not. glibc often gives it
-	// lanes of zeros, and a model may trap on a division by zero.
-	const mxcsr, ldmxcsr, stmxcsr = "\x0f\xae", 2, 3
-	a.absolute(mxcsr, stmxcsr, saved).absolute(mxcsr, ldmxcsr, quietControls)
-	if v.do(store, x); i.opcode == squareRoot {
-		v.do(root, x).do(store, x)
+	if v.do(store, x); scalar {
+		v.do(shuffle, x).emit("\x00") // the first lane into all
+		v.do(store, x)
 	}
-	v.do(load, one).do(divide, x)
-	a.absolute(mxcsr, ldmxcsr, saved)
+
+	// The original raises no exception, and a model may trap on a division by zero. The careful way masks
+	// the exceptions in MXCSR. To change that register is so slow that it tripled the time of GROMACS.
+	const mxcsr, ldmxcsr, stmxcsr = "\x0f\xae", 2, 3
+	careful, quick := v, v
+	careful.assembler, quick.assembler = new(assembler), new(assembler)
+	careful.absolute(mxcsr, stmxcsr, saved).absolute(mxcsr, ldmxcsr, quietControls)
+	careful.invert(x, i.opcode == squareRoot).absolute(mxcsr, ldmxcsr, saved)
+
+	// So if every lane is in range, it just divides. That can only raise the exception for an inexact result, as
+	// the arithmetic around it does. It also follows the program's rounding mode, which is the same on every machine.
+	if i.opcode == squareRoot {
+		quick.invert(x, true)
+	} else { // glibc gives rcpps lanes of zeros, so those become ones, and their results infinities
+		v.do(equal, zero).do(and, infinity).do(store, infinities).do(and, one).do(or, x).do(store, nonZero).do(and, allButSign)
+		quick.invert(nonZero, false).do(or, infinities)
+	}
+	a.absolute(store64, rcx, savedRCX)
+	v.do(add, rangeOffset).do(greater, rangeEnd).signsToRCX()
+	careful.skip("\xeb", *quick.assembler)                                 // jmp over
+	a.code = append(a.code, 0xe3, byte(len(careful.code)-len(quick.code))) // jrcxz quick
+	a.emit(string(careful.code)).absolute(load64, rcx, savedRCX)
 
 	if scalar {
 		v.do(blend, otherLanes).emit("\x0e") // all lanes but the first

@@ -200,7 +200,9 @@ func (k *Kernel) capturedEntry(name string) *home.Entry {
 
 // contentsOf returns the names in a directory, in order, and what each is.
 func (k *Kernel) contentsOf(abs string) (names []string, kinds map[string]home.Kind, err error) {
-	kinds = map[string]home.Kind{}
+	if kinds = systemDirectory(abs); len(kinds) > 0 {
+		return slices.Sorted(maps.Keys(kinds)), kinds, nil
+	}
 	own, err := k.own(abs)
 	if err != nil {
 		return nil, nil, err

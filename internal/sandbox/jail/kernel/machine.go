@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
@@ -68,8 +69,6 @@ var fileSystem = [15]uint64{0x0102_1994, image.PageBytes, 1 << 28, 1 << 28, 1 <<
 func (k *Kernel) systemFile(path string) (text string, ok bool) {
 	used := k.usedBytes()
 	switch strings.Replace(path, fmt.Sprintf("/proc/%d/", process), "/proc/self/", 1) {
-	case "/sys/devices/system/cpu/online", "/sys/devices/system/cpu/possible", "/sys/devices/system/cpu/present":
-		return "0\n", true
 	case "/proc/cpuinfo":
 		return "processor\t: 0\nvendor_id\t: GenuineIntel\ncpu family\t: 6\nmodel\t\t: 60\nmodel name\t: x86-64-v3\ncpu MHz\t\t: 1000.000\n" +
 			"physical id\t: 0\nsiblings\t: 1\ncore id\t\t: 0\ncpu cores\t: 1\n" +
@@ -106,7 +105,31 @@ func (k *Kernel) systemFile(path string) (text string, ok bool) {
 		heap, stack := k.image.Heap, k.image.Stack
 		return fmt.Sprintf("%x-%x rw-p 00000000 00:00 0 [heap]\n%x-%x rw-p 00000000 00:00 0 [stack]\n", heap.Addr, heap.End(), stack.Addr, stack.End()), true
 	}
-	return "", false
+	text, ok = topology[path]
+	return text, ok
+}
+
+const processors = "/sys/devices/system/cpu/"
+
+// topology is as much of /sys as glibc and hwloc need in order to find the one core.
+var topology = map[string]string{
+	processors + "online": "0\n", processors + "possible": "0\n", processors + "present": "0\n",
+	processors + "cpu0/topology/core_id": "0\n", processors + "cpu0/topology/physical_package_id": "0\n",
+	processors + "cpu0/topology/core_cpus": "1\n", processors + "cpu0/topology/package_cpus": "1\n",
+}
+
+// systemDirectory returns what is in a directory of /sys, or nothing if there is no such directory.
+func systemDirectory(abs string) map[string]home.Kind {
+	inside := map[string]home.Kind{}
+	for name := range topology {
+		if below, ok := strings.CutPrefix(name, abs+"/"); ok {
+			first, _, isDeeper := strings.Cut(below, "/")
+			if inside[first] = home.File; isDeeper {
+				inside[first] = home.Directory
+			}
+		}
+	}
+	return inside
 }
 
 // isOptional reports whether a file of the system is one that a real Linux may lack too: a setting

@@ -128,6 +128,9 @@ func (k *Kernel) find(abs string) (*openFile, error) {
 	case "/dev/random", "/dev/urandom":
 		return &openFile{Kind: randomDevice}, nil
 	}
+	if len(systemDirectory(abs)) > 0 {
+		return &openFile{Kind: directory, Name: []byte(abs)}, nil
+	}
 	if _, ok := k.systemFile(abs); ok {
 		return &openFile{Kind: system, Name: []byte(abs)}, nil
 	}
