@@ -146,14 +146,12 @@ func (t *freshTrace) Size() int64          { return t.size }
 func (t *freshTrace) Truncate(int64) error { return nil }
 
 // outsideJob gives the executable the lab's own environment, so that the comparison shows
-// whatever depends on that. But it gets no token, and one thread, as in the jail.
+// whatever depends on that. But it gets no token, and no number of threads that the jail does not get.
 func (c *executableCheck) outsideJob(builds []string, job trace.Job, timeout time.Duration) outside.Job {
-	env := slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, cli.TokenVariable+"=") })
-	for _, v := range kernel.Environment {
-		if strings.Contains(v, "_NUM_THREADS=") {
-			env = append(env, v)
-		}
-	}
+	env := slices.DeleteFunc(os.Environ(), func(v string) bool {
+		name, _, _ := strings.Cut(v, "=")
+		return name == cli.TokenVariable || strings.HasSuffix(name, "_NUM_THREADS")
+	})
 	j := outside.Job{Env: env, Stdin: job.Input, Timeout: timeout}
 	if c.recorder == nil {
 		j.Executable, j.Args = builds[0], append([]string{kernel.ProgramName}, c.arguments...)

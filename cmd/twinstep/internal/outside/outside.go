@@ -97,7 +97,8 @@ func (j Job) runIn(ctx context.Context, dir, stdinPath string) (time.Duration, e
 	cmd.Args, cmd.Env, cmd.Dir = j.Args, j.Env, dir
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, stderr
 	began := time.Now()
-	if err := cmd.Run(); err != nil {
+	const shareOnOneCore = 8
+	if err := runOnOneCore(cmd, j.Timeout/shareOnOneCore); err != nil {
 		return 0, fmt.Errorf("%w%s", err, lastWords(stderr))
 	}
 	return time.Since(began), nil

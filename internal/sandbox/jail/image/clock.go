@@ -120,12 +120,17 @@ func (a *assembler) readClock(c ClockCall) {
 	a.emit(result).absolute("\x48\x8b", rdx, scratchAddr)
 }
 
-// readTimeStamp does what the jail does when rdtscp faults, but with no stop of the process, because GROMACS
-// times every routine with it. It changes no flag.
-func (a *assembler) readTimeStamp(instruction) {
+// readTimeStamp does what the jail does when rdtsc or rdtscp faults, but with no stop of the process. GROMACS
+// times every routine with them, and LLVM's OpenMP every barrier. It changes no flag.
+func (a *assembler) readTimeStamp(i instruction) {
 	a.absolute("\x48\x8b", rax, ClockAddr).emit("\x48\x8d\x80").word(a.clock.tick) // mov clock, %rax; lea tick(%rax), %rax
 	a.absolute("\x48\x89", rax, ClockAddr)                                         // mov %rax, clock
 	a.absolute("\xc6", 0, ReadClockAddr).emit("\x01")                              // movb $1, readClock
 	a.absolute("\x8b", rdx, ClockAddr+4)                                           // mov clock+4, %edx
-	a.emit("\x89\xc0\xb9").word(0)                                                 // mov %eax, %eax; mov $0, %ecx
+	a.emit("\x89\xc0")                                                             // mov %eax, %eax
+	if i.opcode != rdtscOpcode {
+		a.emit("\xb9").word(0) // mov $0, %ecx
+	}
 }
+
+const rdtscOpcode = 0x31

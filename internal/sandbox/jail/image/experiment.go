@@ -12,7 +12,7 @@ const (
 	OtherMachine Experiment = "machine"
 	// LeastRewriting pins only the instructions that ask about the processor.
 	LeastRewriting Experiment = "rewriting"
-	// HostProcessor pins no instruction. A state does not hold all the registers that the
+	// HostProcessor rewrites only what threads need. A state does not hold all the registers that the
 	// program may then use, so the job must be one step.
 	HostProcessor Experiment = "processor"
 	// Capturing lets the heap hold code, so that a trial can load a library that nobody has yet heard of.
@@ -21,11 +21,8 @@ const (
 
 // Apply is an edit for [Load], and must be the first.
 func (e Experiment) Apply(img *Image) error {
-	switch img.Experiment = e; e {
-	case OtherClock:
+	if img.Experiment = e; e == OtherClock {
 		img.Clock = otherClock
-	case HostProcessor:
-		img.stretches = nil
 	}
 	return nil
 }

@@ -107,9 +107,11 @@ func (img *Image) apply(index int, i instruction) {
 		i.length += len(syscall)
 	}
 	switch {
+	case img.Experiment == HostProcessor && !s.forThreads:
 	case s.substitute != "":
 		copy(i.code, s.substitute)
 	case img.Experiment == LeastRewriting && !s.forThreads:
+	case s.remedy == rdtsc && img.Linker != nil && img.Linker.Holds(i.addr, 1): // it faults, and the jail does not note the reading
 	case s.stub == nil:
 		i.code[0] = hlt
 	case !img.divert(i, write):
@@ -157,6 +159,7 @@ var (
 	clockCall = &remedy{name: "a call of a clock", stub: func(a *assembler, i instruction) {
 		a.readClock(ClockCalls[uint64(binary.LittleEndian.Uint32(i.code[1:]))])
 	}}
+	rdtsc       = &remedy{name: "rdtsc", stub: (*assembler).readTimeStamp}
 	rdtscp      = &remedy{name: "rdtscp", stub: (*assembler).readTimeStamp}
 	rcpps       = &remedy{name: "rcpps", stub: (*assembler).reciprocal, inexact: true}
 	rsqrtps     = &remedy{name: "rsqrtps", stub: (*assembler).reciprocal, inexact: true}
@@ -236,6 +239,8 @@ func ifPlain(r *remedy, d decoded, opcodeBytes int) *remedy {
 
 func remedyAfter0F(d decoded, code []byte) *remedy {
 	switch d.opcode {
+	case rdtscOpcode:
+		return rdtsc
 	case 0xa2:
 		if d.length == len(PinnedCPUID) {
 			return cpuid

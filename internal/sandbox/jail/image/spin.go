@@ -1,6 +1,9 @@
 package image
 
-import "encoding/binary"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // This file finds the places at which a thread waits for another without a system call.
 //
@@ -19,7 +22,8 @@ func (s stretch) turnRemedy(d decoded, at int, usesFutex bool) *remedy {
 	case usesFutex && string(code[at:at+d.length]) == syscall:
 		return futexCall
 	case isSpin(d, code, at):
-		return spin
+		first := at + d.length + int(int8(code[at+1]))
+		return spinRemedy(instructionAt(s.addr+uint64(first), bytes.Clone(code[first:at])))
 	}
 	return nil
 }

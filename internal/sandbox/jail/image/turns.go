@@ -74,22 +74,31 @@ func firstRing() []byte {
 // These remedies end a thread's turn where it shows that it has nothing to do, and spare
 // the process a stop where it can answer for itself.
 var (
-	pause = &remedy{name: "pause", forThreads: true, stub: func(a *assembler, i instruction) { a.endTurn(i.end()) }}
-	spin  = &remedy{name: "a spin", forThreads: true, stub: func(a *assembler, i instruction) {
-		distance, _ := branch(i.decoded, i.code)
-		var again assembler
-		again.endTurn(i.end() + uint64(distance))
-		if i.opcode == shortJump {
-			a.emit(string(again.code))
-		} else {
-			a.skip(string([]byte{i.opcode ^ 1}), again) // on the opposite condition
-		}
-	}}
+	pause     = &remedy{name: "pause", forThreads: true, stub: func(a *assembler, i instruction) { a.endTurn(i.end()) }}
 	yieldCall = &remedy{name: "a call of sched_yield", forThreads: true, stub: func(a *assembler, i instruction) {
 		a.emit("\x31\xc0").endTurn(i.end()) // xor %eax, %eax
 	}}
 	futexCall = &remedy{name: "a call of futex", forThreads: true, stub: (*assembler).wakeNobody}
 )
+
+// spinRemedy is for the jump that closes a loop, all of which it is given. Its stub runs one whole pass, and ends
+// the turn only if that too goes round. Compilers make loops that are entered in the middle and never finish
+// a pass, and malloc has one. To switch threads there, with its lock held, made cdo more than ten times slower.
+func spinRemedy(first instruction) *remedy {
+	return &remedy{name: "a spin", forThreads: true, stub: func(a *assembler, last instruction) {
+		leaveIfEnded := func() {
+			if last.opcode != shortJump {
+				a.jumpIf(last.opcode^1, last.end()) // on the opposite condition
+			}
+		}
+		leaveIfEnded()
+		for i := first; i.addr < last.addr; i = i.next() {
+			a.move(i, false)
+		}
+		leaveIfEnded()
+		a.endTurn(first.addr)
+	}}
+}
 
 const yieldNumber, futexNumber = 24, 202
 

@@ -131,7 +131,6 @@ var Environment = []string{
 	// A missing symbol then fails the job at once. Binding a function at its first call would
 	// also write over the stack, where old Fortran keeps variables.
 	"LD_BIND_NOW=1",
-	"OMP_NUM_THREADS=1", "OPENBLAS_NUM_THREADS=1", "MKL_NUM_THREADS=1",
 	"MALLOC_ARENA_MAX=1",         // or glibc would take 128 MiB of the heap for each thread
 	"GFORTRAN_ERROR_BACKTRACE=0", // it would push the error itself out of the last words
 	"GODEBUG=asyncpreemptoff=1",  // or Go would interrupt its own threads with signals

@@ -15,6 +15,8 @@ import (
 // the rest. If not, its libraries are in every other directory, so it finds them wherever it looks first.
 const (
 	usualJobDirectory, scratchDirectory = "/job", "/tmp"
+	// This is another name for /tmp. The OpenMP libraries of LLVM and Intel make a file there when they start.
+	sharedMemoryDirectory = "/dev/shm"
 
 	// A file that is removed while it is open moves here until it is closed.
 	unlinkedPrefix = "/unlinked/"
@@ -33,6 +35,8 @@ func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 		return "", err
 	case name == "":
 		return "", noSuchFile
+	case home.Within(sharedMemoryDirectory, name):
+		name = scratchDirectory + name[len(sharedMemoryDirectory):]
 	case path.IsAbs(name):
 	case uint32(from) == workingDirectory:
 		name = "/" + string(k.Directory) + "/" + name

@@ -207,3 +207,11 @@ func (k *Kernel) endlessSpin() error {
 	}
 	return failure("it spins for ever at %s: %s", strings.Join(places, ", and at "), who)
 }
+
+// Advice is for the author of a program whose running thread seems to be in an endless loop.
+func (k *Kernel) Advice() string {
+	if len(k.Threads) == 1 {
+		return ""
+	}
+	return "; its threads take turns, so if this one waits for another there, make it use a lock, sleep, or call sched_yield"
+}

@@ -99,8 +99,8 @@ type progress struct {
 	Elapsed time.Duration
 	// Counted says that the meters have once failed to end a step.
 	Counted bool
-	// Seen is the fingerprint of an earlier state of the program, with which a loop that cannot end is found.
-	Seen uint64
+	// Watched is an earlier state of the program, with which a loop that cannot end is found.
+	Watched watched
 }
 
 // An origin is the last state that an instance can rebuild.
@@ -137,7 +137,7 @@ var errTooLong = errors.New("the step took too long to be sure of its state")
 
 // attempt takes a step in the way that the instance runs at present.
 func (m *instance) attempt() error {
-	pace, before := m.build.Pace, m.Regs
+	pace := m.build.Pace
 	m.stepBegan = m.Elapsed
 	budget := pace.budget(m.Steps, m.stateBytes())
 	patience := pace.patience(budget, m.image.MemoryBytes)
@@ -166,11 +166,7 @@ func (m *instance) attempt() error {
 	m.Elapsed += budget
 	m.Counted = m.Counted || stop == jail.Counted
 	m.setCounter(0)
-	if err := m.settle(); err != nil || m.Regs != before || !m.repeats() {
-		return err
-	}
-	return &jail.Failure{Reason: "it is in a loop that can never end, in " + m.function() +
-		"; if one thread waits for another there, make it sleep, yield or use a lock"}
+	return m.settleUnlessEndless(m.Steps)
 }
 
 // runMetered runs the process until its meters have taken this weight, or until it stops for another reason.
@@ -217,17 +213,6 @@ func (m *instance) rebuild(steps uint64) error {
 	}
 	m.rebuilding = false
 	return err
-}
-
-// repeats reports whether the program has been in this very state before, and notes the state.
-// It is called only when the registers are as they were a step ago, which is rare in useful work.
-func (m *instance) repeats() bool {
-	now := m.header
-	m.Steps, m.progress = 0, progress{}
-	fingerprint := m.Fingerprint()
-	m.header = now
-	m.Seen = fingerprint
-	return now.Seen == fingerprint
 }
 
 // function names the one in which the last step ended.

@@ -63,6 +63,9 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 		translator.Allow(allowed)
 		m.process.Allow(p.stepLimit + patience)
 		_, err := m.runMetered(math.MaxInt64)
+		if err == nil {
+			err = m.settleUnlessEndless(uint64(len(windows)))
+		}
 		if t.Exited = isCleanExit(err); err != nil && !t.Exited {
 			return nil, m.explain(err)
 		}

@@ -56,7 +56,14 @@ func TestAHostWithoutWrfsbaseHasTheSameStates(t *testing.T) {
 	requireSameStates(t, p, &old)
 }
 
+func TestALoopThatOnlyLooksLikeASpinKeepsItsTurn(t *testing.T) {
+	if err := finish(start(t, compileThreaded(t, "testdata/stuck.c"), newJob(chunk.Map{}, "once"))); err != nil {
+		t.Error("the other thread ran:", err)
+	}
+}
+
 func TestThreadsThatCannotFinishSayWhy(t *testing.T) {
+	t.Parallel()
 	p := compileThreaded(t, "testdata/stuck.c")
 	for deed, reason := range map[string]string{
 		"alone":    "it waits for a lock.* and has no other thread",
@@ -73,6 +80,22 @@ func TestThreadsThatCannotFinishSayWhy(t *testing.T) {
 		// A failure that is the same on every machine is the job's result, and counts against no worker.
 		if _, ok := errors.AsType[*jail.Failure](err); !ok || errors.Is(err, program.ErrUnrepeatable) || !regexp.MustCompile(reason).MatchString(err.Error()) {
 			t.Errorf("%s: got %v, want %q", deed, err, reason)
+		}
+	}
+}
+
+func TestASpinThatTheJailCannotSeeIsReportedWithItsPlace(t *testing.T) {
+	named := compileThreaded(t, "testdata/stuck.c")
+	named.stepLimit = 200 * time.Millisecond
+	automatic := must(Load(&Build{Files: named.build.Files, Pace: quickPace}, memoryBytes, time.Hour))
+	_, inTrial := automatic.Try(func(p program.Program) (program.Instance, error) { return p.Start(newJob(chunk.Map{}, "calls")) }, time.Hour)
+	for i, err := range []error{
+		finish(start(t, named, newJob(chunk.Map{}, "calls"))),
+		finish(start(t, automatic, newJob(chunk.Map{}, "calls"))),
+		inTrial,
+	} {
+		if err == nil || !regexp.MustCompile("never end.* in (spin_on_calls|is_set) in the executable; its threads take turns").MatchString(err.Error()) {
+			t.Errorf("%d: %v", i, err)
 		}
 	}
 }

@@ -168,7 +168,7 @@ func (m *instance) runCalls() error {
 		return err
 	}
 	if _, err := m.run(m.build.Every - begun); err != nil {
-		return err
+		return m.locateIfOutOfTime(err)
 	}
 	return m.settle()
 }

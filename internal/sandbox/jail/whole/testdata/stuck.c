@@ -15,6 +15,15 @@ static int is(const char *name) { return strcmp(deed, name) == 0; }
 __attribute__((noipa)) void spin_on_flag(void) { while (!never) {} }
 __attribute__((noipa)) void spin_and_count(void) { for (long passes = 0; !never && passes < 1L << 40; passes++) _mm_pause(); }
 
+/* The jail cannot see that this is a spin. Its steps end at different places. */
+__attribute__((noipa)) int is_set(int pass) { return pass % 3 == 7 || never; }
+__attribute__((noipa)) void spin_on_calls(void) { for (int pass = 0; !is_set(pass); pass = (pass + 1) % 5) {} }
+
+/* It looks like a spin, but is entered in the middle and leaves before it has made a whole pass. */
+__attribute__((noipa)) void go_back_once(void) {
+  __asm__ volatile("jmp 2f; 1: cmpl $0, %0; je 3f; 2: cmpl $0, %0; je 1b; 3:" ::"m"(never));
+}
+
 __attribute__((noipa)) int recurse(int kibibytes) {
   volatile char frame[1024];
   for (int i = 0; i < sizeof frame; i++) frame[i] = 1;
@@ -26,6 +35,7 @@ static void *other(void *nothing) {
   if (is("pipe") || is("cancel")) never = read(ends[0], &nothing, 1);
   if (is("spin")) spin_on_flag();
   if (is("overflow")) recurse(80);
+  if (is("once")) never = 1;
   if (is("fork")) fork();
   return nothing;
 }
@@ -40,6 +50,8 @@ __attribute__((noipa)) void advance(void) {
   pthread_create(&thread, &small, other, 0);
   while (is("crowd")) pthread_create(&thread, &small, (void *(*)(void *))pause, 0);
   if (is("spin")) spin_and_count();
+  if (is("calls")) spin_on_calls();
+  if (is("once")) go_back_once(), _exit(never);
   if (is("cancel")) sched_yield(), pthread_cancel(thread);
   pthread_join(thread, 0);
 }

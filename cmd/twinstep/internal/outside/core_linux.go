@@ -1,0 +1,47 @@
+package outside
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// runOnOneCore shows the program one core, as the jail does. Its libraries then choose the same number
+// of threads as they do there, and its time can be compared. But threads that spin can be 25 times
+// slower on one core than in the jail. So after a while, they get all the cores that we have.
+func runOnOneCore(cmd *exec.Cmd, patience time.Duration) error {
+	var all unix.CPUSet
+	if unix.SchedGetaffinity(0, &all) != nil {
+		return cmd.Run()
+	}
+	if err := startOnThisCore(cmd, &all); err != nil {
+		return err
+	}
+	defer time.AfterFunc(patience, func() {
+		if threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", cmd.Process.Pid)); len(threads) > 1 {
+			for _, thread := range threads {
+				id, _ := strconv.Atoi(thread.Name())
+				unix.SchedSetaffinity(id, &all)
+			}
+		}
+	}).Stop()
+	return cmd.Wait()
+}
+
+func startOnThisCore(cmd *exec.Cmd, all *unix.CPUSet) error {
+	runtime.LockOSThread() // a process inherits its cores from the thread that starts it
+	defer runtime.UnlockOSThread()
+	var one unix.CPUSet
+	var current uint32
+	unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&current)), 0, 0)
+	one.Set(int(current))
+	unix.SchedSetaffinity(0, &one)
+	defer unix.SchedSetaffinity(0, all)
+	return cmd.Start()
+}
