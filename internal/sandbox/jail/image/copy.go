@@ -2,13 +2,15 @@ package image
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 )
 
 // This file writes a [Translator]'s copies. None of their own instructions changes a flag that is live.
 
 const (
-	// A stop of the process counts as this many instructions, so that a loop of system calls cannot make a step very long.
+	// A stop of the process counts as this many instructions, so that a loop of system calls cannot make a step
+	// very long. Like every count here, it must be less than a processor could run in the same time at full speed.
 	stopInstructions = 1 << 15
 	// A process stops where its flags may be live only when it is this far beyond its count. Processors
 	// differ in the flags that an instruction leaves undefined, and those should not get into a state.
@@ -22,14 +24,8 @@ const (
 // A run is a series of blocks that are being copied, each of which can fall into the next.
 type run struct {
 	*Translator
-	pending []pendingExit
+	pending []exit   // their traps come after the run
 	returns []uint64 // the addresses after its calls
-}
-
-// A pendingExit is one whose trap comes after the run. The jump to it has its distance at an offset.
-type pendingExit struct {
-	exit
-	distanceAt uint32
 }
 
 // translate copies the block at addr and those that follow it, and returns the copy's offset.
@@ -41,17 +37,20 @@ func (t *Translator) translate(addr uint64) uint32 {
 			r.jumpTo(jump, addr)
 			break
 		}
-		if fixed { // or else it is copied each time that it runs
-			t.blocks[addr] = t.offset()
+		t.blocks[addr] = t.offset()
+		if i := instructionAt(addr, code); fixed {
+			addr, more = r.block(blockFrom(i))
+		} else {
+			r.checkUnchanged(i)
+			addr, more = r.block([]instruction{i})
 		}
-		addr, more = r.block(blockFrom(instructionAt(addr, code)), fixed)
 	}
 	for _, e := range r.pending {
 		target, copied := t.blocks[e.target]
-		if !copied || e.link == 0 {
+		if !copied || e.kind != toLink {
 			target = t.offset()
 			t.out.emit(trap)
-			t.exits[t.offset()] = e.exit
+			t.exits[t.offset()] = e
 		}
 		binary.LittleEndian.PutUint32(t.out.code[e.distanceAt-first:], target-e.distanceAt-4)
 	}
@@ -68,25 +67,44 @@ func (t *Translator) own(opcode string, register byte, offset, moreBytes int) *a
 	return t.out.relative(translationAddr+uint64(offset), moreBytes)
 }
 
-func (r *run) jumpTo(opcode string, target uint64) {
+// exitBy adds a jump to an exit.
+func (r *run) exitBy(opcode string, kind exitKind, target uint64) {
 	r.out.emit(opcode)
-	r.pending = append(r.pending, pendingExit{exit{target: target, link: r.offset()}, r.offset()})
+	r.pending = append(r.pending, exit{target, r.offset(), kind})
 	r.out.word(0)
 }
 
-func (r *run) stopAt(opcode string, target uint64, deadFlags bool) {
-	r.out.emit(opcode)
-	r.pending = append(r.pending, pendingExit{exit{target: target, deadFlags: deadFlags}, r.offset()})
-	r.out.word(0)
+func (r *run) jumpTo(opcode string, target uint64) { r.exitBy(opcode, toLink, target) }
+
+// exitUnlessZero tests %rcx, and then restores it.
+func (r *run) exitUnlessZero(kind exitKind, target uint64) {
+	const restoreBytes = 7
+	r.out.code = append(r.out.code, 0xe3, restoreBytes+jumpBytes) // jrcxz over
+	r.own(load64, rcx, savedRCXAt, 0)
+	r.exitBy(jump, kind, target)
+	r.own(load64, rcx, savedRCXAt, 0) // over:
+}
+
+// checkUnchanged begins the copy of an instruction that the program could overwrite. It
+// starts with a jump that goes nowhere, and can be led to a newer copy.
+func (r *run) checkUnchanged(i instruction) {
+	const longestInstruction = 15
+	r.out.emit(jump).word(0)
+	r.own(store64, rcx, savedRCXAt, 0)
+	for n, b := range i.code[:cmp.Or(i.length, min(len(i.code), longestInstruction))] {
+		r.out.emit("\x48\xb9").quad(i.addr + uint64(n))     // mov $addr, %rcx
+		r.out.emit("\x0f\xb6\x09\x8d\x89").word(-uint32(b)) // movzbl (%rcx), %ecx; lea -byte(%rcx), %ecx
+		r.exitUnlessZero(toCopyAgain, i.addr)
+	}
 }
 
 // block copies one block, and returns the address of the next if the run should go on with it.
-func (r *run) block(block []instruction, fixed bool) (next uint64, more bool) {
+func (r *run) block(block []instruction) (next uint64, more bool) {
 	first, last := block[0], block[len(block)-1]
 	if r.order = append(r.order, first.addr); r.tallied {
 		r.addKeepingFlags(talliesAt+8*(len(r.order)-1), 1)
 	}
-	count, counted := countOf(block, fixed), lastStop(block)
+	count, counted := countOf(block), lastStop(block)
 	target, direct := last.target()
 	// Every loop has a jump that goes back, is indirect or leads into our own code. So every loop can be stopped.
 	mayCloseLoop := !direct || target <= last.addr || r.img.isOurs(target)
@@ -99,7 +117,7 @@ func (r *run) block(block []instruction, fixed bool) (next uint64, more bool) {
 	for n, i := range block {
 		if n == counted {
 			r.own("\x48\x81", 5, leftAt, 4).word(count) // subq $count, left
-			r.stopAt("\x0f\x88", i.addr, true)          // js
+			r.exitBy("\x0f\x88", toStop, i.addr)        // js
 		}
 		r.instruction(i)
 	}
@@ -114,15 +132,18 @@ func (r *run) block(block []instruction, fixed bool) (next uint64, more bool) {
 
 // countOf leaves out the instructions that a processor may run in no time. A jump is
 // one of those, but no processor gets through more than three blocks in a cycle.
-func countOf(block []instruction, fixed bool) (count uint32) {
+func countOf(block []instruction) (count uint32) {
 	const least = 3
 	for _, i := range block {
 		if isNop := i.table == 0 && i.opcode == 0x90 || i.table == 1 && i.opcode&0xf8 == 0x18; i.flow() == toNext && !isNop {
 			count++
 		}
 	}
-	if !fixed || block[len(block)-1].flow() == toParent {
-		count += stopInstructions
+	switch block[len(block)-1].flow() {
+	case toParent:
+		return count + stopInstructions
+	case toNext:
+		return max(count, 1)
 	}
 	return max(count, least)
 }
@@ -140,15 +161,11 @@ func (r *run) addKeepingFlags(offset int, n int32) {
 }
 
 func (r *run) countKeepingFlags(addr uint64, count uint32) {
-	const restoreBytes = 7
 	r.own(store64, rcx, savedRCXAt, 0)
 	r.addToRCX(leftAt, -int32(count))
-	r.out.emit("\x48\x8d\x89").word(overdueInstructions)                // lea overdue(%rcx), %rcx
-	r.out.emit("\x48\x0f\xc9\x0f\xb6\xc9")                              // bswap %rcx; movzbl %cl, %ecx: zero unless it was negative
-	r.out.code = append(r.out.code, 0xe3, byte(restoreBytes+jumpBytes)) // jrcxz over
-	r.own(load64, rcx, savedRCXAt, 0)
-	r.stopAt(jump, addr, false)
-	r.own(load64, rcx, savedRCXAt, 0) // over:
+	r.out.emit("\x48\x8d\x89").word(overdueInstructions) // lea overdue(%rcx), %rcx
+	r.out.emit("\x48\x0f\xc9\x0f\xb6\xc9")               // bswap %rcx; movzbl %cl, %ecx: zero unless it was negative
+	r.exitUnlessZero(toStopKeepingFlags, addr)
 }
 
 func (r *run) instruction(i instruction) {

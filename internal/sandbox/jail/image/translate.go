@@ -35,12 +35,22 @@ type Translator struct {
 type exit struct {
 	// target is where the program goes on.
 	target uint64
-	// link is the offset of the distance of a jump that leads to the trap, and should lead to the target's copy.
-	// It is 0 if the exit is taken because the count has run out.
-	link uint32
-	// deadFlags says that the program will overwrite the flags before it reads them.
-	deadFlags bool
+	// distanceAt is the offset of the distance of the jump that leads to the trap.
+	distanceAt uint32
+	kind       exitKind
 }
+
+type exitKind uint8
+
+const (
+	// toLink is for a target that had no copy yet.
+	toLink exitKind = iota
+	// toCopyAgain is for code that the program has changed.
+	toCopyAgain
+	// toStop and toStopKeepingFlags are for a count that has run out.
+	toStop
+	toStopKeepingFlags
+)
 
 // An origin says that the copies from this offset on stand for the program's code from this address on.
 type origin struct {
@@ -116,9 +126,7 @@ func (t *Translator) Enter(addr uint64) uint64 {
 	if t.img.Translation.Holds(addr, 1) || !IsCanonical(addr) {
 		return addr
 	}
-	if t.offset()+4*(maxRunBytes+maxBlockBytes) > translationBytes || len(t.order)+maxRunBytes > maxBlocks {
-		t.forget()
-	}
+	t.makeRoom()
 	offset, ok := t.blocks[addr]
 	if !ok {
 		offset = t.translate(addr)
@@ -161,19 +169,41 @@ func (t *Translator) AfterTrap(r Trapped) Outcome {
 		t.addToTable(target)
 	case !ok:
 		return Crashed
-	case e.link == 0:
-		*r.Eflags &^= auxiliaryCarry // it is often undefined, and no jump can test it
-		if *r.Rip = e.target; e.deadFlags {
-			*r.Eflags &^= arithmeticFlags
-		}
+	case e.kind == toStop:
+		*r.Rip, *r.Eflags = e.target, *r.Eflags&^arithmeticFlags
 		return Spent
-	default:
+	case e.kind == toStopKeepingFlags:
+		*r.Rip, *r.Eflags = e.target, *r.Eflags&^auxiliaryCarry // which is often undefined, and which no jump can test
+		return Spent
+	case t.makeRoom():
 		*r.Rip = t.Enter(e.target)
-		if _, kept := t.blocks[e.target]; kept && t.exits[offset] == e { // the copies may just have been dropped
-			binary.LittleEndian.PutUint32(t.memory[e.link:], t.blocks[e.target]-e.link-4)
-		}
+	case e.kind == toLink:
+		*r.Rip = t.Enter(e.target)
+		t.link(e.distanceAt, *r.Rip)
+	default:
+		// Other copies lead to the first copy of this code, so that one leads on to the newest.
+		first := t.blocks[e.target]
+		*r.Rip = translationAddr + uint64(t.translate(e.target))
+		t.link(first+uint32(len(jump)), *r.Rip)
+		t.blocks[e.target] = first
 	}
 	return GoesOn
+}
+
+// link leads the jump that has its distance at this offset to an address, if that is in a copy.
+func (t *Translator) link(distanceAt uint32, addr uint64) {
+	if t.img.Translation.Holds(addr, 1) {
+		binary.LittleEndian.PutUint32(t.memory[distanceAt:], uint32(addr-translationAddr)-distanceAt-4)
+	}
+}
+
+// makeRoom drops all the copies, and reports that it did, unless there is room for another run of blocks.
+func (t *Translator) makeRoom() bool {
+	full := t.offset()+4*(maxRunBytes+maxBlockBytes) > translationBytes || len(t.order)+maxRunBytes > maxBlocks
+	if full {
+		t.forget()
+	}
+	return full
 }
 
 // Origin returns the address of the program's instruction whose copy has faulted at this address.

@@ -20,6 +20,13 @@ type window struct {
 
 type blockRuns struct{ addr, runs uint64 }
 
+func instructionsIn(windows []window) (total float64) {
+	for _, w := range windows {
+		total += w.instructions
+	}
+	return total
+}
+
 // A candidate is a meter that could be placed.
 type candidate struct {
 	// block is the address of the shortest block that holds its spot.
@@ -75,10 +82,7 @@ func fit(img *image.Image, windows []window) []image.Meter {
 
 // addBest adds the candidate that gains most, for as long as any is worth it.
 func (c *choice) addBest(left []candidate, unmeteredCost float64) {
-	var total float64
-	for _, w := range c.windows {
-		total += w.instructions
-	}
+	total := instructionsIn(c.windows)
 	for len(c.chosen) < maxMeters {
 		// Gains fall as meters are added, so a candidate that is not worth it now is dropped.
 		best, bestGain, kept := -1, 0.0, left[:0]

@@ -107,17 +107,10 @@ type progress struct {
 type origin struct {
 	// state is nil for state 0, for which files has the folder's.
 	state, files []byte
-	// damaged says that the memory may have been changed since, by something other than a step.
-	damaged bool
 }
 
 // runPaced takes the step after the header's state.
 func (m *instance) runPaced() error {
-	if m.origin.damaged {
-		if _, err := m.Save(true); err != nil {
-			return err
-		}
-	}
 	steps := m.Steps
 	err := m.attempt()
 	if errors.Is(err, errTooLong) {

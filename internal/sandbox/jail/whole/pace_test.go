@@ -49,6 +49,13 @@ func fitLoops(t *testing.T, flags ...string) loops {
 
 func (l loops) load() *Program { return must(Load(l.build, memoryBytes, time.Hour)) }
 
+// outside returns what it prints with no jail.
+func (l loops) outside(t *testing.T, path, n string) string {
+	run := exec.Command(l.executable, path, n, l.plugin)
+	run.Dir = t.TempDir()
+	return string(must(run.Output()))
+}
+
 // digestOfSteps runs to the exit, and returns a digest of the fingerprints of all the states.
 func digestOfSteps(m *instance) (string, error) {
 	digest := sha256.New()
@@ -72,13 +79,11 @@ func TestEveryKindOfLoopIsCutIntoStepsThatAreTheSameHoweverTheyAreComputed(t *te
 		}
 		for path, n := range map[string]int{
 			"usual": 3e6, "wider": 3e6, "tight": 8e6, "interpreted": 4e6, "recursive": 2e6, "handWritten": 2e7,
-			"nested": 1000, "plugin": 8e6, "calling": 1000,
+			"nested": 2e6, "plugin": 8e6, "calling": 1000,
 		} {
 			t.Run(flags[0]+"/"+path, func(t *testing.T) {
 				t.Parallel()
-				outside := exec.Command(l.executable, path, fmt.Sprint(n), l.plugin)
-				outside.Dir = t.TempDir()
-				printed := string(must(outside.Output()))
+				printed := l.outside(t, path, fmt.Sprint(n))
 				var digests []string
 				for _, translateFor := range []int{0, math.MaxInt} {
 					m := start(t, p, newJob(chunk.Map{}, path, fmt.Sprint(n), "model"))
@@ -117,6 +122,36 @@ func TestMetersCoverTheTrialsPathWhateverTheLengthOfItsInnerLoop(t *testing.T) {
 	}
 }
 
+// If translation counted more for some code than a processor could run in that time, it
+// would end a step that a machine at full speed had taken to be short enough.
+func TestCodeOnTheStackCountsAsAnyOther(t *testing.T) {
+	t.Parallel()
+	p := fitLoops(t).load()
+	var steps [2]uint64
+	for i, calls := range []string{"0", "100000"} {
+		m := start(t, p, newJob(chunk.Map{}, "nested", calls))
+		m.translateFor = math.MaxInt
+		if err := finish(m); err != nil {
+			t.Fatal(err)
+		}
+		steps[i] = m.Steps
+	}
+	if steps[1] > steps[0]+1 {
+		t.Errorf("three million instructions took %d steps", steps[1]-steps[0])
+	}
+}
+
+func TestCodeThatKeepsChangingMayFillTheTranslatorsMemory(t *testing.T) {
+	t.Parallel()
+	const changes = "40000"
+	l := fitLoops(t)
+	m := start(t, l.load(), newJob(chunk.Map{}, "renested", changes))
+	m.translateFor = math.MaxInt
+	if err := finish(m); err != nil || read(t, m, "stdout") != l.outside(t, "renested", changes) {
+		t.Errorf("it printed %q: %v", read(t, m, "stdout"), err)
+	}
+}
+
 // A referee starts from any state, and a worker goes back to its last checkpoint.
 func TestAnyStepCanBeTakenFromTheStateBeforeIt(t *testing.T) {
 	t.Parallel()
@@ -124,9 +159,6 @@ func TestAnyStepCanBeTakenFromTheStateBeforeIt(t *testing.T) {
 	worker := start(t, p, newJob(store, "tight", "8000000"))
 	for !worker.Exited {
 		referee := start(t, p, newJob(store, "tight", "8000000"))
-		if worker.Steps%7 == 3 {
-			worker.Memory()[0] ^= 0 // as a rehearsal of bad hardware would ask for it
-		}
 		if err := errors.Join(referee.Restore(bytes.NewReader(save(t, worker))), step(referee), step(worker)); err != nil {
 			t.Fatal(err)
 		}
@@ -134,25 +166,6 @@ func TestAnyStepCanBeTakenFromTheStateBeforeIt(t *testing.T) {
 			t.Fatalf("they differ at step %d, %s", worker.Steps, worker.Place())
 		}
 		referee.Close()
-	}
-}
-
-func TestDamageToMemoryOutlastsAStepThatIsTakenAgain(t *testing.T) {
-	t.Parallel()
-	p := fitLoops(t).load()
-	m := start(t, p, newJob(chunk.Map{}, "tight", "8000000"))
-	if err := step(m); err != nil {
-		t.Fatal(err)
-	}
-	m.Memory()
-	unused, _ := m.process.Memory(p.image.Stack.Addr, 1)
-	for unused[0] = 1; !m.Counted; {
-		if err := m.Step(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if unused, _ = m.process.Memory(p.image.Stack.Addr, 1); unused[0] != 1 {
-		t.Error("the damage is gone")
 	}
 }
 

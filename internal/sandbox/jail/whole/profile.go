@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 	"github.com/twinstep/twinstep/program"
@@ -30,7 +29,7 @@ func (p *Program) findPace(start func(program.Program) (program.Instance, error)
 		return nil, err
 	}
 	defer metered.jail.Close()
-	if t.Pace.Speed, err = metered.speed(start, patience); err != nil {
+	if t.Pace.Speed, err = metered.speed(start, patience, instructionsIn(windows)); err != nil {
 		return nil, err
 	}
 	var steps float64
@@ -86,7 +85,9 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 }
 
 // speed returns the weight that the meters take in a microsecond.
-func (p *Program) speed(start func(program.Program) (program.Instance, error), patience time.Duration) (uint32, error) {
+func (p *Program) speed(start func(program.Program) (program.Instance, error), patience time.Duration, instructions float64) (uint32, error) {
+	// It takes the fastest part of the run, since the start-up and a busy machine make others slower.
+	const parts = 3
 	// A shorter run is mostly the dynamic linker, which says little about the job.
 	const shortest, longest, slowest, fastest = 200 * time.Millisecond, 3 * time.Second, 64, 32 << 10
 	started, err := start(p)
@@ -95,16 +96,18 @@ func (p *Program) speed(start func(program.Program) (program.Instance, error), p
 	}
 	m := started.(*instance)
 	defer m.Close()
+	m.process.Allow(p.stepLimit + longest)
+	var speed float64
 	began := m.process.OwnTime()
-	m.process.Alarm = began + min(patience, longest)
-	m.process.Allow(p.stepLimit + patience)
-	stop, err := m.runMetered(math.MaxInt64)
-	if err != nil && !isCleanExit(err) {
-		return 0, m.explain(err)
+	for part := 0; part < parts && err == nil; part++ {
+		from, weight := m.process.OwnTime(), int64(instructions/parts)+1
+		m.process.Alarm = from + min(patience, longest)/parts
+		if _, err = m.runMetered(weight); err != nil && !isCleanExit(err) {
+			return 0, m.explain(err)
+		}
+		speed = max(speed, float64(weight-m.counter())/float64((m.process.OwnTime()-from).Microseconds()+1))
 	}
-	took := m.process.OwnTime() - began
-	speed := float64(math.MaxInt64-m.counter()) / float64(took.Microseconds()+1)
-	if stop != jail.Alarm && took < shortest {
+	if m.process.OwnTime()-began < shortest {
 		speed = max(speed, usualSpeed)
 	}
 	return powerOfTwo(min(max(speed, slowest), fastest)), nil

@@ -252,7 +252,6 @@ func (m *instance) clearMemory() {
 // Memory returns the longest stretch of memory that is in use, which is where a
 // model has its fields. After the exit, it returns all that is left: some registers.
 func (m *instance) Memory() []byte {
-	m.origin.damaged = true
 	var longest, current image.Span
 	for addr, piece := range m.pieces() {
 		if addr != current.End() {

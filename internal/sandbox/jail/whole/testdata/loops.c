@@ -55,14 +55,17 @@ __asm__("handWritten: mov %rdi, %rcx; mov $1, %eax; movq $5, -8(%rsp); clc\n"
         "2: .byte 0x48, 0x83, 0xf8, 0x01, 0x75, 0xf0, 0xe8, 0x33\n"
         "3: adc 2b(%rip), %rax; loop 1b; ret");
 
-/* GCC writes code on the stack for this. */
-static word nested(word n) {
-  word sum = 0;
-  void add(word x) { sum = sum * 3 + x; }
-  void (*volatile call)(word) = add;
-  for (word i = 0; i < n; i++) call(i);
-  return sum;
-}
+/* GCC writes code on the stack for these, both at the same address. */
+#define NESTED(name, factor)                         \
+  __attribute__((noipa)) static word name(word n) {  \
+    word sum = 0;                                    \
+    void add(word x) { sum = sum * factor + x; }     \
+    void (*volatile call)(word) = add;               \
+    for (word i = 0; i < n; i++) call(i);            \
+    return sum;                                      \
+  }
+NESTED(nested, 3)
+NESTED(nestedToo, 5)
 
 int main(int argc, char **argv) {
   word n = atol(argv[2]), x = usual(1000000, 1000);
@@ -75,7 +78,8 @@ int main(int argc, char **argv) {
   PATH(interpreted) x = interpreted(n);
   PATH(recursive) x = recursive(n);
   PATH(handWritten) x = handWritten(n);
-  PATH(nested) x = nested(n);
+  PATH(nested) for (int i = 0; i < 2; i++) x += nested(n / 4) + nestedToo(n / 4);
+  PATH(renested) while (n--) x = x * 7 + nested(2) + nestedToo(3);
   PATH(plugin) x = ((word(*)(word))dlsym(dlopen(argv[3], RTLD_NOW), "tight"))(n);
   PATH(calling) while (n--) x += lseek(fileno(log), n, SEEK_SET);
   PATH(endless) for (;;);
