@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -142,6 +143,9 @@ func TestCodeOnTheStackCountsAsAnyOther(t *testing.T) {
 }
 
 func TestCodeThatKeepsChangingMayFillTheTranslatorsMemory(t *testing.T) {
+	if os.Getenv("TWINSTEP_THOROUGH") == "" {
+		t.Skip("it takes some seconds; set TWINSTEP_THOROUGH=1")
+	}
 	t.Parallel()
 	const changes = "40000"
 	l := fitLoops(t)
