@@ -15,6 +15,6 @@ But those figures cannot be reproduced from history, and neither can the designs
 | **The scheduler** | [blind pairing](blind-pairing.md), [the draw](draw.md), [second draws](second-draws.md), [one deadline](deadlines.md), [budgets](budgets.md), [suspicion](suspicion.md). The two schedulers that they replaced: [windows](windows.md), [tickets](tickets.md), [leases and hedges](leases.md), [dispatch](dispatch.md), [stragglers](stragglers.md), [taking turns](taking-turns.md), [vanished workers](vanished-workers.md) |
 | **The fleet** | [invitations, weights and standings](invitations.md), [workers that come and go](removed-workers.md), [the transport](transport.md), [tapes](tapes.md), [programs](programs.md), [the jail](jail.md), [the same states everywhere](same-everywhere.md), [approximate instructions](approximate-instructions.md), [no silent answers from the jail](system-calls.md), [the confined child](confined-child.md), [comparing with a run outside](comparing-outside.md), [a trial of the jail](jail-trial.md), [unmodified models](unmodified-models.md), [step functions in the jail](step-functions.md), [long runs](long-runs.md), [checkpoints by the clock](checkpoints.md), [huge pages](huge-pages.md), [one rank of MPI](one-rank-of-mpi.md) |
 | **Speed** | [scale](scale.md), [separate machines](separate-machines.md) |
-| **People** | [the client](client.md), [the dashboard](dashboard.md), [keeping labs apart](labs.md), [the report and the accounts](report-and-accounts.md), [operations](operations.md), [silent answers](silent-answers.md) |
+| **People** | [one command for an ensemble](exec.md), [capturing what a program opens](capture.md), [the client](client.md), [the dashboard](dashboard.md), [keeping labs apart](labs.md), [the report and the accounts](report-and-accounts.md), [operations](operations.md), [silent answers](silent-answers.md) |
 | **The code** | [packages](packages.md), [the floor plan](floor-plan.md) |
 | **Does it hold?** | [the simulator](simulator.md), [one simulator](one-simulator.md), [an exhaustive search](search.md), [mutations](mutations.md), [drills](drills.md), [attacks on the scheduler](attacks.md), [attacking the draw](attacking-the-draw.md), [a review](review.md), [a review of the jail](jail-review.md), [an independent check](independent-check.md), [the tests that changed](changed-tests.md), [the promises](promises.md) |
