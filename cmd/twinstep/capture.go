@@ -2,11 +2,11 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -259,41 +259,39 @@ func (c *executableCheck) setLimits() {
 	}
 }
 
-// eachGiven visits the text that a job is given apart from the program: its arguments, its input, and the start of each of its files.
-func (c *executableCheck) eachGiven(visit func(what string, size uint64, start []byte) error) error {
-	const startBytes = 1 << 20
+// eachGiven visits the text that a job is given apart from the program: its arguments, its input,
+// which have no path, and the start of each of its files.
+func (c *executableCheck) eachGiven(visit func(path string, size uint64, start []byte) error) error {
 	input, err := c.readInput()
 	err = errors.Join(err, visit("", 0, []byte(strings.Join(c.arguments, " "))), visit("", 0, input))
-	var walk func(path string) error
-	walk = func(path string) error {
-		file, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		info, err := file.Stat()
-		if err != nil {
-			return err
-		}
-		if !info.IsDir() {
-			start, err := io.ReadAll(io.LimitReader(file, startBytes))
-			real, _ := filepath.EvalSymlinks(realPath(path))
-			return errors.Join(err, visit(real, uint64(info.Size()), start))
-		}
-		inside, err := file.ReadDir(0)
-		slices.SortFunc(inside, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
+	for _, flag := range c.paths {
+		err = cmp.Or(err, eachFile(batchfile.ParseFile(flag).Path, visit))
+	}
+	return err
+}
+
+// eachFile follows links, as the packing of inputs does. It leaves pipes and devices for that to refuse.
+func eachFile(path string, visit func(path string, size uint64, start []byte) error) error {
+	const startBytes = 1 << 20
+	info, err := os.Stat(path)
+	if err != nil || !info.IsDir() && !info.Mode().IsRegular() {
+		return err
+	}
+	if info.IsDir() {
+		inside, err := os.ReadDir(path)
 		for i := 0; i < len(inside) && err == nil; i++ {
-			err = walk(filepath.Join(path, inside[i].Name()))
+			err = eachFile(filepath.Join(path, inside[i].Name()), visit)
 		}
 		return err
 	}
-	for _, flag := range c.paths {
-		path := batchfile.ParseFile(flag).Path
-		if info, statErr := os.Stat(path); err == nil && (statErr != nil || info.IsDir() || info.Mode().IsRegular()) {
-			err = walk(path)
-		}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
 	}
-	return err
+	defer file.Close()
+	start, err := io.ReadAll(io.LimitReader(file, startBytes))
+	real, _ := filepath.EvalSymlinks(realPath(path))
+	return cmp.Or(err, visit(real, uint64(info.Size()), start))
 }
 
 // checkJob refuses a job that would carry a secret.
