@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,10 +32,6 @@ import (
 const (
 	// A trial may use this much, of which it takes only what it touches.
 	trialMemoryBytes, trialDiskBytes = 16 << 30, 1 << 40
-	// Other jobs get so many times what the trial needed, and never less than the floors. Most models
-	// take their memory at the start, but write their files as they go. A trial that was cut short has seen only some.
-	memoryRoom, leastMemoryMiB           = 2, 64
-	diskRoom, leastDiskMiB, cutShortDisk = 4, 64, 16 * leastDiskMiB
 	// The rest of a bundle is its manifest.
 	maxCapturedBytes = bundle.MaxBytes - 16<<20
 )
@@ -219,14 +216,14 @@ func (c *executableCheck) captureOnce(ctx context.Context, patience time.Duratio
 		return nil, err
 	}
 	defer disk.Close()
-	room := bundle.Bundle{Limits: bundle.Limits{MemoryBytes: max(trialMemoryBytes, uint64(c.limits.memoryMiB)<<20), DiskBytes: trialDiskBytes}}
-	job.Task.Spec.Bundle, job.Task.Spec.Steps = room.Describe(0), trace.DefaultBound
+	roomy := bundle.Bundle{Limits: bundle.Limits{MemoryBytes: max(trialMemoryBytes, uint64(c.limits.memoryMiB)<<20), DiskBytes: trialDiskBytes}}
+	job.Task.Spec.Bundle, job.Task.Spec.Steps = roomy.Describe(0), trace.DefaultBound
 	newJob := func() (program.Job, error) {
 		job, err := job.WithChunks(job.Scratch())
 		return job.ForProgram(), err
 	}
 	defer terminal.EraseProgress()
-	seen, err := whole.Capture(ctx, c.recorder, newJob, room.MemoryBytes, patience, func(ran time.Duration) {
+	seen, err := whole.Capture(ctx, c.recorder, newJob, roomy.MemoryBytes, patience, func(ran time.Duration) {
 		if terminal.Animated() {
 			terminal.DrawProgress(uint32(ran.Seconds()), uint32(min(patience, time.Hour).Seconds()), "trial: "+terminal.Brief(ran))
 		}
@@ -238,25 +235,38 @@ func (c *executableCheck) captureOnce(ctx context.Context, patience time.Duratio
 	return seen, err
 }
 
+// A room says how much more than the trial a job may use. Workers set the whole limit aside, so a large need is given a smaller factor.
+type room struct {
+	factor, largeFactor     float64
+	largeExtraMiB, leastMiB float64
+}
+
+// Most models take their memory at the start, but write their files as they go. A trial that was cut short has seen only some of those.
+var (
+	memoryRoom   = room{factor: 2, largeFactor: 1.25, largeExtraMiB: 256, leastMiB: 64}
+	diskRoom     = room{factor: 4, largeFactor: 1.5, largeExtraMiB: 1024, leastMiB: 64}
+	cutShortRoom = room{factor: 4, largeFactor: 4, leastMiB: 1024}
+)
+
+func (r room) limitMiB(usedBytes uint64) uint32 {
+	const unitMiB = 16
+	usedMiB := float64(usedBytes) / (1 << 20)
+	return unitMiB * uint32(math.Ceil(max(r.leastMiB, min(r.factor*usedMiB, r.largeFactor*usedMiB+r.largeExtraMiB))/unitMiB))
+}
+
 // setLimits never lowers one that an earlier trial has set.
 func (c *executableCheck) setLimits() {
-	l, diskMiB := &c.limits, uint64(leastDiskMiB)
-	if !c.seen.Exited {
-		diskMiB = cutShortDisk
-	}
-	for _, limit := range []struct {
-		flag  string
-		value *uint32
-		miB   uint64
-	}{
-		{"memory-mib", &l.memoryMiB, max(leastMemoryMiB, memoryRoom*c.seen.MemoryBytes>>20)},
-		{"disk-mib", &l.diskMiB, max(diskMiB, diskRoom*c.seen.DiskBytes>>20)},
-	} {
-		const unitMiB = 16
-		if miB := uint32((limit.miB + unitMiB - 1) / unitMiB * unitMiB); !c.given(limit.flag) && (l.captured == nil || miB > *limit.value) {
-			*limit.value = miB
+	set := func(flag string, limit *uint32, miB uint32) {
+		if !c.given(flag) && (c.limits.captured == nil || miB > *limit) {
+			*limit = miB
 		}
 	}
+	disk := diskRoom
+	if !c.seen.Exited {
+		disk = cutShortRoom
+	}
+	set("memory-mib", &c.limits.memoryMiB, memoryRoom.limitMiB(c.seen.MemoryBytes))
+	set("disk-mib", &c.limits.diskMiB, disk.limitMiB(c.seen.DiskBytes))
 }
 
 // eachGiven visits the text that a job is given apart from the program: its arguments, its input,
