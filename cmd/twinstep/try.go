@@ -67,7 +67,7 @@ func (c *executableCheck) fit(ctx context.Context, files []string) (*whole.Trial
 	if err != nil {
 		return nil, err
 	}
-	defer c.warn(t)
+	defer c.warnOfChance(t)
 	if c.limits.function == "" {
 		c.limits.captured.Pace, c.limits.expectedSteps = t.Pace, t.StepsTaken
 		if !c.given("step-limit") {
@@ -83,7 +83,7 @@ func (c *executableCheck) fit(ctx context.Context, files []string) (*whole.Trial
 		c.limits.memoryMiB = uint32(t.Limit >> 20)
 	}
 	c.limits.expectedSteps = t.Steps(c.limits.every)
-	c.warnOfSteps(t)
+	c.warn(t)
 	return t, nil
 }
 
@@ -160,7 +160,7 @@ func (c *executableCheck) advise(t *whole.Trial) {
 	c.say("Add it with --every %d --memory-mib %d. A step then takes %v.", every, t.Limit>>20, rounded(t.Call*time.Duration(every)))
 }
 
-func (c *executableCheck) warnOfSteps(t *whole.Trial) {
+func (c *executableCheck) warn(t *whole.Trial) {
 	every := c.limits.every
 	if t.Exited {
 		c.say(`With --every %d, this job has "steps": %d.`, every, t.Steps(every))
@@ -175,7 +175,7 @@ func (c *executableCheck) warnOfSteps(t *whole.Trial) {
 	}
 }
 
-func (c *executableCheck) warn(t *whole.Trial) {
+func (c *executableCheck) warnOfChance(t *whole.Trial) {
 	if t.ReadClock {
 		c.say("Warning: it reads a clock, or one of its libraries does. The jail's clock is the same in every run, so the times and dates that it writes are not real, and members of an ensemble that seed themselves from the clock will all be alike.")
 	}

@@ -29,7 +29,7 @@ type Job struct {
 	Timeout   time.Duration
 	// Home, if set, has what the job finds in its folder besides its inputs. The executable is then sought from there.
 	Home *home.Tree
-	// MoveHome makes the job's folder its HOME, as it is in the jail, so that it writes nothing in the lab's.
+	// MoveHome makes the job's folder its HOME, as it is in the jail, so that it writes nothing in the lab's. A HOME that the lab has named is kept.
 	MoveHome bool
 }
 
@@ -64,7 +64,8 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 	if err := mirror(root, j.Home); err != nil {
 		return 0, err
 	}
-	if j.Env = append(slices.Clip(j.Env), "PWD="+folder); j.MoveHome {
+	namesHome := slices.ContainsFunc(j.Home.Variables, func(v string) bool { return strings.HasPrefix(v, "HOME=") })
+	if j.Env = append(slices.Clip(j.Env), "PWD="+folder); j.MoveHome && !namesHome {
 		j.Env = append(j.Env, "HOME="+folder)
 	}
 	took, err := j.runIn(ctx, folder, dir+".stdin")
