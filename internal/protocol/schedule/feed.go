@@ -135,7 +135,7 @@ func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker, backlog
 		return false
 	}
 	// A young batch leaves room in the queues for its first checks, which give its first results.
-	if s.isYoung(q) && w.urgent >= urgentPerSlot*w.slots {
+	if s.isYoung(q) && w.urgent >= urgentPerSlot*w.slots || q.keepsPlaceForCheck(w) {
 		return false
 	}
 	// Once no better worker has come for a whole run, all the others may start at once.

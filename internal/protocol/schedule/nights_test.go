@@ -43,6 +43,19 @@ func TestASmallEvenFleetLosesAtMostOneWaveOfRuns(t *testing.T) {
 	}
 }
 
+// If each slot queued its next job while the first ran, no check could start before the third wave.
+func TestABatchHasItsFirstResultAfterTwoRuns(t *testing.T) {
+	const run = time.Minute
+	n := sim.New(1)
+	n.AddTrusted(1)
+	n.AddMany(12, sim.Machine{Slots: 2})
+	n.DeclareAll()
+	id := n.Submit(sim.Batch{Name: "a", Jobs: 84, Run: run})
+	if n.Pass(run * 5 / 2); n.Ledger().Batch(id).Accepted == 0 {
+		t.Error("no job was accepted")
+	}
+}
+
 func TestVolunteersOfUnlikeSpeedsEndABatchTogether(t *testing.T) {
 	all := ratios(t, 10, func(n *sim.Night) {
 		for _, kind := range []struct{ workers, slowness int }{{12, 1}, {8, 2}, {8, 4}, {4, 10}} {

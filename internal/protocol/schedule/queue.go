@@ -204,6 +204,17 @@ func (q *queue) unstarted() int {
 
 func (q *queue) allStarted() bool { return q.unstarted() == 0 }
 
+// keepsPlaceForCheck reports whether the place behind w's runs is kept free for one of the batch's first
+// checks. Long runs that began together end together. If every slot had queued its next job by then, the
+// first result would come a whole run later, and so would the first lie's dispute.
+func (q *queue) keepsPlaceForCheck(w *worker) bool {
+	b := q.batch
+	if b.Accepted+b.BothWrong+b.Unresolved > 0 || q.run < lead || w.queued < w.slots {
+		return false
+	}
+	return !slices.ContainsFunc(w.queue, func(a *attempt) bool { return a.Job.Batch != b.Id })
+}
+
 // mayStart reports whether the batch has a job to start now.
 func (q *queue) mayStart() bool {
 	b := q.batch
