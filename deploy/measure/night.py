@@ -37,39 +37,39 @@ def twinstep(args, *words):
     return done.stdout
 
 
-def digest(path):
+def digest(path, ignored=()):
     """An output's `sha256`: of a file's bytes, or of a folder's sorted `sha256sum` listing."""
     if path.is_file():
         return hashlib.sha256(path.read_bytes()).hexdigest()
-    names = sorted((str(file.relative_to(path)) for file in path.rglob("*") if file.is_file()), key=str.encode)
+    names = sorted((str(file.relative_to(path)) for file in path.rglob("*") if file.is_file() and file.name not in ignored), key=str.encode)
     return hashlib.sha256("".join(f"{digest(path / name)}  {name}\n" for name in names).encode()).hexdigest()
 
 
-def run_bare(model, job, inputs):
+def run_bare(args, job):
     """Runs a job outside twinstep. Returns its output's digest and its processor time."""
     with tempfile.TemporaryDirectory() as folder:
         folder = Path(folder)
-        if inputs:
-            shutil.copytree(inputs, folder, dirs_exist_ok=True)
+        if args.inputs:
+            shutil.copytree(args.inputs, folder, dirs_exist_ok=True)
         given = {file: digest(file) for file in folder.rglob("*") if file.is_file()}
         step_function = "args" not in job and "input" in job
         words = [job["input"], str(job["steps"])] if step_function else job.get("args", [])
         with open(folder / "stdout", "wb") as out, open(folder / "stderr", "wb") as err:
-            child = subprocess.Popen([model, *words], cwd=folder, stdin=subprocess.DEVNULL, stdout=out, stderr=err)
+            child = subprocess.Popen([args.model.resolve(), *words], cwd=folder, stdin=subprocess.DEVNULL, stdout=out, stderr=err)
             _, child.returncode, usage = os.wait4(child.pid, 0)
         if child.returncode:
             sys.exit(f"the bare run of {job['name']} failed")
         for file, before in given.items():
             if file.exists() and digest(file) == before:
                 file.unlink()
-        return digest(folder / "stdout" if step_function else folder), usage.ru_utime + usage.ru_stime
+        return digest(folder / "stdout" if step_function else folder, args.ignore), usage.ru_utime + usage.ru_stime
 
 
 def bare(args):
     """Runs this machine's share of the jobs outside twinstep, for the true outputs and the machine's speed."""
     jobs = lines(args.file.read_text())[args.machine::args.machines]
     with ThreadPoolExecutor(args.slots) as pool:
-        runs = list(pool.map(lambda job: run_bare(args.model.resolve(), job, args.inputs), jobs))
+        runs = list(pool.map(lambda job: run_bare(args, job), jobs))
     record = {"slots": args.slots, "cpu_s": sum(cpu_s for _, cpu_s in runs),
               "digests": {job["name"]: sha256 for job, (sha256, _) in zip(jobs, runs)}}
     (args.records / f"bare-{args.machine}.json").write_text(json.dumps(record))
@@ -105,7 +105,7 @@ def lab(args):
     with tempfile.TemporaryDirectory() as folder:
         results = ask("results", args.batch, "--out", f"{folder}/out")
         wall_s = time.monotonic() - began
-        downloaded = {path.name: digest(path) for path in Path(folder, "out").iterdir()}
+        downloaded = {path.name: digest(path, args.ignore) for path in Path(folder, "out").iterdir()}
     while ask("status", args.batch)[0]["open_disputes"] and time.monotonic() - began < wall_s + PATIENCE_S:
         time.sleep(POLL_S)
     record = {"wall_s": wall_s, "progress": progress, "early": early, "results": results, "downloaded": downloaded,
@@ -116,7 +116,7 @@ def lab(args):
 def violations(seen, truth, misdeeds):
     results = {row["name"]: row for row in seen["results"]}
     for name, sha256 in truth.items():
-        if results.get(name, {}).get("sha256") != sha256 or seen["downloaded"].get(name) != sha256:
+        if seen["downloaded"].get(name) != sha256:
             yield f"{name} is missing or wrong: {results.get(name)}"
     if len(truth) != seen["status"]["jobs"]:
         yield f"only {len(truth)} of {seen['status']['jobs']} jobs have a bare run: gather the records of every machine"
@@ -162,6 +162,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--twinstep", default="twinstep", help="the binary")
     parser.add_argument("--records", type=Path, required=True, help="the folder of this machine's records; for `check`, of all of them")
+    parser.add_argument("--ignore", action="append", default=[], metavar="NAME", help="do not compare output files of this name, such as a log with times in it")
     commands = parser.add_subparsers(required=True)
 
     def command(run):
