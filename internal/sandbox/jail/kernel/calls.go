@@ -55,6 +55,9 @@ func unanswered(format string, args ...any) error {
 
 func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	call := nameOf(r.Orig_rax)
+	if k.inChild() {
+		return k.answerChild(r, call, a)
+	}
 	switch call {
 	// Memory.
 	case "brk":
@@ -163,10 +166,18 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	// The one process.
 	case "exit_group":
 		return 0, k.exitProgram(uint8(a[0]))
-	case "fork", "vfork", "execve", "execveat":
-		return 0, otherProcess()
-	case "wait4", "waitid":
-		return 0, noChild
+	case "fork", "execveat":
+		return 0, otherProcess("")
+	case "vfork":
+		return 0, k.vfork(r, 0)
+	case "execve":
+		return 0, k.exec(a[1])
+	case "wait4":
+		return k.waitForChild(a[1])
+	case "waitid":
+		if k.Child == nil {
+			return 0, noChild
+		}
 	case "arch_prctl":
 		return 0, k.setThreadPointer(r, a[0], a[1])
 	case "prctl":

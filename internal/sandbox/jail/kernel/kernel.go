@@ -83,6 +83,7 @@ type tables struct {
 	EpollSets uint64 `json:",omitempty"` // how many there have been
 
 	Umask uint64
+	Child *child `json:",omitempty"`
 
 	Actions map[uint32]action // by signal
 
@@ -215,7 +216,7 @@ func (k *Kernel) Call(r *jail.Registers) error {
 	} else {
 		k.running.Begun = nil
 	}
-	if r.Rax = result; err != nil {
+	if r.Rax = result; err != nil || k.inChild() { // no other thread gets a turn before the child has ended
 		return err
 	}
 	return k.endCall(r)

@@ -161,7 +161,7 @@ func TestACallThatIsNotAnsweredFailsByName(t *testing.T) {
 		"ioctl(0x1234)":         {"ioctl", []uint64{0, 0x1234}},
 		"fcntl(1024)":           {"fcntl", []uint64{0, 1024}},
 		`open of "/proc/kcore"`: {"open", []uint64{pathAddr("/proc/kcore")}},
-		"rename of the direc":   {"rename", []uint64{pathAddr("."), pathAddr("b")}},
+		"rename of the direc":   {"rename", []uint64{pathAddr("."), pathAddr("/tmp/a")}},
 		"timer_settime":         {"timer_settime", []uint64{0, 0, pathAddr("a")}},
 		"backslash":             {"creat", []uint64{pathAddr("a\\b")}},
 	} {
@@ -283,5 +283,13 @@ func makeCalls(t *testing.T, k *Kernel, tables, calls []byte) {
 	saved := k.Save()
 	if err := k.Restore(saved); err != nil || !bytes.Equal(k.Save(), saved) {
 		t.Errorf("%v: %s", err, saved)
+	}
+}
+
+func TestAChildThatExitsWithoutRunningAnythingFailsTheJob(t *testing.T) {
+	k := newKernel(t)
+	call(k, "vfork")
+	if _, err := call(k, "exit_group", 127); err == nil || !strings.Contains(err.Error(), "another process") {
+		t.Errorf("its parent would take that for the command's own failure: %v", err)
 	}
 }

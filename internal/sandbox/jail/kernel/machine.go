@@ -89,6 +89,8 @@ func (k *Kernel) systemFile(path string) (text string, ok bool) {
 		return "tmpfs / tmpfs rw 0 0\n", true
 	case "/proc/self/mountinfo":
 		return "1 1 0:1 / / rw - tmpfs tmpfs rw\n", true
+	case "/proc/self/loginuid":
+		return fmt.Sprint(user), true
 	case "/proc/self/cgroup":
 		return "0::/\n", true
 	case "/proc/self/cmdline":

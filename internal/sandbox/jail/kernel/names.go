@@ -319,10 +319,15 @@ func (k *Kernel) resize(name string, size uint64) error {
 }
 
 func (k *Kernel) remove(from, addr uint64, dir bool) error {
-	abs, name, err := k.changeable(from, addr, keepLink)
+	abs, _, err := k.changeable(from, addr, keepLink)
 	if err != nil {
 		return err
 	}
+	return k.removePath(abs, dir)
+}
+
+func (k *Kernel) removePath(abs string, dir bool) error {
+	name, _ := k.folderName(abs)
 	switch f, err := k.find(abs); {
 	case err != nil:
 		return k.orFree(abs, err)
@@ -346,20 +351,71 @@ func (k *Kernel) remove(from, addr uint64, dir bool) error {
 }
 
 func (k *Kernel) rename(from, addr, toFrom, toAddr uint64) error {
-	abs, name, err := k.changeable(from, addr, keepLink)
+	abs, _, err := k.changeable(from, addr, keepLink)
 	if err != nil {
 		return err
 	}
-	newAbs, newName, err := k.changeable(toFrom, toAddr, keepLink)
+	newAbs, _, err := k.changeable(toFrom, toAddr, keepLink)
 	if err != nil {
 		return err
 	}
 	switch f, err := k.find(abs); {
-	case err == nil && f.Kind == directory:
-		return unanswered("rename of the directory %.100q", name)
-	case err != nil || name == newName:
+	case err != nil || abs == newAbs:
 		return err
+	case f.Kind == directory:
+		return k.renameDirectory(abs, newAbs)
 	}
+	return k.renameFile(abs, newAbs)
+}
+
+// renameDirectory moves one entry after another, since the folder has only whole names.
+func (k *Kernel) renameDirectory(abs, newAbs string) error {
+	// To list a directory takes as long as to list all files, and a call cannot be interrupted.
+	const mostDirectories = 256
+	isInside := func(f *openFile) bool { return f != nil && f.Kind == directory && home.Within(abs, string(f.Name)) }
+	switch _, err := k.find(newAbs); {
+	case home.Within(abs, newAbs):
+		return invalid
+	case home.Within(abs, string(k.Directory)) || slices.ContainsFunc(k.Open, isInside):
+		return unanswered("rename of the directory %.100q, which is open", abs)
+	case err == nil:
+		if err := k.removePath(newAbs, true); err != nil {
+			return err
+		}
+	}
+	dirs := []string{abs}
+	for i := 0; i < len(dirs); i++ {
+		if len(dirs) > mostDirectories {
+			return unanswered("rename of the directory %.100q, which holds more than %d others", abs, mostDirectories)
+		}
+		newDir := newAbs + dirs[i][len(abs):]
+		newName, _ := k.folderName(newDir)
+		names, kinds, err := k.contentsOf(dirs[i])
+		if err == nil {
+			err = cmp.Or(k.takeOver(newDir, removed), k.Files.Mkdir(newName))
+		}
+		for n := 0; n < len(names) && err == nil; n++ {
+			if inside := path.Join(dirs[i], names[n]); kinds[names[n]] == home.Directory {
+				dirs = append(dirs, inside)
+			} else {
+				err = k.renameFile(inside, path.Join(newDir, names[n]))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, dir := range slices.Backward(dirs) {
+		if err := k.removePath(dir, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *Kernel) renameFile(abs, newAbs string) (err error) {
+	name, _ := k.folderName(abs)
+	newName, _ := k.folderName(newAbs)
 	if f, err := k.find(newAbs); err == nil && f.Kind == directory {
 		return isDirectory
 	}

@@ -32,9 +32,11 @@ func (k *Kernel) setThreadPointer(r *jail.Registers, operation, addr uint64) err
 }
 
 func (k *Kernel) prctl(operation uint32, argument uint64) (uint64, error) {
-	const setName, getName, readCapability, nameMemory = 15, 16, 23, 0x5356_4d41
+	const setName, getName, readCapability, refuseHugePages, nameMemory = 15, 16, 23, 41, 0x5356_4d41
 	switch operation {
 	case setName, nameMemory: // labels for a debugger
+		return 0, nil
+	case refuseHugePages: // it affects only speed
 		return 0, nil
 	case getName:
 		return 0, k.put(argument, [16]byte(append([]byte(ProgramName), make([]byte, 16)...)))

@@ -74,15 +74,13 @@ func (k *Kernel) clone3(r *jail.Registers, addr uint64) (uint64, error) {
 	return k.clone(r, c)
 }
 
-// otherProcess ends the program. An error number would often be ignored, or end in a message that hides the cause.
-func otherProcess() error {
-	return failure("it started another process, which a program may not: it may have threads, but call no system(), popen(), fork() or exec()")
-}
-
 func (k *Kernel) clone(r *jail.Registers, c cloneArguments) (uint64, error) {
+	const asVfork, signalAtEnd, resetHandlers = 0x4100, 0xff, 1 << 32
 	switch {
+	case c.Flags&^(signalAtEnd|resetHandlers) == asVfork:
+		return 0, k.vfork(r, c.Stack+c.StackBytes)
 	case c.Flags&asThread != asThread:
-		return 0, otherProcess()
+		return 0, otherProcess("")
 	case c.Flags&^(asThread|withThreadPointer|tellParent|clearAtEnd|tellChild|withoutEffect) != 0:
 		return 0, unanswered("clone(%#x)", c.Flags)
 	case len(k.Threads) == maxThreads || k.LastThread == maxThreadID:

@@ -184,7 +184,7 @@ func TestAFailureSaysWhy(t *testing.T) {
 		"network": "a program has no network",
 		"unknown": "the system call number 9999",
 		"fork":    "it started another process",
-		"system":  "it started another process",
+		"system":  `it started another process to run "sh -c `,
 		"grow":    "it needs more than its 32 MiB of memory",
 		"fill":    "4 MiB",
 	} {

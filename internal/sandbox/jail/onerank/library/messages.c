@@ -139,6 +139,18 @@ CALL(Iprobe, (int rank, int tag, MPI_Comm comm, int *found, MPI_Status *status),
 	if ((*found = message != NULL)) set_status(status, 0, message->tag, message->count))
 CALL(Probe, (int rank, int tag, MPI_Comm comm, MPI_Status *status), int found; MPI_Iprobe(rank, tag, comm, &found, status); expect(found))
 
+/* mpi4py receives every Python object in this way. */
+CALL(Improbe, (int rank, int tag, MPI_Comm comm, int *found, MPI_Message *message, MPI_Status *status),
+	MPI_Iprobe(rank, tag, comm, found, status);
+	*message = rank == MPI_PROC_NULL ? MPI_MESSAGE_NO_PROC : MPI_MESSAGE_NULL;
+	if (*found && rank != MPI_PROC_NULL) ADD(message, MATCHED_MESSAGE, take(match(&queued, tag, comm))))
+CALL(Mprobe, (int rank, int tag, MPI_Comm comm, MPI_Message *message, MPI_Status *status), int found; MPI_Improbe(rank, tag, comm, &found, message, status); expect(found))
+CALL(Mrecv, (void *buffer, int count, MPI_Datatype type, MPI_Message *message, MPI_Status *status),
+	struct request receive = {true, buffer, count, type, MPI_PROC_NULL};
+	*message == MPI_MESSAGE_NO_PROC ? start(&receive) : deliver(REMOVE(MATCHED_MESSAGE, *message), &receive);
+	*message = MPI_MESSAGE_NULL;
+	if (status != MPI_STATUS_IGNORE) *status = receive.status)
+
 static int state_of(MPI_Request request) { return request == MPI_REQUEST_NULL ? INACTIVE : ((struct request *)FIND(REQUEST, request))->state; }
 static MPI_Status *nth(MPI_Status statuses[], int i) { return statuses == MPI_STATUSES_IGNORE ? MPI_STATUS_IGNORE : &statuses[i]; }
 

@@ -25,7 +25,7 @@ void put_text(char *to, int *length, const char *text);
 /* The handle of an object that the program has made is a number, from FIRST_HANDLE on. That is below
  * the predefined handles of both interfaces, and is the same in Fortran. A pointer's handle is never followed. */
 enum { FIRST_HANDLE = 0x1000, END_OF_HANDLES = 0x100000 };
-enum kind { COMMUNICATOR = 1, GROUP, DATATYPE, OPERATION, REQUEST, INFO, KEY, OPEN_FILE, WINDOW, ERROR_HANDLER };
+enum kind { COMMUNICATOR = 1, GROUP, DATATYPE, OPERATION, REQUEST, INFO, KEY, OPEN_FILE, WINDOW, ERROR_HANDLER, MATCHED_MESSAGE };
 intptr_t add_object(enum kind, void *object);
 void *find_object(enum kind, intptr_t handle);
 void *remove_object(enum kind, intptr_t handle);

@@ -28,7 +28,7 @@ intptr_t add_object(enum kind kind, void *object) {
 }
 
 void *find_object(enum kind kind, intptr_t handle) {
-	static const char names[][16] = {"", "communicator", "group", "datatype", "operation", "request", "info", "key", "file", "window", "error handler"};
+	static const char names[][16] = {"", "communicator", "group", "datatype", "operation", "request", "info", "key", "file", "window", "error handler", "message"};
 	if (handle < FIRST_HANDLE || handle >= FIRST_HANDLE + slot_count || slots[handle - FIRST_HANDLE].kind != kind)
 		stop("the program gave a %s that is null, freed or unknown", names[kind]);
 	return slots[handle - FIRST_HANDLE].object;

@@ -79,6 +79,9 @@ static void messages(void) {
 	MPI_Request_free(&r[0]), MPI_Request_free(&r[1]);
 	MPI_Sendrecv(from, 2, MPI_INT, MPI_PROC_NULL, 0, to, 2, MPI_INT, MPI_PROC_NULL, 0, W, s), show_status("nobody", s), show("nobody", 2);
 	to[0] = 4, MPI_Sendrecv_replace(to, 1, MPI_INT, 0, 8, 0, 8, W, s), show_status("replace", s), show("replace", 2);
+	MPI_Message matched;
+	MPI_Isend(from, 3, MPI_INT, 0, 9, W, r), MPI_Mprobe(0, MPI_ANY_TAG, W, &matched, s), MPI_Iprobe(0, 9, W, to + 3, s);
+	MPI_Mrecv(to, 3, MPI_INT, &matched, s), show_status("matched", s), show("matched", 4), MPI_Wait(r, s);
 	MPI_Comm_free(&other);
 }
 

@@ -3,11 +3,14 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <spawn.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 enum { PAGE = 4096 };
@@ -66,9 +69,30 @@ static void wake(void) {
   SHOW(getresuid(&real, &effective, &saved) || setuid(getuid()) || seteuid(effective));
 }
 
+static void rename_directories(void) {
+  SHOW(mkdir("a", 0777) || mkdir("a/b", 0777) || mkdir("empty", 0777) || (file = creat("a/b/c", 0644)) < 0);
+  SHOW(rename("a", "a/b/d"));
+  SHOW(rename("a", "renamed"));
+  SHOW(rename("empty", "a"));
+  SHOW(rename("a", "nowhere/a"));
+  SHOW(rename("a", "empty") || write(file, "moved", 5) != 5 || close(file) || access("empty/b/c", F_OK) || access("a", F_OK) == 0);
+  SHOW(rename("empty/b/c", "c") || rmdir("empty/b") || rmdir("empty"));
+}
+
+/* As Python runs a command. This one is absent both in the jail and outside. */
+static void spawn(void) {
+  int ends[2], status;
+  pid_t child = pipe(ends) ? -1 : vfork();
+  if (child == 0) close(ends[0]), dup2(0, 1), execl("/nonexistent/uname", "uname", NULL), _exit(write(ends[1], &errno, 1) + 40);
+  SHOW(close(ends[1]) == 0 && read(ends[0], &byte, 1) == 1 ? byte : -1);
+  SHOW(waitpid(child, &status, 0) == child ? WEXITSTATUS(status) : -1);
+  printf("%d\n", posix_spawn(&child, "/nonexistent/lscpu", 0, 0, (char *[]){"lscpu", 0}, environ));
+  SHOW(wait(&status));
+}
+
 __attribute__((noinline)) void advance(int step) {
-  void (*parts[])(void) = {write_both_ways, read_both_ways, cut, leave_mapped, watch, wake};
-  if (step < 6) parts[step]();
+  void (*parts[])(void) = {write_both_ways, read_both_ways, cut, leave_mapped, watch, wake, spawn, rename_directories};
+  if (step < 8) parts[step]();
 }
 
 int main(void) {

@@ -1,0 +1,111 @@
+package kernel
+
+import (
+	"cmp"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail"
+)
+
+// No second program ever runs here. But the child of a vfork runs in its parent's memory, while the parent waits,
+// so the jail can follow it as far as its exec. That tells us the command, for the reason that the job fails with.
+// If the command is one of absentCommands, the exec fails as on a machine that lacks it, and the parent carries on.
+
+// Libraries run these only to describe the machine or its fonts, and do without them. `import pandas` runs uname.
+var absentCommands = []string{"uname", "lscpu", "fc-list"}
+
+// childID is above that of any thread.
+const childID = maxThreadID + 1
+
+// A child is the process that vfork has made. Nothing in it needs checking, since a program could set any of these registers itself.
+type child struct {
+	// Parent has the registers that a system call keeps.
+	Parent [keptRegisters]uint64
+	// Refused says that it has tried to run an absent command. If it exits for any other reason, the job fails.
+	Refused bool
+	// Ended says that the child has exited with this Status, and that its parent has yet to wait for it.
+	Ended  bool
+	Status uint8
+}
+
+const keptRegisters = 14
+
+func kept(r *jail.Registers) [keptRegisters]*uint64 {
+	return [...]*uint64{&r.Rip, &r.Rsp, &r.Rbx, &r.Rbp, &r.Rdi, &r.Rsi, &r.Rdx, &r.R8, &r.R9, &r.R10, &r.R12, &r.R13, &r.R14, &r.R15}
+}
+
+func (k *Kernel) inChild() bool { return k.Child != nil && !k.Child.Ended }
+
+// otherProcess ends the program. An error number would often be ignored, or end in a message that hides the cause.
+func otherProcess(doing string) error {
+	return failure("it started another process%s, which a program may not: it may have threads, but call no system(), popen(), fork() or exec()", doing)
+}
+
+// vfork takes the top of the child's stack, or zero if that is its parent's.
+func (k *Kernel) vfork(r *jail.Registers, stack uint64) error {
+	if k.Child != nil {
+		return otherProcess("")
+	}
+	k.Child = new(child)
+	for i, register := range kept(r) {
+		k.Child.Parent[i] = *register
+	}
+	r.Rsp = cmp.Or(stack, r.Rsp)
+	return nil
+}
+
+func (k *Kernel) answerChild(r *jail.Registers, call string, a arguments) (uint64, error) {
+	switch call {
+	case "close", "close_range", "fcntl", "chdir", "setsid", "setpgid", "umask":
+		return 0, nil // they prepare for a program that will never start
+	case "dup2", "dup3":
+		return uint64(uint32(a[1])), nil
+	case "rt_sigaction":
+		return 0, k.sigaction(uint32(a[0]), 0, a[2])
+	case "rt_sigprocmask":
+		return 0, k.sigprocmask(uint32(a[0]), 0, a[2])
+	case "execve":
+		if name, _ := k.text(a[0]); slices.Contains(absentCommands, path.Base(name)) {
+			k.Child.Refused = true
+			return 0, noSuchFile
+		}
+		return 0, k.exec(a[1])
+	case "write": // Python's child reports the failure through a pipe of its own
+		if f, _ := k.file(a[0]); uint32(a[0]) > 2 && f.isPipe() && a[2] <= wholeWriteBytes && k.events(f) == mayWrite {
+			return k.onDescriptor(call, a)
+		}
+	case "exit", "exit_group":
+		if !k.Child.Refused {
+			break
+		}
+		for i, register := range kept(r) {
+			*register = k.Child.Parent[i]
+		}
+		k.Child, r.Rcx = &child{Ended: true, Status: uint8(a[0])}, r.Rip
+		return childID, nil
+	}
+	return 0, otherProcess("")
+}
+
+// exec fails with the first words of the command, whose addresses are in a list.
+func (k *Kernel) exec(list uint64) error {
+	const mostWords = 8
+	var words []string
+	for addr := uint64(0); len(words) < mostWords && k.get(list+8*uint64(len(words)), &addr) == nil && addr != 0; {
+		word, _ := k.text(addr)
+		words = append(words, word)
+	}
+	return otherProcess(fmt.Sprintf(" to run %.150q", strings.Join(words, " ")))
+}
+
+func (k *Kernel) waitForChild(statusTo uint64) (uint64, error) {
+	if k.Child == nil {
+		return 0, noChild
+	}
+	status := uint32(k.Child.Status) << 8
+	k.Child = nil
+	return childID, k.putIfAsked(statusTo, status)
+}
