@@ -108,7 +108,8 @@ func (r *run) block(block []instruction) (next uint64, more bool) {
 	target, direct := last.target()
 	// Every loop has a jump that goes back, is indirect or leads into our own code. So every loop can be stopped.
 	mayCloseLoop := !direct || target <= last.addr || r.img.isOurs(target)
-	if r.img.isOurs(first.addr) {
+	// A process that stopped before a block that counts for so much might never be allowed to pass it.
+	if r.img.isOurs(first.addr) || last.flow() == toParent {
 		r.addKeepingFlags(leftAt, -int32(count))
 		counted = -1
 	} else if counted < 0 && (count >= leastWorthCounting || mayCloseLoop) {

@@ -44,7 +44,7 @@ type hit struct {
 }
 
 const (
-	maxMeters = 64
+	maxMeters = 128
 	// To go through a meter's stub takes about as long as this many instructions, and to count within an unrolled loop as this many.
 	stubCost, countCost = 12, 4
 	// A meter that is seldom passed costs nothing, but is a poor measure of a job whose inner loops are

@@ -52,6 +52,8 @@ const (
 	// has few of them, and so has one in which the meters come far more often than in the trial.
 	growthSteps, mostGrowth = 128, 50
 
+	// With this many instructions, a process gets through any one block of code.
+	leastInstructions = 1 << 12
 	// The widest processors run 8 instructions in a cycle, at up to 6 GHz, and real code runs half as many.
 	mostInstructionsPerNanosecond = 64
 )
@@ -73,10 +75,9 @@ func (p Pace) budget(steps, stateBytes uint64) time.Duration {
 	return time.Duration(max(forSize, grown) * float64(p.step()))
 }
 
-// instructions returns how many make a step of this length. It is enough for any block of code to run.
+// instructions returns how many make a step of this length.
 func (p Pace) instructions(budget time.Duration) int64 {
-	const least = 1 << 17
-	return max(least, budget.Microseconds()*int64(cmp.Or(p.Speed, usualSpeed)))
+	return max(leastInstructions, budget.Microseconds()*int64(cmp.Or(p.Speed, usualSpeed)))
 }
 
 // patience returns how long a step may take at full speed. It leaves room for a slower machine, for

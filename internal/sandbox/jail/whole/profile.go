@@ -46,8 +46,9 @@ func isCleanExit(err error) bool {
 }
 
 func (p *Program) profile(start func(program.Program) (program.Instance, error), patience time.Duration, t *Trial) (windows []window, err error) {
-	// Each window is a share of all before it, so a trial of any length has a few hundred.
-	const leastInstructions, share, mostEntries = 1 << 17, 32, 1 << 22
+	// The first windows are short, so that even a trial of a few turns has some that its main loop fills.
+	// Each later one is a share of all before it, so a trial of any length has about a thousand.
+	const shortWindows, share, mostEntries = 512, 32, 1 << 22
 	started, err := start(p)
 	if err != nil {
 		return nil, err
@@ -58,7 +59,10 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 	var total int64
 	var zeros float64 // the sum of each window's, times its instructions
 	for entries := 0; !t.Exited && m.process.OwnTime()-began < patience && entries < mostEntries; {
-		allowed := max(leastInstructions, total/share)
+		allowed := int64(leastInstructions)
+		if len(windows) >= shortWindows {
+			allowed = max(allowed, total/share)
+		}
 		translator.Allow(allowed)
 		m.process.Allow(p.stepLimit + patience)
 		_, err := m.runMetered(math.MaxInt64)
