@@ -21,6 +21,7 @@ func (s *Scheduler) feed(store ledger.Reader, queues []*queue) {
 	for _, q := range queues {
 		q.starting = 0 // the ledger counts them from here on
 	}
+	clear(s.refused)
 }
 
 // turn offers work to each of the first n hungry workers. It moves those
@@ -67,6 +68,10 @@ func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool 
 	if w.Trusted {
 		return s.serveTrusted(w)
 	}
+	// If many of a party's workers find nothing, so will its others. The next plan tries again, in another order.
+	if refused := s.refused[w.Party()]; refused >= maxSearch || refused*len(queues) >= maxRefusals {
+		return false
+	}
 	var all time.Duration
 	for _, q := range queues {
 		all += s.backlog(q)
@@ -77,7 +82,7 @@ func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool 
 	}
 	for _, lenient := range []bool{false, true}[:min(len(queues), 2)] {
 		for i, q := range queues {
-			if !s.wants(w, s.isYoung(q)) || q.misses[w.owner] >= maxSearch {
+			if !s.wants(w, s.isYoung(q)) {
 				continue
 			}
 			backlog := s.backlog(q)
@@ -85,7 +90,6 @@ func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool 
 				backlog = all
 			}
 			if !s.grantFrom(store, q, w, backlog) {
-				q.misses[w.owner]++ // if many of an owner's workers find nothing, so will its others
 				continue
 			}
 			for ; i+1 < len(queues) && s.compare(queues[i], queues[i+1]) > 0; i++ {
@@ -94,6 +98,7 @@ func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool 
 			return true
 		}
 	}
+	s.refused[w.Party()]++
 	return false
 }
 
@@ -131,7 +136,10 @@ func (s *Scheduler) serveTrusted(w *worker) bool {
 
 // grantFirst plans an attempt for w that needs no draw, and reports whether it did.
 func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker, backlog time.Duration) bool {
-	if !slices.ContainsFunc(q.batch.Programs, w.Admitted) || !s.ledger.MayStart(w.Party()) && len(q.untried.entries) == 0 || slices.ContainsFunc(w.budgets, (*budget).awaitsChecks) {
+	if len(q.untried.entries) == 0 && !(q.mayStart() && s.ledger.MayStart(w.Party())) {
+		return false
+	}
+	if !slices.ContainsFunc(q.batch.Programs, w.Admitted) || slices.ContainsFunc(w.budgets, (*budget).awaitsChecks) {
 		return false
 	}
 	// A young batch leaves room in the queues for its first checks, which give its first results.

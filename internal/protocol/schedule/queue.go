@@ -32,8 +32,7 @@ type queue struct {
 	filed   map[*ledgerpb.Draw]bool
 
 	// Within one plan.
-	starting uint32         // jobs that it starts
-	misses   map[*owner]int // offers that found nothing
+	starting uint32 // jobs that it starts
 	urgent   bool
 	held     bool // it starts no jobs beyond its sample
 }
@@ -171,7 +170,7 @@ func (s *Scheduler) inOrder(queues []*queue) []*queue {
 	}
 	queues = slices.DeleteFunc(queues, func(q *queue) bool { return !q.hasWork() })
 	for _, q := range queues {
-		q.misses, q.urgent = map[*owner]int{}, q.priority() > lowest || s.isYoung(q)
+		q.urgent = q.priority() > lowest || s.isYoung(q)
 	}
 	slices.SortStableFunc(queues, s.compare)
 	return queues
@@ -222,7 +221,10 @@ func (q *queue) mayStart() bool {
 		return false
 	}
 	open := int(b.Started+q.starting) - int(b.Accepted+b.BothWrong+b.Unresolved+b.OpenDisputes)
-	return q.unstarted() > 0 && (open < maxOpenJobs || q.run >= briefRun && b.Options.GetTrustedShare() == 0)
+	if q.run < briefRun && open >= maxOpenBriefJobs || b.Options.GetTrustedShare() > 0 && open >= maxOpenReplayedJobs {
+		return false
+	}
+	return q.unstarted() > 0
 }
 
 // waiting counts the batch's open jobs that lack a run.

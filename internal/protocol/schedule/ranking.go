@@ -39,13 +39,17 @@ type contender struct {
 	quickest          time.Duration // the best prospect of any of its workers
 }
 
-// ranked returns a recent ranking that holds for a job.
+// ranked returns a recent ranking that holds for a job. A plan that has spent long enough on
+// rankings makes do with an old one, or with an empty one, which rules out no worker.
 func (s *Scheduler) ranked(q *queue, job *ledgerpb.Job) *ranking {
-	t := s.timing(job)
-	if r := t.ranking; r == nil || s.now-r.at > max(s.sweepInterval(), s.rankInterval()) || !r.holdsFor(job) {
-		s.rank(q, job)
+	r := s.timing(job).ranking
+	switch holds := r != nil && r.holdsFor(job); {
+	case holds && (s.now-r.at <= max(s.sweepInterval(), s.rankInterval()) || s.visits >= maxVisits):
+		return r
+	case s.visits >= maxVisits:
+		return &ranking{}
 	}
-	return t.ranking
+	return s.rank(q, job)
 }
 
 // holdsFor reports whether every worker that a ranking counts on can run another job too. A
@@ -78,6 +82,7 @@ func (s *Scheduler) owedElsewhere(q *queue) map[string]time.Duration {
 func (s *Scheduler) rank(q *queue, job *ledgerpb.Job) *ranking {
 	r := &ranking{job: job, at: s.now, byParty: map[string]*contender{}, room: &pb.Capacity{}}
 	elsewhere := s.owedElsewhere(q)
+	s.visits += len(s.active)
 	for _, p := range s.ledger.Parties() {
 		weight, invited := uint64(p.Weight()), uint64(0)
 		if p.Invited {
@@ -200,7 +205,7 @@ func (s *Scheduler) mayGoFirst(q *queue, r *ranking, party string) bool {
 // draw makes the ranking a little less true, and the scheduler learns who won only from the
 // next entry. So a wave of jobs is drawn a part at a time.
 func (s *Scheduler) requestDraws(q *queue) {
-	if len(q.undrawn.entries) == 0 || s.now < q.drawAt || s.full() {
+	if len(q.undrawn.entries) == 0 || s.now < q.drawAt || s.full() || s.visits >= maxVisits {
 		return
 	}
 	q.drawAt = s.now + max(s.rankInterval(), negligible(q.run)/2)

@@ -265,8 +265,10 @@ func (t *timing) countVotes(voters float64) {
 // the typical pace may be far too short until most of the fleet has finished one.
 func (w *worker) runOn(t *timing, spec *pb.Spec) time.Duration {
 	run := scale(t.run(spec), w.slowness)
-	if !w.measured {
-		run = max(run, duration(w.pace(t).finished()*Work(spec)))
+	for i := 0; !w.measured && i < len(w.paces); i++ {
+		if p := w.paces[i]; p.timing == t {
+			run = max(run, duration(p.finished()*Work(spec)))
+		}
 	}
 	return run
 }

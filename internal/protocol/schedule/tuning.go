@@ -42,6 +42,9 @@ const (
 	negligibleDelaysPerRun = 256
 	// A search among waiting jobs gives up after this many.
 	maxSearch = 64
+	// A plan holds up the log, so its work has limits. It offers one party's workers this many
+	// batches in vain, and begins no ranking for grants, or for draws, after so many visits to workers.
+	maxRefusals, maxVisits = 512, 50_000
 	// A batch that is half submitted for this long has lost its submitter.
 	abandonedAfter = time.Hour
 	// A new leader hears within this time from every node that is up.
@@ -68,9 +71,10 @@ const (
 	// Runs shorter than this cost less than the messages about them, so up to
 	// maxGrantsAtOnce of them are granted together.
 	briefRun, maxGrantsAtOnce = 100 * time.Millisecond, 16
-	// The whole fleet has at most this many attempts waiting for a slot, and a batch of
-	// brief runs or trusted replays this many jobs open. More would only queue at the nodes.
-	maxAhead, maxOpenJobs = 16_384, 24_576
+	// The whole fleet has at most this many attempts waiting for a slot. More would only queue at the nodes.
+	maxAhead = 16_384
+	// So would more open jobs than this, in a batch of brief runs and in one with trusted replays.
+	maxOpenBriefJobs, maxOpenReplayedJobs = 12_288, 24_576
 	// A batch's last jobs, this many for each slot of the fleet, all start before any
 	// more checks do. The checks then keep the fleet busy until the end.
 	lastJobsPerSlot = 2

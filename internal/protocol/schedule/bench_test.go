@@ -1,0 +1,74 @@
+package schedule_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A plan holds the ledger's lock, so the longest one matters as much as the mean. Each
+// iteration is one beat of a fleet whose runs take 100 beats. Use -benchtime 300x.
+func BenchmarkPlanningForManyBatches(b *testing.B) {
+	const workers, owners, beatsPerRun = 30_000, 300, 100
+	for _, batches := range []int{1, 100} {
+		b.Run(fmt.Sprint(batches), func(b *testing.B) {
+			table := ledgertest.NewTable(func(err error) { b.Fatal(err) })
+			s := schedule.New(table.Ledger, schedule.DefaultTimeouts, [32]byte{})
+			table.Applied = func(_ ledger.Entry, changes ledger.Changes) { s.Notice(changes) }
+			for i := range batches {
+				table.Do(ledgertest.Command(blind(manyJobs(fmt.Sprint("batch", i), 2*workers/batches))))
+			}
+			var heartbeats []*ledgerpb.Heartbeat
+			var enrolments []*ledgerpb.Command // in one entry, since the auditor reads every worker after each
+			for i := range uint32(workers) {
+				owner := fmt.Sprint("owner", i%owners)
+				enrolments = append(enrolments,
+					ledgertest.Command(&ledgerpb.Enrol{Owner: owner, Name: fmt.Sprint("w", i)}),
+					ledgertest.Command(&ledgerpb.Tested{Worker: i + 1, Program: []byte("toy"), Passed: true}),
+					ledgertest.Command(&ledgerpb.SetOwner{Name: owner, Slots: new(uint32(workers / owners))}))
+				heartbeats = append(heartbeats, &ledgerpb.Heartbeat{Worker: i + 1, Capacity: &pb.Capacity{Slots: 1}})
+			}
+			table.Do(enrolments...)
+			var all, longest time.Duration
+			for turn := 0; b.Loop(); turn++ {
+				var reports []*ledgerpb.Command
+				for i, w := range table.Workers() {
+					if queue := w.Queue(); i%beatsPerRun == turn%beatsPerRun && len(queue) > 0 {
+						table.Cast(queue[0].Id, ledgertest.Player{Kind: ledgertest.Honest})
+						reports = append(reports, table.Run(queue[0]))
+						reports[len(reports)-1].GetCommit().RunUs = uint64(beatsPerRun * beat.Microseconds())
+					}
+					for _, h := range w.Held {
+						if ledger.Awaited(h.Attempt) {
+							reports = append(reports, table.Answer(h))
+						}
+					}
+				}
+				table.NowMs += beat.Milliseconds()
+				table.Do(reports...)
+				const beatsPerHeartbeat = 10
+				s.Hear(1, heartbeats[turn%beatsPerHeartbeat*workers/beatsPerHeartbeat:][:workers/beatsPerHeartbeat])
+				for _, job := range s.Untimed() {
+					s.Timed(job, beatsPerRun*beat)
+				}
+				began := time.Now()
+				plan := s.Plan(table.Store, beat, table.NowMs)
+				all, longest = all+time.Since(began), max(longest, time.Since(began))
+				table.Do(plan...)
+			}
+			var accepted uint32
+			for _, batch := range ledger.ReadBatches(table.Store, nil) {
+				accepted += batch.Accepted
+			}
+			b.ReportMetric(all.Seconds()*1000/float64(b.N), "ms/plan")
+			b.ReportMetric(longest.Seconds()*1000, "ms/longest-plan")
+			b.ReportMetric(float64(accepted), "accepted")
+		})
+	}
+}
