@@ -27,7 +27,7 @@ type Job struct {
 	// Name is unique in its batch, and safe as a file name.
 	Name    string
 	Program string
-	// For an executable, which runs to its exit, Steps is only an upper bound. Zero means 250,000.
+	// For an executable, which runs to its exit, Steps is only an upper bound. Zero means 600,000.
 	Steps uint64
 	Input []byte
 	// InputFile, if set, is read in place of Input. A large file is streamed,

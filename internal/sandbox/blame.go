@@ -62,7 +62,7 @@ func (b *build) checkOnce(ctx context.Context, job trace.Job) (*Flaw, error) {
 		return b.flaw, nil
 	}
 	err := briefly(ctx, func(ctx context.Context) error {
-		return Check(ctx, map[string]Runner{b.Platform: b}, job, min(searchSteps, job.Task.Spec.Steps))
+		return Check(ctx, map[string]Runner{b.Platform: b}, job, min(searchSteps, trace.ExpectedSteps(job.Task.Spec)))
 	})
 	if flaw, ok := errors.AsType[*Flaw](err); ok {
 		b.flaw, err = flaw, nil

@@ -61,7 +61,7 @@ func (m slowInstance) Save(keep bool) ([]byte, error) {
 func TestAnExecutableKeepsCheckpointsByTheClockAndItsRootIsTheSame(t *testing.T) {
 	job := largeBookJob()
 	root := commit(trace.Honest(book), job).root
-	for run, want := range map[time.Duration]int{time.Minute: 0, 15 * time.Minute: 2, 24 * time.Hour: 8} {
+	for run, want := range map[time.Duration]int{time.Minute: 0, 15 * time.Minute: 2, 24 * time.Hour: 7} {
 		synctest.Test(t, func(t *testing.T) {
 			slow := &slowBook{run: run}
 			if s := commit(trace.Honest(slow), job); slow.kept != want || !bytes.Equal(s.root, root) {

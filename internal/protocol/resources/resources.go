@@ -1,10 +1,12 @@
 // Package resources says how much of a worker's memory and disk a job takes.
 //
 // The leader and the worker do the same sums, so the leader grants only what the
-// worker would accept. Both follow from the job alone: nothing is measured.
+// worker would accept. Both follow from the job alone, and from the time of a run that is over.
 package resources
 
 import (
+	"time"
+
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -28,11 +30,15 @@ type Usage struct {
 	DiskBytes   uint64
 }
 
-// ToKeep returns what a finished attempt takes until its job closes.
-func ToKeep(spec *pb.Spec) Usage {
+// ToKeep returns the most that a finished attempt takes until its job closes.
+func ToKeep(spec *pb.Spec) Usage { return ToKeepAfter(spec, trace.Forever) }
+
+// ToKeepAfter is [ToKeep] for a run that is over, and took so long. Nobody knew that of an executable
+// beforehand, so most of the disk that was set aside for its checkpoints is usually free again.
+func ToKeepAfter(spec *pb.Spec, run time.Duration) Usage {
 	r := Usage{
 		AnswerBytes: statesPerAnswer*stateBytes(spec) + inputBytes(spec) + programBytes(spec) + codeBytes(spec),
-		DiskBytes:   min(uint64(trace.MaxFileBytes(spec)), mostBytes) + min(spec.GetBundle().GetSize(), mostBytes),
+		DiskBytes:   min(uint64(trace.MaxFileBytesAfter(spec, run)), mostBytes) + min(spec.GetBundle().GetSize(), mostBytes),
 	}
 	if trace.Chunked(spec) {
 		r.AnswerBytes += codeBytes(spec) // for the child that hands over an output meanwhile

@@ -3,6 +3,7 @@ package resources_test
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/resources"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -38,7 +39,17 @@ func TestAnExecutableSetsNoDiskAsideForCheckpointsThatItCannotReach(t *testing.T
 	disk := func(steps uint64) uint64 {
 		return resources.ToKeep(&pb.Spec{Steps: steps, Bundle: &pb.Bundle{MemoryBytes: memoryBytes, DiskBytes: 1, StepMs: 5000}}).DiskBytes
 	}
-	if short, long := disk(20)/memoryBytes, disk(100_000)/memoryBytes; short != 0 || long != 11 {
+	if short, long := disk(20)/memoryBytes, disk(100_000)/memoryBytes; short != 0 || long != 8 {
 		t.Errorf("a short job has room for %d checkpoints, and a long one for %d", short, long)
+	}
+}
+
+func TestAFinishedRunOfUnknownLengthKeepsOnlyTheDiskThatItsTimeAllowed(t *testing.T) {
+	const memoryBytes = 256 << 20
+	spec := &pb.Spec{Steps: 1 << 40, Bundle: &pb.Bundle{MemoryBytes: memoryBytes, DiskBytes: 1, StepMs: 5000}}
+	for run, want := range map[time.Duration]uint64{time.Minute: 0, 15 * time.Minute: 1, 1000 * time.Hour: 8} {
+		if got := resources.ToKeepAfter(spec, run).DiskBytes / memoryBytes; got != want {
+			t.Errorf("a run of %v has room for %d checkpoints", run, got)
+		}
 	}
 }

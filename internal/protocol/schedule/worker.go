@@ -210,7 +210,7 @@ func (s *Scheduler) refresh(w *worker) {
 			w.charge(charge{unconfirmed: load})
 		}
 		if resources.Limited(w.capacity) {
-			w.used = w.used.Plus(resources.ToKeep(a.Job.Spec))
+			w.used = w.used.Plus(resources.ToKeepAfter(a.Job.Spec, time.Duration(a.RunUs)*time.Microsecond))
 		}
 	}
 	rank := func(a *attempt) int {

@@ -2,7 +2,7 @@ package trace
 
 import (
 	"crypto/sha256"
-	"math/bits"
+	"math"
 	"time"
 
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -14,8 +14,8 @@ import (
 //
 // A step function's legs have equal numbers of steps. An executable's checkpoint holds all of its
 // memory, and nobody knows how long its run will take. So its worker goes by the clock, and makes each
-// leg as long as all those before it together. Going back then costs at most half of the run, and a
-// dozen checkpoints last for weeks. That changes only the worker's own file: the root is the same
+// leg as long as all those before it together. Going back then costs at most half of the run. After
+// some hours the legs grow faster, so that the disk for eight checkpoints lasts for days. That changes only the worker's own file: the root is the same
 // whichever checkpoints are kept.
 
 const (
@@ -27,9 +27,12 @@ const (
 	checkpointBytesPerSecond = 512 << 10
 	// within these limits.
 	minFirstLeg, maxFirstLeg = time.Second, 10 * time.Minute
-	// No disk is set aside for checkpoints that would come later than this.
-	latestCheckpoint = 14 * 24 * time.Hour
+	// Up to this many times that leg, no leg is longer than those before it.
+	halvedUpTo = 64
 )
+
+// checkpointTimes are when an executable keeps them, in multiples of its first leg.
+var checkpointTimes = []time.Duration{1, 2, 4, 8, 16, 32, 128, 512}
 
 // legs returns how many legs the run of a step function has.
 func (g Layout) legs() uint64 {
@@ -41,10 +44,28 @@ func (g Layout) firstLeg() time.Duration {
 	return max(time.Duration(seconds)*time.Second, minFirstLeg)
 }
 
-// maxCheckpoints returns how many an executable may keep: those that its slowest run would reach.
-func (g Layout) maxCheckpoints() int {
-	longestMs := min(float64(g.bound)*float64(max(g.stepLimitMs, 0)), float64(latestCheckpoint.Milliseconds()))
-	return bits.Len64(uint64(longestMs) / uint64(g.firstLeg().Milliseconds()))
+// Forever is longer than any run.
+const Forever time.Duration = math.MaxInt64 / 2
+
+// slowestRun returns how long an executable runs if it reaches its bound, and every step its limit.
+func (g Layout) slowestRun() time.Duration {
+	return time.Duration(min(float64(g.bound)*float64(max(g.stepLimitMs, 0))*float64(time.Millisecond), float64(Forever)))
+}
+
+// checkpointTime returns when checkpoint i is due, or zero for the one before the first.
+func (g Layout) checkpointTime(i int) time.Duration {
+	if i < 0 {
+		return 0
+	}
+	return checkpointTimes[i] * g.firstLeg()
+}
+
+// checkpointsWithin returns how many an executable may keep in a run of this length.
+func (g Layout) checkpointsWithin(run time.Duration) (n int) {
+	for n < len(checkpointTimes) && g.checkpointTime(n) <= min(run, g.slowestRun()) {
+		n++
+	}
+	return n
 }
 
 // A pace decides which of a run's checkpoints are kept.
@@ -59,7 +80,7 @@ func (p *pace) allows() bool {
 	if !p.chunked {
 		return true
 	}
-	if p.kept >= p.maxCheckpoints() || time.Since(p.since) < p.firstLeg()<<max(p.kept-1, 0) {
+	if p.kept >= p.checkpointsWithin(Forever) || time.Since(p.since) < p.checkpointTime(p.kept)-p.checkpointTime(p.kept-1) {
 		return false
 	}
 	p.kept, p.since = p.kept+1, time.Now()
@@ -101,7 +122,7 @@ func ReplayTime(spec *pb.Spec, q *pb.Question, run time.Duration) time.Duration 
 		return run/time.Duration(sh.legs()) + time.Duration(2*stretch*float64(run))
 	}
 	rebuild := run
-	if run < sh.firstLeg()<<sh.maxCheckpoints() {
+	if run <= min(halvedUpTo*sh.firstLeg(), sh.slowestRun()) {
 		rebuild = max(run/2, min(run, sh.firstLeg()))
 	}
 	// The length that the worker claims plays no part. The run has at least reached these steps.

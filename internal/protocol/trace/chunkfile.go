@@ -52,7 +52,7 @@ const (
 // openChunkFile reads the frames up to the first that is damaged. It reads their
 // chunks only if it is to check them.
 func openChunkFile(g Layout, under File, check bool) *chunkFile {
-	f := &chunkFile{under: under, maxBytes: g.maxKeptBytes(), places: map[chunk.Digest]chunkPlace{}, pending: chunk.Map{}}
+	f := &chunkFile{under: under, maxBytes: g.maxKeptBytes(Forever), places: map[chunk.Digest]chunkPlace{}, pending: chunk.Map{}}
 	for f.readFrame(check) {
 	}
 	return f
@@ -151,7 +151,7 @@ func (f *chunkFile) Put(d chunk.Digest, data []byte) error {
 		return nil
 	}
 	if f.pendingBytes += len(data); f.under.Size()-f.Size()+int64(f.pendingBytes) > f.maxBytes {
-		return fmt.Errorf("%w: %w: their old contents fill %d MiB", ErrProgram, pack.ErrFull, f.maxBytes>>20)
+		return fmt.Errorf("%w: %w: their old contents fill %d MiB; raise --disk-mib", ErrProgram, pack.ErrFull, f.maxBytes>>20)
 	}
 	f.pending.Put(d, data)
 	if f.pendingBytes < maxPendingBytes && len(f.pending) < maxFrameChunks {

@@ -26,7 +26,7 @@ import (
 const (
 	// DefaultBound is the most steps that an executable may take, if its job does not say. That
 	// is about a week of automatic steps, after which a program that never exits frees its workers.
-	DefaultBound = 250_000
+	DefaultBound = 600_000
 
 	// An executable that had no trial is expected to take this many steps.
 	defaultExpectedSteps = 1000

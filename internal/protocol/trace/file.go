@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"io"
 	"math"
+	"time"
 
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -57,25 +58,29 @@ func (*emptyFile) Write(p []byte) (int, error) { return len(p), nil }
 // MaxFileBytes bounds the trace file of a run, whatever sums its program declares. It leaves out
 // an executable's marks after [DefaultBound], which take 5 bytes a step, so that a job with a generous
 // bound still fits on a worker's disk.
-func MaxFileBytes(spec *pb.Spec) int64 {
+func MaxFileBytes(spec *pb.Spec) int64 { return MaxFileBytesAfter(spec, Forever) }
+
+// MaxFileBytesAfter is [MaxFileBytes] for a run that took only so long, and so has fewer checkpoints.
+func MaxFileBytesAfter(spec *pb.Spec, run time.Duration) int64 {
 	g, ok := LayoutOf(spec)
 	if !ok {
 		return math.MaxInt64
 	}
-	return g.maxFileBytes()
+	return g.maxFileBytes(run)
 }
 
-func (g Layout) maxFileBytes() int64 {
-	l := newFileLayout(g, MaxSumsBytes)
-	if g.chunked {
-		l.sumsBytes = 0 // an executable declares none
-		return l.stretchAt(g.stretchOf(min(g.bound, DefaultBound))+1) + int64(NoteBytes) + g.maxKeptBytes()
+func (g Layout) maxFileBytes(run time.Duration) int64 {
+	if !g.chunked {
+		return newFileLayout(g, MaxSumsBytes).stretchAt(g.stretches()) + int64(NoteBytes)
 	}
-	return l.stretchAt(g.stretches()) + int64(NoteBytes)
+	marked := g.StretchesUpTo(min(g.bound, DefaultBound))
+	return newFileLayout(g, 0).stretchAt(marked) + int64(NoteBytes) + g.maxKeptBytes(run) // an executable declares no sums
 }
 
 // maxKeptBytes bounds the chunks on an executable's trace file.
-func (g Layout) maxKeptBytes() int64 { return int64(g.chunkBytes(uint64(g.maxCheckpoints()))) }
+func (g Layout) maxKeptBytes(run time.Duration) int64 {
+	return int64(g.chunkBytes(uint64(g.checkpointsWithin(run))))
+}
 
 // A fileLayout says where things are on a trace file. That follows from the job, so a
 // trace file has no index. After one byte that gives the size of the sums, it holds

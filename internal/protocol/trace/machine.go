@@ -27,6 +27,7 @@ type Machine struct {
 	end      *End // nil while the run goes on
 	endState []byte
 	reason   string // of a failure, unless the end was restored
+	atBound  bool   // the failure is that the program had not exited
 }
 
 // Start returns a machine at the job's state 0, having checked that the job
@@ -64,6 +65,8 @@ func Start(p program.Program, job Job) (*Machine, error) {
 	return m, nil
 }
 
+var errAtBound = errors.New(`it was still running at the job's bound: if it is meant to run for longer, raise the job's "steps"`)
+
 // stepped follows a step that the program has taken, or has exited or failed in.
 func (m *Machine) stepped(err error) error {
 	switch executable := m.files != nil; {
@@ -74,7 +77,8 @@ func (m *Machine) stepped(err error) error {
 	case err != nil:
 		return m.fail(err)
 	case m.layout.toExit && m.at >= m.layout.bound:
-		return m.fail(errors.New(`it was still running at the job's bound: if it is meant to run for longer, raise the job's "steps"`))
+		m.atBound = true
+		return m.fail(errAtBound)
 	}
 	return nil
 }
@@ -121,6 +125,9 @@ func (m *Machine) End() *End { return m.end }
 func (m *Machine) Err() error {
 	if m.end == nil || !m.end.Failed {
 		return nil
+	}
+	if m.atBound {
+		return failedAt(m.end.Step, errAtBound)
 	}
 	return failedAt(m.end.Step, errors.New(m.reason))
 }

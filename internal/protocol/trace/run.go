@@ -19,6 +19,7 @@ func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(
 	case err != nil:
 	case failure != nil && job.Task.Attempt == 0:
 		err = failure
+	case errors.Is(failure, errAtBound): // that needs no confirming, which could take days
 	case failure != nil:
 		err = h.confirm(ticker{ctx: ctx, progress: progress}, job, traceFile, failure)
 	}

@@ -75,7 +75,7 @@ func (f *Failure) Error() string { return f.Reason }
 func (f *Failure) Is(target error) bool { return f.OutOfTime && target == program.ErrUnrepeatable }
 
 func outOfTime(limit time.Duration) *Failure {
-	return &Failure{Reason: fmt.Sprintf("one step took more than its %v, and may never end", limit), OutOfTime: true}
+	return &Failure{Reason: fmt.Sprintf("one step took more than its %v, and may never end; if it is only slow, raise --step-limit", limit), OutOfTime: true}
 }
 
 func unfit(doing string, err error) error {

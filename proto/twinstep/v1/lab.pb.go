@@ -86,7 +86,7 @@ type NewJob struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The program's name, or NAME@DIGEST for one version: 8 to 64 digits of hex.
 	Program string `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
-	// For an executable this is only an upper bound, and zero means 250,000.
+	// For an executable this is only an upper bound, and zero means 600,000.
 	Steps uint64 `protobuf:"varint,3,opt,name=steps,proto3" json:"steps,omitempty"`
 	// Types that are valid to be assigned to Source:
 	//

@@ -18,7 +18,9 @@ func (a *Planner) hasRoom(t *attempt) bool {
 	}
 	need := resources.ToRun(t.task.Spec)
 	for _, other := range a.attempts {
-		if other != t && (other.run != None || other.onDisk()) {
+		if other != t && other.commitment != nil && other.onDisk() {
+			need = need.Plus(resources.ToKeepAfter(other.task.Spec, time.Duration(other.commitment.RunUs)*time.Microsecond))
+		} else if other != t && (other.run != None || other.onDisk()) {
 			need = need.Plus(resources.ToKeep(other.task.Spec))
 		}
 	}
