@@ -56,3 +56,16 @@ The test now makes every delivery sample the second stretch. Its jobs and assert
 
 **A thread no longer fails a job.** `TestAFailureSaysWhy` lost its case "it started a thread", because threads now run ([threads](threads.md)).
 `TestThreadsThatCannotFinishSayWhy` has the nine ways in which they can still fail, a `fork` from a thread among them.
+
+## Jobs that run to their exit
+
+These tests held rules that [running to the exit](run-to-the-exit.md) has changed (e92c62c, d912f73 and the commit that added this section).
+
+| test | change |
+| --- | --- |
+| `TestTooFewStepsFailUnlessTheyAreOnlyTheFirst`, and the case "exit" of `TestAFailureSaysWhy` | An early exit is no longer a failure, and the jail no longer knows the bound. `TestItTakesStepsUntilItExits` and `TestThePaddingIsWhatTakingEveryStepWouldGive` replace them. In `unmodified.txtar` the short job is now accepted, and a new one reaches its bound. |
+| `TestARunWithFilesResumesFromATornOrRottenTraceFile` | Checkpoints now always go by the clock, so its runs take a minute of a test's clock. Its seed, its 40 cuts and its checks of root and output are the same. It required that resuming spare an eighth of all steps together, which failed (1,250 for 1,500): there are fewer checkpoints, and most of the file's bytes, where the cuts fall, come early. It now requires of **each** torn file that half of the steps before the tear are spared, less one stretch, and of the rotten ones that some are. |
+| `TestAnExecutableKeepsCheckpointsByTheClock...`, `TestAnExecutableSetsNoDiskAside...` | A day's run keeps 7 checkpoints where it kept 4, and a long job has room for 8 where it had 7. |
+| `TestSamplesOfAnExecutableCostTheRefereeAboutAThousandthOfItsSteps` | A stretch can now reach past the exit. Those states take no step, and are not counted. The limit is the same. |
+| The referee's harness and the ledger's auditor | They hold rounds to the real length, where they used `steps`. The auditor checks evidence as `verify` does, on its own chunks. |
+| A batch file's line with no `steps` | It is refused by the coordinator, if the program is a step function (`exit.txtar`), and no longer by the parser. |

@@ -62,6 +62,8 @@ We first let every change of step count as progress, reasoning that a staller ca
 
 ## What is worse
 
+Since jobs [run to their exit](run-to-the-exit.md#checkpoints), the legs are no longer equal, and the first and the last of these have changed.
+
 - A restart loses up to 10 minutes and an eighth of the run. A worker that is stopped in good order does not save a checkpoint first.
 - A dispute, a sample or a failure costs a worker up to one more run of a short job, and a silent liar is waited for that much longer.
 - The rebuilding is timed as if all steps were equally long. Half a run is added to every wait, which is all the slack that an uneven model has.

@@ -19,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -37,6 +38,7 @@ type execution struct {
 	cobra   *cobra.Command
 	dir     string
 	literal bool
+	bound   uint64
 
 	command []string
 	members []ensemble.Member
@@ -82,6 +84,7 @@ It exits 3 unless DIR has every job's output.`,
 	flags.SetInterspersed(false) // the command's own flags are not ours, even with no "--"
 	flags.StringVar(&e.dir, "out", "", "save each job's outputs in a folder of `DIR` (required)")
 	flags.BoolVar(&e.literal, "literal", false, "make one job, with the arguments as they are")
+	flags.Uint64Var(&e.bound, "steps", trace.DefaultBound, "fail a job that is still running after `N` steps; the default is about a week")
 	flags.MarkHidden("arg")
 	flags.MarkHidden("library")
 	e.cobra.MarkFlagRequired("out")
@@ -197,7 +200,7 @@ func (e *execution) submit(ctx context.Context, c *client.Client) (*pb.Batch, er
 	}
 	var jobs []client.Job
 	for _, m := range e.members {
-		job := client.Job{Name: m.Name, Program: fmt.Sprintf("%s@%x", name, added.Digest), Args: m.Args, Input: input}
+		job := client.Job{Name: m.Name, Program: fmt.Sprintf("%s@%x", name, added.Digest), Steps: e.bound, Args: m.Args, Input: input}
 		for _, flag := range m.Files {
 			f := batchfile.ParseFile(flag)
 			job.Files = append(job.Files, client.File{Name: f.Name, Path: f.Path})

@@ -225,11 +225,14 @@ class Files(Case):
         subprocess.run(["make", "-s", "-C", ROOT / "examples", f"BUILD={rig.dir}", rig.dir / "ebm"], check=True)
         rig.run("program", "add", "ebm", "ebm", "--function", "advance", "--every", "20")
         namelist = "&RUN NSTEPS=240, NSAVE=120, CO2=%s, ISEED=%s /\n"
-        (rig.dir / "co2.jsonl").write_text(rig.run("sweep", "ebm", namelist % ("{280,1120}", "{9..11}"), "--as-file", "ebm.nml", "--steps", "12"))
+        (rig.dir / "co2.jsonl").write_text(rig.run("sweep", "ebm", namelist % ("{280,1120}", "{9..11}"), "--as-file", "ebm.nml"))
         rig.run("submit", "co2.jsonl", "--batch", "co2", "--wait")
         (rig.dir / "ebm.nml").write_text(namelist % (1120, 10))
         subprocess.run([rig.dir / "ebm"], cwd=rig.dir, check=True, stdout=subprocess.DEVNULL)
         expected, client = xarray.load_dataset(rig.dir / "ebm.nc").tas.values.tolist(), self.connect()
+
+        self.assertEqual({result.ran_steps for result in client.results("co2")}, {12})
+        client.submit("unbounded", [Job("a", "ebm", files=[rig.dir / "ebm.nml"])])
 
         runs = client.dataset("co2", grid=True)
         self.assertEqual((runs.CO2.values.tolist(), runs.ISEED.values.tolist()), ([280, 1120], [9, 10, 11]))

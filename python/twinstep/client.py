@@ -95,6 +95,8 @@ class Result:
     owners: tuple[str, ...]
     #: The accepted output has been shown to be wrong.
     alarm: bool
+    #: For an executable: the step in which it exited or failed.
+    ran_steps: int | None = None
 
 
 @dataclass(frozen=True)
@@ -356,6 +358,7 @@ def _result(record):
         size=int(shown.get("size", 0)) if output else None,
         owners=tuple(result.get("owners", ())),
         alarm=record.get("alarm", False),
+        ran_steps=int(result["steps"]) if int(result.get("steps", 0)) else None,
     ), stored
 
 

@@ -68,11 +68,15 @@ func (g Layout) bandedStretchOf(s uint64) (stretch uint64) {
 }
 
 func (g Layout) bandedStatesBefore(stretch uint64) uint64 {
-	for i := len(g.bands) - 1; ; i-- {
-		if b, first := g.bands[i], g.bandedStretchOf(g.bands[i].firstState); stretch >= first {
-			return b.firstState + (stretch-first)*b.stretchStates
+	b := g.bands[0]
+	for _, next := range g.bands[1:] {
+		stretches := (next.firstState - b.firstState) / b.stretchStates
+		if stretch < stretches {
+			break
 		}
+		b, stretch = next, stretch-stretches
 	}
+	return b.firstState + stretch*b.stretchStates
 }
 
 // Each time that the number of stretches doubles, this many sections are added. A section is then

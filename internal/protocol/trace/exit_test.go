@@ -170,3 +170,10 @@ func FuzzOutlineOfAnExecutable(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkCheckingAnExecutablesOutline(b *testing.B) {
+	r, outline := script{exitAt: 1000}.run(b, DefaultBound)
+	for b.Loop() {
+		outline.Fits(r.job.Task.Spec, r.root)
+	}
+}

@@ -83,16 +83,40 @@ func (o Outline) Fits(spec *pb.Spec, root []byte) bool {
 	if !ok {
 		return false
 	}
-	sections, o := g.sections(), o.Whole(spec)
-	if len(o) != len(sections)*sha256.Size {
+	sections := g.sections()
+	hashes, rest, ok := o.split(g, sections)
+	if !ok {
 		return false
 	}
 	next := 0 // the walk meets the sections from left to right
-	got := fold(Span{0, g.stretches() - 1}, func(subtree Span) bool { return subtree != sections[next] }, func(Span) Hash {
-		next++
-		return Hash(o.Section(next - 1))
-	})
+	given := func(subtree Span) Hash {
+		return fold(subtree, func(s Span) bool { return s != sections[next] }, func(Span) Hash {
+			next++
+			return Hash(hashes.Section(next - 1))
+		})
+	}
+	var got Hash
+	if tree := (Span{0, g.stretches() - 1}); rest == nil {
+		got = given(tree)
+	} else {
+		got = rest.hash(tree, given)
+	}
 	return bytes.Equal(got[:], root)
+}
+
+// split returns the hashes that o gives. For a run to the exit, it also returns the padding that makes up the other sections.
+func (o Outline) split(g Layout, sections []Span) (hashes Outline, rest *padding, ok bool) {
+	if !g.toExit {
+		return o, nil, len(o) == len(sections)*sha256.Size
+	}
+	hashes, e, ok := o.cutEnd(g)
+	if !ok {
+		return nil, nil, false
+	}
+	rest = g.paddingAfter(e, 0)
+	given := slices.IndexFunc(sections, func(s Span) bool { return s.First >= rest.first }) // the last leaf always is
+	rest.first = sections[given].First
+	return hashes, rest, len(hashes) == given*sha256.Size
 }
 
 // cutEnd returns the hashes and the end of the outline of a run to the exit.
@@ -119,20 +143,13 @@ func (o Outline) Steps(spec *pb.Spec) uint64 {
 // Whole returns the outline with a hash for every section and nothing else, or nil if it is malformed.
 func (o Outline) Whole(spec *pb.Spec) Outline {
 	g, _ := LayoutOf(spec)
-	if !g.toExit {
-		return o
-	}
-	whole, e, ok := o.cutEnd(g)
+	sections := g.sections()
+	whole, rest, ok := o.split(g, sections)
 	if !ok {
 		return nil
 	}
-	padding, sections := g.paddingAfter(e, 0), g.sections()
-	given := slices.IndexFunc(sections, func(s Span) bool { return s.First >= padding.first })
-	if len(whole) != given*sha256.Size {
-		return nil
-	}
-	for _, section := range sections[given:] {
-		hash := padding.hash(section, nil)
+	for _, section := range sections[len(whole)/sha256.Size:] {
+		hash := rest.hash(section, nil)
 		whole = append(whole, hash[:]...)
 	}
 	return whole
