@@ -48,7 +48,9 @@ The simulator's nights of faults have a second series with such jobs.
 
 Equal legs need the length. The trace file only grows, and a worker sets its disk aside in advance, so the number of checkpoints must be fixed too. Each leg is now as long as
 all before it. We first doubled all the way to two weeks (d912f73), which set aside 11 to 13 times the memory for every attempt, also for a run of ten seconds that waited for its check. A worker
-uses half of its free disk by default, so that would have idled slots on a laptop. Now there are eight, the last two further apart, and a finished run keeps only the room that its time allowed.
+uses half of its free disk by default, and 12 VMs with 8 GB free each ran nothing: a run that writes 4 MB had 3.1 GB set aside. Now there are at most eight, the last two further apart.
+A worker keeps only as many as a quarter of its disk allows for all its slots, and a finished run keeps only the room that its time allowed. The same job then needs 0.6 GB on those VMs.
+So the leader cannot count on any checkpoint, and allows a whole run for an answer that needs a state.
 
 ## The default bound
 

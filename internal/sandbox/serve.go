@@ -101,6 +101,7 @@ func (s *server) do(op kind, fields [][]byte) (_ [][]byte, err error) {
 		size, err := s.local.StateSize(ctx, job.Input)
 		return [][]byte{number(uint64(size))}, err
 	case runOp:
+		job.Checkpoints = int(numberIn(more[0]))
 		root, err := s.local.Run(ctx, job, traceFile, s.reporter())
 		return [][]byte{root}, err
 	case replyOp:

@@ -52,7 +52,7 @@ func (w *worker) compute(ctx context.Context, a workerside.Run, from *tracestore
 	disk := w.spool(ctx)
 	defer disk.Close()
 	prover, job, err := w.prepare(ctx, a.Task, disk)
-	if err == nil {
+	if job.Checkpoints = a.Checkpoints; err == nil {
 		root, err = prover.Run(ctx, job, traceFile, func(step uint64) {
 			traceFile.progressed(step)
 			w.mu.Lock()

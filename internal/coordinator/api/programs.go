@@ -81,7 +81,7 @@ func (s Lab) checkProgram(ctx context.Context, req *pb.AddProgramRequest) (*bund
 // checkMemory refuses a job that the node could not afford to replay, since such a job
 // might never end. A program that is being added counts as a job with no input.
 func checkMemory(spec *pb.Spec, poolBytes uint64) error {
-	needed := resources.ToRun(spec).MemoryBytes()
+	needed := resources.ToRun(spec, nil).MemoryBytes()
 	if needed <= poolBytes {
 		return nil
 	}

@@ -129,3 +129,22 @@ func TestARunThatConfirmsItsFailureGoesOnReportingProgress(t *testing.T) {
 		heard(bookSteps)
 	})
 }
+
+func TestARunKeepsNoMoreCheckpointsThanItsWorkerHasDiskFor(t *testing.T) {
+	const run, allowed = 24 * time.Hour, 2
+	synctest.Test(t, func(t *testing.T) {
+		job, slow := largeBookJob(), &slowBook{run: run}
+		job.Checkpoints = allowed
+		s := &side{job: job, prover: trace.Honest(slow)}
+		ctx, cancel := context.WithTimeout(t.Context(), run/2)
+		defer cancel()
+		s.prover.Run(ctx, job, &s.traceFile, nil)
+		if s.root = must(s.prover.Run(t.Context(), job, &s.traceFile, nil)); slow.kept != allowed {
+			t.Errorf("over a restart, it kept %d", slow.kept)
+		}
+		q, began := question(step, trace.Span{First: bookSteps, Last: bookSteps}), time.Now()
+		if s.answer(q); time.Since(began) > trace.ReplayTime(job.Task.Spec, q, run) {
+			t.Errorf("its answer took %v", time.Since(began))
+		}
+	})
+}

@@ -1,7 +1,7 @@
 // Package resources says how much of a worker's memory and disk a job takes.
 //
 // The leader and the worker do the same sums, so the leader grants only what the
-// worker would accept. Both follow from the job alone, and from the time of a run that is over.
+// worker would accept. Both follow from the job, the worker's limits, and the time of a run that is over.
 package resources
 
 import (
@@ -15,6 +15,9 @@ import (
 const (
 	// An answer needs a worker of its own, and opens up to two states.
 	statesPerAnswer = 3
+
+	// The checkpoints of the runs in all slots get one part in so many of a worker's disk.
+	checkpointShare = 4
 
 	// mostBytes is more than any worker has, and many thousands of it can be added up.
 	mostBytes = 1 << 44
@@ -30,15 +33,26 @@ type Usage struct {
 	DiskBytes   uint64
 }
 
-// ToKeep returns the most that a finished attempt takes until its job closes.
-func ToKeep(spec *pb.Spec) Usage { return ToKeepAfter(spec, trace.Forever) }
+// Checkpoints returns how many of an executable's a worker keeps in one run. Nobody knows how long that
+// will be, so the disk is set aside for each run, and is seldom used. A worker with little disk had
+// better keep few than be given no work.
+func Checkpoints(spec *pb.Spec, c *pb.Capacity) int {
+	if c.GetDiskBytes() == 0 {
+		return trace.MaxCheckpoints
+	}
+	affordable := c.DiskBytes / checkpointShare / uint64(max(c.Slots, 1)) / max(programBytes(spec), 1)
+	return int(min(max(affordable, 1), trace.MaxCheckpoints))
+}
 
-// ToKeepAfter is [ToKeep] for a run that is over, and took so long. Nobody knew that of an executable
-// beforehand, so most of the disk that was set aside for its checkpoints is usually free again.
-func ToKeepAfter(spec *pb.Spec, run time.Duration) Usage {
+// ToKeep returns what an attempt takes on a worker until its job closes, if its run took so long.
+func ToKeep(spec *pb.Spec, c *pb.Capacity, run time.Duration) Usage {
+	checkpoints := 0
+	if trace.Chunked(spec) {
+		checkpoints = min(Checkpoints(spec, c), trace.CheckpointsWithin(spec, run))
+	}
 	r := Usage{
 		AnswerBytes: statesPerAnswer*stateBytes(spec) + inputBytes(spec) + programBytes(spec) + codeBytes(spec),
-		DiskBytes:   min(uint64(trace.MaxFileBytesAfter(spec, run)), mostBytes) + min(spec.GetBundle().GetSize(), mostBytes),
+		DiskBytes:   min(uint64(trace.MaxFileBytesWith(spec, checkpoints)), mostBytes) + min(spec.GetBundle().GetSize(), mostBytes),
 	}
 	if trace.Chunked(spec) {
 		r.AnswerBytes += codeBytes(spec) // for the child that hands over an output meanwhile
@@ -49,9 +63,9 @@ func ToKeepAfter(spec *pb.Spec, run time.Duration) Usage {
 	return r
 }
 
-// ToRun returns what an attempt takes while it runs.
-func ToRun(spec *pb.Spec) Usage {
-	r := ToKeep(spec)
+// ToRun returns what an attempt takes on a worker while it runs.
+func ToRun(spec *pb.Spec, c *pb.Capacity) Usage {
+	r := ToKeep(spec, c, trace.Forever)
 	r.RunBytes = stateBytes(spec) + inputBytes(spec) + programBytes(spec) + codeBytes(spec)
 	return r
 }

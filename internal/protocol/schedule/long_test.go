@@ -136,7 +136,7 @@ func TestOneQuickReplayDoesNotMakeStragglersOfTheWholeFleet(t *testing.T) {
 
 func TestSmallDisksAreNeverOverfilledAndNeverAllWaitForEachOther(t *testing.T) {
 	stage := manyJobs("night", 200)
-	each := resources.ToRun(stage.Jobs[0].Spec)
+	each := resources.ToRun(stage.Jobs[0].Spec, nil)
 	for _, limits := range []*pb.Capacity{
 		{Slots: 4, DiskBytes: 2 * each.DiskBytes},
 		{Slots: 4, DiskBytes: 5 * each.DiskBytes, MemoryBytes: each.Plus(each).MemoryBytes()},

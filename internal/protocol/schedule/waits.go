@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/platform"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // KnowsWhoIsOnline reports whether a cluster of so many nodes has had time to tell this leader.
@@ -121,7 +122,7 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 			continue
 		}
 		// Usage comes before admission, since a worker without it is never tested.
-		if hasBuild = true; !toJoin(job).Within(w.capacity) {
+		if hasBuild = true; !toJoin(job, w.capacity).Within(w.capacity) {
 			continue
 		}
 		if fitting = true; w.Admitted(job.Spec.Program) {
@@ -136,8 +137,9 @@ func (s *Scheduler) ableParties(job *ledgerpb.Job) (map[string]bool, string) {
 	case !hasBuild:
 		return able, "no worker may run a build of its program, which is for " + strings.Join(job.Spec.Bundle.GetPlatforms(), ", ")
 	case !fitting:
+		least := toJoin(job, &pb.Capacity{DiskBytes: 1}) // with the fewest checkpoints
 		return able, fmt.Sprintf("no worker has room for a job that needs %s of memory and %s of disk",
-			humanize.Bytes(toJoin(job).MemoryBytes()), humanize.Bytes(toJoin(job).DiskBytes))
+			humanize.Bytes(least.MemoryBytes()), humanize.Bytes(least.DiskBytes))
 	case len(able) == 0:
 		return able, "no worker with room for it has passed the admission test for its program"
 	case len(online) == 1 && job.Result == nil:

@@ -210,7 +210,7 @@ func (s *Scheduler) refresh(w *worker) {
 			w.charge(charge{unconfirmed: load})
 		}
 		if resources.Limited(w.capacity) {
-			w.used = w.used.Plus(resources.ToKeepAfter(a.Job.Spec, time.Duration(a.RunUs)*time.Microsecond))
+			w.used = w.used.Plus(resources.ToKeep(a.Job.Spec, w.capacity, time.Duration(a.RunUs)*time.Microsecond))
 		}
 	}
 	rank := func(a *attempt) int {
@@ -242,7 +242,7 @@ func (s *Scheduler) count(w *worker, spec *pb.Spec, t *timing, left time.Duratio
 	}
 	w.charge(charge{open: t.load(spec), unconfirmed: t.load(spec)})
 	if resources.Limited(w.capacity) {
-		w.used = w.used.Plus(resources.ToRun(spec))
+		w.used = w.used.Plus(resources.ToRun(spec, w.capacity))
 	}
 }
 
@@ -294,20 +294,21 @@ func (s *Scheduler) canRun(w *worker, job *ledgerpb.Job) bool {
 			return false
 		}
 	}
-	return !resources.Limited(w.capacity) || resources.ToRun(job.Spec).Within(w.capacity)
+	return !resources.Limited(w.capacity) || resources.ToRun(job.Spec, w.capacity).Within(w.capacity)
 }
 
 // fits reports whether a worker can run a job beside what it holds.
 func (s *Scheduler) fits(w *worker, job *ledgerpb.Job) bool {
-	return s.canRun(w, job) && (!resources.Limited(w.capacity) || w.used.Plus(toJoin(job)).Within(w.capacity))
+	return s.canRun(w, job) && (!resources.Limited(w.capacity) || w.used.Plus(toJoin(job, w.capacity)).Within(w.capacity))
 }
 
 // toJoin returns the resources that a job's next attempt needs. A first attempt must
 // leave the disk for another job's second. A trace stays until its job closes, so a
 // fleet whose disks were full of first attempts would wait for ever.
-func toJoin(job *ledgerpb.Job) resources.Usage {
+func toJoin(job *ledgerpb.Job, c *pb.Capacity) resources.Usage {
+	need := resources.ToRun(job.Spec, c)
 	if len(job.Attempts) == 0 {
-		return resources.ToRun(job.Spec).Plus(resources.ToKeep(job.Spec))
+		need.DiskBytes *= 2
 	}
-	return resources.ToRun(job.Spec)
+	return need
 }

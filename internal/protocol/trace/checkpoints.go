@@ -27,12 +27,13 @@ const (
 	checkpointBytesPerSecond = 512 << 10
 	// within these limits.
 	minFirstLeg, maxFirstLeg = time.Second, 10 * time.Minute
-	// Up to this many times that leg, no leg is longer than those before it.
-	halvedUpTo = 64
+
+	// MaxCheckpoints is how many an executable keeps, if its worker has the disk.
+	MaxCheckpoints = 8
 )
 
 // checkpointTimes are when an executable keeps them, in multiples of its first leg.
-var checkpointTimes = []time.Duration{1, 2, 4, 8, 16, 32, 128, 512}
+var checkpointTimes = [MaxCheckpoints]time.Duration{1, 2, 4, 8, 16, 32, 128, 512}
 
 // legs returns how many legs the run of a step function has.
 func (g Layout) legs() uint64 {
@@ -60,7 +61,12 @@ func (g Layout) checkpointTime(i int) time.Duration {
 	return checkpointTimes[i] * g.firstLeg()
 }
 
-// checkpointsWithin returns how many an executable may keep in a run of this length.
+// CheckpointsWithin returns how many an executable may keep in a run of this length.
+func CheckpointsWithin(spec *pb.Spec, run time.Duration) int {
+	g, _ := LayoutOf(spec)
+	return g.checkpointsWithin(run)
+}
+
 func (g Layout) checkpointsWithin(run time.Duration) (n int) {
 	for n < len(checkpointTimes) && g.checkpointTime(n) <= min(run, g.slowestRun()) {
 		n++
@@ -71,8 +77,8 @@ func (g Layout) checkpointsWithin(run time.Duration) (n int) {
 // A pace decides which of a run's checkpoints are kept.
 type pace struct {
 	Layout
-	kept  int
-	since time.Time // when this leg began
+	kept, most int
+	since      time.Time // when this leg began
 }
 
 // allows reports whether a checkpoint is kept now, and if so counts it.
@@ -80,7 +86,7 @@ func (p *pace) allows() bool {
 	if !p.chunked {
 		return true
 	}
-	if p.kept >= p.checkpointsWithin(Forever) || time.Since(p.since) < p.checkpointTime(p.kept)-p.checkpointTime(p.kept-1) {
+	if p.kept >= p.most || time.Since(p.since) < p.checkpointTime(p.kept)-p.checkpointTime(p.kept-1) {
 		return false
 	}
 	p.kept, p.since = p.kept+1, time.Now()
@@ -121,10 +127,7 @@ func ReplayTime(spec *pb.Spec, q *pb.Question, run time.Duration) time.Duration 
 		stretch := float64(sh.Stretch(sh.steps/2).Len()) / float64(sh.steps+1)
 		return run/time.Duration(sh.legs()) + time.Duration(2*stretch*float64(run))
 	}
-	rebuild := run
-	if run <= min(halvedUpTo*sh.firstLeg(), sh.slowestRun()) {
-		rebuild = max(run/2, min(run, sh.firstLeg()))
-	}
+	// A worker with little disk may have to go back nearly to the start.
 	// The length that the worker claims plays no part. The run has at least reached these steps.
 	taken := sh.about
 	if len(q.Reruns) > 0 {
@@ -132,7 +135,7 @@ func ReplayTime(spec *pb.Spec, q *pb.Question, run time.Duration) time.Duration 
 	}
 	taken = sh.statesOf(sh.leavesOf(taken))
 	share := float64(taken.Len()) / float64(taken.First+1)
-	return time.Duration(min(float64(rebuild)+2*share*float64(run), 2*float64(run)))
+	return time.Duration(float64(run) * min(1+share, 2))
 }
 
 // needsSteps reports whether an answer about an executable takes more than its trace file holds

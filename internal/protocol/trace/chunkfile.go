@@ -52,7 +52,7 @@ const (
 // openChunkFile reads the frames up to the first that is damaged. It reads their
 // chunks only if it is to check them.
 func openChunkFile(g Layout, under File, check bool) *chunkFile {
-	f := &chunkFile{under: under, maxBytes: g.maxKeptBytes(Forever), places: map[chunk.Digest]chunkPlace{}, pending: chunk.Map{}}
+	f := &chunkFile{under: under, maxBytes: g.maxKeptBytes(MaxCheckpoints), places: map[chunk.Digest]chunkPlace{}, pending: chunk.Map{}}
 	for f.readFrame(check) {
 	}
 	return f

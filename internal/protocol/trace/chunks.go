@@ -43,7 +43,7 @@ func MaxPackBytes(spec *pb.Spec) uint64 {
 // write and the states that an answer may open, so only a hostile state can fill it.
 func (job Job) Scratch() chunk.Store {
 	g, _ := LayoutOf(job.Task.Spec)
-	return pack.Scratch(job.Disk, g.maxFileBytes(Forever)+MaxReruns*int64(g.memoryBytes))
+	return pack.Scratch(job.Disk, g.maxFileBytes(MaxCheckpoints)+MaxReruns*int64(g.memoryBytes))
 }
 
 // WithChunks returns the job with a store that puts its new chunks in top. The

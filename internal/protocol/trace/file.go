@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"io"
 	"math"
-	"time"
 
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -58,28 +57,28 @@ func (*emptyFile) Write(p []byte) (int, error) { return len(p), nil }
 // MaxFileBytes bounds the trace file of a run, whatever sums its program declares. It leaves out
 // an executable's marks after [DefaultBound], which take 5 bytes a step, so that a job with a generous
 // bound still fits on a worker's disk.
-func MaxFileBytes(spec *pb.Spec) int64 { return MaxFileBytesAfter(spec, Forever) }
+func MaxFileBytes(spec *pb.Spec) int64 { return MaxFileBytesWith(spec, MaxCheckpoints) }
 
-// MaxFileBytesAfter is [MaxFileBytes] for a run that took only so long, and so has fewer checkpoints.
-func MaxFileBytesAfter(spec *pb.Spec, run time.Duration) int64 {
+// MaxFileBytesWith is [MaxFileBytes] if an executable keeps at most so many checkpoints.
+func MaxFileBytesWith(spec *pb.Spec, checkpoints int) int64 {
 	g, ok := LayoutOf(spec)
 	if !ok {
 		return math.MaxInt64
 	}
-	return g.maxFileBytes(run)
+	return g.maxFileBytes(checkpoints)
 }
 
-func (g Layout) maxFileBytes(run time.Duration) int64 {
+func (g Layout) maxFileBytes(checkpoints int) int64 {
 	if !g.chunked {
 		return newFileLayout(g, MaxSumsBytes).stretchAt(g.stretches()) + int64(NoteBytes)
 	}
 	marked := g.StretchesUpTo(min(g.bound, DefaultBound))
-	return newFileLayout(g, 0).stretchAt(marked) + int64(NoteBytes) + g.maxKeptBytes(run) // an executable declares no sums
+	return newFileLayout(g, 0).stretchAt(marked) + int64(NoteBytes) + g.maxKeptBytes(checkpoints) // an executable declares no sums
 }
 
 // maxKeptBytes bounds the chunks on an executable's trace file.
-func (g Layout) maxKeptBytes(run time.Duration) int64 {
-	return int64(g.chunkBytes(uint64(g.checkpointsWithin(run))))
+func (g Layout) maxKeptBytes(checkpoints int) int64 {
+	return int64(g.chunkBytes(uint64(min(checkpoints, g.checkpointsWithin(Forever)))))
 }
 
 // A fileLayout says where things are on a trace file. That follows from the job, so a

@@ -2,6 +2,7 @@ package trace
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -65,7 +66,7 @@ func (h honest) record(ctx context.Context, job Job, traceFile File, progress fu
 		}
 	}
 	var record []byte
-	pace := pace{g, r.checkpoints, time.Now()}
+	pace := pace{g, r.checkpoints, min(cmp.Or(job.Checkpoints, MaxCheckpoints), g.checkpointsWithin(Forever)), time.Now()}
 	for stretch := r.tree.size; stretch < g.stretches(); stretch++ {
 		m.Expect(g.planFrom(stretch))
 		if record, err = g.appendMarks(record[:0], m, g.states(stretch), r.sumsBytes, tick); err != nil {

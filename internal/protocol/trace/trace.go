@@ -67,6 +67,8 @@ type Job struct {
 	// instances needs Chunks, which [Job.WithChunks] sets.
 	Disk   pack.Disk
 	Chunks *pack.Stack
+	// Checkpoints is the most that the run of an executable keeps. Zero means [MaxCheckpoints].
+	Checkpoints int
 }
 
 // A Prover is a worker's side of the game. It is safe for concurrent use.

@@ -30,6 +30,8 @@ type Run struct {
 	// Resume is an unfinished trace to carry on, or None. It becomes the run's,
 	// and is never freed by its old ID.
 	Resume ID
+	// Checkpoints is the most that there is disk for, if the job is an executable's.
+	Checkpoints int
 }
 
 // Probe computes a root and keeps nothing. It ends with [Planner.Probed].

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/resources"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -16,12 +17,14 @@ func (a *Planner) hasRoom(t *attempt) bool {
 	if !resources.Limited(limits) {
 		return true
 	}
-	need := resources.ToRun(t.task.Spec)
+	need := resources.ToRun(t.task.Spec, limits)
 	for _, other := range a.attempts {
-		if other != t && other.commitment != nil && other.onDisk() {
-			need = need.Plus(resources.ToKeepAfter(other.task.Spec, time.Duration(other.commitment.RunUs)*time.Microsecond))
-		} else if other != t && (other.run != None || other.onDisk()) {
-			need = need.Plus(resources.ToKeep(other.task.Spec))
+		if other != t && (other.run != None || other.onDisk()) {
+			ran := trace.Forever
+			if other.commitment != nil {
+				ran = time.Duration(other.commitment.RunUs) * time.Microsecond
+			}
+			need = need.Plus(resources.ToKeep(other.task.Spec, limits, ran))
 		}
 	}
 	if !need.Within(limits) {
@@ -46,7 +49,7 @@ func (a *Planner) hasMemory(need resources.Usage) bool {
 // beginRun takes a slot, and the memory for a job.
 func (a *Planner) beginRun(spec *pb.Spec) ID {
 	id := a.begin(running, None)
-	a.busy[len(a.busy)-1].memoryBytes = resources.ToRun(spec).RunBytes
+	a.busy[len(a.busy)-1].memoryBytes = resources.ToRun(spec, nil).RunBytes
 	return id
 }
 

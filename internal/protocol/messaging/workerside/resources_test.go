@@ -27,7 +27,7 @@ func (s *script) wantPreparing(want bool) {
 }
 
 func TestARunWaitsForMemoryAndSaysSo(t *testing.T) {
-	each := resources.ToRun(task(1).Spec)
+	each := resources.ToRun(task(1).Spec, nil)
 	s := limited(t, workerside.Config{Slots: 4, MemoryBytes: each.Plus(each).MemoryBytes()})
 	s.orders(run(4, 1, 2, 3))
 	s.expect("run 1, run 2")
@@ -38,7 +38,7 @@ func TestARunWaitsForMemoryAndSaysSo(t *testing.T) {
 }
 
 func TestARunThatWouldOverfillTheDiskIsGivenBack(t *testing.T) {
-	s := limited(t, workerside.Config{Slots: 1, DiskBytes: 2 * resources.ToKeep(task(1).Spec).DiskBytes})
+	s := limited(t, workerside.Config{Slots: 1, DiskBytes: 2 * resources.ToKeep(task(1).Spec, nil, 0).DiskBytes})
 	s.orders(run(4, 1, 2, 3))
 	s.finish(1)
 	s.finish(2)

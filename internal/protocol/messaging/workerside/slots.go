@@ -111,7 +111,7 @@ func (a *Planner) planRuns(now time.Time) {
 	}
 	free := a.cfg.Slots - a.count(running)
 	for _, p := range a.probes {
-		if free > 0 && p.run == None && p.result == nil && a.hasMemory(resources.ToRun(p.order.Spec)) {
+		if free > 0 && p.run == None && p.result == nil && a.hasMemory(resources.ToRun(p.order.Spec, a.limits())) {
 			free--
 			p.run = a.beginRun(p.order.Spec)
 			a.do(Probe{p.run, &pb.Task{Spec: p.order.Spec}})
@@ -127,7 +127,7 @@ func (a *Planner) planRuns(now time.Time) {
 			if resuming == (t.unfinished != None) && t.queued() && a.believed(now, t) && !t.lacksInput() && a.hasRoom(t) {
 				free--
 				t.run, t.startedAt = a.beginRun(t.task.Spec), now
-				a.do(Run{t.run, t.task, t.unfinished})
+				a.do(Run{t.run, t.task, t.unfinished, resources.Checkpoints(t.task.Spec, a.limits())})
 				t.unfinished = None
 			}
 		}
