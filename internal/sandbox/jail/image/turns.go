@@ -7,7 +7,7 @@ import (
 
 // A program's threads take turns in the one real process. Each has a context, which holds its
 // registers while another runs. The contexts of the threads that are ready to run form a ring.
-// A routine in the process switches from one to the next, which is a hundred times quicker than
+// A routine in the process switches from one to the next, which is far quicker than
 // stopping the process. Package kernel only decides which threads are in the ring.
 //
 // The contexts are memory like any other. So they are saved, restored and confined with the rest,
