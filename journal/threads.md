@@ -20,7 +20,7 @@ The corpus has a program with races. It gives one answer at three lengths of ste
 ## What a switch costs
 
 A stencil on four OpenMP threads, with two loops in each parallel region. These are seconds of processor time on one core, with no steps, in single runs on a busy machine.
-The first jail column is ccf4e5a. The others are that commit with one more thing turned off in each, and were never committed. The last one has the switch of the first.
+The first jail column is ccf4e5a. The others were changes of a line or two to it, and were never committed. In all three, each futex call stops the process.
 
 | grid | no jail | **switch in the process** | a stop for each futex call | and a stop for each switch | `pause` does not switch |
 | --- | --- | --- | --- | --- | --- |
