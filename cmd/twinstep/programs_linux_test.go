@@ -101,14 +101,18 @@ func (p *realProgram) catch(misdeed string) {
 		ID, Worker, Kind string
 		Step             uint64
 	}
-	p.must(p.Until(p.t.Context(), "a verdict on the "+misdeed, func() (bool, error) {
+	err := p.Until(p.t.Context(), "a verdict on the "+misdeed, func() (bool, error) {
 		for line := range strings.Lines(p.twinstep("verdicts", "--json")) {
 			if err := json.Unmarshal([]byte(line), &verdict); err != nil || verdict.Worker == misdeed {
 				return true, err
 			}
 		}
 		return false, nil
-	}))
+	})
+	if err != nil {
+		const logBytes = 2000
+		p.t.Fatalf("%v\n%s\n%s", err, p.twinstep("job", "night", "run"), worker.Log(logBytes))
+	}
 	done, err := worker.Misdeeds()
 	if p.must(err); len(done) != 1 || verdict.Kind != "wrong-step" || verdict.Step != done[0].Step {
 		p.t.Fatalf("the worker did %+v, and the verdict is %+v", done, verdict)
