@@ -31,9 +31,24 @@ The last column is faster still, and we left it out. Half of the weight could th
 
 We also tried drawing a late first run's checker at once, without waiting for the run that had taken its place. Over five seeds, six jobs took 2.6 to 4.2 run times with that, and 2.8 to 3.5 without. It was not landed.
 
+## What a hostile review found
+
+Colluders need no time to agree that a job exits in its first step. The first rule then took their two runs for the job's length, and gave the honest runs 128 deadlines.
+With a job of two hours and a trial of 1 s, the wrong result then never got its alarm, in any of three ways (`TestAFalseEarlyExitCannotKeepTheTrueRunFromEnding`).
+
+| the true run is | what happened | the rule now |
+| --- | --- | --- |
+| a late one | It was taken back, and its worker was suspected. | It goes on until over half of the weight has finished runs of the usual length, or for a week. |
+| that of a recall | The same, for each of many runs. | A recall has the rules of a job with no result. |
+| an audit's replay | Each missed its deadline and was taken back: 62 replays of a one-hour job, and no result. | A trusted run that makes progress is never late. |
+
+We thought of keeping every late run for a week. But then a machine that only claims progress would make honest workers keep their traces for that long, in every batch.
+
 ## What is left
 
 - A small batch that is far longer than its trial, on an idle fleet, wastes about three runs for each job, and can take nearly twice as long as it should. `submit --run-time` avoids that.
 - A job's own `steps` no longer lengthen its deadline, even if they are exact.
-- Suppose that colluders win every draw of a job, and that the honest run is over 128 times as long as its deadline and as theirs. It is then taken back, with suspicion, before it can raise an alarm.
-- A machine that claims progress for ever keeps its attempt until the job has a result.
+- Suppose that colluders win every draw of a job that is some hundreds of times as long as the others of its batch. The late honest run is then still taken back, with suspicion. A recall or an audit finds the lie.
+- A machine that claims progress for ever keeps its attempt until the job has a result. In a batch too small for half of the fleet, it keeps it for a week, or until the batch is dropped.
+- Until a batch has a result, each such machine that is drawn makes the next deadline eight times as long. One job of 10 s took up to 46 minutes over 16 seeds when half of the volunteers did that, and a step function's up to 2.4.
+- A false early exit makes honest checkers miss their deadlines, which can lead to a trusted replay. With a seventh of the weight doing that in 160 long jobs, replays were 0 to 2.3% of the work over 18 runs.

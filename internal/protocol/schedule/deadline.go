@@ -38,7 +38,7 @@ func (s *Scheduler) allowed(q *queue, job *ledgerpb.Job, finish time.Duration) t
 // the next only as much as a doubling would. It gains more only until the batch has its first result.
 func (s *Scheduler) outlasting(q *queue, job *ledgerpb.Job) time.Duration {
 	i := slices.IndexFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Late && a.State == ledger.Granted })
-	if i < 0 || job.Result != nil || !trace.Chunked(job.Spec) {
+	if i < 0 || !wantsRuns(job) || !trace.Chunked(job.Spec) {
 		return 0
 	}
 	age := s.now - s.at(job.Attempts[i].SinceMs)
@@ -48,15 +48,24 @@ func (s *Scheduler) outlasting(q *queue, job *ledgerpb.Job) time.Duration {
 	return age
 }
 
+// wantsRuns reports whether a job has no result, or one that is in question.
+func wantsRuns(job *ledgerpb.Job) bool { return job.Result == nil || ledger.Recalled(job) }
+
 // hopeless reports whether a late run has taken so long that no estimate can be that wrong.
-// Nothing says that of an executable, until its job has a result and the runs that gave it have a time.
+//
+// Nothing says that of an executable while its job wants runs. Nor does a result, since colluders
+// can agree at once that the program exits early, and the late run may be the one that would expose
+// them. It is kept until most of the fleet has shown what the batch's runs take, or for a week.
 func hopeless(a *attempt, taken, allowed time.Duration) bool {
 	if trace.Chunked(a.Job.Spec) {
+		if wantsRuns(a.Job) || !a.timing.shown && taken < longestUnknownRun {
+			return false
+		}
 		for _, other := range a.Job.Attempts {
 			allowed = max(allowed, time.Duration(other.RunUs)*time.Microsecond)
 		}
 	}
-	return taken > scale(allowed, giveUpAfterDeadlines) && (a.Job.Result != nil || !trace.Chunked(a.Job.Spec))
+	return taken > scale(allowed, giveUpAfterDeadlines)
 }
 
 func (s *Scheduler) usualAllowance(job *ledgerpb.Job, finish time.Duration) time.Duration {
@@ -168,6 +177,9 @@ func (s *Scheduler) checkRuns(w *worker, elapsed time.Duration) {
 			a.since = max(a.since, w.advancedAt)
 		}
 		allowed, due := s.allowedFor(a)
+		if w.Trusted && a.started && trace.Chunked(a.Job.Spec) {
+			allowed = longest // its progress is true, so a second replay would only end later
+		}
 		switch taken := s.now - a.began; {
 		case !due || s.full():
 		case a.timing.known() && s.overdue(w, a, s.now-a.since, s.patience(w, a)), hopeless(a, taken, allowed):

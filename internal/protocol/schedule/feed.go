@@ -68,8 +68,9 @@ func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool 
 	if w.Trusted {
 		return s.serveTrusted(w)
 	}
-	// If many of a party's workers find nothing, so will its others. The next plan tries again, in another order.
-	if refused := s.refused[w.Party()]; refused >= maxSearch || refused*len(queues) >= maxRefusals {
+	// If many of its peers find nothing, so will w. The next plan tries again, in another order.
+	peers := s.peersOf(w)
+	if refused := s.refused[peers]; refused >= maxSearch || refused*len(queues) >= maxRefusals {
 		return false
 	}
 	var all time.Duration
@@ -98,8 +99,19 @@ func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool 
 			return true
 		}
 	}
-	s.refused[w.Party()]++
+	s.refused[peers]++
 	return false
+}
+
+// peers are the workers of one party that have had work of late, or those that have not. Anyone
+// can enrol volunteers that fit no job, and they must not use up the turns of those that work.
+type peers struct {
+	party string
+	busy  bool
+}
+
+func (s *Scheduler) peersOf(w *worker) peers {
+	return peers{w.Party(), w.grantedAt > 0 && s.now-w.grantedAt < busyForRuns*s.meanRun}
 }
 
 // grantFrom plans one of a batch's runs for w, and reports whether it did. Checks come

@@ -186,3 +186,18 @@ func TestVeryFastVolunteersLeaveTheOthersTheirWork(t *testing.T) {
 		t.Errorf("an earlier volunteer made %d runs of %d", made, could)
 	}
 }
+
+func TestVolunteersThatFitNoJobLeaveTheOthersTheirWork(t *testing.T) {
+	const run, runs, slots = 2 * time.Second, 12, 8
+	n, honest := crowdedParty(slots, run)
+	n.Submit(sim.Batch{Name: "b", Jobs: 1000, Run: run, Steps: 63})
+	n.AddMany(1000, sim.Machine{Invited: "volunteers", Behaviour: &gang.Behaviour{
+		Reporting: func(_ *gang.Host, r *pb.Report) { r.Capacity.DiskBytes = 1 },
+	}})
+	n.Pass(10 * run) // until they are no longer new
+	before := honest[0].Finished
+	n.Pass(runs * run)
+	if made, could := honest[0].Finished-before, runs*slots/2; made < could*9/10 {
+		t.Errorf("an earlier volunteer made %d runs of %d", made, could)
+	}
+}

@@ -62,9 +62,9 @@ type Scheduler struct {
 
 	staleJobs    []*ledgerpb.Job
 	staleWorkers []*worker
-	freeSlots    slots          // kept only to be used again
-	refused      map[string]int // by party, the workers for which this plan has found nothing
-	visits       int            // to workers, by the rankings of this part of the plan
+	freeSlots    slots         // kept only to be used again
+	refused      map[peers]int // the workers for which this plan has found nothing
+	visits       int           // to workers, by the rankings of this part of the plan
 	plan         []*ledgerpb.Command
 }
 
@@ -74,7 +74,7 @@ func New(l *ledger.Ledger, timeouts Timeouts, seed [32]byte) *Scheduler {
 		ledger: l, timeouts: timeouts, rand: rand.New(rand.NewChaCha8(seed)), firstGrant: l.Horizon(),
 		epoch: milliseconds(l.ClockMs()), meanRun: lead, sweptAt: -time.Hour,
 		owners: map[string]*owner{}, parties: map[string]*party{}, nodeHeard: map[uint32]time.Duration{}, queues: map[uint32]*queue{},
-		refused: map[string]int{},
+		refused: map[peers]int{},
 	}
 	for _, id := range l.OpenJobs() {
 		s.staleJobs = append(s.staleJobs, l.Job(id))

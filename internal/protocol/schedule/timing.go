@@ -21,6 +21,7 @@ type timing struct {
 	// The fleet's median, by weight. A party that has not run the batch counts as
 	// agreeing with the referee, so no minority can move it.
 	typical float64
+	shown   bool          // over half of the weight has finished runs that bear typical out
 	least   time.Duration // what the lab says that a run takes
 	live    bool          // its batch is
 
@@ -35,7 +36,10 @@ type sample struct {
 	pace  float64 // zero if it failed
 }
 
-type vote struct{ pace, weight float64 }
+type vote struct {
+	pace, weight float64
+	finished     bool // its worker has finished a run
+}
 
 // Work is a job's size, in units that only compare within one program. That of an executable is only
 // a guess, the same for all its jobs, and the paces make up for how far it is from the usual length.
@@ -205,7 +209,7 @@ func (s *Scheduler) timeRuns(queues []*queue) {
 			for _, p := range w.paces {
 				// Progress is only a claim, and the time of a finished run is not.
 				if pace := min(w.currentPace(p), max(p.finished(), unknownSlowness*p.timing.slowest)); pace > 0 {
-					p.timing.votes = append(p.timing.votes, vote{pace, w.weight})
+					p.timing.votes = append(p.timing.votes, vote{pace, w.weight, p.finished() > 0})
 				}
 			}
 		}
@@ -246,7 +250,7 @@ func (t *timing) countVotes(voters float64) {
 	for _, v := range t.votes {
 		abstaining -= v.weight
 	}
-	votes := append(t.votes, vote{t.referee, abstaining})
+	votes := append(t.votes, vote{pace: t.referee, weight: abstaining})
 	slices.SortStableFunc(votes, func(a, b vote) int { return cmp.Compare(a.pace, b.pace) })
 	below := 0.0
 	for _, v := range votes {
@@ -256,6 +260,13 @@ func (t *timing) countVotes(voters float64) {
 			break
 		}
 	}
+	agreeing := 0.0
+	for _, v := range votes {
+		if v.finished && v.pace <= unknownSlowness*t.typical {
+			agreeing += v.weight
+		}
+	}
+	t.shown = agreeing > voters/2
 	// Cheats may hold half of the weight when no sizes are declared. They must not be able
 	// to make every honest worker look too slow to be given work.
 	t.votes, t.typical = votes[:0], max(t.typical, t.referee/unknownSlowness)

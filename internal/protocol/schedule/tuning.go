@@ -45,6 +45,8 @@ const (
 	// A plan holds up the log, so its work has limits. It offers one party's workers this many
 	// batches in vain, and begins no ranking for grants, or for draws, after so many visits to workers.
 	maxRefusals, maxVisits = 512, 50_000
+	// A worker's refusals are counted apart from those of the idle ones for this many runs after a grant.
+	busyForRuns = 8
 	// A batch that is half submitted for this long has lost its submitter.
 	abandonedAfter = time.Hour
 	// A new leader hears within this time from every node that is up.
@@ -150,6 +152,8 @@ const (
 	gracesPerRun = 16
 	// A late run is given up after this many times the time that it was allowed.
 	giveUpAfterDeadlines = 128
+	// An executable reaches the default bound in about this time.
+	longestUnknownRun = 7 * 24 * time.Hour
 	// A run may go back to an earlier step this many times, and still count as making progress.
 	maxRestarts = 3
 	// A run shows progress at least this often in each typical run, and for each this many steps.

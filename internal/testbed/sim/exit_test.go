@@ -6,7 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // The lengths of these jobs are known to nobody before they have run. See journal/run-to-the-exit.md.
@@ -55,5 +59,66 @@ func TestJobsOfUnknownLength(t *testing.T) {
 				t.Errorf("want at most %v and %d", c.mostRuns, c.extraRuns)
 			}
 		})
+	}
+}
+
+// Colluders need no time to agree that a job exits at once, and then nothing in the ledger says that it is long.
+func TestAFalseEarlyExitCannotKeepTheTrueRunFromEnding(t *testing.T) {
+	const run = 2 * time.Hour
+	early := &gang.Behaviour{Granted: func(r *gang.Run) {
+		r.Player, r.Defence = ledgertest.Player{Kind: ledgertest.Early, Step: 1}, gang.Undefended
+		r.FinishIn(0)
+	}}
+	for name, c := range map[string]struct {
+		before, after func(*Night) // the colluders win
+		mostAttempts  int
+	}{
+		"late":    {before: func(n *Night) { n.Declare(n.Add(Machine{}).Owner, 24) }, mostAttempts: 4},
+		"audited": {after: func(n *Night) { n.Do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{0}}) }, mostAttempts: 3},
+		"doubted": {after: func(n *Night) {
+			n.Add(Machine{Owner: "lab", Slots: 32})
+			n.Declare("lab", 32)
+			n.Submit(Batch{Name: "b", Jobs: 8, Trial: time.Second, StepTime: time.Second, Run: time.Second})
+		}, mostAttempts: 15},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := New(1)
+			if n.AddTrusted(4); c.before != nil {
+				c.before(n)
+			}
+			// Draws among so little of the weight let a minority win for certain.
+			n.Submit(Batch{Name: "a", Jobs: 1, Trial: time.Second, StepTime: time.Second, Run: run, Options: &pb.BatchOptions{DrawShare: 0.25}})
+			n.Pass(time.Second)
+			for _, w := range n.AddMany(2, Machine{Behaviour: early}) {
+				n.Declare(w.Owner, 8)
+			}
+			if finish(t, n, run/2).WrongUnflagged != 1 {
+				t.Fatal("the colluders did not win")
+			}
+			if c.after != nil {
+				c.after(n)
+			}
+			n.Pass(run * 5 / 2)
+			if job := ledger.ReadJob(n.Store, ledger.JobID{Batch: 1}); !job.Alarm || len(job.Attempts) > c.mostAttempts || n.Report().Ousted > 0 {
+				t.Error(ledgertest.Describe(job))
+			}
+		})
+	}
+}
+
+// Or a worker that only claims progress would make others keep their traces for a week.
+func TestALateRunOfUnknownLengthIsTakenBackOnceTheFleetHasShownTheLength(t *testing.T) {
+	n := New(1)
+	n.AddTrusted(1)
+	n.AddMany(6, Machine{})
+	n.Add(Machine{Behaviour: gang.Named("creeping").Plot()})
+	n.DeclareAll()
+	n.Submit(Batch{Name: "a", Jobs: 20, Trial: time.Second, StepTime: time.Second, Run: time.Second})
+	if finish(t, n, time.Minute); len(n.Ledger().OpenJobs()) == 0 {
+		t.Fatal("it holds no run")
+	}
+	if !n.Until(time.Hour, func() bool { return len(n.Ledger().OpenJobs()) == 0 }) {
+		t.Error("it still keeps a job open")
 	}
 }
