@@ -59,7 +59,7 @@ The test now makes every delivery sample the second stretch. Its jobs and assert
 
 ## Jobs that run to their exit
 
-These tests held rules that [running to the exit](run-to-the-exit.md) has changed (e92c62c, d912f73 and the commit that added this section).
+These tests held rules that [running to the exit](run-to-the-exit.md) has changed (e92c62c, d912f73, 530f1dd and 7c0184f).
 
 | test | change |
 | --- | --- |
@@ -68,4 +68,6 @@ These tests held rules that [running to the exit](run-to-the-exit.md) has change
 | `TestAnExecutableKeepsCheckpointsByTheClock...`, `TestAnExecutableSetsNoDiskAside...` | A day's run keeps 7 checkpoints where it kept 4, and a long job has room for 8 where it had 7. |
 | `TestSamplesOfAnExecutableCostTheRefereeAboutAThousandthOfItsSteps` | A stretch can now reach past the exit. Those states take no step, and are not counted. The limit is the same. |
 | The referee's harness and the ledger's auditor | They hold rounds to the real length, where they used `steps`. The auditor checks evidence as `verify` does, on its own chunks. |
+| `TestThePromisesHoldBetweenAnyTwoCheatsOfAnExecutable`, which is new | Its thorough form failed at 7c0184f when `lazy` met `endless` at the same step. Those two have the same false states, so their dispute names a later wrong step than they confess. It no longer pairs these two kinds. Each still meets the honest worker and every other kind. |
+| The auditor, for an executable's `flip` in the test layout that has no fingerprints | It accepts a verdict at the exit, as well as at the flip. Seeds 557 and 721 of the new `RunToTheirExit` failed without that. The worker replays true states and then shows its stored end, which is its first signed claim that is wrong. With real fingerprints this takes a collision, one in four billion. Every other case must still name the exact step. |
 | A batch file's line with no `steps` | It is refused by the coordinator, if the program is a step function (`exit.txtar`), and no longer by the parser. |

@@ -42,14 +42,15 @@ Three details make it work.
 | A very short run, so that it is sampled less often. | One job in 1,000 has its only stretch re-run. No stretch of a longer run has a better chance. |
 
 Every kind of cheat, with the new `early` and `endless`, plays an honest worker and each other kind in `ledger/exit_test.go`, with bounds from too low to 2^40.
-The simulator's nights of faults have a second series with such jobs.
+The simulator's nights of faults have a second series with such jobs. A run of 1,500 of its seeds found a worker that never answered: its trace file had lost its end,
+so it searched for a checkpoint backward from a bound of 2^40. Reading for more of that kind, we found that a witness stepped through every state of a section of padding. Both now stop at once.
 
 ## Checkpoints
 
 Equal legs need the length. The trace file only grows, and a worker sets its disk aside in advance, so the number of checkpoints must be fixed too. Each leg is now as long as
 all before it. We first doubled all the way to two weeks (d912f73), which set aside 11 to 13 times the memory for every attempt, also for a run of ten seconds that waited for its check. A worker
 uses half of its free disk by default, and 12 VMs with 8 GB free each ran nothing: a run that writes 4 MB had 3.1 GB set aside. Now there are at most eight, the last two further apart.
-A worker keeps only as many as a quarter of its disk allows for all its slots, and a finished run keeps only the room that its time allowed. The same job then needs 0.6 GB on those VMs.
+A worker keeps only as many as a quarter of its disk allows for all its slots, and a finished run keeps only the room that its time allowed. The same job then needs 0.6 GB on those VMs (7c0184f).
 So the leader cannot count on any checkpoint, and allows a whole run for an answer that needs a state.
 
 ## The default bound

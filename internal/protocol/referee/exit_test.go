@@ -92,3 +92,20 @@ func TestATraceThatGoesOnLongAfterItsTrueEndIsCaughtInOneRound(t *testing.T) {
 		t.Errorf("the witness's section is found to be %s", describe(f))
 	}
 }
+
+// If either of these took a step for each state of the padding, this test would never end.
+func TestNoAnswerTakesTimeInProportionToTheBound(t *testing.T) {
+	job := bookJob(nil)
+	spec := job.Task.Spec
+	spec.Steps, spec.Args[2] = 1<<48, "40"
+	s := commit(trace.Honest(book), job)
+	g, _ := trace.LayoutOf(spec)
+	longest := len(g.Sections()) - 2
+	if f := examineWith(book, s.answer(Section(g.Sections()[longest]))); !bytes.Equal(f.Summary, s.outline().Whole(spec).Section(longest)) {
+		t.Errorf("its longest section is found to be %s", describe(f))
+	}
+	s.traceFile.Truncate(s.traceFile.Size() - 1)
+	if f := examineWith(book, s.answer(Delivery(spec, 40, false, 0))); !f.Unavailable {
+		t.Errorf("from a trace file with no end, the delivery is %s", describe(f))
+	}
+}

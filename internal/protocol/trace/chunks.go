@@ -126,7 +126,7 @@ func (h honest) gather(ctx context.Context, job Job, state []byte, steps Span) (
 	}
 	defer m.Close()
 	err = m.Restore(steps.First-1, state)
-	for s := steps.First; s <= steps.Last && err == nil; s++ {
+	for s := steps.First; s <= steps.Last && err == nil && m.end == nil; s++ {
 		err = errors.Join(m.Step(), ctx.Err())
 	}
 	if err != nil {

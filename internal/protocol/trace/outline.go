@@ -59,9 +59,6 @@ func ReadOutline(spec *pb.Spec, traceFile File, root []byte) (Outline, error) {
 	if err != nil {
 		return nil, err
 	}
-	if g.toExit && r.end == nil {
-		return nil, errors.New("the trace file has no end")
-	}
 	var outline Outline
 	for _, section := range g.sections() {
 		if g.toExit && section.First >= r.padding.first {

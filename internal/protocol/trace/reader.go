@@ -33,6 +33,8 @@ func newReader(g Layout, traceFile File) (*reader, error) {
 	r.fileLayout = newFileLayout(g, int(sumsBytes[0]))
 	if end, reason, ended := g.readNote(r.traceFile); ended {
 		r.end, r.reason, r.padding = &end, reason, g.paddingAfter(end, r.sumsBytes)
+	} else if g.toExit { // nothing else says where it stops, and its bound may be too far to search
+		return nil, errors.Join(errors.New("the trace file has lost its end"), r.err)
 	}
 	return r, r.err
 }

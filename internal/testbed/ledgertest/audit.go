@@ -213,7 +213,7 @@ func (au *Auditor) checkAttempts(l *ledger.Ledger, store ledger.Reader, job *led
 			return fmt.Errorf("attempt %d was judged twice", a.Id)
 		default:
 			au.verdicts[a.Id] = a.Verdict
-			if err := au.checkVerdict(store, ledger.ReadVerdict(store, job, a)); err != nil {
+			if err := au.checkVerdict(store, job.Spec, ledger.ReadVerdict(store, job, a)); err != nil {
 				return fmt.Errorf("promise 3: attempt %d, which did %v: %w", a.Id, au.Deed(a.Id), err)
 			}
 		}
@@ -230,8 +230,12 @@ var verdictFor = map[string]pb.VerdictKind{
 	Throw: pb.VerdictKind_VERDICT_KIND_BAD_PROOF,
 }
 
-func (au *Auditor) checkVerdict(store ledger.Reader, v *pb.Verdict) error {
+func (au *Auditor) checkVerdict(store ledger.Reader, spec *pb.Spec, v *pb.Verdict) error {
 	deed, ruling := au.Deed(v.GetAttempt()), v.GetRuling()
+	// Only its fingerprint pins a flip to its step. With none, an executable's first shows in the files that it leaves.
+	if deed.Kind == Flip && trace.Chunked(spec) && spec.Layout != nil && spec.Layout.FingerprintBytes == 0 && ruling.GetStep() == Length(spec) {
+		deed.Step = Length(spec)
+	}
 	switch want, ok := verdictFor[deed.Kind]; {
 	case !ok || ruling.GetKind() != want:
 		return fmt.Errorf("it was ruled %v", ruling.GetKind())
