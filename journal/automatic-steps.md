@@ -1,0 +1,72 @@
+# Steps that twinstep chooses
+
+## The problem
+
+A lab had to name a function and work out `--every`. Of eight real set-ups that were tried from the documents, two ran. NCAR's shallow-water model has no function to name,
+and neither has a stripped executable or a Python script. We needed steps that fall in the same places on every machine, cost a few percent, and end in any loop:
+also on a path that the trial never took.
+
+A timer or the processor's own counters would stop two machines at different instructions. So the program has to count for itself, and we must change its code to make it.
+
+## The rivals
+
+Processor time over that of the ordinary executable, with commitment, at 9acb73e. The variants of a row ran at the same time on one core of a busy AMD VM
+([why](huge-pages.md#how-it-was-measured)). Each is one run, and repeats differed by up to 5 points. Most trials were 5 to 50 times shorter than the job.
+
+| | the jail, with no steps | count every block, in translation | a few meters, never unrolled | **a few meters** |
+| --- | --- | --- | --- | --- |
+| a stencil over 100 MB | 1.07 | 1.13 | | **1.12** |
+| NCAR's SWM, in Fortran | 1.09 | 1.26 | | **1.15** |
+| MITgcm, stripped | 1.04 | 1.76 | | **1.08** |
+| LAMMPS | 1.03 | 1.38 | | **1.07** |
+| NumPy | 0.79 | 1.10 | | **0.83** |
+| pure Python | 1.02 | 3.91 | | **1.05** |
+| a loop of five instructions | 1.01 | 1.06 | 1.99 | **1.02** |
+| recursive Fibonacci | 1.07 | 1.97 | | **1.81** |
+
+- **Count every block.** A translator copies each block of code when the program first gets there, and adds a count. Nothing escapes it, and it needs no trial. It is too slow for code
+  with many jumps. A build with no meters still runs this way.
+- **Weights on direct calls.** The study before this work had that, at 1 to 2%. But a loop with no calls makes one endless step. It also rewrote every call that a sweep of the code
+  could find, and some of those are tables.
+- **Count every jump that goes back, in place.** Not built. Most such jumps have two bytes, so each needs a stub on a page of its own, and a large program has hundreds of thousands.
+  The third column shows what it would cost in a short loop.
+- **A few meters.** A trial runs in translation, which shows how often each block ran. We choose 2 to 30 places, and weights that add up to the instructions around them. A meter in a short
+  loop gets up to 16 copies of the loop, of which one counts. This is fast, and changes only instructions that were seen to run. But it says nothing about other paths.
+
+## The decision: meters, with the translator behind them
+
+A step ends when the meters have used its budget, or else after a far larger number of instructions (6014294). Only the translator can count those. But no processor runs more than
+64 in a nanosecond, so a step that ends soon enough cannot have reached that number. A worker therefore runs at full speed and times the step. If it took too long, the worker goes back to its last
+checkpoint and takes the step in translation. Time decides how a machine computes a state, and never which. `jail/whole/pace.go` has the argument.
+
+| a job on a path that its trial never took | native | in the jail | longest step |
+| --- | --- | --- | --- |
+| a loop with no calls, in C | 15 s | 16 s | about 8 s |
+| a counting loop in Python, after a trial that found primes | 14 s | 72 s | about 30 s |
+
+The price is two ways of computing one state, which must agree or an honest worker is blamed. CI compares every state of the corpus both ways, and a fuzzer compares them on random code.
+By hand, they also agreed on MITgcm, LAMMPS, GROMACS, `cdo`, NumPy and both SWMs.
+
+**A step's length follows from its state:** 20 ms for each 2.5 MB, so 0.8 s for 100 MB. It also grows with the number of steps, up to 1 s. Fifteen minutes of a small model make about 3,300 steps.
+
+**The result does not depend on the steps.** They neither move the clock nor switch threads. So a build that was fitted on another machine has other states, and the same output. The price is that the clock
+does not move while a model computes.
+
+## What we got wrong
+
+- **The x87's condition codes are no part of a state**, since processors differ in them. That was safe at a call, and not in the middle of a function. A step that ended between `fxam` and `fnstsw` changed the
+  answer. No step ends there now (5b32a51). The rule looks only within one block, so hand-written code that jumps between the two could still be harmed.
+- **We counted a trampoline on the stack as a stop of the process**, which is what it cost in translation. At full speed it costs nothing, so the two ways could have ended a step in different places (f617d97).
+  Every count must be one that full speed would also need time for.
+- **The first fit chose a meter for being in every part of the trial.** In Python that was one which is passed every 116 instructions, and it cost 14%. Cheap meters are now chosen first, and cost 3% (b9cffa2).
+- **A trial of 1,000 turns gave the main loop no meter**, because it was lost among the dynamic linker's work. Those jobs took 1.3 to 2.0 times as long. With shorter windows they take 1.01 to 1.16 (9acb73e).
+- **We expected that counting fewer blocks would speed the translator up.** Python took 8.1 s for 6.3, and we dropped it.
+
+## What remains
+
+- A program that spends all its time in one very short recursive function has no cheap place for a meter.
+- The first step on an unmetered path is long, so these builds get a limit of 10 minutes or more on a step. That is also how long a hostile state can keep the referee busy.
+- A step that takes over six times its budget and half a second more is taken again, after a replay from the last checkpoint. That can double a short job. A machine that is
+  much slower than the trial's ends up in translation for good.
+- A meter that is passed far more often than in the trial makes steps too short, and commitment dearer. Only their growth corrects that.
+- No Intel processor has run any of this.
