@@ -46,11 +46,11 @@ type hit struct {
 const (
 	maxMeters = 128
 	// To go through a meter's stub takes about as long as this many instructions, and to count within an unrolled loop as this many.
-	stubCost, countCost = 12, 4
+	stubCost, countCost = 12, 8
 	// A meter that is seldom passed costs nothing, but is a poor measure of a job whose inner loops are
 	// longer or shorter than the trial's. So each doubling of the instructions between two hits, beyond
 	// fineInstructions, is taken to be as bad as this share of the time.
-	fineInstructions, doublingCost = 1 << 14, 0.01
+	fineInstructions, doublingCost = 1 << 14, 0.002
 	// A meter is worth having if it lowers the cost by this share of the trial.
 	leastGain = 0.001
 )
@@ -70,6 +70,7 @@ type choice struct {
 
 // fit returns meters whose weights add up to about the instructions of each window.
 func fit(img *image.Image, windows []window) []image.Meter {
+	windows = joinShort(windows)
 	c, all := choice{img: img, windows: windows, hits: make([]float64, len(windows))}, candidates(img, windows)
 	for _, cost := range unmeteredCosts {
 		c.addBest(slices.Clone(all), cost)
@@ -78,6 +79,24 @@ func fit(img *image.Image, windows []window) []image.Meter {
 		c.meters[i].Weight = uint32(min(max(math.Round(weight), 1), image.MaxWeight))
 	}
 	return c.meters
+}
+
+// joinShort joins the early windows of all but the shortest trials. Or else a meter that is passed
+// once in each time step would miss some of them, and lose to a costly one in the inner loop.
+func joinShort(windows []window) (joined []window) {
+	const shortTrial, mostWindows = 1 << 28, 64
+	total := instructionsIn(windows)
+	if total < shortTrial {
+		return windows
+	}
+	for _, w := range windows {
+		if len(joined) == 0 || joined[len(joined)-1].instructions >= total/mostWindows {
+			joined = append(joined, window{})
+		}
+		last := &joined[len(joined)-1]
+		last.instructions, last.runs = last.instructions+w.instructions, append(last.runs, w.runs...)
+	}
+	return joined
 }
 
 // addBest adds the candidate that gains most, for as long as any is worth it.
