@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
@@ -48,9 +49,11 @@ const (
 
 	// A step is one Step long for each of these in its state, so that commitment costs about 1.5%.
 	bytesPerStep = 2500 << 10
-	// Steps also grow by their first length every so many steps, up to mostGrowth times Step. A long job then
-	// has few of them, and so has one in which the meters come far more often than in the trial.
+	// Steps also grow by their first length every so many steps, up to mostGrowth times Step. A long job then has few of them.
 	growthSteps, mostGrowth = 128, 50
+	// A job may pass a meter far more often than the trial did, and would then spend its time on commitment.
+	// So every machine takes one step in this many in translation, and compares the meters with the instructions.
+	stepsPerCheck = 256
 
 	// With this many instructions, a process gets through any one block of code.
 	leastInstructions = 1 << 12
@@ -100,6 +103,8 @@ type progress struct {
 	Elapsed time.Duration
 	// Counted says that the meters have once failed to end a step.
 	Counted bool
+	// Doublings is how often a step's weight is doubled, because the meters were found to run far ahead of the instructions.
+	Doublings uint8
 	// Watched is an earlier state of the program, with which a loop that cannot end is found.
 	Watched watched
 }
@@ -139,13 +144,17 @@ func (m *instance) attempt() error {
 	counted := m.Counted || len(pace.Meters) == 0
 	if counted {
 		weight, instructions = math.MaxInt64, weight
+	} else {
+		weight <<= min(int(m.Doublings), bits.LeadingZeros64(uint64(weight))-2)
 	}
 	if err := m.begin(); err != nil {
 		return err
 	}
-	if counted || m.translateFor > 0 {
-		m.translateFor = max(m.translateFor-1, 0)
-		m.process.Translate(false).Allow(instructions)
+	var translator *image.Translator
+	checksMeters := !counted && m.Steps%stepsPerCheck == 0
+	if counted || checksMeters || m.translateFor > 0 {
+		m.translateFor, translator = max(m.translateFor-1, 0), m.process.Translate(false)
+		translator.Allow(instructions)
 	} else if m.process.StopTranslating(); !m.rebuilding {
 		m.process.Alarm = m.process.OwnTime() + patience
 	}
@@ -157,10 +166,24 @@ func (m *instance) attempt() error {
 	if err != nil {
 		return err
 	}
+	if checksMeters {
+		m.Doublings = doublingsFor(weight-m.counter(), instructions-translator.Left())
+	}
 	m.Elapsed += budget
 	m.Counted = m.Counted || stop == jail.Counted
 	m.setCounter(0)
 	return m.settleUnlessEndless(m.Steps)
+}
+
+// doublingsFor returns those that suit a step in which the meters took this weight for this many instructions.
+// One step may not be typical, so it leaves a small excess alone, and corrects only a part of a large one.
+func doublingsFor(weight, instructions int64) uint8 {
+	const leastExcess, excessLeft = 16, 4
+	excess := weight / max(instructions, 1)
+	if excess < leastExcess {
+		return 0
+	}
+	return uint8(bits.Len64(uint64(excess/excessLeft)) - 1)
 }
 
 // runMetered runs the process until its meters have taken this weight, or until it stops for another reason.
@@ -192,7 +215,7 @@ func (m *instance) stateBytes() (size uint64) {
 }
 
 // rebuild brings the instance to the state after this many steps, which it has been in before.
-// The meters ended each of those steps, so they need be neither timed nor translated.
+// The meters ended each of those steps, so they need not be timed.
 func (m *instance) rebuild(steps uint64) error {
 	from := m.origin
 	err := m.reboot()

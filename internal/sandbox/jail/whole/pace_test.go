@@ -156,6 +156,25 @@ func TestCodeThatKeepsChangingMayFillTheTranslatorsMemory(t *testing.T) {
 	}
 }
 
+func TestMetersThatAreFarTooHeavyDoNotMakeAJobAllSteps(t *testing.T) {
+	t.Parallel()
+	l := fitLoops(t)
+	for i := range l.build.Pace.Meters {
+		l.build.Pace.Meters[i].Weight = image.MaxWeight // so each hit ends a step, and there are 60,000
+	}
+	var digests [2]string
+	for i, translateFor := range []int{0, math.MaxInt} {
+		m := start(t, l.load(), newJob(chunk.Map{}, "usual", "1000"))
+		m.translateFor = translateFor
+		if digests[i] = must(digestOfSteps(m)); m.Steps > 8*stepsPerCheck {
+			t.Errorf("it took %d steps", m.Steps)
+		}
+	}
+	if digests[0] != digests[1] {
+		t.Error("its states at full speed are not those in translation")
+	}
+}
+
 // A referee starts from any state, and a worker goes back to its last checkpoint.
 func TestAnyStepCanBeTakenFromTheStateBeforeIt(t *testing.T) {
 	t.Parallel()
