@@ -39,6 +39,7 @@ Three details make it work.
 | The true end, repeated for a long time, and then another end. The first wrong state is deep in the tree, and finding it would take more rounds than the real length allows. | The outlines show that the liar holds a whole section of the other side's end. It is asked to open that state, which is a bad proof, in one round. |
 | An end "in step 500,000" from state 6 on. It costs nothing to make, and every stretch of it passes a sample. | To open an end before its step is a bad proof. |
 | Two colluders share a long false run, and one goes silent, so that the referee re-runs a long section. | The [limit on an examination](../internal/coordinator/verifier/limits.go) was there already: a minute, and four times as long as the witness held the job. |
+| A short length in the last leaf, and the true states up to there, so that every sample is true. | At first nothing did; a hostile review found it. A sampled stretch that reaches the claimed end must now end in it. |
 | A very short run, so that it is sampled less often. | One job in 1,000 has its only stretch re-run. No stretch of a longer run has a better chance. |
 
 Every kind of cheat, with the new `early` and `endless`, plays an honest worker and each other kind in `ledger/exit_test.go`, with bounds from too low to 2^40.

@@ -2,11 +2,16 @@ package referee
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
+	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/program"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func TestALieAboutTheEndIsNamedAtItsStepInTwoRoundsWhateverTheBound(t *testing.T) {
@@ -107,5 +112,31 @@ func TestNoAnswerTakesTimeInProportionToTheBound(t *testing.T) {
 	s.traceFile.Truncate(s.traceFile.Size() - 1)
 	if f := examineWith(book, s.answer(Delivery(spec, 40, false, 0))); !f.Unavailable {
 		t.Errorf("from a trace file with no end, the delivery is %s", describe(f))
+	}
+}
+
+// Its samples can fall only on the first stretch, and that is true.
+func TestASampleCatchesATraceThatDoesNotEndWhereItsLastStateSays(t *testing.T) {
+	job := bookJob(nil)
+	q := Delivery(job.Task.Spec, 3, true, 0)
+	c := commit(bookCheat("early:step=3"), job).answer(q)
+	var theirs, truth pb.Statement
+	proto.Unmarshal(c.Answer.Statement, &theirs)
+	proto.Unmarshal(commit(trace.Honest(book), job).answer(q).Answer.Statement, &truth)
+	theirs.Leaves[0] = truth.Leaves[0]
+
+	const leaf, subtree = 0, 1
+	hash := func(kind byte, left, right []byte) []byte {
+		h := sha256.Sum256(slices.Concat([]byte{kind}, left, right))
+		return h[:]
+	}
+	first, last := theirs.Leaves[0], theirs.Leaves[1]
+	root := hash(leaf, first.MarksDigest, first.LastDigest)
+	for _, sibling := range append(slices.Clone(theirs.Hashes), hash(leaf, last.MarksDigest, last.LastDigest)) {
+		root = hash(subtree, root, sibling)
+	}
+	c.Ask.Root, c.Answer.Statement = root, must(proto.Marshal(&theirs))
+	if f := examineWith(book, c); f.FailedCheck == nil {
+		t.Errorf("it is found to be {%v}", f)
 	}
 }

@@ -368,16 +368,21 @@ func resumeFromTornOrRottenTraceFiles(t *testing.T) {
 	job.Task.Spec.Bundle.StepMs = 5000
 	whole := commit(slow, job)
 	want := examineWith(book, whole.answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0))).Output
+	runUntil := func(traceFile *trace.MemoryFile, size int64) (steps int) {
+		began := time.Now()
+		slow.Run(t.Context(), job, interrupted{traceFile, size}, nil)
+		return int(time.Since(began) * bookSteps / time.Minute)
+	}
 	r, sparedDespiteRot := rand.New(rand.NewPCG(1, 1)), 0
 	for i := range 40 {
 		s := &side{job: job}
-		began := time.Now()
-		slow.Run(t.Context(), job, interrupted{&s.traceFile, r.Int64N(whole.traceFile.Size())}, nil)
-		reached := int(time.Since(began) * bookSteps / time.Minute)
+		reached := runUntil(&s.traceFile, r.Int64N(whole.traceFile.Size()))
 		if data := must(io.ReadAll(io.NewSectionReader(&s.traceFile, 0, s.traceFile.Size()))); i%2 == 1 {
-			data[r.IntN(len(data))] ^= 1
+			rotten := r.IntN(len(data))
+			data[rotten] ^= 1
 			s.traceFile.Truncate(0)
 			s.traceFile.Write(data)
+			reached = runUntil(new(trace.MemoryFile), int64(rotten))
 		}
 		spared := bookSteps
 		s.prover = trace.Honest(tampered{book, func(uint64, program.Instance) { spared-- }})
@@ -388,11 +393,10 @@ func resumeFromTornOrRottenTraceFiles(t *testing.T) {
 			t.Fatal("a resumed run has another root or output")
 		}
 		const firstStretch = 8
-		if i%2 == 1 {
-			sparedDespiteRot += spared
-		} else if spared < reached/2-firstStretch {
-			t.Errorf("of the %d steps before the tear, resuming spared only %d", reached, spared)
+		if spared < reached/2-firstStretch {
+			t.Errorf("of the %d steps before the damage, resuming spared only %d", reached, spared)
 		}
+		sparedDespiteRot += i % 2 * spared
 	}
 	if sparedDespiteRot == 0 {
 		t.Error("no run resumed from before its rotten byte")

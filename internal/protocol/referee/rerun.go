@@ -45,7 +45,7 @@ func (h *hearing) rerun(ctx context.Context, q *pb.Question) (f *pb.Finding, out
 			if err != nil {
 				return nil, nil, err
 			}
-			if !same {
+			if !same || h.contradictsEnd(stretch) {
 				return &pb.Finding{FailedCheck: &pb.Steps{First: stretch.First, Last: stretch.Last}}, nil, nil
 			}
 			s = stretch.Last + 1
@@ -59,6 +59,16 @@ func (h *hearing) rerun(ctx context.Context, q *pb.Question) (f *pb.Finding, out
 		return f, nil, err
 	}
 	return h.deliverState(m)
+}
+
+// contradictsEnd reports whether an executable's last state says that the run had ended by the end of a
+// stretch, which ends in another state. No true trace is like that. Without this check, colluders could
+// claim a short length, give the true states up to there, and pass every sample.
+func (h *hearing) contradictsEnd(stretch trace.Span) bool {
+	g := h.disclosed.Layout
+	last := g.States().Last
+	end, ended := g.ParseEnd(h.disclosed.States[last])
+	return ended && end.Step <= stretch.Last && h.disclosed.Leaves[stretch].Last != h.disclosed.Digests[last]
 }
 
 // retakeStretch reports whether a stretch comes out as the trace has it.

@@ -56,9 +56,11 @@ func (s *Statement) EndsInOutput() bool {
 }
 
 // Steps returns the length of an accepted run. An executable's is in its last state, and so under the root.
+// Nothing proves a last state in a step function's statement.
 func (s *Statement) Steps() uint64 {
-	layout, _ := trace.LayoutOf(s.Spec.proto())
-	if end, ended := layout.ParseEnd(s.LastState); ended {
+	spec := s.Spec.proto()
+	layout, _ := trace.LayoutOf(spec)
+	if end, ended := layout.ParseEnd(s.LastState); ended && trace.Chunked(spec) {
 		return end.Step
 	}
 	return s.Spec.Steps

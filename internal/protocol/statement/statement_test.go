@@ -76,3 +76,10 @@ func BenchmarkEncode(b *testing.B) {
 		s.Encode()
 	}
 }
+
+func TestAStepFunctionsLengthIsThatWhichItsWorkersSigned(t *testing.T) {
+	s := OfResult("mon", "a", &pb.Spec{Steps: 100, StateBytes: 8}, &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED})
+	if s.LastState = []byte("twinstep failed\n\x00\x00\x00\x00\x00\x00\x00\x03"); s.Steps() != 100 {
+		t.Errorf("a last state that nobody signed makes it %d", s.Steps())
+	}
+}
