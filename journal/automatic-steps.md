@@ -30,7 +30,7 @@ Processor time over that of the ordinary executable, with commitment, at 9acb73e
   could find, and some of those are tables.
 - **Count every jump that goes back, in place.** Not built. Most such jumps have two bytes, so each needs a stub on a page of its own, and a large program has hundreds of thousands.
   The third column shows what it would cost in a short loop.
-- **A few meters.** A trial runs in translation, which shows how often each block ran. We choose 2 to 30 places, and weights that add up to the instructions around them. A meter in a short
+- **A few meters.** A trial runs in translation, which shows how often each block ran. We choose from 1 to 30 places, and weights that add up to the instructions around them. A meter in a short
   loop gets up to 16 copies of the loop, of which one counts. This is fast, and changes only instructions that were seen to run. But it says nothing about other paths.
 
 ## The decision: meters, with the translator behind them
@@ -39,7 +39,7 @@ A step ends when the meters have used its budget, or else after a far larger num
 64 in a nanosecond, so a step that ends soon enough cannot have reached that number. A worker therefore runs at full speed and times the step. If it took too long, the worker goes back to its last
 checkpoint and takes the step in translation. Time decides how a machine computes a state, and never which. `jail/whole/pace.go` has the argument.
 
-| a job on a path that its trial never took | native | in the jail | longest step |
+| a job on a path that its trial never took (5b32a51) | native | in the jail | longest step |
 | --- | --- | --- | --- |
 | a loop with no calls, in C | 15 s | 16 s | about 8 s |
 | a counting loop in Python, after a trial that found primes | 14 s | 72 s | about 30 s |
@@ -52,21 +52,41 @@ By hand, they also agreed on MITgcm, LAMMPS, GROMACS, `cdo`, NumPy and both SWMs
 **The result does not depend on the steps.** They neither move the clock nor switch threads. So a build that was fitted on another machine has other states, and the same output. The price is that the clock
 does not move while a model computes.
 
+## Inner loops or outer ones
+
+A meter in an inner loop follows a job whose loops are longer than the trial's. One in an outer loop costs nothing. We first favoured inner loops (7c93ce5), having seen an unrolled
+meter cost 1% in a loop of arithmetic. But in the stencil it cost 3%, in each of eight runs. And short inner loops are just the code that translation hardly slows, so little is lost if they outgrow
+their meter. The fit now favours outer loops (fc362e1).
+
+| measured as above | steps and commitment, over the jail alone: inner | **outer** | outer, over the ordinary executable |
+| --- | --- | --- | --- |
+| the stencil | 1.04 | **1.01** | 1.11 |
+| SWM | 1.05 | **1.01** | 1.12 |
+| MITgcm | 1.03 | **1.03** | 1.13, and 1.10 in a second run |
+| LAMMPS | 1.03 | **1.03** | 1.08 |
+| NumPy | 1.05 | **1.03** | 0.84 |
+| pure Python | 1.03 | **1.01** | 1.13 |
+
+The rest of the last column is the jail's own. Sharing a core may overstate it: with a core to itself, the stencil in the jail with no steps took 1.04, as the median of eight noisy runs.
+
+Outer meters are heavy. The stencil got one in `sin`, which it calls once for each sweep of 2 million cells. A job that called `sin` in each cell would have had a step for every few hundred cells. So every machine takes each
+256th step in translation, compares the meters with the instructions, and lengthens the next steps if the meters are over 16 times ahead (a052e8c). In a test, that took 63,312 steps to under 2,048.
+
 ## What we got wrong
 
 - **The x87's condition codes are no part of a state**, since processors differ in them. That was safe at a call, and not in the middle of a function. A step that ended between `fxam` and `fnstsw` changed the
   answer. No step ends there now (5b32a51). The rule looks only within one block, so hand-written code that jumps between the two could still be harmed.
 - **We counted a trampoline on the stack as a stop of the process**, which is what it cost in translation. At full speed it costs nothing, so the two ways could have ended a step in different places (f617d97).
   Every count must be one that full speed would also need time for.
-- **The first fit chose a meter for being in every part of the trial.** In Python that was one which is passed every 116 instructions, and it cost 14%. Cheap meters are now chosen first, and cost 3% (b9cffa2).
+- **The first fit chose a meter for being in every part of the trial.** In Python that was one which is passed every 116 instructions, and it cost 14%. Cheap meters are now chosen first, and cost 4% (b9cffa2).
 - **A trial of 1,000 turns gave the main loop no meter**, because it was lost among the dynamic linker's work. Those jobs took 1.3 to 2.0 times as long. With shorter windows they take 1.01 to 1.16 (9acb73e).
 - **We expected that counting fewer blocks would speed the translator up.** Python took 8.1 s for 6.3, and we dropped it.
 
 ## What remains
 
-- A program that spends all its time in one very short recursive function has no cheap place for a meter.
+- A program that spends all its time in one very short recursive function has no cheap place for a meter, and takes 1.8 to 1.9 times as long.
 - The first step on an unmetered path is long, so these builds get a limit of 10 minutes or more on a step. That is also how long a hostile state can keep the referee busy.
 - A step that takes over six times its budget and half a second more is taken again, after a replay from the last checkpoint. That can double a short job. A machine that is
   much slower than the trial's ends up in translation for good.
-- A meter that is passed far more often than in the trial makes steps too short, and commitment dearer. Only their growth corrects that.
+- Meters that run up to 16 times ahead are not corrected, and make commitment that much dearer until the steps have grown.
 - No Intel processor has run any of this.
