@@ -8,8 +8,9 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 )
 
-// timeFor is how much of a run is timed, unless its steps take longer than that.
-const timeFor = 15 * time.Millisecond
+// timeFor is how much of a run is timed, unless its steps take longer than that. Three runs of
+// every batch are timed, so a longer time would be much of the coordinators' work on small batches.
+const timeFor = 5 * time.Millisecond
 
 // Time estimates how long a run of so many steps would take, from its first ones.
 // The program's start is left out, unless the run ends that soon. run makes the run
