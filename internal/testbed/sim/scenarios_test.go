@@ -197,6 +197,7 @@ var scenarios = []scenario{
 		}
 		wantUnharmed(t, finish(t, n, 16*time.Hour), math.Inf(1))
 	}},
+	{"bad-hardware", true, badHardware},
 	{"twelve-equal-parties", false, func(t *testing.T, n *Night) {
 		n.AddTrusted(3)
 		n.AddMany(12, Machine{Slots: 2})
@@ -304,6 +305,37 @@ var scenarios = []scenario{
 			t.Error("want the report to count three wrong outputs")
 		}
 	}},
+}
+
+// badHardware has no attacker, but any run on any machine may flip a bit. Each flip convicts a machine
+// until the operator reinstates it, has its latest results run again, and may put its party in doubt.
+// The report takes all of these machines for hostile, so the night is compared with one that has no flips.
+func badHardware(t *testing.T, n *Night) {
+	// A flip recalls 256 results, so the recalls alone add a quarter to the runs.
+	const flipsPerRun, mostSlowdown = 0.001, 1.4
+	play := func(n *Night, kind string) Report {
+		for i, w := range n.AddLabFleet(smallSlots) {
+			w.Down() // a machine takes its player when it starts
+			w.Player = ledgertest.Player{Kind: kind, Step: -1, Seed: uint64(i), Spares: 1 - flipsPerRun}
+			w.Up()
+		}
+		n.DeclareAll()
+		n.Submit(smallNight())
+		n.Every(5*time.Minute, func() {
+			for _, w := range n.Ledger().Workers() {
+				if w.Barred() {
+					n.Do(&ledgerpb.TakeAction{Worker: w.Id, Action: pb.Action_ACTION_REINSTATE, Faults: w.Faults})
+				}
+			}
+		})
+		return finish(t, n, 16*time.Hour)
+	}
+	sound, r := play(New(*seed), ledgertest.Honest), play(n, ledgertest.Flip)
+	slowdown := float64(r.Took) / float64(sound.Took)
+	t.Logf("%d results were recalled, and the night took %.2f times as long", ledger.ReadBatch(n.Store, "night").Recalls, slowdown)
+	if wantUnharmed(t, r, math.Inf(1)); r.Fortunes().Outputs.Lost == 0 || r.WrongUnflagged+r.WrongFlagged > 0 || slowdown > mostSlowdown {
+		t.Errorf("want some flips, none of them accepted, and a night at most %.1f times as long", mostSlowdown)
+	}
 }
 
 // unusualRuns plays 500 jobs on 100 honest machines, of which none may come under suspicion.
