@@ -62,8 +62,7 @@ func (s *Scheduler) serveSeveral(store ledger.Reader, queues []*queue, w *worker
 	return true
 }
 
-// serve plans one grant for w, from the first queue that has one for it. A worker that is
-// too slow for the end of any one batch still gets work if the fleet has enough in all.
+// serve plans one grant for w, from the first queue that has one for it.
 func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool {
 	if w.Trusted {
 		return s.serveTrusted(w)
@@ -73,26 +72,14 @@ func (s *Scheduler) serve(store ledger.Reader, queues []*queue, w *worker) bool 
 	if refused := s.refused[peers]; refused >= maxSearch || refused*len(queues) >= maxRefusals {
 		return false
 	}
-	var all time.Duration
 	for _, q := range queues {
-		all += s.backlog(q)
 		// Whatever its batch's priority, a run that is owed goes first before it would be late.
-		if o := q.owed[w.Party()]; o != nil && s.pressing(o) && s.wants(w, s.isYoung(q)) && s.grantOwed(q, w, s.backlog(q)) {
+		if o := q.owed[w.Party()]; o != nil && s.pressing(o) && s.wants(w, s.isYoung(q)) && s.grantOwed(q, w) {
 			return true
 		}
 	}
-	for _, lenient := range []bool{false, true}[:min(len(queues), 2)] {
-		for i, q := range queues {
-			if !s.wants(w, s.isYoung(q)) {
-				continue
-			}
-			backlog := s.backlog(q)
-			if lenient {
-				backlog = all
-			}
-			if !s.grantFrom(store, q, w, backlog) {
-				continue
-			}
+	for i, q := range queues {
+		if s.wants(w, s.isYoung(q)) && s.grantFrom(store, q, w) {
 			for ; i+1 < len(queues) && s.compare(queues[i], queues[i+1]) > 0; i++ {
 				queues[i], queues[i+1] = queues[i+1], queues[i]
 			}
@@ -116,11 +103,11 @@ func (s *Scheduler) peersOf(w *worker) peers {
 
 // grantFrom plans one of a batch's runs for w, and reports whether it did. Checks come
 // before new jobs, so that results are confirmed early, except among the batch's last jobs.
-func (s *Scheduler) grantFrom(store ledger.Reader, q *queue, w *worker, backlog time.Duration) bool {
+func (s *Scheduler) grantFrom(store ledger.Reader, q *queue, w *worker) bool {
 	if s.startsFirst(q) {
-		return s.grantFirst(store, q, w, backlog) || s.grantOwed(q, w, backlog)
+		return s.grantFirst(store, q, w) || s.grantOwed(q, w)
 	}
-	return s.grantOwed(q, w, backlog) || s.grantFirst(store, q, w, backlog)
+	return s.grantOwed(q, w) || s.grantFirst(store, q, w)
 }
 
 // pressing reports whether the oldest of some owed runs must start now, to meet its deadline.
@@ -147,7 +134,7 @@ func (s *Scheduler) serveTrusted(w *worker) bool {
 }
 
 // grantFirst plans an attempt for w that needs no draw, and reports whether it did.
-func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker, backlog time.Duration) bool {
+func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker) bool {
 	if len(q.untried.entries) == 0 && !(q.mayStart() && s.ledger.MayStart(w.Party())) {
 		return false
 	}
@@ -163,7 +150,7 @@ func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker, backlog
 		q.anyWorkerUntil = s.now + s.timeouts.delay()
 	}
 	// A first attempt has to leave the time for a second.
-	unwanted := s.resting(w, q) || len(q.timings) > 0 && !s.inTime(w, q.timings[0].job, backlog-q.run)
+	unwanted := s.resting(w, q) || len(q.timings) > 0 && !s.inTime(w, q.timings[0].job, s.backlog(q)-q.run)
 	if unwanted && s.now >= q.anyWorkerUntil {
 		return false
 	}
@@ -185,7 +172,7 @@ func (s *Scheduler) resting(w *worker, q *queue) bool {
 }
 
 // grantOwed plans one of the runs that w's party was drawn for, and reports whether it did.
-func (s *Scheduler) grantOwed(q *queue, w *worker, backlog time.Duration) bool {
+func (s *Scheduler) grantOwed(q *queue, w *worker) bool {
 	o := q.owed[w.Party()]
 	if o == nil {
 		return false
@@ -205,7 +192,7 @@ func (s *Scheduler) grantOwed(q *queue, w *worker, backlog time.Duration) bool {
 	standing := s.ranked(q, d.job).byParty[w.Party()]
 	if standing != nil && s.prospect(w, d.job) > max(scale(standing.quickest, aboutAsFast), standing.wait+standing.run) {
 		allowed := max(s.timeUntil(d), s.usualAllowance(d.job, s.timing(d.job).allowedRun(d.job.Spec, w.slowness)))
-		if w.Suspect() || !s.inTime(w, d.job, max(backlog, standing.wait)) || scale(s.prospect(w, d.job), aboutAsFast) > allowed {
+		if w.Suspect() || !s.inTime(w, d.job, max(s.backlog(q), standing.wait)) || scale(s.prospect(w, d.job), aboutAsFast) > allowed {
 			return false
 		}
 	}

@@ -90,20 +90,16 @@ func (s *Scheduler) nextJobs(store ledger.Reader, q *queue) (jobs []*ledgerpb.Jo
 	return jobs
 }
 
-// commonObstacle returns why none of the jobs can have its runs, or "" if one can.
+// commonObstacle says what leaves all of the jobs without a worker, or without enough weight
+// for a draw. It returns "" if one of them can have its runs.
 func (s *Scheduler) commonObstacle(q *queue, jobs []*ledgerpb.Job) (reason string) {
 	for _, job := range jobs {
-		if reason = s.obstacle(q, job); reason == "" {
+		able, unable := s.ableParties(job)
+		if reason = cmp.Or(unable, s.missingWeight(q, job, able)); reason == "" {
 			break
 		}
 	}
 	return reason
-}
-
-// obstacle says what leaves a job without a worker, or without enough weight for a draw.
-func (s *Scheduler) obstacle(q *queue, job *ledgerpb.Job) string {
-	able, reason := s.ableParties(job)
-	return cmp.Or(reason, s.missingWeight(q, job, able))
 }
 
 // ableParties puts the fleet through each test that a grant must pass. If that leaves
