@@ -66,7 +66,7 @@ func (s *Scheduler) checkAnswers(w *worker) {
 		limit := s.timeouts.Answer
 		// Once a job has its outcome and one side is silent, the others may well have gone too.
 		if a.Job.Result != nil && slices.ContainsFunc(a.Job.Attempts, (*ledgerpb.Attempt).GetSilent) {
-			limit /= 4
+			limit = scale(limit, shareOfWaitAfterSilence)
 		}
 		// A worker can keep an answer on its way for ever, so that too has a limit.
 		onItsWay := (giveUpAfterAnswers-1)*(limit+a.usualRun()/2+usualMaking) + uploading
@@ -161,7 +161,7 @@ func (s *Scheduler) learnLag(a *attempt) {
 	if a.serial == 0 && a.Serial > 0 {
 		a.began = s.now // it was asked and answered between two sweeps
 	}
-	switch step := max(s.lag/4, briefRun); {
+	switch step := max(scale(s.lag, lagStep), briefRun); {
 	case a.Serial == 0 || len(a.Job.Disputes) > 0: // in a dispute, a side may be stalling
 	case s.now-a.began-handling(a.Job.Spec)-shortCommitInterval > s.lag: // few deliveries replay anything
 		s.lag += step

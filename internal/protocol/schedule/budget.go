@@ -132,7 +132,7 @@ func (s *Scheduler) settle(w *worker, a *attempt) {
 		return // the cluster called it off
 	}
 	for _, b := range w.budgets {
-		b.lost += a.timing.load(a.Job.Spec) * (1 + min(trustedRuns, 1.0/32)*trustedWorkCosts/lossLastsRuns)
+		b.lost += a.timing.load(a.Job.Spec) * (1 + min(trustedRuns, maxRerunShare)*trustedWorkCosts/lossLastsRuns)
 	}
 }
 

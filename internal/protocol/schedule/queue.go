@@ -98,7 +98,7 @@ func (s *Scheduler) beforeDeadline(q *queue, elapsed time.Duration) bool {
 		stop := &ledgerpb.Stop{Batch: b.Id, Reason: "the batch's deadline passed"}
 		s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Stop{Stop: stop}})
 		return false
-	case ageMs-b.AgeMs >= min(max(b.Options.DeadlineAfterMs/100, 1000), 30_000):
+	case milliseconds(ageMs-b.AgeMs) >= min(max(milliseconds(b.Options.DeadlineAfterMs)/agesPerDeadline, shortestTick), longestBetweenAges):
 		s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Age{Age: &ledgerpb.Age{Batch: b.Id, AgeMs: ageMs}}})
 	}
 	return true

@@ -71,7 +71,8 @@ func (t *timing) known() bool {
 // take less than a whole one, since each slot has several of them queued.
 func (t *timing) load(spec *pb.Spec) float64 {
 	// It is rounded so that sums are exact, and a budget that holds nothing is at zero.
-	return math.Round(min(max(float64(t.run(spec))/float64(lead), leastLoad), 1)*0x1p24) / 0x1p24
+	const partsOfASlot = 1 << 24
+	return math.Round(min(max(float64(t.run(spec))/float64(lead), leastLoad), 1)*partsOfASlot) / partsOfASlot
 }
 
 func (s *Scheduler) timing(job *ledgerpb.Job) *timing {
@@ -255,7 +256,8 @@ func (t *timing) countVotes(voters float64) {
 	below := 0.0
 	for _, v := range votes {
 		// Of two equal halves the faster one counts, whatever the rounding.
-		if below += v.weight; below >= voters/2-1e-6 && voters > 0 {
+		const rounding = 1e-6
+		if below += v.weight; below >= voters/2-rounding && voters > 0 {
 			t.typical = v.pace
 			break
 		}

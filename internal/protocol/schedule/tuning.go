@@ -33,6 +33,8 @@ const (
 	backlogOfDisputes = 64
 	// The limits on how often the cluster's clock is logged when there is nothing else to log.
 	shortestTick, longestTick = time.Second, 8 * time.Second
+	// A batch with a deadline has its age logged this many times, and at least this often.
+	agesPerDeadline, longestBetweenAges = 100, 30 * time.Second
 	// A plan, and so an entry of the log, has at most this many commands.
 	maxCommands = 4096
 	// Sweeps are this far apart for each worker and attempt, which keeps them to a
@@ -110,6 +112,8 @@ const (
 	// Trusted work keeps a place in the budget for this many times as long as it took.
 	// So an owner can cause at most a hundredth of its declared size in trusted work.
 	trustedWorkCosts = 100 * openPerSlot
+	// The referee re-runs at most this share of a run to refute it.
+	maxRerunShare = 1.0 / 32
 	// New volunteers together get at least this share of their party's slots.
 	newcomersShare = 1.0 / 8
 	// A volunteer is served after the others until it has been there for this many runs.
@@ -160,6 +164,10 @@ const (
 	progressPerRun, stepsPerProgress = 2, 3
 	// An answer that is always on its way is given up after this many of its timeouts.
 	giveUpAfterAnswers = 6
+	// Once a job has its outcome and one side is silent, the others get this share of the time to answer.
+	shareOfWaitAfterSilence = 0.25
+	// Each answer moves the estimate of the fleet's lag by this share of itself.
+	lagStep = 0.25
 	// Answers are not late while they may be waiting behind a backlog of disputes.
 	timePerDispute = time.Millisecond
 	// The slowest that a worker is expected to copy, hash and save a state.
