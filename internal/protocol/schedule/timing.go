@@ -192,9 +192,11 @@ func (w *worker) claimedRun(a *attempt) (time.Duration, bool) {
 func (s *Scheduler) timeRuns(queues []*queue) {
 	var total, running, voters float64
 	for _, w := range s.active {
-		for _, a := range w.queue {
-			w.pace(a.timing)
-			total, running = total+float64(a.timing.expected(a.Job.Spec)), running+1
+		for i, a := range w.queue {
+			// Those that wait for a slot do not count, or many short ones would hide the long runs that they wait for.
+			if w.pace(a.timing); i < w.slots {
+				total, running = total+float64(a.timing.expected(a.Job.Spec)), running+1
+			}
 		}
 		w.paces = slices.DeleteFunc(w.paces, func(p *pace) bool { return !p.timing.live })
 	}
