@@ -72,6 +72,16 @@ type party struct {
 	lapsed float64
 }
 
+// failing reports whether nearly all that a party has run of late has come to nothing. Losses
+// and confirmed work fade alike, so that stays true until it has other work confirmed.
+func (p *party) failing() bool {
+	var failed, confirmed float64
+	for _, o := range p.owners {
+		failed, confirmed = failed+o.lost+o.late, confirmed+o.confirmed
+	}
+	return failed > failuresPerResult*confirmed
+}
+
 func (s *Scheduler) owner(name string) *owner {
 	if s.owners[name] == nil {
 		s.owners[name] = &owner{Owner: s.ledger.Owner(name), budget: budget{slots: 1}, metAt: s.now}

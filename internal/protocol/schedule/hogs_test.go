@@ -201,3 +201,34 @@ func TestVolunteersThatFitNoJobLeaveTheOthersTheirWork(t *testing.T) {
 		t.Errorf("an earlier volunteer made %d runs of %d", made, could)
 	}
 }
+
+// Too much of the weight is offline for the small parties alone to fill a draw.
+func TestAPartyThatLostOneRunIsDrawnAgainBeforeOneThatFailsThemAll(t *testing.T) {
+	const run, lostOneIn = 20 * time.Second, 5
+	n := sim.New(1)
+	n.AddTrusted(1)
+	n.AddMany(3, sim.Machine{Slots: 2})
+	n.AddMany(8, sim.Machine{Owner: "large", Behaviour: &gang.Behaviour{Granted: func(r *gang.Run) {
+		if r.Task.Attempt%lostOneIn == 0 {
+			r.GiveBack(false)
+		}
+	}}})
+	n.Add(sim.Machine{Owner: "saboteur", Slots: 2, Behaviour: gang.Named("give-backs").Plot()})
+	n.Add(sim.Machine{Slots: 4}).HangUp()
+	n.DeclareAll()
+	n.Submit(sim.Batch{Name: "a", Jobs: 150, Run: run, Steps: 63})
+	if _, err := n.Finish(time.Hour); err != nil {
+		t.Fatal(err)
+	}
+	drawnAgain := map[string]int{}
+	for _, job := range ledger.ReadJobs(n.Store, ledger.ReadBatch(n.Store, "a"), nil) {
+		for i, d := range job.Draws {
+			if i > 0 && d.Bounded && job.Attempts[0].Party != "large" && job.Draws[0].Party == "large" {
+				drawnAgain[d.Party]++
+			}
+		}
+	}
+	if drawnAgain["large"] == 0 || drawnAgain["saboteur"] > 0 {
+		t.Errorf("after the large party had failed, these were drawn: %v", drawnAgain)
+	}
+}

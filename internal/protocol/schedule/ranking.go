@@ -210,18 +210,15 @@ func (s *Scheduler) requestDraws(q *queue) {
 	}
 	q.drawAt = s.now + max(s.rankInterval(), negligible(q.run)/2)
 	r := s.rank(q, q.undrawn.pick(s.rand, func(waiting) bool { return true }))
-	checks, starts := &ledgerpb.HoldDraws{}, &ledgerpb.HoldDraws{}
-	for _, c := range r.parties {
-		if checks.Ranking = append(checks.Ranking, c.Name); s.mayGoFirst(q, r, c.Name) {
-			starts.Ranking = append(starts.Ranking, c.Name)
-		}
-	}
-	checkers, starters := s.ledger.Ranks(checks.Ranking), s.ledger.Ranks(starts.Ranking)
+	// The ledger puts a party last once it has failed the job, even a large one that has lost one
+	// machine. Those that fail every job belong further back still, so a job that is drawn again
+	// does without them if it can.
+	again := s.newDraws(r, func(c *contender) bool { return !s.party(c.Name).failing() })
+	checks := s.newDraws(r, func(*contender) bool { return true })
+	starts := s.newDraws(r, func(c *contender) bool { return s.mayGoFirst(q, r, c.Name) })
+	requested := func() int { return len(again.Jobs) + len(checks.Jobs) + len(starts.Jobs) }
 	most := int(max(1, drawsPerSlot*float64(s.slots)*max(1, float64(lead)/float64(max(q.run, 1)))))
-	for tries := 0; tries < most+maxSearch && len(checks.Jobs)+len(starts.Jobs) < min(most, maxCommands); tries++ {
-		if tries >= len(q.undrawn.entries) {
-			break
-		}
+	for tries := 0; tries < min(most+maxSearch, len(q.undrawn.entries)) && requested() < min(most, maxCommands); tries++ {
 		e := q.undrawn.shuffleTo(s.rand, tries)
 		if !r.holdsFor(e.job) {
 			continue
@@ -230,31 +227,50 @@ func (s *Scheduler) requestDraws(q *queue) {
 		if ledger.Recalled(e.job) {
 			candidates = []*ledgerpb.Attempt{nil}
 		}
-		if slices.ContainsFunc(candidates, func(a *ledgerpb.Attempt) bool { return s.requestDraw(checks, q, r, e.job, a, checkers) }) {
+		if slices.ContainsFunc(candidates, func(a *ledgerpb.Attempt) bool {
+			return len(e.job.Draws) > 0 && s.requestDraw(again, q, r, e.job, a) || s.requestDraw(checks, q, r, e.job, a)
+		}) {
 			continue
 		}
 		// If too few are online to check the root that a job has, another party's may do.
 		if q.batch.Options.GetBothAtOnce() && e.job.Result == nil {
-			s.requestDraw(checks, q, r, e.job, nil, checkers)
+			s.requestDraw(checks, q, r, e.job, nil)
 		} else if len(candidates) == 0 || e.job.Result == nil && r.checkable > 0 && s.now-e.since > max(q.run, absentAfter) {
-			s.requestDraw(starts, q, r, e.job, nil, starters)
+			s.requestDraw(starts, q, r, e.job, nil)
 		}
 	}
-	for _, c := range []*ledgerpb.HoldDraws{checks, starts} {
+	for _, c := range []draws{again, checks, starts} {
 		if len(c.Jobs) > 0 {
-			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_HoldDraws{HoldDraws: c}})
+			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_HoldDraws{HoldDraws: c.HoldDraws}})
 		}
 	}
-	if len(checks.Jobs)+len(starts.Jobs) == 0 {
+	if requested() == 0 {
 		q.drawAt = s.now + s.sweepInterval()
 	}
+}
+
+// draws is a command that is being put together, and its ranking as the ledger will read it.
+type draws struct {
+	*ledgerpb.HoldDraws
+	ranks []int
+}
+
+// newDraws begins a command whose ranking has only the parties that pass a test.
+func (s *Scheduler) newDraws(r *ranking, listed func(*contender) bool) draws {
+	command := &ledgerpb.HoldDraws{}
+	for _, c := range r.parties {
+		if listed(c) {
+			command.Ranking = append(command.Ranking, c.Name)
+		}
+	}
+	return draws{command, s.ledger.Ranks(command.Ranking)}
 }
 
 // requestDraw adds a job to a command, and reports false if the ledger would hold no draw
 // for it. The deadline allows for the worst-ranked party that can be drawn. If that one owes
 // too much already, the job is left for later, since a deadline cannot allow for any wait.
-func (s *Scheduler) requestDraw(c *ledgerpb.HoldDraws, q *queue, r *ranking, job *ledgerpb.Job, checked *ledgerpb.Attempt, ranks []int) bool {
-	list, ok := s.ledger.Shortlist(job, checked, ranks)
+func (s *Scheduler) requestDraw(c draws, q *queue, r *ranking, job *ledgerpb.Job, checked *ledgerpb.Attempt) bool {
+	list, ok := s.ledger.Shortlist(job, checked, c.ranks)
 	if !ok {
 		return false
 	}

@@ -109,6 +109,8 @@ const (
 	leastLoad = 1.0 / 16
 	// An attempt that comes to nothing keeps its place in the budget for about this many runs.
 	lossLastsRuns = 2
+	// A party that loses more than this many runs for each that is confirmed is drawn only as a last resort.
+	failuresPerResult = 16
 	// Trusted work keeps a place in the budget for this many times as long as it took.
 	// So an owner can cause at most a hundredth of its declared size in trusted work.
 	trustedWorkCosts = 100 * openPerSlot
