@@ -68,6 +68,32 @@ These tests held rules that [running to the exit](run-to-the-exit.md) has change
 | `TestAnExecutableKeepsCheckpointsByTheClock...`, `TestAnExecutableSetsNoDiskAside...` | A day's run keeps 7 checkpoints where it kept 4, and a long job has room for 8 where it had 7. |
 | `TestSamplesOfAnExecutableCostTheRefereeAboutAThousandthOfItsSteps` | A stretch can now reach past the exit. Those states take no step, and are not counted. The limit is the same. |
 | The referee's harness and the ledger's auditor | They hold rounds to the real length, where they used `steps`. The auditor checks evidence as `verify` does, on its own chunks. |
-| `TestThePromisesHoldBetweenAnyTwoCheatsOfAnExecutable`, which is new | Its thorough form failed at 7c0184f when `lazy` met `endless` at the same step. Those two have the same false states, so their dispute names a later wrong step than they confess. It no longer pairs these two kinds. Each still meets the honest worker and every other kind. |
+| `TestThePromisesHoldBetweenAnyTwoCheatsOfAnExecutable`, which is new | Its thorough form failed at 7c0184f when `lazy` met `endless` at the same step. Those two have the same false states, so their dispute names a later wrong step than they confess. It then stopped pairing these two kinds, which the check below undid. |
 | The auditor, for an executable's `flip` in the test layout that has no fingerprints | It accepts a verdict at the exit, as well as at the flip. Seeds 557 and 721 of the new `RunToTheirExit` failed without that. The worker replays true states and then shows its stored end, which is its first signed claim that is wrong. With real fingerprints this takes a collision, one in four billion. Every other case must still name the exact step. |
 | A batch file's line with no `steps` | It is refused by the coordinator, if the program is a step function (`exit.txtar`), and no longer by the parser. |
+
+## An independent check of the changes since 990760a
+
+It read every altered or removed line of an existing test, script, checker, simulator limit and CI step, whether or not it was listed above.
+
+| weaker, and still so | what is lost, and why |
+| --- | --- |
+| `TestARunWithFilesResumesFromATornOrRottenTraceFile` | Its limit of 1,500 spared steps failed, and was replaced. The test was right: a restart does [lose more](run-to-the-exit.md#what-is-worse-or-left) now, and the same cuts spare 1,250. The new rule for each file is stricter in kind, but asks nothing of the 25 of 40 files that are damaged in their first 16 steps. |
+| `TestAnOwnerIsHeldToItsBudgetWhateverItOffers` (not listed) | It reads the advice after 5.5 minutes and not 30 s, with 1,000 jobs and not 600, because the advice now waits for confirmed work. The budget is checked as before. |
+| The auditor, for a flip with no fingerprints | It allows a verdict at the exit. That is the first false claim that the worker signs, and only a layout for tests comes to it. |
+
+| weaker than they needed to be | now |
+| --- | --- |
+| The rotten half of the test of resuming had only to spare one step in all. | Each of those files must spare half of the steps before its rotten byte, as a torn one must. |
+| After it failed, the test of any two cheats no longer paired `lazy` with `endless`, and its thorough form went from 40 line-ups to 15. | They are paired again, and the auditor requires the exact step at which they part. It passes with 40. CI plays 15, for time. |
+| `TestNoAnswerReplaysForLongerThanTheLeaderAllows` was not edited, but the leader now allows a whole run or more. So it passed if answers ignored the checkpoints. | An answer from checkpoints may take at most three quarters of its run. |
+| The test of budgets no longer checked that a declared fleet is told nothing at first. | It does. |
+
+| as strict as before | why |
+| --- | --- |
+| the panic that is planted in the state decoder | Every delivery now meets the panic, where most did. The assertions are the same, and the referee's tests still sample each stretch. |
+| `undeclared-night` (not listed) | Its limit is still 1.15. Its operator no longer declares every size, but only does what `status` says, which must never name a hostile owner. CI plays neither it nor the new `neglected-night`. Both passed here at a tenth of the size. |
+| `TestAFileMayNotChangeBehindASharedMapping`, and two cases of `TestACallThatIsNotAnsweredFailsByName` (not listed) | Those calls are now answered, and `mapped.c` in the corpus compares them with Linux. What is still refused has tests. |
+| `FuzzCalls`, `FuzzLoad` (not listed) | The first has more seeds, and also stops where a job would fail for a spin. The second allows for the threads' page. |
+| "it started a thread", too few steps, no `steps`, the counts of checkpoints, the cost of samples | Each held a rule that has changed, and the new rule has a test. |
+| the auditor's rounds and receipts, the corpus, the approximate instructions, `.ci/run` | They only gained checks. The pinned roots and digests were recorded again for formats that are not released. |

@@ -77,17 +77,22 @@ func TestThePromisesHoldBetweenAnyTwoCheatsOfAnExecutable(t *testing.T) {
 		for range matchesEach() {
 			left := lefts[r.IntN(len(lefts))]
 			m.players, m.order = []Player{left, rights[r.IntN(len(rights))]}, r.Uint64()
-			// These two repeat the same state, so they are accomplices up to the step in which one says
-			// that it exits. Their dispute rightly names that step, and not the one that they confess.
-			if kinds := []string{left.Kind, m.players[1].Kind}; slices.Contains(kinds, Lazy) && slices.Contains(kinds, Unending) {
-				m.players[1].Kind = left.Kind
-			}
 			if r.IntN(4) == 0 {
 				m.players = []Player{honest, left, left, left}
 			}
 			m.play(t)
 		}
 	})
+}
+
+func TestTwoCheatsThatRepeatOneStateAreNamedWhereTheyPart(t *testing.T) {
+	const steps = 20
+	for step := 1; step <= steps; step++ {
+		m := match{steps: steps, bound: nearBound, players: []Player{{Kind: Lazy, Step: step}, {Kind: Unending, Step: step}}}
+		if job := m.play(t); job.Result.Outcome != pb.Outcome_OUTCOME_BOTH_WRONG {
+			t.Errorf("at step %d: %v", step, job.Result)
+		}
+	}
 }
 
 func TestASampleFallsOnTheRunAndNotOnItsPadding(t *testing.T) {

@@ -88,6 +88,8 @@ func TestNoAnswerReplaysForLongerThanTheLeaderAllows(t *testing.T) {
 				c := s.answer(q)
 				if took, allowed := time.Since(began), trace.ReplayTime(spec, q, run); took > allowed || examineWith(book, c).Unavailable {
 					t.Errorf("after a run of %v, the answer to {%v} takes %v of its %v: %v", run, q, took, allowed, c.Answer.Unavailable)
+				} else if run > time.Minute && took > run*3/4 { // the leader allows for a worker with no disk for checkpoints
+					t.Errorf("after a run of %v, the answer to {%v} takes %v in spite of its checkpoints", run, q, took)
 				}
 			}
 		})

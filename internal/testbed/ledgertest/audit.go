@@ -213,7 +213,7 @@ func (au *Auditor) checkAttempts(l *ledger.Ledger, store ledger.Reader, job *led
 			return fmt.Errorf("attempt %d was judged twice", a.Id)
 		default:
 			au.verdicts[a.Id] = a.Verdict
-			if err := au.checkVerdict(store, job.Spec, ledger.ReadVerdict(store, job, a)); err != nil {
+			if err := au.checkVerdict(store, job, ledger.ReadVerdict(store, job, a)); err != nil {
 				return fmt.Errorf("promise 3: attempt %d, which did %v: %w", a.Id, au.Deed(a.Id), err)
 			}
 		}
@@ -230,8 +230,26 @@ var verdictFor = map[string]pb.VerdictKind{
 	Throw: pb.VerdictKind_VERDICT_KIND_BAD_PROOF,
 }
 
-func (au *Auditor) checkVerdict(store ledger.Reader, spec *pb.Spec, v *pb.Verdict) error {
-	deed, ruling := au.Deed(v.GetAttempt()), v.GetRuling()
+// stepToName returns the step at which a cheat parts from its opponent. That is the one which it has
+// confessed, unless both repeat one state. They then part where the lazy one says that it exits.
+func (au *Auditor) stepToName(job *ledgerpb.Job, attempt uint64) uint64 {
+	ours := au.Deed(attempt)
+	for _, d := range slices.Backward(job.Disputes) {
+		if d.State != pb.DisputeState_DISPUTE_STATE_RULED || d.Left != attempt && d.Right != attempt {
+			continue
+		}
+		pair := []Deed{au.Deed(d.Left), au.Deed(d.Right)}
+		if slices.Contains(pair, Deed{Lazy, ours.Step}) && slices.Contains(pair, Deed{Unending, ours.Step}) {
+			return min(max(trace.ExpectedSteps(job.Spec), ours.Step+1), job.Spec.Steps)
+		}
+		break
+	}
+	return ours.Step
+}
+
+func (au *Auditor) checkVerdict(store ledger.Reader, job *ledgerpb.Job, v *pb.Verdict) error {
+	spec, deed, ruling := job.Spec, au.Deed(v.GetAttempt()), v.GetRuling()
+	deed.Step = au.stepToName(job, v.GetAttempt())
 	// Only its fingerprint pins a flip to its step. With none, an executable's first shows in the files that it leaves.
 	if deed.Kind == Flip && trace.Chunked(spec) && spec.Layout != nil && spec.Layout.FingerprintBytes == 0 && ruling.GetStep() == Length(spec) {
 		deed.Step = Length(spec)
