@@ -26,7 +26,13 @@ func (p *Process) Floats() (FloatRegisters, error) {
 	// Before Linux 5.9, the kernel may leave this as it is if no vector register is in use.
 	binary.LittleEndian.PutUint32(p.xsave[mxcsrOffset:], InitialFloats.MXCSR)
 	err := p.transferFloats(unix.PTRACE_GETREGSET)
-	return floatsIn(p.xsave), err
+	f := floatsIn(p.xsave)
+	// Most instructions leave the condition codes undefined, so processors may differ in them. A program
+	// that is about to read them has set them, or else would get the difference into its state anyway.
+	if f.X87Status&x87ConditionCodes != 0 && !p.program.image.MayReadX87Codes(p.Regs.Rip) {
+		f.X87Status &^= x87ConditionCodes
+	}
+	return f, err
 }
 
 // floatsIn reads only the parts that the area says are in use. The others have their
@@ -35,7 +41,7 @@ func floatsIn(area []byte) FloatRegisters {
 	le, f, parts := binary.LittleEndian, InitialFloats, area[partsOffset]
 	f.MXCSR = le.Uint32(area[mxcsrOffset:])
 	if parts&x87Part != 0 {
-		f.X87Control, f.X87Status = le.Uint16(area), le.Uint16(area[x87StatusOffset:])&^x87ConditionCodes
+		f.X87Control, f.X87Status = le.Uint16(area), le.Uint16(area[x87StatusOffset:])
 		f.X87InUse = area[x87InUseOffset]
 		for i, top := 0, int(f.X87Status>>11); i < len(f.X87); i++ {
 			if f.X87InUse>>((top+i)%len(f.X87))&1 != 0 {

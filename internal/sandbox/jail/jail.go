@@ -47,7 +47,7 @@ type Registers struct {
 
 // FloatRegisters are all of the floating-point state on which a result may depend.
 type FloatRegisters struct {
-	// X87Status lacks the condition codes, which most instructions leave undefined.
+	// X87Status has the condition codes only where the program may be about to read them.
 	X87Control, X87Status uint16
 	MXCSR                 uint32
 	// X87InUse has a bit for each x87 register. X87 begins at the top of their stack, and is zero for those that are empty.

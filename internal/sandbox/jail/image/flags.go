@@ -98,16 +98,63 @@ func blockFrom(i instruction) []instruction {
 }
 
 // lastStop returns the index of the last instruction of a block before which a step may end, or -1.
-// A state lacks the x87's condition codes too, so a step may not end before the block has read those.
 func lastStop(block []instruction) int {
 	for n, i := range slices.Backward(block) {
 		if overwritesFlags(i) {
 			return n
 		}
-		const storeStatus, statusToAX = 7, 0xe0 // fnstsw
-		if i.table == 0 && (i.opcode == 0xdd && i.reg() == storeStatus || i.opcode == 0xdf && i.modRM == statusToAX) {
-			break
-		}
 	}
 	return -1
+}
+
+// MayReadX87Codes reports whether the code from this address on may read the x87's condition codes before it sets them.
+// glibc's expl does, two jumps after it has set them. No code keeps them across a call, or far.
+func (img *Image) MayReadX87Codes(addr uint64) bool {
+	const mostInstructions = 256
+	reached := []uint64{addr}
+	reach := func(addr uint64) {
+		if !slices.Contains(reached, addr) && !img.isOurs(addr) {
+			reached = append(reached, addr)
+		}
+	}
+	for n := 0; n < min(len(reached), mostInstructions); n++ {
+		i := instructionAt(reached[n], img.Constant(reached[n]))
+		target, _ := i.target()
+		switch flow := i.flow(); {
+		case readsX87Codes(i.decoded):
+			return true
+		case flow == toNext && !setsX87Codes(i.decoded):
+			reach(i.end())
+		case flow == ifCondition || flow == ifCounter:
+			reach(i.end())
+			reach(target)
+		case flow == byJump:
+			reach(target)
+		}
+	}
+	return false
+}
+
+// readsX87Codes is true of fnstsw.
+func readsX87Codes(d decoded) bool {
+	const storeStatus, statusToAX = 7, 0xe0
+	return d.table == 0 && (d.opcode == 0xdd && d.reg() == storeStatus || d.opcode == 0xdf && d.modRM == statusToAX)
+}
+
+func setsX87Codes(d decoded) bool {
+	const compare, compareUnordered, andPop = 2, 4, 1
+	if d.table != 0 {
+		return false
+	}
+	switch d.opcode {
+	case 0xd8, 0xdc, 0xde: // fcom and its like
+		return d.reg()&^andPop == compare
+	case 0xda: // ficom, fucompp
+		return d.onMemory() && d.reg()&^andPop == compare || d.modRM == 0xe9
+	case 0xdd: // fucom
+		return !d.onMemory() && d.reg()&^andPop == compareUnordered
+	case 0xd9: // ftst, fxam, fprem1, fprem
+		return d.modRM == 0xe4 || d.modRM == 0xe5 || d.modRM == 0xf5 || d.modRM == 0xf8
+	}
+	return false
 }

@@ -101,7 +101,8 @@ type Image struct {
 	sites      []site            // in order of address
 	taken      []Span            // by objects and stubs, in order of address
 	pinStubs   []Segment         // in order of address, without their data
-	meterTraps map[uint64]uint64 // the address of each meter, by that after its trap
+	meterTraps map[uint64]bool   // the addresses after them
+	originals  map[uint64]uint64 // the address of the program's instruction, by that of its copy in a meter's stub
 
 	// While it is being loaded:
 	stretches []stretch

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"sort"
 )
@@ -56,7 +57,7 @@ func (img *Image) installMeters() {
 	for n, m := range img.meters {
 		paths[n] = img.pathOf(m)
 	}
-	img.meterTraps = map[uint64]uint64{}
+	img.meterTraps, img.originals = map[uint64]bool{}, map[uint64]uint64{}
 	// From last to first, because a jump to a stub relies on the bytes that follow it.
 	following := uint64(stackTop)
 	for n, m := range img.meters {
@@ -65,18 +66,17 @@ func (img *Image) installMeters() {
 			continue
 		}
 		var afterTrap uint64
-		write := func(a *assembler) { afterTrap = a.meter(p, m.Weight) }
+		var originals map[uint64]uint64
+		write := func(a *assembler) { afterTrap, originals = a.meter(p, m.Weight) }
 		if img.divert(img.instructionAt(m.Addr), write) {
-			img.meterTraps[afterTrap], following = m.Addr, m.Addr
+			img.meterTraps[afterTrap], following = true, m.Addr
+			maps.Copy(img.originals, originals)
 		}
 	}
 }
 
-// MeterBefore returns the address of the meter whose trap leaves a process at this address.
-func (img *Image) MeterBefore(afterTrap uint64) (addr uint64, ok bool) {
-	addr, ok = img.meterTraps[afterTrap]
-	return addr, ok
-}
+// IsAfterMeter reports whether a meter's trap leaves a process at this address.
+func (img *Image) IsAfterMeter(addr uint64) bool { return img.meterTraps[addr] }
 
 // instructionAt finds none outside the objects' own code.
 func (img *Image) instructionAt(addr uint64) instruction {
@@ -158,18 +158,18 @@ func (img *Image) loopAround(addr uint64) (loop []instruction) {
 	return loop
 }
 
-// meter writes a stub, and returns the address after its trap. The copies of a loop form
-// a ring: what goes back to the top in the program goes on to the next copy here.
-func (a *assembler) meter(p meterPath, weight uint32) (afterTrap uint64) {
+// meter writes a stub. It returns the address after its trap, and the program's address for each of its own.
+// The copies of a loop form a ring: what goes back to the top in the program goes on to the next copy here.
+func (a *assembler) meter(p meterPath, weight uint32) (afterTrap uint64, originals map[uint64]uint64) {
 	const ifNothingLeft = "\x0f\x8e" // jle
 	// Every jump has a distance of four bytes, so a first pass finds out where everything will be.
 	starts, begin, failed := make([]uint64, p.copies*len(p.code)), len(a.code), a.failed
+	var afterCount uint64
 	for range 2 {
 		a.code, a.failed = a.code[:begin], failed
 		if p.entry > 0 {
 			a.emit(jump).relative(starts[p.entry], 0)
 		}
-		var afterCount uint64
 		for n := range starts {
 			i, copyStart := p.code[n%len(p.code)], n-n%len(p.code)
 			if starts[n] = a.here(); n == p.counted {
@@ -198,7 +198,11 @@ func (a *assembler) meter(p meterPath, weight uint32) (afterTrap uint64) {
 		afterTrap = a.emit(trap).here()
 		a.emit(jump).relative(afterCount, 0)
 	}
-	return afterTrap
+	originals = map[uint64]uint64{afterTrap: p.code[p.counted].addr, afterCount: p.code[p.counted].addr}
+	for n, start := range starts {
+		originals[start] = p.code[n%len(p.code)].addr
+	}
+	return afterTrap, originals
 }
 
 // A Spot is where a block of code could have a meter.
@@ -235,6 +239,10 @@ func (img *Image) SpotIn(blockAddr uint64) (s Spot, ok bool) {
 func (img *Image) RoomFor(blockAddr uint64, unrolled bool) (addr uint64, ok bool) {
 	block := blockFrom(img.instructionAt(blockAddr))
 	block = block[:lastStop(block)+1]
+	// glibc jumps over a lock prefix while it has one thread. The instruction must still be there when it has more.
+	if before := img.Constant(blockAddr - 1); len(block) > 0 && block[0].onMemory() && bytes.HasPrefix(before, []byte{lock}) {
+		block = block[1:]
+	}
 	// One that is as long as a jump can reach a stub that lies beside the others. Of those, the last needs the fewest copies.
 	slices.Reverse(block)
 	slices.SortStableFunc(block, func(a, b instruction) int { return min(b.length, jumpBytes) - min(a.length, jumpBytes) })

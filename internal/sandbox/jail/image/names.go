@@ -1,6 +1,7 @@
 package image
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -9,6 +10,7 @@ import (
 
 // Locate names an address of code for a person: by its function, if that is known.
 func (img *Image) Locate(addr uint64) string {
+	addr = cmp.Or(img.originals[addr], addr)
 	o := img.objectAt(addr)
 	if o == nil {
 		return fmt.Sprintf("%#x", addr)
@@ -21,6 +23,7 @@ func (img *Image) Locate(addr uint64) string {
 
 // Function is like [Image.Locate], but gives no offset. It is empty for an address in no file.
 func (img *Image) Function(addr uint64) string {
+	addr = cmp.Or(img.originals[addr], addr)
 	o := img.objectAt(addr)
 	if o == nil {
 		return ""

@@ -190,7 +190,7 @@ func doublingsFor(weight, instructions int64) uint8 {
 func (m *instance) runMetered(weight int64) (jail.Stop, error) {
 	m.setCounter(weight)
 	stop, err := m.resume()
-	if _, atMeter := m.image.MeterBefore(m.process.Regs.Rip); stop == jail.Trap && !atMeter {
+	if stop == jail.Trap && !m.image.IsAfterMeter(m.process.Regs.Rip) {
 		err = m.strayTrap()
 	}
 	return stop, err
@@ -233,13 +233,7 @@ func (m *instance) rebuild(steps uint64) error {
 }
 
 // function names the one in which the last step ended.
-func (m *instance) function() string {
-	addr, atMeter := m.image.MeterBefore(m.Regs.Rip)
-	if !atMeter {
-		addr = m.Regs.Rip
-	}
-	return m.image.Function(addr)
-}
+func (m *instance) function() string { return m.image.Function(m.Regs.Rip) }
 
 // Place implements [program.Locator]. Its times are those of the machine that made the trial, roughly.
 func (m *instance) Place() string {

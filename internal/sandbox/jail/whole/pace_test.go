@@ -229,17 +229,72 @@ func TestStepsGrowWithTheStateAndWithTheirNumber(t *testing.T) {
 	}
 }
 
-func TestNoStepEndsWhileTheX87sConditionCodesAreLive(t *testing.T) {
+func TestTheEndOfAStepDoesNotLoseTheX87sConditionCodes(t *testing.T) {
 	jailtest.Require(t, jail.Probe())
 	const code = "\xd9\xee\xb9\x00\x00\x04\x00" + // fldz; mov $turns, %ecx
 		"\xd9\xe5\x48\x81\xc3\x01\x00\x00\x00\xdf\xe0" + // again: fxam; add $1, %rbx; fnstsw %ax
 		"\x9e\x75\x09\xe2\xf0" + // sahf; jnz wrong; loop again
 		"\xb8\xe7\x00\x00\x00\x0f\x05\x0f\x0b" // exit_group(0); wrong: ud2
 	for _, meters := range [][]image.Meter{nil, {{Addr: jailtest.CodeAddr + 9, Weight: 100}}} {
-		b := &Build{Files: image.Files{Executable: jailtest.Executable(code)}, Pace: quickPace}
-		b.Pace.Meters = meters
-		if err := finish(start(t, must(Load(b, 1<<20, time.Minute)), newJob(chunk.Map{}))); err != nil {
+		if err := finish(startCode(t, code, meters...)); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+// glibc's expl is like this. When a step lost the codes, it took minus infinity for a large positive number.
+func TestAStateHasTheX87sConditionCodesOnlyWhereTheyMayBeRead(t *testing.T) {
+	jailtest.Require(t, jail.Probe())
+	const codes, meterAt = 0x4700, 9
+	for reader, live := range map[string]bool{
+		"\xdf\xe0\x9e\x75\x09": true,  // fnstsw %ax; sahf; jnz wrong
+		"\xd9\xe4\xdf\xe0\x90": false, // ftst; fnstsw %ax; nop
+	} {
+		code := "\xd9\xee\xb9\x00\x00\x04\x00" + // fldz; mov $turns, %ecx
+			"\xd9\xe5\x48\x81\xfb\x01\x00\x00\x00\x75\x01\xc3" + // again: fxam; cmp $1, %rbx; jne over; ret
+			reader + "\xe2\xed" + // over: ...; loop again
+			"\xb8\xe7\x00\x00\x00\x0f\x05\x0f\x0b" // exit_group(0); wrong: ud2
+		for _, meters := range [][]image.Meter{nil, {{Addr: jailtest.CodeAddr + meterAt, Weight: 100}}} {
+			m := startCode(t, code, meters...)
+			if err := m.Step(); err != nil || (m.Floats.X87Status&codes != 0) != live {
+				t.Errorf("before %x, its status was %#x: %v", reader, m.Floats.X87Status, err)
+			}
+			if err := finish(m); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+}
+
+func startCode(t *testing.T, code string, meters ...image.Meter) *instance {
+	b := &Build{Files: image.Files{Executable: jailtest.Executable(code)}, Pace: quickPace}
+	b.Pace.Meters = meters
+	return start(t, must(Load(b, 1<<20, time.Minute)), newJob(chunk.Map{}))
+}
+
+// glibc jumps over the prefix for as long as it has one thread.
+func TestNoMeterFollowsALockPrefixThatTheTrialJumpedOver(t *testing.T) {
+	jailtest.Require(t, jail.Probe())
+	const code = "\xb9\x00\x00\x10\x00\x83\x3c\x24\x01" + // mov $turns, %ecx; cmpl $1, argc
+		"\x74\x01\xf0\x83\x04\x25\x00\x00\x60\x00\x00" + // again: je over; lock; over: addl $0, data
+		"\xe2\xf3\xb8\xe7\x00\x00\x00\x0f\x05" // loop again; exit_group(0)
+	trial, err := startCode(t, code).Try(func(p program.Program) (program.Instance, error) { return p.Start(newJob(chunk.Map{})) }, time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := finish(start(t, startCode(t, code, trial.Pace.Meters...).Program, newJob(chunk.Map{}, "threads"))); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACrashInAMetersCopyIsReportedAtTheProgramsInstruction(t *testing.T) {
+	jailtest.Require(t, jail.Probe())
+	const code = "\xbf\x00\x00\x60\x00" + // mov $data, %edi
+		"\x48\x81\xc7\x01\x00\x00\x00\x02\x07\xeb\xf5" // again: add $1, %rdi; add (%rdi), %al; jmp again
+	want := finish(startCode(t, code))
+	for _, unrolled := range []bool{false, true} {
+		if got := finish(startCode(t, code, image.Meter{Addr: jailtest.CodeAddr + 5, Weight: 100, Unrolled: unrolled})); fmt.Sprint(got) != want.Error() {
+			t.Errorf("got %q, want %q", got, want)
 		}
 	}
 }
