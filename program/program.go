@@ -58,6 +58,10 @@ type Job struct {
 	// Chunks holds whatever the instance's states name. An error from it must end
 	// the step: the program may never learn whether a chunk was at hand.
 	Chunks chunk.Store
+
+	// Rebuilt, unless it is nil, is told of each earlier state that the instance makes again in order to
+	// take a step. That can last for most of the run so far, and must not look like one endless step.
+	Rebuilt func(state uint64)
 }
 
 // An Instance holds one state and steps it in place. It must be used and closed by

@@ -1,13 +1,16 @@
 package sandbox
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -35,6 +38,33 @@ func TestAnUnmodifiedExecutableConvictsOnEveryStep(t *testing.T) {
 		onHonest, onCheat := dispute(judge, honest, l.run(l.machine(misdeed), job))
 		if onHonest != nil || onCheat.GetKind() != want.Kind || onCheat.GetStep() != want.Step {
 			t.Errorf("%s: the rulings are %v and %v at step %d", misdeed, onHonest, onCheat.GetKind(), onCheat.GetStep())
+		}
+	}
+}
+
+// Going back can take hours. The guard would fail the job, and the leader would take the run back for its silence.
+func TestGoingBackToTakeAStepInTranslationIsProgressAndNotOneLongStep(t *testing.T) {
+	jailtest.Require(t, jail.Probe())
+	const code = "\xb9\x00\x00\x10\x00\x81\xe9\x01\x00\x00\x00\x75\xf8" + // mov $turns, %ecx; metered: sub $1, %ecx; jnz metered
+		"\xb9\x00\x00\x00\x01\xff\xc9\x75\xfc\xb8\xe7\x00\x00\x00\x0f\x05" // mov $more, %ecx; again: dec %ecx; jnz again; exit_group(0)
+	limits, g := bundle.Bundle{Limits: bundle.Limits{MemoryBytes: 1 << 20, DiskBytes: 1 << 20}}, &guard{native: true}
+	p := must(whole.Load(&whole.Build{
+		Files: image.Files{Executable: jailtest.Executable(code)},
+		Pace:  whole.Pace{Meters: []image.Meter{{Addr: jailtest.CodeAddr + 5, Weight: 4}}, Step: 10 * time.Microsecond},
+	}, limits.MemoryBytes, time.Hour))
+	guarded := guardedProgram{p, g}
+	runner := local{proverOf(guarded, nil), guarded}
+	job := must(NewJob(t.Context(), runner, trace.Job{Task: &pb.Task{Spec: &pb.Spec{Bundle: limits.Describe(0)}}, Disk: pack.MemoryDisk{}}, trace.DefaultBound))
+	var reported []uint64
+	must(runner.Run(t.Context(), job, trace.ForRootOnly(), func(step uint64) {
+		if reported = append(reported, step); g.crossings.Load()%2 != 0 {
+			t.Errorf("at state %d, the guard was still timing a step", step)
+		}
+	}))
+	// The meter ends about 30 steps, which are too quick to be reported the first time.
+	for state := uint64(1); state < 8; state++ {
+		if !slices.Contains(reported, state) {
+			t.Fatalf("it reported only %v", reported)
 		}
 	}
 }

@@ -167,6 +167,14 @@ func (p guardedProgram) StateSize(input []byte) (int, error) {
 func (p guardedProgram) Start(job program.Job) (program.Instance, error) {
 	p.guard.enter()
 	defer p.guard.leave()
+	report := job.Rebuilt
+	job.Rebuilt = func(state uint64) {
+		p.guard.leave() // each step that is taken again has a limit of its own
+		defer p.guard.enter()
+		if report != nil {
+			report(state)
+		}
+	}
 	m, err := p.Program.Start(job)
 	if err != nil {
 		return nil, err

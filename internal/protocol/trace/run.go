@@ -15,6 +15,7 @@ import (
 )
 
 func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(step uint64)) ([]byte, error) {
+	job.rebuilt = progress
 	root, failure, err := h.record(ctx, job, traceFile, progress)
 	switch {
 	case err != nil:

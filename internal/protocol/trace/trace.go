@@ -69,6 +69,8 @@ type Job struct {
 	Chunks *pack.Stack
 	// Checkpoints is the most that the run of an executable keeps. Zero means [MaxCheckpoints].
 	Checkpoints int
+
+	rebuilt func(state uint64) // see [program.Job]
 }
 
 // A Prover is a worker's side of the game. It is safe for concurrent use.
@@ -77,7 +79,8 @@ type Prover interface {
 	// earlier run of the job, it carries on from the last sound checkpoint.
 	//
 	// It reports progress every few milliseconds, or every step if those take
-	// longer, and stops as promptly when ctx ends. A run in which the program fails
+	// longer, and stops as promptly when ctx ends. The progress goes back if the program
+	// has to (see [program.Job]). A run in which the program fails
 	// has a root too, and [ReadFailure] then gives the reason.
 	Run(ctx context.Context, job Job, traceFile File, progress func(step uint64)) (root []byte, err error)
 

@@ -226,7 +226,9 @@ func (m *instance) rebuild(steps uint64) error {
 	}
 	m.rebuilding = true
 	for err == nil && m.Steps != steps {
-		err = m.attempt()
+		if err = m.attempt(); m.job.Rebuilt != nil {
+			m.job.Rebuilt(m.Steps)
+		}
 	}
 	m.rebuilding = false
 	return err
