@@ -21,6 +21,7 @@ program aquifer
     end do
     sweeps = sweeps + 1
     if (change < tolerance) exit
+    if (.not. change < 10) error stop 'the level has jumped' ! or a flipped bit could make it run for minutes
   end do
   print *, sweeps, minval(level)
   open (newunit=file, file='level.bin', access='stream')
