@@ -37,6 +37,7 @@ The stub divides. But a division raises exceptions that `rcpps` does not: glibc 
 Each figure is the best of 3 runs, or of 24 on Zen 5, and they are noisy: an earlier round on Zen 4 gave 0.68, 2.07 and 2.20 for the first, third and fourth rows. We had expected
 `ldmxcsr` to be far the slower, and it was not. Neither wins on both processors. Masking has 7 instructions for about 30, ignores the program's rounding mode, and leaves no flag behind, so we kept it.
 A loop of nothing but `log` takes two to three times as long as outside. Intel was not measured, and may favour clamping.
+GROMACS later showed that `ldmxcsr` can be slow after all, so the stub now [masks only for unusual operands](cost-of-real-programs.md).
 
 ## The x87's functions: code in the process won over the parent
 

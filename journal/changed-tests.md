@@ -97,3 +97,15 @@ It read every altered or removed line of an existing test, script, checker, simu
 | `FuzzCalls`, `FuzzLoad` (not listed) | The first has more seeds, and also stops where a job would fail for a spin. The second allows for the threads' page. |
 | "it started a thread", too few steps, no `steps`, the counts of checkpoints, the cost of samples | Each held a rule that has changed, and the new rule has a test. |
 | the auditor's rounds and receipts, the corpus, the approximate instructions, `.ci/run` | They only gained checks. The pinned roots and digests were recorded again for formats that are not released. |
+
+## Real programs
+
+None of these is a test of faults. Each held the jail to a refusal that it no longer makes, or was widened (24aac64, 96d11e2, 329c9ca, 56c935f).
+
+| test | change |
+| --- | --- |
+| `TestAFileMayNotChangeBehindASharedMapping`, `TestACapturedFileMayNotChangeBehindASharedMapping`, and the case `MAP_SHARED` of `TestACallThatIsNotAnsweredFailsByName` | A file and its mapping are now kept the same. `mapped.c` in the corpus compares that with Linux. `TestACapturedFileAndItsSharedMappingStayTheSame` and `TestAFileThatMayBeWrittenIsMappedOnlyOnce` replace the first two. |
+| The case `rename` of the same test | Directories can be renamed, but not the working directory. Its new name is now outside it, since Linux refuses a name inside. |
+| `TestApproximateInstructionsAreExactAndChangeNothingElse` | It has its old operands and more, which reach the stub's quick way, and it checks `%rcx` too. |
+| The case `system` of `TestAFailureSaysWhy` | The reason must now also quote the command. |
+| The model `converge` of `TestRealPrograms` | A flipped bit in an exponent made 5 of 67 runs at least eight times longer, in a separate trial. A liar whose run never ends commits nothing, so the model now stops if its level jumps. |

@@ -12,9 +12,9 @@ None of them got past `MPI_Init` in the jail. An ensemble needs no second rank, 
 | Let the real library start, alone | Not built. For `MPI_Init` and `MPI_Finalize` alone, Open MPI 4.1 makes 14,900 system calls, opens 105 sockets and 3,500 files of `/sys`, and starts a daemon. MPICH 4.0 makes 5,800, with 306 sockets. The jail would need a network and a model of the hardware. |
 | Ask the lab to link a serial stub | That is a new build, which Debian's programs and a lab's libraries do not have. |
 | Answer MPI's calls in the jail's kernel, in Go | Not built. It needs no compiled file. But datatypes and queues would become trusted code and hostile state, and each call would cost a stop of 11 µs. |
-| **Our own library under the real names** | The same program makes 64 system calls. The library is only more of the lab's code, so nothing new is trusted, and a change to it changes no build that was added before. |
+| **Our own library under the real names** (0e44f1c) | The same program makes 64 system calls. The library is only more of the lab's code, so nothing new is trusted, and a change to it changes no build that was added before. |
 
-It has 239 calls, in 1,300 lines of C. The source is compiled against each library's `mpi.h`, so no constant of theirs is written by hand, except Open MPI's numbers for Fortran's handles.
+It has 242 calls, in 1,300 lines of C. The source is compiled against each library's `mpi.h`, so no constant of theirs is written by hand, except Open MPI's numbers for Fortran's handles.
 
 **How it gets to the lab.** twinstep builds with only Go, and a lab's machine may have no compiler. So the three libraries are in the repository, compiled (250 KB).
 CI compiles them again and requires the same bytes. They are linked without the C library, so they ask for no version of it.

@@ -19,7 +19,7 @@ Reading the old answers with that question in mind found more of the kind:
 | left the type of a directory's entries unknown | A program that looks for `DT_REG` saw no files. |
 | counted a directory's entries by position | A program that removes files while it lists them skipped some. |
 | listed every directory in `/tmp` as empty | A program could not find its own scratch files. |
-| let a file change behind a shared mapping | The program read old data. It now fails. |
+| let a file change behind a shared mapping | The program read old data. It then failed, and since 24aac64 the file and its mapping are kept the same. |
 | accepted `alarm` and never rang it | It now fails. |
 | did not give the cache's size where OpenBLAS looks (4ac166c†) | OpenBLAS printed a warning into every job's `stderr`. |
 

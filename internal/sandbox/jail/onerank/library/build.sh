@@ -4,7 +4,7 @@
 set -eu
 out=$(realpath "$1")
 cd "$(dirname "$0")"
-flags="-Os -Wall -Werror -Wno-deprecated-declarations -fPIC -fno-strict-aliasing -fno-stack-protector -U_FORTIFY_SOURCE -shared -nostdlib -s"
+flags="-Os -Wall -Werror -Wno-deprecated-declarations -fPIC -fno-ident -fno-strict-aliasing -fno-stack-protector -U_FORTIFY_SOURCE -shared -nostdlib -s"
 flags="$flags -Wl,--build-id=none,--hash-style=sysv,-Bsymbolic-functions,-z,relro,-z,now,-soname,unnamed"
 core="lacks.c world.c communicators.c datatypes.c messages.c files.c"
 headers() { "$1" -show | tr ' ' '\n' | grep '^-I'; }
