@@ -48,7 +48,7 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 				reason = fmt.Sprintf("it is behind %s, which has a higher priority", nameFor(q.batch.Name, ahead.batch.Name))
 			}
 			if reason == "" && ahead == nil && !q.allStarted() {
-				ahead, reason = q, s.undersized()
+				ahead, reason = q, s.undersized(q)
 			}
 		case replays[q.batch.Id] == 1:
 			reason = "1 job is waiting for a trusted replay"
@@ -204,7 +204,11 @@ func (s *Scheduler) commandToDeclare(p *ledger.Party, slots int) string {
 // undersized says which owner's size to declare next, if much of the work is done by owners that
 // count for far too little. It goes by confirmed work, and leaves the number to the operator. If
 // it went by the slots that are offered, it would ask for the most weight for the boldest liar.
-func (s *Scheduler) undersized() string {
+func (s *Scheduler) undersized(q *queue) string {
+	// An honest result takes two runs. Before then, only colluders' lies can have been confirmed.
+	if s.now-q.openedAt < 2*q.run {
+		return ""
+	}
 	var owners []*owner
 	var all, theirs float64
 	for _, p := range s.ledger.Parties() {
