@@ -83,6 +83,8 @@ A lab with a steady fleet can raise it for a batch.
 
 ## What is left
 
+The first three of these were worked on later. [Volunteers](volunteers.md) and [undeclared sizes](undeclared-sizes.md) have the present figures.
+
 - **The night with 40% of its slots in one invited party misses its limit of 1.10.** At 0212fc7† three seeds gave 1.11, 1.14 and 1.19, where the lab's own fleet gave 1.06, 1.07 and 1.08.
   Volunteers only check, so they can never do more than half of the work, and they need nearly every draw that their weight allows. At a tenth of the size, seed 1 passes, and that is the one in CI.
 - **With no size declared, the lab's night was not done after 16 hours,** a ratio of over 1.9. The old scheduler took 1.14. If no machine leaves, it ends at 1.69 (a tenth of the size), which is now the scenario `never-declared-night`.

@@ -109,3 +109,12 @@ None of these is a test of faults. Each held the jail to a refusal that it no lo
 | `TestApproximateInstructionsAreExactAndChangeNothingElse` | It has its old operands and more, which reach the stub's quick way, and it checks `%rcx` too. |
 | The case `system` of `TestAFailureSaysWhy` | The reason must now also quote the command. |
 | The model `converge` of `TestRealPrograms` | A flipped bit in an exponent made 5 of 67 runs at least eight times longer, in a separate trial. A liar whose run never ends commits nothing, so the model now stops if its level jumps. |
+
+## The advice on sizes
+
+`status` now goes by confirmed work, and leaves the number to the operator ([undeclared sizes](undeclared-sizes.md), 3b672fa).
+
+| test | change |
+| --- | --- |
+| the scenario `undeclared-night` | Its operator declared every size after ten minutes, once `status` had mentioned `--slots`. It now declares only the owner that `status` names, once a minute, and fails if that one is hostile. Its limit of 1.15 is the same. `neglected-night` is new, and has the departures that `never-declared-night` lacks. |
+| `TestAnOwnerIsHeldToItsBudgetWhateverItOffers` | It reads the advice after five more minutes, and has 1,000 jobs in place of 600 so that the batch lasts. It looks for "says that it has 100" in place of "--slots 100". Its check of the budget is the same. |

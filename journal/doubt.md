@@ -42,6 +42,9 @@ two for each job, for three seeds or two. With no flips there are 41.
 So the stricter rule costs about what the old one did, which is 0.3% of a night for each flip. It does so only because the scheduler cooperates. The first two
 rows ran on the old scheduler, and the last two on the new one.
 
+The scenario `bad-hardware` has far more flips: one in 1,000 runs, on any machine, in a tenth of the night. The operator reinstates each machine within five minutes.
+That night took 1.26, 1.23 and 1.28 times as long as one with no flips (9e08ada), nearly all for recalls. With no reinstating, one seed took 1.64 times as long.
+
 ## What it costs that volunteers only check
 
 A party with a share *v* of the fleet then needs 2*v* of the second attempts. That is just what a draw from the best half can give it, with nothing to spare, and it

@@ -57,7 +57,7 @@ On real processes:
 | `accept silent` in full, on 32 busy cores (2c89322†) | not measured | ratio 1.16, coordinators 1.2% |
 | `accept small_batches` in full, on 32 busy cores (2c89322† and e2a1aca†) | not measured | **coordinators 3.2% and 3.7%**, where the limit is 3% |
 
-A profile of `small_batches` shows no single cause. The referee's timing of three jobs in each batch takes 16% of the coordinators' time, planning 11%, and applying the log 11%. We changed nothing for it.
+A profile of `small_batches` shows no single cause. The referee's timing of three jobs in each batch takes 16% of the coordinators' time, planning 11%, and applying the log 11%. [What the scheduler costs](scheduler-costs.md) has what was done about that, and about `drill load`.
 
 ## How it is tested
 

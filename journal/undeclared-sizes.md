@@ -12,7 +12,7 @@ It is the price of [the bound](draw.md). Every owner has a weight of 1, so with 
 | at b3d66ef, seed 1 | owners | what we saw |
 | --- | --- | --- |
 | A tenth of the night, honest machines only | 12 | A ratio of 1.15. |
-| The same, with the hostile 2% of the slots | 18, of which 6 never finish a run | 1.69. A draw needs 9 parties, so the smallest honest ones set the pace, or saboteurs are drawn. |
+| The same, with the hostile 2% of the slots | 18, of which 6 are saboteurs | 1.69. A draw needs 9 parties, so the smallest honest ones set the pace, or saboteurs are drawn. |
 | The same, and 5% leave each hour | 18 | The fleet shrinks faster than the work. After 27 hours 16 honest slots of 294 are left, and the batch waits for weight. By then saboteurs had won so many draws that trusted replays had taken 1.05%. |
 | The whole night | 159 | The five centres use 200 of their 1,388 slots, and the small owners owe 2,400 checks. After 14 hours half of the owners have left, and the batch waits for weight. |
 
@@ -34,8 +34,10 @@ Each figure is a tenth of the night, with departures and attackers, for seeds 1 
 | by its confirmed work, while such owners have 5% of the fleet idle | 1.13, not done in 16 hours, 1.35, 1.20 | The advice stopped after a few owners. Those then held nearly all of the weight, and the night depended on them. Not committed. |
 | **by its confirmed work, while owners that count for far too little do a tenth of the work** (3b672fa) | **1.07, 1.12, 1.16, 1.08** | Each declaration makes the next owner stand out, so the advice goes on until 10 to 17 are declared. |
 
-The command has `--slots N`, and the operator must find out the number. Confirmed work is only a floor, and the claim may be a lie. The first advice comes after
-about two run times, when results have been confirmed. Equal owners that fit their budgets get none, since they lose nothing.
+The command has `--slots N`, and the operator must find out the number. Confirmed work is only a floor, and the claim may be a lie. Equal owners that fit their budgets get none, since they lose nothing.
+
+Confirmed work can be faked for a moment. In the whole night, two colluders confirmed each other's instant lies in the first minute, when no honest run had ended, and were the first
+owners to be named. The nights at a tenth of the size had not shown that. So there is now no advice for a batch's first two run times.
 
 The scenario `undeclared-night` now plays that operator, and fails if it is ever asked to declare a hostile owner. In `neglected-night` nobody looks for 12 hours. That night then ends, at a ratio of 1.77 (28aad65).
 
