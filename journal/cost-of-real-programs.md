@@ -46,3 +46,11 @@ The quick way can raise the flag for an inexact result, and follows the program'
 or `fc-list`, the jail answers as a machine that lacks it, which those libraries expect. Any other command fails the job, and the reason now quotes it. An error from every `vfork` would have been
 one line, but then a model whose `system("mv ...")` did nothing would be accepted. Our first version had that very fault: R's child gave up before its `exec`, and R carried on. Now such a child fails the job too.
 
+## Programs that nobody listed
+
+We then tried about 30 more with `program check`, most of them only as far as a short trial. These run: SQLite (also with its write-ahead log), Perl, Ruby, Lua, Tcl, Bash, Octave, PARI, bc, gawk, jq, gnuplot, Graphviz, ngspice, ImageMagick, NCO
+with `--no_tmp_fl`, xz, zstd, sort, ripgrep (Rust), a Go program, parallel HDF5, and Python with SciPy, pandas, xarray, mpi4py and a pool of threads. They needed writable shared mappings, `epoll`, the renaming of directories,
+`link` followed by `unlink`, and a few calls that only ask. We did not hold them to the target, and short Python jobs miss it: with 1 to 1.4 s outside, mostly imports, they take two to three times as long.
+
+These do not run: R, which runs `sh` as it starts, and Python's `asyncio`, which wants `socketpair`. Matplotlib runs, but writes another list of fonts into the job's folder, which `program check` cannot explain.
+

@@ -69,8 +69,17 @@ var ClockCalls = map[uint64]ClockCall{
 	228: {1, 16, second, 1, realTimeClocks},   // clock_gettime
 }
 
+// paced makes otherClock count only half of the time as the processor's, because models print that share.
+func (clock Clock) paced(c ClockCall) ClockCall {
+	if clock == otherClock && c.Dates == 0 { // getrusage and times
+		c.Unit, c.Fraction = 2*c.Unit, 2*c.Fraction
+	}
+	return c
+}
+
 // Answer returns a call's first two words, given its first argument and the time in [ClockAddr].
 func (clock Clock) Answer(c ClockCall, argument, now uint64) (whole, fraction uint64) {
+	c = clock.paced(c)
 	whole = now/uint64(c.Unit) + uint64(clock.epochSeconds*(c.Dates>>(argument%32)&1))
 	if c.Fraction != 0 {
 		fraction = now % uint64(c.Unit) / uint64(c.Fraction)
@@ -92,6 +101,7 @@ func (a *assembler) tick() {
 // readClock answers a clock call as the kernel would, but with no stop of the process,
 // because models time every routine. Like a system call, it changes only %rax, %rcx and %r11.
 func (a *assembler) readClock(c ClockCall) {
+	c = a.clock.paced(c)
 	a.yieldNowAndThen()
 	a.tick()
 	a.absolute("\xc6", 0, ReadClockAddr).emit("\x01")       // movb $1, readClock

@@ -127,6 +127,12 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return 0, k.rename(workingDirectory, a[0], workingDirectory, a[1])
 	case "renameat":
 		return 0, k.rename(a[0], a[1], a[2], a[3])
+	case "link":
+		return 0, k.link(workingDirectory, a[0], workingDirectory, a[1])
+	case "linkat":
+		if uint32(a[4]) == 0 {
+			return 0, k.link(a[0], a[1], a[2], a[3])
+		}
 	case "truncate":
 		return 0, k.truncate(a[0], a[1])
 	case "chdir":

@@ -200,6 +200,9 @@ func (k *Kernel) capturedEntry(name string) *home.Entry {
 
 // contentsOf returns the names in a directory, in order, and what each is.
 func (k *Kernel) contentsOf(abs string) (names []string, kinds map[string]home.Kind, err error) {
+	if err := k.checkOldName(); err != nil {
+		return nil, nil, err
+	}
 	if kinds = systemDirectory(abs); len(kinds) > 0 {
 		return slices.Sorted(maps.Keys(kinds)), kinds, nil
 	}

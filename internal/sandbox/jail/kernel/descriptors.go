@@ -60,7 +60,7 @@ func (k *Kernel) soundFiles(t *tables) bool {
 		return f.Kind < kinds && max(len(f.Name), len(f.Listed)) <= maxPathBytes && f.Offset <= maxOffset &&
 			(f.Kind != library || k.capturedEntry(string(f.Name)) != nil) && (f.Kind != regular || k.Files != nil)
 	}
-	return len(t.Descriptors) <= maxDescriptors && len(t.Open) <= maxDescriptors && len(t.Directory) <= maxPathBytes && (len(t.Shared) == 0 || k.Files != nil) &&
+	return len(t.Descriptors) <= maxDescriptors && len(t.Open) <= maxDescriptors && max(len(t.Directory), len(t.OldName)) <= maxPathBytes && (len(t.Shared) == 0 || k.Files != nil) &&
 		!slices.ContainsFunc(t.Open, func(f *openFile) bool { return f != nil && !sound(f) }) &&
 		!slices.ContainsFunc(t.Descriptors, func(i int) bool { return i != closed && (uint(i) >= uint(len(t.Open)) || t.Open[i] == nil) })
 }

@@ -82,8 +82,9 @@ type tables struct {
 
 	EpollSets uint64 `json:",omitempty"` // how many there have been
 
-	Umask uint64
-	Child *child `json:",omitempty"`
+	Umask   uint64
+	OldName []byte `json:",omitempty"` // of a file that link has moved
+	Child   *child `json:",omitempty"`
 
 	Actions map[uint32]action // by signal
 

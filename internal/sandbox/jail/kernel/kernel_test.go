@@ -293,3 +293,14 @@ func TestAChildThatExitsWithoutRunningAnythingFailsTheJob(t *testing.T) {
 		t.Errorf("its parent would take that for the command's own failure: %v", err)
 	}
 }
+
+func TestAFileCannotKeepTwoNames(t *testing.T) {
+	for name, argument := range map[string]uint64{"access": pathAddr("a"), "unlink": pathAddr("b"), "exit_group": 0} {
+		k := newKernel(t)
+		call(k, "creat", pathAddr("a"))
+		call(k, "link", pathAddr("a"), pathAddr("b"))
+		if _, err := call(k, name, argument); err == nil || !strings.Contains(err.Error(), "system call link") {
+			t.Errorf("%s gave %v", name, err)
+		}
+	}
+}

@@ -29,6 +29,9 @@ const followLink, keepLink = true, false
 
 // resolve reads a path from the program's memory, and makes it absolute and clean.
 func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
+	if err := k.checkOldName(); err != nil {
+		return "", err
+	}
 	name, err := k.text(addr)
 	switch {
 	case err != nil:
@@ -319,6 +322,9 @@ func (k *Kernel) resize(name string, size uint64) error {
 }
 
 func (k *Kernel) remove(from, addr uint64, dir bool) error {
+	if len(k.OldName) > 0 && !dir && k.dropOldName(from, addr) {
+		return nil
+	}
 	abs, _, err := k.changeable(from, addr, keepLink)
 	if err != nil {
 		return err

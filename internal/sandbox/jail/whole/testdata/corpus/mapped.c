@@ -3,6 +3,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
+#include <semaphore.h>
 #include <spawn.h>
 #include <stdio.h>
 #include <string.h>
@@ -79,6 +80,15 @@ static void rename_directories(void) {
   SHOW(rename("empty/b/c", "c") || rmdir("empty/b") || rmdir("empty"));
 }
 
+static void name_safely(void) {
+  SHOW(link("c", "renamed"));
+  SHOW(link("c", "d") || unlink("c"));
+  char name[32];
+  snprintf(name, sizeof name, "/corpus-%d", getpid());
+  sem_t *lock = sem_open(name, O_CREAT | O_EXCL, 0600, 1);
+  SHOW(sem_unlink(name) || sem_wait(lock) || sem_trywait(lock) == 0);
+}
+
 /* As Python runs a command. This one is absent both in the jail and outside. */
 static void spawn(void) {
   int ends[2], status;
@@ -91,8 +101,8 @@ static void spawn(void) {
 }
 
 __attribute__((noinline)) void advance(int step) {
-  void (*parts[])(void) = {write_both_ways, read_both_ways, cut, leave_mapped, watch, wake, spawn, rename_directories};
-  if (step < 8) parts[step]();
+  void (*parts[])(void) = {write_both_ways, read_both_ways, cut, leave_mapped, watch, wake, spawn, rename_directories, name_safely};
+  if (step < 9) parts[step]();
 }
 
 int main(void) {
