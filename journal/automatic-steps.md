@@ -75,12 +75,32 @@ Outer meters are heavy. The stencil got one in `sin`, which it calls once for ea
 ## What we got wrong
 
 - **The x87's condition codes are no part of a state**, since processors differ in them. That was safe at a call, and not in the middle of a function. A step that ended between `fxam` and `fnstsw` changed the
-  answer. No step ends there now (5b32a51). The rule looks only within one block, so hand-written code that jumps between the two could still be harmed.
+  answer. The first cure let no step end there (5b32a51), but it looked only within one block. The review below found that this was not enough.
 - **We counted a trampoline on the stack as a stop of the process**, which is what it cost in translation. At full speed it costs nothing, so the two ways could have ended a step in different places (f617d97).
   Every count must be one that full speed would also need time for.
 - **The first fit chose a meter for being in every part of the trial.** In Python that was one which is passed every 116 instructions, and it cost 14%. Cheap meters are now chosen first, and cost 4% (b9cffa2).
 - **A trial of 1,000 turns gave the main loop no meter**, because it was lost among the dynamic linker's work. Those jobs took 1.3 to 2.0 times as long. With shorter windows they take 1.01 to 1.16 (9acb73e).
 - **We expected that counting fewer blocks would speed the translator up.** Python took 8.1 s for 6.3, and we dropped it.
+
+## What a review found
+
+Someone who had not written the steps or the [threads](threads.md) then tried to break them. Each of these was reproduced first, and has a test.
+
+- **A silently wrong answer, from glibc itself.** `expl` sets the x87's condition codes, compares, jumps, and only then reads them. With no meters, a sum of `expl(-INFINITY)` and `expl(-1)` gave `inf` in place of 1103.64.
+  Every honest machine would have agreed on it. We could have looked further ahead in every block that is translated, but it is cheaper to look once, where a step has ended.
+  A state now keeps the codes if the program can reach an `fnstsw` before it sets them again, and the rule for blocks is gone (2330e05).
+- **Going back to a checkpoint looked like one endless step.** It reported no progress, and all the work of answering its system calls counted against the limit of one step.
+  With a limit of 5 s, a job that read for some seconds and then took a new path failed on every machine. With the usual limit, a job would have to run for hours. Each step that is taken again
+  is now timed by itself, and reported as a restart is (f60fc77).
+- **A meter could follow a `lock` prefix.** glibc jumps over that prefix while it has one thread. A job with more threads than its trial would then run `lock jmp`, which is illegal. We showed it only with code of our own (2330e05).
+- **A crash in a metered loop was reported at an address in the meter's stub**, with no function (2330e05).
+
+These attempts found nothing:
+
+- Thirty real programs ran at full speed and in translation side by side, with restores at random steps. Among them were Go, Ruby, Perl, SciPy, Octave, `ffmpeg`, ripgrep, GROMACS and OpenMP. No state differed in over 30,000 steps.
+- The corpus, and a program that gives 46 functions of libm their special values, ran with steps of a few hundred instructions or fewer. After the fix above, every output equalled that of a run in one step.
+- In 1,496 of Debian's libraries, the jail took no bytes outside a function for a `pause`. So it rewrote no table for the sake of threads.
+- Reading the code showed no way for a made-up state or meter to crash the referee, and no state that depends on which freed pages were kept.
 
 ## What remains
 
@@ -89,4 +109,7 @@ Outer meters are heavy. The stencil got one in `sin`, which it calls once for ea
 - A step that takes over six times its budget and half a second more is taken again, after a replay from the last checkpoint. That can double a short job. A machine that is
   much slower than the trial's ends up in translation for good.
 - Meters that run up to 16 times ahead are not corrected, and make commitment that much dearer until the steps have grown.
+- Code that the trial never ran must get through 64 instructions for each nanosecond of the step's patience, within the limit on a step. Slow code, such as a long chase of pointers, may not. The job then fails, and says to raise `--step-limit`.
+- A system call counts as 32,768 instructions, so the argument needs each to cost its process 0.5 µs. It cost 11 µs on our VMs, and we have not measured it without one.
+- A thread that calls `sched_yield` 17 million times and changes only registers is taken for an endless spin, even if it would end.
 - No Intel processor has run any of this.

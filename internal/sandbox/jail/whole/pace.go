@@ -129,6 +129,9 @@ func (m *instance) runPaced() error {
 			err = m.attempt()
 		}
 	}
+	if failure, ok := errors.AsType[*jail.Failure](err); ok && failure.OutOfTime {
+		failure.Reason += "; steps are long in code that the trial never ran, so add the program with a trial that runs it, or raise --step-limit"
+	}
 	return err
 }
 

@@ -200,6 +200,15 @@ func TestALoopThatCanNeverEndIsReportedWithItsPlace(t *testing.T) {
 	}
 }
 
+func TestAStepThatRunsOutOfTimeWithoutMetersSaysWhatToDo(t *testing.T) {
+	jailtest.Require(t, jail.Probe())
+	m := startCode(t, "\x48\xff\xc0\xeb\xfb", image.Meter{Addr: 1}) // again: inc %rax; jmp again
+	m.build.Pace.Step, m.stepLimit = time.Second, time.Millisecond
+	if err := m.Step(); !errors.Is(err, program.ErrUnrepeatable) || !strings.Contains(err.Error(), "--step-limit") {
+		t.Error(err)
+	}
+}
+
 func TestAStepSaysWhenAndWhereItFell(t *testing.T) {
 	t.Parallel()
 	l := fitLoops(t)
