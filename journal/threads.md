@@ -57,3 +57,12 @@ A stack costs a state only the 64 KiB pieces that it has written to. It does tak
   We could switch threads at that moment, but the result would depend on the steps. If such a loop also counts its passes, no state repeats, and it runs until the job's bound on steps.
 - `pthread_cancel` of a thread that is waiting, locks with priority inheritance, and `socketpair`, which Python's `asyncio` needs.
 - A thread that overflows its stack. There are no guard pages, so the jail looks at the stack's last page at each of the thread's calls and at the exit. A frame that skips that page goes unseen.
+
+## The flags across a system call
+
+We took it that no code keeps the arithmetic flags across a system call. A review pointed out that Linux keeps them, and that Rust lets its compiler rely on that.
+A test in assembly then got a wrong answer, with no failure, from the stubs for `futex`, `sched_yield` and the clocks, and from a switch of threads.
+
+We cannot simply save the flags with a thread, because some are undefined after common instructions, and two honest machines would then have different states.
+So the loader looks at what follows each call. If that tests the flags, the call gets no stub, and a switch of threads there fails the job with its place.
+The look ends at the first instruction that is not a plain move, so a test that comes later is still missed. We have seen no real program do either.

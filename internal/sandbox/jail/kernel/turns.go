@@ -75,8 +75,11 @@ func (k *Kernel) endCall(r *jail.Registers) error {
 		k.put(image.RunningAddr, next.Context)
 		r.Rip = image.LoadAddr
 	} else if next != t {
-		// No code keeps the arithmetic flags across a system call, and some may be undefined.
+		// A context cannot keep the arithmetic flags, because some may be undefined, and differ between processors.
 		const arithmeticFlags = 0x8d5
+		if k.image.ReadsFlagsFirst(r.Rip) {
+			return failure("it reads the processor's flags after a system call, at %s, and they are lost when threads switch: run it with one thread", k.image.Locate(r.Rip))
+		}
 		r.Eflags &^= arithmeticFlags
 		k.put(image.ResumeAddr, r.Rip)
 		r.Rip = image.SwitchAddr

@@ -62,6 +62,12 @@ func TestALoopThatOnlyLooksLikeASpinKeepsItsTurn(t *testing.T) {
 	}
 }
 
+func TestASystemCallKeepsTheFlagsThatAreReadAfterIt(t *testing.T) {
+	if err := finish(start(t, compileThreaded(t, "testdata/stuck.c"), newJob(chunk.Map{}, "flags alone"))); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestThreadsThatCannotFinishSayWhy(t *testing.T) {
 	t.Parallel()
 	p := compileThreaded(t, "testdata/stuck.c")
@@ -75,6 +81,7 @@ func TestThreadsThatCannotFinishSayWhy(t *testing.T) {
 		"unread":   "a pipe that nothing reads",
 		"cancel":   "pthread_cancel",
 		"fork":     "it started another process",
+		"flags":    "it reads the processor's flags after a system call, at yield_keeps_flags",
 	} {
 		err := finish(start(t, p, newJob(chunk.Map{}, deed)))
 		// A failure that is the same on every machine is the job's result, and counts against no worker.

@@ -24,6 +24,16 @@ __attribute__((noipa)) void go_back_once(void) {
   __asm__ volatile("jmp 2f; 1: cmpl $0, %0; je 3f; 2: cmpl $0, %0; je 1b; 3:" ::"m"(never));
 }
 
+/* Linux keeps the flags across a system call, and Rust's compiler may rely on that. */
+#define KEEPS_FLAGS(number, first, second) ({ \
+  char kept; \
+  __asm__ volatile("xor %%edx, %%edx; stc; mov $" #number ", %%eax; syscall; mov %%rax, %%rcx; setc %0" \
+                   : "=r"(kept) : "D"(first), "S"(second) : "rax", "rcx", "rdx", "r11", "memory"); \
+  kept; })
+__attribute__((noipa)) int futex_keeps_flags(void) { return KEEPS_FLAGS(202, &never, 1); }
+__attribute__((noipa)) int time_keeps_flags(void) { return KEEPS_FLAGS(201, 0, 0); }
+__attribute__((noipa)) int yield_keeps_flags(void) { return KEEPS_FLAGS(24, 0, 0); }
+
 __attribute__((noipa)) int recurse(int kibibytes) {
   volatile char frame[1024];
   for (int i = 0; i < sizeof frame; i++) frame[i] = 1;
@@ -47,7 +57,9 @@ __attribute__((noipa)) void advance(void) {
   pthread_mutex_lock(&lock), pipe(ends);
   if (is("alone")) pthread_mutex_lock(&lock);
   if (is("unread")) close(ends[0]), write(ends[1], "x", 1);
+  if (is("flags alone")) _exit(!futex_keeps_flags() | !time_keeps_flags() << 1 | !yield_keeps_flags() << 2);
   pthread_create(&thread, &small, other, 0);
+  if (is("flags")) _exit(!yield_keeps_flags());
   while (is("crowd")) pthread_create(&thread, &small, (void *(*)(void *))pause, 0);
   if (is("spin")) spin_and_count();
   if (is("calls")) spin_on_calls();
