@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -45,6 +44,8 @@ type capturing struct {
 
 	recorder *home.Recorder
 	seen     *whole.Captured
+	// tookInput says that our own standard input has been read.
+	tookInput bool
 }
 
 func (c *capturing) addFlags(command *cobra.Command) {
@@ -201,8 +202,14 @@ func (c *executableCheck) takeInput() bool {
 		return false
 	}
 	input, _ := io.ReadAll(os.Stdin)
-	c.input = string(input)
+	c.input, c.tookInput = string(input), true
 	return c.input != ""
+}
+
+// withholdsInput reports whether we may have a standard input that no job is given.
+func (c *executableCheck) withholdsInput() bool {
+	info, err := os.Stdin.Stat()
+	return c.input+c.inputFile == "" && !c.tookInput && err == nil && info.Mode()&os.ModeCharDevice == 0
 }
 
 // jobFile returns the value of --file that gives a job a file of the folder under its own name.
@@ -304,13 +311,15 @@ func eachFile(path string, visit func(path string, size uint64, start []byte) er
 	return cmp.Or(err, visit(real, uint64(info.Size()), start))
 }
 
-// checkJob refuses a job that would carry a secret.
+// checkJob refuses a job that would carry a secret, or a file that the lab has hidden.
 func (c *executableCheck) checkJob() error {
 	err := c.eachGiven(func(path string, _ uint64, start []byte) error {
 		if why := home.SecretIn(path, start); why != "" && path == "" {
 			return fmt.Errorf("what the command is given %s, and every worker could read it", why)
 		} else if why != "" {
 			return fmt.Errorf("--file: %s %s, and every worker could read it", path, why)
+		} else if path != "" && c.recorder != nil && c.recorder.Hides(path) {
+			return fmt.Errorf("--file would send %s, which --hide withholds: name the other files one by one", path)
 		}
 		return nil
 	})
@@ -348,33 +357,4 @@ func (c *executableCheck) announce() {
 	if len(c.seen.Beyond) > 0 {
 		c.say("Warning: it tries to write outside its folder, at %.500s. In the jail that is refused, or else is lost when the job ends. Have it write its outputs in its own folder.", strings.Join(c.seen.Beyond, ", "))
 	}
-}
-
-// wouldHarm says why the command must not be run outside the jail, or returns "". It would run in a
-// temporary folder, but a whole path that it has been told would lead it back to the lab's own files.
-func (c *executableCheck) wouldHarm() (why string) {
-	if c.recorder == nil {
-		return ""
-	}
-	if len(c.seen.Beyond) > 0 {
-		return "it would write to " + c.seen.Beyond[0]
-	}
-	if !c.seen.UsedWholePath {
-		return ""
-	}
-	tree := c.recorder.Tree
-	named, _ := os.Getwd() // which may lead through a link
-	check := func(_ string, _ uint64, text []byte) error {
-		if bytes.Contains(text, []byte(tree.Folder)) || bytes.Contains(text, []byte(named)) {
-			why = "it would write to " + tree.Folder + " itself"
-		}
-		return nil
-	}
-	check("", 0, []byte(strings.Join(slices.Concat(tree.Args, tree.Variables), " ")))
-	for _, e := range tree.Entries {
-		check("", 0, e.Data)
-		check("", 0, []byte(e.Target))
-	}
-	c.eachGiven(check)
-	return why
 }

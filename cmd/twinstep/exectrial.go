@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -48,12 +49,19 @@ func (e *execution) captureMember(ctx context.Context, tried ensemble.Member, pa
 // declare checks and lists what all the members will be sent.
 func (e *execution) declare() error {
 	defer func(ofTrial []string) { e.paths = ofTrial }(e.paths)
-	e.recorder.NoteUnsent(e.seen.Written)
 	e.paths = nil
 	for _, m := range e.members {
 		e.paths = append(e.paths, m.Files...)
 	}
 	e.paths = slices.Compact(slices.Sorted(slices.Values(e.paths)))
+	// A member that is given run2/params must not be told that the lab's run2 holds nothing else.
+	for _, flag := range e.paths {
+		if _, err := e.recorder.Find(filepath.Dir(filepath.Join(e.recorder.Folder, batchfile.ParseFile(flag).Name))); err != nil {
+			return refused(err)
+		}
+	}
+	e.recorder.NoteUnsent(e.seen.Written)
+	e.recorder.InputWithheld = e.withholdsInput()
 	if err := e.checkJob(); err != nil {
 		return err
 	}

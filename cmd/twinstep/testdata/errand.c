@@ -2,6 +2,7 @@
 #include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -27,6 +28,15 @@ static int run(const char *verb, const char *path) {
     return print(fopen(text, "r")) && sprintf(text, "out_%s", path) && stat(text, &s) && put(text, "w");
   }
   if (!strcmp(verb, "second")) return strcmp(path, "2") || print(fopen("../late.dat", "r"));
+  if (!strcmp(verb, "case")) { // whose extra file is optional
+    sprintf(text, "%s/params", path), print(fopen(text, "r"));
+    return sprintf(text, "%s/extra", path), print(fopen(text, "r"));
+  }
+  if (!strcmp(verb, "result")) return sprintf(text, "%s/result", path), put(text, "w");
+  if (!strcmp(verb, "under")) return sprintf(text, "%s/lab/restart", getenv(path) ? getenv(path) : ".."), put(text, "w");
+  if (!strcmp(verb, "touch")) return utimensat(AT_FDCWD, path, NULL, 0) == 0 || put(path, "a"); // as Python does
+  if (!strcmp(verb, "enter")) return chdir(path) == 0;
+  if (!strcmp(verb, "runnable")) return access(path, X_OK) == 0;
   if (!strcmp(verb, "size")) {
     long n = 0;
     for (FILE *f = fopen(path, "r"); f && getc_unlocked(f) != EOF;) n++;

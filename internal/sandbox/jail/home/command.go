@@ -27,7 +27,7 @@ func NewRecorder(command string, variables []string, options Options) (*Recorder
 	if folder == "/" || IsMadeUp(folder) {
 		return nil, fmt.Errorf("a job cannot run in %s: go to another directory", folder)
 	}
-	r := &Recorder{Tree: &Tree{Folder: folder, Variables: variables, Entries: map[string]*Entry{}}, Options: options, opened: map[string]bool{}}
+	r := &Recorder{Tree: &Tree{Folder: folder, Variables: variables, Entries: map[string]*Entry{}}, Options: options, opened: map[string]bool{}, asked: map[string]Question{}}
 	r.recorder = r
 	for _, dir := range []string{folder, scratchDirectory} { // the two that a job can write to
 		if _, err := r.Find(dir); err != nil {

@@ -48,7 +48,21 @@ type Entry struct {
 	Target string `json:"target,omitzero"`
 	// Names are all that a directory holds. It is nil unless the trial has listed it.
 	Names map[string]Kind `json:"names,omitzero"`
+	// Unanswered is set for an old output, which has stayed at home. See [Tree.Ask].
+	Unanswered Question `json:"unanswered,omitzero"`
 }
+
+// A Question is a set of ways to find out whether a file is there.
+type Question uint8
+
+// The ways. An open that empties the file is none of them.
+const (
+	ByStat Question = 1 << iota
+	ByAccess
+	ByOpen
+	ByOpenOrCreate
+	anyQuestion = 1<<iota - 1
+)
 
 // A Tree is a command, and the part of the lab's machine that it needs.
 type Tree struct {
@@ -66,6 +80,10 @@ type Tree struct {
 	// Unsent has, in order, the checksums of the paths in Folder, and of the files in /tmp, that exist but have no entry.
 	// Every other path in Folder is taken as missing, because jobs choose names that the trial never used.
 	Unsent []uint32 `json:"unsent,omitzero"`
+	// Refused are, in order, the paths outside Folder and /tmp that the trial has tried to change.
+	Refused []string `json:"refused,omitzero"`
+	// InputWithheld says that the command had a standard input, which was not sent because the trial did not read it.
+	InputWithheld bool `json:"input_withheld,omitzero"`
 
 	recorder *Recorder // nil but in a trial
 }
@@ -123,6 +141,38 @@ func (t *Tree) Find(name string) (*Entry, error) {
 		return missing, nil
 	}
 	return nil, Unasked(name)
+}
+
+// Ask is told how the program looks for a file that is not its own. That an old output is missing is a guess, which is
+// safe only for the questions that the trial asked before it wrote such a file. A job that asks in another way
+// has taken another path, on which the file may be an input: a warm start reads what a cold start only writes.
+func (t *Tree) Ask(name string, q Question) error {
+	e := t.Entries[name]
+	inDoubt := e != nil && e.Unanswered&q != 0
+	if t.recorder != nil {
+		t.recorder.ask(name, q, inDoubt)
+	} else if inDoubt {
+		return Unasked(name)
+	}
+	return nil
+}
+
+// AskForInput is told that the program reads its standard input.
+func (t *Tree) AskForInput() error {
+	if t.InputWithheld && t.recorder == nil {
+		return Unasked("/dev/stdin")
+	}
+	return nil
+}
+
+// Refuse is told that the program may not change a path, and reports whether the trial met that refusal.
+// Libraries try their caches and carry on, so the refusal is an ordinary error if the lab has been warned of it.
+func (t *Tree) Refuse(name string) bool {
+	at, known := slices.BinarySearch(t.Refused, name)
+	if !known && t.recorder != nil {
+		t.Refused, known = slices.Insert(t.Refused, at, name), true
+	}
+	return known
 }
 
 // Read returns the contents of a file that [Tree.Find] has found.

@@ -31,6 +31,7 @@ type Recorder struct {
 	ReplacedMPI bool
 
 	opened    map[string]bool
+	asked     map[string]Question
 	sentBytes uint64
 }
 
@@ -178,6 +179,18 @@ func (r *Recorder) leaveOut(name string) {
 	r.OldOutputs, r.Changed = append(r.OldOutputs, name), true
 }
 
+// ask brings an old output back if it is in doubt, so that the trial can show what it is.
+func (r *Recorder) ask(name string, q Question, inDoubt bool) {
+	if r.asked[name] |= q; !inDoubt {
+		return
+	}
+	delete(r.Entries, name)
+	if names := r.Entries[path.Dir(name)].Names; names != nil {
+		names[path.Base(name)] = File
+	}
+	r.OldOutputs, r.Changed = slices.DeleteFunc(r.OldOutputs, func(old string) bool { return old == name }), true
+}
+
 // locate returns where an absolute path leads, and what is there.
 func (r *Recorder) locate(name string) (string, *Entry, error) {
 	found, err := Follow(name, true, r.Find)
@@ -239,6 +252,7 @@ func (r *Recorder) Anticipate() error {
 // NoteUnsent makes a job fail if it asks for something that the folder or /tmp has here, and that does not travel.
 // Old outputs are left out of that: any name that differs only in its digits from one that the trial has written, and from none that it has read.
 func (r *Recorder) NoteUnsent(written []string) {
+	const maxOldOutputs = maxEntries / 8 // any more are simply missing, or else the tree would be too large
 	digits, outputs := regexp.MustCompile(`[0-9]+`), map[string]bool{}
 	for _, name := range written {
 		for ; name != "."; name = path.Dir(name) {
@@ -249,7 +263,8 @@ func (r *Recorder) NoteUnsent(written []string) {
 		delete(outputs, digits.ReplaceAllString(name, "0"))
 	}
 	r.Unsent = nil
-	for _, dir := range slices.Sorted(maps.Keys(r.Entries)) {
+	for paths := slices.Sorted(maps.Keys(r.Entries)); len(paths) > 0; paths = paths[1:] {
+		dir := paths[0]
 		if r.Entries[dir].Kind != Directory || !Within(r.Folder, dir) {
 			continue
 		}
@@ -260,11 +275,22 @@ func (r *Recorder) NoteUnsent(written []string) {
 			case !outputs[digits.ReplaceAllString(name, "0")]:
 				r.Unsent = append(r.Unsent, checksum(name))
 			case entry.IsDir():
-				r.Entries[name] = &Entry{Kind: Directory} // an empty one, for a job to write into
-			default:
+				r.Entries[name], paths = &Entry{Kind: Directory}, append(paths, name) // another job's, which may hold its inputs too
+			case len(r.OldOutputs) < maxOldOutputs:
 				r.leaveOut(name)
+			default:
+				delete(r.Entries[dir].Names, entry.Name())
 			}
 		}
+	}
+	answered := map[string]Question{}
+	for name, q := range r.asked {
+		if e := r.Entries[name]; e == nil || e.Kind == Missing {
+			answered[digits.ReplaceAllString(name, "0")] |= q
+		}
+	}
+	for _, name := range r.OldOutputs {
+		r.Entries[name].Unanswered = anyQuestion &^ answered[digits.ReplaceAllString(name, "0")]
 	}
 	scratch, _ := os.ReadDir(scratchDirectory)
 	for _, entry := range scratch {

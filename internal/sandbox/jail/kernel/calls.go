@@ -25,7 +25,7 @@ var harmless = map[string]error{
 	// The job's own limits hold, and a program that passes one fails.
 	"setrlimit": nil,
 	// Files have no modes, owners or times here, and outputs get none.
-	"fchmod": nil, "fchown": nil, "utime": nil, "utimes": nil, "utimensat": nil,
+	"fchmod": nil, "fchown": nil,
 	// Older kernels lack them, and glibc and libstdc++ then get the same result by other calls.
 	"rseq": notImplemented, "statx": notImplemented, "sendfile": notImplemented, "copy_file_range": notImplemented, "renameat2": notImplemented,
 	// No timer can be started.
@@ -103,14 +103,21 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		const noFollowing = 0x100
 		return 0, k.stat(a[0], a[1], a[2], a[3]&noFollowing == 0)
 	case "statfs":
-		if err := k.access(workingDirectory, a[0]); err != nil {
+		if err := k.access(workingDirectory, a[0], 0); err != nil {
 			return 0, err
 		}
 		return 0, k.put(a[1], fileSystem)
-	case "access", "chmod", "chown": // as for fchmod, there is nothing to change
-		return 0, k.access(workingDirectory, a[0])
-	case "faccessat", "faccessat2", "fchmodat", "fchownat":
-		return 0, k.access(a[0], a[1])
+	case "access":
+		return 0, k.access(workingDirectory, a[0], a[1])
+	case "faccessat", "faccessat2":
+		return 0, k.access(a[0], a[1], a[2])
+	case "chmod", "chown", "utime", "utimes": // as for fchmod there is nothing to change, but the file must be there
+		return 0, k.access(workingDirectory, a[0], 0)
+	case "fchmodat", "fchownat", "utimensat":
+		if a[1] == 0 { // this is how glibc does futimens
+			return 0, nil
+		}
+		return 0, k.access(a[0], a[1], 0)
 	case "readlink":
 		return k.readlink(workingDirectory, a[0], a[1], a[2])
 	case "readlinkat":
@@ -136,11 +143,11 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "truncate":
 		return 0, k.truncate(a[0], a[1])
 	case "chdir":
-		f, err := k.lookUp(workingDirectory, a[0], followLink)
+		f, err := k.lookUp(workingDirectory, a[0], followLink, 0)
 		if err != nil {
 			return 0, err
 		}
-		k.noteWholePath(a[0], string(f.Name))
+		k.noteWholePath(workingDirectory, a[0], string(f.Name))
 		return 0, k.chdir(f)
 	case "getcwd":
 		if uint64(len(k.Directory)) >= a[1] {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -74,6 +75,17 @@ func (k *Kernel) entry(abs string) (*home.Entry, error) {
 		return e, err
 	}
 	return k.captured(abs)
+}
+
+// ask is [home.Tree.Ask], unless the job has a file of its own at the path.
+func (k *Kernel) ask(abs string, q home.Question) error {
+	if k.Home == nil {
+		return nil
+	}
+	if e, err := k.own(abs); e != nil || err != nil {
+		return err
+	}
+	return k.Home.Ask(abs, q)
 }
 
 // orFree is for a path that the program is about to create or remove, or is making sure is free. A job names its
@@ -165,9 +177,13 @@ func (k *Kernel) mayWrite(f *openFile) error {
 	}
 	if _, changeable := k.folderName(string(f.Name)); !changeable || k.Home == nil {
 		k.noteChange(string(f.Name), true)
-		return failure("it wrote to %.100q, and a job may write only in its own folder and in /tmp", f.Name)
+		return wroteOutside(string(f.Name))
 	}
 	return k.takeOver(string(f.Name), edited)
+}
+
+func wroteOutside(abs string) error {
+	return failure("it wrote to %.100q, and a job may write only in its own folder and in /tmp", abs)
 }
 
 // noteChange records a change, or an attempt at one, that would reach beyond the job's folder on the lab's machine.
@@ -175,6 +191,31 @@ func (k *Kernel) noteChange(abs string, beyond bool) {
 	const mostNoted = 16
 	if beyond && len(k.Beyond) < mostNoted && !slices.Contains(k.Beyond, abs) {
 		k.Beyond = append(k.Beyond, abs)
+	}
+}
+
+// follow is [home.Follow]. It notes whether the way has left the job's folder and the directories above
+// it, or has taken a link back to the top. A copy of the folder does not hold such a way in.
+func (k *Kernel) follow(name string, last bool) (string, error) {
+	k.detoured = false
+	return home.Follow(name, last, func(abs string) (*home.Entry, error) {
+		e, err := k.entry(abs)
+		k.detoured = k.detoured || !k.leadsIn(abs) || err == nil && path.IsAbs(e.Target) && !strings.HasPrefix(e.Target, k.Home.Folder+"/")
+		return e, err
+	})
+}
+
+// leadsIn reports whether a path is in the job's folder, or above it.
+func (k *Kernel) leadsIn(abs string) bool {
+	return home.Within(k.jobDirectory(), abs) || home.Within(abs, k.jobDirectory())
+}
+
+// noteWholePath records how the program has reached the path that was resolved last. A directory that
+// it holds open may have been reached from the top.
+func (k *Kernel) noteWholePath(from, addr uint64, abs string) {
+	if given, _ := k.text(addr); k.leadsIn(abs) {
+		k.UsedWholePath = k.UsedWholePath || path.IsAbs(given) || uint32(from) != workingDirectory
+		k.UsedDetour = k.UsedDetour || k.detoured
 	}
 }
 

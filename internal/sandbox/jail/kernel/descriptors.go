@@ -153,6 +153,7 @@ func (k *Kernel) onDescriptor(call string, a arguments) (uint64, error) {
 	case "fstatfs":
 		return 0, k.put(a[1], fileSystem)
 	case "fchdir":
+		k.UsedWholePath = true // as in noteWholePath
 		return 0, k.chdir(f)
 	case "getdents64":
 		return k.list(f, a[1], uint64(uint32(a[2])))
@@ -293,7 +294,9 @@ func (k *Kernel) readAt(f *openFile, to []byte, offset uint64) (uint64, error) {
 		clear(to)
 		return uint64(len(to)), nil
 	case standardInput:
-		k.ReadInput = true
+		if k.ReadInput = true; k.Home != nil && len(k.Stdin) == 0 {
+			return 0, k.Home.AskForInput()
+		}
 		return uint64(copy(to, k.Stdin[min(offset, uint64(len(k.Stdin))):])), nil
 	case randomDevice:
 		k.AskedForRandomness = true

@@ -61,8 +61,9 @@ type Kernel struct {
 	Missed []string
 	// Beyond are the first paths outside its job's folder, other than scratch files, that it has tried to change.
 	// UsedWholePath says that it has given an absolute path to change something inside, or to go there.
-	Beyond        []string
-	UsedWholePath bool
+	// UsedDetour says that it has done so by a way that leads outside first, and detoured that the last path did.
+	Beyond                              []string
+	UsedWholePath, UsedDetour, detoured bool
 }
 
 // The tables are the kernel's part of a state.

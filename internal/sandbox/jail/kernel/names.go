@@ -55,7 +55,7 @@ func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 	}
 	if k.Home == nil {
 		name = path.Clean(name)
-	} else if name, err = home.Follow(name, follow, k.entry); name == ownExecutable && follow {
+	} else if name, err = k.follow(name, follow); name == ownExecutable && follow {
 		name = k.Home.Executable
 	}
 	if len(name) > maxPathBytes {
@@ -85,21 +85,18 @@ func (k *Kernel) changeable(from, addr uint64, follow bool) (abs, name string, e
 		return "", "", err
 	}
 	name, ok := k.folderName(abs)
-	k.noteWholePath(addr, abs)
+	k.noteWholePath(from, addr, abs)
 	if dir := path.Dir(abs); k.Home != nil && !home.Within(k.Home.Folder, abs) && dir != scratchDirectory {
 		e := k.Home.Entries[dir]
 		k.noteChange(abs, !ok || e != nil && e.Kind == home.Directory)
 	}
-	if !ok {
-		return "", "", denied
+	switch {
+	case ok:
+		return abs, name, nil
+	case k.Home != nil && !home.IsMadeUp(abs) && !k.Home.Refuse(abs):
+		return "", "", wroteOutside(abs)
 	}
-	return abs, name, nil
-}
-
-// noteWholePath records whether the program has reached into its folder from the top.
-func (k *Kernel) noteWholePath(addr uint64, abs string) {
-	given, _ := k.text(addr)
-	k.UsedWholePath = k.UsedWholePath || path.IsAbs(given) && home.Within(k.jobDirectory(), abs)
+	return "", "", denied
 }
 
 // find returns what is at an absolute path, as if it had just been opened.
@@ -155,13 +152,16 @@ func (k *Kernel) miss(abs string) {
 	}
 }
 
-func (k *Kernel) lookUp(from, addr uint64, follow bool) (*openFile, error) {
+func (k *Kernel) lookUp(from, addr uint64, follow bool, q home.Question) (*openFile, error) {
 	abs, err := k.resolve(from, addr, follow)
 	if err != nil {
 		return nil, err
 	}
 	if n, ok := descriptorAt(abs); ok {
 		return k.file(n)
+	}
+	if err := k.ask(abs, q); err != nil {
+		return nil, err
 	}
 	f, err := k.find(abs)
 	return f, k.orFree(abs, err)
@@ -174,6 +174,15 @@ func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
 	}
 	if n, ok := descriptorAt(abs); ok {
 		return k.onDescriptor("dup", arguments{n})
+	}
+	switch {
+	case flags&create == 0:
+		err = k.ask(abs, home.ByOpen)
+	case flags&(truncate|exclusive) == 0:
+		err = k.ask(abs, home.ByOpenOrCreate)
+	}
+	if err != nil {
+		return 0, err
 	}
 	f, err := k.find(abs)
 	_, inFolder := k.folderName(abs)
@@ -204,7 +213,7 @@ func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
 	case changing && (f.Kind == regular || f.Kind == library) && flags&truncate != 0:
 		f, err = k.create(from, addr)
 	case changing:
-		k.noteWholePath(addr, abs)
+		k.noteWholePath(from, addr, abs)
 	}
 	if err != nil {
 		return 0, err
@@ -248,7 +257,7 @@ func (k *Kernel) readlink(from, addr, to, size uint64) (uint64, error) {
 		target = k.Home.Executable
 	}
 	if abs != ownExecutable {
-		f, err := k.lookUp(from, addr, keepLink)
+		f, err := k.lookUp(from, addr, keepLink, home.ByStat)
 		if err != nil {
 			return 0, err
 		}
@@ -262,7 +271,7 @@ func (k *Kernel) readlink(from, addr, to, size uint64) (uint64, error) {
 }
 
 func (k *Kernel) stat(from, addr, to uint64, follow bool) error {
-	f, err := k.lookUp(from, addr, follow)
+	f, err := k.lookUp(from, addr, follow, home.ByStat)
 	if name, textErr := k.text(addr); name == "" && textErr == nil && uint32(from) != workingDirectory {
 		f, err = k.file(from) // this is how glibc does fstat
 	}
@@ -272,9 +281,14 @@ func (k *Kernel) stat(from, addr, to uint64, follow bool) error {
 	return k.describe(f, to)
 }
 
-func (k *Kernel) access(from, addr uint64) error {
-	_, err := k.lookUp(from, addr, followLink)
-	return err
+// access agrees with stat about what can be executed.
+func (k *Kernel) access(from, addr, mode uint64) error {
+	const execute = 1
+	f, err := k.lookUp(from, addr, followLink, home.ByAccess)
+	if err != nil || mode&execute == 0 || f.Kind == directory || f.Kind == library && k.capturedEntry(string(f.Name)).Executable {
+		return err
+	}
+	return denied
 }
 
 func (k *Kernel) chdir(f *openFile) error {

@@ -23,8 +23,8 @@ type Captured struct {
 	// Written are the names of its outputs so far.
 	Written []string
 	// These are as in [kernel.Kernel].
-	Beyond                   []string
-	UsedWholePath, ReadInput bool
+	Beyond                               []string
+	UsedWholePath, UsedDetour, ReadInput bool
 }
 
 // Capture runs a job in the jail, to its exit or for this long, while r answers its questions about files
@@ -89,7 +89,7 @@ func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryB
 		}
 		tick(c.Took)
 	}
-	c.MemoryBytes, c.Beyond, c.UsedWholePath = m.neededMemory(), m.kernel.Beyond, m.kernel.UsedWholePath
+	c.MemoryBytes, c.Beyond, c.UsedWholePath, c.UsedDetour = m.neededMemory(), m.kernel.Beyond, m.kernel.UsedWholePath, m.kernel.UsedDetour
 	return c, errors.Join(ctx.Err(), job.Files.EachOutput(func(name string, _ uint64, _ io.Reader) error {
 		c.Written = append(c.Written, name)
 		return nil
