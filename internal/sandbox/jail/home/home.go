@@ -61,6 +61,7 @@ const (
 	ByAccess
 	ByOpen
 	ByOpenOrCreate
+	ByRemoval
 	anyQuestion = 1<<iota - 1
 )
 
@@ -77,7 +78,7 @@ type Tree struct {
 
 	// Entries are by absolute path, with no link before the last element.
 	Entries map[string]*Entry `json:"entries"`
-	// Unsent has, in order, the checksums of the paths in Folder, and of the files in /tmp, that exist but have no entry.
+	// Unsent has, in order, the checksums of the paths in Folder and in /tmp that exist but have no entry.
 	// Every other path in Folder is taken as missing, because jobs choose names that the trial never used.
 	Unsent []uint32 `json:"unsent,omitzero"`
 	// Refused are, in order, the paths outside Folder and /tmp that the trial has tried to change.

@@ -251,6 +251,7 @@ func (r *Recorder) Anticipate() error {
 
 // NoteUnsent makes a job fail if it asks for something that the folder or /tmp has here, and that does not travel.
 // Old outputs are left out of that: any name that differs only in its digits from one that the trial has written, and from none that it has read.
+// That is a guess, so it is made only if the trial looked for such a file before it wrote one.
 func (r *Recorder) NoteUnsent(written []string) {
 	const maxOldOutputs = maxEntries / 8 // any more are simply missing, or else the tree would be too large
 	digits, outputs := regexp.MustCompile(`[0-9]+`), map[string]bool{}
@@ -262,6 +263,12 @@ func (r *Recorder) NoteUnsent(written []string) {
 	for _, name := range r.Sent() {
 		delete(outputs, digits.ReplaceAllString(name, "0"))
 	}
+	answered := map[string]Question{}
+	for name, q := range r.asked {
+		if e := r.Entries[name]; e == nil || e.Kind == Missing {
+			answered[digits.ReplaceAllString(name, "0")] |= q
+		}
+	}
 	r.Unsent = nil
 	for paths := slices.Sorted(maps.Keys(r.Entries)); len(paths) > 0; paths = paths[1:] {
 		dir := paths[0]
@@ -270,9 +277,10 @@ func (r *Recorder) NoteUnsent(written []string) {
 		}
 		inside, _ := os.ReadDir(dir)
 		for _, entry := range inside {
-			switch name := path.Join(dir, entry.Name()); {
+			name := path.Join(dir, entry.Name())
+			switch like := digits.ReplaceAllString(name, "0"); {
 			case r.Entries[name] != nil || r.Hides(name):
-			case !outputs[digits.ReplaceAllString(name, "0")]:
+			case !outputs[like] || !entry.IsDir() && answered[like] == 0:
 				r.Unsent = append(r.Unsent, checksum(name))
 			case entry.IsDir():
 				r.Entries[name], paths = &Entry{Kind: Directory}, append(paths, name) // another job's, which may hold its inputs too
@@ -283,18 +291,12 @@ func (r *Recorder) NoteUnsent(written []string) {
 			}
 		}
 	}
-	answered := map[string]Question{}
-	for name, q := range r.asked {
-		if e := r.Entries[name]; e == nil || e.Kind == Missing {
-			answered[digits.ReplaceAllString(name, "0")] |= q
-		}
-	}
 	for _, name := range r.OldOutputs {
 		r.Entries[name].Unanswered = anyQuestion &^ answered[digits.ReplaceAllString(name, "0")]
 	}
 	scratch, _ := os.ReadDir(scratchDirectory)
 	for _, entry := range scratch {
-		if name := path.Join(scratchDirectory, entry.Name()); !entry.IsDir() && r.Entries[name] == nil {
+		if name := path.Join(scratchDirectory, entry.Name()); r.Entries[name] == nil {
 			r.Unsent = append(r.Unsent, checksum(name))
 		}
 	}

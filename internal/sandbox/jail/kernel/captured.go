@@ -57,16 +57,17 @@ func (k *Kernel) captured(abs string) (*home.Entry, error) {
 		return &home.Entry{Kind: home.Missing}, nil
 	}
 	e, err := k.Home.Find(abs)
-	if _, unasked := err.(home.Unasked); unasked && k.image.Experiment == image.HostProcessor {
+	_, unasked := err.(home.Unasked)
+	if unasked && k.image.Experiment == image.HostProcessor {
 		return &home.Entry{Kind: home.Missing}, nil // the dynamic linker looks for libraries that are made for that processor
 	}
-	if _, changeable := k.folderName(abs); err != nil || e.Kind == home.Missing || !changeable {
+	if _, changeable := k.folderName(abs); !changeable || !unasked && (err != nil || e.Kind == home.Missing) {
 		return e, err
 	}
-	if _, err = k.Files.Stat(hidingMark(abs)); err == folder.ErrNotExist {
-		return e, nil
+	if _, statErr := k.Files.Stat(hidingMark(abs)); statErr != folder.ErrNotExist {
+		return &home.Entry{Kind: home.Missing}, statErr
 	}
-	return &home.Entry{Kind: home.Missing}, err
+	return e, err
 }
 
 // entry returns what the program sees at a path.
@@ -131,9 +132,13 @@ func (k *Kernel) takeOver(abs string, fate contents) error {
 		return err
 	}
 	e, err := k.captured(abs)
-	if _, unasked := err.(home.Unasked); unasked && (own != nil || fate < edited) || err == nil && e.Kind == home.Missing {
+	_, unasked := err.(home.Unasked)
+	switch replaced := unasked && (own != nil || fate < edited); {
+	case replaced && home.Within(k.Home.Folder, abs): // the lab has such a file
+		return cmp.Or(k.makeParents(abs), k.Files.Create(hidingMark(abs)))
+	case replaced || err == nil && e.Kind == home.Missing:
 		return k.makeParents(abs)
-	} else if err != nil {
+	case err != nil:
 		return err
 	}
 	k.noteChange(abs, !home.Within(k.Home.Folder, abs))

@@ -178,7 +178,7 @@ func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
 	switch {
 	case flags&create == 0:
 		err = k.ask(abs, home.ByOpen)
-	case flags&(truncate|exclusive) == 0:
+	case flags&(truncate|exclusive) != truncate:
 		err = k.ask(abs, home.ByOpenOrCreate)
 	}
 	if err != nil {
@@ -340,6 +340,9 @@ func (k *Kernel) remove(from, addr uint64, dir bool) error {
 		return nil
 	}
 	abs, _, err := k.changeable(from, addr, keepLink)
+	if err == nil {
+		err = k.ask(abs, home.ByRemoval)
+	}
 	if err != nil {
 		return err
 	}
