@@ -45,10 +45,35 @@ and `FuzzUnpack` 0.8 million builds, with no failure (620e9ad).
 
 The run outside is left out if it could reach the lab's own files: if the trial wrote beyond its folder, or by a whole path that it could have been told.
 
+## What an independent review found
+
+It ran ensembles whose members take other paths than the first. One was a Fortran model of 20 lines with four members, of which **three gave wrong outputs that were accepted**.
+Each row was seen before it was mended, and `members.txtar` has most of them.
+
+| a member that the trial did not run | it was told | now |
+| --- | --- | --- |
+| reads `restart`, which the trial only wrote, or `fort.11`, where the trial wrote `fort.20`, or finds such a file in a listing | that there is none: it was taken for an old output | An old output is missing only for the calls (`stat`, `access`, `open`, ...) with which the trial looked for its like. Any other fails by name, and `exec` cures that. |
+| reads an optional file in its own directory, `run2/extra` | that there is none: the directory was taken as empty | The names in it are noted like the folder's. |
+| reads its standard input | that it is empty | It fails by name, and `exec` then sends the input. |
+| looks for a directory in the lab's `/tmp` | that there is none | It fails by name. |
+| writes outside its folder, at a path that the trial only looked at | "permission denied" | It fails by name, unless the trial was refused at that same path and warned. |
+
+To drop the guess about old outputs altogether would be simplest. But Fortran calls `stat` before every `OPEN`, so each member with an old output would fail, and a cure costs a run at home.
+
+**The run outside overwrote the lab's files** in five ways: through `$HOME/lab` with `--env HOME`, through a link to the folder by a whole or by a relative path, after `chdir` to a directory above,
+and through a variable such as `SCRATCH` that only the run outside has. It is now left out in each case. That remains a list of signs, and not a proof. A mount namespace would be one, where the machine allows it.
+
+Also mended: `--file DIR` sent what `--hide` withheld, and is now refused; `utime` succeeded on a missing file, so Python's `Path.touch` made none; and `access` ignored `X_OK`.
+
+Python's temporary files, `sqlite3`, `shutil`, logging and thread pools, and Fortran's scratch files, direct access and `MPI_Allreduce` showed nothing. The manifest's checks and most of the MPI library were read but not attacked, with no finding.
+
 ## What is left
 
+- If the trial looks for `restart_1`, finds none and writes it, then an existing `restart_2` still counts as an old output, and member 2 starts cold. It is listed. The same holds for `fort.11` if it is read with no `INQUIRE` or `STATUS='old'`.
+- A variable that only a later member reads is unset, with no warning. `program add` does not notice a standard input that its trial has not read.
+- A job's own files have the time 0 and no modes. So a program that compares times finds what it wrote older than its inputs. `symlink` fails by name.
 - The older form, `program add NAME FILE --function F`, still asks `ldd`, and still says "not found". It must work with no job to try, and on a machine with no jail.
-- A write outside the folder is refused with an error, and the trial warns. It does not fail the job, because libraries try their caches there and carry on.
+- A write outside the folder is refused with an error, and the trial warns. At that path it does not fail a job, because libraries try their caches there and carry on.
 - A tree is a picture of one moment. A file that the lab later makes in its folder, or in a directory that was listed, is "not found".
 - Secrets are recognised by place and by a few formats, and only in the first MiB of a `--file`. A password in a namelist is not. The list is the real defence.
 - `LD_LIBRARY_PATH` travels without being named, since nothing from a cluster's modules would start otherwise. It is listed.

@@ -18,7 +18,7 @@ func (k *Kernel) link(from, addr, toFrom, toAddr uint64) error {
 	} else if f.Kind == directory {
 		return notPermitted
 	}
-	if err := k.access(toFrom, toAddr); err == nil {
+	if err := k.access(toFrom, toAddr, 0); err == nil {
 		return exists
 	} else if err != noSuchFile {
 		return err
