@@ -1,0 +1,67 @@
+"""The record, and the only way in which the kit talks to a cluster: twinstep's command line.
+
+A record has one JSON object per line. Each has an `event` and a `time`. The README lists the events.
+"""
+import json
+import os
+import subprocess
+import time
+from pathlib import Path
+
+
+class Record:
+    """Appends events to FOLDER/record.jsonl. Any thread may call it."""
+
+    def __init__(self, folder):
+        folder.mkdir(parents=True, exist_ok=True)
+        self.file = os.open(folder / "record.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+
+    def add(self, event, **fields):
+        entry = {"event": event, "time": time.time(), **fields}
+        os.write(self.file, (json.dumps(entry) + "\n").encode())
+        return entry
+
+
+def load(folder):
+    """Returns the events of every record under folder, in order of time, and then the cheats' confessions."""
+    events = [json.loads(line) for path in Path(folder).rglob("record.jsonl") for line in path.open()]
+    events.sort(key=lambda event: event["time"])
+    for path in Path(folder).rglob("*.confessions"):
+        events += [{"event": "confession", "worker": path.stem, **json.loads(line)} for line in path.open()]
+    return events
+
+
+class Client:
+    """Runs twinstep's commands, and records each with its reply."""
+
+    def __init__(self, binary, keys, folder, record):
+        self.binary, self.record = binary, record
+        self.env = {"PATH": os.environ["PATH"], "XDG_STATE_HOME": str(folder / "state"), "TMPDIR": str(folder)}
+        self.token = (keys / "admin.token").read_text().strip()
+
+    def call(self, *args, limit=90, offline=False, save=None, **notes):
+        """Runs one command, and kills it after `limit` seconds, in which case its status is None.
+
+        Standard output goes to the file `save` if that is given. `notes` tell the checker what the call was about.
+        """
+        args, began = [str(arg) for arg in args], time.time()
+        env = self.env if offline else {**self.env, "TWINSTEP_TOKEN": self.token}
+        try:
+            done = subprocess.run([self.binary, *args], env=env, capture_output=True, timeout=limit)
+            status, out, err = done.returncode, done.stdout, done.stderr
+        except subprocess.TimeoutExpired as killed:
+            status, out, err = None, b"", killed.stderr or b""
+        if save:
+            save.write_bytes(out)
+        lines = [json.loads(line) for line in out.splitlines()] if "--json" in args else []
+        return self.record.add("call", began=began, args=args, status=status, lines=lines,
+                               stderr=err.decode(errors="replace")[-2000:], **notes)
+
+    def insist(self, *args, patience=240, **options):
+        """Repeats a command until it succeeds, as a user would through an outage."""
+        deadline = time.time() + patience
+        while (reply := self.call(*args, **options))["status"] != 0:
+            if time.time() > deadline:
+                raise TimeoutError(f"{' '.join(reply['args'])} failed for {patience} s: {reply['stderr']}")
+            time.sleep(0.5)
+        return reply
