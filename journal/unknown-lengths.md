@@ -48,6 +48,7 @@ We thought of keeping every late run for a week. But then a machine that only cl
 
 - A small batch that is far longer than its trial, on an idle fleet, wastes about three runs for each job, and can take nearly twice as long as it should. `submit --run-time` avoids that.
 - A job's own `steps` no longer lengthen its deadline, even if they are exact.
+- An executable may go back 31 times and still count as making progress, because the jail does so after a slow step. The old limit of three took honest runs back. With no limit, a staller kept a job open in seed 54 of `RunToTheirExit`.
 - Suppose that colluders win every draw of a job that is some hundreds of times as long as the others of its batch. The late honest run is then still taken back, with suspicion. A recall or an audit finds the lie.
 - A machine that claims progress for ever keeps its attempt until the job has a result. In a batch too small for half of the fleet, it keeps it for a week, or until the batch is dropped.
 - Until a batch has a result, each such machine that is drawn makes the next deadline eight times as long. One job of 10 s took up to 46 minutes over 16 seeds when half of the volunteers did that, and a step function's up to 2.4.

@@ -153,7 +153,8 @@ func (s *Scheduler) hearProgress(w *worker, p *pb.Progress) {
 	step := min(p.Step, a.Job.Spec.Steps)
 	// A restarted run goes back to its last checkpoint, which may be its start, and what it redoes
 	// is progress. That is believed only a few times, or a staller could go to and fro for ever.
-	restarted := step < a.step && a.restarts < maxRestarts
+	// An executable also goes back by itself, to take a slow step again.
+	restarted := step < a.step && (a.restarts < maxRestarts || trace.Chunked(a.Job.Spec) && a.restarts < maxExecutableRestarts)
 	if restarted {
 		a.restarts++
 	}

@@ -203,3 +203,24 @@ func TestPreparingIsExcusedOnlyForAsLongAsTheDownloadMayTake(t *testing.T) {
 		}
 	}
 }
+
+// The jail goes back to its last checkpoint whenever a step has been too slow to be sure of.
+func TestAnExecutableThatOftenGoesBackIsStillMakingProgress(t *testing.T) {
+	spec := ledgertest.AsExecutable(ledgertest.Spec(ledgertest.Lasting, 1, 300), 600_000, 1)
+	s := newShift(t, blind(ledgertest.Stage("night", nil, spec)))
+	w, step := s.Worker(s.hire(1)), uint64(0)
+	s.stalling[w.Id] = func(p *ledgerpb.Heartbeat, held []ledger.Held) {
+		p.Capacity.Platforms = []string{ledgertest.Platform}
+		if step++; len(held) > 0 {
+			p.Progress = []*pb.Progress{{Attempt: held[0].Id, Started: true, Step: step}}
+		}
+	}
+	s.pass(time.Second)
+	run := w.Held[0]
+	for i := range 6 {
+		step = 0
+		if s.pass(time.Minute); run.State != ledger.Granted {
+			t.Fatalf("it was taken back while it went back for time %d", i+1)
+		}
+	}
+}

@@ -162,6 +162,8 @@ const (
 	longestUnknownRun = 7 * 24 * time.Hour
 	// A run may go back to an earlier step this many times, and still count as making progress.
 	maxRestarts = 3
+	// The jail goes back up to seven times before the default bound, and as often again after each restart.
+	maxExecutableRestarts = maxRestarts + 7*(1+maxRestarts)
 	// A run shows progress at least this often in each typical run, and for each this many steps.
 	progressPerRun, stepsPerProgress = 2, 3
 	// An answer that is always on its way is given up after this many of its timeouts.
