@@ -53,3 +53,5 @@ We thought of keeping every late run for a week. But then a machine that only cl
 - A machine that claims progress for ever keeps its attempt until the job has a result. In a batch too small for half of the fleet, it keeps it for a week, or until the batch is dropped.
 - Until a batch has a result, each such machine that is drawn makes the next deadline eight times as long. One job of 10 s took up to 46 minutes over 16 seeds when half of the volunteers did that, and a step function's up to 2.4.
 - A false early exit makes honest checkers miss their deadlines, which can lead to a trusted replay. With a seventh of the weight doing that in 160 long jobs, replays were 0 to 2.3% of the work over 18 runs.
+- A worker that keeps its answers "on their way" is allowed the upload of each, which is 17 minutes or more for an executable. That keeps decided jobs open, and failed seed 2308 of `RunToTheirExit`.
+  A witness whose root is refuted now gets no time to upload. Any other question still does.

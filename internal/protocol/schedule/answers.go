@@ -70,6 +70,9 @@ func (s *Scheduler) checkAnswers(w *worker) {
 		}
 		// A worker can keep an answer on its way for ever, so that too has a limit.
 		onItsWay := (giveUpAfterAnswers-1)*(limit+a.usualRun()/2+usualMaking) + uploading
+		if a.Refuted != nil && a.Purpose == ledgerpb.Purpose_PURPOSE_WITNESS {
+			onItsWay -= uploading // it has no root left to speak for, and only keeps its job open
+		}
 		limit += run/2 + making + a.behind
 		if s.overdue(w, a, s.now-a.since, limit) || s.overdue(w, a, s.now-a.began, limit+onItsWay) {
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: &ledgerpb.Silence{Attempt: a.Id, Serial: a.Serial}}})

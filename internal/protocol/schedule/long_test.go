@@ -224,3 +224,28 @@ func TestAnExecutableThatOftenGoesBackIsStillMakingProgress(t *testing.T) {
 		}
 	}
 }
+
+// An executable's answer may take a quarter of an hour to upload, and a cheat can pretend to be doing that.
+func TestARefutedWitnessCannotKeepItsJobOpenWithAnEndlessUpload(t *testing.T) {
+	spec := ledgertest.AsExecutable(ledgertest.Spec(ledgertest.Lasting, 1, 40), 600_000, 40)
+	s := newShift(t, ledgertest.Stage("night", nil, spec))
+	id := ledger.JobID{Batch: 1}
+	commit := func(worker uint32) ledger.Held {
+		s.Do(s.Grant(id, worker))
+		h := s.Worker(worker).Held[0]
+		s.Do(s.Run(h))
+		return h
+	}
+	witness := commit(s.Seat("rogue", "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 20}))
+	absent := commit(s.Seat("other", "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 30}))
+	s.Do(ledgertest.Command(&ledgerpb.Silence{Attempt: absent.Id, Serial: absent.Serial}))
+	s.stalling[witness.Worker] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Answering = []uint64{witness.Id} }
+	commit(s.hire(1))
+	commit(pool)
+	if s.pass(time.Second); witness.Refuted == nil || witness.Purpose != ledgerpb.Purpose_PURPOSE_WITNESS {
+		t.Fatal(ledgertest.Describe(s.Job(id)))
+	}
+	if s.pass(2 * time.Minute); len(s.OpenJobs()) > 0 {
+		t.Error(ledgertest.Describe(s.Job(id)))
+	}
+}
