@@ -283,8 +283,12 @@ func (k *Kernel) stat(from, addr, to uint64, follow bool) error {
 
 // access agrees with stat about what can be executed.
 func (k *Kernel) access(from, addr, mode uint64) error {
-	const execute = 1
+	const execute, write = 1, 2
 	f, err := k.lookUp(from, addr, followLink, home.ByAccess)
+	// SQLite tries this one first for its scratch files, and goes on to /tmp.
+	if err == nil && mode&write != 0 && string(f.Name) == "/var/tmp" && k.jobDirectory() != "/var/tmp" {
+		return denied
+	}
 	if err != nil || mode&execute == 0 || f.Kind == directory || f.Kind == library && k.capturedEntry(string(f.Name)).Executable {
 		return err
 	}
