@@ -48,7 +48,7 @@ The run outside is left out if it could reach the lab's own files: if the trial 
 ## What an independent review found
 
 It ran ensembles whose members take other paths than the first. One was a Fortran model of 20 lines with four members, of which **three gave wrong outputs that were accepted**.
-Each row was seen before it was mended, and `members.txtar` has most of them.
+Each row was seen before it was mended (8ffc376), and `members.txtar` has most of them.
 
 | a member that the trial did not run | it was told | now |
 | --- | --- | --- |
@@ -63,7 +63,7 @@ To drop the guess about old outputs altogether would be simplest. But Fortran ca
 **The run outside overwrote the lab's files** in five ways: through `$HOME/lab` with `--env HOME`, through a link to the folder by a whole or by a relative path, after `chdir` to a directory above,
 and through a variable such as `SCRATCH` that only the run outside has. It is now left out in each case. That remains a list of signs, and not a proof. A mount namespace would be one, where the machine allows it.
 
-Also mended: `--file DIR` sent what `--hide` withheld, and is now refused; `utime` succeeded on a missing file, so Python's `Path.touch` made none; and `access` ignored `X_OK`.
+Also mended: `--file DIR` sent what `--hide` withheld, and is now refused; `utime` succeeded on a missing file, so Python's `Path.touch` made none; `access` ignored `X_OK`; and it said that `/var/tmp` could be written to, so SQLite chose that and failed.
 
 Python's temporary files, `sqlite3`, `shutil`, logging and thread pools, and Fortran's scratch files, direct access and `MPI_Allreduce` showed nothing. The manifest's checks and most of the MPI library were read but not attacked, with no finding.
 

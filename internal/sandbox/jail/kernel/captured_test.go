@@ -110,6 +110,18 @@ func TestWhatTheTrialDidNotLearnIsNeverMadeUp(t *testing.T) {
 	}
 }
 
+func TestOnlyOneDirectoryForTemporaryFilesIsSaidToBeWritable(t *testing.T) {
+	const write = 2
+	k := capturedKernel(t, labTree)
+	k.Home.Entries["/var"], k.Home.Entries["/var/tmp"] = &home.Entry{Kind: home.Directory}, &home.Entry{Kind: home.Directory}
+	for dir, want := range map[string]errno{"/tmp": 0, "/var/tmp": denied} {
+		k.put(scratchBuffer, []byte(dir+"\x00"))
+		if result, err := call(k, "access", scratchBuffer, write); err != nil || errno(-result) != want {
+			t.Errorf("for %s it got %d, %v", dir, int64(result), err)
+		}
+	}
+}
+
 // FuzzCapturedFiles is [FuzzCalls] on any tree that a submitter could get past its check.
 func FuzzCapturedFiles(f *testing.F) {
 	opened := capturedKernel(f, labTree)
