@@ -60,6 +60,10 @@ Each row was seen before it was mended (8ffc376), and `members.txtar` has most o
 
 To drop the guess about old outputs altogether would be simplest. But Fortran calls `stat` before every `OPEN`, so each member with an old output would fail, and a cure costs a run at home.
 
+One case outlived that review. If the trial looked for `restart_1`, found none and wrote it, an existing `restart_2` was still "not found", and member 2 started cold and was accepted.
+So we changed the rule: a file that is only *named* like an output is now there, as it is at home. A job may write over it, and fails by name if it reads it, which `exec` cures.
+The price is that a model which refuses to replace an old output refuses in the jail too.
+
 **The run outside overwrote the lab's files** in five ways: through `$HOME/lab` with `--env HOME`, through a link to the folder by a whole or by a relative path, after `chdir` to a directory above,
 and through a variable such as `SCRATCH` that only the run outside has. It is now left out in each case. That remains a list of signs, and not a proof. A mount namespace would be one, where the machine allows it.
 
@@ -69,7 +73,7 @@ Python's temporary files, `sqlite3`, `shutil`, logging and thread pools, and For
 
 ## What is left
 
-- If the trial looks for `restart_1`, finds none and writes it, then an existing `restart_2` still counts as an old output, and member 2 starts cold. It is listed. The same holds for `fort.11` if it is read with no `INQUIRE` or `STATUS='old'`.
+- A file that the trial itself wrote over without reading it is "not found" for every member that looks in the same way as the trial did. It is listed.
 - A variable that only a later member reads is unset, with no warning. `program add` does not notice a standard input that its trial has not read.
 - A job's own files have the time 0 and no modes. So a program that compares times finds what it wrote older than its inputs. `symlink` fails by name.
 - The older form, `program add NAME FILE --function F`, still asks `ldd`, and still says "not found". It must work with no job to try, and on a machine with no jail.

@@ -119,3 +119,8 @@ None of these is a test of faults. Each held the jail to a refusal that it no lo
 | the scenario `undeclared-night` | Its operator declared every size after ten minutes, once `status` had mentioned `--slots`. It now declares only the owner that `status` names, once a minute, and fails if that one is hostile. Its limit of 1.15 is the same. `neglected-night` is new, and has the departures that `never-declared-night` lacks. |
 | `TestAnOwnerIsHeldToItsBudgetWhateverItOffers` | It reads the advice after five more minutes, and has 1,000 jobs in place of 600 so that the batch lasts. It looks for "says that it has 100" in place of "--slots 100". Its check of the budget is the same. |
 | `TestNoStepEndsWhileTheX87sConditionCodesAreLive` | It is now `TestTheEndOfAStepDoesNotLoseTheX87sConditionCodes`, since a step may end there and keeps them. Its code and its assertion are the same. |
+
+## A member and its old output
+
+In `exec.txtar` a member refused to replace an old output, and the test required the jail to hide that file from it. Hiding it also made a member with a restart file [start cold](capture.md).
+The member now looks for the file and then replaces it, as Fortran does, under the same assertions. `members.txtar` has the restart file, and fails under the old rule.

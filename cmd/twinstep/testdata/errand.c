@@ -23,9 +23,10 @@ static int run(const char *verb, const char *path) {
   char text[4096] = "";
   struct stat s;
   if (!strcmp(verb, "read")) return print(strcmp(path, "-") ? fopen(path, "r") : stdin);
-  if (!strcmp(verb, "member")) { // which will not replace an output
+  if (!strcmp(verb, "resume")) return print(fopen(path, "r")), put(path, "w");
+  if (!strcmp(verb, "member")) { // which looks for its output before it replaces it, as Fortran does
     sprintf(text, "wind_%03d.dat", atoi(path));
-    return print(fopen(text, "r")) && sprintf(text, "out_%s", path) && stat(text, &s) && put(text, "w");
+    return print(fopen(text, "r")) && sprintf(text, "out_%s", path) && (stat(text, &s), put(text, "w"));
   }
   if (!strcmp(verb, "second")) return strcmp(path, "2") || print(fopen("../late.dat", "r"));
   if (!strcmp(verb, "case")) { // whose extra file is optional

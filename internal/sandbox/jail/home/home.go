@@ -48,6 +48,9 @@ type Entry struct {
 	Target string `json:"target,omitzero"`
 	// Names are all that a directory holds. It is nil unless the trial has listed it.
 	Names map[string]Kind `json:"names,omitzero"`
+	// LikeOutput marks a file that is named like one that the trial wrote. A job finds it there, and may write over it.
+	// It may be the job's input all the same, such as a restart file, so a job that reads it fails with an [Unasked].
+	LikeOutput bool `json:"like_output,omitzero"`
 	// Unanswered is set for an old output, which has stayed at home. See [Tree.Ask].
 	Unanswered Question `json:"unanswered,omitzero"`
 }
@@ -217,7 +220,13 @@ func (t *Tree) Load(name string) error {
 }
 
 // Overwrite is told that the program changes or removes a file, and reports whether that is an old output.
-func (t *Tree) Overwrite(name string) bool { return t.recorder != nil && t.recorder.overwrite(name) }
+func (t *Tree) Overwrite(name string) bool {
+	if t.recorder != nil {
+		return t.recorder.overwrite(name)
+	}
+	e := t.Entries[name]
+	return e != nil && e.LikeOutput && !e.Sent
+}
 
 // Follow returns where a path leads, with each link in it replaced by its target. A link at the end is
 // replaced only if last is set. find is asked about each element.

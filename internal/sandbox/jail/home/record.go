@@ -250,10 +250,10 @@ func (r *Recorder) Anticipate() error {
 }
 
 // NoteUnsent makes a job fail if it asks for something that the folder or /tmp has here, and that does not travel.
-// Old outputs are left out of that: any name that differs only in its digits from one that the trial has written, and from none that it has read.
-// That is a guess, so it is made only if the trial looked for such a file before it wrote one.
+// A job may still look at a file that is [Entry.LikeOutput], if the trial looked for such a file before it wrote one. That is
+// any name that differs only in its digits from one that the trial has written, and from none that it has read.
 func (r *Recorder) NoteUnsent(written []string) {
-	const maxOldOutputs = maxEntries / 8 // any more are simply missing, or else the tree would be too large
+	const maxOldOutputs = maxEntries / 8 // or else the tree would be too large
 	digits, outputs := regexp.MustCompile(`[0-9]+`), map[string]bool{}
 	for _, name := range written {
 		for ; name != "."; name = path.Dir(name) {
@@ -280,14 +280,16 @@ func (r *Recorder) NoteUnsent(written []string) {
 			name := path.Join(dir, entry.Name())
 			switch like := digits.ReplaceAllString(name, "0"); {
 			case r.Entries[name] != nil || r.Hides(name):
-			case !outputs[like] || !entry.IsDir() && answered[like] == 0:
+			case !outputs[like] || !entry.IsDir() && (answered[like] == 0 || len(r.OldOutputs) >= maxOldOutputs):
 				r.Unsent = append(r.Unsent, checksum(name))
 			case entry.IsDir():
 				r.Entries[name], paths = &Entry{Kind: Directory}, append(paths, name) // another job's, which may hold its inputs too
-			case len(r.OldOutputs) < maxOldOutputs:
-				r.leaveOut(name)
 			default:
-				delete(r.Entries[dir].Names, entry.Name())
+				if e, err := r.find(name); err == nil && e.Kind == File {
+					e.LikeOutput, r.OldOutputs = true, append(r.OldOutputs, name)
+				} else if err != nil {
+					r.Unsent = append(r.Unsent, checksum(name))
+				}
 			}
 		}
 	}
