@@ -92,7 +92,7 @@ It read every altered or removed line of an existing test, script, checker, simu
 | as strict as before | why |
 | --- | --- |
 | the panic that is planted in the state decoder | Every delivery now meets the panic, where most did. The assertions are the same, and the referee's tests still sample each stretch. |
-| `undeclared-night` (not listed) | Its limit is still 1.15. Its operator no longer declares every size, but only does what `status` says, which must never name a hostile owner. CI plays neither it nor the new `neglected-night`. Both passed here at a tenth of the size. |
+| `undeclared-night` (not listed) | Its limit is still 1.15. Its operator no longer declares every size, but only does what `status` says, which must never name a hostile owner. CI now plays it and the new `neglected-night`, at a tenth of the size. |
 | `TestAFileMayNotChangeBehindASharedMapping`, and two cases of `TestACallThatIsNotAnsweredFailsByName` (not listed) | Those calls are now answered, and `mapped.c` in the corpus compares them with Linux. What is still refused has tests. |
 | `FuzzCalls`, `FuzzLoad` (not listed) | The first has more seeds, and also stops where a job would fail for a spin. The second allows for the threads' page. |
 | "it started a thread", too few steps, no `steps`, the counts of checkpoints, the cost of samples | Each held a rule that has changed, and the new rule has a test. |
@@ -124,3 +124,17 @@ None of these is a test of faults. Each held the jail to a refusal that it no lo
 
 In `exec.txtar` a member refused to replace an old output, and the test required the jail to hide that file from it. Hiding it also made a member with a restart file [start cold](capture.md).
 The member now looks for the file and then replaces it, as Fortran does, under the same assertions. `members.txtar` has the restart file, and fails under the old rule.
+
+## The same check, repeated at 3d69304
+
+It read the changes in the three sections above, and all others up to that commit.
+
+| change | verdict |
+| --- | --- |
+| the member in `exec.txtar` | Weaker, because the rule changed. Its workload is easier: no test now runs a member that refuses to replace an old output. The case that was gained, a restart file, guards against a wrong result, and so matters more. |
+| `--misbehave` with no step, on an executable | Weaker. It now picks a step within the trial's length, where it picked among all the job's steps. So a drill on a job far longer than its trial disputes only early steps, unless it names one. |
+| the model `converge` | Its workload changed, so that a flipped run ends. No assertion did. |
+| the x87's condition codes, shared mappings of captured files, the scenarios in CI | As strict as before, or stricter. |
+
+Two failures of `RunToTheirExit` during this check, seeds 54 and 2308, were mended in the scheduler ([unknown lengths](unknown-lengths.md)). So was seed 2760, which failed under a first
+form of the second mend. The test was not changed, and 3,000 seeds pass at 1379cb3.
