@@ -38,7 +38,9 @@ Each batch still ranks the whole fleet, so at this size one batch's draws can be
 ## Small batches
 
 `accept small_batches` had the coordinators at 3.2% and 3.7%, against a limit of 3%. A sixth of that was the referee's timing of three jobs in each of 120 batches, for 15 ms each.
-It is now 5 ms (9dbbecf), which should save a tenth. We kept three samples, so that no deadline rests on one job. The whole workload has not been run again.
+It is now 5 ms (9dbbecf), which should save a tenth. We kept three samples, so that no deadline rests on one job.
+**That saving has not been measured, and would bring only the better of those two runs under the limit.** We ran eight of the batches on four cores, with each time. The coordinators took 26% and 28% there,
+because their fixed costs and the six hostile workers outweigh so small a fleet. That says nothing about the change.
 
 ## Which rules earn their place
 
@@ -63,5 +65,5 @@ Six more rules broke no test there. We switched those off in two groups, and pla
 The test that was near its edge showed a real fault. A deadline allows for a wait of four mean runs, and many short queued runs hid the long ones that they waited for. The mean
 now counts only runs that have a slot (28aad65). In 12 seeds that took the trusted replays from two nights to none, and the extra runs from 181 a night to 139.
 
-**Both targets for size are missed.** The scheduler has 2,784 lines, since runs of unknown length and the rules for [volunteers](volunteers.md) added more than we removed. The ledger has 3,945 and the
+**Both targets for size are missed.** The scheduler has 2,790 lines, since runs of unknown length and the rules for [volunteers](volunteers.md) added more than we removed. The ledger has 3,945 and the
 roster 811, against 3,545 for both. We tried no removals there. Its rules are for safety, and a night in the simulator cannot show that one of those is needless.

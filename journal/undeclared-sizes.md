@@ -37,9 +37,10 @@ Each figure is a tenth of the night, with departures and attackers, for seeds 1 
 The command has `--slots N`, and the operator must find out the number. Confirmed work is only a floor, and the claim may be a lie. Equal owners that fit their budgets get none, since they lose nothing.
 
 Confirmed work can be faked for a moment. In the whole night, two colluders confirmed each other's instant lies in the first minute, when no honest run had ended, and were the first
-owners to be named. The nights at a tenth of the size had not shown that. So there is now no advice for a batch's first two run times.
+owners to be named. The nights at a tenth of the size had not shown that. So there is now no advice for a batch's first two run times (452fabe).
+The whole night then has a ratio of 1.137, after 59 declarations. Eleven outputs were wrong, and each had an alarm.
 
-The scenario `undeclared-night` now plays that operator, and fails if it is ever asked to declare a hostile owner. In `neglected-night` nobody looks for 12 hours. That night then ends, at a ratio of 1.77 (28aad65).
+The scenario `undeclared-night` now plays that operator, and fails if it is ever asked to declare a hostile owner. In `neglected-night` nobody looks for 12 hours. That night then ends, at a ratio of 1.67 (85245f2).
 
 ## What is left
 
