@@ -5,6 +5,34 @@
 A run on a worker should take at most 1.10 times the processor time of a native run on one core, or 1.25 for Python. We took ten programs that know nothing of twinstep, from Debian and from their authors. Three
 did not run at first. GROMACS wants `rdtscp`. NumPy and cdo load a library whose segments are aligned to more than a page, which the trial did not notice (both 24aac64). Then two were far too slow.
 
+## The result
+
+This is processor time over that of a native run, at 3d69304, on a Zen 5 virtual machine with a load of 35 to 55 on 32 cores. The same native run varied by half from one minute to the next. So the native run and the jailed one
+ran **at the same time on one core**. They then share its cache too, and an idle machine may differ. We have not measured one.
+
+The first figure is all that real workers used for a job, with checkpoints and delivery (median of 3 jobs, after the first). The second is only the jail, its steps, fingerprints and digests (median of 5, both started together).
+The native runs took 8 to 20 s. Figures in bold miss the target.
+
+| | on a worker | range | the jail alone | range | files that differ from a native run's, as the check said beforehand |
+| --- | --- | --- | --- | --- | --- |
+| LAMMPS | **1.16** | 1.07 to 1.18 | 1.06 | 1.06 to 1.07 | times in its log |
+| GROMACS (`gmx_mpi`) | **1.55** | 1.48 to 1.55 | **1.34** | 1.28 to 1.46 | the trajectory, because of `rsqrtps`; times and the hardware in its log |
+| cdo | **1.21** | 1.19 to 1.48 | 1.06 | 0.89 to 1.22 | none |
+| NumPy | 0.96 | 0.72 to 1.20 | 0.77 | 0.75 to 0.83 | none |
+| SWM in C | **1.21** | 1.15 to 1.24 | 1.04 | 1.03 to 1.06 | printed times |
+| SWM in Fortran | **1.14** | 1.09 to 1.18 | **1.14** | 1.09 to 1.22 | printed times |
+| MITgcm's gyre, stripped | **1.16** | 1.12 to 1.54 | **1.13** | 1.12 to 1.14 | printed times |
+| miniWeather, linked to Open MPI | 1.06 | 1.04 to 1.06 | 1.03 | 1.00 to 1.03 | printed times |
+| OpenMP, four threads | 1.06 | 0.99 to 1.08 | 0.97 | 0.95 to 0.98 | none |
+| a model that runs until it converges | 1.04 | 1.03 to 1.04 | 1.02 | 1.02 to 1.03 | none |
+
+So four of the ten meet the target on a worker, and seven do in the jail alone. We do not know why the columns differ. The workers' own processes took 1 to 3% of a run, apart from cdo's 7 to 9%, and the rest is in the
+jailed process. Two earlier rounds on workers, at earlier commits, gave 1.08 for LAMMPS, 1.09 and 1.14 for cdo, and 1.09 and 1.11 for SWM in C. Nor do we know why MITgcm and SWM in Fortran are slower. For SWM it is not the meters or the huge pages:
+without either it took as long. One build of it gave 1.00 on one core and 1.35 on another at the same moment, which suggests that the placement of its pages matters.
+
+At the same commit, `TestRealPrograms` named a liar and a one-off flip at their steps in all ten, and verified the evidence with no token. CI runs it on the six that are Debian's or ours, and on a Fortran model with MPICH, in 80 to 100 s.
+Once, at 96d11e2 on four overloaded cores, it waited two minutes in vain for the verdict on NumPy's liar. We did not find out why. None of the 16 later runs did that, and none of 420 flipped bits made NumPy run long.
+
 ## Freed memory: zero it and keep it
 
 NumPy takes a temporary array from the system and gives it back, several times in each pass of a loop. The jail returned those pages to the host, and a fault on shared memory is dear.
@@ -32,13 +60,13 @@ GROMACS has four `rsqrtps` in its inner loop, and [the jail replaces each](appro
 | check the operands and MXCSR, and divide if both are ordinary (never committed) | 1.36 |
 | **check only the operands** (329c9ca) | 1.29 |
 
-The quick way can raise the flag for an inexact result, and follows the program's rounding mode. Both are the same on every machine. **This still misses the target.** The check adds about 12 instructions to each `rsqrtps`.
+The quick way can raise the flag for an inexact result, and follows the program's rounding mode. Both are the same on every machine. **This still misses the target**, by more in the table above. The check adds about 12 instructions to each `rsqrtps`.
 
 ## What we left
 
 - **A stop costs 26 µs on one core of this virtual machine, and 71 to 85 µs if the process and its parent are on different cores.** Half of the 26 is for making `rdtsc` fault. To pin the two together, the confined
   child would need `sched_setaffinity`, which can reach any process of the same user. None of the ten makes enough calls to justify that. A program that makes a call every 100 µs will miss the target.
-- **Loading** takes about a second for each 100 MB of libraries, nearly all for decoding their instructions. A worker pays that once for each slot and program, and it is not in the table below.
+- **Loading** takes about a second for each 100 MB of libraries, nearly all for decoding their instructions. A worker pays that once for each slot and program, and it is not in the table above.
 
 ## Helper commands
 
@@ -51,6 +79,7 @@ one line, but then a model whose `system("mv ...")` did nothing would be accepte
 We then tried about 30 more with `program check`, most of them only as far as a short trial. These run: SQLite (also with its write-ahead log), Perl, Ruby, Lua, Tcl, Bash, Octave, PARI, bc, gawk, jq, gnuplot, Graphviz, ngspice, ImageMagick, NCO
 with `--no_tmp_fl`, xz, zstd, sort, ripgrep (Rust), a Go program, parallel HDF5, and Python with SciPy, pandas, xarray, mpi4py and a pool of threads. They needed writable shared mappings, `epoll`, the renaming of directories,
 `link` followed by `unlink`, and a few calls that only ask. We did not hold them to the target, and short Python jobs miss it: with 1 to 1.4 s outside, mostly imports, they take two to three times as long.
+SQLite on a database of 3 million rows, with 138,000 stops, took ten times as long.
 
 These do not run: R, which runs `sh` as it starts, and Python's `asyncio`, which wants `socketpair`. Matplotlib runs, but writes another list of fonts into the job's folder, which `program check` cannot explain.
 
