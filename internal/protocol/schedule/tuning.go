@@ -80,8 +80,9 @@ const (
 	// So would more open jobs than this, in a batch of brief runs and in one with trusted replays.
 	maxOpenBriefJobs, maxOpenReplayedJobs = 12_288, 24_576
 	// A batch's last jobs, this many for each slot of the fleet, all start before any
-	// more checks do. The checks then keep the fleet busy until the end.
-	lastJobsPerSlot = 2
+	// more checks do. The checks then keep the fleet busy until the end. No job ends
+	// while these run, so with more of them a batch would seem stuck for several runs.
+	lastJobsPerSlot = 1
 	// A batch waits for its sample once this many of those jobs are said to have failed
 	// and none has succeeded, but for no longer than this.
 	failuresToHold, longestHold = 3, 30 * time.Second
