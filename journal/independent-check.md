@@ -253,3 +253,26 @@ wiped and rolled back. On cf5ee92† and 25b1a43† the five promises held over 
 dropped while it ran, if a node failed too. Such a backup now fails and says why (1b61c29†). Four untrue sentences were corrected.
 
 We ran its scenarios again, unchanged, on 2c89322†. All ten passed, with 5,398 jobs, 89 faults of nodes and 94 of workers.
+
+That kit was never committed, and was lost with [the commits of that time](README.md).
+
+## After commands, threads and runs to the exit
+
+A new independent check, again from the documents and the binary alone, is now in [check/](../check/README.md). Most of its jobs are executables in the jail.
+
+| where | commit | jobs | result |
+| --- | --- | --- | --- |
+| one machine, with 58 faults of nodes and 55 of workers | 3d69304 | 1,839 | No promise was broken. Every wrong output came from two registered colluders, and got an alarm. No verdict took more than 4 rounds. All 37 doctored records were caught. |
+| ten VMs, with power cuts | 24737ae | 1,215 | Void after 175 s. One node's VM was lost for good, and the plan then wiped a second node. The cluster rightly stopped, so 117 jobs never ended. No rule of safety had failed until then. |
+| ten VMs, with power cuts | 43c44b8 | 2,570 | Every job ended correctly, and the evidence of all 96 fault verdicts verifies. A cheat's VM was lost before its record was copied, so 9 verdicts could not be matched to a confession, and the checker fails the run for that. |
+
+It found one wrong output that was accepted. Fortran opens its inputs with `O_CREAT`, and the jail made an empty file where the trial had not read one. Such a job now fails by name (a025c79).
+It says that a job which appends to such a file, creates it exclusively or removes it is still told that there is none. It also found that a cheat with no `step=` lies only within the
+length of the program's trial, so the kit now has a long trial and a cheat that lies on the last step.
+
+The kit was changed after it failed, and somebody who had not written it read the list of those changes, and its scenarios. Four mended its own mistakes: jobs of no steps, two doctored records that no rule judged,
+and a crash on a missing record. A flaw that it could not catch made the rule for promise 5 stricter. Two changed a set-up, and no rule. The colluders' first jobs were so short that the referee barred both
+before any wrong result was accepted, which left nothing to recall. And an invited party of only cheats, all convicted, held so much weight that recalls waited for the operator, as the threat model says they will.
+Each invited party now has one honest volunteer.
+
+It does not check speed, the odds of the draw, escapes from the jail, MPI, large states, roles, audits, full disks, buckets or upgrades.
