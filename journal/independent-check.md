@@ -263,6 +263,7 @@ A new independent check, again from the documents and the binary alone, is now i
 | where | commit | jobs | result |
 | --- | --- | --- | --- |
 | one machine, with 58 faults of nodes and 55 of workers | 3d69304 | 1,839 | No promise was broken. Every wrong output came from two registered colluders, and got an alarm. No verdict took more than 4 rounds. All 37 doctored records were caught. |
+| the same kit, unchanged and with a new seed, after one more change to the scheduler; 117 faults | 443238a | 2,934 | No promise was broken, and all 37 doctored records were caught. |
 | ten VMs, with power cuts | 24737ae | 1,215 | Void after 175 s. One node's VM was lost for good, and the plan then wiped a second node. The cluster rightly stopped, so 117 jobs never ended. No rule of safety had failed until then. |
 | ten VMs, with power cuts | 43c44b8 | 2,570 | Every job ended correctly, and the evidence of all 96 fault verdicts verifies. A cheat's VM was lost before its record was copied, so 9 verdicts could not be matched to a confession, and the checker fails the run for that. |
 

@@ -67,3 +67,10 @@ now counts only runs that have a slot (28aad65). In 12 seeds that took the trust
 
 **Both targets for size are missed.** The scheduler has 2,790 lines, since runs of unknown length and the rules for [volunteers](volunteers.md) added more than we removed. The ledger has 3,945 and the
 roster 811, against 3,545 for both. We tried no removals there. Its rules are for safety, and a night in the simulator cannot show that one of those is needless.
+
+## On 32 cores
+
+Timed alternately on an idle machine, `drill load --workers 3000 --jobs 200000` had 5,798, 6,018 and 6,134 jobs a second at 443238a. At 1fffd0c it had 6,758, 7,940 and 7,660.
+The median latency was 1.7 to 1.8 s, and at 1fffd0c 1.8 to 2.2 s. So the latency is won back, and about a fifth of the rate is still lost.
+
+`accept small_batches` still fails at 443238a: the coordinators took 3.4%, and the limit is 3%. That is one run, with a little other work on the machine. The shorter timing samples brought no gain that it could show.
