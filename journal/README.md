@@ -1,20 +1,183 @@
 # Journal
 
-One file for each design decision: the problem and how we knew of it, the options with their numbers and commits, and why
-one won. What failed stays in. Figures from the study that came before the code are marked as such.
+Each file is one design decision: the problem and how we knew of it, the options with their numbers and commits, and why
+one won. What failed stays in. The tables below give each decision with the figure that decided it. "By argument" means that only the winner was built.
+
+If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.md), [delivery from the root](delivery.md) and [the vote gate](vote-gate.md).
+[Replaced decisions](#replaced-decisions) and [logs of runs and reviews](#runs-and-reviews) are listed at the end.
+
+## The game
+
+| decision | what decided it |
+| --- | --- |
+| [The night's ratio is the number that judges us](main-job.md) | The baseline, 1a6bec6, had a ratio of 2.3 to 2.6. |
+| [A dispute follows the leftmost difference, five levels in a round](dispute-game.md) | 4 rounds for 200,000 steps, against 19. |
+| [Commit in two tiers: fingerprints of all states, digests of a few](commitment.md) | 1.04 times a bare run, against 2.71 for a SHA-256 of every state. |
+| [The fingerprint is made of AES rounds](fingerprint.md) | 1.037 against 1.076 for XXH3, and it missed none of 4.7 million accidents. |
+| [Tell drift from a fault by declared sums](drift.md) | It costs 4 bytes a step. A tolerance would hide flipped bits. |
+| [Judge a silent worker from its outline](absence.md) | No job of 1,600 needed a trusted replay, where 63% had. |
+| [A failure is a result](failures.md) | 100 failing jobs took no trusted replay, where they took 100. |
+| [A state with files is the digest of a tree of chunks](files.md) | 128 MiB of untouched files add 1% to the evidence. |
+| [Deliver an executable's output from the root](delivery.md) | The nodes write 12.5 MB for a job, against 132. |
+| [A step function has short stretches at both ends](checks-before-acceptance.md) | The referee takes 128 steps of a night's job, against 639. |
+| [A job runs to its exit, and a state's place decides its stretch](run-to-the-exit.md) | 2 rounds whatever the bound, against 5 to 9. |
+| [The accused searches for hidden state](hidden-state.md) | A verdict costs the referee one step, and not more than a whole run. |
+| [A job keeps only the builds that every node can run](builds-that-disagree.md) | A liar could otherwise escape by naming another build. |
+| [Recall the results of an exposed worker](recall.md) | 0.065 wrong outputs were left for each exposed lie. |
+| [A party that loses a gamble is in doubt for 2,500 results](doubt.md) | Ten parties lose at most 13 gambles in a night, at about the old cost. |
+| [A recall has three reasons, and can be blocked](recall-reasons.md) | A rotted input held another lab's batch for over a minute, and now for 1.2 s. |
+| [Doubt passes down a chain of nights, and survives a drop](chains.md) | All 24 wrong results got an alarm, where 16 had none. |
+| [A new key does not inherit attempts](key-changes.md) | Without the rule, a stolen token gets an honest root refuted. |
+
+## Who runs what
+
+| decision | what decided it |
+| --- | --- |
+| [Pair blind: the second run starts after the first root](blind-pairing.md) | 56 min 28 s against 57 min 8 s, for a large batch. |
+| [The ledger draws the checker, from the best half of the weight](draw.md) | A proof of 2*s*, where an attack on the old scheduler won 488 of 489. |
+| [A missed draw must be made up for](second-draws.md) | It holds colluders to *p* / (1 - *p*), where every other rule gave them certainty. |
+| [Only the operator raises a weight](weights.md) | By argument, and 30,000 random moves by workers raise none. |
+| [One deadline for each run, and a late run goes on](deadlines.md) | 50 short jobs behind a large batch took 5.9 s, against 17. |
+| [Deadlines for runs of unknown length](unknown-lengths.md) | With the bound as the deadline, one staller held a batch for over a day. |
+| [Each owner has a budget](budgets.md) | It limits a party to about 1% of its size in trusted work. |
+| [Suspicion counts once for each outage](suspicion.md) | A server that had been down made 1,004 runs in 8 hours, against 1. |
+| [Wait 30 s for an answer](answer-timeouts.md) | 3 storms of 3 passed, where a cleverer and shorter wait failed 5 of 6. |
+| [Go round a late answer, and keep its question open](vanished-workers.md) | Trusted replays fell from 7 to 10% of results to 4%. |
+| [Our own outage never counts against a worker](outages.md) | A stopped bucket had sent 469 of 600 jobs to trusted replay. |
+| [A worker's queue is measured in time](fetching-ahead.md) | By argument: no fixed depth suits runs of 0.25 s and of 18 minutes. |
+| [Leave the second wave free for checks](first-checks.md) | The first result comes after 2 runs, and not 4. |
+| [Slow volunteers may take checks](volunteers.md) | With 40% invited, the worst ratio fell from 1.19 to 1.12. |
+| [`status` advises on sizes by confirmed work](undeclared-sizes.md) | Advice by claims named an attacker first, in every night. |
+| [Bench a machine that drifts, by its last 16 runs](benching.md) | One that drifts on a fifth of its runs is never benched, where it was twice. |
+| [Pause a batch whose random sample all fails](pausing.md) | One bad value in 20 had ended all 40,000 jobs. It now pauses once in 10^26. |
+| [A batch's deadline counts the leaders' time](batch-deadlines.md) | A stepped clock had ended 119 jobs early. |
+| [Bound the open jobs, and keep only the rules that earn their place](scheduler-costs.md) | Latency fell from 19 s to 6. Of 17 rules, one could go. |
+
+## Programs
+
+| decision | what decided it |
+| --- | --- |
+| [Native code runs in a jail with no system calls](jail.md) | Native speed, where WebAssembly took 4.5 times as long. |
+| [Every program is loaded in a confined child](confined-child.md) | One planted bug had stopped all three nodes. The child adds 4 ms to a run. |
+| [The child does a whole run, and not one step](programs.md) | An exchange costs as much as 100 small steps. |
+| [A step function makes its fingerprints inside the jail](step-functions.md) | The calm night had 1.13. A stop at each step would give 20. |
+| [An unmodified model's state is its whole process](unmodified-models.md) | 19 s against 103 s for restart segments. |
+| [Count a function's calls with a stub](counting-calls.md) | 1.98 s against 15 s for a breakpoint. |
+| [Cut steps with a few meters, and a translator behind them](automatic-steps.md) | 1.08 for MITgcm, against 1.76 for counting every block. |
+| [Clear nothing between steps, and check a golden trace](same-everywhere.md) | One Fortran program had given three answers, by the length of its steps. |
+| [Replace approximate instructions](approximate-instructions.md) | A liar was convicted in 8 disputes of 8, where it had got 20 drifts. |
+| [An unknown system call fails the job by name](system-calls.md) | A faked error had made `qsort` give another sum, which was accepted. |
+| [The clock ticks when it is read](clock.md) | By argument: every other clock depends on the host or on the steps. |
+| [Threads take turns, and switch inside the process](threads.md) | 3.0 s against 41.4 s when the parent switches them. |
+| [Our own MPI of one rank, under the real names](one-rank-of-mpi.md) | 64 system calls, against 14,900 with 105 sockets. |
+| [The trial runs in the jail, and captures what is opened](capture.md) | NumPy had needed 17 flags, and now needs none. |
+| [Compare the jail with a run outside](comparing-outside.md) | No dispute can find a fault that every machine shares. |
+| [Experiments find the cause of a difference](jail-trial.md) | The old rule passed a heat of 0.39 for 21.83. |
+| [Zero freed memory and keep it](cost-of-real-programs.md) | NumPy took 13 s, against 31. |
+| [Ask for huge pages](huge-pages.md) | Only 1 or 2 points, but never slower. |
+| [Rewrite WebAssembly so that NaNs agree](nans.md) | It costs 8% of a step. Without it, x86 would blame ARM. |
+
+## Workers
+
+| decision | what decided it |
+| --- | --- |
+| [One stream, on which each side says how things stand](transport.md) | By argument. At 20% loss, 99% of answers arrive in 275 ms. |
+| [Trace files are written over](tapes.md) | 1.0 ms for a trace, against 4.4 ms for a new file. |
+| [Checkpoints go by the clock](checkpoints.md) | A run of a minute writes 4 MB, against 574. |
+| [A bookmark lets a run resume](long-runs.md) | 300 of 300 restarted runs resumed. |
+| [Limits on memory and disk follow from the job](worker-limits.md) | A slot with states of 256 MiB peaks at 1,100 MB, against 1,358. |
+| [A volunteer draws its own secret](invitations.md) | By argument: anybody with the invitation could take a name. |
+| [A worker is active, limited or barred](three-standings.md) | There had been eleven words. |
+| [A removed worker keeps its record](removed-workers.md) | It costs 630 bytes. Deleting it would clear a conviction. |
+| [Bound what each caller costs, and hang up on the heaviest](hostile-callers.md) | A hostile report took 171 MiB and 260 ms, and is now refused in 0.2 ms. |
+
+## The record
+
+| decision | what decided it |
+| --- | --- |
+| [The log holds facts, and the ledger decides](ledger.md) | By argument: a verdict and its effects are then one entry. |
+| [hashicorp/raft, on Pebble](log-engine.md) | It catches up from an old disk, where two of four engines panic. |
+| [A node that restarts does not vote until it knows how far the log went](vote-gate.md) | All four engines lost a confirmed write without this. |
+| [Followers listen for the leader's hang-up](failover.md) | 25 ms from a crash to a confirmed write, with long timeouts. |
+| [A node with a slow disk stands aside](slow-disks.md) | The median submit took 0.06 s, against 1.07. |
+| [A node with a damaged ledger starts again empty](damaged-disks.md) | None of 1,593 flipped bits lost or changed data. |
+| [The state is the snapshot](snapshots.md) | A restart takes 0.7 s with 1.7 million entries. |
+| [A cluster grows by restarting every node](growing.md) | By argument. The pause was 2.7 s. |
+| [Large bytes travel beside the log](blobs.md) | By argument: one state would hold up every command. |
+| [A bucket sits behind the nodes, with a new key for each write](bucket.md) | By argument: a late delete can then hit only the old copy. |
+| [A backup pins the blobs, in the ledger](backups.md) | A backup had lacked 116 of 122 blobs, and exited 0. |
+| [`Apply` appends each receipt's statement](receipts.md) | It needs no recovery code, and cost 10 to 14% of the peak rate. |
+| [Four format versions, each including those in it](format-versions.md) | An upgrade had suspended three honest owners. |
+| [No log ever holds two versions](upgrades.md) | By argument: replicas could otherwise part in silence. |
+
+## Speed
+
+| decision | what decided it |
+| --- | --- |
+| [Commit less often while nobody waits](commit-interval.md) | 9.3 ms of processor time for a job, against 16.9. |
+| [Wake a node less often](wake-ups.md) | 7.1 ms for a job, against 10.4. |
+| [Brief jobs go out in groups](scale.md) | 6,702 jobs a second from 30,000 workers, against 3,081. |
+| [Readers share one view of the ledger](leaders-lock.md) | 30,000 workers keep 86% of the rate, against 76%. |
+| [Limit malloc's arenas](history.md) | 849 MB after 800,000 jobs, against 1,189. |
+| [Keep one constant of the built-in model in a register](model-alignment.md) | The linker had moved its speed by 7%. |
+| [Keep the default TLS handshake](tls-handshake.md) | The best alternative saves a quarter of 1.08 ms. |
+| [Walk a batch file's lines by hand](batch-files.md) | 111 ms for 40,000 lines, against 360. |
+| [Four writers save the outputs](saving-outputs.md) | 1.43 s for 40,000, against 2.04 with one. |
+
+## People
+
+| decision | what decided it |
+| --- | --- |
+| [One command runs an ensemble](exec.md) | It had taken four commands and a batch file. |
+| [The client tries a second node after 300 ms](client.md) | A paused node costs `status` 0.3 s, and not a timeout. |
+| [The dashboard runs on the viewer's machine](dashboard.md) | By argument. An open page costs the nodes 0.5% of a core. |
+| [A lab is a prefix of a name](labs.md) | By argument: every record then says whose it is. |
+| [The report is summed from the jobs' records](report-and-accounts.md) | 0.2 s for 40,000 jobs, and no extra writes. |
+| [Work is paid in steps times the size of the state](accounts.md) | By argument: a worker can move neither. |
+| [Metrics are read from the ledger](metrics.md) | A scrape each second takes 0.3% of the leader's time. |
+| [`retry` is a call to the cluster](retry.md) | By argument: a program's name may stand for a newer version by then. |
+| [Python fetches the CA, and checks it against the pin](python-pin.md) | By argument: its `ssl` cannot check a pin. |
+
+## The code and its tests
+
+| decision | what decided it |
+| --- | --- |
+| [Each part of a node declares what it needs](packages.md) | One package of 4,070 lines became parts of at most 1,200. |
+| [Eight folders, and a test of their imports](floor-plan.md) | There had been 23 side by side. This entry also lists the old names that early entries use. |
+| [Test the rules with a matrix, transcripts and a simulator](simulator.md) | The simulator found 11 real bugs. |
+| [One simulator, with the real planner](one-simulator.md) | Its first run showed 499 honest timeouts that neither old tool had. |
+| [Search every order of moves on one job](search.md) | It finds all 17 bugs that we plant in the ledger. |
+| [Mutate the rules, and read every survivor](mutations.md) | Six bugs that a review planted had passed every test. |
+| [Drills check a record of what clients saw](drills.md) | They caught all four planted bugs. |
+
+## Replaced decisions
+
+Each says at its top what replaced it, and why. Entries above that were replaced only in part say so too.
+
+| decision | replaced by |
+| --- | --- |
+| [Pairing from a pool](pairing-pool.md), and then [tickets](tickets.md) | [the draw](draw.md) |
+| [Trusted replays race stragglers](stragglers.md), [batches take turns](taking-turns.md), and then [one lease and one hedge](leases.md) | [one deadline](deadlines.md) |
+| [Earned windows](windows.md) | [budgets](budgets.md) |
+| [Probation](probation.md) | [doubt](doubt.md) |
+| [An audit is a batch](audit-as-a-batch.md) | [three reasons for a recall](recall-reasons.md) |
+| [Shared libraries](shared-libraries.md) | [step functions in the jail](step-functions.md) |
+
+## Runs and reviews
+
+These are logs, and not decisions. The figures of the present code are in [docs/performance.md](../docs/performance.md).
+
+| | |
+| --- | --- |
+| **Timings** | [the first full nights](runs/first-full-nights.md), [separate machines](runs/separate-machines.md), [the first real models](runs/first-real-models.md), [where the time goes at full size](runs/full-size.md) |
+| **Faults** | [the first drills](runs/drills.md), [a rehearsal of long runs](runs/rehearsal.md), [the first release](runs/first-release.md) |
+| **Independent checks** | [of the promises](runs/independent-check.md), with [the first list of them](runs/promises.md) and [misleading answers that it found](runs/silent-answers.md); [of the tests that changed](runs/changed-tests.md) |
+| **Attacks and reviews** | [of the protocol](runs/review.md), [of the jail](runs/jail-review.md), [of the old scheduler](runs/attacks.md), [of the draw](runs/attacking-the-draw.md) |
+
+## The commits that entries cite
+
+Figures from the study that came before the code are marked as such, and have no commit.
 
 A commit marked † is not in this repository. The commits between 1fffd0c and aa88f15 were lost with the machine that held them, and only their
 final tree was saved, as aa88f15. Their figures are as we measured them, and the names still tell which figures come from the same code.
 But those figures cannot be reproduced from history, and neither can the designs that were built and removed in that time.
-
-| | |
-| --- | --- |
-| **The target** | [the main job](main-job.md), and the baseline; [the calm night's two misses](calm-night.md) |
-| **The game** | [the dispute game](dispute-game.md), [the commitment](commitment.md), [judging in absence](absence.md), [a failure is a result](failures.md), [running to the exit](run-to-the-exit.md), [deadlines for runs of unknown length](unknown-lengths.md), [pausing a batch](pausing.md), [recalls](recall.md), [doubt](doubt.md), [three reasons for a recall](recall-reasons.md), [doubt along a chain](chains.md), [states with files](files.md), [the fingerprint](fingerprint.md), [the referee's share](referees-share.md), [delivering an output](delivery.md), [drift](drift.md), [standing](standing.md) |
-| **The record** | [the ledger](ledger.md), [the log engine](log-engine.md), [the vote gate](vote-gate.md), [growing](growing.md), [snapshots](snapshots.md), [slow disks](slow-disks.md), [damaged disks](damaged-disks.md), [blobs](blobs.md), [backups](backups.md), [format versions](format-versions.md), [outages](outages.md), [receipts](receipts.md) |
-| **The scheduler** | [blind pairing](blind-pairing.md), [the draw](draw.md), [second draws](second-draws.md), [one deadline](deadlines.md), [the first checks](first-checks.md), [budgets](budgets.md), [volunteers](volunteers.md), [undeclared sizes](undeclared-sizes.md), [what it costs](scheduler-costs.md), [suspicion](suspicion.md). The two schedulers that they replaced: [windows](windows.md), [tickets](tickets.md), [leases and hedges](leases.md), [dispatch](dispatch.md), [stragglers](stragglers.md), [taking turns](taking-turns.md), [vanished workers](vanished-workers.md) |
-| **The fleet** | [invitations, weights and standings](invitations.md), [workers that come and go](removed-workers.md), [the transport](transport.md), [tapes](tapes.md), [programs](programs.md), [the jail](jail.md), [the same states everywhere](same-everywhere.md), [approximate instructions](approximate-instructions.md), [no silent answers from the jail](system-calls.md), [the confined child](confined-child.md), [comparing with a run outside](comparing-outside.md), [a trial of the jail](jail-trial.md), [unmodified models](unmodified-models.md), [steps that twinstep chooses](automatic-steps.md), [step functions in the jail](step-functions.md), [long runs](long-runs.md), [checkpoints by the clock](checkpoints.md), [huge pages](huge-pages.md), [threads](threads.md), [one rank of MPI](one-rank-of-mpi.md), [the cost of real programs](cost-of-real-programs.md) |
-| **Speed** | [scale](scale.md), [separate machines](separate-machines.md), [where the time goes at full size](full-size.md) |
-| **People** | [one command for an ensemble](exec.md), [capturing what a program opens](capture.md), [the client](client.md), [the dashboard](dashboard.md), [keeping labs apart](labs.md), [the report and the accounts](report-and-accounts.md), [operations](operations.md), [silent answers](silent-answers.md) |
-| **The code** | [packages](packages.md), [the floor plan](floor-plan.md) |
-| **Does it hold?** | [the simulator](simulator.md), [one simulator](one-simulator.md), [an exhaustive search](search.md), [mutations](mutations.md), [drills](drills.md), [attacks on the scheduler](attacks.md), [attacking the draw](attacking-the-draw.md), [a review](review.md), [a review of the jail](jail-review.md), [an independent check](independent-check.md), [the tests that changed](changed-tests.md), [the promises](promises.md) |

@@ -20,4 +20,4 @@ hundred times as long as those steps took. So a party can cause at most about 1%
 | An owner with no declared size? | It counts as 32 slots, so that a first trial works. It no longer grows beyond 64 runs by itself; `status` suggests the command. |
 | Volunteers? | Their party's slots are shared evenly, so a large claim gets only what nobody else wants. Names are free, so those who have had no result accepted yet also share one budget, of what the others leave and at least an eighth. |
 
-We did not build the alternatives. [Attacking the draw](attacking-the-draw.md) has the figures for this one.
+We did not build the alternatives. [Attacking the draw](runs/attacking-the-draw.md) has the figures for this one.

@@ -1,4 +1,4 @@
-# The client: failover, and the two ends of the night
+# How the client gets past a paused node
 
 The night is timed from `submit` to the last downloaded output, and scripts call `status` several times a second, each time
 as a new process that knows nothing of which node is well. All figures here were taken on a busy 32-core machine.
@@ -21,28 +21,3 @@ Each process starts at a random node. With one node of three paused, eight runs 
 in a file was not built: it would save those 300 ms, at the price of state on the user's disk.
 
 The price of this design: a write to a node that takes it and then is stuck waits out the 30 s.
-
-## Reading a batch file
-
-Decoding a line into a struct lets a repeated field replace the first, and ignores the case of a field's name. Both would
-run a night other than the one that the file seems to describe.
-
-| 40,000 lines (`go test -bench . ./internal/batchfile`) | time | commit |
-| --- | --- | --- |
-| `json.Decoder`, token by token | 360 ms | af897c7 |
-| `json.Valid`, then a walk over the flat object | 111 ms | 123ab4f |
-
-I had guessed that tokens would cost little more than a struct. The walk is no longer, and a fuzz test holds it to what
-`encoding/json` reads. The whole `submit` of 40,000 jobs to three nodes took 0.6 s.
-
-## Saving 40,000 outputs
-
-The next page is fetched while the last is written. Small outputs are checked in memory and written straight to their names;
-a blob is streamed to a temporary name, and renamed once checked. Nothing is synced, since the cluster still has it all.
-
-| writers (`go test -bench . ./client`, mean of 2) | 1 | 2 | **4** | 16 |
-| --- | --- | --- | --- | --- |
-| 40,000 outputs of 3 KB | 2.04 s | 1.56 s | **1.43 s** | 1.68 s |
-
-More writers do not help, most likely because files are created under one lock on the directory. Against three real nodes,
-`results --json --out` took 2.1 s, with five times as much CPU time in the kernel as in our code.

@@ -1,6 +1,6 @@
 # The commitment
 
-The number of checkpoints has since [been reduced](checkpoints.md).
+**Partly replaced.** The two tiers hold. [The fingerprint](fingerprint.md) is now a cheaper one, and [there are fewer checkpoints](checkpoints.md), because they wore out a volunteer's disk.
 
 A worker must commit to every state, or a fault cannot be named at its step. With the SHA-256 of every state, a run cost
 2.7 times the bare model, and no work on the coordinators could bring the night's ratio below that.

@@ -1,6 +1,6 @@
 # Comparing the jail with a run outside
 
-The rule under "When a difference is a failure" has been replaced: see [the trial of the jail](jail-trial.md).
+**Partly replaced.** Under the rule in "When a difference is a failure", a model that read a clock could never fail. [Experiments now find the cause of each difference](jail-trial.md).
 
 ## The problem
 

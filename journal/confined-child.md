@@ -1,6 +1,6 @@
 # One confined child for every program
 
-This replaces two decisions in [the review of the jail](jail-review.md): to leave the memory of replays unbounded, and to put no limit on an examination.
+This replaces two decisions in [the review of the jail](runs/jail-review.md): to leave the memory of replays unbounded, and to put no limit on an examination.
 
 ## The problem
 

@@ -82,4 +82,3 @@ with `--no_tmp_fl`, xz, zstd, sort, ripgrep (Rust), a Go program, parallel HDF5,
 SQLite on a database of 3 million rows, with 138,000 stops, took ten times as long.
 
 These do not run: R, which runs `sh` as it starts, and Python's `asyncio`, which wants `socketpair`. Matplotlib runs, but writes another list of fonts into the job's folder, which `program check` cannot explain.
-

@@ -1,6 +1,6 @@
 # Delivering an executable's output
 
-This replaces, for executables, the checks before acceptance in [the referee's share](referees-share.md), and the delivery in [states with files](files.md).
+This replaces, for executables, [the checks before acceptance](checks-before-acceptance.md), and the delivery in [states with files](files.md).
 
 ## The problem
 
@@ -76,7 +76,7 @@ After these changes we ran 81 such jobs on 6 cores of a busy machine, with three
 **That guess was not borne out.** On an idle machine of 32 cores, `accept real_size --scale 0.15` (b905750†) gave the coordinators 3.2%, 31 MB stored for each job, 20 MB written for each run, and
 a ratio of 1.75. That is 65 jobs, only two for each core, so the fixed costs and the last wave weigh heavily. It was also the only one of six runs to finish. Two runs of 1fffd0c and one of b905750† were
 stopped because no job ended for 180 s, and two more found the disk full of the leftovers of failed runs. We did not establish why b905750† stopped. It may have been the disk. Another possible cause is that a batch's last jobs, two for
-each slot, all start before any check does, so that a batch this small has no result until its third wave. Later we found that [the first checks did start too late](first-checks.md), and [ran the workload in full](full-size.md).
+each slot, all start before any check does, so that a batch this small has no result until its third wave. Later we found that [the first checks did start too late](first-checks.md), and [ran the workload in full](runs/full-size.md).
 
 `accept calm --scale 0.05` on the ocean model's executable, timed alternately on an idle machine, had ratios of 1.095, 1.077 and 1.080 (848a074†), and 1fffd0c had 1.123, 1.114 and 1.113.
 The machine's speed moved by a third meanwhile, and without the correction for that there is no gain.

@@ -1,7 +1,9 @@
 # The dispute game
 
+**Partly replaced.** A silent side no longer costs a trusted replay, which a cheat could order for nothing. It is [judged in its absence](absence.md).
+
 Two roots differ. The referee must find a step that one side got wrong, by running one step, in few rounds, through lost
-messages and a change of leader, and never blame an honest worker. `internal/referee/testdata/disputes.txt` shows five
+messages and a change of leader, and never blame an honest worker. `internal/protocol/referee/testdata/disputes.txt` shows five
 disputes round by round.
 
 ## Where to look

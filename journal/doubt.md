@@ -1,6 +1,6 @@
 # Doubt: how often a party may gamble
 
-This replaces the credits and excuses of [recalls](recall.md), and the probation of [standing](standing.md).
+This replaces the credits and excuses of [recalls](recall.md), and [probation](probation.md).
 
 ## The problem
 

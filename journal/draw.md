@@ -31,7 +31,7 @@ The scheduler learns who won only from the next entry, so all the draws of one e
 
 ## What it gives, and what it costs
 
-All in the simulator, with declared sizes, on 5342c58† with the change that limits claims of speed (e2a7480†). [Attacking the draw](attacking-the-draw.md) has the attacks, and later figures.
+All in the simulator, with declared sizes, on 5342c58† with the change that limits claims of speed (e2a7480†). [Attacking the draw](runs/attacking-the-draw.md) has the attacks, and later figures.
 
 | | tickets (1fffd0c) | the draw |
 | --- | --- | --- |

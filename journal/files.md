@@ -1,6 +1,6 @@
 # States with files
 
-The way in which an output is delivered has since been [replaced](delivery.md).
+**Partly replaced.** An output is now [delivered from the root](delivery.md), because re-running the last stretch meant uploading all of the memory.
 
 ## The problem
 

@@ -46,4 +46,3 @@ system calls for its output, and the loading of its libraries, which a worker do
 **Huge pages gave the jail only 1 or 2 points here**, in both rows that isolate them, though they gave the bare stencil 3 to 14. The jail's small pages were already about as
 fast as the bare run's huge ones. We checked that the kernel does map them (92 of the process's 97 MiB), and did not find the reason. Nearly all of the gain
 in the table comes from the checkpoints and the digests. Huge pages stay because they were never slower, and take 60 lines. Nor did we find out why MITgcm is faster in the jail.
-

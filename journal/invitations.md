@@ -1,4 +1,4 @@
-# Invitations, weights and standings
+# A volunteer draws its own secret
 
 ## Who is a volunteer?
 
@@ -22,23 +22,3 @@ and a fresh disk. For the hostile one we made a fresh name worthless, and did no
 Revoking a join token bars the workers that enrolled with it. For an invitation that is right when ten thousand false names have come in, and wrong when the
 operator only wants to close the door. So `token revoke` does the first, like any token, and `--keep-volunteers` does the second. A volunteer who is given a
 new invitation comes back with the same account.
-
-## A weight that no worker can raise
-
-An owner leaves the weight when all its machines are convicted. If that were worked out from the machines each time, the owner could enrol one more and have its
-weight back. So it is a flag, which only the operator clears. The price falls on an honest owner whose first and only machine flips a bit: its next machine
-gets no work until the operator runs `owner add` again. `workers` shows it as `limited`, with the reason `no-weight`.
-
-A drained machine and a trusted one stay in the weight, since the operator may be about to replace them. `roster_test.go` plays 30,000 random moves by workers,
-and checks that none raises a weight or lowers another party's.
-
-## Three standings
-
-There were eleven words for a worker. They answered two questions: does it get work, and does its word count? `active` is yes to both, `limited` is less work
-or none, and `barred` is no to both. The old words became reasons, except for probation, which went.
-
-## The roster
-
-Tokens, owners, parties and standing never look at a job, so they became a package of their own (fb77ecb†). The ledger stores its records, and is told when a worker's
-standing may have changed. That took 585 lines out of the ledger, and the roster has 790, so it is a move and no saving. One rule became simpler on the way: withdrawing trust and barring a worker had
-each had their own loop over its attempts, and now share one.

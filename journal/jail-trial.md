@@ -1,4 +1,4 @@
-# An independent trial of the jail
+# Experiments find the cause of a difference from a native run
 
 This replaces the rule on when a difference is a failure in [comparing with a run outside](comparing-outside.md).
 

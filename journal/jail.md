@@ -1,7 +1,7 @@
 # The jail
 
-*The section on instructions that cannot be pinned no longer holds: [they are now replaced or refused](approximate-instructions.md), and no step is excused.
-[The clocks now move, and an unknown call fails the job](system-calls.md).*
+**Partly replaced.** The instructions that cannot be pinned [are now replaced or refused](approximate-instructions.md), because ordinary Fortran runs them, and a liar on such a model was never convicted.
+[The clocks now move](clock.md), and [an unknown call fails the job](system-calls.md).
 
 ## The problem
 
@@ -66,6 +66,6 @@ Intel Xeon (Emerald Rapids) and an AMD EPYC (Zen 5), as root and as an ordinary 
 Each decoder was fuzzed for 10 minutes: system calls and saved tables (10.0 million inputs), states (0.8 million, each run in a real jail) and executables
 (22 million). The last had first found a panic, on a function of no size outside the code, with which a submitter could have crashed any worker (cf1eb40).
 
-[An independent review](jail-review.md) then found two ways in which the jail changed an honest model's output.
+[An independent review](runs/jail-review.md) then found two ways in which the jail changed an honest model's output.
 
 The [threat model](../docs/threat-model.md#the-jail) says what is left open.

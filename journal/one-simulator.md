@@ -1,6 +1,6 @@
 # One simulator, and one list of attacks
 
-This replaces the three tools of [attacking the scheduler](attacks.md).
+This replaces the three tools of [attacking the scheduler](runs/attacks.md).
 
 ## The problem
 
@@ -45,7 +45,7 @@ A node that is alone and never crashes reads the log's own ledger in place of a 
 | before | now |
 | --- | --- |
 | `sim`: the auditor at every entry; fencing; replicas agree; no trace freed early; promise 2 from the grant; no endless admission tests | unchanged, and now checked in large nights too. Promise 2 stops counting an honest run once it is late or its owner is suspended, and a new check requires that a late root is still heard. |
-| `sim`: no honest timeout in fair weather; every job ends; none given up; bounded log | in `Run` and `Siege`. Some jobs now wait for the operator by design, so these nights [have one](attacking-the-draw.md). Entries that only log the time do not count toward the bound. |
+| `sim`: no honest timeout in fair weather; every job ends; none given up; bounded log | in `Run` and `Siege`. Some jobs now wait for the operator by design, so these nights [have one](runs/attacking-the-draw.md). Entries that only log the time do not count toward the bound. |
 | `sim`: a seed replays; planted bugs are caught | unchanged |
 | `sim`'s 10 tricks | the list. `Siege` now draws from all of it. |
 | `night`: a seed replays; the report counts wrong outputs | `TestAScriptReplaysExactly`; scenario `only-colluders` |

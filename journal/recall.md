@@ -1,6 +1,6 @@
 # Recalling results
 
-[Doubt](doubt.md) has since replaced the credits and excuses below, and how far back a party's results are recalled.
+**Partly replaced.** [Doubt](doubt.md) replaced the credits and excuses below, and how far back a party's results are recalled. Credits let colluders save up too many gambles.
 
 Since this was written, an audit has become a kind of recall, and a recall that cannot be made is blocked and no longer given up. See
 [three reasons for a recall](recall-reasons.md).

@@ -2,7 +2,7 @@
 
 ## The problem
 
-An [independent check](independent-check.md) found three ways in which one bad node held up a healthy majority. With a
+An [independent check](runs/independent-check.md) found three ways in which one bad node held up a healthy majority. With a
 follower's disk at 20 operations a second, 16 of 122 submits took 3 to 11 s. With the leader's, nothing was accepted for 9.6 s.
 And a leader that was cut off cost 2.9 s, against a limit of 3.
 

@@ -1,10 +1,13 @@
 # Stragglers, and the second promise
 
+**Replaced**, first by [one lease and one hedge](leases.md), and then by [one deadline](deadlines.md). On a fleet with many small batches, the trusted replays that
+we chose here settled a quarter of all jobs. Now a late run goes on, its job is drawn again, and no replay races it.
+
 ## The problem
 
 The end of a batch waited for nobody: a queued attempt moved to an idle machine, and a slow run was raced by a backup. But
 who is slow is known only from what workers claim, and who is idle is theirs to choose. So two colluders could take the place
-of an honest, live, advancing worker. [A first fix](review.md#backups-and-the-second-promise) covered small batches alone.
+of an honest, live, advancing worker. [A first fix](runs/review.md#backups-and-the-second-promise) covered small batches alone.
 
 The simulator now has colluders who are honest and very quick until the batch has nothing left to start, and it counts an
 honest worker from its grant. Under the old rules they and the other gangs had a wrong result accepted in 16 of 3,000 seeds.
@@ -18,7 +21,7 @@ In four of those the honest attempt was itself only a backup.
 | Move only within one owner | The promise is about a worker, and one hacked machine of a large owner would do as the accomplice. |
 | Judge slowness against a trusted machine's time | Colluders cannot move that, but an honest Raspberry Pi would still lose its place to them. |
 | Keep backups, and replay every job that one wins | Safe, but then the backup adds nothing: the replay and the partner are two owners already. |
-| **No backups. A trusted replay is the only thing that overtakes a run** | Chosen. |
+| **No backups. A trusted replay is the only thing that overtakes a run** | Chosen at the time. |
 
 The ledger already refused to accept while an attempt was under way, unless a replay vouched. So the fix was to delete: races,
 moves and their three fields. The colluders now win none of 5,000 seeds (59e2b2e; its parent has the backups).
@@ -54,7 +57,7 @@ after, in nights of 73 to 80 s; at that load we cannot tell the difference from 
 
 `drill load` with 300 workers gave 3,360 and 4,011 jobs/s before, and 3,719 and 4,117 after, by turns on that busy machine.
 
-**We had underrated one price.** Under [the third check](independent-check.md#the-third-check-on-separate-machines), with many small batches
+**We had underrated one price.** Under [the third check](runs/independent-check.md#the-third-check-on-separate-machines), with many small batches
 on saturated workers and a cheat vanishing every second or so, some batch is always at its end. Trusted replays then settled a quarter of the jobs, where
 they had settled 4%. The pool is bounded, so that costs the coordinators' spare cores and no more. In the night on 100 VMs they settled 15 of 40,000.
 Most of those races were of attempts that only [awaited their turn](taking-turns.md).
@@ -79,3 +82,12 @@ With backups gone, only a race ends a run that keeps creeping forward, and two o
 good. A job with eight attempts was never raced, so six stallers could clear the way for a creeper. And no machine raced a job that it
 had tried before, so a lone trusted machine that lost one replay never made another. The bound is now eight runs at once, in a job's
 first 32 attempts, and a trusted machine may try again. Past 32 attempts a creeper still needs `machine quarantine`, or a deadline.
+
+## The first version: timeouts and the tail are two things
+
+A timeout that is short enough for the tail brings suspicion on honest machines, and one that is long enough for them
+ruins the tail. So a lease is generous, and a straggler is handled apart: once its batch has nothing left to start, an
+attempt that is still queued moves to a machine that will get to it sooner, and one that is running is raced.
+
+The first version let both runners of a race commit. [The simulator](simulator.md) found what was wrong with that. Later,
+moves went, and [only a trusted replay may race](stragglers.md).

@@ -16,4 +16,12 @@ We did not count by time, as in "once in ten minutes". That needs a constant tha
 
 The server now makes 1,004 runs in those 8 hours, and its twin 1,019 (`go test ./internal/testbed/sim -full -run Scenario/server-outage -v`).
 
-Being so lenient is safe only because suspicion no longer has to stop an attacker, who would take a fresh name anyway. The owner's [window](windows.md) does that.
+Being so lenient is safe only because suspicion no longer has to stop an attacker, who would take a fresh name anyway. The owner's [budget](budgets.md) does that.
+
+## An earlier measurement: does suspicion take work away?
+
+A liar that never answers, beside three honest machines, on the dispatcher's own clock (`internal/dispatch/standing_test.go`):
+25, 0 and 1 runs in three spells of 40 s, against 400 a spell for each honest one. It ends `suspect`, with no fault.
+
+Saying "the program failed" was free until a replay showed otherwise, so one worker could have sent a whole night to the
+replay pool. It now costs a quarter of a timeout at once, which is refunded if the job is not accepted.

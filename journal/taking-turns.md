@@ -1,8 +1,10 @@
 # Batches that take turns
 
+**Replaced** with [the rule for stragglers](stragglers.md) that it refined. It did not solve its problem, as the last section says. [One deadline](deadlines.md) has no races at all.
+
 ## The problem
 
-In [the third check](independent-check.md#the-third-check-on-separate-machines), trusted replays settled a quarter of all jobs. We ran
+In [the third check](runs/independent-check.md#the-third-check-on-separate-machines), trusted replays settled a quarter of all jobs. We ran
 its fleet and its mix of jobs on loopback, with one coordinator and 4,289 jobs in 60 batches, and printed every race. It was a quarter
 there too, and 98% or more of the races were of an attempt that had not even started. They were of two kinds.
 
@@ -63,6 +65,6 @@ about three runs of the job before it takes a silent runner for a straggler.
 
 ## What the check then saw
 
-[Far less than we had](independent-check.md#the-final-check-on-separate-machines). On its ten VMs, replays settled 23% and 22% of the jobs, where
+[Far less than we had](runs/independent-check.md#the-final-check-on-separate-machines). On its ten VMs, replays settled 23% and 22% of the jobs, where
 they had settled 26% and 23%. We had expected 15%. Its workers are killed, paused and cut off far more than ours were, which may be why. **So this is
 not solved.** Batches that waited over 100 s for their last job fell from seven to one.

@@ -39,7 +39,7 @@ first orders free them again. A file that no run has wanted for 5 s is deleted.
 
 Writing over helps only a worker that has a freed file. In a fleet of 30,000, each gets 16 brief runs at once and then nothing for
 a while, so every run made a new file and deleted it later. Now a shelf that has two files and none to spare appends each trace
-under 64 KiB to one more, which goes with its last trace (`dd551a4`; [figures](scale.md#the-leaders-lock)). Keeping such traces in
+under 64 KiB to one more, which goes with its last trace (`dd551a4`; [figures](leaders-lock.md)). Keeping such traces in
 memory would have been simpler, but a killed worker could not have answered for them. The night's tapes are too large for a pack.
 
 ## The price

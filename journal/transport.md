@@ -50,17 +50,3 @@ An idle worker, as one of 2,000 in a process, each with its own key, directory a
 
 The largest items in its heap are the buffers of HTTP/2 and TLS. One is sized by the largest frame that the node accepts:
 limiting that to 16 KiB took the live heap from 103 KB to 83 KB a worker.
-
-## Memory for all callers together
-
-Each caller's share was bounded and their sum was not: an owner's 50,000 machines could each park a few MiB on a node.
-
-| option | |
-| --- | --- |
-| A semaphore of bytes, taken before each read | A hostile owner takes it all with half-sent reports, and honest ones wait. HTTP/2 buffers a MiB a connection before any handler asks. Not built. |
-| A fixed share for each owner | The lab's own owner may rightly have 20,000 machines, and owners have no fixed number. Not built. |
-| **Count on each connection, and when the sum is too much, hang up on the heaviest owner** | Nobody waits, and a worker that is hung up on loses nothing but time. |
-
-Counting takes a few atomic adds a read. The sum is taken only after each 96 MiB of traffic, so a quiet node never takes it. Under
-`drill load --workers 300`, with about 100 connections a node, the most that a node counted was 18 MiB, and it fell back to 5 MiB. The
-bound was tested at small sizes, and not by filling 3 GiB.

@@ -1,8 +1,10 @@
 # Going round a vanished worker
 
+**Partly replaced.** A late answer is still bypassed. But it now leads to [a witness](absence.md) or another draw, and no longer to a trusted replay, because a cheat could order those for nothing.
+
 ## The problem
 
-[An independent check](independent-check.md) saw a batch of three jobs of a few milliseconds take 148 s, and trusted replays rise
+[An independent check](runs/independent-check.md) saw a batch of three jobs of a few milliseconds take 148 s, and trusted replays rise
 from 0.7% to 4.2% of results. Both came from one mechanism. At the end of a batch, any answer that was 0.4 s late started a trusted
 replay, once for each job. The dispatcher's tests reproduced each part:
 

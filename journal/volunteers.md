@@ -2,7 +2,7 @@
 
 ## The problem
 
-Two things that [the attacks on the draw](attacking-the-draw.md) left red. With 40% of the slots in one invited party, the night had ratios of 1.11, 1.14 and 1.19, against a
+Two things that [the attacks on the draw](runs/attacking-the-draw.md) left red. With 40% of the slots in one invited party, the night had ratios of 1.11, 1.14 and 1.19, against a
 limit of 1.10. And ten hostile volunteers beat the limits in 4 of 86 attacks. We printed, every 20 minutes of a night, how many slots of each kind were busy and what each party owed.
 
 ## Volunteers were idle while their party owed runs

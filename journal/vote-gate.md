@@ -27,7 +27,7 @@ node. Five nodes ride out a dead one and a restart together. `cluster status` sa
   when every node reports an empty disk, by drawing a random *history* that the others adopt.
 - **Histories.** Terms and indexes from before and after a restore look alike, and would be merged without complaint. A
   restore draws a new history, and a disk with another one is refused. The restored node needs no special mode: its log is
-  the floor, so only it can be elected. (Among old disks it [waits instead of stopping](silent-answers.md).)
+  the floor, so only it can be elected. (Among old disks it [waits instead of stopping](runs/silent-answers.md).)
 - **A lost majority waits.** By the rule alone, two wiped nodes and a survivor would go on from the survivor's log, although
   it may lack confirmed writes. That is the operator's decision, so it takes the override.
 

@@ -28,7 +28,7 @@ import (
 )
 
 // DefaultShare is the share of the weight that a draw is held among, unless a batch
-// says otherwise. journal/draw.md compares it with three quarters.
+// says otherwise. journal/runs/attacking-the-draw.md compares it with three quarters.
 const DefaultShare = 0.5
 
 // LeastShare is the smallest share that a batch may ask for. Below it, a few small

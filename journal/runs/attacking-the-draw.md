@@ -2,9 +2,9 @@
 
 ## The problem
 
-[The draw](draw.md) comes with a proof, but the proof is about one function. It says nothing about second draws, about how often a party can gamble,
+[The draw](../draw.md) comes with a proof, but the proof is about one function. It says nothing about second draws, about how often a party can gamble,
 or about how long a hostile party can make a night. The last scheduler passed all of its own attacks and then fell to the first stranger. So someone who
-had not written the new one attacked it, with its source in hand, in [the simulator](one-simulator.md) and on real processes.
+had not written the new one attacked it, with its source in hand, in [the simulator](../one-simulator.md) and on real processes.
 
 `internal/testbed/gang` has 90 attacks: 42 that sabotage, and 48 strategies for gambling. They are the older lists and the attacks of the independent check,
 adapted, with new ones on second draws, deadlines, budgets, false failures and invitations. The gamblers read the ledger, which real workers cannot.
@@ -16,7 +16,7 @@ blamed the program took the ratio to 1.55 and the trusted share to 12%. On real 
 
 | attack or fault | what it did to the new scheduler, or to a draft of it | the rule now |
 | --- | --- | --- |
-| Lie in long jobs, and wait while honest parties miss. Found by reading. | Each miss was a free draw. | [Each missed draw must be made up for](second-draws.md). |
+| Lie in long jobs, and wait while honest parties miss. Found by reading. | Each miss was a free draw. | [Each missed draw must be made up for](../second-draws.md). |
 | An accomplice lets its first attempt run late, and repeats another party's lie only once that has won. Found by reading. | The accomplice seemed to have gone first, so doubt in the liar recalled nothing. | The gambler is whoever the draw was held to check (4fbbf76†). |
 | Slow machines that only claim to be fast. | They won draws that they could not start: 1.25 times the calm night. | A claim of speed is limited by what the leader has seen (e2a7480†). |
 | Stallers with a quarter of the weight. | They doubled deadlines a thousandfold, also after two honest runs. 12 of 200 sieges did not end in time, or gave a job up. | A party's misses count twice at most, and none count after two runs have ended (0e2a3e2†). |
@@ -83,7 +83,7 @@ A lab with a steady fleet can raise it for a batch.
 
 ## What is left
 
-The first three of these were worked on later. [Volunteers](volunteers.md) and [undeclared sizes](undeclared-sizes.md) have the present figures.
+The first three of these were worked on later. [Volunteers](../volunteers.md) and [undeclared sizes](../undeclared-sizes.md) have the present figures.
 
 - **The night with 40% of its slots in one invited party misses its limit of 1.10.** At 0212fc7† three seeds gave 1.11, 1.14 and 1.19, where the lab's own fleet gave 1.06, 1.07 and 1.08.
   Volunteers only check, so they can never do more than half of the work, and they need nearly every draw that their weight allows. At a tenth of the size, seed 1 passes, and that is the one in CI.

@@ -1,6 +1,6 @@
 # A review of the jail
 
-The limits on memory and on examinations that this leaves open have since come with [the confined child](confined-child.md).
+The limits on memory and on examinations that this leaves open have since come with [the confined child](../confined-child.md).
 
 The jail runs a submitter's code, and a cheat's states, on machines that hold keys. So someone who had not written it read it as an
 attacker, and tried each idea with a small program inside it. This was on one Intel machine with AVX-512, as root, on Linux 7.3.

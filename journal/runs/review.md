@@ -35,7 +35,7 @@ the last option was built.
 | **Replay it while the batch has under 32 results, or if it has any trusted share** | Chosen. The end of a night costs no more, and a lab that fears colluders is covered. |
 
 The price is one more run time for a raced job in a small batch. That left the end of a large batch open, and
-[backups have since gone altogether](stragglers.md).
+[backups have since gone altogether](../stragglers.md).
 
 ## Fault tests that had been changed
 
@@ -95,7 +95,7 @@ The same reading then took in every change that others made to an existing test,
 
 | test | the change | finding |
 | --- | --- | --- |
-| the simulator's planted bugs | None, but backups were removed. | **One bug was no longer caught.** The auditor has a new check for it ([the simulator](simulator.md#planted-bugs)), and all ten are caught again. |
+| the simulator's planted bugs | None, but backups were removed. | **One bug was no longer caught.** The auditor has a new check for it ([the simulator](../simulator.md#planted-bugs)), and all ten are caught again. |
 | the simulator's pairs | An honest attempt counts from its grant, and a fourth trick is drawn. | The check is stricter. Each older trick is drawn a third less often. |
 | stories and a test of backups | Removed with them. | The attacks are kept, against the replay that took their place. |
 | six in the dispatcher, draining, and two of audits | The nodes' own pool is taken away for a while. | Sound: a replay would otherwise end the wait that they are about. No limit or assertion changed. |

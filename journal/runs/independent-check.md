@@ -74,10 +74,10 @@ targets. No job ended as both-wrong, so that outcome was not exercised.
 
 | finding | fix |
 | --- | --- |
-| A stepped clock ended batches early | Deadlines now count the leaders' monotonic time ([dispatch](dispatch.md#deadlines)). |
+| A stepped clock ended batches early | Deadlines now count the leaders' monotonic time ([dispatch](../batch-deadlines.md)). |
 | Jobs waited minutes for workers that had vanished | The allowance for congestion ignores elections, and is not given to a worker that has hung up. |
 | Submits took 3 s at a node that was cut off | After 2 s out of touch, a node turns clients away at once. |
-| A leader with a slow disk keeps leading | Left as it was at first. It now [stands aside](slow-disks.md). |
+| A leader with a slow disk keeps leading | Left as it was at first. It now [stands aside](../slow-disks.md). |
 
 ## The repeat
 
@@ -111,8 +111,8 @@ Earlier figures are in brackets; those of the first campaign cover both halves. 
   suspect or offline were not examined again.
 
 Since then, a job that has ended no longer waits out each vanished side in full (`a2f31e6`), which should shorten the disputes
-that outlast their jobs. It has a unit test, and has not been through this check. The other findings cost time only. [Vanished workers](vanished-workers.md)
-and [slow disks](slow-disks.md) say what became of them.
+that outlast their jobs. It has a unit test, and has not been through this check. The other findings cost time only. [Vanished workers](../vanished-workers.md)
+and [slow disks](../slow-disks.md) say what became of them.
 
 ## On one machine
 
@@ -122,13 +122,13 @@ none of the five promises, and found these.
 
 | finding | what was done |
 | --- | --- |
-| Colluders took the place of an honest worker whose attempt was still queued, and two wrong results were accepted. | Only a trusted replay may now overtake an attempt ([stragglers](stragglers.md)). |
+| Colluders took the place of an honest worker whose attempt was still queued, and two wrong results were accepted. | Only a trusted replay may now overtake an attempt ([stragglers](../stragglers.md)). |
 | A backup with a damaged manifest was restored. | It is refused ([silent answers](silent-answers.md), as are the next three rows). |
 | `status` gave the wrong reason for a batch that fits no machine. | It names the memory. |
 | A repeated `submit` ignored new options, and an audit skipped jobs, both in silence. | Each now says so. |
 | A cancelled audit, and a restored node among old disks, gave bad advice. | Both corrected. |
 | An audit under a used name passed off the old answer as its own. | It is refused. |
-| A dead worker held a batch's last job for 47 s. | The batch [goes round it](vanished-workers.md). |
+| A dead worker held a batch's last job for 47 s. | The batch [goes round it](../vanished-workers.md). |
 
 ## The third check on separate machines
 
@@ -254,11 +254,11 @@ dropped while it ran, if a node failed too. Such a backup now fails and says why
 
 We ran its scenarios again, unchanged, on 2c89322†. All ten passed, with 5,398 jobs, 89 faults of nodes and 94 of workers.
 
-That kit was never committed, and was lost with [the commits of that time](README.md).
+That kit was never committed, and was lost with [the commits of that time](../README.md).
 
 ## After commands, threads and runs to the exit
 
-A new independent check, again from the documents and the binary alone, is now in [check/](../check/README.md). Most of its jobs are executables in the jail.
+A new independent check, again from the documents and the binary alone, is now in [check/](../../check/README.md). Most of its jobs are executables in the jail.
 
 | where | commit | jobs | result |
 | --- | --- | --- | --- |

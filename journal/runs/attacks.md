@@ -1,6 +1,6 @@
 # Attacking the scheduler
 
-This is about the scheduler of 1fffd0c and before. Its three tools are now [one simulator](one-simulator.md), and the figures and commands for
+This is about the scheduler of 1fffd0c and before. Its three tools are now [one simulator](../one-simulator.md), and the figures and commands for
 today's scheduler are in [attacking the draw](attacking-the-draw.md).
 
 ## The problem
@@ -116,7 +116,7 @@ trusted share 0.36% (697e3ff). None raised a false alarm, had an honest attempt 
 | the old one | the simulation had not ended after nine minutes | |
 | the new one, as it first landed (3e53189) | 1.06 | 1.19 |
 | the new one (697e3ff) | 1.07 | 1.154 |
-| with [faster growth](windows.md) (6ce58a4), on two seeds | | 1.138, 1.124 |
+| with [faster growth](../windows.md) (6ce58a4), on two seeds | | 1.138, 1.124 |
 
 The limit is 1.15. With the defaults, five owners of about 270 slots each start with small windows. At 3e53189 they were 9%, 16%, 28%, 45%, 68% and 91% busy in
 the first six run times, which cost 7% of the night.

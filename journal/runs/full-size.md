@@ -2,7 +2,7 @@
 
 ## The problem
 
-The work for large models had been tried in the simulator and in small batches. Now we ran the workloads in full, on real machines. [Performance](../docs/performance.md#against-the-limits) has every figure.
+The work for large models had been tried in the simulator and in small batches. Now we ran the workloads in full, on real machines. [Performance](../../docs/performance.md#against-the-limits) has every figure.
 **No wrong output was accepted and nobody was wrongly blamed, but most limits on speed were missed.** This entry says where the time went, what we changed, and what we tried in vain.
 
 All machines were AMD EPYC VMs on shared hosts. The same bare run took from 0.14 to 0.45 s, depending on the VM and the minute. So we trust shares of a profile, and counts of runs, more than any one ratio.
@@ -24,24 +24,10 @@ A batch of a seventh of the size, on 32 cores, had the coordinators at 1.7%, whe
 The real machines showed two faults that no simulated night had.
 
 - **No job could start on a worker with 8 GB of free disk.** A job with no bound set aside room for two weeks of checkpoints, which was 3.1 GB for a run that wrote 4 MB. Mended in 530f1dd and 7c0184f.
-- **The first results came after four runs.** [That has its own entry](first-checks.md), as has a long pause in results near the end. The figures here are from before that pause was halved (443238a).
+- **The first results came after four runs.** [That has its own entry](../first-checks.md), as has a long pause in results near the end. The figures here are from before that pause was halved (443238a).
 
 A dispute about a short run costs about 3.5 runs in all: the lie, a replay on each side, and the third run. We thought of giving a worker no new job while it replays, so that a liar would start
 fewer. By our estimate that saves half a percent on 32 cores, and idles an honest slot during a slow upload, so we did not build it.
-
-## A waiting node
-
-A profile of nodes between messages showed 14% in Go's monitor thread, which polls every 20 µs whenever the process is awake, and thousands of context switches a second. The jail's child already had slack on its timers for that reason.
-Now a node or a worker sets the slack and runs itself again, so that all its threads and children inherit it (128c913).
-
-| timer slack | three nodes, in cores, while `status` is asked four times a second |
-| --- | --- |
-| Linux's 50 µs | 0.081, 0.093, 0.094 |
-| 0.5 ms | 0.062 |
-| **1 ms** | **0.053, 0.067** |
-| 2 ms | 0.049 |
-
-We took 1 ms because commits can be only 10 ms apart. Timed alternately on 32 cores, a 25th of the calm night had its coordinators at 1.3 to 1.4%, against 1.6 to 1.8% before. The ratios were 1.13 three times, against 1.13 to 1.15.
 
 ## A step function on a busy host
 
@@ -71,7 +57,7 @@ the program for one job's state size at a time. The download took 8 s. The remai
 | a section | 26 s | 1.4 s | 100 MB |
 | a dispute | 37 s | 2.8 s | 201 MB |
 
-With steps that twinstep chooses, such a model's step takes about a second. A sample or a section is then 32 steps, or 30 s of the referee's time. Receiving and copying add [15 to 20 ms for each MB](delivery.md#what-each-question-costs).
+With steps that twinstep chooses, such a model's step takes about a second. A sample or a section is then 32 steps, or 30 s of the referee's time. Receiving and copying add [15 to 20 ms for each MB](../delivery.md#what-each-question-costs).
 
 ## Mistakes in measuring
 

@@ -1,4 +1,4 @@
-# An independent check of the tests that changed
+# The tests that changed, and the independent checks of them
 
 The new draw, deadlines and recalls made many fault tests impossible to keep as they were. A changed fault test must be as strict as the old one, so
 an independent check read every change to an existing test, transcript, drill or checker since 1fffd0c. It planted bugs where reading was not enough.
@@ -31,7 +31,7 @@ an independent check read every change to an existing test, transcript, drill or
   The same night ends, at a ratio of 1.69, if no machine leaves. That easier night is the scenario `never-declared-night`. The night with departures is an open defect, and its test should be added with its fix.
 - **Twelve equal machines lose one wave of runs.** All 20 seeds have a ratio of 1.16 to 1.18, where the median was under 1.05.
 - **The operator withdraws parties** in nights of faults, and between the waves of `drill disputes`. That drill cannot wait for third runs before its crash, because none is drawn while a dispute is open.
-- **Recalls reach less far** ([doubt](doubt.md)), and a party in doubt may end one. A trusted replay that gives no root blocks a recall, and raises no alarm.
+- **Recalls reach less far** ([doubt](../doubt.md)), and a party in doubt may end one. A trusted replay that gives no root blocks a recall, and raises no alarm.
 - **An audit opens all of its jobs at once**, so the test of how few it opens went. So did those of probation, credits, earned windows and strict images, with their mechanisms.
 - **An executable's delivery loads a state only if it is sampled**, so the test of states that do not load asks for a sample.
 
@@ -54,12 +54,12 @@ This test failed in CI at 990760a: the job that should have met the panic was ac
 a sample always decodes a state. The first stretch does not, because it begins from the job's input, so each delivery missed the planted panic by a chance of one in the number of stretches.
 The test now makes every delivery sample the second stretch. Its jobs and assertions are the same.
 
-**A thread no longer fails a job.** `TestAFailureSaysWhy` lost its case "it started a thread", because threads now run ([threads](threads.md)).
+**A thread no longer fails a job.** `TestAFailureSaysWhy` lost its case "it started a thread", because threads now run ([threads](../threads.md)).
 `TestThreadsThatCannotFinishSayWhy` has the nine ways in which they can still fail, a `fork` from a thread among them.
 
 ## Jobs that run to their exit
 
-These tests held rules that [running to the exit](run-to-the-exit.md) has changed (e92c62c, d912f73, 530f1dd and 7c0184f).
+These tests held rules that [running to the exit](../run-to-the-exit.md) has changed (e92c62c, d912f73, 530f1dd and 7c0184f).
 
 | test | change |
 | --- | --- |
@@ -78,7 +78,7 @@ It read every altered or removed line of an existing test, script, checker, simu
 
 | weaker, and still so | what is lost, and why |
 | --- | --- |
-| `TestARunWithFilesResumesFromATornOrRottenTraceFile` | Its limit of 1,500 spared steps failed, and was replaced. The test was right: a restart does [lose more](run-to-the-exit.md#what-is-worse-or-left) now, and the same cuts spare 1,250. The new rule for each file is stricter in kind, but asks nothing of the 25 of 40 files that are damaged in their first 16 steps. |
+| `TestARunWithFilesResumesFromATornOrRottenTraceFile` | Its limit of 1,500 spared steps failed, and was replaced. The test was right: a restart does [lose more](../run-to-the-exit.md#what-is-worse-or-left) now, and the same cuts spare 1,250. The new rule for each file is stricter in kind, but asks nothing of the 25 of 40 files that are damaged in their first 16 steps. |
 | `TestAnOwnerIsHeldToItsBudgetWhateverItOffers` (not listed) | It reads the advice after 5.5 minutes and not 30 s, with 1,000 jobs and not 600, because the advice now waits for confirmed work. The budget is checked as before. |
 | The auditor, for a flip with no fingerprints | It allows a verdict at the exit. That is the first false claim that the worker signs, and only a layout for tests comes to it. |
 
@@ -112,7 +112,7 @@ None of these is a test of faults. Each held the jail to a refusal that it no lo
 
 ## The advice on sizes
 
-`status` now goes by confirmed work, and leaves the number to the operator ([undeclared sizes](undeclared-sizes.md), 3b672fa).
+`status` now goes by confirmed work, and leaves the number to the operator ([undeclared sizes](../undeclared-sizes.md), 3b672fa).
 
 | test | change |
 | --- | --- |
@@ -122,7 +122,7 @@ None of these is a test of faults. Each held the jail to a refusal that it no lo
 
 ## A member and its old output
 
-In `exec.txtar` a member refused to replace an old output, and the test required the jail to hide that file from it. Hiding it also made a member with a restart file [start cold](capture.md).
+In `exec.txtar` a member refused to replace an old output, and the test required the jail to hide that file from it. Hiding it also made a member with a restart file [start cold](../capture.md).
 The member now looks for the file and then replaces it, as Fortran does, under the same assertions. `members.txtar` has the restart file, and fails under the old rule.
 
 ## The same check, repeated at 3d69304
@@ -136,7 +136,7 @@ It read the changes in the three sections above, and all others up to that commi
 | the model `converge` | Its workload changed, so that a flipped run ends. No assertion did. |
 | the x87's condition codes, shared mappings of captured files, the scenarios in CI | As strict as before, or stricter. |
 
-Two failures of `RunToTheirExit` during this check, seeds 54 and 2308, were mended in the scheduler ([unknown lengths](unknown-lengths.md)). So was seed 2760, which failed under a first
+Two failures of `RunToTheirExit` during this check, seeds 54 and 2308, were mended in the scheduler ([unknown lengths](../unknown-lengths.md)). So was seed 2760, which failed under a first
 form of the second mend. The test was not changed, and 3,000 seeds pass at 1379cb3.
 
 The four tests that this check restored (ea22b30) were read by somebody else, who found each stricter than before.
