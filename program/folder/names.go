@@ -1,9 +1,9 @@
 package folder
 
 import (
-	"io/fs"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 const (
@@ -14,11 +14,11 @@ const (
 // ValidName reports whether a name can be that of an input or an output. It is a
 // clean path below the top of the folder, which sha256sum prints as it is.
 func ValidName(name string) bool {
-	if name == "." || len(name) > maxNameBytes || !fs.ValidPath(name) {
+	if len(name) > maxNameBytes || !utf8.ValidString(name) {
 		return false
 	}
 	for element := range strings.SplitSeq(name, "/") {
-		if len(element) > maxElementBytes {
+		if element == "" || element == "." || element == ".." || len(element) > maxElementBytes {
 			return false
 		}
 	}
