@@ -20,15 +20,16 @@ type importRule struct {
 var importRules = []importRule{{
 	why:  "the protocol does no I/O",
 	from: `^internal/protocol/`, to: `^(os|net|syscall|log|crypto/rand|crypto/tls|io/fs|io/ioutil|connectrpc.com|golang.org/x/sys)(/|$)`,
+	except: `^golang.org/x/sys/cpu$`, // it only says whether the processor has AES
 }, {
-	why:  "the protocol depends on nothing else of ours but the schemas and the program interface",
-	from: `^internal/protocol/`, to: `^(internal|client|cmd|program/)`, except: `^(internal/protocol/|program/(chunk|folder|internal/fingerprint)$)`, indirect: true,
+	why:  "the protocol depends on nothing else of ours but the schemas",
+	from: `^internal/protocol/`, to: `^(internal|client|cmd)`, except: `^internal/protocol/`, indirect: true,
 }, {
 	why:  "the roster knows nothing of jobs",
 	from: `^internal/protocol/roster$`, to: `^internal/protocol/(ledger|referee|trace|schedule)`, indirect: true,
 }, {
 	why:  "only the commands that rehearse faults use the test tools",
-	from: `^(internal/(coordinator|network|notify|sandbox|storage|worker)|client|program)`, to: `^internal/testbed/`,
+	from: `^(internal/(coordinator|network|notify|sandbox|storage|worker)|client)`, to: `^internal/testbed/`,
 }, {
 	why:  "the client contains no server code",
 	from: `^client$`, indirect: true,

@@ -9,7 +9,7 @@ model's. The limit for the whole night is 1.15.
 A fingerprint need not withstand forgery ([why](commitment.md)). It has to catch accidents, be the same on every machine and in every build,
 and be short enough to write twice: in Go for the referee, and in C for the jail.
 
-**The contenders.** `program/testdata/fingerprints.c` times each against a bare step, by turns, and takes the median of 301. It then flips a random bit of the
+**The contenders.** `internal/protocol/program/fingerprint/testdata/fingerprints.c` times each against a bare step, by turns, and takes the median of 301. It then flips a random bit of the
 field, takes one step so that the damage spreads, and counts how often the low 32 bits stay the same. That is what a flip in the middle of a step looks like.
 On an Intel Xeon with AVX-512, with other work on the machine:
 

@@ -1,5 +1,3 @@
-//go:build ignore
-
 /* twinstep.c: the main function of a native program that is written to twinstep.h.
  * Link it with your model, statically, on Linux for x86-64:
  *
@@ -7,7 +5,7 @@
  *
  * In twinstep's jail, stopping a process costs as much as twenty steps of a small
  * model. So this file takes many steps at a time, and fingerprints each state.
- * Package program/native is the other end.
+ * Package internal/sandbox/native is the other end.
  *
  * Outside the jail, `./model INPUT STEPS` writes the last state to standard output,
  * which is the way to use a debugger or a profiler.
@@ -53,7 +51,7 @@ static struct request *yield(uint64_t result) {
 	return next;
 }
 
-/* fingerprint is that of package program/internal/fingerprint. Zeros follow the state. */
+/* fingerprint is that of package protocol/program/fingerprint. Zeros follow the state. */
 __attribute__((target("avx,aes"))) static uint64_t fingerprint(const __m128i *state, size_t size) {
 	const __m128i zero = _mm_setzero_si128(), *end = state + (size / STRIPE_BYTES + 1) * 8;
 	__m128i lanes[8] = {zero, zero, zero, zero, zero, zero, zero, zero};

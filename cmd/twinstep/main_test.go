@@ -14,8 +14,8 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/sandbox/native"
 	"github.com/twinstep/twinstep/internal/testbed/local"
-	"github.com/twinstep/twinstep/program/native"
 )
 
 const scriptTimeout = time.Minute
@@ -41,7 +41,7 @@ func TestScripts(t *testing.T) {
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			root, err := filepath.Abs("../..")
 			env.Setenv("ROOT", root)
-			env.Setenv("MODULES", filepath.Join(root, "program/wasm/testdata"))
+			env.Setenv("MODULES", filepath.Join(root, "internal/sandbox/wasm/testdata"))
 			return err
 		},
 		Condition: condition,

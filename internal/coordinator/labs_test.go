@@ -17,8 +17,8 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
-	"github.com/twinstep/twinstep/program/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -73,7 +73,7 @@ func (r *rig) fillLab(ice *client.Client) (alarmed string, verdict uint64) {
 	act("south", pb.Action_ACTION_DRAIN)
 	must(ice.Submit(r.ctx, "secret-waiting", oceanJob("secret-job", 10, "nx=4 ny=4 seed=1 wind=100"), &pb.BatchOptions{Priority: 9}))
 	r.until("the batch is held up", func() bool { return len(must(ice.Waits(r.ctx))) > 0 })
-	must(ice.AddProgram(r.ctx, "secret-model", client.Program{Builds: map[string][]byte{"wasm": must(os.ReadFile("../../program/wasm/testdata/ocean.wasm"))}}))
+	must(ice.AddProgram(r.ctx, "secret-model", client.Program{Builds: map[string][]byte{"wasm": must(os.ReadFile("../sandbox/wasm/testdata/ocean.wasm"))}}))
 	return alarmed, collect(ice.Verdicts(r.ctx, "secret-mon"))[0].Id
 }
 

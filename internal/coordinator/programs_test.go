@@ -12,12 +12,12 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/network/transfer"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/internal/sandbox/native"
 	"github.com/twinstep/twinstep/internal/storage/blob"
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/native"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -31,7 +31,7 @@ func TestMain(m *testing.M) {
 
 // addModule gives each step an hour, so that no endless loop ends during a test.
 func (r *rig) addModule(name string) *pb.Program {
-	code := must(os.ReadFile("../../program/wasm/testdata/" + name + ".wasm"))
+	code := must(os.ReadFile("../sandbox/wasm/testdata/" + name + ".wasm"))
 	return must(r.AddProgram(r.ctx, "my-"+name, client.Program{Builds: map[string][]byte{"wasm": code}, StepLimit: time.Hour}))
 }
 
@@ -86,7 +86,7 @@ func TestASubmitterAddsNativeCodeWhichRunsOnlyIfEveryNodeCanRefereeIt(t *testing
 		return strings.Contains(err.Error(), "node-3 cannot referee")
 	})
 
-	sea.Builds["wasm"] = must(os.ReadFile("../../program/wasm/testdata/ocean.wasm"))
+	sea.Builds["wasm"] = must(os.ReadFile("../sandbox/wasm/testdata/ocean.wasm"))
 	must(submitter.AddProgram(r.ctx, "sea", sea))
 	must(r.Submit(r.ctx, "night", jobs, nil))
 	if builds := must(r.Job(r.ctx, "night", "j")).Job.Spec.Bundle.Platforms; !slices.Equal(builds, []string{"wasm"}) {
@@ -96,7 +96,7 @@ func TestASubmitterAddsNativeCodeWhichRunsOnlyIfEveryNodeCanRefereeIt(t *testing
 
 func TestAProgramThatMayUseMoreMemoryThanANodeCanSpareIsRefused(t *testing.T) {
 	r := newRig(t, 1)
-	code := must(os.ReadFile("../../program/wasm/testdata/ocean.wasm"))
+	code := must(os.ReadFile("../sandbox/wasm/testdata/ocean.wasm"))
 	_, err := r.AddProgram(r.ctx, "greedy", client.Program{Builds: map[string][]byte{"wasm": code}, MemoryBytes: 1 << 40})
 	if err == nil || !strings.Contains(err.Error(), "--memory-mib") {
 		t.Errorf("adding it: %v", err)

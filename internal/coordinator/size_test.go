@@ -14,8 +14,8 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
+	"github.com/twinstep/twinstep/internal/sandbox/native"
 	"github.com/twinstep/twinstep/internal/storage/inputfiles"
-	"github.com/twinstep/twinstep/program/native"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	api "github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )

@@ -9,12 +9,12 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/ocean"
-	"github.com/twinstep/twinstep/program/wasm"
+	"github.com/twinstep/twinstep/internal/sandbox/wasm"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
-	"github.com/twinstep/twinstep/program"
 )
 
 // A buggy program stands for a bug in the code that a child runs around the lab's own.

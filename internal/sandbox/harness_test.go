@@ -9,18 +9,18 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/internal/sandbox/native"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/native"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 const (
-	modules     = "../../program/wasm/testdata/"
+	modules     = "wasm/testdata/"
 	rogueSource = modules + "rogue.c"
 	oceanSource = "../../examples/c/ocean.c"
 )

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/native"
-	"github.com/twinstep/twinstep/program/wasm"
+	"github.com/twinstep/twinstep/internal/sandbox/native"
+	"github.com/twinstep/twinstep/internal/sandbox/wasm"
 )
 
 // A loaded is a build as its child has it.

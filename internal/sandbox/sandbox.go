@@ -27,13 +27,13 @@ import (
 	"sync/atomic"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/native"
+	"github.com/twinstep/twinstep/internal/sandbox/native"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

@@ -14,18 +14,18 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 const smallSea = "nx=8 ny=8 seed=7 wind=100"
 
 func TestTheOceanInCGivesThePublishedVectors(t *testing.T) {
-	lines := strings.Split(strings.TrimSpace(string(must(os.ReadFile("../../program/ocean/testdata/vectors.tsv")))), "\n")[1:]
+	lines := strings.Split(strings.TrimSpace(string(must(os.ReadFile("builtin/ocean/testdata/vectors.tsv")))), "\n")[1:]
 	bothWays(t, "ocean", oceanSource, func(t *testing.T, l *lab) {
 		instance := l.machine()
 		for _, line := range lines {

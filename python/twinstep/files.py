@@ -1,6 +1,6 @@
 """An executable's input files and output files, as they travel: in packs.
 
-The Go packages program/chunk, program/folder and internal/protocol/pack describe the format.
+The Go packages under internal/protocol/chunk describe the format.
 """
 
 import base64

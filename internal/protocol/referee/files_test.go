@@ -15,14 +15,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
-	"github.com/twinstep/twinstep/internal/protocol/pack"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 	"github.com/twinstep/twinstep/internal/testbed/logbook"
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/chunk"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/ocean"
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

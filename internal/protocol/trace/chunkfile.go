@@ -8,9 +8,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/twinstep/twinstep/internal/protocol/pack"
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/chunk"
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 )
 
 // A chunkFile lets one [File] hold both a trace and the chunks that its checkpoints

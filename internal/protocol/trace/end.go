@@ -7,8 +7,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/folder"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 )
 
 // An End is the state of a run that is over. A step that fails makes one, and every later

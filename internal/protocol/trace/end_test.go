@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/ocean"
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/twinstep/twinstep/internal/protocol/pack"
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/folder"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 )
 
 // A Machine is an instance for which a failure, or an executable's exit, is one more state, an [End].

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

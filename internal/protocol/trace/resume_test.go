@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/ocean"
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 )
 
 // counting is the ocean, with a count of the steps taken.

@@ -41,8 +41,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/twinstep/twinstep/internal/protocol/pack"
-	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

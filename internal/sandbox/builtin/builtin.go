@@ -10,8 +10,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/ocean"
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 )
 
 type entry struct {

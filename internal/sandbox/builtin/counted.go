@@ -3,7 +3,7 @@ package builtin
 import (
 	"sync/atomic"
 
-	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 )
 
 // Counted returns p, with each instance adding the steps that it took to total

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
-	"github.com/twinstep/twinstep/program"
 )
 
 // FuzzCode runs any instructions at all. Whatever they do must be the program's failure,

@@ -21,7 +21,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 )
 
 // A Stop is why a process has stopped.

@@ -8,8 +8,8 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
-	"github.com/twinstep/twinstep/program"
 )
 
 // Probe says that this kind of machine has no jail.

@@ -9,7 +9,7 @@ import (
 	"os"
 	"sync"
 
-	"github.com/twinstep/twinstep/internal/protocol/pack"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
-	"github.com/twinstep/twinstep/program/ocean"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

@@ -3,7 +3,7 @@ package cheat
 import (
 	"io"
 
-	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 )
 
 // Faltering is a program on an honest machine where one call fails, and does nothing.

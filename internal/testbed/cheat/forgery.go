@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/twinstep/twinstep/internal/protocol/pack"
-	"github.com/twinstep/twinstep/program"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 )
 
 // A forgery is a program that goes wrong at one step.

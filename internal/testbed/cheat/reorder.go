@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/ocean"
+	"github.com/twinstep/twinstep/internal/protocol/program"
+	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 )
 
 // Reordered returns the ocean model p as it would run on an instance that adds

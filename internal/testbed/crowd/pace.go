@@ -5,9 +5,9 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
-	"github.com/twinstep/twinstep/program"
 )
 
 // What a paced worker confesses of each run, with a number of steps.

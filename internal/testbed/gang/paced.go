@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
-	"github.com/twinstep/twinstep/program"
 )
 
 // Victim returns the honest prover that a gang is up against. Each of its runs

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/protocol/pack"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/cheat"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"

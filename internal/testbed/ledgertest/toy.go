@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/content"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/folder"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 

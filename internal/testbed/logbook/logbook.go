@@ -18,9 +18,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/chunk"
-	"github.com/twinstep/twinstep/program/folder"
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 )
 
 // ForcingBytes is how much of "forcing" each step reads.

@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/twinstep/twinstep/program/folder"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 )
 
 // This file has the numbers of Linux on x86-64, which package syscall has only when

@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
-	"github.com/twinstep/twinstep/program/folder"
 )
 
 // A mapped file is a copy in the heap. With MAP_SHARED, the program must see no difference between the copy and

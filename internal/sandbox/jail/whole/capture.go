@@ -6,11 +6,11 @@ import (
 	"io"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
-	"github.com/twinstep/twinstep/program"
 )
 
 // Captured is what the last pass of [Capture] saw.

@@ -21,12 +21,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/chunk"
-	"github.com/twinstep/twinstep/program/folder"
 )
 
 var (

@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
-	"github.com/twinstep/twinstep/program"
-	"github.com/twinstep/twinstep/program/chunk"
-	"github.com/twinstep/twinstep/program/folder"
 )
 
 // The golden trace is a small job whose states are known. A machine whose processor or kernel

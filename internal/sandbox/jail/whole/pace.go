@@ -10,9 +10,9 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
-	"github.com/twinstep/twinstep/program/chunk"
 )
 
 // This file makes the steps of a build that names no function. A step has a budget, which follows

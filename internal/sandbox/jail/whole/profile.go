@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
-	"github.com/twinstep/twinstep/program"
 )
 
 // findPace is [Program.Try] for a build that names no function. It runs the job in translation, to see

@@ -6,9 +6,9 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
-	"github.com/twinstep/twinstep/program"
 )
 
 // A Trial is what [Program.Try] saw.

@@ -1,0 +1,173 @@
+package folder
+
+import (
+	"fmt"
+	"path"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+)
+
+// put makes e the job's own entry under a name, or deletes that if e is nil.
+func (f *Folder) put(name string, e *entry) error {
+	old, err := f.own.find(name)
+	if err != nil {
+		return err
+	}
+	if old != nil {
+		f.usedBytes, f.entries = f.usedBytes-old.contents.Size(), f.entries-1
+	}
+	if e != nil {
+		if f.entries++; f.entries > MaxEntries {
+			return fmt.Errorf("it has made more than %d files", MaxEntries)
+		}
+		if err := f.resize(0, e.contents.Size()); err != nil {
+			return err
+		}
+		f.note(name, uint64(e.kind)+1, nil)
+	} else {
+		f.note(name, 0, nil)
+	}
+	return f.own.set(name, e)
+}
+
+// resize counts a file's change of size against the limit.
+func (f *Folder) resize(from, to uint64) error {
+	if f.usedBytes += to - from; to > f.maxBytes || f.usedBytes > f.maxBytes {
+		return fmt.Errorf("its files need more than their %d MiB of disk; raise --disk-mib", f.maxBytes>>20)
+	}
+	return nil
+}
+
+// mayMake returns a refusal unless a new file or directory can be given this name.
+// Only a file can take the place of another.
+func (f *Folder) mayMake(name string, k kind) error {
+	switch e, _, err := f.lookUp(name); {
+	case err == nil && k == directory:
+		return ErrExist
+	case err == nil && e.kind == directory:
+		return ErrIsDir
+	case err != ErrNotExist:
+		return err
+	case isScratch(name):
+		return nil
+	}
+	return f.isDir(path.Dir(name))
+}
+
+func (f *Folder) make(name string, k kind) error {
+	if err := f.mayMake(name, k); err != nil {
+		return err
+	}
+	return f.put(name, f.newEntry(name, k))
+}
+
+// Create makes an empty file, in place of any file of that name.
+func (f *Folder) Create(name string) error { return f.make(name, file) }
+
+// Mkdir makes a directory.
+func (f *Folder) Mkdir(name string) error { return f.make(name, directory) }
+
+// Remove removes a file or an empty directory.
+func (f *Folder) Remove(name string) error {
+	e, _, err := f.lookUp(name)
+	if err != nil {
+		return err
+	}
+	if e.kind == directory {
+		if inside, err := f.List(name); err != nil {
+			return err
+		} else if len(inside) > 0 || name == "." {
+			return ErrNotEmpty
+		}
+	}
+	switch input, _, err := f.input(name); {
+	case err != nil:
+		return err
+	case input != nil:
+		return f.put(name, f.newEntry(name, removed))
+	}
+	return f.put(name, nil)
+}
+
+// take returns the contents of a file, for the job to change or move.
+func (f *Folder) take(e *entry, mount uint64) *chunk.Array {
+	if mount == 0 {
+		return e.contents
+	}
+	ref, _ := e.contents.Save(false) // an input has no changes, so this cannot fail
+	return chunk.Open(f.store, ref)
+}
+
+// Rename moves a file, in place of any file of the new name.
+func (f *Folder) Rename(from, to string) error {
+	e, mount, err := f.lookUpFile(from)
+	if err != nil || from == to {
+		return err
+	}
+	if err := f.mayMake(to, file); err != nil {
+		return err
+	}
+	if err := f.Remove(from); err != nil {
+		return err
+	}
+	f.read |= mount
+	return f.put(to, &entry{to, file, f.take(e, mount)})
+}
+
+// edit applies a change to a file. newSize gives the size that it will then have.
+func (f *Folder) edit(name string, newSize func(old uint64) uint64, change func(*chunk.Array) error) error {
+	e, mount, err := f.lookUpFile(name)
+	if err != nil {
+		return err
+	}
+	if newSize(e.contents.Size()) > 0 {
+		f.read |= mount
+	}
+	if mount == 0 {
+		err = f.own.set(name, e)
+	} else {
+		e = &entry{name, file, f.take(e, mount)}
+		err = f.put(name, e)
+	}
+	if err != nil {
+		return err
+	}
+	if err := f.resize(e.contents.Size(), newSize(e.contents.Size())); err != nil {
+		return err
+	}
+	before := e.contents.HeldBytes()
+	if err := change(e.contents); err != nil {
+		return err
+	}
+	if f.heldBytes += e.contents.HeldBytes() - before; f.heldBytes > maxHeldBytes {
+		_, err = f.Save(true)
+	}
+	return err
+}
+
+// WriteAt writes all of p to a file, which grows if it must.
+func (f *Folder) WriteAt(name string, p []byte, offset uint64) error {
+	// A long write goes in parts, so that it is not all held in memory a second time.
+	for len(p) > 0 {
+		part := p[:min(len(p), maxHeldBytes/4)]
+		end := min(offset, chunk.MaxArrayBytes) + uint64(len(part))
+		err := f.edit(name, func(old uint64) uint64 { return max(old, end) }, func(a *chunk.Array) error {
+			f.note(name, offset, part)
+			_, err := a.WriteAt(part, int64(offset))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		p, offset = p[len(part):], end
+	}
+	return nil
+}
+
+// Truncate cuts a file to a size, or pads it to that size with zeros.
+func (f *Folder) Truncate(name string, size uint64) error {
+	return f.edit(name, func(uint64) uint64 { return size }, func(a *chunk.Array) error {
+		f.note(name, size, nil)
+		return a.Truncate(size)
+	})
+}

@@ -1,0 +1,262 @@
+// Package folder holds a job's files: the inputs that it was given, and on top of
+// them whatever it has written. It is made of chunks, so its state is a few bytes,
+// and each operation takes only the chunks of the part of the file that it touches.
+//
+// Names are clean paths from the top of the folder, which is ".". A name that
+// starts with a slash is a scratch file: it needs no parent, and is never an
+// output. Every other file that the job has made or changed is an output.
+package folder
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+)
+
+// An Error is a refusal that a file system would give too, so the program should be
+// told of it. After any other error the folder is of no more use.
+type Error string
+
+func (e Error) Error() string { return string(e) }
+
+// The refusals.
+const (
+	ErrNotExist Error = "no such file or directory"
+	ErrExist    Error = "the name is taken"
+	ErrIsDir    Error = "it is a directory"
+	ErrNotDir   Error = "it is not a directory"
+	ErrNotEmpty Error = "the directory is not empty"
+	ErrBadName  Error = "the name is not allowed"
+)
+
+const (
+	// MaxEntries bounds the files and directories that a job makes, and those of one input.
+	MaxEntries = 1 << 16
+
+	// MaxMounts bounds the inputs of a job. Its state has one bit for each.
+	MaxMounts = 64
+
+	// StateBytes is the size of what [Folder.Save] returns.
+	StateBytes = len(chunk.Digest{}) + 4*8
+
+	// Written bytes wait in memory until there are this many.
+	maxHeldBytes = 32 << 20
+)
+
+// A Mount gives a job an input: a file or a directory out of some files that
+// [Build] has stored.
+type Mount struct {
+	Name string       // what the job calls it; "." merges a directory into the top
+	Root chunk.Digest // of the stored files
+	From string       // what they call it; "." is all of them
+}
+
+// A Folder is the files of one instance. It is not safe for concurrent use.
+type Folder struct {
+	store    chunk.Store
+	mounts   []mounted // the one that takes precedence first
+	maxBytes uint64
+
+	own         *index
+	usedBytes   uint64 // by the files in own
+	entries     uint64
+	fingerprint uint64 // of all changes so far
+	read        uint64 // the bits of the mounts whose contents the job has used
+	heldBytes   int    // at least those that wait in memory
+}
+
+type mounted struct {
+	Mount
+	*index
+	bit uint64
+}
+
+// New returns a folder that holds only the mounts. Where they overlap, the last one
+// counts. The files that the job writes may have maxBytes in all.
+func New(store chunk.Store, mounts []Mount, maxBytes uint64) *Folder {
+	f := &Folder{store: store, maxBytes: min(maxBytes, chunk.MaxArrayBytes), own: openIndex(store, empty)}
+	indexes, loadedBytes := map[chunk.Digest]*index{}, new(int)
+	for i, m := range slices.Backward(mounts) {
+		if indexes[m.Root] == nil {
+			indexes[m.Root] = openIndex(store, m.Root)
+			indexes[m.Root].loadedBytes = loadedBytes
+		}
+		f.mounts = append(f.mounts, mounted{m, indexes[m.Root], 1 << i})
+	}
+	return f
+}
+
+func (f *Folder) newEntry(name string, k kind) *entry {
+	return &entry{name, k, chunk.Open(f.store, chunk.Ref{})}
+}
+
+// input returns what the mounts have under a name, or nil, and the bit of the mount that has it.
+func (f *Folder) input(name string) (e *entry, mount uint64, err error) {
+	if isScratch(name) {
+		return nil, 0, nil
+	}
+	for _, m := range f.mounts {
+		theirs, inside := rebase(name, m.Name, m.From)
+		if _, above := rebase(m.Name, name, "."); inside && theirs == "." || above && !inside {
+			return f.newEntry(name, directory), m.bit, nil
+		}
+		if inside {
+			if e, err := m.find(theirs); e != nil || err != nil {
+				return e, m.bit, err
+			}
+		}
+	}
+	return nil, 0, nil
+}
+
+// lookUp returns the entry that the job sees under a name, and the bit of the mount that
+// it is from. That is zero if the entry is the job's own.
+func (f *Folder) lookUp(name string) (e *entry, mount uint64, err error) {
+	if name == "." {
+		return f.newEntry(name, directory), 0, nil
+	}
+	if !usableName(name) {
+		return nil, 0, ErrBadName
+	}
+	if e, err = f.own.find(name); e == nil && err == nil {
+		e, mount, err = f.input(name)
+	}
+	if err == nil && (e == nil || e.kind == removed) {
+		err = ErrNotExist
+	}
+	return e, mount, err
+}
+
+func (f *Folder) lookUpFile(name string) (e *entry, mount uint64, err error) {
+	if e, mount, err = f.lookUp(name); err == nil && e.kind != file {
+		err = ErrIsDir
+	}
+	return e, mount, err
+}
+
+// Info describes a file or a directory.
+type Info struct {
+	Size uint64
+	Dir  bool
+}
+
+// Stat describes what has this name.
+func (f *Folder) Stat(name string) (Info, error) {
+	e, _, err := f.lookUp(name)
+	if err != nil {
+		return Info{}, err
+	}
+	return Info{e.contents.Size(), e.kind == directory}, nil
+}
+
+// List returns the last elements of the names in a directory, sorted. It is the one
+// operation that reads the names of all files.
+func (f *Folder) List(dir string) ([]string, error) {
+	if err := f.isDir(dir); err != nil {
+		return nil, err
+	}
+	inside := map[string]bool{}
+	consider := func(name string) {
+		if below, ok := rebase(name, dir, "."); ok && below != "." {
+			first, _, _ := strings.Cut(below, "/")
+			inside[join(dir, first)] = true
+		}
+	}
+	for _, m := range append([]mounted{{Mount: Mount{Name: ".", From: "."}, index: f.own}}, f.mounts...) {
+		entries, err := m.all()
+		if err != nil {
+			return nil, err
+		}
+		consider(m.Name)
+		for _, e := range entries {
+			if name, ok := rebase(e.name, m.From, m.Name); ok && isScratch(e.name) == isScratch(dir) {
+				consider(name)
+			}
+		}
+	}
+	var names []string
+	for _, name := range slices.Sorted(maps.Keys(inside)) {
+		if _, _, err := f.lookUp(name); err == nil {
+			names = append(names, path.Base(name))
+		} else if _, refused := errors.AsType[Error](err); !refused {
+			return nil, err
+		}
+	}
+	return names, nil
+}
+
+func (f *Folder) isDir(name string) error {
+	info, err := f.Stat(name)
+	if err == nil && !info.Dir {
+		return ErrNotDir
+	}
+	return err
+}
+
+// ReadAt reads from a file. It returns less than all of p only at the file's end, which is no error.
+func (f *Folder) ReadAt(name string, p []byte, offset uint64) (int, error) {
+	e, mount, err := f.lookUpFile(name)
+	if err != nil {
+		return 0, err
+	}
+	if f.read |= mount; offset >= e.contents.Size() {
+		return 0, nil
+	}
+	n, err := e.contents.ReadAt(p, int64(offset))
+	if err == io.EOF {
+		err = nil
+	}
+	return n, err
+}
+
+// MountsRead has bit i set if the job has read, moved or changed a file of mount i. To
+// look a file up, or to replace it, does not count.
+func (f *Folder) MountsRead() uint64 { return f.read }
+
+// UsedBytes is the size of the files that the job has written.
+func (f *Folder) UsedBytes() uint64 { return f.usedBytes }
+
+// Fingerprint is a cheap hash of all the changes that have been made.
+func (f *Folder) Fingerprint() uint64 { return f.fingerprint }
+
+// Save returns the folder's state. If keep is set, it also puts every chunk that
+// has changed in the store.
+func (f *Folder) Save(keep bool) ([]byte, error) {
+	if err := f.own.save(f.own.root, keep); err != nil {
+		return nil, err
+	}
+	if keep {
+		f.heldBytes = 0
+	}
+	state := slices.Clone(f.own.root.digest[:])
+	for _, n := range []uint64{f.usedBytes, f.entries, f.fingerprint, f.read} {
+		state = binary.LittleEndian.AppendUint64(state, n)
+	}
+	return state, nil
+}
+
+// Restore sets the folder's state, which may be hostile. It reads no chunk.
+func (f *Folder) Restore(state []byte) error {
+	if len(state) != StateBytes {
+		return fmt.Errorf("a folder's state has %d bytes, not %d", StateBytes, len(state))
+	}
+	f.own, f.heldBytes = openIndex(f.store, chunk.Digest(state)), 0
+	for i, n := range []*uint64{&f.usedBytes, &f.entries, &f.fingerprint, &f.read} {
+		*n = binary.LittleEndian.Uint64(state[len(empty)+8*i:])
+	}
+	return nil
+}
+
+// note adds a change to the fingerprint.
+func (f *Folder) note(name string, n uint64, data []byte) {
+	f.fingerprint = xxh3.HashSeed(data, xxh3.HashStringSeed(name, f.fingerprint+n))
+}

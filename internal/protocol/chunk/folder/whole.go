@@ -1,0 +1,83 @@
+package folder
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+)
+
+// Build stores the names of some files and directories, and of the directories
+// above them. It returns the root for a [Mount].
+func Build(store chunk.Store, files map[string]chunk.Ref, dirs []string) (root chunk.Digest, err error) {
+	entries := map[string]*entry{}
+	for name, ref := range files {
+		entries[name] = &entry{name, file, chunk.Open(store, ref)}
+		dirs = append(dirs, path.Dir(name))
+	}
+	// A stranger's names can have hundreds of directories each, so the limit is checked on the way.
+	for _, dir := range dirs {
+		for ; dir != "."; dir = path.Dir(dir) {
+			if _, taken := files[dir]; taken || dir == "/" {
+				return root, fmt.Errorf("%s cannot be a directory", dir)
+			}
+			if entries[dir] != nil {
+				break // and so are those above it
+			}
+			entries[dir] = &entry{dir, directory, chunk.Open(store, chunk.Ref{})}
+		}
+		if len(entries) > MaxEntries {
+			return root, fmt.Errorf("there are more than %d files and directories, which is the limit", MaxEntries)
+		}
+	}
+	x := openIndex(store, empty)
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		if err := x.set(name, entries[name]); err != nil {
+			return root, err
+		}
+	}
+	err = x.save(x.root, true)
+	return x.root.digest, err
+}
+
+// A Visitor is shown one file.
+type Visitor func(name string, size uint64, contents io.Reader) error
+
+// Read is the [Visitor] that only reads a file, and so gets all its chunks.
+func Read(_ string, _ uint64, contents io.Reader) error {
+	_, err := io.Copy(io.Discard, contents)
+	return err
+}
+
+// EachOutput visits the job's outputs, in the order of their names.
+func (f *Folder) EachOutput(visit Visitor) error { return f.own.eachFile(f.maxBytes, visit) }
+
+// EachInput visits the files that [Build] stored, unless they have more than maxBytes.
+func EachInput(store chunk.Store, root chunk.Digest, maxBytes uint64, visit Visitor) error {
+	return openIndex(store, root).eachFile(maxBytes, visit)
+}
+
+// eachFile counts the sizes itself, since a hostile state can say anything of them.
+func (x *index) eachFile(maxBytes uint64, visit Visitor) error {
+	entries, err := x.all()
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		size := e.contents.Size()
+		if e.kind != file || isScratch(e.name) {
+			continue
+		}
+		if size > maxBytes {
+			return fmt.Errorf("%w: its files are too large", chunk.ErrMalformed)
+		}
+		maxBytes -= size
+		if err := visit(e.name, size, io.NewSectionReader(e.contents, 0, int64(size))); err != nil {
+			return err
+		}
+	}
+	return nil
+}

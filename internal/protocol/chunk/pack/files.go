@@ -1,0 +1,213 @@
+package pack
+
+import (
+	"archive/tar"
+	"bufio"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A Catalogue makes a pack of files out of any bytes that contain them, by adding a
+// tail. The tail has the chunks that make a [folder.Mount] of the files, and an index
+// that points back at their contents.
+type Catalogue struct {
+	places map[chunk.Digest]place
+	trees  chunk.Map
+	files  map[string]chunk.Ref
+	dirs   []string
+}
+
+// NewCatalogue returns a catalogue that has no files yet.
+func NewCatalogue() *Catalogue {
+	return &Catalogue{places: map[chunk.Digest]place{}, trees: chunk.Map{}, files: map[string]chunk.Ref{}}
+}
+
+// AddFile reads a file whose contents start at this offset in the pack.
+func (c *Catalogue) AddFile(name string, size, offset uint64, contents io.Reader) error {
+	var leaves []chunk.Digest
+	piece := make([]byte, min(size, chunk.MaxBytes))
+	for at := uint64(0); at < size; at += uint64(len(piece)) {
+		piece = piece[:min(size-at, chunk.MaxBytes)]
+		if _, err := io.ReadFull(contents, piece); err != nil {
+			return fmt.Errorf("reading %s: %w", name, err)
+		}
+		d := chunk.Sum(piece)
+		c.places[d], leaves = place{int64(offset + at), uint32(len(piece))}, append(leaves, d)
+	}
+	c.files[name] = chunk.Ref{Size: size, Root: chunk.Join(c.trees, leaves)}
+	return nil
+}
+
+// AddDir adds a directory, which is needed only if it is empty.
+func (c *Catalogue) AddDir(name string) { c.dirs = append(c.dirs, name) }
+
+// Tail returns the bytes that end the pack from this offset on, and the root of its files.
+func (c *Catalogue) Tail(offset uint64) (tail, root []byte, err error) {
+	top, err := folder.Build(c.trees, c.files, c.dirs)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, d := range sorted(c.trees) {
+		c.places[d] = place{int64(offset) + int64(len(tail)), uint32(len(c.trees[d]))}
+		tail = append(tail, c.trees[d]...)
+	}
+	return appendIndex(tail, c.places), top[:], nil
+}
+
+// CheckMount returns an error unless a pack has what the mount takes from it.
+func CheckMount(disk Disk, m *pb.Mount) error {
+	r, err := Open(disk, m.Pack)
+	if err != nil {
+		return err
+	}
+	_, err = folder.New(NewStack(chunk.Map{}, r), []folder.Mount{{Name: ".", Root: chunk.Digest(m.Root), From: "."}}, 0).Stat(m.From)
+	return err
+}
+
+// CheckWhole reads all the files of a mount's pack, and returns an error unless it can.
+func CheckWhole(disk Disk, m *pb.Mount) error {
+	r, err := Open(disk, m.Pack)
+	if err != nil {
+		return err
+	}
+	return folder.EachInput(NewStack(chunk.Map{}, r), chunk.Digest(m.Root), m.Pack.Size, folder.Read)
+}
+
+// Output makes a pack of the files that a job has written. It is also a plain tar
+// archive, so anything can unpack it, and a later job can mount it as it is.
+func Output(disk Disk, f *folder.Folder) (*pb.Content, *pb.Files, error) {
+	c, files, err := archive(disk, f.EachOutput)
+	if err != nil {
+		return nil, nil, err
+	}
+	files.MountsRead = f.MountsRead()
+	return c, files, nil
+}
+
+// Listing returns the digest that [Output] would give for the listing of a job's files.
+func Listing(f *folder.Folder) (chunk.Digest, error) {
+	listed := newListing()
+	err := f.EachOutput(func(name string, size uint64, contents io.Reader) error {
+		whole := sha256.New()
+		if _, err := io.Copy(whole, contents); err != nil {
+			return err
+		}
+		return listed.add(name, size, whole.Sum(nil))
+	})
+	return chunk.Digest(listed.hash.Sum(nil)), err
+}
+
+// CheckOutput describes the files in a pack that a stranger has made. It returns an error
+// unless the pack is, byte for byte, what [Output] makes of those files. So the digest of
+// their listing fixes all of the pack, and nothing can be hidden in its headers or its tail.
+func CheckOutput(c *pb.Content, output io.Reader) (*pb.Files, error) {
+	in := tar.NewReader(bufio.NewReaderSize(output, chunk.MaxBytes))
+	remade, files, err := archive(Discard, func(visit folder.Visitor) error {
+		left := c.Size // a sparse file could claim far more than the pack holds
+		for range folder.MaxEntries + 1 {
+			header, err := in.Next()
+			switch {
+			case err == io.EOF:
+				return nil
+			case err != nil:
+				return err
+			case !folder.ValidName(header.Name) || uint64(header.Size) > left:
+				return ErrOtherFiles
+			}
+			left -= uint64(header.Size)
+			if err := visit(header.Name, uint64(header.Size), in); err != nil {
+				return err
+			}
+		}
+		return ErrOtherFiles
+	})
+	if err == nil && !proto.Equal(remade, c) {
+		return nil, ErrOtherFiles
+	}
+	return files, err
+}
+
+// archive packs the files that each visits, which must come in the order of their names.
+func archive(disk Disk, each func(folder.Visitor) error) (*pb.Content, *pb.Files, error) {
+	w, catalogue, listed := NewWriter(disk), NewCatalogue(), newListing()
+	out := tar.NewWriter(w)
+	err := each(func(name string, size uint64, contents io.Reader) error {
+		if err := out.WriteHeader(&tar.Header{Name: name, Size: int64(size), Mode: 0o644}); err != nil {
+			return err
+		}
+		whole := sha256.New()
+		if err := catalogue.AddFile(name, size, uint64(w.size), io.TeeReader(contents, io.MultiWriter(out, whole))); err != nil {
+			return err
+		}
+		return listed.add(name, size, whole.Sum(nil))
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := out.Close(); err != nil {
+		return nil, nil, err
+	}
+	tail, root, err := catalogue.Tail(uint64(w.size))
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := w.endWith(tail)
+	return c, &pb.Files{Root: root, Sha256: listed.hash.Sum(nil), Count: listed.count, Size: listed.size}, err
+}
+
+// A listing is what sha256sum prints for some files, sorted by name.
+type listing struct {
+	hash  hash.Hash
+	last  string
+	count uint32
+	size  uint64
+}
+
+func newListing() *listing { return &listing{hash: sha256.New()} }
+
+func (l *listing) add(name string, size uint64, digest []byte) error {
+	if name <= l.last {
+		return fmt.Errorf("the file %q is out of order", name)
+	}
+	fmt.Fprintf(l.hash, "%x  %s\n", digest, name)
+	l.last, l.count, l.size = name, l.count+1, l.size+size
+	return nil
+}
+
+// ErrOtherFiles means that an output does not hold the files that were accepted.
+var ErrOtherFiles = errors.New("the files are not those that were accepted")
+
+// Unpack calls save for each file in an output, and then checks that they were the
+// files described. save must read all of a file. It is given only valid names.
+func Unpack(output io.Reader, files *pb.Files, save func(name string, contents io.Reader) error) error {
+	in, listed := tar.NewReader(output), newListing()
+	for {
+		header, err := in.Next()
+		switch {
+		case err == io.EOF && string(listed.hash.Sum(nil)) == string(files.GetSha256()):
+			return nil
+		case err == io.EOF || errors.Is(err, tar.ErrHeader):
+			return ErrOtherFiles
+		case err != nil:
+			return err
+		case !folder.ValidName(header.Name) || uint64(header.Size) > files.GetSize()-listed.size:
+			return ErrOtherFiles
+		}
+		whole := sha256.New()
+		if err := save(header.Name, io.TeeReader(in, whole)); err != nil {
+			return err
+		}
+		if listed.add(header.Name, uint64(header.Size), whole.Sum(nil)) != nil {
+			return ErrOtherFiles
+		}
+	}
+}
