@@ -14,7 +14,6 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
-	"github.com/twinstep/twinstep/internal/storage/inputfiles"
 	"github.com/twinstep/twinstep/internal/storage/spool"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -35,7 +34,7 @@ type File struct {
 
 // A packed is some input files of a submission, and how many jobs use them.
 type packed struct {
-	*inputfiles.Pack
+	*spool.Input
 	first int // job
 	uses  uint64
 }
@@ -53,9 +52,9 @@ func (s *submission) mount(f File, index int) (*pb.Mount, error) {
 	if p == nil {
 		var err error
 		if p = (&packed{first: index}); f.Path != "" {
-			p.Pack, err = inputfiles.OfPath(f.Path)
+			p.Input, err = spool.InputOfPath(f.Path)
 		} else {
-			p.Pack, err = inputfiles.OfBytes(f.Data)
+			p.Input, err = spool.InputOfBytes(f.Data)
 		}
 		if err != nil {
 			return nil, err

@@ -24,7 +24,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
-	"github.com/twinstep/twinstep/internal/storage/inputfiles"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -47,8 +47,8 @@ func (t *trial) addFlags(command *cobra.Command) {
 }
 
 // job returns the job with its input and files, and the disk that has those.
-func (t *trial) job() (job trace.Job, disk *inputfiles.Disk, err error) {
-	spec, disk := &pb.Spec{Steps: t.steps, Args: t.arguments}, inputfiles.NewDisk()
+func (t *trial) job() (job trace.Job, disk *spool.Spool, err error) {
+	spec, disk := &pb.Spec{Steps: t.steps, Args: t.arguments}, spool.New("", nil)
 	job = trace.Job{Task: &pb.Task{Spec: spec}, Disk: disk}
 	if job.Input, err = t.readInput(); err != nil {
 		return job, nil, err

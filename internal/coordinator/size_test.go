@@ -15,7 +15,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	"github.com/twinstep/twinstep/internal/sandbox/native"
-	"github.com/twinstep/twinstep/internal/storage/inputfiles"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	api "github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
@@ -27,7 +27,7 @@ func TestAPackThatIsNamedWithAFalseSizeIsRefusedWhereverItStands(t *testing.T) {
 	r := newRig(t, 1)
 	must(r.AddProgram(r.ctx, "river", client.Program{Builds: map[string][]byte{"linux/amd64": build.Pack()}, MemoryBytes: 16 << 20, DiskBytes: 1 << 20}))
 	web := r.web(&r.admin, nil)
-	pack := must(inputfiles.OfBytes([]byte(strings.Repeat("rain", content.MaxInlineBytes))))
+	pack := must(spool.InputOfBytes([]byte(strings.Repeat("rain", content.MaxInlineBytes))))
 	must(0, transfer.Upload(r.ctx, web, r.url(), content.Digest(pack.Content), int64(pack.Content.Size), pack))
 
 	// The longer job enters the ledger first, and so gives the blob its size there.

@@ -33,8 +33,8 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 	"github.com/twinstep/twinstep/internal/storage/backup"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
-	"github.com/twinstep/twinstep/internal/storage/inputfiles"
 	"github.com/twinstep/twinstep/internal/storage/receipt"
+	"github.com/twinstep/twinstep/internal/storage/spool"
 	"github.com/twinstep/twinstep/internal/testbed/logbook"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -96,7 +96,7 @@ func oceanJob() trace.Job {
 
 // logbookJob has files. Its forcing is enough for so many steps, and then it fails.
 func logbookJob(forcedSteps int) trace.Job {
-	forcing := must(inputfiles.OfBytes(bytes.Repeat([]byte("wind"), forcedSteps*logbook.ForcingBytes/4)))
+	forcing := must(spool.InputOfBytes(bytes.Repeat([]byte("wind"), forcedSteps*logbook.ForcingBytes/4)))
 	packed := must(io.ReadAll(io.NewSectionReader(forcing, 0, int64(forcing.Content.Size))))
 	spec := &pb.Spec{
 		Program: []byte("logbook"), Input: content.Of(nil), Steps: 100, StateBytes: uint64(must(logbook.Program{}.StateSize(nil))),

@@ -1,5 +1,5 @@
-// Package spool gives one operation its packs as files: the blobs that it reads, and
-// temporary files for those that it writes.
+// Package spool is where packs (package pack) meet the disk. A [Spool] gives one operation the packs
+// that it reads, and temporary files for those that it writes. An [Input] makes a pack of the lab's own files.
 package spool
 
 import (
@@ -9,6 +9,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -19,7 +20,7 @@ type Spool struct {
 	find func(*pb.Content) (*os.File, error)
 
 	mu     sync.Mutex
-	blobs  map[string]*os.File // by digest
+	blobs  map[string]io.ReaderAt // by digest
 	files  []*os.File
 	named  []string // temporary files that could not be removed while they were open
 	closed bool
@@ -28,7 +29,7 @@ type Spool struct {
 // New returns a spool whose temporary files are in dir, or in the system's folder
 // for those if dir is empty. find opens the blobs that others wrote, and may be nil.
 func New(dir string, find func(*pb.Content) (*os.File, error)) *Spool {
-	return &Spool{dir: dir, find: find, blobs: map[string]*os.File{}}
+	return &Spool{dir: dir, find: find, blobs: map[string]io.ReaderAt{}}
 }
 
 // Open implements [pack.Disk].
@@ -47,6 +48,26 @@ func (s *Spool) Open(c *pb.Content) (io.ReaderAt, error) {
 	}
 	s.blobs[string(c.Sha256)], s.files = f, append(s.files, f)
 	return f, nil
+}
+
+// Mount adds one of the lab's files or directories, for a job that runs with no cluster. See [Input.Mount].
+func (s *Spool) Mount(name, local string) (*pb.Mount, error) {
+	p, err := InputOfPath(local)
+	if err != nil {
+		return nil, err
+	}
+	m := p.Mount(name)
+	if m.Name != "." && !folder.ValidName(m.Name) {
+		return nil, fmt.Errorf("%q cannot be the name of an input", m.Name)
+	}
+	s.keep(p.Content, p)
+	return m, nil
+}
+
+func (s *Spool) keep(c *pb.Content, blob io.ReaderAt) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.blobs[string(c.Sha256)] = blob
 }
 
 // Draft implements [pack.Disk]. Where the system allows, the file has no name, so
@@ -70,9 +91,7 @@ type draft struct {
 }
 
 func (d draft) Keep(c *pb.Content) error {
-	d.spool.mu.Lock()
-	defer d.spool.mu.Unlock()
-	d.spool.blobs[string(c.Sha256)] = d.File
+	d.spool.keep(c, d.File)
 	return nil
 }
 

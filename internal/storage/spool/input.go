@@ -1,6 +1,4 @@
-// Package inputfiles turns the lab's files into packs, without copying them. A pack
-// here is the files' contents end to end, read from where they lie, and then a tail.
-package inputfiles
+package spool
 
 import (
 	"bytes"
@@ -21,8 +19,9 @@ import (
 // A single file is packed under this name, so that it is the same pack whatever jobs call it.
 const singleName = "file"
 
-// A Pack is one file, or all the files under one directory. It is an [io.ReaderAt].
-type Pack struct {
+// An Input is the pack of one of the lab's files, or of all the files under one directory. It is an
+// [io.ReaderAt] that copies nothing: it gives the files end to end, read from where they lie, and then a tail.
+type Input struct {
 	Content *pb.Content
 
 	root  []byte
@@ -40,15 +39,15 @@ type part struct {
 }
 
 type packer struct {
-	Pack
+	Input
 	catalogue *pack.Catalogue
 	hash      io.Writer
 	entries   int
 }
 
-func build(name, from string, addFiles func(*packer) error) (*Pack, error) {
+func build(name, from string, addFiles func(*packer) error) (*Input, error) {
 	hash := sha256.New()
-	p := &packer{Pack: Pack{name: name, from: from}, catalogue: pack.NewCatalogue(), hash: hash}
+	p := &packer{Input: Input{name: name, from: from}, catalogue: pack.NewCatalogue(), hash: hash}
 	if err := addFiles(p); err != nil {
 		return nil, err
 	}
@@ -63,26 +62,26 @@ func build(name, from string, addFiles func(*packer) error) (*Pack, error) {
 		p.Content.Inline = make([]byte, p.size)
 		_, err = p.ReadAt(p.Content.Inline, 0)
 	}
-	done := p.Pack // without the catalogue
+	done := p.Input // without the catalogue
 	return &done, err
 }
 
-// OfBytes returns the pack of one file with these contents.
-func OfBytes(data []byte) (*Pack, error) {
+// InputOfBytes returns the pack of one file with these contents.
+func InputOfBytes(data []byte) (*Input, error) {
 	return build("", singleName, func(p *packer) error {
 		return p.add(singleName, part{data: data}, int64(len(data)), bytes.NewReader(data))
 	})
 }
 
-// OfPath returns the pack of a file or a directory. It follows symbolic links.
-func OfPath(local string) (*Pack, error) {
+// InputOfPath returns the pack of a file or a directory. It follows symbolic links.
+func InputOfPath(local string) (*Input, error) {
 	if info, err := os.Stat(local); err == nil && info.IsDir() {
 		return build(".", ".", func(p *packer) error { return p.addPath(".", local) })
 	}
 	return build(filepath.Base(local), singleName, func(p *packer) error { return p.addPath(singleName, local) })
 }
 
-func (p *Pack) append(next part, size int64) {
+func (p *Input) append(next part, size int64) {
 	p.size += size
 	next.end = p.size
 	p.parts = append(p.parts, next)
@@ -133,7 +132,7 @@ func (p *packer) addDir(name, local string) error {
 
 // Mount returns the mount that gives a job all of the pack under a name. If that
 // is empty, a file keeps its own name, and a directory is merged into the top.
-func (p *Pack) Mount(name string) *pb.Mount {
+func (p *Input) Mount(name string) *pb.Mount {
 	if name == "" {
 		name = p.name
 	}
@@ -142,14 +141,14 @@ func (p *Pack) Mount(name string) *pb.Mount {
 
 // MakeBlob pads a small pack until it is a blob, which is stored once and not with
 // every job. The mounts that it has given change with it.
-func (p *Pack) MakeBlob() {
+func (p *Input) MakeBlob() {
 	data := pack.Pad(p.Content.Inline, content.MaxInlineBytes+1)
 	p.Content.Sha256, p.Content.Size, p.Content.Inline = content.Of(data).Sha256, uint64(len(data)), nil
 	p.parts, p.size = []part{{end: int64(len(data)), data: data}}, int64(len(data))
 }
 
 // ReadAt implements [io.ReaderAt].
-func (p *Pack) ReadAt(into []byte, offset int64) (n int, err error) {
+func (p *Input) ReadAt(into []byte, offset int64) (n int, err error) {
 	for n < len(into) && err == nil {
 		at := offset + int64(n)
 		i := sort.Search(len(p.parts), func(i int) bool { return p.parts[i].end > at })

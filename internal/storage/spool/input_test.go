@@ -1,4 +1,4 @@
-package inputfiles
+package spool
 
 import (
 	"bytes"
@@ -24,7 +24,7 @@ func must[T any](v T, err error) T {
 }
 
 // mounted returns the folder that a job would see, from the bytes that would be uploaded.
-func mounted(t *testing.T, p *Pack, name string) *folder.Folder {
+func mounted(t *testing.T, p *Input, name string) *folder.Folder {
 	data, m := must(io.ReadAll(io.NewSectionReader(p, 0, 1<<40))), p.Mount(name)
 	disk := pack.MemoryDisk{string(m.Pack.Sha256): data}
 	if err := pack.CheckWhole(disk, m); err != nil || !content.Names(m.Pack, data) || !content.Valid(m.Pack) {
@@ -51,7 +51,7 @@ func TestAJobSeesADirectoryAsItIs(t *testing.T) {
 	if os.Symlink("small", filepath.Join(dir, "link")) == nil {
 		files["link"] = files["small"]
 	}
-	f := mounted(t, must(OfPath(dir)), "run")
+	f := mounted(t, must(InputOfPath(dir)), "run")
 	for name, data := range files {
 		if !holds(f, "run/"+name, data) {
 			t.Errorf("%s has other contents", name)
@@ -60,13 +60,13 @@ func TestAJobSeesADirectoryAsItIs(t *testing.T) {
 	if info, err := f.Stat("run/empty"); !info.Dir {
 		t.Errorf("an empty directory is lost: %v", err)
 	}
-	if !holds(mounted(t, must(OfPath(filepath.Join(dir, "small"))), ""), "small", files["small"]) {
+	if !holds(mounted(t, must(InputOfPath(filepath.Join(dir, "small"))), ""), "small", files["small"]) {
 		t.Error("a file does not keep its name")
 	}
 }
 
 func TestASmallPackCanBeMadeABlob(t *testing.T) {
-	p := must(OfBytes([]byte("dt = 60")))
+	p := must(InputOfBytes([]byte("dt = 60")))
 	given := p.Mount("data")
 	if p.MakeBlob(); !content.IsBlob(given.Pack) || !holds(mounted(t, p, "data"), "data", []byte("dt = 60")) {
 		t.Error("it is still inline, or has other contents")
@@ -74,7 +74,7 @@ func TestASmallPackCanBeMadeABlob(t *testing.T) {
 }
 
 func TestAPackThatLacksAChunkIsFoundOut(t *testing.T) {
-	m := must(OfBytes([]byte("dt = 60"))).Mount("data")
+	m := must(InputOfBytes([]byte("dt = 60"))).Mount("data")
 	m.Pack.Inline[0] ^= 1
 	if err := pack.CheckWhole(nil, m); !errors.Is(err, chunk.ErrMissing) {
 		t.Errorf("got %v", err)
