@@ -13,6 +13,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/storage/backup"
+	"github.com/twinstep/twinstep/internal/storage/durable"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -85,10 +86,7 @@ func (n *node) saveBackup(ctx context.Context, path string, droppedAtStart int) 
 	if err := os.Rename(partial.Name(), path); err != nil {
 		return Manifest{}, err
 	}
-	if dir, err := os.Open(filepath.Dir(path)); err == nil {
-		dir.Sync() // for the name's sake; not every system can
-		dir.Close()
-	}
+	_ = durable.SyncDir(filepath.Dir(path)) // not every file system can
 	return manifest, err
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	"github.com/twinstep/twinstep/internal/storage/durable"
 )
 
 const memoName = ".twinstep-exec.json"
@@ -164,11 +165,10 @@ func (e *execution) stamp() {
 // save replaces the memo whole. If a crash loses it, jobs only run again.
 func (m *memo) save() error {
 	text, _ := json.Marshal(m)
-	draft := m.path + ".new"
-	if err := errors.Join(os.MkdirAll(filepath.Dir(m.path), 0o777), os.WriteFile(draft, text, 0o666)); err != nil {
+	if err := os.MkdirAll(filepath.Dir(m.path), 0o777); err != nil {
 		return err
 	}
-	return os.Rename(draft, m.path)
+	return durable.Replace(m.path, text, 0o666)
 }
 
 // isDone reports whether every member's output has been saved, and says so.

@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/backup"
 	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/storage/durable"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 )
 
@@ -26,9 +27,9 @@ func Restore(dataDir string, from io.Reader) (backup.Manifest, error) {
 	if err := os.MkdirAll(dataDir, 0o700); err != nil {
 		return backup.Manifest{}, err
 	}
-	_ = blob.SyncDir(filepath.Join(dataDir, "..")) // in case dataDir is new; it need not be ours to read
+	_ = durable.SyncDir(filepath.Join(dataDir, "..")) // in case dataDir is new; it need not be ours to read
 	marker := filepath.Join(dataDir, restoringFile)
-	if err := createMarker(marker); err != nil {
+	if err := errors.Join(durable.Create(marker, nil, 0o600), durable.SyncDir(dataDir)); err != nil {
 		return backup.Manifest{}, err
 	}
 	manifest, err := unpack(dataDir, from)
@@ -37,15 +38,7 @@ func Restore(dataDir string, from io.Reader) (backup.Manifest, error) {
 			return manifest, errors.Join(err, left)
 		}
 	}
-	return manifest, errors.Join(err, os.Remove(marker), blob.SyncDir(dataDir))
-}
-
-func createMarker(path string) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close(), blob.SyncDir(filepath.Dir(path)))
+	return manifest, errors.Join(err, os.Remove(marker), durable.SyncDir(dataDir))
 }
 
 func unpack(dataDir string, from io.Reader) (backup.Manifest, error) {

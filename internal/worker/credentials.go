@@ -9,7 +9,6 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/pem"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/storage/durable"
 )
 
 // credentials are a worker's key and, once it has enrolled, its certificate.
@@ -94,22 +94,7 @@ func (c *credentials) save() error {
 	var text bytes.Buffer
 	pem.Encode(&text, &pem.Block{Type: "PRIVATE KEY", Headers: map[string]string{enrolmentHeader: c.stamp(c.certificate)}, Bytes: keyDER})
 	pem.Encode(&text, &pem.Block{Type: "CERTIFICATE", Bytes: c.certificate})
-	return replaceFile(c.path, text.Bytes())
-}
-
-// replaceFile writes a secret, so that a crash leaves either the old file or the new one.
-func replaceFile(path string, data []byte) error {
-	draft := path + ".new"
-	f, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(data)
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-		os.Remove(draft)
-		return err
-	}
-	return os.Rename(draft, path)
+	return durable.Replace(c.path, text.Bytes(), 0o600)
 }
 
 func (c *credentials) forTLS() *tls.Certificate {

@@ -17,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/network/transfer"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/format"
+	"github.com/twinstep/twinstep/internal/storage/durable"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 	"github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
 )
@@ -161,7 +162,7 @@ func (d *dialer) enrol(ctx context.Context, node string) error {
 
 func (d *dialer) keepOwnToken() {
 	path := filepath.Join(d.cfg.Dir, ownTokenFile)
-	if err := replaceFile(path, []byte(d.credentials.own.String()+"\n")); err != nil {
+	if err := durable.Replace(path, []byte(d.credentials.own.String()+"\n"), 0o600); err != nil {
 		d.cfg.Log.Warn("cannot save your own token, so your account will be lost with this directory", "error", err)
 		return
 	}

@@ -20,8 +20,8 @@ import (
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/sandbox"
-	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/blob/s3"
+	"github.com/twinstep/twinstep/internal/storage/durable"
 )
 
 // ErrBad marks a mistake in what the operator asked for.
@@ -105,21 +105,12 @@ func Init(dir string, nodes []string, edits ...func(*Config)) error {
 		return err
 	}
 	for name, data := range files {
-		if err := writeSynced(filepath.Join(dir, name), data); err != nil {
+		if err := durable.Create(filepath.Join(dir, name), data, 0o600); err != nil {
 			return err
 		}
 	}
-	_ = blob.SyncDir(filepath.Join(dir, "..")) // in case dir is new; it need not be ours to read
-	return blob.SyncDir(dir)
-}
-
-func writeSynced(path string, data []byte) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(data)
-	return errors.Join(err, f.Sync(), f.Close())
+	_ = durable.SyncDir(filepath.Join(dir, "..")) // in case dir is new; it need not be ours to read
+	return durable.SyncDir(dir)
 }
 
 // Load reads a file that Init wrote.

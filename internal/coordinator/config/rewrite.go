@@ -2,15 +2,13 @@ package config
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
-	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/storage/durable"
 )
 
 // Move gives a node a new address, in the files that Init wrote in dir. The log
@@ -77,29 +75,17 @@ func rewrite(dir string, token identity.Token, had int) error {
 			return err
 		}
 	}
-	for path, text := range files {
-		if err := replaceFile(path, append(text, '\n')); err != nil {
+	for path, text := range files { // none is ever half written: it may hold the only copy of a key
+		if err := durable.Replace(path, append(text, '\n'), 0o600); err != nil {
 			return err
 		}
 	}
 	// The token goes last, since a repeat expects a file for each node that it lists.
-	if err := blob.SyncDir(dir); err != nil {
+	if err := durable.SyncDir(dir); err != nil {
 		return err
 	}
-	if err := replaceFile(filepath.Join(dir, "admin.token"), []byte(token.String()+"\n")); err != nil {
+	if err := durable.Replace(filepath.Join(dir, "admin.token"), []byte(token.String()+"\n"), 0o600); err != nil {
 		return err
 	}
-	return blob.SyncDir(dir)
-}
-
-// replaceFile never leaves a file half written: it may hold the only copy of a key.
-func replaceFile(path string, data []byte) error {
-	draft := path + ".new"
-	if err := os.Remove(draft); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := writeSynced(draft, data); err != nil {
-		return err
-	}
-	return os.Rename(draft, path)
+	return durable.SyncDir(dir)
 }

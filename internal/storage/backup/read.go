@@ -31,7 +31,7 @@ func Read(r io.Reader, ledger func(io.Reader) error, blob func(digest [sha256.Si
 	}
 
 	var found Contents
-	sum, size, err := pass(parts{f}, ledger)
+	sum, size, err := f.pass(parts{f}, ledger)
 	if err != nil {
 		return Manifest{}, f.explain(err)
 	}
@@ -43,7 +43,7 @@ func Read(r io.Reader, ledger func(io.Reader) error, blob func(digest [sha256.Si
 		if err != nil || len(digest) != sha256.Size {
 			return Manifest{}, fmt.Errorf("%w: %q is no blob", ErrDamaged, f.header.Name)
 		}
-		sum, size, err := pass(f, func(data io.Reader) error { return blob([sha256.Size]byte(digest), f.header.Size, data) })
+		sum, size, err := f.pass(f, func(data io.Reader) error { return blob([sha256.Size]byte(digest), f.header.Size, data) })
 		if err != nil {
 			return Manifest{}, f.explain(err)
 		}
@@ -93,32 +93,22 @@ func open(r io.Reader) (*files, error) {
 	return f, nil
 }
 
-// pass lets use read as much of r as it likes, and returns the digest and size of all of r.
-func pass(r io.Reader, use func(io.Reader) error) (digest string, size int64, err error) {
-	sum := sha256.New()
-	counted := &counter{Writer: sum}
-	if err := use(io.TeeReader(r, counted)); err != nil {
+// pass lets use read as much of r as it likes, and returns the digest and size of all of r, which reads from f.
+func (f *files) pass(r io.Reader, use func(io.Reader) error) (digest string, size int64, err error) {
+	sum, before := sha256.New(), f.readBytes
+	if err := use(io.TeeReader(r, sum)); err != nil {
 		return "", 0, err
 	}
-	_, err = io.Copy(counted, r)
-	return hex.EncodeToString(sum.Sum(nil)), counted.bytes, err
-}
-
-type counter struct {
-	io.Writer
-	bytes int64
-}
-
-func (c *counter) Write(p []byte) (int, error) {
-	c.bytes += int64(len(p))
-	return c.Writer.Write(p)
+	_, err = io.Copy(sum, r)
+	return hex.EncodeToString(sum.Sum(nil)), f.readBytes - before, err
 }
 
 // files reads the current file of an archive, and remembers why it cannot go on.
 type files struct {
-	archive *tar.Reader
-	header  *tar.Header
-	err     error
+	archive   *tar.Reader
+	header    *tar.Header
+	readBytes int64 // of all its files
+	err       error
 }
 
 func (f *files) next() {
@@ -142,6 +132,7 @@ func (f *files) under(prefix string) bool {
 
 func (f *files) Read(p []byte) (int, error) {
 	n, err := f.archive.Read(p)
+	f.readBytes += int64(n)
 	if err != nil && err != io.EOF {
 		f.err = err
 	}

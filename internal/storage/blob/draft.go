@@ -75,7 +75,7 @@ func (w *draft) commit(d Digest, size int64) error {
 		return err
 	}
 	name := w.file.Name()
-	if err := errors.Join(w.file.Close(), os.Chtimes(name, time.Time{}, time.Now()), os.MkdirAll(s.traceStore(d), 0o700)); err != nil {
+	if err := errors.Join(w.file.Close(), os.Chtimes(name, time.Time{}, time.Now()), os.MkdirAll(s.subdirectory(d), 0o700)); err != nil {
 		return diskError(err)
 	}
 	s.names[d[0]].Lock()

@@ -23,7 +23,7 @@ const (
 func (c *Cluster) scrub(ctx context.Context) {
 	for wait := firstScrub; notify.Sleep(ctx, retry.Jitter(wait)); wait = scrubGap {
 		for i := range c.store.names {
-			entries, _ := os.ReadDir(c.store.traceStore(Digest{byte(i)}))
+			entries, _ := os.ReadDir(c.store.subdirectory(Digest{byte(i)}))
 			for _, entry := range entries {
 				if d, ok := parseDigest(entry.Name()); ok && !notify.Sleep(ctx, c.check(d)) {
 					return

@@ -30,6 +30,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/network/transfer"
+	"github.com/twinstep/twinstep/internal/storage/durable"
 )
 
 // A Digest is the SHA-256 of a blob, and its only name.
@@ -77,15 +78,15 @@ func Open(dir string) (*Store, error) {
 	if err := os.MkdirAll(drafts, 0o700); err != nil {
 		return nil, diskError(err)
 	}
-	if err := errors.Join(SyncDir(dir), SyncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
+	if err := errors.Join(durable.SyncDir(dir), durable.SyncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
 		return nil, diskError(err)
 	}
 	return s, nil
 }
 
-func (s *Store) traceStore(d Digest) string { return filepath.Join(s.dir, hex.EncodeToString(d[:1])) }
+func (s *Store) subdirectory(d Digest) string { return filepath.Join(s.dir, hex.EncodeToString(d[:1])) }
 func (s *Store) path(d Digest) string {
-	return filepath.Join(s.traceStore(d), hex.EncodeToString(d[:]))
+	return filepath.Join(s.subdirectory(d), hex.EncodeToString(d[:]))
 }
 
 func parseDigest(s string) (Digest, bool) {
@@ -199,12 +200,12 @@ func (s *Store) acknowledge(d Digest) error {
 		return diskError(err)
 	}
 	if !s.shelved[d[0]].Load() {
-		if err := s.synced(SyncDir(s.dir)); err != nil {
+		if err := s.synced(durable.SyncDir(s.dir)); err != nil {
 			return err
 		}
 		s.shelved[d[0]].Store(true)
 	}
-	return s.synced(SyncDir(s.traceStore(d)))
+	return s.synced(durable.SyncDir(s.subdirectory(d)))
 }
 
 // synced takes the result of a sync, and returns nil if it may be believed.

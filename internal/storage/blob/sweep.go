@@ -19,7 +19,7 @@ func (s *Store) Sweep(keep func(Digest) bool, cutoff time.Time) error {
 	s.uploads.expire(idleUploadLifetime)
 	var first error
 	for i := range s.names {
-		entries, err := os.ReadDir(s.traceStore(Digest{byte(i)}))
+		entries, err := os.ReadDir(s.subdirectory(Digest{byte(i)}))
 		for _, entry := range entries {
 			name := strings.TrimSuffix(entry.Name(), corruptSuffix)
 			suffix := entry.Name()[len(name):]

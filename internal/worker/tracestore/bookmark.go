@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
-	"runtime"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/storage/durable"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -56,7 +56,7 @@ func (t *File) writeBookmark(task *pb.Task, p *pb.Progress) error {
 	if err == nil {
 		_, err = f.Write(append(binary.LittleEndian.AppendUint32(data, checksum(label)), label...))
 	}
-	return errors.Join(err, f.Sync(), f.Close(), syncDir(t.traceStore.dir))
+	return errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(t.traceStore.dir))
 }
 
 // readUnfinished returns the trace that a bookmark marks.
@@ -96,15 +96,4 @@ func (s *Store) Resume(trace *Trace) (*File, error) {
 		return nil, err
 	}
 	return t, nil
-}
-
-func syncDir(dir string) error {
-	if runtime.GOOS == "windows" {
-		return nil // it has no such call
-	}
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

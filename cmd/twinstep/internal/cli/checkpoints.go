@@ -15,6 +15,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/storage/durable"
 )
 
 // Each user remembers the latest checkpoint of each cluster in a file. The next one must
@@ -136,13 +137,5 @@ func (m memory) replace(ctx context.Context, with *client.Checkpoint) error {
 	if text, err := os.ReadFile(m.path); err != nil && !errors.Is(err, fs.ErrNotExist) || string(text) != m.text {
 		return err
 	}
-	draft, err := os.Create(m.path + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = draft.WriteString(with.Signed)
-	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
-		return err
-	}
-	return os.Rename(draft.Name(), m.path)
+	return durable.Replace(m.path, []byte(with.Signed), 0o666)
 }

@@ -1,13 +1,13 @@
 package cli
 
 import (
-	"crypto/rand"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/network/identity"
+	"github.com/twinstep/twinstep/internal/storage/durable"
 )
 
 // Each user remembers the addresses of each cluster in a file. So a token from before
@@ -38,9 +38,7 @@ func rememberNodes(c *client.Client) {
 	if path == "" || len(nodes) < max(2, len(before)) || slices.Equal(nodes, before) {
 		return
 	}
-	draft := path + "." + rand.Text()
-	defer os.Remove(draft)
-	if os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.WriteFile(draft, []byte(identity.FormatNodes(nodes)), 0o666) == nil {
-		os.Rename(draft, path)
+	if os.MkdirAll(filepath.Dir(path), 0o700) == nil {
+		_ = durable.Replace(path, []byte(identity.FormatNodes(nodes)), 0o666)
 	}
 }
