@@ -46,6 +46,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/receipt"
 	"github.com/twinstep/twinstep/internal/storage/replica"
+	"github.com/twinstep/twinstep/internal/storage/replica/peer"
 )
 
 // What a node's directory holds.
@@ -100,7 +101,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", cfg.ListenAddress())
+	listener, err := peer.Listen(cfg.Nodes[cfg.Node-1])
 	if err != nil {
 		return err
 	}

@@ -137,12 +137,12 @@ func (g *guard) patrol(over <-chan struct{}, b bounds) {
 			g.cleanup.Store(true)
 		}
 		if now := g.crossings.Load(); now != call || now%2 == 0 {
-			call, used = now, processorTime()
+			call, used = now, ProcessorTime()
 		}
 		switch {
 		case residentBytes() > b.bytes:
 			g.halt(b.tooLarge)
-		case call%2 == 1 && processorTime()-used > b.time:
+		case call%2 == 1 && ProcessorTime()-used > b.time:
 			g.halt(b.tooSlow)
 		}
 	}

@@ -45,7 +45,8 @@ func usage() (u unix.Rusage) {
 	return u
 }
 
-func processorTime() time.Duration {
+// ProcessorTime returns what this process has used, without its children.
+func ProcessorTime() time.Duration {
 	u := usage()
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
 }

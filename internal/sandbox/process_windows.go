@@ -19,7 +19,8 @@ func startConnected(cmd *exec.Cmd) (in io.ReadCloser, out io.Writer, err error) 
 // On Windows only a module's own memory is bounded, and not that of its compiler.
 func residentBytes() uint64 { return 0 }
 
-func processorTime() time.Duration {
+// ProcessorTime returns what this process has used, without its children.
+func ProcessorTime() time.Duration {
 	var created, exited, kernel, user windows.Filetime
 	windows.GetProcessTimes(windows.CurrentProcess(), &created, &exited, &kernel, &user)
 	span := func(t windows.Filetime) time.Duration {

@@ -172,16 +172,6 @@ func splitAddress(address string) (host string, port int) {
 	return host, port
 }
 
-// ListenAddress is on every interface, unless the node is known by a loopback
-// address: a rented machine seldom has its public address on an interface.
-func (c *Config) ListenAddress() string {
-	host, port := splitAddress(c.Nodes[c.Node-1])
-	if host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		host = ""
-	}
-	return net.JoinHostPort(host, strconv.Itoa(port))
-}
-
 // ReplicaAddresses are where the nodes replicate the log.
 func (c *Config) ReplicaAddresses() []string {
 	addresses := make([]string, len(c.Nodes))

@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -51,7 +52,7 @@ func (m *Monitor) Describe() *pb.GetNodeResponse {
 	resp := &pb.GetNodeResponse{
 		Node: uint32(m.Config.Node), State: pb.NodeState_NODE_STATE_RECOVERING, Term: status.Term, Applied: status.Applied,
 		MissingBlobs: uint32(m.Blobs.Missing()), Workers: uint32(m.Fleet.Size()),
-		CpuMs: uint64(cpuTime().Milliseconds()), MemoryBytes: memoryBytes(), WaitingBecause: status.Because,
+		CpuMs: uint64(sandbox.ProcessorTime().Milliseconds()), MemoryBytes: memoryBytes(), WaitingBecause: status.Because,
 		Version:      identity.Version(),
 		BuiltInSteps: m.Config.Programs.Steps.Load(),
 		Outage:       m.Outages.Summary(),
