@@ -66,20 +66,10 @@ func (e *IncompleteError) Error() string {
 // [*IncompleteError]. A file that already has such a job's name, perhaps from last
 // night, would pass for its output, so it is moved into a hidden folder in dir.
 func (c *Client) Download(ctx context.Context, batch, dir string) iter.Seq2[*pb.JobResult, error] {
-	return c.download(ctx, batch, dir, false)
-}
-
-// DownloadWithAlarms is [Client.Download] that also saves the outputs that have been
-// shown to be wrong, for someone who wants to study them.
-func (c *Client) DownloadWithAlarms(ctx context.Context, batch, dir string) iter.Seq2[*pb.JobResult, error] {
-	return c.download(ctx, batch, dir, true)
-}
-
-func (c *Client) download(ctx context.Context, batch, dir string, alarmed bool) iter.Seq2[*pb.JobResult, error] {
-	wanted := func(r *pb.JobResult) bool { return accepted(r) && !r.Lost && (alarmed || !r.Alarm) }
+	wanted := func(r *pb.JobResult) bool { return accepted(r) && !r.Lost && !r.Alarm }
 	return each(func(yield func([]*pb.JobResult, error) bool) {
 		var missing IncompleteError
-		for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true, AlarmedOutputs: alarmed, Unended: true}) {
+		for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true, Unended: true}) {
 			var ended []*pb.JobResult
 			if err == nil {
 				err = checkNames(jobs)

@@ -72,7 +72,7 @@ func auditError(audit *pb.AuditResponse) error {
 		return alarmed(audit.Alarms, cli.ExitFailed, "`twinstep alarms` names the jobs and who vouched, and `twinstep retry BATCH` runs them again.")
 	case audit.WrongTraces > 0:
 		return cli.Exit(fmt.Errorf("%s went wrong on the way to the right output", terminal.Count(audit.WrongTraces, "accepted run")), cli.ExitFailed,
-			"Those who vouched are suspended, and `twinstep owners` names them.")
+			"Those who vouched are suspended, and `twinstep owner` names them.")
 	case audit.Confirmed < audit.Jobs:
 		return cli.Exit(fmt.Errorf("%d of %s not replayed", audit.Jobs-audit.Confirmed, terminal.Count(audit.Jobs, "job")), cli.ExitFailed,
 			"Their batch was cancelled, or their recalls are blocked: `twinstep status` says which. To check them, start another audit.")

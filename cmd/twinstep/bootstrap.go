@@ -39,7 +39,8 @@ port and the nine after it.`,
 		RunE: func(_ *cobra.Command, args []string) error {
 			dir := args[0]
 			useBucket := func(c *config.Config) {
-				if bucket != (s3.Config{}) {
+				if bucket.URL != "" {
+					bucket.Region = os.Getenv("AWS_REGION") // without it, the store is asked
 					c.Bucket = &bucket
 				}
 			}
@@ -60,8 +61,7 @@ port and the nine after it.`,
 		},
 	}
 	command.Flags().StringSliceVar(&nodes, "nodes", nil, "where workers and clients reach each node, as `HOST:PORT,...` (required)")
-	command.Flags().StringVar(&bucket.URL, "bucket", "", "keep large inputs and outputs in the S3-compatible bucket at `https://HOST/BUCKET`")
-	command.Flags().StringVar(&bucket.Region, "bucket-region", "", "the bucket's `REGION` (default: ask the store)")
+	command.Flags().StringVar(&bucket.URL, "bucket", "", "keep large inputs and outputs in the S3-compatible bucket at `https://HOST/BUCKET`, in $AWS_REGION if that is set")
 	command.MarkFlagRequired("nodes")
 	return command
 }

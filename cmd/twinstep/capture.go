@@ -52,7 +52,7 @@ func (c *capturing) addFlags(command *cobra.Command) {
 	command.Flags().StringArrayVar(&c.variables, "env", nil, "give the command this variable, as `NAME[=VALUE]` (repeatable)")
 	command.Flags().StringArrayVar(&c.included, "include", nil, "also send the file or directory at `PATH`, though the trial does not read it (repeatable)")
 	command.Flags().StringArrayVar(&c.hidden, "hide", nil, "never send `PATH`: the command finds nothing there (repeatable)")
-	command.Flags().BoolVar(&c.listAll, "list-all", false, "name each file that is sent, also those of installed software")
+	command.Flags().BoolVar(&c.listAll, "all", false, "name each file that is sent, also those of installed software")
 }
 
 // commandIn returns what follows "--", and the names that come before it. If there is no command, those include files.
@@ -62,8 +62,8 @@ func commandIn(cmd *cobra.Command, args []string, names int) (before, command []
 		return args[:at], args[at:], nil
 	case at >= 0:
 		return nil, nil, cli.BadInput(fmt.Errorf("the usage is: %s", cmd.UseLine()))
-	case slices.ContainsFunc([]string{"env", "include", "hide", "list-all"}, cmd.Flags().Changed):
-		return nil, nil, cli.BadInput(errors.New("--env, --include, --hide and --list-all go with a command, after --"))
+	case slices.ContainsFunc([]string{"env", "include", "hide", "all"}, cmd.Flags().Changed):
+		return nil, nil, cli.BadInput(errors.New("--env, --include, --hide and --all go with a command, after --"))
 	}
 	return args, nil, nil
 }
@@ -73,8 +73,8 @@ func (c *executableCheck) begin(command []string) ([]string, error) {
 	if err := c.programs.NoJail(); err != nil {
 		return nil, cli.Exit(fmt.Errorf("%w: %w", sandbox.ErrNoBuild, err), cli.ExitBadInput, nativeHint)
 	}
-	if len(c.arguments)+len(c.limits.libraries) > 0 {
-		return nil, cli.BadInput(errors.New("a command needs no --arg or --library: its arguments follow it, and its trial finds its libraries"))
+	if len(c.arguments) > 0 {
+		return nil, cli.BadInput(errors.New("a command needs no --arg: its arguments follow it"))
 	}
 	command, err := onerank.WithoutLauncher(command)
 	if err != nil {

@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,7 +14,7 @@ import (
 )
 
 func clusterCommand(a *cli.App) *cobra.Command {
-	return cli.Parent("cluster", "Look after the coordinators", clusterStatusCommand(a), clusterGrowCommand(a), clusterMoveCommand(a))
+	return cli.Parent("cluster", "Look after the coordinators", clusterStatusCommand(a), clusterNodesCommand(a))
 }
 
 func clusterStatusCommand(a *cli.App) *cobra.Command {
@@ -37,55 +35,40 @@ whatever they say. A node is one of:
 	})
 }
 
-func clusterGrowCommand(a *cli.App) *cobra.Command {
+func clusterNodesCommand(a *cli.App) *cobra.Command {
 	return &cobra.Command{
-		Use:   "grow DIR HOST:PORT,...",
-		Short: "Add nodes, to make three or five",
-		Long: `Rewrites the files that init wrote in DIR, and writes one for each new node. The cluster
-grows when every node runs on its new file. It pauses while the old nodes restart,
-and loses nothing, whatever the order and whatever crashes meanwhile.
+		Use:   "nodes DIR HOST:PORT,...",
+		Short: "Add nodes, or give a node a new address",
+		Long: `Rewrites the files that init wrote in DIR. Give the addresses of all the nodes, in their
+order. Either add some at the end, to make three or five, or change one, for a machine
+that replaces a node at another address.
 
-Every token stays valid, and workers learn the new addresses by themselves. A cluster
-cannot shrink again, so make a backup first.`,
-		Example: `  twinstep cluster grow config b.lab.example:7400,c.lab.example:7400`,
+The cluster grows when every node runs on its new file. It pauses while the old nodes restart,
+and loses nothing, whatever the order and whatever crashes meanwhile. It cannot shrink again,
+so make a backup first.
+
+Every token stays valid, and workers learn the new addresses by themselves.
+` + "`twinstep token refresh`" + ` brings a token up to date.`,
+		Example: `  twinstep cluster nodes config a.lab.example:7400,b.lab.example:7400,c.lab.example:7400`,
 		Args:    cli.Arguments("DIR", "HOST:PORT,..."),
 		RunE: func(_ *cobra.Command, args []string) error {
-			added := strings.Split(args[1], ",")
-			nodes, err := config.Grow(args[0], added)
+			nodes := strings.Split(args[1], ",")
+			before, err := config.SetNodes(args[0], nodes)
 			if errors.Is(err, config.ErrBad) {
 				return cli.BadInput(err)
 			} else if err != nil {
 				return err
 			}
-			a.Out.Line("Wrote the configuration of %d nodes in %s, and admin.token. Copy each to its machine.", len(nodes), args[0])
-			a.Out.Line("Start the nodes at %s, on empty directories.", strings.Join(added, " and "))
-			a.Out.Line("When `twinstep cluster status` shows them waiting, restart every old node on its new file.")
-			return nil
-		},
-	}
-}
-
-func clusterMoveCommand(a *cli.App) *cobra.Command {
-	return &cobra.Command{
-		Use:   "move DIR NODE HOST:PORT",
-		Short: "Give a node a new address",
-		Long: `Rewrites the files that init wrote in DIR, for a machine that replaces a node at another
-address. Other tokens go on working through the addresses that they still have right,
-and ` + "`twinstep token refresh`" + ` brings one up to date.`,
-		Example: `  twinstep cluster move config 3 d.lab.example:7400`,
-		Args:    cli.Arguments("DIR", "NODE", "HOST:PORT"),
-		RunE: func(_ *cobra.Command, args []string) error {
-			node, err := strconv.Atoi(args[1])
-			if err != nil {
-				return cli.BadInput(fmt.Errorf("NODE is a number, not %q", args[1]))
+			a.Out.Line("Wrote the configuration of every node in %s, and admin.token. Copy each to its machine.", args[0])
+			if added := nodes[len(before):]; len(added) > 0 {
+				a.Out.Line("Start the nodes at %s, on empty directories.", strings.Join(added, " and "))
+				a.Out.Line("When `twinstep cluster status` shows them waiting, restart every old node on its new file.")
 			}
-			if err := config.Move(args[0], node, args[2]); errors.Is(err, config.ErrBad) {
-				return cli.BadInput(err)
-			} else if err != nil {
-				return err
+			for i := range before {
+				if nodes[i] != before[i] {
+					a.Out.Line("Start node %d at %s first. Then restart the others, one at a time.", i+1, nodes[i])
+				}
 			}
-			a.Out.Line("Rewrote every node's configuration, and admin.token. Copy each to its machine.")
-			a.Out.Line("Start node %d at %s first. Then restart the others, one at a time.", node, args[2])
 			return nil
 		},
 	}

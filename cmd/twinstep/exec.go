@@ -86,7 +86,6 @@ It exits 3 unless DIR has every job's output.`,
 	flags.BoolVar(&e.literal, "literal", false, "make one job, with the arguments as they are")
 	flags.Uint64Var(&e.bound, "steps", trace.DefaultBound, "fail a job that is still running after `N` steps; the default is about a week")
 	flags.MarkHidden("arg")
-	flags.MarkHidden("library")
 	e.cobra.MarkFlagRequired("out")
 	a.Listing(e.cobra, func(ctx context.Context, c *client.Client, _ []string) error { return e.run(ctx, c) })
 	withCluster := e.cobra.RunE
@@ -234,7 +233,7 @@ func (e *execution) collect(ctx context.Context, c *client.Client, b *pb.Batch) 
 		}
 		unsettled = b.Paused == "" && missing != nil && (missing.Recalled > 0 || missing.Lost > int(b.LostOutputs))
 	}
-	err = show.Downloads(e.app.Out, show.These(results...), e.dir, false)
+	err = show.Downloads(e.app.Out, show.These(results...), e.dir)
 	if err = cmp.Or(err, e.app.Out.Flush()); err != nil || missing == nil {
 		return nil, err
 	}

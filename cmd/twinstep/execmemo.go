@@ -87,7 +87,7 @@ func (e *execution) changeSince(old, fresh *memo) string {
 func (e *execution) digest() string {
 	parts := []any{e.command, e.recorder.Folder, e.recorder.Executable, e.recorder.Variables}
 	e.cobra.Flags().Visit(func(f *pflag.Flag) {
-		if !slices.Contains([]string{"out", "json", "list-all", "timeout", "token", "token-file"}, f.Name) {
+		if !slices.Contains([]string{"out", "json", "all", "timeout", "token", "token-file"}, f.Name) {
 			parts = append(parts, f.Name, f.Value.String())
 		}
 	})

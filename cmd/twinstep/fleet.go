@@ -15,7 +15,40 @@ import (
 )
 
 func ownerCommand(a *cli.App) *cobra.Command {
-	return cli.Parent("owner", "Register, invite and look after the owners of workers", append([]*cobra.Command{ownerAddCommand(a), ownerInviteCommand(a)}, ownerActions(a)...)...)
+	command := &cobra.Command{
+		Use:   "owner",
+		Short: "List, register and invite the owners of workers",
+		Long: `By itself, it sums up each owner's workers, and counts those that are LIMITED or BARRED.
+FAULTS are proved, and bar a worker. DRIFTS are honest numerical differences, and SUSPICION
+is what timeouts earn. Too much of either limits a worker. Only faults are blame.
+
+With --by party it lists the parties. A result needs the word of two, and the second is drawn
+by WEIGHT. Only you set the weights, with the --slots of add and invite. Keep each near the
+SLOTS that the party really has online. Parties that collude win a draw with a chance of at
+most twice their SHARE. A party that was found wrong in a job that it started is in DOUBT for
+that many more results. Until then, the results that it starts are checked by a third party.
+
+To suspend an owner, or to lift that, give --owner to "workers quarantine" or "workers reinstate".`,
+	}
+	byParty := byFlag(command, "party")
+	return cli.Over(a.Listing(command, func(ctx context.Context, c *client.Client, _ []string) error {
+		if *byParty {
+			return show.Parties.Print(a.Out, c.Parties(ctx))
+		}
+		return show.Owners.Print(a.Out, c.Owners(ctx))
+	}), ownerAddCommand(a), ownerInviteCommand(a))
+}
+
+// byFlag adds --by to a listing of owners, and returns whether it names the other thing to list by.
+func byFlag(command *cobra.Command, other string) (chosen *bool) {
+	chosen = new(bool)
+	command.Flags().Func("by", "give a line to each `owner` (the default), or to each "+other, func(word string) error {
+		if *chosen = word == other; !*chosen && word != "owner" {
+			return errors.New("want owner or " + other)
+		}
+		return nil
+	})
+	return chosen
 }
 
 func ownerAddCommand(a *cli.App) *cobra.Command {
@@ -29,7 +62,8 @@ A result needs the word of two parties. An owner is a party by itself unless --p
 puts it in one with others. Do that for owners that one person or firm may control.
 
 --slots is the owner's weight when a party is drawn to check a job. Without it the
-owner counts as one slot, and 0 takes it out. Run the command again to change either.`,
+owner counts as one slot, and 0 takes it out. Run the command again to change any
+of these. The tokens that it printed before stay valid.`,
 		Example: `  twinstep owner add north-cloud --slots 600 > north-cloud.token
   twinstep owner add physics --slots 40 --party university > physics.token`,
 		Args: cli.Arguments("NAME"),
@@ -37,6 +71,7 @@ owner counts as one slot, and 0 takes it out. Run the command again to change ei
 	lifetime := expiresFlag(command, "enrol no more workers after this long")
 	slots := command.Flags().Uint32("slots", 0, "declare that the owner has this `NUMBER` of slots in all")
 	party := command.Flags().String("party", "", "put the owner in this `PARTY`, whose owners never check each other")
+	workers := command.Flags().Uint32("workers", 0, "let it enrol at most this `NUMBER` of workers, not counting removed ones (default 50,000)")
 	return a.Remote(command, func(ctx context.Context, c *client.Client, args []string) error {
 		if err := identity.CheckName("owner", args[0]); err != nil {
 			return cli.BadInput(err)
@@ -51,6 +86,9 @@ owner counts as one slot, and 0 takes it out. Run the command again to change ei
 		token, err := c.AddOwner(ctx, args[0], *party, expires)
 		if err == nil && command.Flags().Changed("slots") {
 			err = c.DeclareOwner(ctx, args[0], *slots)
+		}
+		if err == nil && command.Flags().Changed("workers") {
+			err = c.LimitOwner(ctx, args[0], *workers)
 		}
 		if err != nil {
 			return err
@@ -110,24 +148,6 @@ to get another invitation. ` + "`twinstep token revoke`" + ` ends one.`,
 	})
 }
 
-func partiesCommand(a *cli.App) *cobra.Command {
-	return a.Listing(&cobra.Command{
-		Use:   "parties",
-		Short: "List the parties and their weights",
-		Long: `A result needs the word of two parties, and the second is drawn by WEIGHT. Only you set
-the weights, with the --slots of ` + "`owner add` and `owner invite`" + `. Keep each near the SLOTS
-that the party really has online. Parties that collude win a draw with a chance of at
-most twice their SHARE.
-
-A party that was found wrong in a job that it started is in DOUBT for that many more
-results. Until then, the results that it starts are checked by a third party.`,
-		Example: `  twinstep parties`,
-		Args:    cli.Arguments(),
-	}, func(ctx context.Context, c *client.Client, _ []string) error {
-		return show.Parties.Print(a.Out, c.Parties(ctx))
-	})
-}
-
 func workersCommand(a *cli.App) *cobra.Command {
 	var all bool
 	command := a.Listing(&cobra.Command{
@@ -141,7 +161,6 @@ differences, and SUSPICION is what timeouts earn: neither is blame. A worker tha
 offline for an hour is removed from the list until it returns.`,
 		Example: `  twinstep workers
   twinstep workers --json | jq -r 'select(.reason == "convicted") | .name'`,
-		Args: cli.Arguments(),
 	}, func(ctx context.Context, c *client.Client, _ []string) error {
 		if all {
 			return show.Workers.Print(a.Out, c.AllWorkers(ctx))
@@ -149,44 +168,29 @@ offline for an hour is removed from the list until it returns.`,
 		return show.Workers.Print(a.Out, c.Workers(ctx))
 	})
 	command.Flags().BoolVar(&all, "all", false, "list the removed workers too")
-	command.AddCommand(workerActions(a)...)
-	command.AddCommand(workersRemoveCommand(a), workersPruneCommand(a))
-	return command
+	return cli.Over(command, append(workerActions(a), workersRemoveCommand(a))...)
 }
 
 func workersRemoveCommand(a *cli.App) *cobra.Command {
-	return a.Remote(&cobra.Command{
-		Use:   "remove WORKER",
+	command := &cobra.Command{
+		Use:   "remove {WORKER | --owner OWNER}",
 		Short: "Take a worker that is gone off the list",
 		Long: `Frees the worker's place under its owner's limit. Its record stays, so verdicts still
 name it, and if it returns it has its standing again, a conviction too. Most workers
 are removed by themselves after an hour offline; trusted, convicted and quarantined
-ones are not.
-
-WORKER is OWNER/NAME, or just NAME if only one owner has it.`,
+ones are not.` + aboutWorkerNames,
 		Example: `  twinstep workers remove north-cloud/n17`,
-		Args:    cli.Arguments("WORKER"),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
+	}
+	owner := oneOrOwner(command, "WORKER", "remove the offline workers of this `OWNER` that would expire later")
+	return a.Remote(command, func(ctx context.Context, c *client.Client, args []string) error {
+		if *owner != "" {
+			removed, err := c.RemoveOffline(ctx, *owner)
+			return doneToOwner(a, *owner, "Removed "+terminal.Count(removed, "worker")+" of %s.", err)
+		}
 		if err := c.RemoveWorker(ctx, args[0]); err != nil {
 			return cli.WithHint(err, client.ErrNotFound, "`twinstep workers` lists the workers.")
 		}
 		a.Out.Line("%s is removed.", args[0])
-		return nil
-	})
-}
-
-func workersPruneCommand(a *cli.App) *cobra.Command {
-	return a.Remote(&cobra.Command{
-		Use:     "prune OWNER",
-		Short:   "Remove an owner's offline workers, without waiting for them to expire",
-		Example: `  twinstep workers prune north-cloud`,
-		Args:    cli.Arguments("OWNER"),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
-		removed, err := c.RemoveOffline(ctx, args[0])
-		if err != nil {
-			return cli.WithHint(err, client.ErrNotFound, "`twinstep owners` lists the owners.")
-		}
-		a.Out.Line("Removed %s.", terminal.Count(removed, "worker"))
 		return nil
 	})
 }

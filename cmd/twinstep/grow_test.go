@@ -8,9 +8,16 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/testbed/local"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
+
+func (s *site) configuredNodes() []string {
+	cfg, err := config.Load(filepath.Join(s.dir, "config", "node-1.conf"))
+	s.must(err)
+	return cfg.Nodes
+}
 
 func TestAClusterGrowsFromOneNodeToFiveAndOutlivesItsFirst(t *testing.T) {
 	s := newSite(t, 1)
@@ -19,8 +26,9 @@ func TestAClusterGrowsFromOneNodeToFiveAndOutlivesItsFirst(t *testing.T) {
 		s.submit(&s.witness, "while-growing-to-"+name, 20, blobSide)
 		addresses, err := local.FreeAddresses(2)
 		s.must(err)
+		nodes := append(s.configuredNodes(), addresses...)
 		for range 2 { // as after an interruption
-			s.twinstep("cluster", "grow", "config", strings.Join(addresses, ","))
+			s.twinstep("cluster", "nodes", "config", strings.Join(nodes, ","))
 		}
 		old := s.Coordinators
 		s.must(s.AddCoordinator().Start(), s.AddCoordinator().Start())
@@ -51,7 +59,8 @@ func TestACopyOfTheLoneNodeConfirmsNothingToThoseWhoKnowThatTheClusterHasGrown(t
 
 	addresses, err := local.FreeAddresses(2)
 	s.must(err)
-	s.twinstep("cluster", "grow", "config", strings.Join(addresses, ","))
+	nodes := append(s.configuredNodes(), addresses...)
+	s.twinstep("cluster", "nodes", "config", strings.Join(nodes, ","))
 	s.must(first.Start(), s.AddCoordinator().Start(), s.AddCoordinator().Start())
 	s.healthy()
 	s.run("grown", smallSide)

@@ -12,6 +12,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"runtime"
 
@@ -41,8 +42,9 @@ worker at fault, with evidence that anyone can check.`,
   twinstep exec --out runs -- ./model {1..100}      # run an ensemble of your own
   twinstep submit night.jsonl --batch mon --wait
   twinstep results mon --out outputs`,
-		Version: identity.Version(),
+		Version: fmt.Sprintf("%s (%s, %s/%s)", identity.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH),
 	}
+	root.SetVersionTemplate("twinstep {{.Version}}\n")
 	heading := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title})
 		for _, command := range commands {
@@ -54,29 +56,16 @@ worker at fault, with evidence that anyone can check.`,
 	// The help lists commands in the order in which people come to need them.
 	cobra.EnableCommandSorting = false
 	watch := a.WatchHistory
-	heading("For a lab:",
-		watch(execCommand(a)), sweepCommand(a), watch(submitCommand(a)), watch(statusCommand(a)), watch(waitCommand(a)), watch(reportCommand(a)),
-		watch(resultsCommand(a)), receiptCommand(a), checkpointCommand(a), dashboardCommand(a),
-		pauseCommand(a), resumeCommand(a), cancelCommand(a), retryCommand(a), jobCommand(a), verdictsCommand(a), evidenceCommand(a), programCommand(a), runCommand(a))
-	heading("For a worker's owner:", workerCommand(a), accountsCommand(a))
-	heading("For the operator:",
-		initCommand(a), coordinatorCommand(), clusterCommand(a), tokenCommand(a), ownerCommand(a), ownersCommand(a), partiesCommand(a),
-		workersCommand(a), auditCommand(a), alarmsCommand(a), historyCommand(a), dropCommand(a),
-		backupCommand(a), restoreCommand(a), drills.Drill(a), profileCommand(a))
-	const forAnyone = "For anyone:"
-	heading(forAnyone, drills.Demo(), childCommand(), verifyCommand(a), versionCommand(a))
-	root.SetHelpCommandGroupID(forAnyone)
-	root.SetCompletionCommandGroupID(forAnyone)
+	heading("To run your model:",
+		drills.Demo(), watch(execCommand(a)), watch(statusCommand(a)), watch(waitCommand(a)), jobCommand(a), watch(resultsCommand(a)), dashboardCommand(a))
+	heading("To write and steer batches:",
+		programCommand(a), sweepCommand(a), watch(submitCommand(a)), pauseCommand(a), resumeCommand(a), cancelCommand(a), retryCommand(a), runCommand(a))
+	heading("To check results:",
+		watch(reportCommand(a)), receiptCommand(a), verifyCommand(a), verdictsCommand(a), evidenceCommand(a), auditCommand(a), alarmsCommand(a), checkpointCommand(a))
+	heading("To lend a machine:", workerCommand(a), accountsCommand(a))
+	heading("To run a cluster:",
+		initCommand(a), coordinatorCommand(), clusterCommand(a), tokenCommand(a), ownerCommand(a), workersCommand(a),
+		historyCommand(a), dropCommand(a), backupCommand(a), restoreCommand(a))
+	root.AddCommand(drills.Drill(a), childCommand()) // both are hidden
 	return root
-}
-
-func versionCommand(a *cli.App) *cobra.Command {
-	return &cobra.Command{
-		Use:   "version",
-		Short: "Print the version of this binary",
-		Args:  cli.Arguments(),
-		Run: func(*cobra.Command, []string) {
-			a.Out.Line("twinstep %s (%s, %s/%s)", identity.Version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-		},
-	}
 }

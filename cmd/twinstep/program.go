@@ -18,7 +18,13 @@ import (
 )
 
 func programCommand(a *cli.App) *cobra.Command {
-	return cli.Parent("program", "Add, list and check your own models", programAddCommand(a), programListCommand(a), programCheckCommand(a))
+	return cli.Over(a.Listing(&cobra.Command{
+		Use:   "program",
+		Short: "List, add and check your own models",
+		Long:  "By itself, it lists the programs, the latest version of each first.",
+	}, func(ctx context.Context, c *client.Client, _ []string) error {
+		return show.Programs.Print(a.Out, c.Programs(ctx))
+	}), programAddCommand(a), programCheckCommand(a))
 }
 
 func programAddCommand(a *cli.App) *cobra.Command {
@@ -69,27 +75,15 @@ when it is submitted, to the version added last; one that says NAME@DIGEST choos
 	})
 }
 
-func programListCommand(a *cli.App) *cobra.Command {
-	return a.Listing(&cobra.Command{
-		Use:     "list",
-		Short:   "List the programs, the latest version of each first",
-		Example: `  twinstep program list`,
-		Args:    cli.Arguments(),
-	}, func(ctx context.Context, c *client.Client, _ []string) error {
-		return show.Programs.Print(a.Out, c.Programs(ctx))
-	})
-}
-
 // programLimits are the flags that go with a program's files.
 type programLimits struct {
 	memoryMiB uint32
 	step      time.Duration
 
 	// These are for an unmodified executable.
-	function  string
-	every     uint64
-	libraries []string
-	diskMiB   uint32
+	function string
+	every    uint64
+	diskMiB  uint32
 	// A trial sets these. A command's build is captured, and has no files to be read from.
 	captured      *whole.Build
 	expectedSteps uint64
@@ -110,7 +104,6 @@ func (l *programLimits) addFlags(command *cobra.Command) {
 	command.Flags().DurationVar(&l.step, "step-limit", time.Duration(bundle.DefaultLimits.StepMs)*time.Millisecond, "fail if one step takes more processor time than this")
 	command.Flags().StringVar(&l.function, "function", "", "count steps in calls of the executable's function `NAME`, which makes one time step")
 	command.Flags().Uint64Var(&l.every, "every", 1, "with --function: `N` calls of it make one step")
-	command.Flags().StringArrayVar(&l.libraries, "library", nil, "with a FILE and --function: also bring this `FILE`, which the executable loads with dlopen")
 	command.Flags().Uint32Var(&l.diskMiB, "disk-mib", 256, "fail if the files that a job writes take over `N` MiB")
 }
 
@@ -151,7 +144,7 @@ func (l *programLimits) read(file string) ([]byte, error) {
 	if l.function == "" {
 		return os.ReadFile(file)
 	}
-	b, err := whole.Gather(file, l.libraries, l.function, l.every, uint64(l.memoryMiB)<<20)
+	b, err := whole.Gather(file, nil, l.function, l.every, uint64(l.memoryMiB)<<20)
 	if err != nil {
 		return nil, err
 	}

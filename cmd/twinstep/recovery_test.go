@@ -249,7 +249,7 @@ func TestADeadMachineIsReplacedAtItsAddressOrAnother(t *testing.T) {
 	s.must(s.Coordinators[2].Wipe())
 	addresses, err := local.FreeAddresses(1)
 	s.must(err)
-	s.twinstep("cluster", "move", "config", "3", addresses[0])
+	s.twinstep("cluster", "nodes", "config", strings.Join(append(s.configuredNodes()[:2], addresses[0]), ","))
 	token, err := os.ReadFile(filepath.Join(s.dir, "config", "admin.token"))
 	s.must(err)
 	oldClient := s.Client

@@ -45,7 +45,7 @@ The answer can change later, if a worker that vouched is caught on another job.`
 
 func accountsCommand(a *cli.App) *cobra.Command {
 	var sinceText, untilText string
-	var byWorker, asCSV bool
+	var asCSV bool
 	command := &cobra.Command{
 		Use:   "accounts",
 		Short: "Sum up each owner's confirmed work over a period",
@@ -62,13 +62,13 @@ that was found. So the figures for a period that has ended never change. Pay NET
 
 With a join token it shows only that owner's work, and with a lab's only that lab's.`,
 		Example: `  twinstep accounts --since 2027-01-01 --until 2027-02-01 --csv > january.csv
-  twinstep accounts --by-worker --token-file join.token`,
+  twinstep accounts --by worker --token-file join.token`,
 		Args: cli.Arguments(),
 	}
 	flags := command.Flags()
 	flags.StringVar(&sinceText, "since", "", "start at this `TIME`: a date in UTC, or one like 2027-01-01T08:00:00+01:00")
 	flags.StringVar(&untilText, "until", "", "end just before this `TIME`")
-	flags.BoolVar(&byWorker, "by-worker", false, "give each worker its own lines")
+	byWorker := byFlag(command, "worker")
 	flags.BoolVar(&asCSV, "csv", false, "print CSV")
 	a.Listing(command, func(ctx context.Context, c *client.Client, _ []string) error {
 		since, badSince := parseTime("--since", sinceText)
@@ -83,7 +83,7 @@ With a join token it shows only that owner's work, and with a lab's only that la
 		if err != nil {
 			return err
 		}
-		if !byWorker {
+		if !*byWorker {
 			for _, account := range accounts {
 				account.Worker = ""
 			}

@@ -23,7 +23,6 @@ import (
 
 func resultsCommand(a *cli.App) *cobra.Command {
 	var dir string
-	var alarmed bool
 	command := &cobra.Command{
 		Use:   "results BATCH",
 		Short: "List the jobs that have ended, and download their outputs",
@@ -44,13 +43,12 @@ it cannot pass for this batch's output.`,
 		Args: cli.Arguments("BATCH"),
 	}
 	command.Flags().StringVar(&dir, "out", "", "save each accepted output in `DIR`")
-	command.Flags().BoolVar(&alarmed, "with-alarms", false, "with --out, also save the outputs that have been shown to be wrong")
 
 	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
 		if dir == "" {
 			return show.Results.Print(a.Out, c.Results(ctx, args[0]))
 		}
-		return download(ctx, a, c, args[0], dir, dir, alarmed)
+		return download(ctx, a, c, args[0], dir, dir)
 	})
 }
 
@@ -87,7 +85,7 @@ func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *cl
 		} else if b.Paused != "" {
 			return paused(b)
 		}
-		err = download(ctx, a, c, b.Name, draft, dir, false)
+		err = download(ctx, a, c, b.Name, draft, dir)
 		missing, incomplete := errors.AsType[*client.IncompleteError](err)
 		if err != nil && !incomplete {
 			return err
@@ -101,24 +99,20 @@ func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *cl
 }
 
 // download saves a batch's outputs in dir, which people will know as shownDir.
-func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir, shownDir string, alarmed bool) error {
+func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir, shownDir string) error {
 	ctx, stop := cli.Interruptible(ctx) // to leave no partial file
 	defer stop()
 	var missing *client.IncompleteError
 	ours := map[string]bool{}
-	save := c.Download
-	if alarmed {
-		save = c.DownloadWithAlarms
-	}
 	results := func(yield func(*pb.JobResult, error) bool) {
-		for r, err := range save(ctx, batch, dir) {
+		for r, err := range c.Download(ctx, batch, dir) {
 			if errors.As(err, &missing) || !yield(r, err) {
 				return
 			}
 			ours[r.GetName()] = true
 		}
 	}
-	if err := show.Downloads(a.Out, results, shownDir, alarmed); err != nil {
+	if err := show.Downloads(a.Out, results, shownDir); err != nil {
 		return err
 	}
 	warnOfOtherFiles(dir, batch, ours)

@@ -3,29 +3,40 @@ package main
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
-	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
+const aboutWorkerNames = "\n\nWORKER is OWNER/NAME, or just NAME if only one owner has it."
+
 // workerActions are the commands under `workers`.
 func workerActions(a *cli.App) []*cobra.Command {
+	// These two also act on an owner as a whole.
+	forOwner := map[pb.Action]struct{ usage, done string }{
+		pb.Action_ACTION_QUARANTINE: {"suspend this `OWNER`: that bars all its workers, and it can enrol no new ones", "%s is suspended."},
+		pb.Action_ACTION_REINSTATE:  {"lift the suspension of this `OWNER`, and the doubt about its party; holds on single workers stay", "%s may work again."},
+	}
 	action := func(action pb.Action, short, long, done string) *cobra.Command {
-		verb := terminal.Word(action, "ACTION_")
-		return a.Remote(&cobra.Command{
+		verb, owner := terminal.Word(action, "ACTION_"), new(string)
+		command := &cobra.Command{
 			Use:     verb + " WORKER",
 			Short:   short,
-			Long:    long + "\n\nWORKER is OWNER/NAME, or just NAME if only one owner has it.",
+			Long:    long + aboutWorkerNames,
 			Example: "  twinstep workers " + verb + " north-cloud/n17",
 			Args:    cli.Arguments("WORKER"),
-		}, func(ctx context.Context, c *client.Client, args []string) error {
+		}
+		if usage := forOwner[action].usage; usage != "" {
+			command.Use, owner = verb+" {WORKER | --owner OWNER}", oneOrOwner(command, "WORKER", usage)
+		}
+		return a.Remote(command, func(ctx context.Context, c *client.Client, args []string) error {
+			if *owner != "" {
+				return doneToOwner(a, *owner, forOwner[action].done, c.SuspendOwner(ctx, *owner, action == pb.Action_ACTION_QUARANTINE))
+			}
 			w, err := c.TakeAction(ctx, args[0], action)
 			if err != nil {
 				return cli.WithHint(err, client.ErrNotFound, "`twinstep workers` lists the workers.")
@@ -57,62 +68,22 @@ func holdInForce(w *pb.Worker) string {
 	return terminal.Word(w.Hold, "HOLD_")
 }
 
-// ownerActions are the commands under `owner`, beside add.
-func ownerActions(a *cli.App) []*cobra.Command {
-	action := func(verb, short, long, done string, take func(context.Context, *client.Client, []string) error, more ...string) *cobra.Command {
-		use := verb + " OWNER"
-		for _, name := range more {
-			use += " " + name
+// oneOrOwner makes a command take either one argument or --owner, and returns the flag's value.
+func oneOrOwner(command *cobra.Command, argument, usage string) (owner *string) {
+	owner = command.Flags().String("owner", "", usage)
+	command.Args = func(cmd *cobra.Command, args []string) error {
+		if *owner != "" {
+			return cli.Arguments()(cmd, args)
 		}
-		return a.Remote(&cobra.Command{
-			Use: use, Short: short, Long: long,
-			Args: cli.Arguments(append([]string{"OWNER"}, more...)...),
-		}, func(ctx context.Context, c *client.Client, args []string) error {
-			if err := take(ctx, c, args); err != nil {
-				return cli.WithHint(err, client.ErrNotFound, "`twinstep owners` lists the owners.")
-			}
-			a.Out.Line(done, args[0])
-			return nil
-		})
+		return cli.Arguments(argument)(cmd, args)
 	}
-	return []*cobra.Command{
-		action("suspend", "Take all work from an owner, and stop counting its word",
-			"Its workers stay connected and idle, and it can enrol no new ones.", "%s is suspended.",
-			func(ctx context.Context, c *client.Client, args []string) error {
-				return c.SuspendOwner(ctx, args[0], true)
-			}),
-		action("resume", "Lift a suspension", "That may be one that a wrong result brought about. It also ends the doubt about the\nowner's party. Holds on single workers stay as they are.", "%s may work again.",
-			func(ctx context.Context, c *client.Client, args []string) error {
-				return c.SuspendOwner(ctx, args[0], false)
-			}),
-		action("revoke", "Revoke all of an owner's join tokens",
-			"Its workers are barred at once, until they enrol with a new token from `twinstep owner add`.",
-			"The tokens of %s are revoked.",
-			func(ctx context.Context, c *client.Client, args []string) error {
-				return c.RevokeOwnerTokens(ctx, args[0])
-			}),
-		action("limit", "Bound the workers that an owner may enrol",
-			"Those that are enrolled stay, and removed ones do not count. 0 restores the default of 50,000.", "The limit of %s is set.",
-			func(ctx context.Context, c *client.Client, args []string) error {
-				machines, err := strconv.ParseUint(args[1], 10, 32)
-				if err != nil {
-					return cli.BadInput(fmt.Errorf("%q is not a number of workers", args[1]))
-				}
-				return c.LimitOwner(ctx, args[0], uint32(machines))
-			}, "WORKERS"),
-	}
+	return owner
 }
 
-func ownersCommand(a *cli.App) *cobra.Command {
-	return a.Listing(&cobra.Command{
-		Use:   "owners",
-		Short: "List the owners and their standing",
-		Long: `Sums up each owner's workers, and counts those that are LIMITED or BARRED. FAULTS are
-proved, and bar a worker. DRIFTS are honest numerical differences, and SUSPICION is what
-timeouts earn. Too much of either limits a worker. Only faults are blame.`,
-		Example: `  twinstep owners`,
-		Args:    cli.Arguments(),
-	}, func(ctx context.Context, c *client.Client, _ []string) error {
-		return show.Owners.Print(a.Out, c.Owners(ctx))
-	})
+// doneToOwner says what was done to an owner, unless it failed with err.
+func doneToOwner(a *cli.App, owner, done string, err error) error {
+	if err == nil {
+		a.Out.Line(done, owner)
+	}
+	return cli.WithHint(err, client.ErrNotFound, "`twinstep owner` lists the owners.")
 }

@@ -16,7 +16,13 @@ import (
 )
 
 func tokenCommand(a *cli.App) *cobra.Command {
-	return cli.Parent("token", "Create, list, revoke and refresh tokens", tokenCreateCommand(a), tokenListCommand(a), tokenRevokeCommand(a), tokenRefreshCommand(a))
+	return cli.Over(a.Listing(&cobra.Command{
+		Use:   "token",
+		Short: "List, create, revoke and refresh tokens",
+		Long:  "By itself, it lists every token, without its secret.",
+	}, func(ctx context.Context, c *client.Client, _ []string) error {
+		return show.Tokens.Print(a.Out, c.Tokens(ctx))
+	}), tokenCreateCommand(a), tokenRevokeCommand(a), tokenRefreshCommand(a))
 }
 
 func tokenCreateCommand(a *cli.App) *cobra.Command {
@@ -32,11 +38,11 @@ may do anything. Workers need a join token instead, from ` + "`twinstep owner ad
 With --lab, the token reaches only that lab's batches and programs. Their full names
 are LAB:NAME, and the lab may leave the first part out. Without it, the token reaches
 those of every lab.`,
-		Example: `  twinstep token create --role submitter --lab ocean --holder anna --expires 90d > lab.token`,
+		Example: `  twinstep token create --role submitter --lab ocean --name anna --expires 90d > lab.token`,
 		Args:    cli.Arguments(),
 	}
 	command.Flags().StringVar(&role, "role", "", "its `ROLE`: operator, submitter or reader (required)")
-	command.Flags().StringVar(&holder, "holder", "unnamed", "note that the token is for `NAME`")
+	command.Flags().StringVar(&holder, "name", "unnamed", "note that the token is for `NAME`")
 	command.Flags().StringVar(&lab, "lab", "", "confine a submitter or a reader to this `LAB` (default: every lab)")
 	lifetime := expiresFlag(command, "stop working after this long")
 	command.MarkFlagRequired("role")
@@ -74,33 +80,27 @@ func expiresFlag(command *cobra.Command, usage string) func() (time.Duration, er
 	}
 }
 
-func tokenListCommand(a *cli.App) *cobra.Command {
-	return a.Listing(&cobra.Command{
-		Use:   "list",
-		Short: "List every token, without its secret",
-		Args:  cli.Arguments(),
-	}, func(ctx context.Context, c *client.Client, _ []string) error {
-		return show.Tokens.Print(a.Out, c.Tokens(ctx))
-	})
-}
-
 func tokenRevokeCommand(a *cli.App) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "revoke TOKEN-ID",
+		Use:   "revoke {TOKEN-ID | --owner OWNER}",
 		Short: "Revoke a token for good",
 		Long: `Revokes a token on every node at once. Workers that enrolled with a join token or an
 invitation are barred, until they enrol with another. The token in admin.token can be
 revoked too, but one operator token that never expires must remain.`,
-		Args: cli.Arguments("TOKEN-ID"),
 	}
+	owner := oneOrOwner(command, "TOKEN-ID", "revoke all the join tokens of this `OWNER`")
 	keep := command.Flags().Bool("keep-volunteers", false, "for an invitation: admit no more volunteers, but let those who have joined go on")
+	command.MarkFlagsMutuallyExclusive("owner", "keep-volunteers")
 	return a.Remote(command, func(ctx context.Context, c *client.Client, args []string) error {
+		if *owner != "" {
+			return doneToOwner(a, *owner, "The tokens of %s are revoked.", c.RevokeOwnerTokens(ctx, *owner))
+		}
 		revoke, done := c.RevokeToken, "Token %s is revoked."
 		if *keep {
 			revoke, done = c.CloseInvitation, "Invitation %s has expired, and its volunteers stay."
 		}
 		if err := revoke(ctx, args[0]); err != nil {
-			return cli.WithHint(err, client.ErrNotFound, "`twinstep token list` shows the ids.")
+			return cli.WithHint(err, client.ErrNotFound, "`twinstep token` shows the ids.")
 		}
 		a.Out.Line(done, args[0])
 		return nil

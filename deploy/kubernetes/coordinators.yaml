@@ -60,7 +60,7 @@ spec:
       containers:
         - name: coordinator
           image: registry.example/twinstep
-          args: [coordinator, --config, /etc/twinstep/node-$(NODE).conf, --data, /data/node, --log-json]
+          args: [coordinator, --config, /etc/twinstep/node-$(NODE).conf, --data, /data/node, --json]
           env:
             - name: NODE
               valueFrom:

@@ -39,7 +39,7 @@ spec:
         - name: worker
           image: registry.example/twinstep
           # Keep --slots, --memory and --disk in step with the resources below.
-          args: [worker, --token-file, /etc/twinstep/join.token, --data, /data/worker, --log-json, --nice, "0",
+          args: [worker, --token-file, /etc/twinstep/join.token, --data, /data/worker, --json, --nice, "0",
                  --slots, "4", --memory, 7GiB, --disk, 18GiB, --time-limit, 10h, --idle-exit, 10m]
           resources:
             requests: {cpu: "4", memory: 8Gi, ephemeral-storage: 20Gi}

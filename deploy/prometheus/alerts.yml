@@ -11,7 +11,7 @@ groups:
       - alert: OwnersShareAWrongRoot
         expr: max(twinstep_shared_wrong_roots) > (max(max_over_time(twinstep_shared_wrong_roots[1d] offset 1d)) or vector(0))
         labels: {severity: ticket}
-        annotations: {summary: "Two owners committed the same wrong run, so they may be colluding. See `twinstep owners`."}
+        annotations: {summary: "Two owners committed the same wrong run, so they may be colluding. See `twinstep owner`."}
 
       - alert: NoLeader
         expr: absent(twinstep_node_leader == 1)
@@ -23,7 +23,7 @@ groups:
         expr: max(twinstep_parties_online) < 2 and max(twinstep_jobs_left) > 0
         for: 10m
         labels: {severity: page}
-        annotations: {summary: "Jobs are waiting, and fewer than two parties can work. See `twinstep parties`."}
+        annotations: {summary: "Jobs are waiting, and fewer than two parties can work. See `twinstep owner --by party`."}
 
       - alert: TooLittleWeight
         expr: max(twinstep_batches_short_of_weight) > 0

@@ -1,6 +1,6 @@
 # Beside this file, put ca.pem from `twinstep init`, and a token that can only read:
 #
-#   twinstep token create --role reader --holder prometheus > reader.token
+#   twinstep token create --role reader --name prometheus > reader.token
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

@@ -61,5 +61,5 @@ for job in "$north" "$south"; do
 	grep -q 'no work for its idle time' "job-$job.log" || fail "job $job did not end for want of work"
 	grep -Eq 'time_limit=9m' "job-$job.log" || fail "job $job did not know its time limit"
 done
-north_is_gone() { twinstep workers prune north && holds 'all(.owner != "north")' twinstep workers; }
+north_is_gone() { twinstep workers remove --owner north && holds 'all(.owner != "north")' twinstep workers; }
 eventually north_is_gone

@@ -5,39 +5,34 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/storage/durable"
 )
 
-// Move gives a node a new address, in the files that Init wrote in dir. The log
-// knows nodes only by number, so nothing else has to change. If Move is
-// interrupted, it can be repeated.
-func Move(dir string, node int, address string) error {
-	token, err := readAdminToken(dir)
-	if err != nil {
-		return err
-	}
-	if node < 1 || node > len(token.Nodes) {
-		return fmt.Errorf("%w: there is no node %d in a cluster of %d", ErrBad, node, len(token.Nodes))
-	}
-	token.Nodes[node-1] = address
-	return rewrite(dir, token, len(token.Nodes))
-}
-
-// Grow adds nodes to the files that Init wrote in dir, and returns the addresses
-// of all. If it is interrupted, it can be repeated.
-func Grow(dir string, addresses []string) ([]string, error) {
+// SetNodes puts the addresses of all the nodes in the files that Init wrote in dir, and returns
+// those that the files had. The log knows nodes only by number, so nothing else has to change.
+// If it is interrupted, it can be repeated.
+//
+// It either adds nodes or moves one. Any other list is more likely a mistake, such as the
+// old addresses in another order, which would give two nodes each other's place.
+func SetNodes(dir string, nodes []string) (before []string, err error) {
 	token, err := readAdminToken(dir)
 	if err != nil {
 		return nil, err
 	}
-	had := len(token.Nodes)
-	if repeated := had > len(addresses) && slices.Equal(token.Nodes[had-len(addresses):], addresses); !repeated {
-		token.Nodes = append(token.Nodes, addresses...)
+	before, token.Nodes = token.Nodes, nodes
+	changes := min(len(nodes)-len(before), 1)
+	for i := range min(len(nodes), len(before)) {
+		if nodes[i] != before[i] {
+			changes++
+		}
 	}
-	return token.Nodes, rewrite(dir, token, had)
+	if len(nodes) < len(before) || changes > 1 {
+		return nil, fmt.Errorf("%w: the nodes are %s, and you can either add to that list or change one address in it", ErrBad, strings.Join(before, ","))
+	}
+	return before, rewrite(dir, token, len(before))
 }
 
 func readAdminToken(dir string) (identity.Token, error) {

@@ -232,7 +232,7 @@ func (s *Scheduler) undersized(q *queue) string {
 	}
 	most := slices.MaxFunc(owners, func(a, b *owner) int { return cmp.Compare(a.confirmed, b.confirmed) })
 	return fmt.Sprintf("it is slowed by owners that have far more slots than were declared: %s counts as %d, says that it has %d, "+
-		"and does the work of %.0f. Find out its true size, and run `twinstep owner add %[1]s --slots N`. `twinstep parties` shows any others",
+		"and does the work of %.0f. Find out its true size, and run `twinstep owner add %[1]s --slots N`. `twinstep owner --by party` shows any others",
 		most.Name, max(most.Slots, 1), most.offered, most.shownSlots())
 }
 

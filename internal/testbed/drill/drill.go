@@ -40,9 +40,6 @@ type Stage struct {
 	// Token, if set, is an operator's for a cluster that is already running.
 	// Only [Load] can use one.
 	Token string
-	// RecordFile is where to write the record. If it is empty, only a drill
-	// that fails writes one, to a temporary file.
-	RecordFile string
 	// Say tells what is happening, and what was measured.
 	Say func(format string, args ...any)
 }
@@ -80,7 +77,7 @@ func (s Stage) Play(ctx context.Context, scenario Scenario) (err error) {
 	if ctx.Err() != nil {
 		return ctx.Err() // whatever else went wrong followed from that
 	}
-	if s.RecordFile != "" || err != nil && len(r.witness.Record().Batches) > 0 {
+	if err != nil && len(r.witness.Record().Batches) > 0 {
 		err = errors.Join(err, r.saveRecord())
 	}
 	return err
@@ -147,14 +144,10 @@ func (r *rehearsal) check(ctx context.Context) error {
 	return nil
 }
 
-// saveRecord writes the record, with the end of each coordinator's log and the
+// saveRecord writes the record of a drill that failed, with the end of each coordinator's log and the
 // workers' first warnings.
 func (r *rehearsal) saveRecord() error {
-	create := func() (*os.File, error) { return os.Create(r.RecordFile) }
-	if r.RecordFile == "" {
-		create = func() (*os.File, error) { return os.CreateTemp("", "twinstep-record-*.json") }
-	}
-	file, err := create()
+	file, err := os.CreateTemp("", "twinstep-record-*.json")
 	if err != nil {
 		return err
 	}

@@ -35,13 +35,23 @@ func Arguments(names ...string) cobra.PositionalArgs {
 	}
 }
 
+// maxTypos is how far a word may be from the subcommand that is suggested for it.
+const maxTypos = 2
+
+// Over puts children under a command that lists things. It then also serves as their parent.
+func Over(listing *cobra.Command, children ...*cobra.Command) *cobra.Command {
+	listing.Args, listing.SuggestionsMinimumDistance = noSubcommand, maxTypos
+	listing.AddCommand(children...)
+	return listing
+}
+
 // Parent returns a command that only holds others.
 func Parent(use, short string, children ...*cobra.Command) *cobra.Command {
 	command := &cobra.Command{
 		Use:   use,
 		Short: short,
 		// Left to itself, cobra answers a mistyped subcommand with help and status 0.
-		Args: noSubcommand, SuggestionsMinimumDistance: 2,
+		Args: noSubcommand, SuggestionsMinimumDistance: maxTypos,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	command.AddCommand(children...)
@@ -53,8 +63,8 @@ func noSubcommand(command *cobra.Command, args []string) error {
 	if err == nil {
 		return nil
 	}
-	if list, _, missing := command.Root().Find([]string{command.Name() + "s"}); args[0] == "list" && missing == nil {
-		return fmt.Errorf("%w; did you mean `%s`?", err, list.CommandPath())
+	if args[0] == "list" && command.Flags().Lookup("json") != nil {
+		return fmt.Errorf("%w; `%s` by itself prints the list", err, command.CommandPath())
 	}
 	if near := command.SuggestionsFor(args[0]); len(near) > 0 {
 		return fmt.Errorf("%w; did you mean %q?", err, near[0])

@@ -90,7 +90,7 @@ func (a *App) addCompletions(command *cobra.Command) {
 		}
 	})
 	if command.ValidArgs == nil && !command.HasSubCommands() {
-		usage, _, _ := strings.Cut(command.Use, " --")
+		usage, _, _ := strings.Cut(strings.Replace(command.Use, " | --", " --", 1), " --")
 		placeholders := strings.Fields(usage)[1:]
 		command.ValidArgsFunction = func(cmd *cobra.Command, args []string, typed string) ([]cobra.Completion, cobra.ShellCompDirective) {
 			at := len(args)
@@ -100,7 +100,7 @@ func (a *App) addCompletions(command *cobra.Command) {
 			if at >= len(placeholders) {
 				return nil, cobra.ShellCompDirectiveNoFileComp
 			}
-			return a.completions(strings.Trim(placeholders[at], "[]"))(cmd, args, typed)
+			return a.completions(strings.Trim(placeholders[at], "[]{"))(cmd, args, typed)
 		}
 	}
 	for _, child := range command.Commands() {

@@ -98,7 +98,7 @@ type Logging struct {
 // AddFlags lets a command's flags set l.
 func (l *Logging) AddFlags(command *cobra.Command) {
 	command.Flags().TextVar(&l.Level, "log-level", slog.LevelInfo, "log at this `LEVEL` and above: debug, info, warn or error")
-	command.Flags().BoolVar(&l.json, "log-json", false, "log one JSON object per line")
+	command.Flags().BoolVar(&l.json, "json", false, "log one JSON object per line")
 }
 
 // Logger writes to standard error.

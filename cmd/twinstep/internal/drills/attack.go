@@ -23,11 +23,10 @@ func attackCommand() *cobra.Command {
 	var (
 		each   drill.Siege
 		stage  drill.Stage
-		only   []string
 		asJSON bool
 	)
 	command := &cobra.Command{
-		Use:   "attack",
+		Use:   "attack [TEXT...]",
 		Short: "Let two hostile owners attack the scheduler, in every way that we know",
 		Long: `Runs a batch on 40 honest machines, beside two hostile ones, with every size declared.
 They collude, lie, give jobs back, creep, stall, hide, make false claims or stay silent. The
@@ -40,18 +39,16 @@ for luck, and it must be recalled once one of them is convicted. No job may be u
 may take 1.25 times as long as under the attack "none", which may take 1.15 times its ideal. The
 coordinators may take 1% of the ideal's steps.`,
 		Example: `  twinstep drill attack --json
-  twinstep drill attack --only creeping --run 4s`,
-		Args: cli.Arguments(),
+  twinstep drill attack creeping --run-time 4s   # only the attacks with that in their names`,
 	}
 	flags := command.Flags()
 	flags.IntVar(&stage.Nodes, "coordinators", 3, "run this many nodes in each cluster: 1, 3 or 5")
 	flags.IntVar(&each.Jobs, "jobs", 540, "run this many jobs under each attack")
-	flags.DurationVar(&each.Run, "run", 10*time.Second, "the time of an honest run")
-	flags.StringSliceVar(&only, "only", []string{""}, "play only the attacks with one of these `TEXTS` in their names")
+	flags.DurationVar(&each.Run, "run-time", 10*time.Second, "the time of an honest run")
 	flags.BoolVar(&asJSON, "json", false, "print one JSON object per attack")
-	command.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+	command.RunE = func(cmd *cobra.Command, only []string) (err error) {
 		sieges := slices.DeleteFunc(drill.Sieges(each.Jobs, each.Run), func(s *drill.Siege) bool {
-			return s.Plot != nil && !slices.ContainsFunc(only, func(text string) bool { return strings.Contains(s.Name, text) })
+			return s.Plot != nil && len(only) > 0 && !slices.ContainsFunc(only, func(text string) bool { return strings.Contains(s.Name, text) })
 		})
 		switch {
 		case !slices.Contains([]int{1, 3, 5}, stage.Nodes):

@@ -23,6 +23,7 @@ import (
 func Drill(a *cli.App) *cobra.Command {
 	command := cli.Parent("drill", "Rehearse faults and load, and check the promises",
 		disputesCommand(), stormCommand(), disksCommand(), chaosCommand(), rehearsalCommand(), attackCommand(), loadCommand(a), hostCommand(a))
+	command.Hidden = true // docs/recovery.md leads those who need it here
 	command.Long = `Each drill starts a cluster of its own on loopback, acts as a lab, and records what it
 sent and got back. It then holds the record against the five promises: outputs against
 a local replay, and verdicts against what the cheats confessed. It exits 1 on a
@@ -34,7 +35,6 @@ violation, and leaves nothing behind but the record of a drill that failed.`
 func staged(command *cobra.Command, prepare func(*drill.Stage) (drill.Scenario, error)) *cobra.Command {
 	stage := drill.Stage{Say: func(format string, args ...any) { fmt.Println(terminal.Printable(fmt.Sprintf(format, args...))) }}
 	command.Flags().IntVar(&stage.Nodes, "coordinators", 3, "run this many nodes: 1, 3 or 5")
-	command.Flags().StringVar(&stage.RecordFile, "record", "", "write what was sent and got back to `FILE`, as JSON")
 	command.Args = cli.Arguments()
 	command.RunE = func(cmd *cobra.Command, _ []string) error {
 		if !slices.Contains([]int{1, 3, 5}, stage.Nodes) {
@@ -70,12 +70,12 @@ func disputesCommand() *cobra.Command {
 again, and kills every coordinator. Each dispute must resume at its logged round, and
 end in exactly one verdict, at the step that the liar confessed to.`,
 	}
-	command.Flags().IntVar(&disputes.Count, "disputes", 6000, "hold this many at once")
+	command.Flags().IntVar(&disputes.Count, "jobs", 6000, "hold this many jobs in dispute at once")
 	command.Flags().Uint64Var(&disputes.Steps, "steps", 20_000, "the length of each run")
 	command.Flags().BoolVar(&disputes.UsualTimeouts, "usual-timeouts", false, "have the default timeouts from each crash on, instead of none")
 	return staged(command, func(*drill.Stage) (drill.Scenario, error) {
 		if disputes.Count < 1 || disputes.Steps < 1 {
-			return nil, errors.New("--disputes and --steps must be at least 1")
+			return nil, errors.New("--jobs and --steps must be at least 1")
 		}
 		return disputes, nil
 	})
@@ -90,14 +90,14 @@ func stormCommand() *cobra.Command {
 ways. The timeouts are the usual ones. No dispute may end in a timeout, and no honest
 worker may be blamed.`,
 	}
-	command.Flags().Float64SliceVar(&storm.Losses, "loss", []float64{0.05, 0.2}, "run once with each share `P,...` of messages lost")
+	command.Flags().Float64SliceVar(&storm.Losses, "drop", []float64{0.05, 0.2}, "run once with each share `P,...` of messages lost")
 	command.Flags().IntVar(&storm.Workers, "workers", 200, "run this many honest workers, and as many cheats")
 	command.Flags().IntVar(&storm.Jobs, "jobs", 4000, "run this many jobs each time")
 	command.Flags().Uint64Var(&storm.Steps, "steps", 20_000, "the length of each run")
 	return staged(command, func(*drill.Stage) (drill.Scenario, error) {
 		switch {
 		case slices.ContainsFunc(storm.Losses, func(p float64) bool { return !(0 <= p && p < 1) }):
-			return nil, errors.New("--loss must be at least 0, and less than 1")
+			return nil, errors.New("--drop must be at least 0, and less than 1")
 		case storm.Workers < 2 || storm.Jobs < 1 || storm.Steps < 1:
 			return nil, errors.New("it takes at least 2 workers, a job and a step")
 		}
@@ -147,20 +147,19 @@ labs had seen. It needs a C compiler and the jail.`,
 }
 
 func rehearsalCommand() *cobra.Command {
-	var night drill.RealTime
+	night := drill.RealTime{Outage: 2 * time.Minute}
 	command := &cobra.Command{
 		Use:   "rehearsal",
 		Short: "Play a night of long runs in real time, with restarts and an outage",
 		Long: `Gives each worker two runs that take minutes, paced by sleeping. A tenth of the workers
-are killed with SIGKILL and started again, and so is every coordinator. No run that began
+are killed with SIGKILL and started again, and so is every coordinator, after two minutes. No run that began
 may be thrown away, each interrupted one must resume from a checkpoint, and the
-coordinators must use under one core in all. It takes about three times --run.`,
+coordinators must use under one core in all. It takes about three times --run-time.`,
 	}
 	command.Flags().IntVar(&night.Workers, "workers", 3000, "run this many workers, and as many jobs")
-	command.Flags().DurationVar(&night.Run, "run", 5*time.Minute, "the time of the shortest run")
-	command.Flags().DurationVar(&night.Outage, "outage", 2*time.Minute, "keep the coordinators down for this long")
+	command.Flags().DurationVar(&night.Run, "run-time", 5*time.Minute, "the time of the shortest run")
 	return staged(command, func(*drill.Stage) (drill.Scenario, error) {
-		if night.Workers < 30 || night.Run < time.Minute || night.Outage < 0 {
+		if night.Workers < 30 || night.Run < time.Minute {
 			return nil, errors.New("it takes at least 30 workers, and runs of a minute")
 		}
 		return night, nil

@@ -21,10 +21,7 @@ import (
 )
 
 func loadCommand(a *cli.App) *cobra.Command {
-	var (
-		load     drill.Load
-		existing bool
-	)
+	var load drill.Load
 	command := &cobra.Command{
 		Use:   "load",
 		Short: "Measure how many short jobs the coordinators accept",
@@ -32,19 +29,18 @@ func loadCommand(a *cli.App) *cobra.Command {
 on short jobs of uneven size. It prints the rate and latency while from 20% to 80% of
 the jobs have ended, and what the coordinators used. Then it checks every answer.
 
-With --existing it drives the cluster of the operator's token, and leaves its batches,
+With an operator's --token-file it drives that cluster instead, and leaves its batches,
 owners and workers in that cluster's history. ` + "`twinstep drill host`" + ` adds workers from
 other machines.`,
 		Example: `  twinstep drill load --workers 3000
   twinstep drill load --workers 3000 --history 2000000
-  twinstep drill load --existing --token-file admin.token --workers 0 --others 30000`,
+  twinstep drill load --token-file admin.token --workers 0 --others 30000`,
 	}
 	flags := command.Flags()
 	flags.IntVar(&load.Workers, "workers", 300, "start this many workers")
 	flags.IntVar(&load.Others, "others", 0, "wait for this many more, from other machines")
 	flags.IntVar(&load.Jobs, "jobs", 0, "measure this many jobs (default 100,000, or 15 a worker if that is more)")
 	flags.IntVar(&load.History, "history", 0, "first run this many jobs, and afterwards time a node's restart")
-	flags.BoolVar(&existing, "existing", false, "use the token's cluster instead of starting one")
 	a.AddTokenFlags(command)
 	return staged(command, func(stage *drill.Stage) (_ drill.Scenario, err error) {
 		if !flags.Changed("jobs") {
@@ -55,10 +51,10 @@ other machines.`,
 			err = errors.New("it takes at least 2 workers, and no negative number")
 		case load.Jobs < 1 || load.Jobs > batchfile.MaxJobs:
 			err = fmt.Errorf("--jobs must be from 1 to %d", batchfile.MaxJobs)
-		case existing:
+		case flags.Changed("token") || flags.Changed("token-file"): // not the variable, which may name a cluster that does real work
 			stage.Token, err = a.ReadToken()
-		case load.Others > 0 || flags.Changed("token") || flags.Changed("token-file"):
-			err = errors.New("a token and --others go with --existing")
+		case load.Others > 0:
+			err = errors.New("--others needs --token-file")
 		}
 		return load, err
 	})

@@ -73,7 +73,7 @@ func usableOutput(r *pb.Result) (digest []byte, size uint64) {
 }
 
 // Downloads lists only the jobs that fell short, and counts the outputs saved in dir.
-func Downloads(out *terminal.Output, results iter.Seq2[*pb.JobResult, error], dir string, withAlarms bool) error {
+func Downloads(out *terminal.Output, results iter.Seq2[*pb.JobResult, error], dir string) error {
 	if out.JSON {
 		return Results.Print(out, results)
 	}
@@ -82,7 +82,7 @@ func Downloads(out *terminal.Output, results iter.Seq2[*pb.JobResult, error], di
 		if err != nil {
 			return err
 		}
-		if r.GetResult().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && !r.Lost && (withAlarms || !r.Alarm) {
+		if r.GetResult().GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && !r.Lost && !r.Alarm {
 			saved++
 		}
 		if standingOf(r) != "accepted" {

@@ -70,7 +70,7 @@ export class Cluster {
   async teamDashboard() {
     const certificate = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=team -keyout team.key -out team.pem";
     await run("openssl", certificate.split(" "), { cwd: this.dir });
-    return this.dashboard("team", "--listen", "127.0.0.1:0", "--tls-cert", "team.pem", "--tls-key", "team.key");
+    return this.dashboard("team", "--listen", "127.0.0.1:0", "--tls", "team.pem,team.key");
   }
 
   async hire(name, owner, misbehave = "") {

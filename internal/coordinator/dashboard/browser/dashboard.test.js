@@ -292,7 +292,7 @@ test("a team logs in over TLS, and each member sees only their own lab", async (
   });
   await cluster.submit("ice:floes", ["f1"], 1000);
   await cluster.do("cancel", "ice:floes");
-  const token = await cluster.do("token", "create", "--role", "reader", "--lab", "ice", "--holder", "anna");
+  const token = await cluster.do("token", "create", "--role", "reader", "--lab", "ice", "--name", "anna");
   await own.page.goto("about:blank");
   origin = new URL(await cluster.teamDashboard()).origin;
   page = await newPage();
@@ -323,7 +323,7 @@ test("a team logs in over TLS, and each member sees only their own lab", async (
 
   await logIn(token);
   await titled("Not found");
-  await cluster.do("token", "revoke", (await cluster.list("token", "list")).find(({ holder }) => holder === "anna").id);
+  await cluster.do("token", "revoke", (await cluster.list("token")).find(({ holder }) => holder === "anna").id);
   await see("The token has been revoked.");
   await page.goto("about:blank");
   forgiveFailedRequests();
