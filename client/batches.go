@@ -83,6 +83,13 @@ func (c *Client) Cancel(ctx context.Context, name string) (*pb.Batch, error) {
 	return r.GetBatch(), err
 }
 
+// CancelJob ends one job as unresolved: at once if it has started, and otherwise when its turn comes.
+// A job that has its outcome stays as it is.
+func (c *Client) CancelJob(ctx context.Context, batch, name string) (*pb.Job, error) {
+	r, err := write(ctx, c, (*node).CancelJob, &pb.CancelJobRequest{Batch: batch, Job: name})
+	return r.GetJob(), err
+}
+
 // Pause keeps a batch from starting more jobs. Those that have started run to their end.
 func (c *Client) Pause(ctx context.Context, name string) (*pb.Batch, error) {
 	r, err := write(ctx, c, (*node).Pause, &pb.PauseRequest{Batch: name, Paused: true})
@@ -92,6 +99,12 @@ func (c *Client) Pause(ctx context.Context, name string) (*pb.Batch, error) {
 // Resume lets a paused batch go on.
 func (c *Client) Resume(ctx context.Context, name string) (*pb.Batch, error) {
 	r, err := write(ctx, c, (*node).Pause, &pb.PauseRequest{Batch: name})
+	return r.GetBatch(), err
+}
+
+// ResumeAt is [Client.Resume] that also gives the batch another priority. It need not have been paused.
+func (c *Client) ResumeAt(ctx context.Context, name string, priority int32) (*pb.Batch, error) {
+	r, err := write(ctx, c, (*node).Pause, &pb.PauseRequest{Batch: name, Priority: &priority})
 	return r.GetBatch(), err
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -25,6 +27,9 @@ type IncompleteError struct {
 	Jobs        int // in the batch
 	Unended     int
 	NotAccepted int
+	// Failed counts those of them whose program failed, and would fail again. FirstFailed names one.
+	Failed      int
+	FirstFailed string
 	// Alarmed outputs have been shown to be wrong. Recalled ones were saved, but they or
 	// what they were built on are being checked again. Blocked ones were saved too, and wait
 	// for a check that cannot be made at present.
@@ -112,7 +117,9 @@ func (e *IncompleteError) note(jobs []*pb.JobResult, wanted func(*pb.JobResult) 
 		case job.Result == nil:
 			e.Unended++
 		case !accepted(job):
-			e.NotAccepted++
+			if e.NotAccepted++; content.Failed(job.Result) && !job.Alarm {
+				e.Failed, e.FirstFailed = e.Failed+1, cmp.Or(e.FirstFailed, job.Name)
+			}
 		case job.Alarm:
 			e.Alarmed++
 		case job.Lost:

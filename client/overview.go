@@ -8,8 +8,13 @@ import (
 
 // Waits returns, by batch, why each running batch that is held up is so.
 func (c *Client) Waits(ctx context.Context) (map[string]string, error) {
-	r, err := read(ctx, c, (*node).ListWaits, &pb.ListWaitsRequest{})
+	r, err := c.Outlooks(ctx)
 	return r.GetReasons(), err
+}
+
+// Outlooks is [Client.Waits] that also says how far each running batch is, and how long it has left.
+func (c *Client) Outlooks(ctx context.Context) (*pb.ListWaitsResponse, error) {
+	return read(ctx, c, (*node).ListWaits, &pb.ListWaitsRequest{})
 }
 
 // FindBatches returns one short page of batches, newest first, with their throughput.

@@ -60,6 +60,13 @@ func (c *Client) Outputs(ctx context.Context, batch string) iter.Seq2[Output, er
 // an executable is a tar archive. If the executable failed, it has the files that were
 // written until then. WriteOutput refuses an output that has an alarm.
 func (c *Client) WriteOutput(ctx context.Context, w io.Writer, batch, job string) error {
+	return c.readOutput(ctx, batch, job, func(_ *pb.Result, output io.Reader) error {
+		_, err := io.Copy(w, output)
+		return err
+	})
+}
+
+func (c *Client) readOutput(ctx context.Context, batch, job string, use func(*pb.Result, io.Reader) error) error {
 	r, err := read(ctx, c, (*node).GetJob, &pb.GetJobRequest{Batch: batch, Job: job, Output: true})
 	if err != nil {
 		return err
@@ -74,10 +81,10 @@ func (c *Client) WriteOutput(ctx context.Context, w io.Writer, batch, job string
 	}
 	defer release()
 	data, err := pack.Bytes(disk, output)
-	if err == nil {
-		_, err = io.Copy(w, data)
+	if err != nil {
+		return err
 	}
-	return err
+	return use(r.Job.Result, data)
 }
 
 // SaveOutput is like [Client.WriteOutput], but saves the output as [Client.Download] does.

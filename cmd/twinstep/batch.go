@@ -22,8 +22,8 @@ import (
 const (
 	// waitTimeout lets a night's wait outlast a reboot of the coordinators.
 	waitTimeout = 30 * time.Minute
-	// A wait asks what holds its batch up whenever no job has ended for this long.
-	stuckAfter = 2 * time.Second
+	// A wait does without the leader's outlook if that takes longer than this.
+	outlookTimeout = 2 * time.Second
 )
 
 func submitCommand(a *cli.App) *cobra.Command {
@@ -174,11 +174,14 @@ func statusCommand(a *cli.App) *cobra.Command {
 	return a.Listing(&cobra.Command{
 		Use:   "status [BATCH]",
 		Short: "Show how far each batch is, and what holds it up",
+		Long: `Shows how far each batch is. With a batch, it also lists the first of its jobs that are running.
+DONE and LEFT rest on what workers say of their runs. An executable runs to its exit, so the
+time left is unknown until one of the batch's runs has finished.`,
 		Example: `  twinstep status
   twinstep status mon --json | jq .accepted`,
 		Args: cli.Arguments("[BATCH]"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
-		waits, err := c.Waits(ctx)
+		waits, err := c.Outlooks(ctx)
 		if err != nil {
 			return err
 		}
@@ -189,7 +192,12 @@ func statusCommand(a *cli.App) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return show.ExplainedBatches(waits).Print(a.Out, show.These(b))
+		if err := show.ExplainedBatches(waits).Print(a.Out, show.These(b)); err != nil || a.Out.JSON {
+			return err
+		}
+		open, err := c.FindJobs(ctx, &pb.FindJobsRequest{Batch: b.Name, Filter: pb.JobFilter_JOB_FILTER_OPEN})
+		show.RunningJobs(a.Out, open.GetJobs())
+		return err
 	})
 }
 
@@ -225,17 +233,16 @@ func sitOutOutages(command *cobra.Command, c *client.Client) {
 func follow(ctx context.Context, command *cobra.Command, c *client.Client, b *pb.Batch) (_ *pb.Batch, err error) {
 	sitOutOutages(command, c)
 	var bar show.Progress
-	waiting, askedAt, ended := "", time.Now(), client.Ended(b)
+	ask := func() *pb.ListWaitsResponse { // the wait goes on even if no node can say
+		ctx, cancel := context.WithTimeout(ctx, outlookTimeout)
+		defer cancel()
+		outlooks, _ := c.Outlooks(ctx)
+		return outlooks
+	}
 	for b, err = range c.Watch(ctx, b.Name) {
-		switch {
-		case err != nil:
-			continue
-		case client.Ended(b) > ended:
-			waiting, askedAt, ended = "", time.Now(), client.Ended(b)
-		case time.Since(askedAt) > stuckAfter:
-			waiting, askedAt = whyWaiting(ctx, c, b.Name), time.Now()
+		if err == nil {
+			bar.Update(b, ask)
 		}
-		bar.Update(b, waiting)
 	}
 	terminal.EraseProgress()
 	return b, err
@@ -261,7 +268,7 @@ func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Cl
 			fmt.Sprintf("`twinstep alarms %s` names the jobs and who vouched, and `twinstep retry %[1]s` runs them again.", b.Name))
 	case b.Accepted < b.Jobs:
 		return cli.Exit(fmt.Errorf("%d of %s not accepted", b.Jobs-b.Accepted, terminal.Count(b.Jobs, "job")), cli.ExitNotAccepted,
-			fmt.Sprintf("`twinstep results %s` gives the reason for each, and `twinstep retry %[1]s` runs them again.", b.Name))
+			fmt.Sprintf("`twinstep results %s` gives the reason for each. ", b.Name)+afterFailures(b.Name, "JOB", int(b.Failed), int(b.Jobs-b.Accepted-b.Failed)))
 	}
 	return cli.Exit(errors.New(show.Unsettled(b)), cli.ExitNotAccepted, fmt.Sprintf("`twinstep report %s` says what to do.", b.Name))
 }
@@ -272,22 +279,17 @@ func paused(b *pb.Batch) error {
 		fmt.Sprintf("`twinstep resume %s` runs the rest, and `twinstep cancel %[1]s` gives them up.", b.Name))
 }
 
-// whyWaiting returns what holds a batch up, or "". The wait goes on even if no node can say.
-func whyWaiting(ctx context.Context, c *client.Client, batch string) string {
-	ctx, cancel := context.WithTimeout(ctx, stuckAfter)
-	defer cancel()
-	waits, _ := c.Waits(ctx)
-	return waits[batch]
-}
-
 func cancelCommand(a *cli.App) *cobra.Command {
 	return a.Listing(&cobra.Command{
-		Use:     "cancel BATCH",
-		Short:   "End a batch's remaining jobs as unresolved",
+		Use:     "cancel BATCH [JOB]",
+		Short:   "End a batch's remaining jobs, or one job, as unresolved",
 		Long:    "Ends the jobs that have no outcome yet as unresolved, for good, and gives up checking\nthe results that are recalled or audited. Results so far are kept.",
-		Example: `  twinstep cancel mon`,
-		Args:    cli.Arguments("BATCH"),
+		Example: "  twinstep cancel mon\n  twinstep cancel mon m00417",
+		Args:    cli.Arguments("BATCH", "[JOB]"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
+		if len(args) == 2 {
+			return cancelJob(ctx, a, c, args[0], args[1])
+		}
 		before, err := c.Batch(ctx, args[0])
 		if err != nil {
 			return err
@@ -308,6 +310,23 @@ func cancelCommand(a *cli.App) *cobra.Command {
 		a.Out.Line("%s has ended: %s.", b.Name, show.Tally(b))
 		return nil
 	})
+}
+
+func cancelJob(ctx context.Context, a *cli.App, c *client.Client, batch, name string) error {
+	job, err := c.CancelJob(ctx, batch, name)
+	switch {
+	case err != nil:
+		return withJobHint(err)
+	case !job.Cancelled:
+		return fmt.Errorf("%s has already ended, and stays as it is", name)
+	case a.Out.JSON:
+		return show.Story(a.Out, batch, &pb.GetJobResponse{Job: job})
+	case job.Result == nil:
+		a.Out.Line("%s will not run. It counts as unresolved once its turn has come.", name)
+	default:
+		a.Out.Line("%s is cancelled, and has ended as unresolved.", name)
+	}
+	return nil
 }
 
 func pauseCommand(a *cli.App) *cobra.Command {
@@ -335,14 +354,26 @@ so more than 20 may have started by then.`,
 }
 
 func resumeCommand(a *cli.App) *cobra.Command {
-	return a.Listing(&cobra.Command{
-		Use:     "resume BATCH",
-		Short:   "Let a paused batch go on",
-		Long:    "Lets a paused batch go on. It will not pause by itself a second time.",
-		Example: `  twinstep resume mon && twinstep wait mon`,
-		Args:    cli.Arguments("BATCH"),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
-		b, err := c.Resume(ctx, args[0])
+	var priority int32
+	command := &cobra.Command{
+		Use:   "resume BATCH",
+		Short: "Let a paused batch go on, or change a batch's priority",
+		Long: `Lets a paused batch go on. It will not pause by itself a second time.
+
+With --priority it also changes the priority, of a batch that is running too.
+The runs that workers already have keep their places.`,
+		Example: `  twinstep resume mon && twinstep wait mon
+  twinstep resume mon --priority 2`,
+		Args: cli.Arguments("BATCH"),
+	}
+	command.Flags().Int32Var(&priority, "priority", 0, "from now on, go ahead of batches with a lower `NUMBER`")
+	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		var b *pb.Batch
+		if !command.Flags().Changed("priority") {
+			b, err = c.Resume(ctx, args[0])
+		} else if b, err = c.ResumeAt(ctx, args[0], priority); err == nil {
+			terminal.Note("%s has priority %d.", b.Name, b.Options.GetPriority())
+		}
 		if err != nil {
 			return err
 		}

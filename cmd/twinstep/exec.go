@@ -217,6 +217,9 @@ func (e *execution) submit(ctx context.Context, c *client.Client) (*pb.Batch, er
 	if err == nil {
 		terminal.Note("Submitted %s as %s.", terminal.Count(b.Jobs, "job"), b.Name)
 	}
+	if err == nil && e.app.HasToken() {
+		terminal.Note("To watch one, run `twinstep logs %s %s --follow` in another terminal.", b.Name, show.ShellWord(jobs[0].Name))
+	}
 	return b, err
 }
 
@@ -243,7 +246,14 @@ func (e *execution) collect(ctx context.Context, c *client.Client, b *pb.Batch) 
 			curable[r.Name] = true
 		}
 	}
-	hint := fmt.Sprintf("`twinstep job %s JOB --out DIR` saves what a failed job wrote. The same command runs the missing jobs again.", b.Name)
+	hint := ""
+	if missing.Failed > 0 && e.app.HasToken() {
+		hint = afterFailures(b.Name, missing.FirstFailed, missing.Failed, 0) + " "
+	}
+	if hint += "The same command runs the missing jobs again"; missing.Failed > 0 {
+		hint += ", which helps one that failed only if you have changed the program or its files"
+	}
+	hint += "."
 	switch {
 	case missing.Blocked > 0:
 		return nil, cli.Exit(missing, cli.ExitNotAccepted, fmt.Sprintf("`twinstep report %s` says what to do.", b.Name))
@@ -253,8 +263,6 @@ func (e *execution) collect(ctx context.Context, c *client.Client, b *pb.Batch) 
 		if _, err := c.Cancel(ctx, b.Name); err != nil {
 			return nil, err
 		}
-	case !e.app.HasToken():
-		hint = "The same command runs the missing jobs again."
 	}
 	e.memo.Batch = ""
 	return curable, cmp.Or(e.memo.save(), cli.Exit(missing, cli.ExitNotAccepted, hint))

@@ -57,7 +57,7 @@ worker at fault, with evidence that anyone can check.`,
 	cobra.EnableCommandSorting = false
 	watch := a.WatchHistory
 	heading("To run your model:",
-		drills.Demo(), watch(execCommand(a)), watch(statusCommand(a)), watch(waitCommand(a)), jobCommand(a), watch(resultsCommand(a)), dashboardCommand(a))
+		drills.Demo(), watch(execCommand(a)), watch(statusCommand(a)), watch(waitCommand(a)), logsCommand(a), jobCommand(a), watch(resultsCommand(a)), dashboardCommand(a))
 	heading("To write and steer batches:",
 		programCommand(a), sweepCommand(a), watch(submitCommand(a)), pauseCommand(a), resumeCommand(a), cancelCommand(a), retryCommand(a), runCommand(a))
 	heading("To check results:",

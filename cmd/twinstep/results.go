@@ -122,7 +122,7 @@ func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir, sho
 	if missing.Stale > 0 {
 		terminal.Note("Moved %s into %s, since %s has no output of the same name.", terminal.Count(missing.Stale, "older file"), missing.StaleDir, batch)
 	}
-	hint := fmt.Sprintf("`twinstep retry %s` runs those jobs again.", batch)
+	hint := afterFailures(batch, missing.FirstFailed, missing.Failed, missing.NotAccepted+missing.Alarmed-missing.Failed)
 	if missing.Blocked > 0 {
 		hint = fmt.Sprintf("`twinstep report %s` says what to do.", batch)
 	}
@@ -130,6 +130,20 @@ func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir, sho
 		hint = fmt.Sprintf("Run `twinstep wait %s`, and then this command again.", batch)
 	}
 	return cli.Exit(missing, cli.ExitNotAccepted, hint)
+}
+
+// afterFailures says what to do about jobs whose program failed, such as the one named, and about
+// others that have no output. Programs are deterministic, so a retry can help only the others.
+func afterFailures(batch, job string, failed, others int) string {
+	var hints []string
+	if failed > 0 {
+		hints = append(hints, fmt.Sprintf("%s failed, and would fail in the same way again. `twinstep logs %s %s` shows what one printed, "+
+			"and `twinstep job %[2]s %[3]s --out DIR` saves its files.", terminal.Count(failed, "job"), batch, show.ShellWord(job)))
+	}
+	if others > 0 {
+		hints = append(hints, fmt.Sprintf("`twinstep retry %s` can still get the %s.", batch, terminal.Count(others, "missing output")))
+	}
+	return strings.Join(hints, " ")
 }
 
 // warnOfOtherFiles points out what may be left from another night. It is no error,
@@ -160,7 +174,7 @@ has failed, that is the folder of the files that it wrote until then.`,
 		}
 		r, err := c.Job(ctx, args[0], args[1])
 		if err != nil {
-			return cli.WithHint(err, client.ErrNotFound, "`twinstep status` lists the batches, and `twinstep results BATCH` the jobs that have ended.")
+			return withJobHint(err)
 		}
 		if err := show.Story(a.Out, args[0], r); err != nil || out == "" {
 			return err

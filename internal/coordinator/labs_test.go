@@ -69,6 +69,8 @@ func (r *rig) fillLab(ice *client.Client) (alarmed string, verdict uint64) {
 	r.hire("south", "")
 	must(ice.Wait(r.ctx, "secret-mon"))
 
+	must(ice.Submit(r.ctx, "secret-running", oceanJob("secret-job", 4e9, "nx=4 ny=4 seed=1 wind=100"), nil))
+	r.until("the batch has an outlook", func() bool { return len(must(ice.Outlooks(r.ctx)).Outlooks) > 0 })
 	act("north", pb.Action_ACTION_DRAIN)
 	act("south", pb.Action_ACTION_DRAIN)
 	must(ice.Submit(r.ctx, "secret-waiting", oceanJob("secret-job", 10, "nx=4 ny=4 seed=1 wind=100"), &pb.BatchOptions{Priority: 9}))
@@ -121,6 +123,8 @@ func TestNoRoleOfOneLabReachesAnotherLab(t *testing.T) {
 		"LabService/GetReport":    {batch},
 		"LabService/ListAccounts": nil, // see below
 		"LabService/GetJob":       {`{"batch": "ice:secret-mon", "job": "secret-job"}`},
+		"LabService/GetPrinted":   {`{"batch": "ice:secret-mon", "job": "secret-job"}`, `{"batch": "secret-mon", "job": "secret-job"}`},
+		"LabService/CancelJob":    {`{"batch": "ice:secret-mon", "job": "secret-job"}`, `{"batch": "secret-mon", "job": "secret-job"}`},
 		"LabService/GetReceipt":   {`{"batch": "ice:secret-mon", "job": "secret-job"}`, `{"batch": "secret-mon", "job": "secret-job"}`},
 		"LabService/GetEvidence":  {fmt.Sprintf(`{"verdict": %d}`, verdict)},
 
@@ -136,7 +140,7 @@ func TestNoRoleOfOneLabReachesAnotherLab(t *testing.T) {
 		// So is the receipt log, of which this shows only the size and some hashes.
 		"LabService/GetCheckpoint": nil,
 	}
-	closed := "Backup DropOutputs CreateToken ListTokens RevokeTokens TakeAction RemoveWorkers SetOwner Attend Relay ListPresent ListWaits"
+	closed := "Backup DropOutputs CreateToken ListTokens RevokeTokens TakeAction RemoveWorkers SetOwner Attend Relay ListPresent ListWaits ListRunning Peek"
 
 	before := collect(r.History(r.ctx, ""))
 	for _, path := range procedures() {

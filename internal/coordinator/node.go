@@ -86,7 +86,7 @@ func assemble(cfg *config.Config, dataDir string, programs *sandbox.Sandbox, pee
 	n.guard = auth.NewGuard(n.record, cfg.AdminDigest)
 	n.verifier = verifier.New(programs, n.blobSync, n.record, &n.outages, log)
 	n.fleet = fleet.New(cfg, n.record, n.verifier, &n.outages, log)
-	n.leader = leader.New(cfg, n.record, peers, log)
+	n.leader = leader.New(cfg, n.record, n.fleet, peers, log)
 	n.monitor = &monitor.Monitor{Config: cfg, DataDir: dataDir, Log: log, Ledger: n.record, Blobs: n.blobSync, Fleet: n.fleet, Leader: n.leader, Outages: &n.outages}
 	return n, nil
 }
@@ -137,7 +137,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 		n.fleet.DrainOutbox, n.leader.Dispatch, n.leader.ExpireWorkers, n.blobSync.TakeInventory, n.blobSync.TendPins, n.blobSync.ProbeBucket,
 		n.leader.PruneDropped, n.blobSync.ReportLosses, n.monitor.LogEvents, n.monitor.TellReadiness,
 		func(ctx context.Context) { n.outages.Run(ctx, log) },
-		func(ctx context.Context) { n.leader.RelayHeartbeats(ctx, n.fleet) },
+		n.leader.RelayHeartbeats,
 		func(ctx context.Context) { n.leader.TimeBatches(ctx, n.verifier.Time) },
 		func(ctx context.Context) { n.verifier.SetTests(ctx, n.fleet.WakeAll) },
 	} {

@@ -74,6 +74,7 @@ func (c *child) end() {
 type services struct {
 	files
 	progress func(step uint64)
+	print    func(stream int, offset uint64, data []byte)
 	load     func(*pb.Content) ([]byte, error)
 	// stateBytes is the size of the states that it may send.
 	stateBytes uint64
@@ -140,6 +141,10 @@ func (c *child) grant(k kind, request []byte, s *services) error {
 	case k == progressed:
 		if s.progress != nil {
 			s.progress(numberIn(request))
+		}
+	case k == wrote:
+		if rest := afterNumber(request); s.print != nil {
+			s.print(int(numberIn(request)), numberIn(rest), afterNumber(rest))
 		}
 	case k == said && c.said != nil:
 		c.said(request)

@@ -82,7 +82,7 @@ func (b *remote) StateSize(ctx context.Context, input []byte) (int, error) {
 }
 
 func (b *remote) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(step uint64)) ([]byte, error) {
-	results, err := b.call(ctx, runOp, job, services{files: files{trace: traceFile}, progress: progress}, number(uint64(job.Checkpoints)))
+	results, err := b.call(ctx, runOp, job, services{files: files{trace: traceFile}, progress: progress, print: job.Print}, number(uint64(job.Checkpoints)))
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/protocol/printed"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
@@ -101,8 +102,9 @@ func (s *server) do(op kind, fields [][]byte) (_ [][]byte, err error) {
 		size, err := s.local.StateSize(ctx, job.Input)
 		return [][]byte{number(uint64(size))}, err
 	case runOp:
-		job.Checkpoints = int(numberIn(more[0]))
-		root, err := s.local.Run(ctx, job, traceFile, s.reporter())
+		tails := new(printed.Tails)
+		job.Checkpoints, job.Print = int(numberIn(more[0])), tails.Print
+		root, err := s.local.Run(ctx, job, traceFile, s.reporter(tails))
 		return [][]byte{root}, err
 	case replyOp:
 		if err := proto.Unmarshal(more[0], ask); err != nil {
@@ -141,14 +143,17 @@ func panicSite() string {
 	}
 }
 
-// reporter passes progress on, and with it the trace file so far. Waking the parent as
+// reporter passes progress on, and with it the trace file and what the run has printed. Waking the parent as
 // often as a run reports would cost a busy machine too much, so the gaps double as the run goes on.
-func (s *server) reporter() func(step uint64) {
+func (s *server) reporter(tails *printed.Tails) func(step uint64) {
 	const firstGap, longestGap = 50 * time.Millisecond, time.Second
 	var last time.Time
 	gap := firstGap / 2
 	return func(step uint64) {
 		if time.Since(last) >= gap {
+			p := tails.Read(0)
+			s.queue(wrote, number(printed.Stdout), number(p.Stdout.Offset), p.Stdout.Data)
+			s.queue(wrote, number(printed.Stderr), number(p.Stderr.Offset), p.Stderr.Data)
 			s.send(progressed, number(step))
 			last, gap = time.Now(), min(2*gap, longestGap)
 		}

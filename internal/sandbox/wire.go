@@ -42,6 +42,7 @@ const (
 	keepDraft // a handle, and a Content
 	truncateTraceFile
 	progressed
+	wrote // a stream, an offset, and the bytes
 	said
 	heartbeat // lets the child notice that the parent has died
 

@@ -75,6 +75,10 @@ func (w *worker) attend(heard func(*pb.Orders)) error {
 		if err != nil {
 			return err
 		}
+		if orders.Peek != 0 {
+			w.answerPeek(orders.Peek)
+			continue
+		}
 		var fresh bool
 		if w.tell(func(now time.Time) { fresh = w.planner.Ordered(now, orders) }); fresh {
 			heard(orders)

@@ -52,7 +52,9 @@ func (w *worker) compute(ctx context.Context, a workerside.Run, from *tracestore
 	disk := w.spool(ctx)
 	defer disk.Close()
 	prover, job, err := w.prepare(ctx, a.Task, disk)
-	if job.Checkpoints = a.Checkpoints; err == nil {
+	tails, forget := w.keepPrinted(a.Task.Attempt)
+	defer forget()
+	if job.Checkpoints, job.Print = a.Checkpoints, tails.Print; err == nil {
 		root, err = prover.Run(ctx, job, traceFile, func(step uint64) {
 			traceFile.progressed(step)
 			w.mu.Lock()

@@ -168,6 +168,7 @@ type worker struct {
 	traceStore *tracestore.Store
 	inputs     *inputs
 	host       *sandbox.Sandbox
+	tails      sync.Map // the *printed.Tails of each running attempt, by its id
 
 	ctx        context.Context
 	quit       context.CancelFunc

@@ -93,6 +93,16 @@ class Batches(Case):
         self.assertEqual({(r.outcome, r.reason, r.sha256) for r in results}, {("unresolved", "the batch was cancelled", None)})
         self.assertEqual(list(client.outputs("unwanted")), [])
 
+    def test_a_running_job_can_be_watched_and_cancelled(self):
+        client = self.connect()
+        client.submit("endless", ocean(1, steps=2_000_000, size=128))
+        self.assertIsNone(client.resume("endless", priority=2).paused)
+        self.assertEqual(rig.lines("status", "endless")[0]["priority"], 2)
+        until("it runs", lambda: client.printed("endless", "m0") == ("", "") and "leftMs" in client._outlook("endless"))
+        self.assertTrue(client.cancel_job("endless", "m0"))
+        self.assertEqual([r.reason for r in client.results("endless")], ["the job was cancelled"])
+        self.assertEqual(twinstep.client._printable(base64.b64encode(b"\x1b[1ma\x07\r\nb\xff")), "a\nb\ufffd")
+
     def test_last_nights_files_never_pass_for_missing_outputs(self):
         client, folder = self.connect(), rig.dir / "yesterday"
         folder.mkdir()

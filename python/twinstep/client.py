@@ -7,6 +7,7 @@ import hashlib
 import io
 import numbers
 import os
+import re
 import secrets
 import tempfile
 import time
@@ -25,6 +26,7 @@ from .progress import Progress
 
 # A night's wait must outlast a reboot of the coordinators.
 _WAIT_TIMEOUT_S = 30 * 60
+_OUTLOOK_TIMEOUT_S = 2
 _MIN_POLL_S, _MAX_POLL_S = 0.05, 1
 
 
@@ -196,7 +198,8 @@ class Client:
 
         It also returns, with a warning, if the batch is paused.
         """
-        bar, began, status = Progress(), time.monotonic(), self.status(batch)
+        began, status = time.monotonic(), self.status(batch)
+        bar = Progress(lambda: self._outlook(status.name))
         while True:
             if progress:
                 bar.show(status)
@@ -211,13 +214,25 @@ class Client:
         """Ends the jobs that have no outcome yet as unresolved. Results so far are kept."""
         return _batch(self._call("Cancel", {"batch": batch})["batch"])
 
+    def cancel_job(self, batch: str, job: str) -> bool:
+        """Ends one job as unresolved, when its turn comes if it has not started. Returns False if it had already ended."""
+        return self._call("CancelJob", {"batch": batch, "job": job})["job"].get("cancelled", False)
+
+    def printed(self, batch: str, job: str) -> tuple[str, str] | None:
+        """Returns the ends of a running job's stdout and stderr, without control codes, or None if no worker says.
+
+        They are UNVERIFIED: the worker may make them up. The verified ones are among the job's output files.
+        """
+        printed = self._call("GetPrinted", {"batch": batch, "job": job}).get("printed")
+        return printed and tuple(_printable(printed.get(stream, {}).get("data", "")) for stream in ("stdout", "stderr"))
+
     def pause(self, batch: str) -> Batch:
         """Starts no more jobs of the batch until it is resumed. Those that have started run to their end."""
         return _batch(self._call("Pause", {"batch": batch, "paused": True})["batch"])
 
-    def resume(self, batch: str) -> Batch:
-        """Lets a paused batch go on."""
-        return _batch(self._call("Pause", {"batch": batch})["batch"])
+    def resume(self, batch: str, *, priority: int | None = None) -> Batch:
+        """Lets a paused batch go on. A priority replaces the batch's own, also if it was not paused."""
+        return _batch(self._call("Pause", {"batch": batch, "priority": priority})["batch"])
 
     def results(self, batch: str) -> Iterator[Result]:
         """Yields the jobs that have ended so far."""
@@ -308,6 +323,12 @@ class Client:
         answer = self._cluster.on_any(lambda node: node.call("ListBatches", {"batch": batch}), timeout_s)
         return _batch(answer["batches"][0])
 
+    def _outlook(self, batch):
+        with contextlib.suppress(Unavailable):  # the wait goes on even if no node can say
+            answer = self._cluster.on_any(lambda node: node.call("ListWaits", {}, service="OverviewService"), _OUTLOOK_TIMEOUT_S)
+            return answer.get("outlooks", {}).get(batch, {})
+        return {}
+
     def _results(self, batch, **options):
         return map(_result, self._records(batch, **options))
 
@@ -360,6 +381,11 @@ def _result(record):
         alarm=record.get("alarm", False),
         ran_steps=int(result["steps"]) if int(result.get("steps", 0)) else None,
     ), stored
+
+
+def _printable(data):
+    text = re.sub(r"\x1b\[[0-9;?]*[A-Za-z]", "", base64.b64decode(data).decode(errors="replace"))
+    return "".join(c for c in re.sub(r"\r\n?", "\n", text) if c in "\n\t" or c.isprintable())
 
 
 def _hex(record):

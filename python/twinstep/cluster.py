@@ -57,10 +57,10 @@ class Node:
         self._connection.request(method, path, body, {"Authorization": "Bearer " + self._token.secret, **(headers or {})})
         return self._connection.getresponse()
 
-    def call(self, method, request, work_bytes=0):
+    def call(self, method, request, work_bytes=0, service="LabService"):
         """Makes one call of the API, in Connect's JSON."""
         body = json.dumps(request).encode()
-        path = "/twinstep.v1.LabService/" + method
+        path = f"/twinstep.v1.{service}/{method}"
         # A node that lists only the first of these is a copy from before the cluster grew, and refuses the call.
         headers = {"Content-Type": "application/json", "Twinstep-Known-Nodes": ",".join(self._token.nodes)}
         response = self._request("POST", path, body, headers, work_bytes + len(body))

@@ -30,6 +30,8 @@ type Ledger interface {
 type Leader interface {
 	Present(context.Context) (slots map[uint32]uint32, err error)
 	ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error)
+	Running(ctx context.Context, attempts []uint64) *ledgerpb.ListRunningResponse
+	Peek(ctx context.Context, node, worker uint32, attempt uint64) *pb.Printed
 }
 
 // Bounds on a page of a list.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +23,7 @@ import (
 type Lab struct {
 	Config *config.Config
 	Ledger Ledger
+	Leader Leader
 	Issuer *receipt.Issuer
 	Blobs  interface {
 		ReadUpload(*pb.Content) ([]byte, error)
@@ -51,14 +53,34 @@ func (s Lab) Cancel(ctx context.Context, req *pb.CancelRequest) (*pb.CancelRespo
 	return &pb.CancelResponse{Batch: publicBatch(readBatch(s.Ledger, b.Name))}, nil
 }
 
+func (s Lab) CancelJob(ctx context.Context, req *pb.CancelJobRequest) (*pb.CancelJobResponse, error) {
+	var command ledgerpb.Command
+	err := browseJob(ctx, s.Ledger, req.Batch, req.Job, func(_ ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job) error {
+		command.Asked = askedOfBatch(ctx, "cancel job "+job.Name, b)
+		command.Kind = &ledgerpb.Command_CancelJob{CancelJob: &ledgerpb.CancelJob{Batch: b.Id, Index: job.Index}}
+		return nil
+	})
+	if err == nil {
+		err = s.Ledger.ProposeNow(ctx, &command)
+	}
+	if err != nil {
+		return nil, err
+	}
+	after, err := s.GetJob(ctx, &pb.GetJobRequest{Batch: req.Batch, Job: req.Job})
+	return &pb.CancelJobResponse{Job: after.GetJob()}, err
+}
+
 func (s Lab) Pause(ctx context.Context, req *pb.PauseRequest) (*pb.PauseResponse, error) {
 	b, err := findBatch(ctx, s.Ledger, req.Batch)
 	if err != nil {
 		return nil, err
 	}
-	entry, pause := askedOfBatch(ctx, "resume", b), &ledgerpb.Pause{Batch: b.Id}
+	entry, pause := askedOfBatch(ctx, "resume", b), &ledgerpb.Pause{Batch: b.Id, Priority: req.Priority}
 	if req.Paused {
 		entry.Action, pause.Reason = "pause", entry.Holder+" asked for it"
+	}
+	if req.Priority != nil {
+		entry.Action += fmt.Sprint(" at priority ", *req.Priority)
 	}
 	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_Pause{Pause: pause}}); err != nil {
 		return nil, err
@@ -127,6 +149,13 @@ func (s Lab) ListVerdicts(ctx context.Context, req *pb.ListVerdictsRequest) (*pb
 }
 
 func (s Lab) GetJob(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobResponse, error) {
+	story, err := s.storyOf(ctx, req)
+	addRunning(ctx, s.Leader, story.Job)
+	return story, err
+}
+
+// storyOf returns what the ledger has of a job.
+func (s Lab) storyOf(ctx context.Context, req *pb.GetJobRequest) (*pb.GetJobResponse, error) {
 	resp := pb.GetJobResponse{Workers: map[uint32]string{}}
 	return &resp, browseJob(ctx, s.Ledger, req.Batch, req.Job, func(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job) error {
 		switch {

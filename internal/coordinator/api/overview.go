@@ -16,8 +16,8 @@ import (
 
 const screenRecords = 25
 
-// Overview serves people who are watching. Apart from ListWaits it reads only
-// snapshots of the store, so it never holds up the log.
+// Overview serves people who are watching. Apart from what it asks of the leader, it reads
+// only snapshots of the store, so it does not hold up the log.
 type Overview struct {
 	Ledger Ledger
 	Leader Leader
@@ -37,6 +37,7 @@ func fillScreen[R any](records iter.Seq2[[]byte, R]) (screen []R, next []byte) {
 func (s Overview) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
 	resp, err := s.Leader.ListWaits(ctx, req)
 	maps.DeleteFunc(resp.GetReasons(), func(batch, _ string) bool { return !labOf(ctx).Reaches(batch) })
+	maps.DeleteFunc(resp.GetOutlooks(), func(batch string, _ *pb.Outlook) bool { return !labOf(ctx).Reaches(batch) })
 	return resp, err
 }
 
@@ -60,7 +61,7 @@ func (s Overview) FindJobs(ctx context.Context, req *pb.FindJobsRequest) (*pb.Fi
 		return nil, apierror.Invalid("give a filter or the start of a name, not both")
 	}
 	var resp pb.FindJobsResponse
-	return &resp, browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
+	err := browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) error {
 		jobs := ledger.FindJobs(r, b, req.Filter, req.Page)
 		if req.Prefix != "" {
 			jobs = ledger.FindJobsNamed(r, b, req.Prefix, req.Page)
@@ -73,6 +74,8 @@ func (s Overview) FindJobs(ctx context.Context, req *pb.FindJobsRequest) (*pb.Fi
 		}
 		return nil
 	})
+	addRunning(ctx, s.Leader, resp.Jobs...)
+	return &resp, err
 }
 
 func (s Overview) FindVerdicts(ctx context.Context, req *pb.FindVerdictsRequest) (*pb.FindVerdictsResponse, error) {

@@ -43,7 +43,7 @@ func publicJob(job *ledgerpb.Job) *pb.Job {
 	}
 	return &pb.Job{
 		Batch: job.Batch, Index: job.Index, Name: job.Name, Spec: job.Spec, Attempts: attempts, Disputes: job.Disputes,
-		Drawn: job.NeedsReplay, Result: job.Result, Recall: job.Recall, Alarm: job.Alarm, AwaitedParties: awaited,
+		Drawn: job.NeedsReplay, Result: job.Result, Recall: job.Recall, Alarm: job.Alarm, AwaitedParties: awaited, Cancelled: job.Cancelled,
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/client"
+	"github.com/twinstep/twinstep/internal/protocol/printed"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -34,7 +35,7 @@ type object = map[string]any
 func (a *api) handler() http.Handler {
 	mux := http.NewServeMux()
 	for name, call := range map[string]func(context.Context, url.Values) (any, error){
-		"batches": a.batches, "waits": a.waits, "jobs": a.jobs, "job": a.job, "verdicts": a.verdicts,
+		"batches": a.batches, "waits": a.waits, "jobs": a.jobs, "job": a.job, "log": a.log, "verdicts": a.verdicts,
 		"parties": a.parties, "owners": a.owners, "workers": a.workers,
 		"nodes": a.nodes, "alarms": a.alarms, "program": a.program, "report": a.report,
 	} {
@@ -92,7 +93,10 @@ func (a *api) batches(ctx context.Context, q url.Values) (any, error) {
 	return record{found}, err
 }
 
-func (a *api) waits(ctx context.Context, _ url.Values) (any, error) { return a.cluster.Waits(ctx) }
+func (a *api) waits(ctx context.Context, _ url.Values) (any, error) {
+	outlooks, err := a.cluster.Outlooks(ctx)
+	return record{outlooks}, err
+}
 
 func (a *api) jobs(ctx context.Context, q url.Values) (any, error) {
 	found, err := a.cluster.FindJobs(ctx, &pb.FindJobsRequest{
@@ -104,6 +108,18 @@ func (a *api) jobs(ctx context.Context, q url.Values) (any, error) {
 func (a *api) job(ctx context.Context, q url.Values) (any, error) {
 	story, err := a.cluster.Job(ctx, q.Get("batch"), q.Get("job"))
 	return record{story}, err
+}
+
+func (a *api) log(ctx context.Context, q url.Values) (any, error) {
+	log, err := a.cluster.Log(ctx, q.Get("batch"), q.Get("job"))
+	if err != nil {
+		return nil, err
+	}
+	shown := func(tail *pb.Tail) object {
+		excess := max(0, len(tail.GetData())-printed.MaxBytes)
+		return object{"text": client.Printable(tail.GetData()[excess:]), "cut": excess > 0 || tail.GetOffset() > 0}
+	}
+	return object{"origin": log.Origin, "verified": log.Verified, "stdout": shown(log.Stdout), "stderr": shown(log.Stderr)}, nil
 }
 
 // program returns the name of the program with a digest, or "" if it has none.

@@ -66,6 +66,7 @@ type attendee struct {
 	uploading    atomic.Bool
 	heldUp       atomic.Pointer[heldUp] // nil unless an outage holds up some of its attempts
 	account      *account
+	peeks        *peeks
 }
 
 // attend carries one worker's stream until either side ends it.
@@ -92,7 +93,7 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, 
 	defer cancel(nil)
 	a := &attendee{
 		fleet: f, peer: peer, worker: id, party: party, notifier: notify.New(), end: cancel,
-		conversation: nodeside.New(id, peer.Key), dropped: make(chan nodeside.Answer), account: account,
+		conversation: nodeside.New(id, peer.Key), dropped: make(chan nodeside.Answer), account: account, peeks: newPeeks(),
 	}
 	f.attendees.join(a)
 	defer func() {
@@ -106,7 +107,15 @@ func (f *Fleet) attend(ctx context.Context, peer identity.Peer, version string, 
 	defer alarm.Stop()
 	for time.Since(heardAt) < quietFor {
 		select {
+		case attempt := <-a.peeks.asks:
+			if err := stream.Send(&pb.Orders{Peek: attempt}); err != nil {
+				return err
+			}
 		case report := <-reports:
+			if report.Printed != nil {
+				a.peeks.hear(report.Printed)
+				continue
+			}
 			heardAt = time.Now()
 			for _, answer := range a.hear(report) {
 				examinations.Go(func() { a.examine(ctx, answer) })

@@ -43,6 +43,7 @@ type Ledger interface {
 type Leadership struct {
 	cfg      *config.Config
 	ledger   Ledger
+	workers  Workers
 	log      *slog.Logger
 	peers    []ledgerpbconnect.PeerServiceClient // by node, from 1
 	shares   shares
@@ -57,14 +58,14 @@ type Leadership struct {
 }
 
 // New takes the client with which to reach the other nodes.
-func New(cfg *config.Config, l Ledger, client *http.Client, log *slog.Logger) *Leadership {
+func New(cfg *config.Config, l Ledger, workers Workers, client *http.Client, log *slog.Logger) *Leadership {
 	// Compression costs more than it saves on hashes and floats.
 	noCompression := connect.WithAcceptCompression("gzip", nil, nil)
 	var peers []ledgerpbconnect.PeerServiceClient
 	for i := range cfg.Nodes {
 		peers = append(peers, ledgerpbconnect.NewPeerServiceClient(client, cfg.URL(i+1), noCompression))
 	}
-	return &Leadership{cfg: cfg, ledger: l, log: log, peers: peers, notifier: notify.New(), untimed: notify.New()}
+	return &Leadership{cfg: cfg, ledger: l, workers: workers, log: log, peers: peers, notifier: notify.New(), untimed: notify.New()}
 }
 
 // Notice passes on what an entry has changed.

@@ -32,11 +32,14 @@ type Workers interface {
 	Shed(count int)
 	// Outage says what holds them up on the cluster's side, and in which batches.
 	Outage() (summary string, batches []uint32)
+	// Peek returns what an attempt has printed, or nil if its worker does not say.
+	Peek(ctx context.Context, worker uint32, attempt uint64) *pb.Printed
 }
 
 // RelayHeartbeats keeps the leader told of this node's workers, and this node of the
 // leader's commit gap, until ctx ends.
-func (l *Leadership) RelayHeartbeats(ctx context.Context, workers Workers) {
+func (l *Leadership) RelayHeartbeats(ctx context.Context) {
+	workers := l.workers
 	var toldTerm uint64 // whose leader knows of all this node's workers
 	var toldAt time.Time
 	for notify.Sleep(ctx, notify.UntilBeat(max(relayGap, l.ledger.CommitGap()))) {
@@ -141,7 +144,7 @@ func (p peer) ListPresent(context.Context, *ledgerpb.ListPresentRequest) (*ledge
 
 func (p peer) ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
 	var resp pb.ListWaitsResponse
-	_, err := p.leading(func(d *schedule.Scheduler, r ledger.Reader) { resp.Reasons = d.Waits(r) })
+	_, err := p.leading(func(d *schedule.Scheduler, r ledger.Reader) { resp.Reasons, resp.Outlooks = d.Waits(r), outlooks(d, r) })
 	if err != nil {
 		return nil, err
 	}

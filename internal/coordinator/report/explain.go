@@ -109,9 +109,11 @@ func (e explainer) answer() (Answer, string, Line) {
 			Command: e.command("results"),
 		}
 	case e.lost() > 0:
-		return Partly, fmt.Sprintf("Partly. %s no result.", count(e.lost(), "job has", "jobs have")), Line{
-			Text: fmt.Sprintf("The %s be used.", count(b.Accepted, "accepted result can", "accepted results can")), Command: e.command("retry"),
+		next := Line{Text: fmt.Sprintf("The %s be used.", count(b.Accepted, "accepted result can", "accepted results can")), Command: e.command("retry")}
+		if b.Failed == e.lost() {
+			next.Text, next.Command = next.Text+" A job that failed would fail in the same way again. Its log may say why.", e.command("logs", "JOB")
 		}
+		return Partly, fmt.Sprintf("Partly. %s no result.", count(e.lost(), "job has", "jobs have")), next
 	}
 	if e.Unread != nil {
 		return Yes, fmt.Sprintf("Yes, but %s from an earlier job.", count(e.Unread.Jobs, "job never opened what it was given", "jobs never opened what they were given")), Line{

@@ -39,6 +39,9 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	if job == nil || len(job.Attempts) != int(c.After) || len(job.Attempts) >= MaxAttempts || w == nil || !t.MayWork(w) {
 		return
 	}
+	if job.Cancelled {
+		return
+	}
 	owed := owedBy(job, w.Party())
 	if len(owed) == 0 && !t.hasFreePlace(job, w) {
 		return
@@ -210,6 +213,9 @@ func granted(a *ledgerpb.Attempt) bool { return a.State == Granted }
 func underWay(a *ledgerpb.Attempt) bool { return granted(a) && !a.Late }
 
 func committed(a *ledgerpb.Attempt) bool { return a.State == Committed }
+
+// Commitments counts the runs of a job that have been finished.
+func Commitments(job *ledgerpb.Job) int { return count(job.Attempts, committed) }
 
 func count(attempts []*ledgerpb.Attempt, is func(*ledgerpb.Attempt) bool) (n int) {
 	for _, a := range attempts {

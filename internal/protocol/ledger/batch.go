@@ -143,6 +143,25 @@ func (t *tx) stop(b *Batch, reason string) {
 	t.tally(b)
 }
 
+// cancelJob gives up one job. Jobs start in order, and a batch's counts rely on that, so one
+// that has not started is only marked. It ends when its turn comes, and no worker gets it.
+//
+// A job that has its outcome is left alone, so this cannot take away a result or its recall.
+func (t *tx) cancelJob(id JobID) {
+	b := t.batches[id.Batch]
+	if b == nil || !Running(b.Batch) || id.Index >= b.Jobs {
+		return
+	}
+	if job := t.jobs[id]; job != nil && job.Result == nil {
+		job.Cancelled = true
+		t.reconsider(job)
+	} else if id.Index >= b.Started {
+		job = ReadJob(t.store, id)
+		job.Cancelled = true
+		put(t.store, jobs.key().job(id), job)
+	}
+}
+
 // tally notes that a batch's counts have changed.
 func (t *tx) tally(b *Batch) {
 	if b.EndedMs == 0 && b.Accepted+b.BothWrong+b.Unresolved == b.Jobs {

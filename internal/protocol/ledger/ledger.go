@@ -188,6 +188,9 @@ func (t *tx) do(command *ledgerpb.Command) {
 		}
 	case *ledgerpb.Command_Pause:
 		t.pause(t.batches[c.Pause.Batch], c.Pause.Reason)
+		t.setPriority(t.batches[c.Pause.Batch], c.Pause.Priority)
+	case *ledgerpb.Command_CancelJob:
+		t.cancelJob(JobID{c.CancelJob.Batch, c.CancelJob.Index})
 	case *ledgerpb.Command_Age:
 		t.age(t.batches[c.Age.Batch], c.Age.AgeMs)
 	case *ledgerpb.Command_Discard:

@@ -1,10 +1,14 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 const (
@@ -52,6 +56,16 @@ func (l *Ledger) SampleFailures(b *ledgerpb.Batch) int {
 func (t *tx) pause(b *Batch, reason string) {
 	if b != nil && Running(b.Batch) && b.Started < b.Jobs && (reason == "") != (b.Paused == "") {
 		b.Paused = reason
+		t.dirtyBatches.add(b)
+	}
+}
+
+// setPriority changes a batch's priority, if one is given. Only the scheduler reads it, so
+// the draws that have been held stay as they are, with their deadlines.
+func (t *tx) setPriority(b *Batch, priority *int32) {
+	if b != nil && priority != nil {
+		b.Options = proto.CloneOf(cmp.Or(b.Options, new(pb.BatchOptions)))
+		b.Options.Priority = *priority
 		t.dirtyBatches.add(b)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -87,5 +89,39 @@ func TestAPausedBatchFinishesWhatItHasStartedAndCanBeCancelled(t *testing.T) {
 	s.do(&ledgerpb.Stop{Batch: 1})
 	if b := s.record(); b.Paused != "" || b.Started != 1 || b.Accepted != 1 || b.EndedMs == 0 {
 		t.Errorf("got %v", b)
+	}
+}
+
+func TestACancelledJobGoesToNoWorkerAndOneThatHasEndedStaysAsItIs(t *testing.T) {
+	s := newSampledBatch(t, func(int) bool { return false })
+	s.run(0, 0, s.north, s.south)
+	s.run(1, 1, s.north)
+	s.Do(s.Grant(ledger.JobID{Batch: 1, Index: 1}, s.south.Id))
+	for _, index := range []uint32{0, 1, 1, 2, 50, ledger.MinJobsToSample} {
+		s.do(&ledgerpb.CancelJob{Batch: 1, Index: index})
+	}
+	s.Do(s.Grant(ledger.JobID{Batch: 1, Index: 2}, s.north.Id))
+	if job := ledger.ReadJob(s.Store, ledger.JobID{Batch: 1, Index: 2}); len(job.Attempts) > 0 || job.Result.GetReason() != "the job was cancelled" {
+		t.Errorf("got %v", job)
+	}
+	if b := s.record(); b.Accepted != 1 || b.Unresolved != 2 || b.Failed != 0 || len(s.south.Held) > 0 || s.south.SuspicionMilli > 0 {
+		t.Errorf("got %v and %v", b, s.south)
+	}
+	s.do(&ledgerpb.Stop{Batch: 1})
+	if b := s.record(); b.Accepted+b.Unresolved != b.Jobs || b.EndedMs == 0 {
+		t.Errorf("once the batch is cancelled too: %v", b)
+	}
+}
+
+func TestAPauseAndANewPriorityLeaveAStartedJobAsItIs(t *testing.T) {
+	s := newSampledBatch(t, func(int) bool { return false })
+	s.run(0, 0, s.north)
+	id := ledger.JobID{Batch: 1}
+	s.Do(s.Grant(id, s.south.Id))
+	before := proto.CloneOf(s.Job(id))
+	s.do(&ledgerpb.Pause{Batch: 1, Reason: "lunch", Priority: new(int32(-3))})
+	s.do(&ledgerpb.Pause{Batch: 1})
+	if b := s.record(); b.Options.GetPriority() != -3 || b.Paused != "" || !proto.Equal(before, s.Job(id)) {
+		t.Errorf("got %v and %v", b, s.Job(id))
 	}
 }

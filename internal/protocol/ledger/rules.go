@@ -118,6 +118,9 @@ func opposed(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 
 // deadEnd returns why a job can never be accepted, if that is so.
 func (l *Ledger) deadEnd(job *ledgerpb.Job) string {
+	if job.Cancelled {
+		return "the job was cancelled"
+	}
 	if replay := unfinishable(job); replay != nil {
 		return "two parties and a trusted replay could not finish it: " + replay.Error
 	}

@@ -62,6 +62,8 @@ type Job struct {
 	// Rebuilt, unless it is nil, is told of each earlier state that the instance makes again in order to
 	// take a step. That can last for most of the run so far, and must not look like one endless step.
 	Rebuilt func(state uint64)
+	// Print, unless it is nil, is told of each write to descriptor 1 or 2, for a person who watches the run.
+	Print func(stream int, offset uint64, data []byte)
 }
 
 // An Instance holds one state and steps it in place. It must be used and closed by

@@ -1,5 +1,5 @@
-// Package throughput turns a batch's milestones into its rate over time, and the time
-// that it has left.
+// Package throughput turns a batch's milestones into its rate over time, and what workers
+// say of their runs into its progress and the time that it has left (outlook.go).
 //
 // The ledger notes the time whenever another 512th of a batch has ended. Between
 // two milestones jobs are taken to end evenly, so the count at any moment is off
@@ -20,8 +20,7 @@ const (
 	minRecentMs = 10_000
 )
 
-// Of returns the throughput of b at the time nowMs.
-func Of(b *ledgerpb.Batch, milestones []*ledgerpb.Milestone, nowMs int64) *pb.Throughput {
+func curveOf(b *ledgerpb.Batch, milestones []*ledgerpb.Milestone, nowMs int64) curve {
 	c := curve{{AtMs: b.SubmittedMs}}
 	for _, m := range milestones {
 		c = c.extend(m.AtMs, m.Ended)
@@ -33,8 +32,12 @@ func Of(b *ledgerpb.Batch, milestones []*ledgerpb.Milestone, nowMs int64) *pb.Th
 	if b.EndedMs != 0 {
 		nowMs = b.EndedMs
 	}
-	c = c.extend(max(nowMs, b.SubmittedMs+1), ended)
+	return c.extend(max(nowMs, b.SubmittedMs+1), ended)
+}
 
+// Of returns the throughput of b at the time nowMs.
+func Of(b *ledgerpb.Batch, milestones []*ledgerpb.Milestone, nowMs int64) *pb.Throughput {
+	c := curveOf(b, milestones, nowMs)
 	p := &pb.Throughput{UntilMs: c[len(c)-1].AtMs}
 	from, until := float64(b.SubmittedMs), float64(p.UntilMs)
 	for i, width := 0.0, (until-from)/spans; i < spans; i++ {
@@ -45,7 +48,7 @@ func Of(b *ledgerpb.Batch, milestones []*ledgerpb.Milestone, nowMs int64) *pb.Th
 		return p
 	}
 	if p.Rate = c.rate(max(from, until-max(minRecentMs, (until-from)/10)), until); p.Rate > 0 {
-		p.LeftMs = int64(float64(b.Jobs-ended) / float64(p.Rate) * 1000)
+		p.LeftMs = int64(float64(b.Jobs-c[len(c)-1].Ended) / float64(p.Rate) * 1000)
 	}
 	return p
 }

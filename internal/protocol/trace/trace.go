@@ -69,6 +69,8 @@ type Job struct {
 	Chunks *pack.Stack
 	// Checkpoints is the most that the run of an executable keeps. Zero means [MaxCheckpoints].
 	Checkpoints int
+	// Print is that of [program.Job]. It may be told of several writes at once, and only of their end.
+	Print func(stream int, offset uint64, data []byte)
 
 	rebuilt func(state uint64) // see [program.Job]
 }

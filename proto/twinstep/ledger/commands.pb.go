@@ -96,6 +96,7 @@ type Command struct {
 	//
 	//	*Command_Stage
 	//	*Command_Stop
+	//	*Command_CancelJob
 	//	*Command_Pause
 	//	*Command_AddToken
 	//	*Command_RevokeTokens
@@ -188,6 +189,15 @@ func (x *Command) GetStop() *Stop {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Stop); ok {
 			return x.Stop
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCancelJob() *CancelJob {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CancelJob); ok {
+			return x.CancelJob
 		}
 	}
 	return nil
@@ -476,6 +486,10 @@ type Command_Stop struct {
 	Stop *Stop `protobuf:"bytes,2,opt,name=stop,proto3,oneof"`
 }
 
+type Command_CancelJob struct {
+	CancelJob *CancelJob `protobuf:"bytes,200,opt,name=cancel_job,json=cancelJob,proto3,oneof"`
+}
+
 type Command_Pause struct {
 	Pause *Pause `protobuf:"bytes,140,opt,name=pause,proto3,oneof"`
 }
@@ -603,6 +617,8 @@ type Command_Lapse struct {
 func (*Command_Stage) isCommand_Kind() {}
 
 func (*Command_Stop) isCommand_Kind() {}
+
+func (*Command_CancelJob) isCommand_Kind() {}
 
 func (*Command_Pause) isCommand_Kind() {}
 
@@ -840,18 +856,73 @@ func (x *Stop) GetRecalls() bool {
 	return false
 }
 
-// Pause keeps a batch from starting more jobs. With no reason, it resumes the batch.
-type Pause struct {
+// CancelJob gives up one job, unless it has its outcome.
+type CancelJob struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Batch         uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelJob) Reset() {
+	*x = CancelJob{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelJob) ProtoMessage() {}
+
+func (x *CancelJob) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelJob.ProtoReflect.Descriptor instead.
+func (*CancelJob) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CancelJob) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *CancelJob) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// Pause keeps a batch from starting more jobs. With no reason, it resumes the batch.
+type Pause struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Batch  uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// If it is set, it becomes the batch's priority.
+	Priority      *int32 `protobuf:"varint,200,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +934,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[5]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +947,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pause) GetBatch() uint32 {
@@ -893,6 +964,13 @@ func (x *Pause) GetReason() string {
 	return ""
 }
 
+func (x *Pause) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
 // Drop gives up the outputs of a batch that has closed. Each one lets go of the
 // blobs of some more jobs, and the leader repeats it until there are none left.
 type Drop struct {
@@ -904,7 +982,7 @@ type Drop struct {
 
 func (x *Drop) Reset() {
 	*x = Drop{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +994,7 @@ func (x *Drop) String() string {
 func (*Drop) ProtoMessage() {}
 
 func (x *Drop) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[6]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1007,7 @@ func (x *Drop) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drop.ProtoReflect.Descriptor instead.
 func (*Drop) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Drop) GetBatch() uint32 {
@@ -953,7 +1031,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1043,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[7]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1056,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pin) GetNode() uint32 {
@@ -1013,7 +1091,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1103,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[8]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1116,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Audit) GetBatch() uint32 {
@@ -1066,7 +1144,7 @@ type SetLost struct {
 
 func (x *SetLost) Reset() {
 	*x = SetLost{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1156,7 @@ func (x *SetLost) String() string {
 func (*SetLost) ProtoMessage() {}
 
 func (x *SetLost) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1169,7 @@ func (x *SetLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLost.ProtoReflect.Descriptor instead.
 func (*SetLost) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetLost) GetDigest() []byte {
@@ -1119,7 +1197,7 @@ type Age struct {
 
 func (x *Age) Reset() {
 	*x = Age{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1209,7 @@ func (x *Age) String() string {
 func (*Age) ProtoMessage() {}
 
 func (x *Age) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1222,7 @@ func (x *Age) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Age.ProtoReflect.Descriptor instead.
 func (*Age) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Age) GetBatch() uint32 {
@@ -1171,7 +1249,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1261,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[11]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1274,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Discard) GetBatch() uint32 {
@@ -1219,7 +1297,7 @@ type RevokeTokens struct {
 
 func (x *RevokeTokens) Reset() {
 	*x = RevokeTokens{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1309,7 @@ func (x *RevokeTokens) String() string {
 func (*RevokeTokens) ProtoMessage() {}
 
 func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[12]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1322,7 @@ func (x *RevokeTokens) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokens.ProtoReflect.Descriptor instead.
 func (*RevokeTokens) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RevokeTokens) GetId() string {
@@ -1282,7 +1360,7 @@ type TakeAction struct {
 
 func (x *TakeAction) Reset() {
 	*x = TakeAction{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1372,7 @@ func (x *TakeAction) String() string {
 func (*TakeAction) ProtoMessage() {}
 
 func (x *TakeAction) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[13]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1385,7 @@ func (x *TakeAction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeAction.ProtoReflect.Descriptor instead.
 func (*TakeAction) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TakeAction) GetWorker() uint32 {
@@ -1354,7 +1432,7 @@ type SetOwner struct {
 
 func (x *SetOwner) Reset() {
 	*x = SetOwner{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1444,7 @@ func (x *SetOwner) String() string {
 func (*SetOwner) ProtoMessage() {}
 
 func (x *SetOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[14]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1457,7 @@ func (x *SetOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOwner.ProtoReflect.Descriptor instead.
 func (*SetOwner) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetOwner) GetName() string {
@@ -1428,7 +1506,7 @@ type SetInvited struct {
 
 func (x *SetInvited) Reset() {
 	*x = SetInvited{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1518,7 @@ func (x *SetInvited) String() string {
 func (*SetInvited) ProtoMessage() {}
 
 func (x *SetInvited) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[15]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1531,7 @@ func (x *SetInvited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetInvited.ProtoReflect.Descriptor instead.
 func (*SetInvited) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetInvited) GetParty() string {
@@ -1484,7 +1562,7 @@ type Enrol struct {
 
 func (x *Enrol) Reset() {
 	*x = Enrol{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1574,7 @@ func (x *Enrol) String() string {
 func (*Enrol) ProtoMessage() {}
 
 func (x *Enrol) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[16]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1587,7 @@ func (x *Enrol) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enrol.ProtoReflect.Descriptor instead.
 func (*Enrol) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{16}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Enrol) GetOwner() string {
@@ -1560,7 +1638,7 @@ type Volunteer struct {
 
 func (x *Volunteer) Reset() {
 	*x = Volunteer{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1650,7 @@ func (x *Volunteer) String() string {
 func (*Volunteer) ProtoMessage() {}
 
 func (x *Volunteer) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[17]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1663,7 @@ func (x *Volunteer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Volunteer.ProtoReflect.Descriptor instead.
 func (*Volunteer) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Volunteer) GetInvitation() string {
@@ -1613,7 +1691,7 @@ type Arrive struct {
 
 func (x *Arrive) Reset() {
 	*x = Arrive{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1703,7 @@ func (x *Arrive) String() string {
 func (*Arrive) ProtoMessage() {}
 
 func (x *Arrive) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[18]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1716,7 @@ func (x *Arrive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Arrive.ProtoReflect.Descriptor instead.
 func (*Arrive) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{18}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Arrive) GetWorker() uint32 {
@@ -1665,7 +1743,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1755,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[19]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1768,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Remove) GetWorkers() []uint32 {
@@ -1714,7 +1792,7 @@ type Tested struct {
 
 func (x *Tested) Reset() {
 	*x = Tested{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1804,7 @@ func (x *Tested) String() string {
 func (*Tested) ProtoMessage() {}
 
 func (x *Tested) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[20]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1817,7 @@ func (x *Tested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tested.ProtoReflect.Descriptor instead.
 func (*Tested) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{20}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Tested) GetWorker() uint32 {
@@ -1787,7 +1865,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1877,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[21]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1890,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{21}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Commit) GetAttempt() uint64 {
@@ -1875,7 +1953,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1965,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[22]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1978,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{22}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Fail) GetAttempt() uint64 {
@@ -1935,7 +2013,7 @@ type Answered struct {
 
 func (x *Answered) Reset() {
 	*x = Answered{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2025,7 @@ func (x *Answered) String() string {
 func (*Answered) ProtoMessage() {}
 
 func (x *Answered) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[23]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2038,7 @@ func (x *Answered) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answered.ProtoReflect.Descriptor instead.
 func (*Answered) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{23}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Answered) GetAttempt() uint64 {
@@ -2003,7 +2081,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2093,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[24]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2106,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{24}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Grant) GetBatch() uint32 {
@@ -2090,7 +2168,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2180,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[25]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2193,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{25}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Tick) GetClockMs() int64 {
@@ -2138,7 +2216,7 @@ type HoldDraws struct {
 
 func (x *HoldDraws) Reset() {
 	*x = HoldDraws{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2228,7 @@ func (x *HoldDraws) String() string {
 func (*HoldDraws) ProtoMessage() {}
 
 func (x *HoldDraws) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[26]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2241,7 @@ func (x *HoldDraws) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldDraws.ProtoReflect.Descriptor instead.
 func (*HoldDraws) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{26}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HoldDraws) GetRanking() []string {
@@ -2195,7 +2273,7 @@ type DrawFor struct {
 
 func (x *DrawFor) Reset() {
 	*x = DrawFor{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2285,7 @@ func (x *DrawFor) String() string {
 func (*DrawFor) ProtoMessage() {}
 
 func (x *DrawFor) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[27]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2298,7 @@ func (x *DrawFor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrawFor.ProtoReflect.Descriptor instead.
 func (*DrawFor) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{27}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DrawFor) GetBatch() uint32 {
@@ -2268,7 +2346,7 @@ type Miss struct {
 
 func (x *Miss) Reset() {
 	*x = Miss{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2358,7 @@ func (x *Miss) String() string {
 func (*Miss) ProtoMessage() {}
 
 func (x *Miss) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[28]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2371,7 @@ func (x *Miss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Miss.ProtoReflect.Descriptor instead.
 func (*Miss) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{28}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Miss) GetAttempt() uint64 {
@@ -2316,7 +2394,7 @@ type Lapse struct {
 
 func (x *Lapse) Reset() {
 	*x = Lapse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2406,7 @@ func (x *Lapse) String() string {
 func (*Lapse) ProtoMessage() {}
 
 func (x *Lapse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[29]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2419,7 @@ func (x *Lapse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
 func (*Lapse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{29}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Lapse) GetBatch() uint32 {
@@ -2375,7 +2453,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2465,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[30]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2478,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{30}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Revoke) GetAttempt() uint64 {
@@ -2421,7 +2499,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2511,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[31]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2524,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{31}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Silence) GetAttempt() uint64 {
@@ -2474,7 +2552,7 @@ type Fade struct {
 
 func (x *Fade) Reset() {
 	*x = Fade{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2564,7 @@ func (x *Fade) String() string {
 func (*Fade) ProtoMessage() {}
 
 func (x *Fade) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[32]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2577,7 @@ func (x *Fade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fade.ProtoReflect.Descriptor instead.
 func (*Fade) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{32}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Fade) GetAfter() uint64 {
@@ -2520,7 +2598,7 @@ type Bypass struct {
 
 func (x *Bypass) Reset() {
 	*x = Bypass{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2610,7 @@ func (x *Bypass) String() string {
 func (*Bypass) ProtoMessage() {}
 
 func (x *Bypass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[33]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2623,7 @@ func (x *Bypass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
 func (*Bypass) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{33}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Bypass) GetAttempt() uint64 {
@@ -2580,7 +2658,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2670,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[34]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2683,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{34}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -2670,7 +2748,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2760,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[35]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2773,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{35}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -2729,7 +2807,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2819,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[36]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2832,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{36}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -2772,11 +2850,13 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
 	"\bcommands\x18\x02 \x03(\v2\x18.twinstep.ledger.CommandR\bcommands\x12#\n" +
-	"\rstate_version\x18\x03 \x01(\rR\fstateVersion\"\xba\r\n" +
+	"\rstate_version\x18\x03 \x01(\rR\fstateVersion\"\xf8\r\n" +
 	"\aCommand\x12/\n" +
 	"\x05asked\x18F \x01(\v2\x19.twinstep.v1.HistoryEntryR\x05asked\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
-	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x12/\n" +
+	"\x04stop\x18\x02 \x01(\v2\x15.twinstep.ledger.StopH\x00R\x04stop\x12<\n" +
+	"\n" +
+	"cancel_job\x18\xc8\x01 \x01(\v2\x1a.twinstep.ledger.CancelJobH\x00R\tcancelJob\x12/\n" +
 	"\x05pause\x18\x8c\x01 \x01(\v2\x16.twinstep.ledger.PauseH\x00R\x05pause\x121\n" +
 	"\tadd_token\x18\x03 \x01(\v2\x12.twinstep.v1.TokenH\x00R\baddToken\x12D\n" +
 	"\rrevoke_tokens\x18\x04 \x01(\v2\x1d.twinstep.ledger.RevokeTokensH\x00R\frevokeTokens\x12>\n" +
@@ -2823,10 +2903,15 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x04Stop\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
-	"\arecalls\x18< \x01(\bR\arecalls\"5\n" +
+	"\arecalls\x18< \x01(\bR\arecalls\"7\n" +
+	"\tCancelJob\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"d\n" +
 	"\x05Pause\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x1c\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12 \n" +
+	"\bpriority\x18\xc8\x01 \x01(\x05H\x00R\bpriority\x88\x01\x01B\v\n" +
+	"\t_priority\"\x1c\n" +
 	"\x04Drop\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\"H\n" +
 	"\x03Pin\x12\x12\n" +
@@ -2976,100 +3061,102 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_commands_proto_rawDescData
 }
 
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Proposal)(nil),        // 0: twinstep.ledger.Proposal
 	(*Command)(nil),         // 1: twinstep.ledger.Command
 	(*Stage)(nil),           // 2: twinstep.ledger.Stage
 	(*StagedJob)(nil),       // 3: twinstep.ledger.StagedJob
 	(*Stop)(nil),            // 4: twinstep.ledger.Stop
-	(*Pause)(nil),           // 5: twinstep.ledger.Pause
-	(*Drop)(nil),            // 6: twinstep.ledger.Drop
-	(*Pin)(nil),             // 7: twinstep.ledger.Pin
-	(*Audit)(nil),           // 8: twinstep.ledger.Audit
-	(*SetLost)(nil),         // 9: twinstep.ledger.SetLost
-	(*Age)(nil),             // 10: twinstep.ledger.Age
-	(*Discard)(nil),         // 11: twinstep.ledger.Discard
-	(*RevokeTokens)(nil),    // 12: twinstep.ledger.RevokeTokens
-	(*TakeAction)(nil),      // 13: twinstep.ledger.TakeAction
-	(*SetOwner)(nil),        // 14: twinstep.ledger.SetOwner
-	(*SetInvited)(nil),      // 15: twinstep.ledger.SetInvited
-	(*Enrol)(nil),           // 16: twinstep.ledger.Enrol
-	(*Volunteer)(nil),       // 17: twinstep.ledger.Volunteer
-	(*Arrive)(nil),          // 18: twinstep.ledger.Arrive
-	(*Remove)(nil),          // 19: twinstep.ledger.Remove
-	(*Tested)(nil),          // 20: twinstep.ledger.Tested
-	(*Commit)(nil),          // 21: twinstep.ledger.Commit
-	(*Fail)(nil),            // 22: twinstep.ledger.Fail
-	(*Answered)(nil),        // 23: twinstep.ledger.Answered
-	(*Grant)(nil),           // 24: twinstep.ledger.Grant
-	(*Tick)(nil),            // 25: twinstep.ledger.Tick
-	(*HoldDraws)(nil),       // 26: twinstep.ledger.HoldDraws
-	(*DrawFor)(nil),         // 27: twinstep.ledger.DrawFor
-	(*Miss)(nil),            // 28: twinstep.ledger.Miss
-	(*Lapse)(nil),           // 29: twinstep.ledger.Lapse
-	(*Revoke)(nil),          // 30: twinstep.ledger.Revoke
-	(*Silence)(nil),         // 31: twinstep.ledger.Silence
-	(*Fade)(nil),            // 32: twinstep.ledger.Fade
-	(*Bypass)(nil),          // 33: twinstep.ledger.Bypass
-	(*Counters)(nil),        // 34: twinstep.ledger.Counters
-	(*BlobUse)(nil),         // 35: twinstep.ledger.BlobUse
-	(*Versions)(nil),        // 36: twinstep.ledger.Versions
-	(*v1.HistoryEntry)(nil), // 37: twinstep.v1.HistoryEntry
-	(*v1.Token)(nil),        // 38: twinstep.v1.Token
-	(*v1.Program)(nil),      // 39: twinstep.v1.Program
-	(*Batch)(nil),           // 40: twinstep.ledger.Batch
-	(*v1.Spec)(nil),         // 41: twinstep.v1.Spec
-	(v1.Action)(0),          // 42: twinstep.v1.Action
-	(*v1.Finding)(nil),      // 43: twinstep.v1.Finding
+	(*CancelJob)(nil),       // 5: twinstep.ledger.CancelJob
+	(*Pause)(nil),           // 6: twinstep.ledger.Pause
+	(*Drop)(nil),            // 7: twinstep.ledger.Drop
+	(*Pin)(nil),             // 8: twinstep.ledger.Pin
+	(*Audit)(nil),           // 9: twinstep.ledger.Audit
+	(*SetLost)(nil),         // 10: twinstep.ledger.SetLost
+	(*Age)(nil),             // 11: twinstep.ledger.Age
+	(*Discard)(nil),         // 12: twinstep.ledger.Discard
+	(*RevokeTokens)(nil),    // 13: twinstep.ledger.RevokeTokens
+	(*TakeAction)(nil),      // 14: twinstep.ledger.TakeAction
+	(*SetOwner)(nil),        // 15: twinstep.ledger.SetOwner
+	(*SetInvited)(nil),      // 16: twinstep.ledger.SetInvited
+	(*Enrol)(nil),           // 17: twinstep.ledger.Enrol
+	(*Volunteer)(nil),       // 18: twinstep.ledger.Volunteer
+	(*Arrive)(nil),          // 19: twinstep.ledger.Arrive
+	(*Remove)(nil),          // 20: twinstep.ledger.Remove
+	(*Tested)(nil),          // 21: twinstep.ledger.Tested
+	(*Commit)(nil),          // 22: twinstep.ledger.Commit
+	(*Fail)(nil),            // 23: twinstep.ledger.Fail
+	(*Answered)(nil),        // 24: twinstep.ledger.Answered
+	(*Grant)(nil),           // 25: twinstep.ledger.Grant
+	(*Tick)(nil),            // 26: twinstep.ledger.Tick
+	(*HoldDraws)(nil),       // 27: twinstep.ledger.HoldDraws
+	(*DrawFor)(nil),         // 28: twinstep.ledger.DrawFor
+	(*Miss)(nil),            // 29: twinstep.ledger.Miss
+	(*Lapse)(nil),           // 30: twinstep.ledger.Lapse
+	(*Revoke)(nil),          // 31: twinstep.ledger.Revoke
+	(*Silence)(nil),         // 32: twinstep.ledger.Silence
+	(*Fade)(nil),            // 33: twinstep.ledger.Fade
+	(*Bypass)(nil),          // 34: twinstep.ledger.Bypass
+	(*Counters)(nil),        // 35: twinstep.ledger.Counters
+	(*BlobUse)(nil),         // 36: twinstep.ledger.BlobUse
+	(*Versions)(nil),        // 37: twinstep.ledger.Versions
+	(*v1.HistoryEntry)(nil), // 38: twinstep.v1.HistoryEntry
+	(*v1.Token)(nil),        // 39: twinstep.v1.Token
+	(*v1.Program)(nil),      // 40: twinstep.v1.Program
+	(*Batch)(nil),           // 41: twinstep.ledger.Batch
+	(*v1.Spec)(nil),         // 42: twinstep.v1.Spec
+	(v1.Action)(0),          // 43: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 44: twinstep.v1.Finding
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	1,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
-	37, // 1: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
+	38, // 1: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
 	2,  // 2: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	4,  // 3: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
-	5,  // 4: twinstep.ledger.Command.pause:type_name -> twinstep.ledger.Pause
-	38, // 5: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
-	12, // 6: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
-	13, // 7: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
-	14, // 8: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
-	15, // 9: twinstep.ledger.Command.set_invited:type_name -> twinstep.ledger.SetInvited
-	6,  // 10: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
-	7,  // 11: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
-	8,  // 12: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
-	39, // 13: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
-	19, // 14: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
-	16, // 15: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
-	17, // 16: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
-	18, // 17: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
-	20, // 18: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
-	21, // 19: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
-	22, // 20: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
-	23, // 21: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
-	9,  // 22: twinstep.ledger.Command.set_lost:type_name -> twinstep.ledger.SetLost
-	24, // 23: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
-	30, // 24: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
-	31, // 25: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
-	11, // 26: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
-	10, // 27: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	33, // 28: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	32, // 29: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
-	25, // 30: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
-	26, // 31: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
-	28, // 32: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
-	29, // 33: twinstep.ledger.Command.lapse:type_name -> twinstep.ledger.Lapse
-	40, // 34: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
-	3,  // 35: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	41, // 36: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	42, // 37: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	43, // 38: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	27, // 39: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
-	39, // 40: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	5,  // 4: twinstep.ledger.Command.cancel_job:type_name -> twinstep.ledger.CancelJob
+	6,  // 5: twinstep.ledger.Command.pause:type_name -> twinstep.ledger.Pause
+	39, // 6: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	13, // 7: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
+	14, // 8: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
+	15, // 9: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
+	16, // 10: twinstep.ledger.Command.set_invited:type_name -> twinstep.ledger.SetInvited
+	7,  // 11: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
+	8,  // 12: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
+	9,  // 13: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
+	40, // 14: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	20, // 15: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
+	17, // 16: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
+	18, // 17: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
+	19, // 18: twinstep.ledger.Command.arrive:type_name -> twinstep.ledger.Arrive
+	21, // 19: twinstep.ledger.Command.tested:type_name -> twinstep.ledger.Tested
+	22, // 20: twinstep.ledger.Command.commit:type_name -> twinstep.ledger.Commit
+	23, // 21: twinstep.ledger.Command.fail:type_name -> twinstep.ledger.Fail
+	24, // 22: twinstep.ledger.Command.answered:type_name -> twinstep.ledger.Answered
+	10, // 23: twinstep.ledger.Command.set_lost:type_name -> twinstep.ledger.SetLost
+	25, // 24: twinstep.ledger.Command.grant:type_name -> twinstep.ledger.Grant
+	31, // 25: twinstep.ledger.Command.revoke:type_name -> twinstep.ledger.Revoke
+	32, // 26: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
+	12, // 27: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
+	11, // 28: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
+	34, // 29: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	33, // 30: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
+	26, // 31: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
+	27, // 32: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
+	29, // 33: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
+	30, // 34: twinstep.ledger.Command.lapse:type_name -> twinstep.ledger.Lapse
+	41, // 35: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	3,  // 36: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	42, // 37: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	43, // 38: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	44, // 39: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	28, // 40: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
+	40, // 41: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -3081,6 +3168,7 @@ func file_twinstep_ledger_commands_proto_init() {
 	file_twinstep_ledger_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Stage)(nil),
 		(*Command_Stop)(nil),
+		(*Command_CancelJob)(nil),
 		(*Command_Pause)(nil),
 		(*Command_AddToken)(nil),
 		(*Command_RevokeTokens)(nil),
@@ -3112,14 +3200,15 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_Miss)(nil),
 		(*Command_Lapse)(nil),
 	}
-	file_twinstep_ledger_commands_proto_msgTypes[14].OneofWrappers = []any{}
+	file_twinstep_ledger_commands_proto_msgTypes[6].OneofWrappers = []any{}
+	file_twinstep_ledger_commands_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

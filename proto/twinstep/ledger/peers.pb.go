@@ -327,11 +327,205 @@ func (x *ListPresentResponse) GetSlots() map[uint32]uint32 {
 	return nil
 }
 
+type ListRunningRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempts      []uint64               `protobuf:"varint,1,rep,packed,name=attempts,proto3" json:"attempts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRunningRequest) Reset() {
+	*x = ListRunningRequest{}
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRunningRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRunningRequest) ProtoMessage() {}
+
+func (x *ListRunningRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRunningRequest.ProtoReflect.Descriptor instead.
+func (*ListRunningRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListRunningRequest) GetAttempts() []uint64 {
+	if x != nil {
+		return x.Attempts
+	}
+	return nil
+}
+
+type ListRunningResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By attempt, for those that are running: how far each is, and its worker's node.
+	Running       map[uint64]*v1.Running `protobuf:"bytes,1,rep,name=running,proto3" json:"running,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Nodes         map[uint64]uint32      `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRunningResponse) Reset() {
+	*x = ListRunningResponse{}
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRunningResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRunningResponse) ProtoMessage() {}
+
+func (x *ListRunningResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRunningResponse.ProtoReflect.Descriptor instead.
+func (*ListRunningResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListRunningResponse) GetRunning() map[uint64]*v1.Running {
+	if x != nil {
+		return x.Running
+	}
+	return nil
+}
+
+func (x *ListRunningResponse) GetNodes() map[uint64]uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type PeekRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Attempt       uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeekRequest) Reset() {
+	*x = PeekRequest{}
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeekRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeekRequest) ProtoMessage() {}
+
+func (x *PeekRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeekRequest.ProtoReflect.Descriptor instead.
+func (*PeekRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PeekRequest) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *PeekRequest) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+type PeekResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the worker did not reply.
+	Printed       *v1.Printed `protobuf:"bytes,1,opt,name=printed,proto3" json:"printed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeekResponse) Reset() {
+	*x = PeekResponse{}
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeekResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeekResponse) ProtoMessage() {}
+
+func (x *PeekResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_peers_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeekResponse.ProtoReflect.Descriptor instead.
+func (*PeekResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_peers_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PeekResponse) GetPrinted() *v1.Printed {
+	if x != nil {
+		return x.Printed
+	}
+	return nil
+}
+
 var File_twinstep_ledger_peers_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/peers.proto\x12\x0ftwinstep.ledger\x1a\x17twinstep/v1/fleet.proto\x1a\x1atwinstep/v1/overview.proto\"\xc9\x01\n" +
+	"\x1btwinstep/ledger/peers.proto\x12\x0ftwinstep.ledger\x1a\x17twinstep/v1/fleet.proto\x1a\x1atwinstep/v1/overview.proto\x1a\x19twinstep/v1/records.proto\"\xc9\x01\n" +
 	"\fRelayRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12:\n" +
 	"\n" +
@@ -359,11 +553,30 @@ const file_twinstep_ledger_peers_proto_rawDesc = "" +
 	"\n" +
 	"SlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x012\xfb\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"0\n" +
+	"\x12ListRunningRequest\x12\x1a\n" +
+	"\battempts\x18\x01 \x03(\x04R\battempts\"\xb5\x02\n" +
+	"\x13ListRunningResponse\x12K\n" +
+	"\arunning\x18\x01 \x03(\v21.twinstep.ledger.ListRunningResponse.RunningEntryR\arunning\x12E\n" +
+	"\x05nodes\x18\x02 \x03(\v2/.twinstep.ledger.ListRunningResponse.NodesEntryR\x05nodes\x1aP\n" +
+	"\fRunningEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.twinstep.v1.RunningR\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"NodesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"?\n" +
+	"\vPeekRequest\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\x04R\aattempt\">\n" +
+	"\fPeekResponse\x12.\n" +
+	"\aprinted\x18\x01 \x01(\v2\x14.twinstep.v1.PrintedR\aprinted2\x9a\x03\n" +
 	"\vPeerService\x12F\n" +
 	"\x05Relay\x12\x1d.twinstep.ledger.RelayRequest\x1a\x1e.twinstep.ledger.RelayResponse\x12X\n" +
 	"\vListPresent\x12#.twinstep.ledger.ListPresentRequest\x1a$.twinstep.ledger.ListPresentResponse\x12J\n" +
-	"\tListWaits\x12\x1d.twinstep.v1.ListWaitsRequest\x1a\x1e.twinstep.v1.ListWaitsResponseB=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
+	"\tListWaits\x12\x1d.twinstep.v1.ListWaitsRequest\x1a\x1e.twinstep.v1.ListWaitsResponse\x12X\n" +
+	"\vListRunning\x12#.twinstep.ledger.ListRunningRequest\x1a$.twinstep.ledger.ListRunningResponse\x12C\n" +
+	"\x04Peek\x12\x1c.twinstep.ledger.PeekRequest\x1a\x1d.twinstep.ledger.PeekResponseB=Z;github.com/twinstep/twinstep/proto/twinstep/ledger;ledgerpbb\x06proto3"
 
 var (
 	file_twinstep_ledger_peers_proto_rawDescOnce sync.Once
@@ -377,35 +590,51 @@ func file_twinstep_ledger_peers_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_peers_proto_rawDescData
 }
 
-var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_twinstep_ledger_peers_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_twinstep_ledger_peers_proto_goTypes = []any{
 	(*RelayRequest)(nil),         // 0: twinstep.ledger.RelayRequest
 	(*RelayResponse)(nil),        // 1: twinstep.ledger.RelayResponse
 	(*Heartbeat)(nil),            // 2: twinstep.ledger.Heartbeat
 	(*ListPresentRequest)(nil),   // 3: twinstep.ledger.ListPresentRequest
 	(*ListPresentResponse)(nil),  // 4: twinstep.ledger.ListPresentResponse
-	nil,                          // 5: twinstep.ledger.ListPresentResponse.SlotsEntry
-	(*v1.Capacity)(nil),          // 6: twinstep.v1.Capacity
-	(*v1.Progress)(nil),          // 7: twinstep.v1.Progress
-	(*v1.ListWaitsRequest)(nil),  // 8: twinstep.v1.ListWaitsRequest
-	(*v1.ListWaitsResponse)(nil), // 9: twinstep.v1.ListWaitsResponse
+	(*ListRunningRequest)(nil),   // 5: twinstep.ledger.ListRunningRequest
+	(*ListRunningResponse)(nil),  // 6: twinstep.ledger.ListRunningResponse
+	(*PeekRequest)(nil),          // 7: twinstep.ledger.PeekRequest
+	(*PeekResponse)(nil),         // 8: twinstep.ledger.PeekResponse
+	nil,                          // 9: twinstep.ledger.ListPresentResponse.SlotsEntry
+	nil,                          // 10: twinstep.ledger.ListRunningResponse.RunningEntry
+	nil,                          // 11: twinstep.ledger.ListRunningResponse.NodesEntry
+	(*v1.Capacity)(nil),          // 12: twinstep.v1.Capacity
+	(*v1.Progress)(nil),          // 13: twinstep.v1.Progress
+	(*v1.Printed)(nil),           // 14: twinstep.v1.Printed
+	(*v1.Running)(nil),           // 15: twinstep.v1.Running
+	(*v1.ListWaitsRequest)(nil),  // 16: twinstep.v1.ListWaitsRequest
+	(*v1.ListWaitsResponse)(nil), // 17: twinstep.v1.ListWaitsResponse
 }
 var file_twinstep_ledger_peers_proto_depIdxs = []int32{
-	2, // 0: twinstep.ledger.RelayRequest.heartbeats:type_name -> twinstep.ledger.Heartbeat
-	6, // 1: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
-	7, // 2: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
-	5, // 3: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
-	0, // 4: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
-	3, // 5: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
-	8, // 6: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	1, // 7: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
-	4, // 8: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
-	9, // 9: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2,  // 0: twinstep.ledger.RelayRequest.heartbeats:type_name -> twinstep.ledger.Heartbeat
+	12, // 1: twinstep.ledger.Heartbeat.capacity:type_name -> twinstep.v1.Capacity
+	13, // 2: twinstep.ledger.Heartbeat.progress:type_name -> twinstep.v1.Progress
+	9,  // 3: twinstep.ledger.ListPresentResponse.slots:type_name -> twinstep.ledger.ListPresentResponse.SlotsEntry
+	10, // 4: twinstep.ledger.ListRunningResponse.running:type_name -> twinstep.ledger.ListRunningResponse.RunningEntry
+	11, // 5: twinstep.ledger.ListRunningResponse.nodes:type_name -> twinstep.ledger.ListRunningResponse.NodesEntry
+	14, // 6: twinstep.ledger.PeekResponse.printed:type_name -> twinstep.v1.Printed
+	15, // 7: twinstep.ledger.ListRunningResponse.RunningEntry.value:type_name -> twinstep.v1.Running
+	0,  // 8: twinstep.ledger.PeerService.Relay:input_type -> twinstep.ledger.RelayRequest
+	3,  // 9: twinstep.ledger.PeerService.ListPresent:input_type -> twinstep.ledger.ListPresentRequest
+	16, // 10: twinstep.ledger.PeerService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	5,  // 11: twinstep.ledger.PeerService.ListRunning:input_type -> twinstep.ledger.ListRunningRequest
+	7,  // 12: twinstep.ledger.PeerService.Peek:input_type -> twinstep.ledger.PeekRequest
+	1,  // 13: twinstep.ledger.PeerService.Relay:output_type -> twinstep.ledger.RelayResponse
+	4,  // 14: twinstep.ledger.PeerService.ListPresent:output_type -> twinstep.ledger.ListPresentResponse
+	17, // 15: twinstep.ledger.PeerService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	6,  // 16: twinstep.ledger.PeerService.ListRunning:output_type -> twinstep.ledger.ListRunningResponse
+	8,  // 17: twinstep.ledger.PeerService.Peek:output_type -> twinstep.ledger.PeekResponse
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_peers_proto_init() }
@@ -420,7 +649,7 @@ func file_twinstep_ledger_peers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_peers_proto_rawDesc), len(file_twinstep_ledger_peers_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

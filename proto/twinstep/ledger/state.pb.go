@@ -410,7 +410,9 @@ type Job struct {
 	OutputPath []byte `protobuf:"bytes,82,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`
 	LastState  []byte `protobuf:"bytes,180,opt,name=last_state,json=lastState,proto3" json:"last_state,omitempty"`
 	// A delivery of it has been chosen for a sampled check, and so is every later one.
-	Sampled       bool `protobuf:"varint,181,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	Sampled bool `protobuf:"varint,181,opt,name=sampled,proto3" json:"sampled,omitempty"`
+	// The lab has given it up. It ends as soon as it is open.
+	Cancelled     bool `protobuf:"varint,200,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +583,13 @@ func (x *Job) GetLastState() []byte {
 func (x *Job) GetSampled() bool {
 	if x != nil {
 		return x.Sampled
+	}
+	return false
+}
+
+func (x *Job) GetCancelled() bool {
+	if x != nil {
+		return x.Cancelled
 	}
 	return false
 }
@@ -1717,7 +1726,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\faccounted_ms\x18F \x01(\x03R\vaccountedMs\x124\n" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsB\x16\n" +
-	"\x14_unstarted_statement\"\xf1\x05\n" +
+	"\x14_unstarted_statement\"\x90\x06\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -1740,7 +1749,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"outputPath\x12\x1e\n" +
 	"\n" +
 	"last_state\x18\xb4\x01 \x01(\fR\tlastState\x12\x19\n" +
-	"\asampled\x18\xb5\x01 \x01(\bR\asampledB\x14\n" +
+	"\asampled\x18\xb5\x01 \x01(\bR\asampled\x12\x1d\n" +
+	"\tcancelled\x18\xc8\x01 \x01(\bR\tcancelledB\x14\n" +
 	"\x12_outcome_statementB\x12\n" +
 	"\x10_alarm_statement\"]\n" +
 	"\rPendingRecall\x12\x18\n" +

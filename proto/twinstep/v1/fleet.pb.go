@@ -168,10 +168,12 @@ type Report struct {
 	// under run: queued, running, or finished and not yet in the log.
 	Held []*Progress `protobuf:"bytes,5,rep,name=held,proto3" json:"held,omitempty"`
 	// News. Each item is sent again until the orders stop calling for it.
-	Commitments   []*Commitment  `protobuf:"bytes,6,rep,name=commitments,proto3" json:"commitments,omitempty"`
-	Answers       []*Answer      `protobuf:"bytes,7,rep,name=answers,proto3" json:"answers,omitempty"`
-	Failures      []*Failure     `protobuf:"bytes,8,rep,name=failures,proto3" json:"failures,omitempty"`
-	ProbeResults  []*ProbeResult `protobuf:"bytes,9,rep,name=probe_results,json=probeResults,proto3" json:"probe_results,omitempty"`
+	Commitments  []*Commitment  `protobuf:"bytes,6,rep,name=commitments,proto3" json:"commitments,omitempty"`
+	Answers      []*Answer      `protobuf:"bytes,7,rep,name=answers,proto3" json:"answers,omitempty"`
+	Failures     []*Failure     `protobuf:"bytes,8,rep,name=failures,proto3" json:"failures,omitempty"`
+	ProbeResults []*ProbeResult `protobuf:"bytes,9,rep,name=probe_results,json=probeResults,proto3" json:"probe_results,omitempty"`
+	// The reply to a peek. Such a report has nothing else, not even a seq.
+	Printed       *Printed `protobuf:"bytes,200,opt,name=printed,proto3" json:"printed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,13 @@ func (x *Report) GetFailures() []*Failure {
 func (x *Report) GetProbeResults() []*ProbeResult {
 	if x != nil {
 		return x.ProbeResults
+	}
+	return nil
+}
+
+func (x *Report) GetPrinted() *Printed {
+	if x != nil {
+		return x.Printed
 	}
 	return nil
 }
@@ -630,7 +639,10 @@ type Orders struct {
 	Asks   []*Ask   `protobuf:"bytes,8,rep,name=asks,proto3" json:"asks,omitempty"`
 	Probes []*Probe `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
 	// Why the worker gets no work, for its owner to read. Empty if it may.
-	Notice        string `protobuf:"bytes,10,opt,name=notice,proto3" json:"notice,omitempty"`
+	Notice string `protobuf:"bytes,10,opt,name=notice,proto3" json:"notice,omitempty"`
+	// A person wants to see what this attempt has printed. Such orders have nothing
+	// else, not even a seq. Nothing follows if the worker does not reply.
+	Peek          uint64 `protobuf:"varint,200,opt,name=peek,proto3" json:"peek,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -735,6 +747,128 @@ func (x *Orders) GetNotice() string {
 	return ""
 }
 
+func (x *Orders) GetPeek() uint64 {
+	if x != nil {
+		return x.Peek
+	}
+	return 0
+}
+
+// Printed is the end of what a running attempt has printed, by its worker's word.
+type Printed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Stdout        *Tail                  `protobuf:"bytes,2,opt,name=stdout,proto3" json:"stdout,omitempty"`
+	Stderr        *Tail                  `protobuf:"bytes,3,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Printed) Reset() {
+	*x = Printed{}
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Printed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Printed) ProtoMessage() {}
+
+func (x *Printed) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Printed.ProtoReflect.Descriptor instead.
+func (*Printed) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Printed) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Printed) GetStdout() *Tail {
+	if x != nil {
+		return x.Stdout
+	}
+	return nil
+}
+
+func (x *Printed) GetStderr() *Tail {
+	if x != nil {
+		return x.Stderr
+	}
+	return nil
+}
+
+type Tail struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 16 KiB. It may be anything, so remove control codes before you show it.
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// How many bytes were printed before it.
+	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tail) Reset() {
+	*x = Tail{}
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tail) ProtoMessage() {}
+
+func (x *Tail) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_fleet_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tail.ProtoReflect.Descriptor instead.
+func (*Tail) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_fleet_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Tail) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Tail) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 var File_twinstep_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_fleet_proto_rawDesc = "" +
@@ -749,7 +883,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\rEnrolResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x19\n" +
-	"\ainvited\x18\x82\x01 \x01(\bR\ainvited\"\x83\x03\n" +
+	"\ainvited\x18\x82\x01 \x01(\bR\ainvited\"\xb4\x03\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12\x18\n" +
@@ -759,7 +893,8 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\vcommitments\x18\x06 \x03(\v2\x17.twinstep.v1.CommitmentR\vcommitments\x12-\n" +
 	"\aanswers\x18\a \x03(\v2\x13.twinstep.v1.AnswerR\aanswers\x120\n" +
 	"\bfailures\x18\b \x03(\v2\x14.twinstep.v1.FailureR\bfailures\x12=\n" +
-	"\rprobe_results\x18\t \x03(\v2\x18.twinstep.v1.ProbeResultR\fprobeResults\"\xdd\x01\n" +
+	"\rprobe_results\x18\t \x03(\v2\x18.twinstep.v1.ProbeResultR\fprobeResults\x12/\n" +
+	"\aprinted\x18\xc8\x01 \x01(\v2\x14.twinstep.v1.PrintedR\aprinted\"\xdd\x01\n" +
 	"\bCapacity\x12\x14\n" +
 	"\x05slots\x18\x01 \x01(\rR\x05slots\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12\x1d\n" +
@@ -785,7 +920,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"1\n" +
 	"\vProbeResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\xa8\x02\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xbd\x02\n" +
 	"\x06Orders\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12#\n" +
@@ -797,7 +932,15 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x04asks\x18\b \x03(\v2\x10.twinstep.v1.AskR\x04asks\x12*\n" +
 	"\x06probes\x18\t \x03(\v2\x12.twinstep.v1.ProbeR\x06probes\x12\x16\n" +
 	"\x06notice\x18\n" +
-	" \x01(\tR\x06notice2\x86\x01\n" +
+	" \x01(\tR\x06notice\x12\x13\n" +
+	"\x04peek\x18\xc8\x01 \x01(\x04R\x04peek\"y\n" +
+	"\aPrinted\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12)\n" +
+	"\x06stdout\x18\x02 \x01(\v2\x11.twinstep.v1.TailR\x06stdout\x12)\n" +
+	"\x06stderr\x18\x03 \x01(\v2\x11.twinstep.v1.TailR\x06stderr\"2\n" +
+	"\x04Tail\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset2\x86\x01\n" +
 	"\fFleetService\x12>\n" +
 	"\x05Enrol\x12\x19.twinstep.v1.EnrolRequest\x1a\x1a.twinstep.v1.EnrolResponse\x126\n" +
 	"\x06Attend\x12\x13.twinstep.v1.Report\x1a\x13.twinstep.v1.Orders(\x010\x01B;Z9github.com/twinstep/twinstep/proto/twinstep/v1;twinstepv1b\x06proto3"
@@ -814,7 +957,7 @@ func file_twinstep_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_fleet_proto_rawDescData
 }
 
-var file_twinstep_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_twinstep_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_twinstep_v1_fleet_proto_goTypes = []any{
 	(*EnrolRequest)(nil),  // 0: twinstep.v1.EnrolRequest
 	(*EnrolResponse)(nil), // 1: twinstep.v1.EnrolResponse
@@ -825,32 +968,37 @@ var file_twinstep_v1_fleet_proto_goTypes = []any{
 	(*Probe)(nil),         // 6: twinstep.v1.Probe
 	(*ProbeResult)(nil),   // 7: twinstep.v1.ProbeResult
 	(*Orders)(nil),        // 8: twinstep.v1.Orders
-	(*Commitment)(nil),    // 9: twinstep.v1.Commitment
-	(*Answer)(nil),        // 10: twinstep.v1.Answer
-	(*Spec)(nil),          // 11: twinstep.v1.Spec
-	(*Task)(nil),          // 12: twinstep.v1.Task
-	(*Ask)(nil),           // 13: twinstep.v1.Ask
+	(*Printed)(nil),       // 9: twinstep.v1.Printed
+	(*Tail)(nil),          // 10: twinstep.v1.Tail
+	(*Commitment)(nil),    // 11: twinstep.v1.Commitment
+	(*Answer)(nil),        // 12: twinstep.v1.Answer
+	(*Spec)(nil),          // 13: twinstep.v1.Spec
+	(*Task)(nil),          // 14: twinstep.v1.Task
+	(*Ask)(nil),           // 15: twinstep.v1.Ask
 }
 var file_twinstep_v1_fleet_proto_depIdxs = []int32{
 	3,  // 0: twinstep.v1.Report.capacity:type_name -> twinstep.v1.Capacity
 	4,  // 1: twinstep.v1.Report.held:type_name -> twinstep.v1.Progress
-	9,  // 2: twinstep.v1.Report.commitments:type_name -> twinstep.v1.Commitment
-	10, // 3: twinstep.v1.Report.answers:type_name -> twinstep.v1.Answer
+	11, // 2: twinstep.v1.Report.commitments:type_name -> twinstep.v1.Commitment
+	12, // 3: twinstep.v1.Report.answers:type_name -> twinstep.v1.Answer
 	5,  // 4: twinstep.v1.Report.failures:type_name -> twinstep.v1.Failure
 	7,  // 5: twinstep.v1.Report.probe_results:type_name -> twinstep.v1.ProbeResult
-	11, // 6: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
-	12, // 7: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
-	13, // 8: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
-	6,  // 9: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
-	0,  // 10: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
-	2,  // 11: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
-	1,  // 12: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
-	8,  // 13: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
-	12, // [12:14] is the sub-list for method output_type
-	10, // [10:12] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 6: twinstep.v1.Report.printed:type_name -> twinstep.v1.Printed
+	13, // 7: twinstep.v1.Probe.spec:type_name -> twinstep.v1.Spec
+	14, // 8: twinstep.v1.Orders.tasks:type_name -> twinstep.v1.Task
+	15, // 9: twinstep.v1.Orders.asks:type_name -> twinstep.v1.Ask
+	6,  // 10: twinstep.v1.Orders.probes:type_name -> twinstep.v1.Probe
+	10, // 11: twinstep.v1.Printed.stdout:type_name -> twinstep.v1.Tail
+	10, // 12: twinstep.v1.Printed.stderr:type_name -> twinstep.v1.Tail
+	0,  // 13: twinstep.v1.FleetService.Enrol:input_type -> twinstep.v1.EnrolRequest
+	2,  // 14: twinstep.v1.FleetService.Attend:input_type -> twinstep.v1.Report
+	1,  // 15: twinstep.v1.FleetService.Enrol:output_type -> twinstep.v1.EnrolResponse
+	8,  // 16: twinstep.v1.FleetService.Attend:output_type -> twinstep.v1.Orders
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_fleet_proto_init() }
@@ -866,7 +1014,7 @@ func file_twinstep_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_fleet_proto_rawDesc), len(file_twinstep_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -393,18 +393,116 @@ func (x *CancelResponse) GetBatch() *Batch {
 	return nil
 }
 
+type CancelJobRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Job           string                 `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelJobRequest) Reset() {
+	*x = CancelJobRequest{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelJobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelJobRequest) ProtoMessage() {}
+
+func (x *CancelJobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelJobRequest.ProtoReflect.Descriptor instead.
+func (*CancelJobRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CancelJobRequest) GetBatch() string {
+	if x != nil {
+		return x.Batch
+	}
+	return ""
+}
+
+func (x *CancelJobRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+type CancelJobResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelJobResponse) Reset() {
+	*x = CancelJobResponse{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelJobResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelJobResponse) ProtoMessage() {}
+
+func (x *CancelJobResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelJobResponse.ProtoReflect.Descriptor instead.
+func (*CancelJobResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CancelJobResponse) GetJob() *Job {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
 type PauseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	// False resumes the batch.
-	Paused        bool `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
+	Paused bool `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
+	// If it is set, it becomes the batch's priority.
+	Priority      *int32 `protobuf:"varint,200,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PauseRequest) Reset() {
 	*x = PauseRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[6]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +514,7 @@ func (x *PauseRequest) String() string {
 func (*PauseRequest) ProtoMessage() {}
 
 func (x *PauseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[6]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +527,7 @@ func (x *PauseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseRequest.ProtoReflect.Descriptor instead.
 func (*PauseRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PauseRequest) GetBatch() string {
@@ -446,6 +544,13 @@ func (x *PauseRequest) GetPaused() bool {
 	return false
 }
 
+func (x *PauseRequest) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
 type PauseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Batch         *Batch                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -455,7 +560,7 @@ type PauseResponse struct {
 
 func (x *PauseResponse) Reset() {
 	*x = PauseResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[7]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -467,7 +572,7 @@ func (x *PauseResponse) String() string {
 func (*PauseResponse) ProtoMessage() {}
 
 func (x *PauseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[7]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -480,7 +585,7 @@ func (x *PauseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseResponse.ProtoReflect.Descriptor instead.
 func (*PauseResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PauseResponse) GetBatch() *Batch {
@@ -501,7 +606,7 @@ type RetryRequest struct {
 
 func (x *RetryRequest) Reset() {
 	*x = RetryRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[8]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +618,7 @@ func (x *RetryRequest) String() string {
 func (*RetryRequest) ProtoMessage() {}
 
 func (x *RetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[8]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +631,7 @@ func (x *RetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryRequest.ProtoReflect.Descriptor instead.
 func (*RetryRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RetryRequest) GetBatch() string {
@@ -558,7 +663,7 @@ type RetryResponse struct {
 
 func (x *RetryResponse) Reset() {
 	*x = RetryResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[9]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +675,7 @@ func (x *RetryResponse) String() string {
 func (*RetryResponse) ProtoMessage() {}
 
 func (x *RetryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[9]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +688,7 @@ func (x *RetryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryResponse.ProtoReflect.Descriptor instead.
 func (*RetryResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetryResponse) GetBatch() *Batch {
@@ -618,7 +723,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[10]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +735,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[10]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +748,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListBatchesRequest) GetBatch() string {
@@ -671,7 +776,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[11]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +788,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[11]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +801,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListBatchesResponse) GetBatches() []*Batch {
@@ -730,7 +835,7 @@ type ListResultsRequest struct {
 
 func (x *ListResultsRequest) Reset() {
 	*x = ListResultsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[12]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +847,7 @@ func (x *ListResultsRequest) String() string {
 func (*ListResultsRequest) ProtoMessage() {}
 
 func (x *ListResultsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[12]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +860,7 @@ func (x *ListResultsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResultsRequest.ProtoReflect.Descriptor instead.
 func (*ListResultsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListResultsRequest) GetBatch() string {
@@ -803,7 +908,7 @@ type ListResultsResponse struct {
 
 func (x *ListResultsResponse) Reset() {
 	*x = ListResultsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[13]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +920,7 @@ func (x *ListResultsResponse) String() string {
 func (*ListResultsResponse) ProtoMessage() {}
 
 func (x *ListResultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[13]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +933,7 @@ func (x *ListResultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResultsResponse.ProtoReflect.Descriptor instead.
 func (*ListResultsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListResultsResponse) GetResults() []*JobResult {
@@ -866,7 +971,7 @@ type JobResult struct {
 
 func (x *JobResult) Reset() {
 	*x = JobResult{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[14]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +983,7 @@ func (x *JobResult) String() string {
 func (*JobResult) ProtoMessage() {}
 
 func (x *JobResult) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[14]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +996,7 @@ func (x *JobResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResult.ProtoReflect.Descriptor instead.
 func (*JobResult) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JobResult) GetName() string {
@@ -956,7 +1061,7 @@ type ListVerdictsRequest struct {
 
 func (x *ListVerdictsRequest) Reset() {
 	*x = ListVerdictsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[15]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1073,7 @@ func (x *ListVerdictsRequest) String() string {
 func (*ListVerdictsRequest) ProtoMessage() {}
 
 func (x *ListVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[15]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1086,7 @@ func (x *ListVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*ListVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListVerdictsRequest) GetBatch() string {
@@ -1015,7 +1120,7 @@ type ListVerdictsResponse struct {
 
 func (x *ListVerdictsResponse) Reset() {
 	*x = ListVerdictsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[16]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1132,7 @@ func (x *ListVerdictsResponse) String() string {
 func (*ListVerdictsResponse) ProtoMessage() {}
 
 func (x *ListVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[16]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1145,7 @@ func (x *ListVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*ListVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{16}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListVerdictsResponse) GetVerdicts() []*Verdict {
@@ -1070,7 +1175,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[17]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1187,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[17]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1200,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{17}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetJobRequest) GetBatch() string {
@@ -1131,7 +1236,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[18]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1248,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[18]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1261,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{18}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -1180,6 +1285,112 @@ func (x *GetJobResponse) GetVerdicts() []*Verdict {
 	return nil
 }
 
+type GetPrintedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Batch         string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Job           string                 `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPrintedRequest) Reset() {
+	*x = GetPrintedRequest{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPrintedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPrintedRequest) ProtoMessage() {}
+
+func (x *GetPrintedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPrintedRequest.ProtoReflect.Descriptor instead.
+func (*GetPrintedRequest) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *GetPrintedRequest) GetBatch() string {
+	if x != nil {
+		return x.Batch
+	}
+	return ""
+}
+
+func (x *GetPrintedRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+type GetPrintedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The worker that was asked, as owner/name. Empty if none is running the job.
+	Worker string `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	// Absent if the worker did not reply in time.
+	Printed       *Printed `protobuf:"bytes,2,opt,name=printed,proto3" json:"printed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPrintedResponse) Reset() {
+	*x = GetPrintedResponse{}
+	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPrintedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPrintedResponse) ProtoMessage() {}
+
+func (x *GetPrintedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPrintedResponse.ProtoReflect.Descriptor instead.
+func (*GetPrintedResponse) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetPrintedResponse) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
+func (x *GetPrintedResponse) GetPrinted() *Printed {
+	if x != nil {
+		return x.Printed
+	}
+	return nil
+}
+
 type GetEvidenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Verdict       uint64                 `protobuf:"varint,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
@@ -1189,7 +1400,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1412,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[19]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1425,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{19}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetEvidenceRequest) GetVerdict() uint64 {
@@ -1236,7 +1447,7 @@ type GetEvidenceResponse struct {
 
 func (x *GetEvidenceResponse) Reset() {
 	*x = GetEvidenceResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1459,7 @@ func (x *GetEvidenceResponse) String() string {
 func (*GetEvidenceResponse) ProtoMessage() {}
 
 func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[20]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1472,7 @@ func (x *GetEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*GetEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{20}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetEvidenceResponse) GetEvidence() *Evidence {
@@ -1288,7 +1499,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1511,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[21]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1524,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{21}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetReceiptRequest) GetBatch() string {
@@ -1342,7 +1553,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1565,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[22]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1578,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{22}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetReceiptResponse) GetReceipt() string {
@@ -1394,7 +1605,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1617,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[23]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1630,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{23}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetCheckpointRequest) GetEarlierSizes() []int64 {
@@ -1445,7 +1656,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1668,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[24]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1681,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{24}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetCheckpointResponse) GetCheckpoint() string {
@@ -1524,7 +1735,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[25]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1747,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[25]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1760,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{25}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AuditRequest) GetBatch() string {
@@ -1622,7 +1833,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[26]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1845,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[26]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1858,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{26}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AuditResponse) GetAsOf() int64 {
@@ -1710,7 +1921,7 @@ type ListAlarmsRequest struct {
 
 func (x *ListAlarmsRequest) Reset() {
 	*x = ListAlarmsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[27]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1933,7 @@ func (x *ListAlarmsRequest) String() string {
 func (*ListAlarmsRequest) ProtoMessage() {}
 
 func (x *ListAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[27]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1946,7 @@ func (x *ListAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*ListAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{27}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListAlarmsRequest) GetBatch() string {
@@ -1762,7 +1973,7 @@ type ListAlarmsResponse struct {
 
 func (x *ListAlarmsResponse) Reset() {
 	*x = ListAlarmsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[28]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1985,7 @@ func (x *ListAlarmsResponse) String() string {
 func (*ListAlarmsResponse) ProtoMessage() {}
 
 func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[28]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1998,7 @@ func (x *ListAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*ListAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{28}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListAlarmsResponse) GetAlarms() []*Alarm {
@@ -1814,7 +2025,7 @@ type AddProgramRequest struct {
 
 func (x *AddProgramRequest) Reset() {
 	*x = AddProgramRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[29]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +2037,7 @@ func (x *AddProgramRequest) String() string {
 func (*AddProgramRequest) ProtoMessage() {}
 
 func (x *AddProgramRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[29]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +2050,7 @@ func (x *AddProgramRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddProgramRequest.ProtoReflect.Descriptor instead.
 func (*AddProgramRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{29}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AddProgramRequest) GetName() string {
@@ -1865,7 +2076,7 @@ type AddProgramResponse struct {
 
 func (x *AddProgramResponse) Reset() {
 	*x = AddProgramResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[30]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2088,7 @@ func (x *AddProgramResponse) String() string {
 func (*AddProgramResponse) ProtoMessage() {}
 
 func (x *AddProgramResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[30]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2101,7 @@ func (x *AddProgramResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddProgramResponse.ProtoReflect.Descriptor instead.
 func (*AddProgramResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{30}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AddProgramResponse) GetProgram() *Program {
@@ -1909,7 +2120,7 @@ type ListProgramsRequest struct {
 
 func (x *ListProgramsRequest) Reset() {
 	*x = ListProgramsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[31]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2132,7 @@ func (x *ListProgramsRequest) String() string {
 func (*ListProgramsRequest) ProtoMessage() {}
 
 func (x *ListProgramsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[31]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2145,7 @@ func (x *ListProgramsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProgramsRequest.ProtoReflect.Descriptor instead.
 func (*ListProgramsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{31}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListProgramsRequest) GetPage() []byte {
@@ -1955,7 +2166,7 @@ type ListProgramsResponse struct {
 
 func (x *ListProgramsResponse) Reset() {
 	*x = ListProgramsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[32]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2178,7 @@ func (x *ListProgramsResponse) String() string {
 func (*ListProgramsResponse) ProtoMessage() {}
 
 func (x *ListProgramsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[32]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2191,7 @@ func (x *ListProgramsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProgramsResponse.ProtoReflect.Descriptor instead.
 func (*ListProgramsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{32}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListProgramsResponse) GetPrograms() []*Program {
@@ -2008,7 +2219,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[33]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2231,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[33]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2244,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{33}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListHistoryRequest) GetBatch() string {
@@ -2060,7 +2271,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[34]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2283,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[34]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2296,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{34}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListHistoryResponse) GetEntries() []*HistoryEntry {
@@ -2111,7 +2322,7 @@ type GetReportRequest struct {
 
 func (x *GetReportRequest) Reset() {
 	*x = GetReportRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[35]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2334,7 @@ func (x *GetReportRequest) String() string {
 func (*GetReportRequest) ProtoMessage() {}
 
 func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[35]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2347,7 @@ func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReportRequest.ProtoReflect.Descriptor instead.
 func (*GetReportRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{35}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetReportRequest) GetBatch() string {
@@ -2155,7 +2366,7 @@ type GetReportResponse struct {
 
 func (x *GetReportResponse) Reset() {
 	*x = GetReportResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[36]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2378,7 @@ func (x *GetReportResponse) String() string {
 func (*GetReportResponse) ProtoMessage() {}
 
 func (x *GetReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[36]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2391,7 @@ func (x *GetReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReportResponse.ProtoReflect.Descriptor instead.
 func (*GetReportResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{36}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetReportResponse) GetReport() *BatchReport {
@@ -2202,7 +2413,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[37]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2425,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[37]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2438,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{37}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListAccountsRequest) GetSinceMs() int64 {
@@ -2261,7 +2472,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_twinstep_v1_lab_proto_msgTypes[38]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2484,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_lab_proto_msgTypes[38]
+	mi := &file_twinstep_v1_lab_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2497,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{38}
+	return file_twinstep_v1_lab_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListAccountsResponse) GetAccounts() []*Account {
@@ -2307,7 +2518,7 @@ var File_twinstep_v1_lab_proto protoreflect.FileDescriptor
 
 const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\n" +
-	"\x15twinstep/v1/lab.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\x1a\x18twinstep/v1/report.proto\"\x83\x01\n" +
+	"\x15twinstep/v1/lab.proto\x12\vtwinstep.v1\x1a\x19twinstep/v1/content.proto\x1a\x17twinstep/v1/fleet.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\x1a\x18twinstep/v1/report.proto\"\x83\x01\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x123\n" +
 	"\aoptions\x18\x02 \x01(\v2\x19.twinstep.v1.BatchOptionsR\aoptions\x12'\n" +
@@ -2331,10 +2542,17 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\rCancelRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\":\n" +
 	"\x0eCancelResponse\x12(\n" +
-	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\"<\n" +
+	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\":\n" +
+	"\x10CancelJobRequest\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\tR\x03job\"7\n" +
+	"\x11CancelJobResponse\x12\"\n" +
+	"\x03job\x18\x01 \x01(\v2\x10.twinstep.v1.JobR\x03job\"k\n" +
 	"\fPauseRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x16\n" +
-	"\x06paused\x18\x02 \x01(\bR\x06paused\"9\n" +
+	"\x06paused\x18\x02 \x01(\bR\x06paused\x12 \n" +
+	"\bpriority\x18\xc8\x01 \x01(\x05H\x00R\bpriority\x88\x01\x01B\v\n" +
+	"\t_priority\"9\n" +
 	"\rPauseResponse\x12(\n" +
 	"\x05batch\x18\x01 \x01(\v2\x12.twinstep.v1.BatchR\x05batch\"8\n" +
 	"\fRetryRequest\x12\x14\n" +
@@ -2385,7 +2603,13 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\bverdicts\x18\x03 \x03(\v2\x14.twinstep.v1.VerdictR\bverdicts\x1a:\n" +
 	"\fWorkersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\".\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\";\n" +
+	"\x11GetPrintedRequest\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\tR\x03job\"\\\n" +
+	"\x12GetPrintedResponse\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\tR\x06worker\x12.\n" +
+	"\aprinted\x18\x02 \x01(\v2\x14.twinstep.v1.PrintedR\aprinted\".\n" +
 	"\x12GetEvidenceRequest\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\x04R\averdict\"o\n" +
 	"\x13GetEvidenceResponse\x121\n" +
@@ -2455,18 +2679,20 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x04page\x18\x03 \x01(\fR\x04page\"e\n" +
 	"\x14ListAccountsResponse\x120\n" +
 	"\baccounts\x18\x01 \x03(\v2\x14.twinstep.v1.AccountR\baccounts\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\xed\n" +
-	"\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage2\x88\f\n" +
 	"\n" +
 	"LabService\x12A\n" +
 	"\x06Submit\x12\x1a.twinstep.v1.SubmitRequest\x1a\x1b.twinstep.v1.SubmitResponse\x12A\n" +
-	"\x06Cancel\x12\x1a.twinstep.v1.CancelRequest\x1a\x1b.twinstep.v1.CancelResponse\x12>\n" +
+	"\x06Cancel\x12\x1a.twinstep.v1.CancelRequest\x1a\x1b.twinstep.v1.CancelResponse\x12J\n" +
+	"\tCancelJob\x12\x1d.twinstep.v1.CancelJobRequest\x1a\x1e.twinstep.v1.CancelJobResponse\x12>\n" +
 	"\x05Pause\x12\x19.twinstep.v1.PauseRequest\x1a\x1a.twinstep.v1.PauseResponse\x12>\n" +
 	"\x05Retry\x12\x19.twinstep.v1.RetryRequest\x1a\x1a.twinstep.v1.RetryResponse\x12P\n" +
 	"\vListBatches\x12\x1f.twinstep.v1.ListBatchesRequest\x1a .twinstep.v1.ListBatchesResponse\x12P\n" +
 	"\vListResults\x12\x1f.twinstep.v1.ListResultsRequest\x1a .twinstep.v1.ListResultsResponse\x12S\n" +
 	"\fListVerdicts\x12 .twinstep.v1.ListVerdictsRequest\x1a!.twinstep.v1.ListVerdictsResponse\x12A\n" +
-	"\x06GetJob\x12\x1a.twinstep.v1.GetJobRequest\x1a\x1b.twinstep.v1.GetJobResponse\x12P\n" +
+	"\x06GetJob\x12\x1a.twinstep.v1.GetJobRequest\x1a\x1b.twinstep.v1.GetJobResponse\x12M\n" +
+	"\n" +
+	"GetPrinted\x12\x1e.twinstep.v1.GetPrintedRequest\x1a\x1f.twinstep.v1.GetPrintedResponse\x12P\n" +
 	"\vGetEvidence\x12\x1f.twinstep.v1.GetEvidenceRequest\x1a .twinstep.v1.GetEvidenceResponse\x12M\n" +
 	"\n" +
 	"GetReceipt\x12\x1e.twinstep.v1.GetReceiptRequest\x1a\x1f.twinstep.v1.GetReceiptResponse\x12V\n" +
@@ -2493,7 +2719,7 @@ func file_twinstep_v1_lab_proto_rawDescGZIP() []byte {
 	return file_twinstep_v1_lab_proto_rawDescData
 }
 
-var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_twinstep_v1_lab_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_twinstep_v1_lab_proto_goTypes = []any{
 	(*SubmitRequest)(nil),         // 0: twinstep.v1.SubmitRequest
 	(*NewJob)(nil),                // 1: twinstep.v1.NewJob
@@ -2501,121 +2727,132 @@ var file_twinstep_v1_lab_proto_goTypes = []any{
 	(*SubmitResponse)(nil),        // 3: twinstep.v1.SubmitResponse
 	(*CancelRequest)(nil),         // 4: twinstep.v1.CancelRequest
 	(*CancelResponse)(nil),        // 5: twinstep.v1.CancelResponse
-	(*PauseRequest)(nil),          // 6: twinstep.v1.PauseRequest
-	(*PauseResponse)(nil),         // 7: twinstep.v1.PauseResponse
-	(*RetryRequest)(nil),          // 8: twinstep.v1.RetryRequest
-	(*RetryResponse)(nil),         // 9: twinstep.v1.RetryResponse
-	(*ListBatchesRequest)(nil),    // 10: twinstep.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),   // 11: twinstep.v1.ListBatchesResponse
-	(*ListResultsRequest)(nil),    // 12: twinstep.v1.ListResultsRequest
-	(*ListResultsResponse)(nil),   // 13: twinstep.v1.ListResultsResponse
-	(*JobResult)(nil),             // 14: twinstep.v1.JobResult
-	(*ListVerdictsRequest)(nil),   // 15: twinstep.v1.ListVerdictsRequest
-	(*ListVerdictsResponse)(nil),  // 16: twinstep.v1.ListVerdictsResponse
-	(*GetJobRequest)(nil),         // 17: twinstep.v1.GetJobRequest
-	(*GetJobResponse)(nil),        // 18: twinstep.v1.GetJobResponse
-	(*GetEvidenceRequest)(nil),    // 19: twinstep.v1.GetEvidenceRequest
-	(*GetEvidenceResponse)(nil),   // 20: twinstep.v1.GetEvidenceResponse
-	(*GetReceiptRequest)(nil),     // 21: twinstep.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),    // 22: twinstep.v1.GetReceiptResponse
-	(*GetCheckpointRequest)(nil),  // 23: twinstep.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil), // 24: twinstep.v1.GetCheckpointResponse
-	(*AuditRequest)(nil),          // 25: twinstep.v1.AuditRequest
-	(*AuditResponse)(nil),         // 26: twinstep.v1.AuditResponse
-	(*ListAlarmsRequest)(nil),     // 27: twinstep.v1.ListAlarmsRequest
-	(*ListAlarmsResponse)(nil),    // 28: twinstep.v1.ListAlarmsResponse
-	(*AddProgramRequest)(nil),     // 29: twinstep.v1.AddProgramRequest
-	(*AddProgramResponse)(nil),    // 30: twinstep.v1.AddProgramResponse
-	(*ListProgramsRequest)(nil),   // 31: twinstep.v1.ListProgramsRequest
-	(*ListProgramsResponse)(nil),  // 32: twinstep.v1.ListProgramsResponse
-	(*ListHistoryRequest)(nil),    // 33: twinstep.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),   // 34: twinstep.v1.ListHistoryResponse
-	(*GetReportRequest)(nil),      // 35: twinstep.v1.GetReportRequest
-	(*GetReportResponse)(nil),     // 36: twinstep.v1.GetReportResponse
-	(*ListAccountsRequest)(nil),   // 37: twinstep.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),  // 38: twinstep.v1.ListAccountsResponse
-	nil,                           // 39: twinstep.v1.GetJobResponse.WorkersEntry
-	(*BatchOptions)(nil),          // 40: twinstep.v1.BatchOptions
-	(*Content)(nil),               // 41: twinstep.v1.Content
-	(*Mount)(nil),                 // 42: twinstep.v1.Mount
-	(*Batch)(nil),                 // 43: twinstep.v1.Batch
-	(*Result)(nil),                // 44: twinstep.v1.Result
-	(VerdictKind)(0),              // 45: twinstep.v1.VerdictKind
-	(*Verdict)(nil),               // 46: twinstep.v1.Verdict
-	(*Job)(nil),                   // 47: twinstep.v1.Job
-	(*Evidence)(nil),              // 48: twinstep.v1.Evidence
-	(*Alarm)(nil),                 // 49: twinstep.v1.Alarm
-	(*Program)(nil),               // 50: twinstep.v1.Program
-	(*HistoryEntry)(nil),          // 51: twinstep.v1.HistoryEntry
-	(*BatchReport)(nil),           // 52: twinstep.v1.BatchReport
-	(*Account)(nil),               // 53: twinstep.v1.Account
+	(*CancelJobRequest)(nil),      // 6: twinstep.v1.CancelJobRequest
+	(*CancelJobResponse)(nil),     // 7: twinstep.v1.CancelJobResponse
+	(*PauseRequest)(nil),          // 8: twinstep.v1.PauseRequest
+	(*PauseResponse)(nil),         // 9: twinstep.v1.PauseResponse
+	(*RetryRequest)(nil),          // 10: twinstep.v1.RetryRequest
+	(*RetryResponse)(nil),         // 11: twinstep.v1.RetryResponse
+	(*ListBatchesRequest)(nil),    // 12: twinstep.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),   // 13: twinstep.v1.ListBatchesResponse
+	(*ListResultsRequest)(nil),    // 14: twinstep.v1.ListResultsRequest
+	(*ListResultsResponse)(nil),   // 15: twinstep.v1.ListResultsResponse
+	(*JobResult)(nil),             // 16: twinstep.v1.JobResult
+	(*ListVerdictsRequest)(nil),   // 17: twinstep.v1.ListVerdictsRequest
+	(*ListVerdictsResponse)(nil),  // 18: twinstep.v1.ListVerdictsResponse
+	(*GetJobRequest)(nil),         // 19: twinstep.v1.GetJobRequest
+	(*GetJobResponse)(nil),        // 20: twinstep.v1.GetJobResponse
+	(*GetPrintedRequest)(nil),     // 21: twinstep.v1.GetPrintedRequest
+	(*GetPrintedResponse)(nil),    // 22: twinstep.v1.GetPrintedResponse
+	(*GetEvidenceRequest)(nil),    // 23: twinstep.v1.GetEvidenceRequest
+	(*GetEvidenceResponse)(nil),   // 24: twinstep.v1.GetEvidenceResponse
+	(*GetReceiptRequest)(nil),     // 25: twinstep.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),    // 26: twinstep.v1.GetReceiptResponse
+	(*GetCheckpointRequest)(nil),  // 27: twinstep.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil), // 28: twinstep.v1.GetCheckpointResponse
+	(*AuditRequest)(nil),          // 29: twinstep.v1.AuditRequest
+	(*AuditResponse)(nil),         // 30: twinstep.v1.AuditResponse
+	(*ListAlarmsRequest)(nil),     // 31: twinstep.v1.ListAlarmsRequest
+	(*ListAlarmsResponse)(nil),    // 32: twinstep.v1.ListAlarmsResponse
+	(*AddProgramRequest)(nil),     // 33: twinstep.v1.AddProgramRequest
+	(*AddProgramResponse)(nil),    // 34: twinstep.v1.AddProgramResponse
+	(*ListProgramsRequest)(nil),   // 35: twinstep.v1.ListProgramsRequest
+	(*ListProgramsResponse)(nil),  // 36: twinstep.v1.ListProgramsResponse
+	(*ListHistoryRequest)(nil),    // 37: twinstep.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),   // 38: twinstep.v1.ListHistoryResponse
+	(*GetReportRequest)(nil),      // 39: twinstep.v1.GetReportRequest
+	(*GetReportResponse)(nil),     // 40: twinstep.v1.GetReportResponse
+	(*ListAccountsRequest)(nil),   // 41: twinstep.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),  // 42: twinstep.v1.ListAccountsResponse
+	nil,                           // 43: twinstep.v1.GetJobResponse.WorkersEntry
+	(*BatchOptions)(nil),          // 44: twinstep.v1.BatchOptions
+	(*Content)(nil),               // 45: twinstep.v1.Content
+	(*Mount)(nil),                 // 46: twinstep.v1.Mount
+	(*Batch)(nil),                 // 47: twinstep.v1.Batch
+	(*Job)(nil),                   // 48: twinstep.v1.Job
+	(*Result)(nil),                // 49: twinstep.v1.Result
+	(VerdictKind)(0),              // 50: twinstep.v1.VerdictKind
+	(*Verdict)(nil),               // 51: twinstep.v1.Verdict
+	(*Printed)(nil),               // 52: twinstep.v1.Printed
+	(*Evidence)(nil),              // 53: twinstep.v1.Evidence
+	(*Alarm)(nil),                 // 54: twinstep.v1.Alarm
+	(*Program)(nil),               // 55: twinstep.v1.Program
+	(*HistoryEntry)(nil),          // 56: twinstep.v1.HistoryEntry
+	(*BatchReport)(nil),           // 57: twinstep.v1.BatchReport
+	(*Account)(nil),               // 58: twinstep.v1.Account
 }
 var file_twinstep_v1_lab_proto_depIdxs = []int32{
-	40, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
+	44, // 0: twinstep.v1.SubmitRequest.options:type_name -> twinstep.v1.BatchOptions
 	1,  // 1: twinstep.v1.SubmitRequest.jobs:type_name -> twinstep.v1.NewJob
-	41, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
-	42, // 3: twinstep.v1.NewJob.files:type_name -> twinstep.v1.Mount
-	43, // 4: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
-	43, // 5: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
-	43, // 6: twinstep.v1.PauseResponse.batch:type_name -> twinstep.v1.Batch
-	43, // 7: twinstep.v1.RetryResponse.batch:type_name -> twinstep.v1.Batch
-	43, // 8: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
-	14, // 9: twinstep.v1.ListResultsResponse.results:type_name -> twinstep.v1.JobResult
-	44, // 10: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
-	45, // 11: twinstep.v1.ListVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
-	46, // 12: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	47, // 13: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
-	39, // 14: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
-	46, // 15: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
-	48, // 16: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
-	49, // 17: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	41, // 18: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
-	50, // 19: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
-	50, // 20: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
-	51, // 21: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
-	52, // 22: twinstep.v1.GetReportResponse.report:type_name -> twinstep.v1.BatchReport
-	53, // 23: twinstep.v1.ListAccountsResponse.accounts:type_name -> twinstep.v1.Account
-	0,  // 24: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
-	4,  // 25: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
-	6,  // 26: twinstep.v1.LabService.Pause:input_type -> twinstep.v1.PauseRequest
-	8,  // 27: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
-	10, // 28: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
-	12, // 29: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
-	15, // 30: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
-	17, // 31: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
-	19, // 32: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
-	21, // 33: twinstep.v1.LabService.GetReceipt:input_type -> twinstep.v1.GetReceiptRequest
-	23, // 34: twinstep.v1.LabService.GetCheckpoint:input_type -> twinstep.v1.GetCheckpointRequest
-	25, // 35: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
-	27, // 36: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
-	29, // 37: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
-	31, // 38: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
-	35, // 39: twinstep.v1.LabService.GetReport:input_type -> twinstep.v1.GetReportRequest
-	37, // 40: twinstep.v1.LabService.ListAccounts:input_type -> twinstep.v1.ListAccountsRequest
-	33, // 41: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
-	3,  // 42: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
-	5,  // 43: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
-	7,  // 44: twinstep.v1.LabService.Pause:output_type -> twinstep.v1.PauseResponse
-	9,  // 45: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
-	11, // 46: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
-	13, // 47: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
-	16, // 48: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
-	18, // 49: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
-	20, // 50: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
-	22, // 51: twinstep.v1.LabService.GetReceipt:output_type -> twinstep.v1.GetReceiptResponse
-	24, // 52: twinstep.v1.LabService.GetCheckpoint:output_type -> twinstep.v1.GetCheckpointResponse
-	26, // 53: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
-	28, // 54: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
-	30, // 55: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
-	32, // 56: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
-	36, // 57: twinstep.v1.LabService.GetReport:output_type -> twinstep.v1.GetReportResponse
-	38, // 58: twinstep.v1.LabService.ListAccounts:output_type -> twinstep.v1.ListAccountsResponse
-	34, // 59: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
-	42, // [42:60] is the sub-list for method output_type
-	24, // [24:42] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	45, // 2: twinstep.v1.NewJob.input_blob:type_name -> twinstep.v1.Content
+	46, // 3: twinstep.v1.NewJob.files:type_name -> twinstep.v1.Mount
+	47, // 4: twinstep.v1.SubmitResponse.batch:type_name -> twinstep.v1.Batch
+	47, // 5: twinstep.v1.CancelResponse.batch:type_name -> twinstep.v1.Batch
+	48, // 6: twinstep.v1.CancelJobResponse.job:type_name -> twinstep.v1.Job
+	47, // 7: twinstep.v1.PauseResponse.batch:type_name -> twinstep.v1.Batch
+	47, // 8: twinstep.v1.RetryResponse.batch:type_name -> twinstep.v1.Batch
+	47, // 9: twinstep.v1.ListBatchesResponse.batches:type_name -> twinstep.v1.Batch
+	16, // 10: twinstep.v1.ListResultsResponse.results:type_name -> twinstep.v1.JobResult
+	49, // 11: twinstep.v1.JobResult.result:type_name -> twinstep.v1.Result
+	50, // 12: twinstep.v1.ListVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
+	51, // 13: twinstep.v1.ListVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	48, // 14: twinstep.v1.GetJobResponse.job:type_name -> twinstep.v1.Job
+	43, // 15: twinstep.v1.GetJobResponse.workers:type_name -> twinstep.v1.GetJobResponse.WorkersEntry
+	51, // 16: twinstep.v1.GetJobResponse.verdicts:type_name -> twinstep.v1.Verdict
+	52, // 17: twinstep.v1.GetPrintedResponse.printed:type_name -> twinstep.v1.Printed
+	53, // 18: twinstep.v1.GetEvidenceResponse.evidence:type_name -> twinstep.v1.Evidence
+	54, // 19: twinstep.v1.ListAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	45, // 20: twinstep.v1.AddProgramRequest.bundle:type_name -> twinstep.v1.Content
+	55, // 21: twinstep.v1.AddProgramResponse.program:type_name -> twinstep.v1.Program
+	55, // 22: twinstep.v1.ListProgramsResponse.programs:type_name -> twinstep.v1.Program
+	56, // 23: twinstep.v1.ListHistoryResponse.entries:type_name -> twinstep.v1.HistoryEntry
+	57, // 24: twinstep.v1.GetReportResponse.report:type_name -> twinstep.v1.BatchReport
+	58, // 25: twinstep.v1.ListAccountsResponse.accounts:type_name -> twinstep.v1.Account
+	0,  // 26: twinstep.v1.LabService.Submit:input_type -> twinstep.v1.SubmitRequest
+	4,  // 27: twinstep.v1.LabService.Cancel:input_type -> twinstep.v1.CancelRequest
+	6,  // 28: twinstep.v1.LabService.CancelJob:input_type -> twinstep.v1.CancelJobRequest
+	8,  // 29: twinstep.v1.LabService.Pause:input_type -> twinstep.v1.PauseRequest
+	10, // 30: twinstep.v1.LabService.Retry:input_type -> twinstep.v1.RetryRequest
+	12, // 31: twinstep.v1.LabService.ListBatches:input_type -> twinstep.v1.ListBatchesRequest
+	14, // 32: twinstep.v1.LabService.ListResults:input_type -> twinstep.v1.ListResultsRequest
+	17, // 33: twinstep.v1.LabService.ListVerdicts:input_type -> twinstep.v1.ListVerdictsRequest
+	19, // 34: twinstep.v1.LabService.GetJob:input_type -> twinstep.v1.GetJobRequest
+	21, // 35: twinstep.v1.LabService.GetPrinted:input_type -> twinstep.v1.GetPrintedRequest
+	23, // 36: twinstep.v1.LabService.GetEvidence:input_type -> twinstep.v1.GetEvidenceRequest
+	25, // 37: twinstep.v1.LabService.GetReceipt:input_type -> twinstep.v1.GetReceiptRequest
+	27, // 38: twinstep.v1.LabService.GetCheckpoint:input_type -> twinstep.v1.GetCheckpointRequest
+	29, // 39: twinstep.v1.LabService.Audit:input_type -> twinstep.v1.AuditRequest
+	31, // 40: twinstep.v1.LabService.ListAlarms:input_type -> twinstep.v1.ListAlarmsRequest
+	33, // 41: twinstep.v1.LabService.AddProgram:input_type -> twinstep.v1.AddProgramRequest
+	35, // 42: twinstep.v1.LabService.ListPrograms:input_type -> twinstep.v1.ListProgramsRequest
+	39, // 43: twinstep.v1.LabService.GetReport:input_type -> twinstep.v1.GetReportRequest
+	41, // 44: twinstep.v1.LabService.ListAccounts:input_type -> twinstep.v1.ListAccountsRequest
+	37, // 45: twinstep.v1.LabService.ListHistory:input_type -> twinstep.v1.ListHistoryRequest
+	3,  // 46: twinstep.v1.LabService.Submit:output_type -> twinstep.v1.SubmitResponse
+	5,  // 47: twinstep.v1.LabService.Cancel:output_type -> twinstep.v1.CancelResponse
+	7,  // 48: twinstep.v1.LabService.CancelJob:output_type -> twinstep.v1.CancelJobResponse
+	9,  // 49: twinstep.v1.LabService.Pause:output_type -> twinstep.v1.PauseResponse
+	11, // 50: twinstep.v1.LabService.Retry:output_type -> twinstep.v1.RetryResponse
+	13, // 51: twinstep.v1.LabService.ListBatches:output_type -> twinstep.v1.ListBatchesResponse
+	15, // 52: twinstep.v1.LabService.ListResults:output_type -> twinstep.v1.ListResultsResponse
+	18, // 53: twinstep.v1.LabService.ListVerdicts:output_type -> twinstep.v1.ListVerdictsResponse
+	20, // 54: twinstep.v1.LabService.GetJob:output_type -> twinstep.v1.GetJobResponse
+	22, // 55: twinstep.v1.LabService.GetPrinted:output_type -> twinstep.v1.GetPrintedResponse
+	24, // 56: twinstep.v1.LabService.GetEvidence:output_type -> twinstep.v1.GetEvidenceResponse
+	26, // 57: twinstep.v1.LabService.GetReceipt:output_type -> twinstep.v1.GetReceiptResponse
+	28, // 58: twinstep.v1.LabService.GetCheckpoint:output_type -> twinstep.v1.GetCheckpointResponse
+	30, // 59: twinstep.v1.LabService.Audit:output_type -> twinstep.v1.AuditResponse
+	32, // 60: twinstep.v1.LabService.ListAlarms:output_type -> twinstep.v1.ListAlarmsResponse
+	34, // 61: twinstep.v1.LabService.AddProgram:output_type -> twinstep.v1.AddProgramResponse
+	36, // 62: twinstep.v1.LabService.ListPrograms:output_type -> twinstep.v1.ListProgramsResponse
+	40, // 63: twinstep.v1.LabService.GetReport:output_type -> twinstep.v1.GetReportResponse
+	42, // 64: twinstep.v1.LabService.ListAccounts:output_type -> twinstep.v1.ListAccountsResponse
+	38, // 65: twinstep.v1.LabService.ListHistory:output_type -> twinstep.v1.ListHistoryResponse
+	46, // [46:66] is the sub-list for method output_type
+	26, // [26:46] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_lab_proto_init() }
@@ -2624,6 +2861,7 @@ func file_twinstep_v1_lab_proto_init() {
 		return
 	}
 	file_twinstep_v1_content_proto_init()
+	file_twinstep_v1_fleet_proto_init()
 	file_twinstep_v1_game_proto_init()
 	file_twinstep_v1_records_proto_init()
 	file_twinstep_v1_report_proto_init()
@@ -2631,14 +2869,15 @@ func file_twinstep_v1_lab_proto_init() {
 		(*NewJob_Input)(nil),
 		(*NewJob_InputBlob)(nil),
 	}
-	file_twinstep_v1_lab_proto_msgTypes[25].OneofWrappers = []any{}
+	file_twinstep_v1_lab_proto_msgTypes[8].OneofWrappers = []any{}
+	file_twinstep_v1_lab_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_lab_proto_rawDesc), len(file_twinstep_v1_lab_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   40,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -116,7 +116,9 @@ type ListWaitsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By batch, a phrase such as "only one party is online". A batch that nothing
 	// holds up is absent.
-	Reasons       map[string]string `protobuf:"bytes,1,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Reasons map[string]string `protobuf:"bytes,1,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By batch, for each that has started a job and has not ended.
+	Outlooks      map[string]*Outlook `protobuf:"bytes,200,rep,name=outlooks,proto3" json:"outlooks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +160,87 @@ func (x *ListWaitsResponse) GetReasons() map[string]string {
 	return nil
 }
 
+func (x *ListWaitsResponse) GetOutlooks() map[string]*Outlook {
+	if x != nil {
+		return x.Outlooks
+	}
+	return nil
+}
+
+// Outlook is how far a batch is. It rests on what workers say, and is only for display.
+type Outlook struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The share of its work that is done, from 0 to 1. A job is two runs.
+	Share float32 `protobuf:"fixed32,1,opt,name=share,proto3" json:"share,omitempty"`
+	// Its jobs that a worker is running now.
+	Running uint32 `protobuf:"varint,2,opt,name=running,proto3" json:"running,omitempty"`
+	// Zero if there is no telling.
+	LeftMs int64 `protobuf:"varint,3,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
+	// Set if there is no telling because nothing says how long a run takes. It is
+	// the time for which the oldest such run has gone on.
+	OpenEndedMs   int64 `protobuf:"varint,4,opt,name=open_ended_ms,json=openEndedMs,proto3" json:"open_ended_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outlook) Reset() {
+	*x = Outlook{}
+	mi := &file_twinstep_v1_overview_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outlook) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outlook) ProtoMessage() {}
+
+func (x *Outlook) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_overview_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outlook.ProtoReflect.Descriptor instead.
+func (*Outlook) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Outlook) GetShare() float32 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *Outlook) GetRunning() uint32 {
+	if x != nil {
+		return x.Running
+	}
+	return 0
+}
+
+func (x *Outlook) GetLeftMs() int64 {
+	if x != nil {
+		return x.LeftMs
+	}
+	return 0
+}
+
+func (x *Outlook) GetOpenEndedMs() int64 {
+	if x != nil {
+		return x.OpenEndedMs
+	}
+	return 0
+}
+
 type FindBatchesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for all.
@@ -169,7 +252,7 @@ type FindBatchesRequest struct {
 
 func (x *FindBatchesRequest) Reset() {
 	*x = FindBatchesRequest{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[2]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +264,7 @@ func (x *FindBatchesRequest) String() string {
 func (*FindBatchesRequest) ProtoMessage() {}
 
 func (x *FindBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[2]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +277,7 @@ func (x *FindBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBatchesRequest.ProtoReflect.Descriptor instead.
 func (*FindBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{2}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FindBatchesRequest) GetBatch() string {
@@ -221,7 +304,7 @@ type FindBatchesResponse struct {
 
 func (x *FindBatchesResponse) Reset() {
 	*x = FindBatchesResponse{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[3]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +316,7 @@ func (x *FindBatchesResponse) String() string {
 func (*FindBatchesResponse) ProtoMessage() {}
 
 func (x *FindBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[3]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +329,7 @@ func (x *FindBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBatchesResponse.ProtoReflect.Descriptor instead.
 func (*FindBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{3}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FindBatchesResponse) GetBatches() []*BatchProgress {
@@ -273,7 +356,7 @@ type BatchProgress struct {
 
 func (x *BatchProgress) Reset() {
 	*x = BatchProgress{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[4]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +368,7 @@ func (x *BatchProgress) String() string {
 func (*BatchProgress) ProtoMessage() {}
 
 func (x *BatchProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[4]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +381,7 @@ func (x *BatchProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchProgress.ProtoReflect.Descriptor instead.
 func (*BatchProgress) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{4}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BatchProgress) GetBatch() *Batch {
@@ -333,7 +416,7 @@ type Throughput struct {
 
 func (x *Throughput) Reset() {
 	*x = Throughput{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[5]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +428,7 @@ func (x *Throughput) String() string {
 func (*Throughput) ProtoMessage() {}
 
 func (x *Throughput) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[5]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +441,7 @@ func (x *Throughput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throughput.ProtoReflect.Descriptor instead.
 func (*Throughput) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{5}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Throughput) GetUntilMs() int64 {
@@ -402,7 +485,7 @@ type FindJobsRequest struct {
 
 func (x *FindJobsRequest) Reset() {
 	*x = FindJobsRequest{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[6]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +497,7 @@ func (x *FindJobsRequest) String() string {
 func (*FindJobsRequest) ProtoMessage() {}
 
 func (x *FindJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[6]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +510,7 @@ func (x *FindJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindJobsRequest.ProtoReflect.Descriptor instead.
 func (*FindJobsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{6}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FindJobsRequest) GetBatch() string {
@@ -469,7 +552,7 @@ type FindJobsResponse struct {
 
 func (x *FindJobsResponse) Reset() {
 	*x = FindJobsResponse{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[7]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +564,7 @@ func (x *FindJobsResponse) String() string {
 func (*FindJobsResponse) ProtoMessage() {}
 
 func (x *FindJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[7]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +577,7 @@ func (x *FindJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindJobsResponse.ProtoReflect.Descriptor instead.
 func (*FindJobsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FindJobsResponse) GetJobs() []*Job {
@@ -525,7 +608,7 @@ type FindVerdictsRequest struct {
 
 func (x *FindVerdictsRequest) Reset() {
 	*x = FindVerdictsRequest{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[8]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +620,7 @@ func (x *FindVerdictsRequest) String() string {
 func (*FindVerdictsRequest) ProtoMessage() {}
 
 func (x *FindVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[8]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +633,7 @@ func (x *FindVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*FindVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FindVerdictsRequest) GetBatch() string {
@@ -591,7 +674,7 @@ type FindVerdictsResponse struct {
 
 func (x *FindVerdictsResponse) Reset() {
 	*x = FindVerdictsResponse{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[9]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +686,7 @@ func (x *FindVerdictsResponse) String() string {
 func (*FindVerdictsResponse) ProtoMessage() {}
 
 func (x *FindVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[9]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +699,7 @@ func (x *FindVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*FindVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FindVerdictsResponse) GetVerdicts() []*Verdict {
@@ -642,7 +725,7 @@ type FindAlarmsRequest struct {
 
 func (x *FindAlarmsRequest) Reset() {
 	*x = FindAlarmsRequest{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[10]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +737,7 @@ func (x *FindAlarmsRequest) String() string {
 func (*FindAlarmsRequest) ProtoMessage() {}
 
 func (x *FindAlarmsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[10]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +750,7 @@ func (x *FindAlarmsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAlarmsRequest.ProtoReflect.Descriptor instead.
 func (*FindAlarmsRequest) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FindAlarmsRequest) GetPage() []byte {
@@ -687,7 +770,7 @@ type FindAlarmsResponse struct {
 
 func (x *FindAlarmsResponse) Reset() {
 	*x = FindAlarmsResponse{}
-	mi := &file_twinstep_v1_overview_proto_msgTypes[11]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +782,7 @@ func (x *FindAlarmsResponse) String() string {
 func (*FindAlarmsResponse) ProtoMessage() {}
 
 func (x *FindAlarmsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_overview_proto_msgTypes[11]
+	mi := &file_twinstep_v1_overview_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +795,7 @@ func (x *FindAlarmsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAlarmsResponse.ProtoReflect.Descriptor instead.
 func (*FindAlarmsResponse) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_v1_overview_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FindAlarmsResponse) GetAlarms() []*Alarm {
@@ -734,12 +817,21 @@ var File_twinstep_v1_overview_proto protoreflect.FileDescriptor
 const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\n" +
 	"\x1atwinstep/v1/overview.proto\x12\vtwinstep.v1\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x12\n" +
-	"\x10ListWaitsRequest\"\x96\x01\n" +
+	"\x10ListWaitsRequest\"\xb4\x02\n" +
 	"\x11ListWaitsResponse\x12E\n" +
-	"\areasons\x18\x01 \x03(\v2+.twinstep.v1.ListWaitsResponse.ReasonsEntryR\areasons\x1a:\n" +
+	"\areasons\x18\x01 \x03(\v2+.twinstep.v1.ListWaitsResponse.ReasonsEntryR\areasons\x12I\n" +
+	"\boutlooks\x18\xc8\x01 \x03(\v2,.twinstep.v1.ListWaitsResponse.OutlooksEntryR\boutlooks\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\">\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aQ\n" +
+	"\rOutlooksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.twinstep.v1.OutlookR\x05value:\x028\x01\"v\n" +
+	"\aOutlook\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x02R\x05share\x12\x18\n" +
+	"\arunning\x18\x02 \x01(\rR\arunning\x12\x17\n" +
+	"\aleft_ms\x18\x03 \x01(\x03R\x06leftMs\x12\"\n" +
+	"\ropen_ended_ms\x18\x04 \x01(\x03R\vopenEndedMs\">\n" +
 	"\x12FindBatchesRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\"h\n" +
@@ -804,53 +896,57 @@ func file_twinstep_v1_overview_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_overview_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_v1_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_twinstep_v1_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_twinstep_v1_overview_proto_goTypes = []any{
 	(JobFilter)(0),               // 0: twinstep.v1.JobFilter
 	(*ListWaitsRequest)(nil),     // 1: twinstep.v1.ListWaitsRequest
 	(*ListWaitsResponse)(nil),    // 2: twinstep.v1.ListWaitsResponse
-	(*FindBatchesRequest)(nil),   // 3: twinstep.v1.FindBatchesRequest
-	(*FindBatchesResponse)(nil),  // 4: twinstep.v1.FindBatchesResponse
-	(*BatchProgress)(nil),        // 5: twinstep.v1.BatchProgress
-	(*Throughput)(nil),           // 6: twinstep.v1.Throughput
-	(*FindJobsRequest)(nil),      // 7: twinstep.v1.FindJobsRequest
-	(*FindJobsResponse)(nil),     // 8: twinstep.v1.FindJobsResponse
-	(*FindVerdictsRequest)(nil),  // 9: twinstep.v1.FindVerdictsRequest
-	(*FindVerdictsResponse)(nil), // 10: twinstep.v1.FindVerdictsResponse
-	(*FindAlarmsRequest)(nil),    // 11: twinstep.v1.FindAlarmsRequest
-	(*FindAlarmsResponse)(nil),   // 12: twinstep.v1.FindAlarmsResponse
-	nil,                          // 13: twinstep.v1.ListWaitsResponse.ReasonsEntry
-	(*Batch)(nil),                // 14: twinstep.v1.Batch
-	(*Job)(nil),                  // 15: twinstep.v1.Job
-	(VerdictKind)(0),             // 16: twinstep.v1.VerdictKind
-	(*Verdict)(nil),              // 17: twinstep.v1.Verdict
-	(*Alarm)(nil),                // 18: twinstep.v1.Alarm
+	(*Outlook)(nil),              // 3: twinstep.v1.Outlook
+	(*FindBatchesRequest)(nil),   // 4: twinstep.v1.FindBatchesRequest
+	(*FindBatchesResponse)(nil),  // 5: twinstep.v1.FindBatchesResponse
+	(*BatchProgress)(nil),        // 6: twinstep.v1.BatchProgress
+	(*Throughput)(nil),           // 7: twinstep.v1.Throughput
+	(*FindJobsRequest)(nil),      // 8: twinstep.v1.FindJobsRequest
+	(*FindJobsResponse)(nil),     // 9: twinstep.v1.FindJobsResponse
+	(*FindVerdictsRequest)(nil),  // 10: twinstep.v1.FindVerdictsRequest
+	(*FindVerdictsResponse)(nil), // 11: twinstep.v1.FindVerdictsResponse
+	(*FindAlarmsRequest)(nil),    // 12: twinstep.v1.FindAlarmsRequest
+	(*FindAlarmsResponse)(nil),   // 13: twinstep.v1.FindAlarmsResponse
+	nil,                          // 14: twinstep.v1.ListWaitsResponse.ReasonsEntry
+	nil,                          // 15: twinstep.v1.ListWaitsResponse.OutlooksEntry
+	(*Batch)(nil),                // 16: twinstep.v1.Batch
+	(*Job)(nil),                  // 17: twinstep.v1.Job
+	(VerdictKind)(0),             // 18: twinstep.v1.VerdictKind
+	(*Verdict)(nil),              // 19: twinstep.v1.Verdict
+	(*Alarm)(nil),                // 20: twinstep.v1.Alarm
 }
 var file_twinstep_v1_overview_proto_depIdxs = []int32{
-	13, // 0: twinstep.v1.ListWaitsResponse.reasons:type_name -> twinstep.v1.ListWaitsResponse.ReasonsEntry
-	5,  // 1: twinstep.v1.FindBatchesResponse.batches:type_name -> twinstep.v1.BatchProgress
-	14, // 2: twinstep.v1.BatchProgress.batch:type_name -> twinstep.v1.Batch
-	6,  // 3: twinstep.v1.BatchProgress.throughput:type_name -> twinstep.v1.Throughput
-	0,  // 4: twinstep.v1.FindJobsRequest.filter:type_name -> twinstep.v1.JobFilter
-	15, // 5: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
-	16, // 6: twinstep.v1.FindVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
-	17, // 7: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
-	18, // 8: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
-	1,  // 9: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
-	3,  // 10: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
-	7,  // 11: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
-	9,  // 12: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
-	11, // 13: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
-	2,  // 14: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
-	4,  // 15: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
-	8,  // 16: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
-	10, // 17: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
-	12, // 18: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	14, // 0: twinstep.v1.ListWaitsResponse.reasons:type_name -> twinstep.v1.ListWaitsResponse.ReasonsEntry
+	15, // 1: twinstep.v1.ListWaitsResponse.outlooks:type_name -> twinstep.v1.ListWaitsResponse.OutlooksEntry
+	6,  // 2: twinstep.v1.FindBatchesResponse.batches:type_name -> twinstep.v1.BatchProgress
+	16, // 3: twinstep.v1.BatchProgress.batch:type_name -> twinstep.v1.Batch
+	7,  // 4: twinstep.v1.BatchProgress.throughput:type_name -> twinstep.v1.Throughput
+	0,  // 5: twinstep.v1.FindJobsRequest.filter:type_name -> twinstep.v1.JobFilter
+	17, // 6: twinstep.v1.FindJobsResponse.jobs:type_name -> twinstep.v1.Job
+	18, // 7: twinstep.v1.FindVerdictsRequest.kinds:type_name -> twinstep.v1.VerdictKind
+	19, // 8: twinstep.v1.FindVerdictsResponse.verdicts:type_name -> twinstep.v1.Verdict
+	20, // 9: twinstep.v1.FindAlarmsResponse.alarms:type_name -> twinstep.v1.Alarm
+	3,  // 10: twinstep.v1.ListWaitsResponse.OutlooksEntry.value:type_name -> twinstep.v1.Outlook
+	1,  // 11: twinstep.v1.OverviewService.ListWaits:input_type -> twinstep.v1.ListWaitsRequest
+	4,  // 12: twinstep.v1.OverviewService.FindBatches:input_type -> twinstep.v1.FindBatchesRequest
+	8,  // 13: twinstep.v1.OverviewService.FindJobs:input_type -> twinstep.v1.FindJobsRequest
+	10, // 14: twinstep.v1.OverviewService.FindVerdicts:input_type -> twinstep.v1.FindVerdictsRequest
+	12, // 15: twinstep.v1.OverviewService.FindAlarms:input_type -> twinstep.v1.FindAlarmsRequest
+	2,  // 16: twinstep.v1.OverviewService.ListWaits:output_type -> twinstep.v1.ListWaitsResponse
+	5,  // 17: twinstep.v1.OverviewService.FindBatches:output_type -> twinstep.v1.FindBatchesResponse
+	9,  // 18: twinstep.v1.OverviewService.FindJobs:output_type -> twinstep.v1.FindJobsResponse
+	11, // 19: twinstep.v1.OverviewService.FindVerdicts:output_type -> twinstep.v1.FindVerdictsResponse
+	13, // 20: twinstep.v1.OverviewService.FindAlarms:output_type -> twinstep.v1.FindAlarmsResponse
+	16, // [16:21] is the sub-list for method output_type
+	11, // [11:16] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_overview_proto_init() }
@@ -866,7 +962,7 @@ func file_twinstep_v1_overview_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_overview_proto_rawDesc), len(file_twinstep_v1_overview_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -951,8 +951,10 @@ type Job struct {
 	Alarm bool `protobuf:"varint,61,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// The parties that were drawn to run it, and have yet to start.
 	AwaitedParties []string `protobuf:"bytes,100,rep,name=awaited_parties,json=awaitedParties,proto3" json:"awaited_parties,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It was cancelled by itself. If it has no result yet, that comes when its turn does.
+	Cancelled     bool `protobuf:"varint,200,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -1060,6 +1062,13 @@ func (x *Job) GetAwaitedParties() []string {
 		return x.AwaitedParties
 	}
 	return nil
+}
+
+func (x *Job) GetCancelled() bool {
+	if x != nil {
+		return x.Cancelled
+	}
+	return false
 }
 
 // Alarm says that an accepted output is wrong. The accepted result stays as it is,
@@ -1189,7 +1198,9 @@ type Attempt struct {
 	// Why the program failed, if the worker says that its trace ends in a failure.
 	Failure string `protobuf:"bytes,140,opt,name=failure,proto3" json:"failure,omitempty"`
 	// For an executable: the step in which its root says that the run ended.
-	Steps         uint64 `protobuf:"varint,190,opt,name=steps,proto3" json:"steps,omitempty"`
+	Steps uint64 `protobuf:"varint,190,opt,name=steps,proto3" json:"steps,omitempty"`
+	// Set by GetJob and FindJobs while its worker says that it has a slot and has begun.
+	Running       *Running `protobuf:"bytes,200,opt,name=running,proto3" json:"running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1354,75 @@ func (x *Attempt) GetSteps() uint64 {
 	return 0
 }
 
+func (x *Attempt) GetRunning() *Running {
+	if x != nil {
+		return x.Running
+	}
+	return nil
+}
+
+// Running is how far an attempt is. It rests on what workers say, and is only for display.
+type Running struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  uint64                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"`
+	RanMs int64                  `protobuf:"varint,2,opt,name=ran_ms,json=ranMs,proto3" json:"ran_ms,omitempty"`
+	// From 0 to 1. Absent if the run's length is unknown.
+	Share         *float32 `protobuf:"fixed32,3,opt,name=share,proto3,oneof" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Running) Reset() {
+	*x = Running{}
+	mi := &file_twinstep_v1_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Running) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Running) ProtoMessage() {}
+
+func (x *Running) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_v1_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Running.ProtoReflect.Descriptor instead.
+func (*Running) Descriptor() ([]byte, []int) {
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Running) GetStep() uint64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Running) GetRanMs() int64 {
+	if x != nil {
+		return x.RanMs
+	}
+	return 0
+}
+
+func (x *Running) GetShare() float32 {
+	if x != nil && x.Share != nil {
+		return *x.Share
+	}
+	return 0
+}
+
 type Dispute struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The two attempts.
@@ -1357,7 +1437,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[7]
+	mi := &file_twinstep_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1449,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[7]
+	mi := &file_twinstep_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1462,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Dispute) GetLeft() uint64 {
@@ -1425,7 +1505,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[8]
+	mi := &file_twinstep_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1517,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[8]
+	mi := &file_twinstep_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1530,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Round) GetFirstState() uint64 {
@@ -1492,7 +1572,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[9]
+	mi := &file_twinstep_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1584,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[9]
+	mi := &file_twinstep_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1597,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Verdict) GetId() uint64 {
@@ -1612,7 +1692,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[10]
+	mi := &file_twinstep_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1704,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[10]
+	mi := &file_twinstep_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1717,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Worker) GetId() uint32 {
@@ -1762,7 +1842,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[11]
+	mi := &file_twinstep_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1854,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[11]
+	mi := &file_twinstep_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1867,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Admission) GetProgram() []byte {
@@ -1849,7 +1929,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[12]
+	mi := &file_twinstep_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1941,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[12]
+	mi := &file_twinstep_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1954,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Owner) GetName() string {
@@ -1973,7 +2053,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[13]
+	mi := &file_twinstep_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2065,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[13]
+	mi := &file_twinstep_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2078,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Token) GetId() string {
@@ -2096,7 +2176,7 @@ type HistoryEntry struct {
 
 func (x *HistoryEntry) Reset() {
 	*x = HistoryEntry{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[14]
+	mi := &file_twinstep_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2188,7 @@ func (x *HistoryEntry) String() string {
 func (*HistoryEntry) ProtoMessage() {}
 
 func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[14]
+	mi := &file_twinstep_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2201,7 @@ func (x *HistoryEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEntry.ProtoReflect.Descriptor instead.
 func (*HistoryEntry) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HistoryEntry) GetAtMs() int64 {
@@ -2181,7 +2261,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_twinstep_v1_records_proto_msgTypes[15]
+	mi := &file_twinstep_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2273,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_v1_records_proto_msgTypes[15]
+	mi := &file_twinstep_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2286,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_twinstep_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Program) GetName() string {
@@ -2294,7 +2374,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\vfailed_step\x18\x8c\x01 \x01(\x04H\x00R\n" +
 	"failedStep\x88\x01\x01\x12\x15\n" +
 	"\x05steps\x18\xbe\x01 \x01(\x04R\x05stepsB\x0e\n" +
-	"\f_failed_step\"\xff\x02\n" +
+	"\f_failed_step\"\x9e\x03\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -2306,7 +2386,8 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12+\n" +
 	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x14\n" +
 	"\x05alarm\x18= \x01(\bR\x05alarm\x12'\n" +
-	"\x0fawaited_parties\x18d \x03(\tR\x0eawaitedParties\"\xf8\x01\n" +
+	"\x0fawaited_parties\x18d \x03(\tR\x0eawaitedParties\x12\x1d\n" +
+	"\tcancelled\x18\xc8\x01 \x01(\bR\tcancelled\"\xf8\x01\n" +
 	"\x05Alarm\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\tR\x03job\x12/\n" +
@@ -2314,7 +2395,7 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\aworkers\x18\x04 \x03(\tR\aworkers\x12\x16\n" +
 	"\x06reason\x18\b \x01(\tR\x06reason\x12\x1b\n" +
 	"\traised_ms\x18\x0e \x01(\x03R\braisedMs\x12\x19\n" +
-	"\bbuilt_on\x18\x0f \x01(\tR\abuiltOnJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bR\x05auditR\taudit_jobR\breplayed\"\xf4\x03\n" +
+	"\bbuilt_on\x18\x0f \x01(\tR\abuiltOnJ\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bR\x05auditR\taudit_jobR\breplayed\"\xa5\x04\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\rR\x06worker\x12\x14\n" +
@@ -2334,7 +2415,13 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x06run_us\x18\x12 \x01(\x04R\x05runUs\x12\x12\n" +
 	"\x04late\x18d \x01(\bR\x04late\x12\x19\n" +
 	"\afailure\x18\x8c\x01 \x01(\tR\afailure\x12\x15\n" +
-	"\x05steps\x18\xbe\x01 \x01(\x04R\x05stepsJ\x04\b2\x103\"\x90\x01\n" +
+	"\x05steps\x18\xbe\x01 \x01(\x04R\x05steps\x12/\n" +
+	"\arunning\x18\xc8\x01 \x01(\v2\x14.twinstep.v1.RunningR\arunningJ\x04\b2\x103\"Y\n" +
+	"\aRunning\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\x04R\x04step\x12\x15\n" +
+	"\x06ran_ms\x18\x02 \x01(\x03R\x05ranMs\x12\x19\n" +
+	"\x05share\x18\x03 \x01(\x02H\x00R\x05share\x88\x01\x01B\b\n" +
+	"\x06_share\"\x90\x01\n" +
 	"\aDispute\x12\x12\n" +
 	"\x04left\x18\x01 \x01(\x04R\x04left\x12\x14\n" +
 	"\x05right\x18\x02 \x01(\x04R\x05right\x12/\n" +
@@ -2481,7 +2568,7 @@ func file_twinstep_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_twinstep_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_twinstep_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_twinstep_v1_records_proto_goTypes = []any{
 	(Outcome)(0),         // 0: twinstep.v1.Outcome
 	(Recall)(0),          // 1: twinstep.v1.Recall
@@ -2497,50 +2584,52 @@ var file_twinstep_v1_records_proto_goTypes = []any{
 	(*Job)(nil),          // 11: twinstep.v1.Job
 	(*Alarm)(nil),        // 12: twinstep.v1.Alarm
 	(*Attempt)(nil),      // 13: twinstep.v1.Attempt
-	(*Dispute)(nil),      // 14: twinstep.v1.Dispute
-	(*Round)(nil),        // 15: twinstep.v1.Round
-	(*Verdict)(nil),      // 16: twinstep.v1.Verdict
-	(*Worker)(nil),       // 17: twinstep.v1.Worker
-	(*Admission)(nil),    // 18: twinstep.v1.Admission
-	(*Owner)(nil),        // 19: twinstep.v1.Owner
-	(*Token)(nil),        // 20: twinstep.v1.Token
-	(*HistoryEntry)(nil), // 21: twinstep.v1.HistoryEntry
-	(*Program)(nil),      // 22: twinstep.v1.Program
-	(*Content)(nil),      // 23: twinstep.v1.Content
-	(*Files)(nil),        // 24: twinstep.v1.Files
-	(*Spec)(nil),         // 25: twinstep.v1.Spec
-	(*Steps)(nil),        // 26: twinstep.v1.Steps
-	(VerdictKind)(0),     // 27: twinstep.v1.VerdictKind
-	(*Ruling)(nil),       // 28: twinstep.v1.Ruling
-	(*Bundle)(nil),       // 29: twinstep.v1.Bundle
+	(*Running)(nil),      // 14: twinstep.v1.Running
+	(*Dispute)(nil),      // 15: twinstep.v1.Dispute
+	(*Round)(nil),        // 16: twinstep.v1.Round
+	(*Verdict)(nil),      // 17: twinstep.v1.Verdict
+	(*Worker)(nil),       // 18: twinstep.v1.Worker
+	(*Admission)(nil),    // 19: twinstep.v1.Admission
+	(*Owner)(nil),        // 20: twinstep.v1.Owner
+	(*Token)(nil),        // 21: twinstep.v1.Token
+	(*HistoryEntry)(nil), // 22: twinstep.v1.HistoryEntry
+	(*Program)(nil),      // 23: twinstep.v1.Program
+	(*Content)(nil),      // 24: twinstep.v1.Content
+	(*Files)(nil),        // 25: twinstep.v1.Files
+	(*Spec)(nil),         // 26: twinstep.v1.Spec
+	(*Steps)(nil),        // 27: twinstep.v1.Steps
+	(VerdictKind)(0),     // 28: twinstep.v1.VerdictKind
+	(*Ruling)(nil),       // 29: twinstep.v1.Ruling
+	(*Bundle)(nil),       // 30: twinstep.v1.Bundle
 }
 var file_twinstep_v1_records_proto_depIdxs = []int32{
 	8,  // 0: twinstep.v1.Batch.options:type_name -> twinstep.v1.BatchOptions
 	9,  // 1: twinstep.v1.Batch.odds:type_name -> twinstep.v1.Odds
 	0,  // 2: twinstep.v1.Result.outcome:type_name -> twinstep.v1.Outcome
-	23, // 3: twinstep.v1.Result.output:type_name -> twinstep.v1.Content
-	24, // 4: twinstep.v1.Result.files:type_name -> twinstep.v1.Files
-	25, // 5: twinstep.v1.Job.spec:type_name -> twinstep.v1.Spec
+	24, // 3: twinstep.v1.Result.output:type_name -> twinstep.v1.Content
+	25, // 4: twinstep.v1.Result.files:type_name -> twinstep.v1.Files
+	26, // 5: twinstep.v1.Job.spec:type_name -> twinstep.v1.Spec
 	13, // 6: twinstep.v1.Job.attempts:type_name -> twinstep.v1.Attempt
-	14, // 7: twinstep.v1.Job.disputes:type_name -> twinstep.v1.Dispute
+	15, // 7: twinstep.v1.Job.disputes:type_name -> twinstep.v1.Dispute
 	10, // 8: twinstep.v1.Job.result:type_name -> twinstep.v1.Result
 	1,  // 9: twinstep.v1.Job.recall:type_name -> twinstep.v1.Recall
 	10, // 10: twinstep.v1.Alarm.accepted:type_name -> twinstep.v1.Result
 	2,  // 11: twinstep.v1.Attempt.state:type_name -> twinstep.v1.AttemptState
-	26, // 12: twinstep.v1.Attempt.refuted:type_name -> twinstep.v1.Steps
-	27, // 13: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	3,  // 14: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
-	15, // 15: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
-	28, // 16: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
-	4,  // 17: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
-	18, // 18: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
-	6,  // 19: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
-	29, // 20: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	27, // 12: twinstep.v1.Attempt.refuted:type_name -> twinstep.v1.Steps
+	28, // 13: twinstep.v1.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	14, // 14: twinstep.v1.Attempt.running:type_name -> twinstep.v1.Running
+	3,  // 15: twinstep.v1.Dispute.state:type_name -> twinstep.v1.DisputeState
+	16, // 16: twinstep.v1.Dispute.rounds:type_name -> twinstep.v1.Round
+	29, // 17: twinstep.v1.Verdict.ruling:type_name -> twinstep.v1.Ruling
+	4,  // 18: twinstep.v1.Worker.hold:type_name -> twinstep.v1.Hold
+	19, // 19: twinstep.v1.Worker.admissions:type_name -> twinstep.v1.Admission
+	6,  // 20: twinstep.v1.Token.role:type_name -> twinstep.v1.Role
+	30, // 21: twinstep.v1.Program.bundle:type_name -> twinstep.v1.Bundle
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_v1_records_proto_init() }
@@ -2551,13 +2640,14 @@ func file_twinstep_v1_records_proto_init() {
 	file_twinstep_v1_content_proto_init()
 	file_twinstep_v1_game_proto_init()
 	file_twinstep_v1_records_proto_msgTypes[3].OneofWrappers = []any{}
+	file_twinstep_v1_records_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_v1_records_proto_rawDesc), len(file_twinstep_v1_records_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -92,6 +92,6 @@ func (n *narrator) Table(headers []string, rows [][]any) {
 
 func (n *narrator) Progress(b *pb.Batch) {
 	if terminal.Animated() { // plain lines would only break up the story
-		n.bar.Update(b, "")
+		n.bar.Update(b, func() *pb.ListWaitsResponse { return nil })
 	}
 }

@@ -91,18 +91,20 @@ func batchState(b *pb.Batch) string {
 // Batches shows batches.
 var Batches = ExplainedBatches(nil)
 
-// ExplainedBatches also says what each batch waits for.
-func ExplainedBatches(waits map[string]string) View[*pb.Batch] {
+// ExplainedBatches also says how long each batch has left, and what it waits for.
+func ExplainedBatches(heard *pb.ListWaitsResponse) View[*pb.Batch] {
+	waits, outlooks := heard.GetReasons(), heard.GetOutlooks()
 	return View[*pb.Batch]{
 		none:    "There are no batches yet. `twinstep submit --help` shows how to make one.",
-		headers: []string{"BATCH", "STATE", "ENDED", "JOBS", "ACCEPTED", "BOTH-WRONG", "UNRESOLVED", "DISPUTES", "RECALLS", "TIME", "REASON"},
+		headers: []string{"BATCH", "STATE", "DONE", "JOBS", "ACCEPTED", "BOTH-WRONG", "UNRESOLVED", "DISPUTES", "RECALLS", "TIME", "LEFT", "REASON"},
 		cells: func(b *pb.Batch) []any {
 			until := b.EndedMs
 			if until == 0 {
 				until = time.Now().UnixMilli()
 			}
-			return []any{b.Name, coloured(batchState(b)), terminal.Cell{Text: fmt.Sprintf("%d%%", percent(b)), Right: true},
-				b.Jobs, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.OpenRecalls + b.BlockedRecalls, terminal.Between(b.SubmittedMs, until), cmp.Or(b.Stopped, b.Paused, waits[b.Name], Unsettled(b))}
+			return []any{b.Name, coloured(batchState(b)), terminal.Cell{Text: fmt.Sprintf("%d%%", percent(b, outlooks[b.Name])), Right: true},
+				b.Jobs, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes, b.OpenRecalls + b.BlockedRecalls, terminal.Between(b.SubmittedMs, until), timeLeft(outlooks[b.Name]),
+				cmp.Or(b.Stopped, b.Paused, waits[b.Name], Unsettled(b))}
 		},
 		json: func(b *pb.Batch) any {
 			return struct {
@@ -128,9 +130,13 @@ func ExplainedBatches(waits map[string]string) View[*pb.Batch] {
 				DroppedMs       int64    `json:"dropped_ms,omitempty"`
 				Reason          string   `json:"reason,omitempty"`
 				Waiting         string   `json:"waiting,omitempty"`
+				Percent         uint32   `json:"percent"`
+				Running         uint32   `json:"running,omitempty"`
+				LeftMs          int64    `json:"left_ms,omitempty"`
 			}{b.Name, batchState(b), b.Jobs, b.Started, b.Accepted, b.BothWrong, b.Unresolved, b.OpenDisputes,
 				b.OpenRecalls, b.BlockedRecalls, b.RecalledSources, b.LostOutputs, b.Recalls, b.Alarms,
-				b.GetOptions().GetPriority(), b.GetOptions().GetTrustedShare(), b.GetOptions().GetBothAtOnce(), b.SubmittedMs, b.EndedMs, b.DroppedMs, cmp.Or(b.Stopped, b.Paused), waits[b.Name]}
+				b.GetOptions().GetPriority(), b.GetOptions().GetTrustedShare(), b.GetOptions().GetBothAtOnce(), b.SubmittedMs, b.EndedMs, b.DroppedMs, cmp.Or(b.Stopped, b.Paused), waits[b.Name],
+				percent(b, outlooks[b.Name]), outlooks[b.Name].GetRunning(), outlooks[b.Name].GetLeftMs()}
 		},
 	}
 }

@@ -12,48 +12,48 @@ import (
 )
 
 const (
-	rateSamples     = 600 // of a night, the last ten minutes
 	minLineInterval = 5 * time.Second
 	maxLineInterval = 5 * time.Minute
+	// The leader is asked for its outlook this often, while there is a bar to draw or no job ends.
+	// What holds a batch up is shown only if no job has ended for that long.
+	askInterval = 2 * time.Second
 )
 
 // A Progress shows a batch advancing on standard error: as a bar on a terminal,
 // and otherwise as lines that grow rarer, so that a night's log stays short.
 type Progress struct {
-	samples  []sample
-	began    time.Time
-	nextLine time.Time
-	said     map[string]bool // the kinds of wait that have had a line of their own
+	began, nextLine  time.Time
+	askedAt, endedAt time.Time
+	ended            uint32
+	heard            *pb.ListWaitsResponse
+	said             map[string]bool // the kinds of wait that have had a line of their own
 }
 
-type sample struct {
-	at    time.Time
-	ended uint32
-}
-
-// Update shows how the batch stands now, and what it is waiting for, if anything.
-func (p *Progress) Update(b *pb.Batch, waiting string) {
+// Update shows how the batch stands now. It calls ask only if it has a use for the answer, which may be nil.
+func (p *Progress) Update(b *pb.Batch, ask func() *pb.ListWaitsResponse) {
 	now := time.Now()
-	if waiting != "" && !p.said[withoutDigits(waiting)] {
-		terminal.EraseProgress()
-		terminal.Note("%s is waiting: %s.", b.Name, waiting)
-		if p.said == nil {
-			p.said = map[string]bool{}
+	if p.began.IsZero() {
+		*p = Progress{began: now, nextLine: now.Add(minLineInterval), askedAt: now, endedAt: now, said: map[string]bool{}}
+	}
+	if client.Ended(b) > p.ended {
+		p.ended, p.endedAt = client.Ended(b), now
+	}
+	stuck, lineDue := now.Sub(p.endedAt) > askInterval, !terminal.Animated() && now.After(p.nextLine)
+	if lineDue || now.Sub(p.askedAt) > askInterval && (stuck || terminal.Animated()) {
+		p.heard, p.askedAt = ask(), now
+	}
+	outlook := p.heard.GetOutlooks()[b.Name]
+	text := describe(b, outlook)
+	if waiting := p.heard.GetReasons()[b.Name]; stuck && waiting != "" && p.askedAt.After(p.endedAt) {
+		if !p.said[withoutDigits(waiting)] {
+			terminal.Note("%s is waiting: %s.", b.Name, waiting)
 		}
 		p.said[withoutDigits(waiting)] = true
-	}
-	text := p.describe(b, now)
-	if waiting != "" {
 		text += "  waiting: " + terminal.Printable(waiting)
 	}
 	if terminal.Animated() {
-		terminal.DrawProgress(client.Ended(b), b.Jobs, text)
-		return
-	}
-	if p.began.IsZero() {
-		p.began, p.nextLine = now, now.Add(minLineInterval)
-	}
-	if now.After(p.nextLine) {
+		terminal.DrawProgress(percent(b, outlook), 100, text)
+	} else if lineDue {
 		terminal.Note("%s: %s", b.Name, text)
 		p.nextLine = now.Add(min(max(now.Sub(p.began)/4, minLineInterval), maxLineInterval))
 	}
@@ -64,17 +64,17 @@ func withoutDigits(text string) string {
 	return strings.Join(strings.FieldsFunc(text, unicode.IsDigit), "")
 }
 
-// describe takes a sample, and says how far the batch is and how fast it goes.
-func (p *Progress) describe(b *pb.Batch, now time.Time) string {
-	ended := client.Ended(b)
-	p.samples = append(p.samples[max(0, len(p.samples)-rateSamples):], sample{now, ended})
-	text := fmt.Sprintf("%d%%  %d/%d", percent(b), ended, b.Jobs)
-	if first := p.samples[0]; ended > first.ended && now.After(first.at) {
-		perSecond := float64(ended-first.ended) / now.Sub(first.at).Seconds()
-		left := time.Duration(float64(b.Jobs-ended)/perSecond+1) * time.Second
-		text += fmt.Sprintf("  %s  %s left", rate(perSecond), terminal.Brief(left))
+func describe(b *pb.Batch, o *pb.Outlook) string {
+	text := fmt.Sprintf("%d%%  %d/%d ended", percent(b, o), client.Ended(b), b.Jobs)
+	if o.GetRunning() > 0 {
+		text += fmt.Sprintf("  %d running", o.Running)
 	}
-	if lost := ended - b.Accepted; lost > 0 {
+	if o.GetOpenEndedMs() > 0 {
+		text += fmt.Sprintf(" for up to %s  time left unknown until a run ends", seconds(o.OpenEndedMs))
+	} else if o.GetLeftMs() > 0 {
+		text += fmt.Sprintf("  about %s left", seconds(o.LeftMs))
+	}
+	if lost := client.Ended(b) - b.Accepted; lost > 0 {
 		text += fmt.Sprintf("  %d not accepted", lost)
 	}
 	if b.OpenDisputes > 0 {
@@ -86,14 +86,45 @@ func (p *Progress) describe(b *pb.Batch, now time.Time) string {
 	return text
 }
 
-func percent(b *pb.Batch) uint64 { return 100 * uint64(client.Ended(b)) / uint64(max(b.Jobs, 1)) }
+// percent counts the runs that are under way too, but only outcomes can make it 100.
+func percent(b *pb.Batch, o *pb.Outlook) uint32 {
+	return max(uint32(100*uint64(client.Ended(b))/uint64(max(b.Jobs, 1))), min(uint32(100*o.GetShare()), 99))
+}
 
-func rate(perSecond float64) string {
+func seconds(ms int64) string {
+	return terminal.Brief(max(time.Duration(ms)*time.Millisecond, time.Second).Round(time.Second))
+}
+
+func timeLeft(o *pb.Outlook) string {
 	switch {
-	case perSecond >= 1:
-		return fmt.Sprintf("%.1f jobs/s", perSecond)
-	case perSecond*60 >= 1:
-		return fmt.Sprintf("%.1f jobs/min", perSecond*60)
+	case o.GetOpenEndedMs() > 0:
+		return "unknown"
+	case o.GetLeftMs() > 0:
+		return seconds(o.LeftMs)
 	}
-	return fmt.Sprintf("%.1f jobs/h", perSecond*3600)
+	return ""
+}
+
+// runSoFar words how far a run says that it is.
+func runSoFar(r *pb.Running) string {
+	if r.Share == nil {
+		return fmt.Sprintf("%s so far, at step %d; its length is unknown", seconds(r.RanMs), r.Step)
+	}
+	return fmt.Sprintf("%d%% after %s, at step %d", int(100**r.Share), seconds(r.RanMs), r.Step)
+}
+
+// RunningJobs lists those of the jobs that a worker is running.
+func RunningJobs(out *terminal.Output, jobs []*pb.Job) {
+	table := terminal.Table{Headers: []string{"RUNNING JOB", "RUN", "OWNER", "PROGRESS (UNVERIFIED)"}}
+	for _, job := range jobs {
+		for i, at := range job.Attempts {
+			if at.Running != nil {
+				table.Add(job.Name, i+1, at.Owner, runSoFar(at.Running))
+			}
+		}
+	}
+	if !table.Empty() {
+		out.Line("")
+		table.Write(out, "")
+	}
 }

@@ -73,10 +73,12 @@ func tellJob(out *terminal.Output, batch string, r *pb.GetJobResponse) {
 	case content.Failed(result):
 		out.Line("Outcome  unresolved at %s, on the word of %s: %s", terminal.Clock(result.EndedMs), strings.Join(result.Owners, " and "), result.Reason)
 		if result.Files != nil {
-			out.Line("Output   %s written before it failed; --out saves them", terminal.Count(result.Files.Count, "file"))
+			out.Line("Output   %s written before it failed; --out saves them, and `twinstep logs` shows what it printed", terminal.Count(result.Files.Count, "file"))
 		}
 	case result != nil:
 		out.Line("Outcome  %s at %s: %s", outcome(result), terminal.Clock(result.EndedMs), result.Reason)
+	case job.GetCancelled():
+		out.Line("Outcome  none yet: it is cancelled, and ends as unresolved when its turn comes")
 	case len(job.GetAttempts()) == 0:
 		out.Line("Outcome  none yet: it is waiting for its first worker")
 	case len(job.AwaitedParties) > 0:
@@ -150,6 +152,8 @@ func attemptNote(at *pb.Attempt) terminal.Cell {
 		return terminal.Cell{Text: fmt.Sprintf("refuted in steps %d to %d", at.Refuted.First, at.Refuted.Last), Colour: terminal.Yellow}
 	case at.Silent && at.Error == "":
 		return terminal.Cell{Text: "left a question unanswered", Colour: terminal.Yellow}
+	case at.Running != nil && !at.Late:
+		return terminal.Cell{Text: runSoFar(at.Running)}
 	case at.Late && at.Error == "":
 		return terminal.Cell{Text: "missed its deadline"}
 	}

@@ -11,9 +11,9 @@ export const link = (page, query, ...children) => h("a", { href: address(page, q
 // Red is kept for what is proved wrong or is down. Drift has a colour of its own,
 // because it is not a milder kind of fault.
 const tones = {
-  good: ["accepted", "active", "done", "follower", "leader"],
+  good: ["accepted", "active", "done", "follower", "leader", "verified"],
   busy: ["running", "open", "committed", "disputed"],
-  warn: ["waiting", "unresolved", "incomplete", "paused", "stopped", "limited", "timed-out", "silent", "recovering", "abandoned", "in-doubt", "failed", "refuted", "recalled", "rechecking", "blocked"],
+  warn: ["waiting", "unresolved", "incomplete", "paused", "stopped", "limited", "timed-out", "silent", "recovering", "abandoned", "in-doubt", "failed", "refuted", "recalled", "rechecking", "blocked", "unverified"],
   bad: ["both-wrong", "wrong-step", "bad-proof", "barred", "unreachable", "alarm"],
   drift: ["drift"],
 };

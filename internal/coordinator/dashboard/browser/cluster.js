@@ -89,6 +89,15 @@ export class Cluster {
     return this.do("submit", "jobs", "--batch", batch);
   }
 
+  // submitChatty gives each job of an executable so many days to print.
+  async submitChatty(batch, days) {
+    await run("cc", ["-O1", "-static", "-o", join(this.dir, "chatty"), "../../../../cmd/twinstep/testdata/chatty.c"]);
+    await this.do("program", "add", "chatty", "chatty", "--function", "advance");
+    const jobs = Object.entries(days).map(([name, n]) => JSON.stringify({ name, program: "chatty", input: String(n), files: [{ name: "grid", text: "8 8" }] }));
+    writeFileSync(join(this.dir, "jobs"), jobs.join("\n"));
+    return this.do("submit", "jobs", "--batch", batch);
+  }
+
   async kill(...names) {
     for (const name of names) {
       const child = this.children.get(name);

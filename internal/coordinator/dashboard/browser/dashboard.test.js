@@ -111,6 +111,43 @@ test("a batch says why it waits, and moves on without a reload", async () => {
   await see("on the word of fjord-cloud and university");
 });
 
+test("a running job shows its progress and what it prints, and one that failed shows its verified log", async () => {
+  await cluster.submitChatty("short", { unlucky: 13 });
+  await visit("job", { batch: "short", job: "unlucky" });
+  await see("unstable");
+  await page.locator(".badge", { hasText: /^verified$/ }).waitFor();
+  assert.match(await page.locator(".log").first().innerText(), /^day 1 is done\n[^]*day 13 is done\n$/);
+  await see("from a pack of");
+  await inspect("failed-job");
+
+  await cluster.submitChatty("endless", { e1: 2e9 });
+  await visit("batch", { batch: "endless" });
+  await see("so far, length unknown");
+  await see("until a run ends");
+  await inspect("unknown-length");
+  await follow("e1");
+  await page.locator(".badge", { hasText: "unverified" }).waitFor();
+  await see("<b>spinning up</b>");
+  const shown = await page.locator(".log").first().innerText();
+  await until("more lines", async () => (await page.locator(".log").first().innerText()) !== shown);
+  await inspect("running-job");
+  await cluster.do("cancel", "endless", "e1");
+  await see("It has ended with no output");
+});
+
+test("a busy batch counts as running only what has a slot", async () => {
+  await cluster.submit("busy", Array.from({ length: 40 }, (_, i) => `b${i}`), 2e6, "nx=128 ny=128");
+  await visit("batch", { batch: "busy" });
+  await page.locator(".key", { hasText: /^2 running$/ }).waitFor();
+  await page.locator(".key", { hasText: /^38 waiting$/ }).waitFor();
+  await see("until about");
+  await until("two bars", async () => (await page.locator("td .progress").count()) === 2);
+  assert.equal(await page.locator("td .badge", { hasText: "running" }).count(), 2);
+  assert.doesNotMatch(await page.locator(".report").innerText(), /of 40|40 jobs/);
+  await inspect("busy");
+  await cluster.do("cancel", "busy");
+});
+
 test("a batch's jobs are paged, searched and filtered", async () => {
   await cluster.hire("bargain", "cheap-cycles", "lie:step=73211");
   await cluster.hire("old-ram", "olaf", "flip");

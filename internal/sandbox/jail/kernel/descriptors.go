@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/twinstep/twinstep/internal/protocol/printed"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
@@ -306,11 +307,12 @@ func (k *Kernel) readAt(f *openFile, to []byte, offset uint64) (uint64, error) {
 }
 
 func (k *Kernel) writeAt(f *openFile, data []byte, offset *uint64) (err error) {
+	stream := 0
 	switch string(f.Name) {
 	case stdoutName:
-		k.LastOutput = keepEnd(k.LastOutput, data)
+		k.LastOutput, stream = keepEnd(k.LastOutput, data), printed.Stdout
 	case stderrName:
-		k.LastError = keepEnd(k.LastError, data)
+		k.LastError, stream = keepEnd(k.LastError, data), printed.Stderr
 	}
 	if err := k.mayWrite(f); err != nil || f.Kind != regular || len(data) == 0 {
 		return err
@@ -319,6 +321,9 @@ func (k *Kernel) writeAt(f *openFile, data []byte, offset *uint64) (err error) {
 		if *offset, err = k.size(f); err != nil {
 			return err
 		}
+	}
+	if stream != 0 && k.Print != nil {
+		k.Print(stream, *offset, data)
 	}
 	return cmp.Or(k.Files.WriteAt(string(f.Name), data, *offset), k.load(string(f.Name), *offset, uint64(len(data))))
 }

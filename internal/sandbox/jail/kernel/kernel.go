@@ -43,6 +43,8 @@ type Config struct {
 	Files *folder.Folder
 	// Home is nil unless the program was added with its command.
 	Home *home.Tree
+	// Print, unless it is nil, is told of each write to "stdout" or "stderr", as stream 1 or 2. It changes no state.
+	Print func(stream int, offset uint64, data []byte)
 }
 
 // A Kernel serves one process.

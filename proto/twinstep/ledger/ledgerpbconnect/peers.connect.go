@@ -40,6 +40,10 @@ const (
 	PeerServiceListPresentProcedure = "/twinstep.ledger.PeerService/ListPresent"
 	// PeerServiceListWaitsProcedure is the fully-qualified name of the PeerService's ListWaits RPC.
 	PeerServiceListWaitsProcedure = "/twinstep.ledger.PeerService/ListWaits"
+	// PeerServiceListRunningProcedure is the fully-qualified name of the PeerService's ListRunning RPC.
+	PeerServiceListRunningProcedure = "/twinstep.ledger.PeerService/ListRunning"
+	// PeerServicePeekProcedure is the fully-qualified name of the PeerService's Peek RPC.
+	PeerServicePeekProcedure = "/twinstep.ledger.PeerService/Peek"
 )
 
 // PeerServiceClient is a client for the twinstep.ledger.PeerService service.
@@ -47,6 +51,9 @@ type PeerServiceClient interface {
 	Relay(context.Context, *ledger.RelayRequest) (*ledger.RelayResponse, error)
 	ListPresent(context.Context, *ledger.ListPresentRequest) (*ledger.ListPresentResponse, error)
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
+	ListRunning(context.Context, *ledger.ListRunningRequest) (*ledger.ListRunningResponse, error)
+	// Peek is for the node that the worker is connected to. The others are for the leader.
+	Peek(context.Context, *ledger.PeekRequest) (*ledger.PeekResponse, error)
 }
 
 // NewPeerServiceClient constructs a client for the twinstep.ledger.PeerService service. By default,
@@ -78,6 +85,18 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ListWaits")),
 			connect.WithClientOptions(opts...),
 		),
+		listRunning: connect.NewClient[ledger.ListRunningRequest, ledger.ListRunningResponse](
+			httpClient,
+			baseURL+PeerServiceListRunningProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ListRunning")),
+			connect.WithClientOptions(opts...),
+		),
+		peek: connect.NewClient[ledger.PeekRequest, ledger.PeekResponse](
+			httpClient,
+			baseURL+PeerServicePeekProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("Peek")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -86,6 +105,8 @@ type peerServiceClient struct {
 	relay       *connect.Client[ledger.RelayRequest, ledger.RelayResponse]
 	listPresent *connect.Client[ledger.ListPresentRequest, ledger.ListPresentResponse]
 	listWaits   *connect.Client[v1.ListWaitsRequest, v1.ListWaitsResponse]
+	listRunning *connect.Client[ledger.ListRunningRequest, ledger.ListRunningResponse]
+	peek        *connect.Client[ledger.PeekRequest, ledger.PeekResponse]
 }
 
 // Relay calls twinstep.ledger.PeerService.Relay.
@@ -115,11 +136,32 @@ func (c *peerServiceClient) ListWaits(ctx context.Context, req *v1.ListWaitsRequ
 	return nil, err
 }
 
+// ListRunning calls twinstep.ledger.PeerService.ListRunning.
+func (c *peerServiceClient) ListRunning(ctx context.Context, req *ledger.ListRunningRequest) (*ledger.ListRunningResponse, error) {
+	response, err := c.listRunning.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Peek calls twinstep.ledger.PeerService.Peek.
+func (c *peerServiceClient) Peek(ctx context.Context, req *ledger.PeekRequest) (*ledger.PeekResponse, error) {
+	response, err := c.peek.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PeerServiceHandler is an implementation of the twinstep.ledger.PeerService service.
 type PeerServiceHandler interface {
 	Relay(context.Context, *ledger.RelayRequest) (*ledger.RelayResponse, error)
 	ListPresent(context.Context, *ledger.ListPresentRequest) (*ledger.ListPresentResponse, error)
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
+	ListRunning(context.Context, *ledger.ListRunningRequest) (*ledger.ListRunningResponse, error)
+	// Peek is for the node that the worker is connected to. The others are for the leader.
+	Peek(context.Context, *ledger.PeekRequest) (*ledger.PeekResponse, error)
 }
 
 // NewPeerServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -147,6 +189,18 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ListWaits")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceListRunningHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceListRunningProcedure,
+		svc.ListRunning,
+		connect.WithSchema(peerServiceMethods.ByName("ListRunning")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServicePeekHandler := connect.NewUnaryHandlerSimple(
+		PeerServicePeekProcedure,
+		svc.Peek,
+		connect.WithSchema(peerServiceMethods.ByName("Peek")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/twinstep.ledger.PeerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PeerServiceRelayProcedure:
@@ -155,6 +209,10 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceListPresentHandler.ServeHTTP(w, r)
 		case PeerServiceListWaitsProcedure:
 			peerServiceListWaitsHandler.ServeHTTP(w, r)
+		case PeerServiceListRunningProcedure:
+			peerServiceListRunningHandler.ServeHTTP(w, r)
+		case PeerServicePeekProcedure:
+			peerServicePeekHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -174,4 +232,12 @@ func (UnimplementedPeerServiceHandler) ListPresent(context.Context, *ledger.List
 
 func (UnimplementedPeerServiceHandler) ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.ledger.PeerService.ListWaits is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ListRunning(context.Context, *ledger.ListRunningRequest) (*ledger.ListRunningResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.ledger.PeerService.ListRunning is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) Peek(context.Context, *ledger.PeekRequest) (*ledger.PeekResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.ledger.PeerService.Peek is not implemented"))
 }

@@ -37,6 +37,8 @@ const (
 	LabServiceSubmitProcedure = "/twinstep.v1.LabService/Submit"
 	// LabServiceCancelProcedure is the fully-qualified name of the LabService's Cancel RPC.
 	LabServiceCancelProcedure = "/twinstep.v1.LabService/Cancel"
+	// LabServiceCancelJobProcedure is the fully-qualified name of the LabService's CancelJob RPC.
+	LabServiceCancelJobProcedure = "/twinstep.v1.LabService/CancelJob"
 	// LabServicePauseProcedure is the fully-qualified name of the LabService's Pause RPC.
 	LabServicePauseProcedure = "/twinstep.v1.LabService/Pause"
 	// LabServiceRetryProcedure is the fully-qualified name of the LabService's Retry RPC.
@@ -49,6 +51,8 @@ const (
 	LabServiceListVerdictsProcedure = "/twinstep.v1.LabService/ListVerdicts"
 	// LabServiceGetJobProcedure is the fully-qualified name of the LabService's GetJob RPC.
 	LabServiceGetJobProcedure = "/twinstep.v1.LabService/GetJob"
+	// LabServiceGetPrintedProcedure is the fully-qualified name of the LabService's GetPrinted RPC.
+	LabServiceGetPrintedProcedure = "/twinstep.v1.LabService/GetPrinted"
 	// LabServiceGetEvidenceProcedure is the fully-qualified name of the LabService's GetEvidence RPC.
 	LabServiceGetEvidenceProcedure = "/twinstep.v1.LabService/GetEvidence"
 	// LabServiceGetReceiptProcedure is the fully-qualified name of the LabService's GetReceipt RPC.
@@ -81,6 +85,9 @@ type LabServiceClient interface {
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Cancel ends the batch's remaining jobs as unresolved, and gives up its recalls.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
+	// CancelJob ends one job as unresolved: at once if it has started, and otherwise when
+	// its turn comes. A job that has its outcome stays as it is, and so does its recall.
+	CancelJob(context.Context, *v1.CancelJobRequest) (*v1.CancelJobResponse, error)
 	// Pause keeps a batch from starting more jobs, or lets it go on. The jobs that have
 	// started run to their end. A batch also pauses by itself if a random sample of
 	// its jobs all fail. One that has no job left to start stays as it is.
@@ -93,6 +100,9 @@ type LabServiceClient interface {
 	ListResults(context.Context, *v1.ListResultsRequest) (*v1.ListResultsResponse, error)
 	ListVerdicts(context.Context, *v1.ListVerdictsRequest) (*v1.ListVerdictsResponse, error)
 	GetJob(context.Context, *v1.GetJobRequest) (*v1.GetJobResponse, error)
+	// GetPrinted asks a worker what its run of a job has printed so far. That is not
+	// verified. What a job has printed by its end is in its output.
+	GetPrinted(context.Context, *v1.GetPrintedRequest) (*v1.GetPrintedResponse, error)
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
 	// GetReceipt returns the receipt log's latest statement on a job, with its proof. A
 	// job that has neither ended nor got an alarm is a "failed_precondition".
@@ -141,6 +151,12 @@ func NewLabServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(labServiceMethods.ByName("Cancel")),
 			connect.WithClientOptions(opts...),
 		),
+		cancelJob: connect.NewClient[v1.CancelJobRequest, v1.CancelJobResponse](
+			httpClient,
+			baseURL+LabServiceCancelJobProcedure,
+			connect.WithSchema(labServiceMethods.ByName("CancelJob")),
+			connect.WithClientOptions(opts...),
+		),
 		pause: connect.NewClient[v1.PauseRequest, v1.PauseResponse](
 			httpClient,
 			baseURL+LabServicePauseProcedure,
@@ -175,6 +191,12 @@ func NewLabServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			httpClient,
 			baseURL+LabServiceGetJobProcedure,
 			connect.WithSchema(labServiceMethods.ByName("GetJob")),
+			connect.WithClientOptions(opts...),
+		),
+		getPrinted: connect.NewClient[v1.GetPrintedRequest, v1.GetPrintedResponse](
+			httpClient,
+			baseURL+LabServiceGetPrintedProcedure,
+			connect.WithSchema(labServiceMethods.ByName("GetPrinted")),
 			connect.WithClientOptions(opts...),
 		),
 		getEvidence: connect.NewClient[v1.GetEvidenceRequest, v1.GetEvidenceResponse](
@@ -244,12 +266,14 @@ func NewLabServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 type labServiceClient struct {
 	submit        *connect.Client[v1.SubmitRequest, v1.SubmitResponse]
 	cancel        *connect.Client[v1.CancelRequest, v1.CancelResponse]
+	cancelJob     *connect.Client[v1.CancelJobRequest, v1.CancelJobResponse]
 	pause         *connect.Client[v1.PauseRequest, v1.PauseResponse]
 	retry         *connect.Client[v1.RetryRequest, v1.RetryResponse]
 	listBatches   *connect.Client[v1.ListBatchesRequest, v1.ListBatchesResponse]
 	listResults   *connect.Client[v1.ListResultsRequest, v1.ListResultsResponse]
 	listVerdicts  *connect.Client[v1.ListVerdictsRequest, v1.ListVerdictsResponse]
 	getJob        *connect.Client[v1.GetJobRequest, v1.GetJobResponse]
+	getPrinted    *connect.Client[v1.GetPrintedRequest, v1.GetPrintedResponse]
 	getEvidence   *connect.Client[v1.GetEvidenceRequest, v1.GetEvidenceResponse]
 	getReceipt    *connect.Client[v1.GetReceiptRequest, v1.GetReceiptResponse]
 	getCheckpoint *connect.Client[v1.GetCheckpointRequest, v1.GetCheckpointResponse]
@@ -274,6 +298,15 @@ func (c *labServiceClient) Submit(ctx context.Context, req *v1.SubmitRequest) (*
 // Cancel calls twinstep.v1.LabService.Cancel.
 func (c *labServiceClient) Cancel(ctx context.Context, req *v1.CancelRequest) (*v1.CancelResponse, error) {
 	response, err := c.cancel.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CancelJob calls twinstep.v1.LabService.CancelJob.
+func (c *labServiceClient) CancelJob(ctx context.Context, req *v1.CancelJobRequest) (*v1.CancelJobResponse, error) {
+	response, err := c.cancelJob.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -328,6 +361,15 @@ func (c *labServiceClient) ListVerdicts(ctx context.Context, req *v1.ListVerdict
 // GetJob calls twinstep.v1.LabService.GetJob.
 func (c *labServiceClient) GetJob(ctx context.Context, req *v1.GetJobRequest) (*v1.GetJobResponse, error) {
 	response, err := c.getJob.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetPrinted calls twinstep.v1.LabService.GetPrinted.
+func (c *labServiceClient) GetPrinted(ctx context.Context, req *v1.GetPrintedRequest) (*v1.GetPrintedResponse, error) {
+	response, err := c.getPrinted.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -433,6 +475,9 @@ type LabServiceHandler interface {
 	Submit(context.Context, *v1.SubmitRequest) (*v1.SubmitResponse, error)
 	// Cancel ends the batch's remaining jobs as unresolved, and gives up its recalls.
 	Cancel(context.Context, *v1.CancelRequest) (*v1.CancelResponse, error)
+	// CancelJob ends one job as unresolved: at once if it has started, and otherwise when
+	// its turn comes. A job that has its outcome stays as it is, and so does its recall.
+	CancelJob(context.Context, *v1.CancelJobRequest) (*v1.CancelJobResponse, error)
 	// Pause keeps a batch from starting more jobs, or lets it go on. The jobs that have
 	// started run to their end. A batch also pauses by itself if a random sample of
 	// its jobs all fail. One that has no job left to start stays as it is.
@@ -445,6 +490,9 @@ type LabServiceHandler interface {
 	ListResults(context.Context, *v1.ListResultsRequest) (*v1.ListResultsResponse, error)
 	ListVerdicts(context.Context, *v1.ListVerdictsRequest) (*v1.ListVerdictsResponse, error)
 	GetJob(context.Context, *v1.GetJobRequest) (*v1.GetJobResponse, error)
+	// GetPrinted asks a worker what its run of a job has printed so far. That is not
+	// verified. What a job has printed by its end is in its output.
+	GetPrinted(context.Context, *v1.GetPrintedRequest) (*v1.GetPrintedResponse, error)
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
 	// GetReceipt returns the receipt log's latest statement on a job, with its proof. A
 	// job that has neither ended nor got an alarm is a "failed_precondition".
@@ -489,6 +537,12 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(labServiceMethods.ByName("Cancel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	labServiceCancelJobHandler := connect.NewUnaryHandlerSimple(
+		LabServiceCancelJobProcedure,
+		svc.CancelJob,
+		connect.WithSchema(labServiceMethods.ByName("CancelJob")),
+		connect.WithHandlerOptions(opts...),
+	)
 	labServicePauseHandler := connect.NewUnaryHandlerSimple(
 		LabServicePauseProcedure,
 		svc.Pause,
@@ -523,6 +577,12 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 		LabServiceGetJobProcedure,
 		svc.GetJob,
 		connect.WithSchema(labServiceMethods.ByName("GetJob")),
+		connect.WithHandlerOptions(opts...),
+	)
+	labServiceGetPrintedHandler := connect.NewUnaryHandlerSimple(
+		LabServiceGetPrintedProcedure,
+		svc.GetPrinted,
+		connect.WithSchema(labServiceMethods.ByName("GetPrinted")),
 		connect.WithHandlerOptions(opts...),
 	)
 	labServiceGetEvidenceHandler := connect.NewUnaryHandlerSimple(
@@ -591,6 +651,8 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 			labServiceSubmitHandler.ServeHTTP(w, r)
 		case LabServiceCancelProcedure:
 			labServiceCancelHandler.ServeHTTP(w, r)
+		case LabServiceCancelJobProcedure:
+			labServiceCancelJobHandler.ServeHTTP(w, r)
 		case LabServicePauseProcedure:
 			labServicePauseHandler.ServeHTTP(w, r)
 		case LabServiceRetryProcedure:
@@ -603,6 +665,8 @@ func NewLabServiceHandler(svc LabServiceHandler, opts ...connect.HandlerOption) 
 			labServiceListVerdictsHandler.ServeHTTP(w, r)
 		case LabServiceGetJobProcedure:
 			labServiceGetJobHandler.ServeHTTP(w, r)
+		case LabServiceGetPrintedProcedure:
+			labServiceGetPrintedHandler.ServeHTTP(w, r)
 		case LabServiceGetEvidenceProcedure:
 			labServiceGetEvidenceHandler.ServeHTTP(w, r)
 		case LabServiceGetReceiptProcedure:
@@ -640,6 +704,10 @@ func (UnimplementedLabServiceHandler) Cancel(context.Context, *v1.CancelRequest)
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.Cancel is not implemented"))
 }
 
+func (UnimplementedLabServiceHandler) CancelJob(context.Context, *v1.CancelJobRequest) (*v1.CancelJobResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.CancelJob is not implemented"))
+}
+
 func (UnimplementedLabServiceHandler) Pause(context.Context, *v1.PauseRequest) (*v1.PauseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.Pause is not implemented"))
 }
@@ -662,6 +730,10 @@ func (UnimplementedLabServiceHandler) ListVerdicts(context.Context, *v1.ListVerd
 
 func (UnimplementedLabServiceHandler) GetJob(context.Context, *v1.GetJobRequest) (*v1.GetJobResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.GetJob is not implemented"))
+}
+
+func (UnimplementedLabServiceHandler) GetPrinted(context.Context, *v1.GetPrintedRequest) (*v1.GetPrintedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("twinstep.v1.LabService.GetPrinted is not implemented"))
 }
 
 func (UnimplementedLabServiceHandler) GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error) {

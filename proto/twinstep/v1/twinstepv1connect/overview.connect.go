@@ -52,7 +52,7 @@ const (
 
 // OverviewServiceClient is a client for the twinstep.v1.OverviewService service.
 type OverviewServiceClient interface {
-	// ListWaits says why running batches are held up.
+	// ListWaits says how long running batches have left, and why they are held up.
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
 	// FindBatches lists batches, newest first, with their throughput.
 	FindBatches(context.Context, *v1.FindBatchesRequest) (*v1.FindBatchesResponse, error)
@@ -162,7 +162,7 @@ func (c *overviewServiceClient) FindAlarms(ctx context.Context, req *v1.FindAlar
 
 // OverviewServiceHandler is an implementation of the twinstep.v1.OverviewService service.
 type OverviewServiceHandler interface {
-	// ListWaits says why running batches are held up.
+	// ListWaits says how long running batches have left, and why they are held up.
 	ListWaits(context.Context, *v1.ListWaitsRequest) (*v1.ListWaitsResponse, error)
 	// FindBatches lists batches, newest first, with their throughput.
 	FindBatches(context.Context, *v1.FindBatchesRequest) (*v1.FindBatchesResponse, error)

@@ -4,7 +4,7 @@ import { get } from "../api.js";
 import { h } from "../dom.js";
 import { badge, card, figure, finder, heading, link, notice, pager, table, tabs, tiles } from "../parts.js";
 import { clock, count, duration, number, percent, rate, sentence, unitOf } from "../words.js";
-import { jobState } from "./job.js";
+import { jobState, runBar } from "./job.js";
 import { report } from "./report.js";
 import { verdictTable } from "./verdicts.js";
 
@@ -12,12 +12,16 @@ const latestFaults = 5;
 
 const ended = (b) => b.accepted + b.bothWrong + b.unresolved;
 
-const share = (b) => `${Math.floor((100 * ended(b)) / b.jobs)}%`;
+// The runs that are under way count too, but only outcomes can make it 100%.
+const done = (b) => Math.max(ended(b) / b.jobs, Math.min(b.outlook?.share ?? 0, 0.99));
+
+const share = (b) => `${Math.floor(100 * done(b) + 1e-9)}%`;
 
 async function find(query) {
   const [found, waits] = await Promise.all([get("batches", query), get("waits")]);
-  const reasons = new Map(Object.entries(waits ?? {}));
-  return { nextPage: found.nextPage, all: found.batches.map(({ batch, throughput }) => ({ ...batch, throughput, wait: reasons.get(batch.name) })) };
+  const [reasons, outlooks] = [waits.reasons, waits.outlooks].map((byName) => new Map(Object.entries(byName)));
+  const all = found.batches.map(({ batch, throughput }) => ({ ...batch, throughput, wait: reasons.get(batch.name), outlook: outlooks.get(batch.name) }));
+  return { nextPage: found.nextPage, all };
 }
 
 function state(b) {
@@ -33,9 +37,9 @@ function state(b) {
 }
 
 function progress(b) {
-  const parts = { good: b.accepted, bad: b.bothWrong, warn: b.unresolved, busy: b.started - ended(b) };
-  return h(".progress", { role: "img", "aria-label": `${share(b)} ended` },
-    Object.entries(parts).map(([tone, n]) => n > 0 && h("i", { tone, style: { width: percent(n / b.jobs) } })));
+  const parts = { good: b.accepted, bad: b.bothWrong, warn: b.unresolved, busy: done(b) * b.jobs - ended(b) };
+  return h(".progress", { role: "img", "aria-label": `${share(b)} done` },
+    Object.entries(parts).map(([tone, n]) => n > 1e-6 && h("i", { tone, style: { width: percent(n / b.jobs) } })));
 }
 
 const peak = (b) => Math.max(...b.throughput.rates) || 2;
@@ -58,11 +62,17 @@ function chart(b) {
     h(".axis", [0, 0.5, 1].map((at) => h("span", clock(b.submittedMs + at * (b.throughput.untilMs - b.submittedMs))))));
 }
 
-const left = (b) => (b.throughput.leftMs && !b.wait ? duration(Math.max(b.throughput.leftMs, 1000)) : "");
+const left = (b) => (b.outlook?.leftMs && !b.wait ? duration(Math.ceil(b.outlook.leftMs / 1000) * 1000) : "");
+
+function timeLeftTile(b) {
+  if (left(b)) return ["Time left", left(b), `until about ${clock(b.throughput.untilMs + b.outlook.leftMs)}`];
+  if (b.outlook?.openEndedMs) return ["Time left", "Unknown", `until a run ends; ${duration(b.outlook.openEndedMs)} so far`];
+  return ["Time left", "–", "no telling yet"];
+}
 
 function time(b) {
   if (b.endedMs) return `took ${duration(b.endedMs - b.submittedMs)}`;
-  return left(b) && `${left(b)} left`;
+  return b.outlook?.openEndedMs ? "length unknown" : left(b) && `${left(b)} left`;
 }
 
 export async function batches(query) {
@@ -84,15 +94,16 @@ export async function batches(query) {
   ];
 }
 
-const filters = { "": "All", JOB_FILTER_OPEN: "In progress", JOB_FILTER_DISPUTED: "Disputed", JOB_FILTER_NOT_ACCEPTED: "Not accepted" };
+const filters = { "": "All", JOB_FILTER_OPEN: "Open", JOB_FILTER_DISPUTED: "Disputed", JOB_FILTER_NOT_ACCEPTED: "Not accepted" };
 
 function jobs(query, found) {
   const owners = (job) => job.result?.reason || (job.result?.owners ?? [...new Set(job.attempts.map((a) => a.owner))]).join(", ");
+  const doing = (job) => (jobState(job) === "running" ? job.attempts.map((a, i) => a.running && runBar(a.running, `Run ${i + 1}, by ${a.owner}: `)) : owners(job));
   return card("Jobs", h(".controls", tabs("batch", { batch: query.batch }, "filter", filters, query.filter), finder(query, "Name starts with…")),
     table(found.jobs, [
       ["Job", (job) => link("job", { batch: query.batch, job: job.name }, job.name), ".name"],
       ["State", (job) => badge(jobState(job))],
-      ["Owners, or reason", owners, ".grow.wide"],
+      ["Progress, owners or reason", doing, ".grow.wide"],
       ["Attempts", (job) => number(job.attempts.length), ".number.wide"],
       ["Disputes", (job) => figure(job.disputes.length, "busy"), ".number"],
       ["Ended", (job) => job.result && clock(job.result.endedMs), ".number.wide"],
@@ -102,6 +113,7 @@ function jobs(query, found) {
 
 export async function batch(query) {
   const [{ all: [b] }, found] = await Promise.all([find({ batch: query.batch }), get("jobs", query)]);
+  const running = Math.min(b.outlook?.running ?? 0, b.jobs - ended(b));
   const key = (tone, n, label) => h("span.key", { tone }, h("strong", number(n)), ` ${label}`);
   return [
     heading([link("batches", {}, "Batches")], b.name, badge(state(b)),
@@ -110,14 +122,13 @@ export async function batch(query) {
     h("", b.wait && notice("warn", "This batch is waiting.", sentence(b.wait))),
     await report(query.batch, b),
     tiles(
-      ["Ended", share(b), `${number(ended(b))} of ${count(b.jobs, "job")}`],
+      ["Done", share(b), `${number(ended(b))} of ${count(b.jobs, "job")} ended`],
       ["Rate", rate(b.throughput.rate), b.endedMs ? "over the whole batch" : "of late"],
-      b.endedMs ? ["Took", duration(b.endedMs - b.submittedMs), `until ${clock(b.endedMs)}`]
-        : ["Time left", left(b) || "–", left(b) ? `until about ${clock(b.throughput.untilMs + b.throughput.leftMs)}` : "no telling yet"],
+      b.endedMs ? ["Took", duration(b.endedMs - b.submittedMs), `until ${clock(b.endedMs)}`] : timeLeftTile(b),
       ["Open disputes", number(b.openDisputes), link("verdicts", { batch: b.name }, "See the verdicts")]),
     card("Progress", h(".keys",
       key("good", b.accepted, "accepted"), key("bad", b.bothWrong, "both wrong"), key("warn", b.unresolved, "unresolved"),
-      key("busy", Math.max(0, b.started - ended(b)), "in progress")),
+      key("busy", running, "running"), key("plain", b.jobs - ended(b) - running, "waiting")),
       h(".body", progress(b), chart(b))),
     jobs(query, found),
   ];

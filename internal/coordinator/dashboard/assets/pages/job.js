@@ -6,7 +6,7 @@ import { badge, card, download, facts, heading, link, notice, toneOf } from "../
 import { clock, count, duration, hex, number, percent, sentence, text, word } from "../words.js";
 import { verdictTable } from "./verdicts.js";
 
-const maxInputShown = 400;
+const maxInputShown = 400, maxOutputRead = 32 << 20;
 
 export function jobState(job) {
   if (job.alarm) return "alarm";
@@ -14,13 +14,24 @@ export function jobState(job) {
   if (word(job.recall) === "blocked") return "blocked";
   if (job.result) return word(job.result.outcome);
   if (job.disputes.some((d) => word(d.state) === "open")) return "disputed";
-  return job.attempts.length > 0 ? "running" : "queued";
+  if (job.cancelled) return "cancelled";
+  if (job.attempts.some((a) => a.running)) return "running";
+  return job.attempts.some((a) => a.root) ? "awaiting-check" : "queued";
 }
+
+const soFar = ({ share, ranMs }) => (share === undefined ? `${duration(ranMs)} so far, length unknown` : `${Math.floor(100 * share)}% after ${duration(ranMs)}`);
+
+// runBar shows how far a run is, by its worker's word. One of unknown length gets no bar.
+export const runBar = (running, who) => [
+  running.share !== undefined && h(".progress", { role: "img", "aria-label": "the run's progress" }, h("i.busy", { style: { width: percent(running.share) } })),
+  h(".note", who, soFar(running)),
+];
 
 function attemptState(job, a) {
   if (a.verdict !== "0") return word(a.verdictKind);
   if (a.root && a.root === job.result?.root && !a.refuted) return "accepted";
   if (a.refuted) return "refuted";
+  if (word(a.state) === "running" && !a.running) return "queued";
   return a.silent ? "silent" : word(a.state);
 }
 
@@ -41,6 +52,7 @@ export function verdictOf({ job, verdicts }, d, a) {
 function attemptLane(story, a, nowMs) {
   const state = attemptState(story.job, a);
   const notes = [
+    a.running && `at step ${number(a.running.step)}, by its own word`,
     a.root && ["root ", h("code", hex(a.root).slice(0, 12))],
     a.refuted && `refuted in steps ${number(a.refuted.first)} to ${number(a.refuted.last)}`,
     a.silent && !a.error && "left a question unanswered",
@@ -49,7 +61,9 @@ function attemptLane(story, a, nowMs) {
   const toMs = a.endedMs || nowMs;
   return {
     who: [workerLink(story, a), h(".note", a.owner)], state, notes, fromMs: a.grantedMs, toMs,
-    queuedMs: a.root ? Math.max(0, toMs - a.grantedMs - Number(a.runUs) / 1000) : 0,
+    queuedMs: a.root || !a.endedMs ? Math.max(0, toMs - a.grantedMs - (a.running?.ranMs ?? Number(a.runUs) / 1000)) : 0,
+    // The timeline is long enough for the rest of a run, so that its bar fills as it goes.
+    leftMs: a.running?.share ? a.running.ranMs * (1 / a.running.share - 1) : 0, running: a.running,
   };
 }
 
@@ -68,16 +82,16 @@ function timeline(story, query) {
   if (job.attempts.length === 0) return h("p.none", "No worker has been given this job.");
   const lanes = [...job.attempts.map((a) => attemptLane(story, a, nowMs)), ...job.disputes.map((d, i) => disputeLane(story, query, d, i, nowMs))];
   lanes.sort((a, b) => a.fromMs - b.fromMs);
-  const fromMs = lanes[0].fromMs, spanMs = Math.max(1, (job.result?.endedMs ?? 0) - fromMs, ...lanes.map((lane) => lane.toMs - fromMs));
+  const fromMs = lanes[0].fromMs, spanMs = Math.max(1, (job.result?.endedMs ?? 0) - fromMs, ...lanes.map((lane) => lane.toMs + (lane.leftMs ?? 0) - fromMs));
   const place = (startMs, endMs) => ({ left: percent((startMs - fromMs) / spanMs), width: percent(Math.max(0, endMs - startMs) / spanMs) });
   return h(".body.timeline",
-    lanes.map(({ who, state, notes, fromMs, toMs, queuedMs }) => h(".lane",
+    lanes.map(({ who, state, notes, fromMs, toMs, queuedMs, running }) => h(".lane",
       h(".name", who),
       h(".stretch",
         h(".track", { tone: toneOf(state) },
           h("i.queued", { style: place(fromMs, fromMs + queuedMs) }),
           h("i", { style: place(fromMs + queuedMs, toMs) })),
-        h(".note", [duration(toMs - fromMs - queuedMs), ...notes].filter(Boolean).map((note, i) => [i > 0 && " · ", note]))),
+        h(".note", [running ? soFar(running) : state !== "queued" && duration(toMs - fromMs - queuedMs), ...notes].filter(Boolean).map((note, i) => [i > 0 && " · ", note]))),
       h(".state", badge(state)))),
     h(".lane", h(".name"), h(".stretch.axis", h("span", clock(fromMs)), h("span", `+${duration(spanMs / 2)}`), h("span", `+${duration(spanMs)}`))));
 }
@@ -96,7 +110,7 @@ const digest = (content) => [count(content.size, "byte"), h(".note", "SHA-256 ",
 
 function inputFile({ name, from, outputOf, pack }) {
   const [batch, job] = outputOf.split("/");
-  const origin = outputOf ? [from === "." ? " is the output of " : ` is ${from} from `, link("job", { batch, job }, outputOf)] : ` ${count(pack.size, "byte")}`;
+  const origin = outputOf ? [from === "." ? " is the output of " : ` is ${from} from `, link("job", { batch, job }, outputOf)] : ` from a pack of ${count(pack.size, "byte")}, which may hold other files too`;
   return h("", h("code", name), h("span.note", origin));
 }
 
@@ -109,6 +123,24 @@ const downloads = (batch, { name, result }) => [
   download("Download the receipt", "receipt", { batch, job: name }, `${name}.receipt`),
 ];
 
+// What an ended job has printed is read from its whole output, so that is fetched once, and only if it is small.
+let lastEnded = {};
+
+async function logOf(query, { result, alarm }) {
+  if (!result) return get("log", query);
+  if (result.output?.size > maxOutputRead) return { origin: "Its output is large, so it is not read here. Use twinstep logs." };
+  const key = JSON.stringify([query.batch, query.job, alarm]);
+  if (lastEnded.key !== key) lastEnded = { key, log: await get("log", query).catch((error) => ({ origin: sentence(error.message) })) };
+  return lastEnded.log;
+}
+
+function logCard(log) {
+  const streams = ["stdout", "stderr"].filter((name) => log[name]?.text);
+  return card("What it printed", streams.length > 0 && badge(log.verified ? "verified" : "unverified"),
+    h(".body", h("p.note", log.origin),
+      streams.map((name) => [h("h3.note", name, log[name].cut && " (only its end)"), h(".log", h("pre", log[name].text))])));
+}
+
 export async function job(query) {
   const story = await get("job", query), { job } = story, { input, args, files } = job.spec;
   const isExecutable = job.spec.bundle?.diskBytes > 0, written = job.result?.files;
@@ -119,6 +151,7 @@ export async function job(query) {
     card(job.drawn ? "Attempts (drawn for a trusted replay)" : "Attempts",
       h(".keys", h("span.key.plain.queued", "queued on the worker"), h("span.key.plain", "running")), timeline(story, query)),
     story.verdicts.length > 0 && card("Verdicts", "", verdictTable(story.verdicts)),
+    isExecutable && logCard(await logOf(query, job)),
     card("The run", "", facts(
       ["Program", await programName(job.spec.program), h(".note", h("code", hex(job.spec.program)))],
       ["Steps", isExecutable ? executableSteps(job) : [number(job.spec.steps), h("span.note", ` over states of ${count(job.spec.stateBytes, "byte")}`)]],

@@ -1,0 +1,74 @@
+package coordinator_test
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/twinstep/twinstep/internal/protocol/printed"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+	api "github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
+)
+
+func TestAnyNodeShowsWhatARunPrintsAndBelievesOnlyAProperReply(t *testing.T) {
+	r := newRig(t, 3)
+	p := r.puppet("ada")
+	r.hire("bob", "stall")
+	r.submit("night", nil, 1000, "nx=16 ny=16 seed=1 wind=100", "nx=16 ny=16 seed=2 wind=100", "nx=16 ny=16 seed=3 wind=100")
+	task := p.awaitTask()
+	var name string
+	for _, name = range []string{"j0", "j1", "j2"} {
+		if job := r.job("night", name); len(job.Attempts) > 0 && job.Attempts[0].Id == task.Attempt {
+			break
+		}
+	}
+	ask := func(node string) *pb.GetPrintedResponse {
+		lab := api.NewLabServiceClient(r.web(&r.admin, nil), "https://"+node)
+		return must(lab.GetPrinted(r.ctx, &pb.GetPrintedRequest{Batch: "night", Job: name}))
+	}
+	running := []*pb.Progress{{Attempt: task.Attempt, Started: true, Step: 250, RunUs: 1e6}}
+	r.until("its run is shown", func() bool {
+		must(p.say(&pb.Report{Held: running}))
+		return r.job("night", name).Attempts[0].Running.GetShare() == 0.25
+	})
+
+	// It answers each peek with the next of these. A reply that is ignored brings another peek.
+	replies := []*pb.Printed{
+		{Attempt: task.Attempt, Stdout: &pb.Tail{Data: make([]byte, printed.MaxBytes+1)}},
+		{Attempt: task.Attempt + 1, Stdout: &pb.Tail{Data: []byte("another job")}},
+		{Attempt: task.Attempt, Stdout: &pb.Tail{Data: []byte("day 1"), Offset: 7}},
+	}
+	peeks := 0
+	for _, node := range r.admin.Nodes {
+		var got atomic.Pointer[pb.Printed]
+		r.running.Go(func() {
+			for got.Load() == nil && r.ctx.Err() == nil {
+				got.Store(ask(node).Printed)
+			}
+		})
+		r.until("the reply is shown", func() bool {
+			p.seq++
+			p.stream.Send(&pb.Report{Seq: p.seq, Capacity: &pb.Capacity{Slots: 1}, Held: running})
+			for orders := new(pb.Orders); orders.Heard < p.seq; {
+				if orders = must(p.stream.Receive()); orders.Peek == 0 {
+					continue
+				}
+				if !proto.Equal(orders, &pb.Orders{Peek: task.Attempt}) {
+					t.Errorf("the worker is told more than which attempt: %v", orders)
+				}
+				p.stream.Send(&pb.Report{Printed: replies[min(peeks, len(replies)-1)]})
+				peeks++
+			}
+			return got.Load() != nil
+		})
+		if !proto.Equal(got.Load(), replies[2]) {
+			t.Errorf("%s shows %v", node, got.Load())
+		}
+	}
+
+	p.commit(p.lie(task))
+	if worker := ask(r.admin.Nodes[0]).Worker; worker == "ada/ada" {
+		t.Error("a worker that has committed is still asked")
+	}
+}

@@ -1,0 +1,61 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/throughput"
+)
+
+// This file tells a person what the leader has heard of the runs. It changes nothing.
+
+// Claim returns how far an attempt says that it is, and its worker's node, if it is running.
+func (s *Scheduler) Claim(attempt uint64) (_ throughput.Claim, node uint32, running bool) {
+	h, ok := s.ledger.Attempt(attempt)
+	if !ok || int(h.Worker) > len(s.workers) {
+		return throughput.Claim{}, 0, false
+	}
+	w := s.worker(h.Worker)
+	if a := w.attempt(attempt); a != nil && a.running(w) {
+		return a.claim(), w.node, true
+	}
+	return throughput.Claim{}, 0, false
+}
+
+func (a *attempt) running(w *worker) bool { return w.present && a.started && a.State == ledger.Granted }
+
+func (a *attempt) claim() throughput.Claim {
+	return throughput.Claim{Job: a.Job, Step: a.step, Ran: a.ran}
+}
+
+// Activities returns what the fleet is doing for each batch that has started a job and has not ended.
+func (s *Scheduler) Activities() map[uint32]*throughput.Activity {
+	all := map[uint32]*throughput.Activity{}
+	for _, b := range s.ledger.Batches() {
+		if ledger.Running(b.Batch) && b.Started > 0 {
+			all[b.Id] = throughput.NewActivity(b.Batch)
+		}
+	}
+	busy := map[uint32]int{} // one worker's slots, by batch
+	for _, w := range s.active {
+		idle := w.usableSlots()
+		for _, a := range w.attempts {
+			if activity := all[a.Job.Batch]; activity != nil && a.running(w) {
+				activity.AddRun(a.claim())
+			} else if activity != nil {
+				activity.AddJob(a.Job)
+			}
+		}
+		clear(busy)
+		for _, a := range w.queue[:min(len(w.queue), idle)] {
+			busy[a.Job.Batch]++
+			idle--
+		}
+		for id, activity := range all {
+			if s.working(w) && !w.Trusted && slices.ContainsFunc(activity.Batch.Programs, w.Admitted) {
+				activity.AddSlots(w.Party(), busy[id]+idle)
+			}
+		}
+	}
+	return all
+}

@@ -1,0 +1,197 @@
+package throughput
+
+import (
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// This file estimates progress from what workers say of their runs, because jobs that have ended say
+// nothing for the first two run times. A worker can lie here, so only people may be shown the result.
+
+const (
+	runsPerJob = 2
+	// The usual length of a run is taken from this many jobs.
+	sampledJobs = 32
+	// Below this length, much of a run's cost is in handing it out, so the batch goes by its rate of results.
+	shortRun = 2 * time.Second
+	// That rate is taken over this long, once results have come for the shorter time.
+	rateWindowMs, leastRateWindowMs = 30_000, 3000
+	// No estimate goes beyond this, whatever is claimed.
+	longest = 365 * 24 * time.Hour
+)
+
+// A Length is that of a whole run. It is zero if it is unknown, and may have only its time.
+type Length struct {
+	Steps uint64
+	Time  time.Duration
+}
+
+// lengthOf returns the length of a job's first finished run, unless that has failed.
+func lengthOf(job *ledgerpb.Job) Length {
+	for _, a := range job.GetAttempts() {
+		if a.State == ledger.Committed && a.Failure == "" {
+			return Length{a.Steps, time.Duration(a.RunUs+1) * time.Microsecond}
+		}
+	}
+	return Length{}
+}
+
+// UsualLength returns the mean length of some of a batch's finished runs or, if there are none, what the lab
+// has said. It reads them from the ledger, so a new leader knows as much as the last one did.
+func UsualLength(r ledger.Reader, b *ledgerpb.Batch) Length {
+	var sum Length
+	runs := 0
+	for index := uint32(0); index < b.Started; index += 1 + b.Started/sampledJobs {
+		if run := lengthOf(ledger.ReadJob(r, ledger.JobID{Batch: b.Id, Index: index})); run.Time > 0 {
+			sum, runs = Length{sum.Steps + run.Steps, sum.Time + run.Time}, runs+1
+		}
+	}
+	if runs == 0 {
+		return Length{Time: time.Duration(b.Options.GetRunMs()) * time.Millisecond}
+	}
+	return Length{sum.Steps / uint64(runs), sum.Time / time.Duration(runs)}
+}
+
+// A Claim is how far a worker says that its run of a job is.
+type Claim struct {
+	Job  *ledgerpb.Job
+	Step uint64
+	Ran  time.Duration
+}
+
+// share returns how much of the run is done, or false if its length is unknown.
+//
+// An executable runs to its exit, so it is compared with its job's other run, or else with the
+// usual one. Its steps grow longer as it goes, so their share is ahead of the truth, and on a
+// slow machine so is the share of the time. The smaller one counts.
+func (c Claim) share(usual Length) (float64, bool) {
+	if spec := c.Job.Spec; !trace.Chunked(spec) || c.Step >= spec.Steps {
+		return float64(c.Step) / float64(max(spec.Steps, 1)), true
+	}
+	if own := lengthOf(c.Job); own.Time > 0 {
+		usual = own
+	}
+	if usual.Time == 0 {
+		return 0, false
+	}
+	share := float64(c.Ran) / float64(usual.Time)
+	if usual.Steps > 0 {
+		share = min(share, float64(c.Step)/float64(usual.Steps))
+	}
+	return share, share <= 1
+}
+
+// Progress returns what to show of a run, in a batch whose runs usually have this length.
+func (c Claim) Progress(usual Length) *pb.Running {
+	p := &pb.Running{Step: c.Step, RanMs: c.Ran.Milliseconds()}
+	if share, known := c.share(usual); known {
+		p.Share = new(float32(share))
+	}
+	return p
+}
+
+// An Activity is what the fleet is doing for one batch.
+type Activity struct {
+	Batch *ledgerpb.Batch
+	jobs  map[*ledgerpb.Job][]Claim // those that workers hold
+	slots map[string]int            // by party: those that run it, or are idle and could
+}
+
+// NewActivity returns one in which nothing happens yet.
+func NewActivity(b *ledgerpb.Batch) *Activity {
+	return &Activity{b, map[*ledgerpb.Job][]Claim{}, map[string]int{}}
+}
+
+// AddJob notes a job that a worker holds, but is not running.
+func (a *Activity) AddJob(job *ledgerpb.Job) {
+	if _, noted := a.jobs[job]; !noted {
+		a.jobs[job] = nil
+	}
+}
+
+// AddRun notes a run that is under way.
+func (a *Activity) AddRun(c Claim) { a.jobs[c.Job] = append(a.jobs[c.Job], c) }
+
+// AddSlots notes slots that the batch can count on.
+func (a *Activity) AddSlots(party string, slots int) { a.slots[party] += slots }
+
+// usableSlots allows for the rule that no party makes both runs of a job.
+func (a *Activity) usableSlots() int {
+	total, largest := 0, 0
+	for _, slots := range a.slots {
+		total, largest = total+slots, max(largest, slots)
+	}
+	return min(total, runsPerJob*(total-largest))
+}
+
+// Outlook returns how far the batch is, and the time that it has left: its remaining
+// runs spread over its slots, but no less than one job needs for its runs in turn.
+func (a *Activity) Outlook(r ledger.Reader, nowMs int64) *pb.Outlook {
+	b, usual, o := a.Batch, UsualLength(r, a.Batch), new(pb.Outlook)
+	untouched := int(b.Jobs - b.Accepted - b.BothWrong - b.Unresolved)
+	var runsLeft, mostOfOneJob, shares float64
+	var ran, openEnded time.Duration
+	for job, claims := range a.jobs {
+		if job.Result != nil {
+			continue
+		}
+		left, computing := float64(runsPerJob-ledger.Commitments(job)), false
+		for _, c := range claims {
+			share, known := c.share(usual)
+			if !known {
+				share, openEnded = min(share, 1), max(openEnded, c.Ran, time.Millisecond)
+			} else if share > 0 {
+				ran, shares = ran+c.Ran, shares+share
+			}
+			left, computing = left-share, computing || c.Step < job.Spec.Steps
+		}
+		if computing {
+			o.Running++
+		}
+		untouched, runsLeft, mostOfOneJob = untouched-1, runsLeft+max(left, 0), max(mostOfOneJob, left)
+	}
+	if untouched > 0 {
+		runsLeft, mostOfOneJob = runsLeft+float64(runsPerJob*untouched), runsPerJob
+	}
+	if b.Options.GetBothAtOnce() {
+		mostOfOneJob /= runsPerJob
+	}
+	o.Share = float32(1 - runsLeft/float64(runsPerJob*b.Jobs))
+
+	// The runs under way count as their shares of a run, and the finished ones as one more.
+	if usual.Time > 0 {
+		ran, shares = ran+usual.Time, shares+1
+	}
+	var left time.Duration
+	if slots := a.usableSlots(); slots > 0 && shares > 0 {
+		run := float64(ran) / shares
+		ns := run * max(runsLeft/float64(slots), mostOfOneJob)
+		if run < float64(shortRun) {
+			if rate := recentRate(b, ledger.ReadMilestones(r, b), nowMs); rate > 0 {
+				ns = runsLeft / runsPerJob / rate * float64(time.Second)
+			}
+		}
+		left = time.Duration(min(ns, float64(longest))) + time.Millisecond
+	}
+	// A run that is longer than the usual one matters once it is over by more than the batch has left.
+	if openEnded-usual.Time > left {
+		o.OpenEndedMs = openEnded.Milliseconds()
+	} else if b.Paused == "" {
+		o.LeftMs = left.Milliseconds()
+	}
+	return o
+}
+
+// recentRate returns the jobs that have ended in a second of late, or zero if it is too early to say.
+// It leaves out the time before the first result, which made the first estimates many times too long.
+func recentRate(b *ledgerpb.Batch, milestones []*ledgerpb.Milestone, nowMs int64) float64 {
+	if len(milestones) == 0 || nowMs-milestones[0].AtMs < leastRateWindowMs {
+		return 0
+	}
+	c := curveOf(b, milestones, nowMs)
+	return float64(c.rate(float64(max(c[1].AtMs, nowMs-rateWindowMs)), float64(nowMs)))
+}

@@ -1,0 +1,54 @@
+package throughput_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/protocol/throughput"
+	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+func TestAnOutlookComesFromTheRunsUnderWay(t *testing.T) {
+	function, executable := &pb.Spec{Steps: 800}, &pb.Spec{Steps: 600_000, Bundle: &pb.Bundle{DiskBytes: 1}}
+	firstRun := []*ledgerpb.Attempt{{State: ledger.Committed, RunUs: 80e6, Steps: 800}}
+	crash := []*ledgerpb.Attempt{{State: ledger.Committed, RunUs: 1, Steps: 1, Failure: "it crashed"}}
+	for name, c := range map[string]struct {
+		spec          *pb.Spec
+		earlier       []*ledgerpb.Attempt
+		jobs, running int
+		slots         [2]int
+		step          uint64
+		ranS, saidS   int
+		want          string
+	}{
+		"two jobs wait for their own second runs":  {function, nil, 2, 2, [2]int{4, 4}, 100, 10, 0, "6%, 150 s left"},
+		"a large batch is spread over its slots":   {function, nil, 36, 8, [2]int{4, 4}, 100, 10, 0, "1%, 710 s left"},
+		"one party cannot make both runs":          {function, nil, 36, 8, [2]int{1000, 4}, 100, 10, 0, "1%, 710 s left"},
+		"nothing says how long an executable runs": {executable, nil, 2, 2, [2]int{4, 4}, 100, 10, 0, "0%, unknown after 10 s"},
+		"nor does a run that has failed":           {executable, crash, 2, 2, [2]int{4, 4}, 100, 10, 0, "50%, unknown after 10 s"},
+		"the lab has said how long it runs":        {executable, nil, 2, 2, [2]int{4, 4}, 100, 10, 80, "6%, 150 s left"},
+		"a second run is as long as the first":     {executable, firstRun, 2, 2, [2]int{4, 4}, 550, 40, 0, "75%, 40 s left"},
+		"on a slow machine it takes longer":        {executable, firstRun, 2, 2, [2]int{4, 4}, 400, 100, 0, "75%, 100 s left"},
+		"it has gone on for longer than was said":  {executable, nil, 2, 2, [2]int{4, 4}, 9000, 900, 80, "50%, unknown after 900 s"},
+	} {
+		activity := throughput.NewActivity(&ledgerpb.Batch{Jobs: uint32(c.jobs), Options: &pb.BatchOptions{RunMs: int64(1000 * c.saidS)}})
+		activity.AddSlots("north", c.slots[0])
+		activity.AddSlots("south", c.slots[1])
+		for range c.running {
+			activity.AddRun(throughput.Claim{Job: &ledgerpb.Job{Spec: c.spec, Attempts: c.earlier}, Step: c.step, Ran: time.Duration(c.ranS) * time.Second})
+		}
+		o := activity.Outlook(ledgertest.Store{}, 0)
+		got := fmt.Sprintf("%.0f%%, %.0f s left", math.Round(100*float64(o.Share)), float64(o.LeftMs)/1000)
+		if o.LeftMs == 0 {
+			got = fmt.Sprintf("%.0f%%, unknown after %d s", 100*o.Share, o.OpenEndedMs/1000)
+		}
+		if got != c.want || int(o.Running) != c.running {
+			t.Errorf("%s: got %s with %d running, want %s", name, got, o.Running, c.want)
+		}
+	}
+}
