@@ -27,7 +27,7 @@ const (
 // trace that [Open] will find. A saved trace file's [File.Seal] is as durable.
 func (t *File) Save(task *pb.Task, p *pb.Progress) error {
 	// The buffer stays as it is, so that writes stay aligned.
-	if t.needFile(); t.writeFail == nil {
+	if t.writeFail == nil {
 		_, t.writeFail = t.f.WriteAt(t.buffer, t.flushed)
 	}
 	if t.writeFail == nil {

@@ -20,34 +20,24 @@ var errSealed = errors.New("the trace file is sealed")
 type File struct {
 	traceStore *Store
 	file
-	f         *os.File // nil while the trace file may yet end in a pack
-	flushed   int64    // bytes in the file, counting its head
-	buffer    []byte   // the bytes after those; nil if sealed
+	f         *os.File
+	flushed   int64  // bytes in the file, counting its head
+	buffer    []byte // the bytes after those; nil if sealed
 	writeFail error
 }
 
 // Blank returns an empty trace file. The caller must Seal or Discard it, or Save
 // and Close it.
 func (s *Store) Blank() (*File, error) {
-	t := &File{traceStore: s}
-	if !s.wantsPack() {
-		if t.needFile(); t.writeFail != nil {
-			return nil, t.writeFail
-		}
+	t := &File{traceStore: s, file: s.take()}
+	var err error
+	if t.f, err = s.create(s.path(t.name)); err != nil {
+		return nil, err
 	}
 	// The first write blanks the head, and with it the trace that was here.
 	t.buffer = buffers.Get().(*[bufferBytes]byte)[:headBytes]
 	clear(t.buffer)
 	return t, nil
-}
-
-// needFile gives the trace file a file of its own, if it has none.
-func (t *File) needFile() {
-	if t.f != nil || t.writeFail != nil {
-		return
-	}
-	t.file = t.traceStore.take()
-	t.f, t.writeFail = t.traceStore.create(t.traceStore.path(t.name))
 }
 
 func (s *Store) create(path string) (*os.File, error) {
@@ -63,11 +53,7 @@ func (s *Store) create(path string) (*os.File, error) {
 
 // Read returns a trace's trace file. The caller must Close it before freeing the trace.
 func (s *Store) Read(trace *Trace) (*File, error) {
-	path := s.path(trace.name)
-	if trace.pack != nil {
-		path = trace.pack.path
-	}
-	f, err := os.Open(path)
+	f, err := os.Open(s.path(trace.name))
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +78,7 @@ func (t *File) Write(p []byte) (n int, err error) {
 }
 
 func (t *File) flush() {
-	if t.needFile(); t.writeFail == nil {
+	if t.writeFail == nil {
 		_, t.writeFail = t.f.WriteAt(t.buffer, t.flushed)
 		t.flushed += int64(len(t.buffer))
 		t.sizeBytes = max(t.sizeBytes, t.flushed)
@@ -122,7 +108,7 @@ func (t *File) ReadAt(p []byte, offset int64) (n int, err error) {
 	}
 	at := headBytes + offset
 	if at < t.flushed {
-		if n, err = t.f.ReadAt(p[:min(int64(len(p)), t.flushed-at)], t.offset+at); err != nil {
+		if n, err = t.f.ReadAt(p[:min(int64(len(p)), t.flushed-at)], at); err != nil {
 			return n, err
 		}
 	}
@@ -149,9 +135,6 @@ func (t *File) Close() error {
 	if t.buffer != nil {
 		buffers.Put((*[bufferBytes]byte)(t.buffer[:bufferBytes]))
 		t.buffer = nil
-	}
-	if t.f == nil {
-		return nil
 	}
 	return t.f.Close()
 }

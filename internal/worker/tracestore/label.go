@@ -57,11 +57,7 @@ func (t *File) writeLabel(task *pb.Task, c *pb.Commitment) error {
 	head = binary.LittleEndian.AppendUint32(head, uint32(len(label)-taskBytes))
 	head = binary.LittleEndian.AppendUint32(head, checksum(head, label))
 
-	if t.Write(label); t.f == nil && t.writeFail == nil {
-		copy(t.buffer, head)
-		t.file, t.writeFail = t.traceStore.pack(t.buffer)
-		return t.writeFail
-	}
+	t.Write(label)
 	// The head goes last: a crash before it leaves a file that is unfinished.
 	t.flush()
 	if t.syncIfSaved(); t.writeFail == nil {
@@ -87,35 +83,34 @@ func checksum(parts ...[]byte) uint32 {
 	return sum
 }
 
-// read returns the trace that starts at offset, and where its label ends.
-func read(path string, offset int64) (_ *Trace, end int64, _ error) {
+// read returns the sealed trace in a file.
+func read(path string) (*Trace, error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	defer f.Close()
 	info, err := f.Stat()
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	head := make([]byte, headBytes)
-	if _, err := f.ReadAt(head, offset); err != nil {
-		return nil, 0, err
+	if _, err := f.ReadAt(head, 0); err != nil {
+		return nil, err
 	}
 	traceFileBytes := binary.LittleEndian.Uint64(head[4:])
 	taskBytes := uint64(binary.LittleEndian.Uint32(head[12:]))
 	labelBytes := taskBytes + uint64(binary.LittleEndian.Uint32(head[16:]))
 	if !bytes.HasPrefix(head, []byte(magic)) || traceFileBytes > uint64(info.Size()) || labelBytes > maxLabelBytes {
-		return nil, 0, errTorn
+		return nil, errTorn
 	}
 	label := make([]byte, labelBytes)
-	labelAt := offset + headBytes + int64(traceFileBytes)
-	if _, err := f.ReadAt(label, labelAt); err != nil {
-		return nil, 0, err
+	if _, err := f.ReadAt(label, headBytes+int64(traceFileBytes)); err != nil {
+		return nil, err
 	}
 	if binary.LittleEndian.Uint32(head[20:]) != checksum(head[:20], label) {
-		return nil, 0, errTorn
+		return nil, errTorn
 	}
 	t := &Trace{Task: new(pb.Task), Commitment: new(pb.Commitment), file: file{sizeBytes: info.Size()}, traceFileBytes: int64(traceFileBytes)}
-	return t, labelAt + int64(labelBytes), errors.Join(proto.Unmarshal(label[:taskBytes], t.Task), proto.Unmarshal(label[taskBytes:], t.Commitment))
+	return t, errors.Join(proto.Unmarshal(label[:taskBytes], t.Task), proto.Unmarshal(label[taskBytes:], t.Commitment))
 }

@@ -13,7 +13,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -37,12 +36,8 @@ type Store struct {
 	// Unreadable counts the files that [Open] deleted.
 	Unreadable int
 
-	packing sync.Mutex // held while a pack is written to
-
 	mu         sync.Mutex
 	lastName   uint64
-	files      int     // but not packs
-	open       *pack   // the latest, or nil
 	spares     []spare // oldest first
 	spareBytes int64
 	sweeper    *time.Timer // nil unless there are spares
@@ -51,9 +46,7 @@ type Store struct {
 
 // A file is where a trace lies.
 type file struct {
-	name      uint64 // 0 in a pack, and for a trace file that has no place yet
-	pack      *pack
-	offset    int64 // in the pack
+	name      uint64
 	sizeBytes int64
 	saved     bool // it has a bookmark
 }
@@ -84,24 +77,17 @@ func Open(dir string) (*Store, []*Trace) {
 	var traces []*Trace
 	wanted := map[string]bool{}
 	for _, entry := range entries {
-		number, packed := strings.CutSuffix(entry.Name(), packSuffix)
-		name, err := strconv.ParseUint(number, 10, 32)
-		if err != nil || number != filepath.Base(s.path(name)) {
+		name, err := strconv.ParseUint(entry.Name(), 10, 32)
+		if err != nil || entry.Name() != filepath.Base(s.path(name)) {
 			continue
 		}
 		s.lastName = max(s.lastName, name)
-		if packed {
-			found := readPack(s.path(name) + packSuffix)
-			traces, wanted[entry.Name()] = append(traces, found...), len(found) > 0
-			continue
-		}
-		t, _, err := read(s.path(name), 0)
+		t, err := read(s.path(name))
 		if err != nil {
 			t, err = s.readUnfinished(name)
 		}
 		if err == nil {
 			t.name = name
-			s.files++
 			traces = append(traces, t)
 			wanted[entry.Name()], wanted[entry.Name()+bookmarkSuffix] = true, t.saved
 		}
@@ -128,20 +114,12 @@ func (s *Store) path(name uint64) string {
 	return filepath.Join(s.dir, strconv.FormatUint(name, 10))
 }
 
-// wantsPack reports whether a new trace file should end in a pack, if it stays small.
-func (s *Store) wantsPack() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.spares) == 0 && !s.Frugal && s.files >= filesBeforePack
-}
-
 // take returns the file freed last, which is likeliest to be cached, or a new name.
 func (s *Store) take() file {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := len(s.spares) - 1
 	if last < 0 {
-		s.files++
 		s.lastName++
 		return file{name: s.lastName}
 	}
@@ -154,12 +132,6 @@ func (s *Store) take() file {
 func (s *Store) release(f file) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if f.pack != nil {
-		s.unpack(f.pack)
-	}
-	if f.name == 0 {
-		return
-	}
 	if f.saved || s.Frugal || len(s.spares) >= maxSpares || s.spareBytes+f.sizeBytes > maxSpareBytes {
 		s.remove(f)
 		return
@@ -193,7 +165,6 @@ func (s *Store) planSweep() {
 
 // remove deletes in the background. A file that stays is found by the next Open.
 func (s *Store) remove(f file) {
-	s.files--
 	s.removals.Go(func() {
 		os.Remove(s.path(f.name))
 		if f.saved {
