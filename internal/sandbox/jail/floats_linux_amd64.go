@@ -20,12 +20,7 @@ const (
 
 // Floats returns the floating-point registers.
 func (p *Process) Floats() (FloatRegisters, error) {
-	if p.xsave == nil {
-		p.xsave = make([]byte, largestArea)
-	}
-	// Before Linux 5.9, the kernel may leave this as it is if no vector register is in use.
-	binary.LittleEndian.PutUint32(p.xsave[mxcsrOffset:], InitialFloats.MXCSR)
-	err := p.transferFloats(unix.PTRACE_GETREGSET)
+	err := p.readFloats()
 	f := floatsIn(p.xsave)
 	// Most instructions leave the condition codes undefined, so processors may differ in them. A program
 	// that is about to read them has set them, or else would get the difference into its state anyway.
@@ -33,6 +28,16 @@ func (p *Process) Floats() (FloatRegisters, error) {
 		f.X87Status &^= x87ConditionCodes
 	}
 	return f, err
+}
+
+// readFloats fills the process's XSAVE area.
+func (p *Process) readFloats() error {
+	if p.xsave == nil {
+		p.xsave = make([]byte, largestArea)
+	}
+	// Before Linux 5.9, the kernel may leave this as it is if no vector register is in use.
+	binary.LittleEndian.PutUint32(p.xsave[mxcsrOffset:], InitialFloats.MXCSR)
+	return p.transferFloats(unix.PTRACE_GETREGSET)
 }
 
 // floatsIn reads only the parts that the area says are in use. The others have their
@@ -61,7 +66,7 @@ func floatsIn(area []byte) FloatRegisters {
 // SetFloats sets those registers, and clears all the other floating-point state.
 func (p *Process) SetFloats(f FloatRegisters) error {
 	if p.xsave == nil { // Linux must first say how large the area is
-		if _, err := p.Floats(); err != nil {
+		if err := p.readFloats(); err != nil {
 			return err
 		}
 	}

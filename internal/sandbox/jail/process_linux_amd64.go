@@ -33,12 +33,15 @@ type Process struct {
 
 	program *Program
 	thread  int
-	pid     int // 0 until it has started
 	file    *os.File
 	memory  []byte  // all of file
 	mapping []byte  // memory, and the unused addresses around it
 	age     uint64  // in ticks
 	cleared stretch // of the file: it covers all that has been cleared and not released
+
+	// The twin that runs, the one that does not, and whether the first is the slow one. A pid is 0 until it has started.
+	pid, idlePid int
+	slow         bool
 
 	xsave  []byte
 	waiter waiter
@@ -70,8 +73,8 @@ func (p *Process) Resume() (Stop, error) {
 	}
 	p.enterCopy()
 	for {
-		// The first tick may come at once, so it does not count.
-		if max(0, p.ticked-tick)+threadTime()-p.parentStart > p.limit {
+		// The first tick of each twin may come at once, so those do not count.
+		if max(0, p.ticked-2*tick)+threadTime()-p.parentStart > p.limit {
 			return 0, outOfTime(p.limit)
 		}
 		if err := errors.Join(p.storeRegisters(), p.ptrace(unix.PTRACE_SYSEMU, 0, 0)); err != nil {
@@ -91,6 +94,11 @@ func (p *Process) Resume() (Stop, error) {
 		case signal == unix.SIGPROF:
 			p.ticked += tick
 			p.age++
+			if p.slow && p.translator == nil {
+				if err := p.changeTwins(); err != nil {
+					return 0, err
+				}
+			}
 			p.releaseCleared()
 			if p.useHugePages(); p.Alarm != 0 && p.OwnTime() > p.Alarm {
 				return Alarm, nil
@@ -104,7 +112,7 @@ func (p *Process) Resume() (Stop, error) {
 }
 
 // Values of si_code.
-const fromKernel, noMemoryForPage = 0x80, 2
+const fromKernel, noMemoryForPage, pageForbids = 0x80, 2, 2
 
 // signalled returns neither a stop nor an error if the process may carry on. No
 // signal is ever delivered to it.
@@ -120,6 +128,8 @@ func (p *Process) signalled(signal unix.Signal) (Stop, error) {
 	switch {
 	case info.code <= 0: // another process sent it
 		return 0, nil
+	case signal == unix.SIGSEGV && info.code == pageForbids && !p.slow: // if it is a crash, the slow twin will crash too
+		return 0, p.changeTwins()
 	case signal == unix.SIGTRAP && info.code == fromKernel:
 		return p.trapped()
 	case signal == unix.SIGSEGV && info.code == fromKernel:
@@ -291,17 +301,23 @@ func (p *Process) Close() {
 		return
 	}
 	p.thread = 0
-	for p.pid != 0 {
-		// A confined parent may not call kill, which could reach any process. This reaches only its own.
-		p.ptrace(unix.PTRACE_KILL, 0, 0)
-		var status unix.WaitStatus
-		if _, err := unix.Wait4(p.pid, &status, 0, nil); err != unix.EINTR && (err != nil || !status.Stopped()) {
-			break
-		}
-	}
+	end(p.pid)
+	end(p.idlePid)
 	if p.mapping != nil {
 		unix.Munmap(p.mapping)
 	}
 	p.file.Close()
 	runtime.UnlockOSThread()
+}
+
+// end kills a twin, if it has started, and waits until it has gone.
+func end(pid int) {
+	for pid != 0 {
+		// A confined parent may not call kill, which could reach any process. This reaches only its own.
+		unix.RawSyscall(unix.SYS_PTRACE, unix.PTRACE_KILL, uintptr(pid), 0)
+		var status unix.WaitStatus
+		if _, err := unix.Wait4(pid, &status, 0, nil); err != unix.EINTR && (err != nil || !status.Stopped()) {
+			break
+		}
+	}
 }

@@ -35,7 +35,8 @@ type Program struct {
 	offsets           []uint64
 	translationOffset uint64
 	fileBytes         uint64
-	setup             []call
+
+	slowSetup, fastSetup []call // see twins_linux_amd64.go
 }
 
 // A call is one that a process makes to confine itself.
@@ -77,36 +78,63 @@ func New(img *image.Image) (*Program, error) {
 		return nil, err
 	}
 	prog := &Program{image: img, code: code, fileBytes: setupBytes}
-	add := func(purpose string, number uint64, args ...uint64) {
-		c := call{purpose: purpose, number: number}
-		copy(c.args[:], args)
-		prog.setup = append(prog.setup, c)
-	}
-	const shared = unix.MAP_SHARED | unix.MAP_FIXED
-	add("emptying its address space", unix.SYS_MUNMAP, setupAddr+setupBytes, endAddr-setupAddr-setupBytes)
 	var codeBytes uint64
 	for _, s := range img.Code {
 		if _, err := code.WriteAt(s.Data, int64(codeBytes+s.DataAddr-s.Addr)); err != nil {
 			return nil, unfit("copying the program's code", err)
 		}
-		add("mapping its code", unix.SYS_MMAP, s.Addr, s.Size, unix.PROT_READ|unix.PROT_EXEC, shared, codeFD, codeBytes)
 		codeBytes += s.Size
 	}
 	if err := code.Truncate(int64(codeBytes)); err != nil {
 		return nil, unfit("copying the program's code", err)
 	}
 	for _, s := range img.Writable {
-		protection := uint64(unix.PROT_READ | unix.PROT_WRITE)
-		if s.Executable {
-			protection |= unix.PROT_EXEC
-		}
 		offset := placeInFile(s.Span, prog.fileBytes)
-		add("mapping its memory", unix.SYS_MMAP, s.Addr, s.Size, protection, shared, memoryFD, offset)
 		prog.offsets, prog.fileBytes = append(prog.offsets, offset), offset+s.Size
 	}
-	if s := img.Translation; s.Size > 0 {
-		add("mapping room for copies of its code", unix.SYS_MMAP, s.Addr, s.Size, unix.PROT_READ|unix.PROT_WRITE|unix.PROT_EXEC, shared, memoryFD, prog.fileBytes)
-		prog.translationOffset, prog.fileBytes = prog.fileBytes, prog.fileBytes+s.Size
+	prog.translationOffset, prog.fileBytes = prog.fileBytes, prog.fileBytes+img.Translation.Size
+	prog.slowSetup, prog.fastSetup = prog.setup(true), prog.setup(false)
+	if callsOffset+callBytes*(max(len(prog.slowSetup), len(prog.fastSetup))+1) > setupBytes {
+		return nil, &Failure{Reason: "it has too many segments"}
+	}
+	return prog, nil
+}
+
+// setup returns the calls with which one of the twins maps the image and confines itself.
+func (prog *Program) setup(slow bool) (calls []call) {
+	add := func(purpose string, number uint64, args ...uint64) {
+		c := call{purpose: purpose, number: number}
+		copy(c.args[:], args)
+		calls = append(calls, c)
+	}
+	const shared = unix.MAP_SHARED | unix.MAP_FIXED
+	var execute uint64
+	if slow {
+		add("making rdtsc fault", unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)
+		execute = unix.PROT_EXEC
+	}
+	add("emptying its address space", unix.SYS_MUNMAP, setupAddr+setupBytes, endAddr-setupAddr-setupBytes)
+	var codeBytes, spans uint64
+	for _, s := range prog.image.Code {
+		add("mapping its code", unix.SYS_MMAP, s.Addr, s.Size, unix.PROT_READ|execute, shared, codeFD, codeBytes)
+		if codeBytes += s.Size; slow || !s.Executable {
+			continue
+		}
+		for span := range fastSpans(s) {
+			if spans++; spans <= maxFastSpans {
+				add("letting it run its code", unix.SYS_MPROTECT, span.Addr, span.Size, unix.PROT_READ|unix.PROT_EXEC)
+			}
+		}
+	}
+	for i, s := range prog.image.Writable {
+		protection := uint64(unix.PROT_READ | unix.PROT_WRITE)
+		if s.Executable {
+			protection |= execute
+		}
+		add("mapping its memory", unix.SYS_MMAP, s.Addr, s.Size, protection, shared, memoryFD, prog.offsets[i])
+	}
+	if s := prog.image.Translation; s.Size > 0 {
+		add("mapping room for copies of its code", unix.SYS_MMAP, s.Addr, s.Size, unix.PROT_READ|unix.PROT_WRITE|execute, shared, memoryFD, prog.translationOffset)
 	}
 	// Before Linux 5.9 it keeps descriptors that we inherited, but it can never use them.
 	if unix.CloseRange(math.MaxInt32, math.MaxInt32, 0) == nil {
@@ -114,17 +142,13 @@ func New(img *image.Image) (*Program, error) {
 	}
 	add("naming it", unix.SYS_PRCTL, unix.PR_SET_NAME, setupAddr+nameOffset)
 	add("turning core dumps off", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
-	add("making rdtsc fault", unix.SYS_PRCTL, unix.PR_SET_TSC, unix.PR_TSC_SIGSEGV)
 	add("unblocking its signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, setupAddr+noSignalsOffset, 0, 8)
 	add("starting its timer", unix.SYS_SETITIMER, unix.ITIMER_PROF, setupAddr+timerOffset)
 	add("giving up privileges", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
 	// The process holds no secret, so it need not pay to stop speculation within itself.
 	add("forbidding system calls with seccomp", unix.SYS_SECCOMP,
 		unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, setupAddr+filterOffset)
-	if callsOffset+callBytes*(len(prog.setup)+1) > setupBytes {
-		return nil, &Failure{Reason: "it has too many segments"}
-	}
-	return prog, nil
+	return calls
 }
 
 // Close frees the program's copy of its code without waiting for the garbage collector.
@@ -162,7 +186,7 @@ const (
 )
 
 // writeSetup returns how many bytes it wrote.
-func (prog *Program) writeSetup(to []byte) int {
+func writeSetup(to []byte, calls []call) int {
 	copy(to, setupCode)
 	copy(to[nameOffset:], processName)
 	tickUs := uint64(tick.Microseconds())
@@ -171,7 +195,7 @@ func (prog *Program) writeSetup(to []byte) int {
 		1, setupAddr + filterOffset + 16, // struct sock_fprog, and its one instruction
 		unix.BPF_RET | unix.SECCOMP_RET_KILL_PROCESS<<32, 0,
 	}
-	for _, c := range prog.setup {
+	for _, c := range calls {
 		words = append(append(words, c.number), c.args[:]...)
 	}
 	n, _ := binary.Encode(to[timerOffset:], binary.LittleEndian, append(words, ^uint64(0)))
@@ -201,30 +225,33 @@ func (p *Process) start() (err error) {
 	if err := p.mapFile(); err != nil {
 		return unfit("mapping the program's memory", err)
 	}
-	setup := p.memory[:prog.writeSetup(p.memory)]
 	for i, s := range prog.image.Writable {
 		if len(s.Data) > 0 {
 			copy(p.memory[prog.offsets[i]+s.DataAddr-s.Addr:], s.Data)
 		}
 	}
-	p.pid, err = syscall.ForkExec("/proc/self/exe", []string{processName}, &syscall.ProcAttr{
-		Files: []uintptr{memoryFD: p.file.Fd(), codeFD: prog.code.Fd()},
-		Sys:   &syscall.SysProcAttr{Ptrace: true, Setsid: true, Pdeathsig: unix.SIGKILL},
-	})
-	if err != nil {
-		return unfit("starting a process under ptrace, which a seccomp profile, a debugger or kernel.yama.ptrace_scope can forbid", err)
-	}
-	if err := p.confine(); err != nil {
+	if err := p.startTwin(prog.slowSetup); err != nil {
 		return err
 	}
-	clear(setup) // it differs between machines, and the program can read it
+	p.idlePid, p.pid = p.pid, 0
+	if err := p.startTwin(prog.fastSetup); err != nil {
+		return err
+	}
 	p.Regs = Registers{Rip: prog.image.Entry, Rsp: prog.image.Stack.End(), Eflags: initialFlags}
 	p.Allow(defaultLimit)
 	return nil
 }
 
-// confine has the new process run the setup code.
-func (p *Process) confine() error {
+// startTwin starts a process of the host's, and has it run the setup code.
+func (p *Process) startTwin(calls []call) (err error) {
+	defer clear(p.memory[:writeSetup(p.memory, calls)]) // it differs between machines, and the program can read it
+	p.pid, err = syscall.ForkExec("/proc/self/exe", []string{processName}, &syscall.ProcAttr{
+		Files: []uintptr{memoryFD: p.file.Fd(), codeFD: p.program.code.Fd()},
+		Sys:   &syscall.SysProcAttr{Ptrace: true, Setsid: true, Pdeathsig: unix.SIGKILL},
+	})
+	if err != nil {
+		return unfit("starting a process under ptrace, which a seccomp profile, a debugger or kernel.yama.ptrace_scope can forbid", err)
+	}
 	if err := p.awaitTrap(); err != nil {
 		return err
 	}
@@ -254,7 +281,7 @@ func (p *Process) confine() error {
 		return err
 	}
 	if made := p.Regs.Rsp - (setupAddr + callsOffset); made%callBytes == 0 { // it never took the list's end
-		return unfit("setting up the jail: "+p.program.setup[made/callBytes-1].purpose, unix.Errno(-p.Regs.Rax))
+		return unfit("setting up the jail: "+calls[made/callBytes-1].purpose, unix.Errno(-p.Regs.Rax))
 	}
 	return nil
 }

@@ -53,10 +53,12 @@ func (p *Process) trapped() (Stop, error) {
 }
 
 // OwnTime returns the processor time that the process has used, or more. It leaves out its parent's.
-func (p *Process) OwnTime() time.Duration {
+func (p *Process) OwnTime() time.Duration { return timeOf(p.pid) + timeOf(p.idlePid) }
+
+func timeOf(pid int) time.Duration {
 	const scheduledTime = 2 // CPUCLOCK_SCHED
 	var t unix.Timespec
-	if unix.ClockGettime(int32(^p.pid<<3|scheduledTime), &t) != nil {
+	if unix.ClockGettime(int32(^pid<<3|scheduledTime), &t) != nil {
 		unix.ClockGettime(unix.CLOCK_MONOTONIC, &t)
 	}
 	return time.Duration(t.Nano())

@@ -40,4 +40,5 @@ func (*Process) Allow(time.Duration)                          {}
 func (*Process) OwnTime() time.Duration                       { return 0 }
 func (*Process) Translate(bool) *image.Translator             { return nil }
 func (*Process) StopTranslating()                             {}
+func (*Process) Alive() bool                                  { return false }
 func (*Process) Close()                                       {}

@@ -62,11 +62,14 @@ func TestNothingPassesFromOneUseOfAProcessToTheNext(t *testing.T) {
 		}
 		m.Close()
 	}
-	// A process is a child of the thread that started it.
-	spare := strings.TrimSpace(string(must(os.ReadFile("/proc/thread-self/children"))))
-	must(0, must(os.FindProcess(must(strconv.Atoi(spare)))).Kill())
-	if _, err := s.StateSize([]byte("8")); err != nil {
-		t.Errorf("after the spare process was killed, the error is %v", err)
+	for twin := range 2 {
+		// The twins of a process are children of the thread that started it.
+		spare := strings.Fields(string(must(os.ReadFile("/proc/thread-self/children"))))
+		must(0, must(os.FindProcess(must(strconv.Atoi(spare[twin])))).Kill())
+		if _, err := s.StateSize([]byte("8")); err != nil || s.spare == nil || s.spare == used {
+			t.Fatalf("after twin %d of the spare process was killed, the error is %v, and the spare is %p, not a new one", twin, err, s.spare)
+		}
+		used = s.spare
 	}
 }
 

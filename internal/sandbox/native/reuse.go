@@ -19,8 +19,7 @@ const maxKeptBytes = 4 << 20
 func (e *Executable) take(r room) (*process, error) {
 	if p := e.spare; p != nil && r == usualRoom {
 		e.spare = nil
-		// This also finds a process that the machine has killed meanwhile.
-		if p.jailed.SetFloats(p.fresh.floats) == nil {
+		if p.jailed.Alive() && p.jailed.SetFloats(p.fresh.floats) == nil {
 			return p, nil
 		}
 		p.jailed.Close()

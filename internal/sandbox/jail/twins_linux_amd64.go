@@ -1,0 +1,80 @@
+package jail
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+)
+
+// A program must not read the processor's time stamp counter. That would give hostile code a fine clock,
+// and honest code another result on each machine. Pinning replaces the instructions that it finds,
+// but a jump into the middle of an instruction finds others. So the kernel must make them fault.
+//
+// While it does, an AMD processor runs all code up to a fifth slower (journal/time-stamp-counter.md).
+// So a [Process] is two processes of the host's. They share all their memory, and only one runs at a time:
+//
+//   - In the slow twin, reading the counter faults. It may run any of the program's code.
+//   - In the fast twin, it would not fault. So that twin may run only pages that the program
+//     cannot write to, and in which no such instruction begins at any byte.
+//
+// When the fast twin is refused a page, its registers move to the slow one, which runs the same
+// instruction again. At the next tick they move back. Both twins run the same code on the same memory,
+// and a fault changes nothing that the program can see. So no state depends on which of them ran.
+
+// maxFastSpans bounds the mappings of a fast twin. It leaves any further code to the slow one.
+const maxFastSpans = 1 << 12
+
+// mayReadCounter reports whether these bytes could begin an instruction that the slow twin is forbidden.
+func mayReadCounter(code []byte) bool {
+	const escape, longest = 0x0f, 3
+	switch {
+	case code[0] != escape:
+		return false
+	case len(code) < longest: // the rest of it may be in the next segment
+		return true
+	}
+	switch opcode := binary.BigEndian.Uint16(code[1:]); {
+	case opcode>>8 == 0x31, opcode == 0x01f9, opcode == 0x01fd: // rdtsc, rdtscp, rdpru
+		return true
+	default:
+		return opcode&^7 == 0xaef0 // tpause and umwait, which compare the counter with a number
+	}
+}
+
+// fastSpans yields the runs of a segment's pages that the fast twin may execute.
+func fastSpans(s image.Segment) iter.Seq[image.Span] {
+	return func(yield func(image.Span) bool) {
+		from := s.Addr
+		for i := range s.Data {
+			if !mayReadCounter(s.Data[i:]) {
+				continue
+			}
+			page := (s.DataAddr + uint64(i)) &^ (image.PageBytes - 1)
+			if from < page && !yield(image.Span{Addr: from, Size: page - from}) {
+				return
+			}
+			from = page + image.PageBytes
+		}
+		if from < s.End() {
+			yield(image.Span{Addr: from, Size: s.End() - from})
+		}
+	}
+}
+
+// changeTwins makes the idle twin the one that runs. [Process.Resume] gives it the other registers.
+func (p *Process) changeTwins() error {
+	if err := p.readFloats(); err != nil {
+		return err
+	}
+	p.pid, p.idlePid, p.slow = p.idlePid, p.pid, !p.slow
+	return p.transferFloats(unix.PTRACE_SETREGSET)
+}
+
+// Alive reports whether nobody has killed either twin while the process was stopped.
+func (p *Process) Alive() bool {
+	var regs unix.PtraceRegs
+	return unix.PtraceGetRegs(p.pid, &regs) == nil && unix.PtraceGetRegs(p.idlePid, &regs) == nil
+}
