@@ -50,10 +50,15 @@ func branch(d decoded, code []byte) (distance int64, ok bool) {
 	case d.length == 0 || d.vex || d.evex:
 	case d.table == 0 && (d.opcode&0xf0 == 0x70 || d.opcode&0xfc == 0xe0 || d.opcode == 0xeb):
 		return int64(int8(code[d.length-1])), true
-	case d.table == 0 && d.opcode&0xfe == 0xe8 || d.table == 1 && d.opcode&0xf0 == 0x80:
+	case d.hasLongDistance():
 		return int64(int32(binary.LittleEndian.Uint32(code[d.length-4:]))), true
 	}
 	return 0, false
+}
+
+// hasLongDistance reports whether an instruction is a call or a jump whose last four bytes are its distance.
+func (d decoded) hasLongDistance() bool {
+	return d.length > 0 && !d.vex && !d.evex && (d.table == 0 && d.opcode&0xfe == 0xe8 || d.table == 1 && d.opcode&0xf0 == 0x80)
 }
 
 // move adds an instruction that does what this one does at its own address.

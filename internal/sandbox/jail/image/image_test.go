@@ -164,3 +164,37 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
+
+func TestCodeThatSpellsRDTSCByAccidentIsRespelled(t *testing.T) {
+	load := func(code string) *Image {
+		img, err := Load(Files{Executable: jailtest.Executable(code)}, 1<<20, func(img *Image) error {
+			img.stretches[0].isFunction = true
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return img
+	}
+	const rotate = "\xc1\xc9\x0f" // ror $15, %ecx
+	for xor, want := range map[string]string{
+		"\x31\xd6":     "\x33\xf2",     // xor %edx, %esi
+		"\x31\x16":     "\x31\x16",     // xor %edx, (%rsi) has no other form
+		"\x48\x31\xd6": "\x48\x31\xd6", // and this needs none
+	} {
+		if got := load(rotate + xor).Constant(jailtest.CodeAddr); string(got) != rotate+want {
+			t.Errorf("%x became %x", rotate+xor, got)
+		}
+	}
+	for _, opcode := range []string{"\xe8", "\xe9", "\x0f\x85"} { // call, jmp, jne
+		code := opcode + rdtscBytes + "\x00\x00"
+		want, _ := instructionAt(jailtest.CodeAddr, []byte(code)).target()
+		img := load(code)
+		i := img.instructionAt(jailtest.CodeAddr)
+		stub, _ := i.target()
+		onward := instructionAt(stub, img.Constant(stub))
+		if got, _ := onward.target(); got != want || onward.flow() != byJump || !bytes.HasPrefix(i.code, []byte(opcode)) || bytes.Contains(i.code, []byte(rdtscBytes)) {
+			t.Errorf("%x became %x, which leads to %#x", code, i.code, got)
+		}
+	}
+}

@@ -37,10 +37,11 @@ type instruction struct {
 
 func (i instruction) end() uint64 { return i.addr + uint64(i.length) }
 
-// A remedy is what is done about an instruction. It has one of substitute, stub and cure.
+// A remedy is what is done about an instruction. It has one of substitute, respell, stub and cure.
 type remedy struct {
 	name       string
 	substitute string
+	respell    func(*Image, instruction)
 	stub       func(*assembler, instruction)
 	cure       string // for the program's author
 	// inexact says that the stub's result can differ from the processor's.
@@ -111,6 +112,8 @@ func (img *Image) apply(index int, i instruction) {
 	case s.substitute != "":
 		copy(i.code, s.substitute)
 	case img.Experiment == LeastRewriting && !s.forThreads:
+	case s.respell != nil:
+		s.respell(img, i)
 	case s.remedy == rdtsc && img.Linker != nil && img.Linker.Holds(i.addr, 1): // it faults, and the jail does not note the reading
 	case s.stub == nil:
 		i.code[0] = hlt

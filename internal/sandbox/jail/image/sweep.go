@@ -114,7 +114,7 @@ func (s stretch) sweep(sites []site) []site {
 			}
 		}
 		if usesFutex = usesFutex || loadsFutexNumber(d, code); at >= tableEnd {
-			if r := s.turnRemedy(d, at, usesFutex); r != nil {
+			if r := cmp.Or(s.turnRemedy(d, at, usesFutex), s.spellingRemedy(d, at)); r != nil {
 				sites = append(sites, site{addr: addr, remedy: r})
 			}
 		}
