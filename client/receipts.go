@@ -17,24 +17,26 @@ type Checkpoint = receipt.Checkpoint
 // ParseCheckpoint reads the Signed text of a checkpoint that was kept.
 func ParseCheckpoint(signed string) (*Checkpoint, error) { return receipt.ParseCheckpoint(signed) }
 
-// A Receipt is the cluster's signed word on how a job ended, with the proof that it is
-// in the receipt log. Its Objection method says if it is not for an accepted output.
+// A Receipt is the cluster's signed word on how a job or a batch ended, with the proof that it is
+// in the receipt log. Its Objection method says if a job has no accepted output.
 type Receipt struct {
 	*receipt.Receipt
 	// Text is the file that `twinstep verify` checks with no cluster.
 	Text []byte
-	// Recalled says that the output is being checked again, and may yet get an alarm.
-	Recalled bool
 }
 
-// Receipt returns the receipt of a job that has ended, having verified it. If the job
-// has an alarm, the receipt is for that.
+// Receipt returns the receipt of a job that has ended or, if job is "", of a whole batch,
+// having verified it. If a job has an alarm, the receipt says that.
 func (c *Client) Receipt(ctx context.Context, batch, job string) (*Receipt, error) {
-	r, err := read(ctx, c, (*node).GetReceipt, &pb.GetReceiptRequest{Batch: batch, Job: job})
-	if err != nil {
-		return nil, err
+	var text []byte
+	request := &pb.GetReceiptRequest{Batch: batch, Job: job}
+	for more := true; more; more = len(request.Page) > 0 {
+		r, err := read(ctx, c, (*node).GetReceipt, request)
+		if err != nil {
+			return nil, err
+		}
+		text, request.Page = append(text, r.Receipt...), r.NextPage
 	}
-	text := []byte(r.Receipt)
 	verified, err := receipt.Verify(text)
 	if err == nil && verified.Checkpoint.CA != c.Pin() {
 		err = identity.ErrWrongCluster
@@ -42,7 +44,7 @@ func (c *Client) Receipt(ctx context.Context, batch, job string) (*Receipt, erro
 	if err != nil {
 		return nil, fmt.Errorf("the cluster sent a bad receipt: %w", err)
 	}
-	return &Receipt{verified, text, r.Recalled}, nil
+	return &Receipt{verified, text}, nil
 }
 
 // A RewrittenError means that the cluster's log does not hold all that it held before.

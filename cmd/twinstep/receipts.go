@@ -20,20 +20,20 @@ import (
 
 func receiptCommand(a *cli.App) *cobra.Command {
 	return a.Remote(&cobra.Command{
-		Use:   "receipt BATCH JOB",
-		Short: "Print the proof that a job's output was accepted",
-		Long: `Prints a receipt, with which anyone can check an output with no cluster and no
-token. It names the program, the inputs and the output, has the signatures of the
-workers that ran the job, and proves that the cluster's append-only log holds it.
+		Use:   "receipt BATCH [JOB]",
+		Short: "Print the proof that the outputs of a batch, or of one job, were accepted",
+		Long: `Prints a receipt, with which anyone can check outputs with no cluster and no token.
+It has the SHA-256 of the executable and of each input and output file, and the signatures
+of the workers that ran each job. It proves that the cluster's append-only log holds those.
+Fetch it before you drop the batch, because the cluster must read the files to list them.
 
-It exits 3 if the job was not accepted or has an alarm. The receipt then says that
-instead, and vouches for no output. It also exits 3 while the output is being
-checked again.`,
-		Example: `  twinstep receipt mon m00417 > m00417.receipt
-  twinstep verify m00417.receipt --output outputs/m00417`,
-		Args: cli.Arguments("BATCH", "JOB"),
+It exits 3 if a job was not accepted or has an alarm. The receipt then says so, and vouches
+only for the other jobs. It also exits 3 while an output is being checked again.`,
+		Example: `  twinstep receipt mon > mon.receipt
+  twinstep verify mon.receipt --program ./model --file input --output outputs`,
+		Args: cli.Arguments("BATCH", "[JOB]"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
-		r, err := c.Receipt(ctx, args[0], args[1])
+		r, err := c.Receipt(ctx, args[0], cli.Optional(args[1:]))
 		if err != nil {
 			return cli.WithHint(err, client.ErrNotFound, "`twinstep status` lists the batches, and `twinstep results BATCH` the jobs that have ended.")
 		}
@@ -45,11 +45,14 @@ checked again.`,
 			text = terminal.PrintableLines(text) + "\n"
 		}
 		a.Out.WriteString(text)
-		if err := r.Objection(); err != nil {
-			return cli.Exit(err, cli.ExitNotAccepted, "The receipt proves that, and vouches for no output.")
+		if !r.OneJob { // which scripts fetch by the thousand
+			terminal.Note("Tell the reviewer your cluster's pin, for `twinstep verify --ca`: %s", c.Pin())
 		}
-		if r.Recalled {
-			err := fmt.Errorf("the output of %s is being checked again, and may yet prove wrong", args[1])
+		if err := r.Objection(); err != nil {
+			return cli.Exit(err, cli.ExitNotAccepted, "The receipt has been printed all the same. It says so, and vouches only for accepted outputs.")
+		}
+		if r.Recalled != nil {
+			err := fmt.Errorf("the output of %s is being checked again, and may yet prove wrong", r.Recalled[0])
 			return cli.Exit(err, cli.ExitNotAccepted, fmt.Sprintf("Run `twinstep wait %s`, and then this command again.", args[0]))
 		}
 		return nil
@@ -90,8 +93,33 @@ func unverified(name string, err error) error {
 	return fmt.Errorf("%s proves nothing: %w", name, err)
 }
 
+// claims are the files that a reviewer holds against a receipt.
+type claims struct{ programs, inputs, outputs []string }
+
+func (c claims) empty() bool { return len(c.programs)+len(c.inputs)+len(c.outputs) == 0 }
+
+func (c claims) check(r *receipt.Receipt) ([]receipt.Match, error) {
+	matches, err := r.CheckPrograms(c.programs)
+	if err != nil {
+		return nil, cli.Exit(err, cli.ExitFailed, "--program is for the executable itself, such as python3. Give a script as --file.")
+	}
+	inputs, err := r.CheckInputs(c.inputs)
+	if err != nil {
+		return nil, err
+	}
+	matches = append(matches, inputs...)
+	for _, path := range c.outputs {
+		output, err := r.CheckOutput(path)
+		if err != nil {
+			return nil, err
+		}
+		matches = append(matches, output)
+	}
+	return matches, nil
+}
+
 // verifyReceipt is the half of `verify` that is for receipts.
-func verifyReceipt(a *cli.App, file io.Reader, name, output string, checkCA func(identity.Pin) error) error {
+func verifyReceipt(a *cli.App, file io.Reader, name string, held claims, checkCA func(identity.Pin) (pinned bool, _ error)) error {
 	text, err := io.ReadAll(io.LimitReader(file, receipt.MaxBytes))
 	if err != nil {
 		return err
@@ -100,17 +128,26 @@ func verifyReceipt(a *cli.App, file io.Reader, name, output string, checkCA func
 	if err != nil {
 		return unverified(name, err)
 	}
-	if err := checkCA(r.Checkpoint.CA); err != nil {
+	pinned, err := checkCA(r.Checkpoint.CA)
+	if err != nil {
 		return err
 	}
-	if err := r.Objection(); err != nil {
-		return cli.Exit(err, cli.ExitNotAccepted, "The receipt is genuine, but it vouches for no output.")
+	objection := r.Objection()
+	if objection != nil && r.OneJob {
+		return cli.Exit(objection, cli.ExitNotAccepted, "The receipt vouches for no output.")
 	}
-	if output == "" {
-		return cli.Exit(errors.New("a receipt is checked against an output"), cli.ExitBadInput, "Pass the file or folder as --output.")
-	}
-	if err := r.CheckOutput(output); err != nil {
+	matches, err := held.check(r)
+	if err != nil {
 		return err
 	}
-	return show.Receipt(a.Out, output, r)
+	if err := show.Receipt(a.Out, r, matches, pinned); err != nil {
+		return err
+	}
+	switch {
+	case objection != nil:
+		return cli.Exit(objection, cli.ExitNotAccepted, "So the batch is not whole. The receipt vouches only for the outputs of its other jobs.")
+	case held.empty():
+		return cli.Exit(errors.New("no file was checked against the receipt"), cli.ExitBadInput, "Name yours with --output, --program or --file.")
+	}
+	return nil
 }

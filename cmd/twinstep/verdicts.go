@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -81,30 +82,33 @@ func evidenceCommand(a *cli.App) *cobra.Command {
 }
 
 func verifyCommand(a *cli.App) *cobra.Command {
-	var ca, output string
+	var ca string
+	var held claims
 	var programs sandbox.Config
 	command := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Check a receipt or evidence, with no cluster and no token",
 		Long: `Checks a receipt or a file of evidence ("-" for standard input).
 
-For a receipt, it exits 0 only if the file or folder given as --output is the one
-that was accepted. It exits 3 if the receipt says that the job has an alarm or was
-not accepted. For evidence, it re-runs the step, and exits 0 only if that proves
-the fault.
+For a receipt, it exits 0 only if every job in it was accepted, and every file that you name is
+the one in the receipt, by its SHA-256. It exits 3 if a job has an alarm or was not accepted.
+For evidence, it re-runs the step, and exits 0 only if that proves the fault.
 
-Anyone can make a CA and certify any name with it. So compare the pin that this
-prints with that of the cluster you mean, or pass it as --ca.
+Anyone can make a CA and certify any name with it. So ask the lab for its cluster's pin, and
+pass it as --ca. Without that, nothing checks who signed.
 
 Evidence carries its program. WebAssembly is run in its sandbox, and native code in
 the jail, where it can make no system call. --wasm-only refuses native code.`,
-		Example: `  twinstep verify m00417.receipt --output outputs/m00417
+		Example: `  twinstep verify mon.receipt --ca "$PIN" --program ./model --file input --output outputs
+  twinstep verify mon.receipt --ca "$PIN" --output outputs/m00417/sst.nc
   twinstep verify 17.evidence
   twinstep evidence 17 | twinstep verify - --ca "$PIN"`,
 		Args: cli.Arguments("FILE"),
 	}
 	command.Flags().StringVar(&ca, "ca", "", "require the CA with this `PIN` to vouch for the names")
-	command.Flags().StringVar(&output, "output", "", "check a receipt against the file or folder at this `PATH`")
+	command.Flags().StringArrayVar(&held.outputs, "output", nil, "check this `PATH`: the folder of all outputs, one job's output, or one file of it (repeatable)")
+	command.Flags().StringArrayVar(&held.programs, "program", nil, "check that the jobs ran the executable in this `FILE` (repeatable)")
+	command.Flags().StringArrayVar(&held.inputs, "file", nil, "check that jobs were given the file, or all the files in the folder, at `PATH` (repeatable)")
 	command.Flags().BoolVar(&a.Out.JSON, "json", false, "print one JSON object")
 	cli.AddSandboxFlags(command, &programs)
 	command.RunE = func(cmd *cobra.Command, args []string) error {
@@ -118,16 +122,22 @@ the jail, where it can make no system call. --wasm-only refuses native code.`,
 			return err
 		}
 		defer file.Close()
-		checkCA := func(found identity.Pin) error {
-			if pinned && found != pin {
-				return fmt.Errorf("%s is from another cluster: its CA is %s, not %s", args[0], found, pin)
+		checkCA := func(found identity.Pin) (bool, error) {
+			if !pinned {
+				terminal.Note("Warning: who signed this has NOT been checked. Anyone can start a cluster and sign what they like. "+
+					"Ask the lab for its cluster's pin, and pass it as --ca. This one has the pin %s.", found)
+			} else if found != pin {
+				return false, fmt.Errorf("%s is from another cluster: its CA is %s, not %s", args[0], found, pin)
 			}
-			return nil
+			return pinned, nil
+		}
+		if slices.Contains(slices.Concat(held.programs, held.inputs, held.outputs), "") {
+			return cli.BadInput(errors.New("a path is empty"))
 		}
 		in := bufio.NewReader(file)
 		// Evidence says nothing of an output, so it must not pass where a receipt is expected.
-		if start, _ := in.Peek(len(receipt.Prefix)); string(start) == receipt.Prefix || cmd.Flags().Changed("output") {
-			return verifyReceipt(a, in, args[0], output, checkCA)
+		if start, _ := in.Peek(len(receipt.Prefix)); string(start) == receipt.Prefix || !held.empty() {
+			return verifyReceipt(a, in, args[0], held, checkCA)
 		}
 		h := sandbox.New(programs, trace.Honest)
 		defer h.Close()
@@ -138,7 +148,7 @@ the jail, where it can make no system call. --wasm-only refuses native code.`,
 		if err != nil {
 			return unverified(args[0], err)
 		}
-		if err := checkCA(proof.CA); err != nil {
+		if _, err := checkCA(proof.CA); err != nil {
 			return err
 		}
 		return show.Proof(a.Out, proof)

@@ -73,6 +73,15 @@ class Batches(Case):
         self.assertEqual({(r.outcome, r.size) for r in client.results("plain")}, {("accepted", 32 + 12 * 64)})
         self.assert_outputs_are_the_commands(client, "plain", 5)
 
+    def test_a_receipt_in_several_parts_passes_the_commands_check(self):
+        client = self.connect()
+        self.run_batch(client, "reviewed", ocean(300, steps=5, size=4))
+        receipt, outputs = rig.dir / "reviewed.receipt", rig.dir / "reviewed"
+        client.download("reviewed", outputs)
+        for job, accepted in [("", 300), ("m7", 1)]:
+            receipt.write_text(client.receipt("reviewed", job), encoding="utf-8")
+            self.assertEqual(rig.lines("verify", receipt, "--output", outputs / job)[0]["accepted"], accepted)
+
     def test_large_inputs_and_outputs_travel_as_blobs(self):
         client, path = self.connect(), rig.dir / "input"
         small = "nx=64 ny=64 seed=7 wind=100"

@@ -27,6 +27,7 @@ from .progress import Progress
 # A night's wait must outlast a reboot of the coordinators.
 _WAIT_TIMEOUT_S = 30 * 60
 _OUTLOOK_TIMEOUT_S = 2
+_RECEIPT_WORK_BYTES = 128 << 20  # only sets a timeout: a node reads the files that it lists
 _MIN_POLL_S, _MAX_POLL_S = 0.05, 1
 
 
@@ -313,6 +314,21 @@ class Client:
         """
         with tempfile.TemporaryDirectory(prefix="twinstep-") as directory:
             return ensemble.combine(self.download(batch, directory, partial=partial), file, parameters, grid, preprocess)
+
+    def receipt(self, batch: str, job: str = "") -> str:
+        """Returns the receipt of a batch that has ended, or of one job, for a reviewer to check with `twinstep verify`.
+
+        It says how each job ended, whatever that is. This client does not check it.
+        """
+        request, parts = {"batch": batch, "job": job}, []
+        while True:
+            answer = self._cluster.on_any(lambda node: node.call("GetReceipt", request, _RECEIPT_WORK_BYTES), self.timeout_s)
+            parts.append(answer["receipt"])
+            if answer.get("recalled"):
+                warnings.warn(f"an output of {batch} is being checked again, and may yet prove wrong", stacklevel=2)
+            if "nextPage" not in answer:
+                return "".join(parts)
+            request["page"] = answer["nextPage"]
 
     def _call(self, method, request):
         return self._cluster.on_any(lambda node: node.call(method, request), self.timeout_s)

@@ -2,10 +2,24 @@ package api
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/report"
+	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
+	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/storage/receipt"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -13,20 +27,185 @@ import (
 // A node signs only the log in its own ledger, which holds nothing but committed
 // entries. So all the checkpoints of all the nodes are of one history.
 
-const maxEarlierSizes = 8
+const (
+	maxEarlierSizes = 8
+
+	// One part of a batch's receipt ends at any of these bounds, so that a node makes it in a fraction of a second.
+	// It has to read every file that it lists.
+	partJobs, partReadBytes, partOutputFiles = 256, 64 << 20, 10_000
+)
+
+// A draft is a part of a receipt, with the programs and packs whose files it has yet to list.
+type draft struct {
+	entries []receipt.Entry
+	cover   receipt.Cover
+
+	sources          []source
+	seen             map[string]bool // by key
+	readBytes, files uint64
+}
+
+// A source is a program, or else a pack with this root. The statements know it by its key.
+type source struct {
+	key  []byte
+	blob *pb.Content
+	root []byte
+}
+
+func sourcesOf(r ledger.Reader, job *ledgerpb.Job) (sources []source) {
+	if program := bundle.Of(job.Spec); program != nil {
+		sources = append(sources, source{program.Sha256, program, nil})
+	}
+	for _, m := range job.Spec.Files {
+		sources = append(sources, source{m.Root, m.Pack, m.Root})
+	}
+	if files := job.Result.GetFiles(); files != nil {
+		job.Result.Output.Inline = ledger.ReadOutput(r, job)
+		sources = append(sources, source{files.Sha256, job.Result.Output, files.Root})
+	}
+	return sources
+}
+
+func (d *draft) add(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job, recalled bool) error {
+	statement, index := ledger.ReadStatement(r, b, job)
+	if statement == nil {
+		return apierror.Precondition("job %q has not ended, so it has no receipt yet", job.Name)
+	}
+	d.entries, d.cover.Next = append(d.entries, receipt.Entry{Statement: statement, Index: index}), job.Index+1
+	if statement.Unstarted != nil {
+		d.cover.Next = b.Jobs
+		return nil
+	}
+	if recalled {
+		d.cover.Recalled = append(d.cover.Recalled, job.Name)
+	}
+	d.files += uint64(job.Result.GetFiles().GetCount())
+	for _, s := range sourcesOf(r, job) {
+		kept := len(s.blob.Inline) > 0 || content.IsBlob(s.blob) && ledger.ReadBlob(r, s.blob.Sha256) != nil
+		if kept && !d.seen[string(s.key)] {
+			d.sources, d.seen[string(s.key)], d.readBytes = append(d.sources, s), true, d.readBytes+s.blob.Size
+		}
+	}
+	return nil
+}
+
+// addPage adds the next jobs of a batch, and returns where the next part starts.
+func (d *draft) addPage(r ledger.Reader, b *ledgerpb.Batch, page []byte) (next []byte, err error) {
+	recalls := report.NewRecalls(r).In(b)
+	for at, job := range ledger.ReadJobs(r, b, page) {
+		if d.cover.Next == b.Jobs {
+			break
+		}
+		if len(d.entries) == partJobs || d.readBytes >= partReadBytes || d.files >= partOutputFiles {
+			return at, nil
+		}
+		if d.entries == nil && job.Index > 0 {
+			// Neighbours mostly share their program and their large inputs, and an earlier part has listed those.
+			d.cover.First = job.Index
+			for _, s := range sourcesOf(r, ledger.ReadJob(r, ledger.JobID{Batch: b.Id, Index: job.Index - 1})) {
+				d.seen[string(s.key)] = true
+			}
+		}
+		if err := d.add(r, b, job, recalls.Holds[job.Index] != report.Free); err != nil {
+			return nil, err
+		}
+	}
+	if d.entries == nil {
+		return nil, apierror.Invalid("the batch has no such page")
+	}
+	return nil, nil
+}
 
 func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.GetReceiptResponse, error) {
 	var resp pb.GetReceiptResponse
-	return &resp, browseJob(ctx, s.Ledger, req.Batch, req.Job, func(r ledger.Reader, b *ledgerpb.Batch, job *ledgerpb.Job) error {
-		statement, index := ledger.ReadStatement(r, b, job)
-		if statement == nil {
-			return apierror.Precondition("job %q has not ended, so it has no receipt yet", req.Job)
+	var proofs *receipt.Proofs
+	d := draft{seen: map[string]bool{}}
+	err := browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) (err error) {
+		d.cover = receipt.Cover{
+			Batch: b.Name, Jobs: b.Jobs, Digest: b.Digest, OneJob: req.Job != "", Issued: time.Now().UTC().Format(time.RFC3339),
+			Files: map[string]receipt.Listing{}, Executables: map[string]receipt.Listing{},
 		}
-		size, hashes := ledger.ReadLog(r)
-		text, err := s.Issuer.Receipt(statement, index, size, hashes)
-		resp.Receipt, resp.Recalled = string(text), report.NewRecalls(r).In(b).Holds[job.Index] != report.Free
+		if req.Job == "" {
+			resp.NextPage, err = d.addPage(r, b, req.Page)
+		} else if job := ledger.ReadJobNamed(r, b, req.Job); job == nil {
+			err = apierror.NotFound("batch %q has no job %q", req.Batch, req.Job)
+		} else {
+			d.cover.First = job.Index
+			err = d.add(r, b, job, report.NewRecalls(r).In(b).Holds[job.Index] != report.Free)
+		}
+		if err == nil {
+			size, hashes := ledger.ReadLog(r)
+			proofs, err = s.Issuer.Prove(d.entries, size, hashes)
+		}
 		return err
 	})
+	if err != nil {
+		return nil, err
+	}
+	disk := s.Blobs.Spool(ctx)
+	defer disk.Close()
+	for _, from := range d.sources {
+		// A receipt is still worth having without the files of a blob that is lost.
+		if err := from.list(disk, d.cover); err != nil && !errors.Is(err, blob.ErrLost) {
+			return nil, apierror.Unavailable("cannot list the files of a job: %w", err)
+		}
+	}
+	resp.Receipt, resp.Recalled = string(s.Issuer.Receipt(proofs, d.cover)), d.cover.Recalled != nil
+	return &resp, nil
+}
+
+// list puts the plain SHA-256 of each of a source's files on the cover.
+func (s source) list(disk pack.Disk, cover receipt.Cover) (err error) {
+	files, key := receipt.Listing{}, hex.EncodeToString(s.key)
+	if s.root == nil {
+		cover.Executables[key], files, err = listProgram(disk, s.blob)
+	} else {
+		err = pack.EachFile(disk, s.blob, s.root, func(name string, _ uint64, contents io.Reader) error {
+			hash := sha256.New()
+			_, err := io.Copy(hash, contents)
+			files.Add(name, hash.Sum(nil))
+			return err
+		})
+	}
+	if err == nil {
+		cover.Files[key] = files
+	}
+	return err
+}
+
+// listProgram lists what a program starts from, and the other files that it brings.
+func listProgram(disk pack.Disk, program *pb.Content) (executables, files receipt.Listing, err error) {
+	packed, err := pack.ReadAll(disk, program)
+	if err != nil {
+		return nil, nil, err
+	}
+	b, err := bundle.Unpack(packed)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, platform := range b.Platforms() {
+		code := b.Builds[platform]
+		build, err := whole.Unpack(code)
+		if err != nil { // it is a step function
+			executables.Add(platform, content.Of(code).Sha256)
+			continue
+		}
+		name := platform
+		if home := build.Home; home != nil {
+			// A job's own files go by these names too, and hide the program's.
+			inFolder := func(path string) string { return strings.TrimPrefix(path, strings.TrimSuffix(home.Folder, "/")+"/") }
+			name = inFolder(home.Executable)
+			for _, path := range home.Sent() {
+				files.Add(inFolder(path), content.Of(home.Entries[path].Data).Sha256)
+			}
+		} else {
+			for _, library := range slices.Sorted(maps.Keys(build.Libraries)) {
+				files.Add(library, content.Of(build.Libraries[library]).Sha256)
+			}
+		}
+		executables.Add(name, content.Of(build.Executable).Sha256)
+	}
+	return executables, files, nil
 }
 
 func (s Lab) GetCheckpoint(_ context.Context, req *pb.GetCheckpointRequest) (resp *pb.GetCheckpointResponse, err error) {

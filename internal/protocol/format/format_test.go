@@ -153,7 +153,9 @@ func sampleReceipt(w io.Writer) {
 	onlyLeaf := tlog.HashReaderFunc(func(indexes []int64) ([]tlog.Hash, error) {
 		return slices.Repeat([]tlog.Hash{tlog.RecordHash(s.Encode())}, len(indexes)), nil
 	})
-	outlineOf(w, must(must(receipt.NewIssuer(must(identity.NewCA()))).Receipt(s, 0, 1, onlyLeaf)))
+	issuer := must(receipt.NewIssuer(must(identity.NewCA())))
+	outlineOf(w, issuer.Receipt(must(issuer.Prove([]receipt.Entry{{Statement: s}}, 1, onlyLeaf)), receipt.Cover{}))
+	fieldsOf(w, reflect.TypeFor[receipt.Cover]())
 	fieldsOf(w, reflect.TypeOf(s))
 }
 

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
-	"github.com/twinstep/twinstep/internal/protocol/statement"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -72,28 +71,44 @@ func (i *Issuer) Checkpoint(size int64, hashes tlog.HashReader, earlierSizes ...
 	return answer, nil
 }
 
-// Receipt returns the receipt for a statement, which a log has at this index.
+// Proofs are the part of a receipt that comes from the log.
+type Proofs struct{ part }
+
+// Prove proves that a log has some statements.
 //
-// The workers' certificates are made afresh, for the keys that the statement names. So
+// The workers' certificates are made afresh, for the keys that the statements name. So
 // it does not matter what has become of those workers since.
-func (i *Issuer) Receipt(s *statement.Statement, index, size int64, hashes tlog.HashReader) ([]byte, error) {
+func (i *Issuer) Prove(entries []Entry, size int64, hashes tlog.HashReader) (*Proofs, error) {
 	c, err := i.sign(size, hashes)
 	if err != nil {
 		return nil, err
 	}
-	f := file{statement: s.Encode(), index: index, checkpoint: c.Signed, certificates: [][]byte{i.ca.Certificate(), i.certificate}}
-	if f.proof, err = tlog.ProveRecord(size, index, hashes); err != nil {
-		return nil, err
-	}
-	if tlog.CheckRecord(f.proof, size, c.Hash, index, tlog.RecordHash(f.statement)) != nil {
-		return nil, errors.New("the job's record no longer gives the statement that was logged")
-	}
-	for _, commitment := range s.Commitments {
-		certificate, err := i.ca.CertifyWorker(commitment.Owner, commitment.Worker, ed25519.PublicKey(commitment.Key))
-		if err != nil {
+	p := part{checkpoint: c.Signed, certificates: [][]byte{i.ca.Certificate(), i.certificate}}
+	certified := map[signatory]bool{}
+	for _, e := range entries {
+		r := record{statement: e.Encode(), index: e.Index}
+		if r.proof, err = tlog.ProveRecord(size, e.Index, hashes); err != nil {
 			return nil, err
 		}
-		f.certificates = append(f.certificates, certificate)
+		if tlog.CheckRecord(r.proof, size, c.Hash, e.Index, tlog.RecordHash(r.statement)) != nil {
+			return nil, errors.New("the job's record no longer gives the statement that was logged")
+		}
+		p.records = append(p.records, r)
+		for _, commitment := range e.Commitments {
+			if who := (signatory{commitment.Owner, commitment.Worker, string(commitment.Key)}); !certified[who] {
+				certificate, err := i.ca.CertifyWorker(who.owner, who.worker, ed25519.PublicKey(who.key))
+				if err != nil {
+					return nil, err
+				}
+				p.certificates, certified[who] = append(p.certificates, certificate), true
+			}
+		}
 	}
-	return f.encode(), nil
+	return &Proofs{p}, nil
+}
+
+// Receipt returns a job's receipt, or one part of a batch's.
+func (i *Issuer) Receipt(p *Proofs, cover Cover) []byte {
+	p.cover = cover
+	return p.encode(i.signer.key)
 }

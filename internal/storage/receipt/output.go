@@ -3,9 +3,11 @@ package receipt
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,27 +18,149 @@ import (
 // maxSearchBytes bounds the hashing in a search for stray files to about a second.
 const maxSearchBytes = 128 << 20
 
-// CheckOutput returns an error unless the file or folder at path is the output that was accepted.
+// CheckOutput returns an error unless the file or folder at path is an output that was accepted: that of one
+// job, one file of it, or a folder with the output of each job under its name.
+//
+// The names in the path count wherever they mean something to the receipt. Otherwise two jobs' outputs
+// could change places, and each would pass for the other. A file that has been renamed is found by its digest.
 //
 // Every file must be a regular one. A link or a named pipe can give the accepted bytes to
 // this check, and other bytes to the program that reads it next.
-func (r *Receipt) CheckOutput(path string) error {
-	if err := r.Objection(); err != nil {
+func (r *Receipt) CheckOutput(path string) (Match, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return Match{}, err
+	}
+	whole, err := filepath.Abs(path)
+	if err != nil {
+		return Match{}, err
+	}
+	whole, jobs := filepath.ToSlash(whole), r.started()
+	if !info.IsDir() {
+		return r.checkOneFile(path, whole, jobs)
+	}
+	for _, e := range jobs {
+		if r.OneJob || strings.HasSuffix(whole, "/"+e.Job) {
+			return Match{Path: path, Is: e.describe()}, e.checkOutput(path)
+		}
+	}
+	return r.checkBatchFolder(path, jobs)
+}
+
+func (e Entry) describe() string {
+	return fmt.Sprintf("the output of %s/%s that was accepted at %s", e.Batch, e.Job, e.Time)
+}
+
+// checkOneFile finds a file among the outputs of the jobs. whole is its whole path, with slashes.
+func (r *Receipt) checkOneFile(path, whole string, jobs []Entry) (Match, error) {
+	f, err := readFile(path, filepath.Base(path))
+	if err != nil {
+		return Match{}, err
+	}
+	// A candidate is the output of a job that makes one file, which has no name, or a file in a job's folder.
+	type candidate struct {
+		Entry
+		name, digest string
+	}
+	var likeliest []candidate
+	mostAlike, doubt := 0, ""
+	consider := func(c candidate) {
+		alike := 0 // how much of the path names the candidate
+		if full := strings.TrimSuffix(c.Job+"/"+c.name, "/"); strings.HasSuffix(whole, "/"+full) {
+			alike = len(full)
+		} else if strings.HasSuffix(whole, "/"+c.name) {
+			alike = len(c.name)
+		}
+		if alike > mostAlike {
+			mostAlike, likeliest = alike, nil
+		}
+		if alike == mostAlike {
+			likeliest = append(likeliest, c)
+		}
+	}
+	for _, e := range jobs {
+		listing := r.outputs(e)
+		if listing == nil && e.Objection() != nil && strings.HasSuffix(whole, "/"+e.Job+"/"+f.name) {
+			return Match{}, fmt.Errorf("%s is not vouched for: %w", path, e.Objection())
+		}
+		if e.Subject[0].Digest.DirHash == nil {
+			consider(candidate{e, "", hex.EncodeToString(e.Subject[0].Digest.SHA256)})
+		} else if listing == nil {
+			doubt = "; the receipt does not list the files of outputs that had been dropped, so check the whole folder"
+		}
+		for name, digest := range listing.files() {
+			consider(candidate{e, name, digest})
+		}
+	}
+	match := Match{Path: path, SHA256: hex.EncodeToString(f.digest)}
+	for _, c := range likeliest {
+		if c.digest == match.SHA256 && c.Objection() == nil {
+			if match.Is = c.describe(); c.name != "" {
+				match.Is = fmt.Sprintf("the file %s in %s", c.name, match.Is)
+			}
+			return match, nil
+		}
+	}
+	if len(likeliest) != 1 {
+		return Match{}, fmt.Errorf("%s, whose SHA-256 is %x, is not an accepted output of any job in the receipt%s", path, f.digest, doubt)
+	}
+	c := likeliest[0]
+	if c.Objection() != nil {
+		return Match{}, fmt.Errorf("%s is not vouched for: %w", path, c.Objection())
+	}
+	return Match{}, fmt.Errorf("%s is not the output of %s/%s: its digest is %x, not %s", path, c.Batch, c.Job, f.digest, c.digest)
+}
+
+// checkBatchFolder requires the output of each accepted job, and nothing else that a reader could take for one.
+func (r *Receipt) checkBatchFolder(dir string, jobs []Entry) (Match, error) {
+	inside, err := os.ReadDir(dir)
+	if err != nil {
+		return Match{}, err
+	}
+	others := map[string]bool{}
+	for _, entry := range inside {
+		if !strings.HasPrefix(entry.Name(), ".") {
+			others[entry.Name()] = true
+		}
+	}
+	var names []string
+	for _, e := range jobs {
+		if e.Objection() != nil {
+			continue
+		}
+		if !others[e.Job] {
+			return Match{}, fmt.Errorf("%s lacks the output of %s/%s, and is not named after a job itself", dir, e.Batch, e.Job)
+		}
+		if err := e.checkOutput(filepath.Join(dir, e.Job)); err != nil {
+			return Match{}, err
+		}
+		names = append(names, e.Job)
+		delete(others, e.Job)
+	}
+	if len(others) > 0 {
+		return Match{}, fmt.Errorf("%s has every accepted output of %s, but it also holds %.200s", dir, r.Batch, strings.Join(slices.Sorted(maps.Keys(others)), ", "))
+	}
+	return Match{Path: dir, Is: "a folder with the accepted output of " + r.name(names)}, nil
+}
+
+// checkOutput returns an error unless the file or folder at path is the whole output of one job.
+func (e Entry) checkOutput(path string) error {
+	if err := e.Objection(); err != nil {
 		return err
 	}
 	info, err := os.Stat(path)
 	if err != nil {
 		return err
 	}
-	accepted, kind, check := r.Subject[0].Digest.SHA256, "file", checkFile
+	accepted, kind, check := e.Subject[0].Digest.SHA256, "file", checkFile
 	if len(accepted) == 0 {
-		accepted, kind, check = r.Subject[0].Digest.DirHash, "folder", checkFolder
+		accepted, kind, check = e.Subject[0].Digest.DirHash, "folder", checkFolder
 	}
 	if info.IsDir() != (kind == "folder") {
-		return fmt.Errorf("the output of %s/%s is a %s, and %s is not", r.Batch, r.Job, kind, path)
+		return fmt.Errorf("the output of %s/%s is a %s, and %s is not", e.Batch, e.Job, kind, path)
 	}
 	if err := check(path, accepted); err != nil {
-		return fmt.Errorf("%s is not the output of %s/%s: %w", path, r.Batch, r.Job, err)
+		return fmt.Errorf("%s is not the output of %s/%s: %w", path, e.Batch, e.Job, err)
 	}
 	return nil
 }
@@ -120,7 +244,7 @@ func digestWithout(files []outputFile, leftOut []string) (digest []byte, size in
 }
 
 // findStrays returns the files without which a folder would be the accepted one, or nil.
-// A receipt has only the digest of the listing, so this guesses: any one file, or
+// A receipt may have only the digest of the listing, so this guesses: any one file, or
 // the files that were written last. The digest confirms a guess.
 func findStrays(files []outputFile, accepted []byte) []string {
 	var newest []string

@@ -27,7 +27,7 @@ func TestALinkOrAPipeIsNoOutputThoughItGivesTheRightBytes(t *testing.T) {
 			if inFolder {
 				receipt, path = folder, dir
 			}
-			if err := receipt.CheckOutput(path); err == nil || !strings.Contains(err.Error(), want) {
+			if err := check(receipt, path); err == nil || !strings.Contains(err.Error(), want) {
 				t.Errorf("want %q, got %v", want, err)
 			}
 		}

@@ -1,20 +1,16 @@
 // Package receipt writes and verifies receipts, which show with no cluster at hand how
-// a job ended, and the signed checkpoints of the log that they are proved against.
+// a job or a whole batch ended, and the signed checkpoints of the log that they are proved against.
 // docs/receipts.md describes the formats.
 package receipt
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
-	"encoding/pem"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
+	"maps"
 
-	"golang.org/x/mod/sumdb/tlog"
-
-	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/format"
 	"github.com/twinstep/twinstep/internal/protocol/statement"
 )
@@ -23,51 +19,7 @@ import (
 const Prefix = `{"_type":`
 
 // MaxBytes is more than any receipt takes.
-const MaxBytes = 64 << 20
-
-const proofHeader = "c2sp.org/tlog-proof@v1\nindex "
-
-// A file has three parts, with an empty line between them: the statement, its proof as
-// in c2sp.org/tlog-proof, and certificates in PEM.
-type file struct {
-	statement    []byte
-	index        int64
-	proof        tlog.RecordProof
-	checkpoint   string
-	certificates [][]byte // the CA's, the log's, and one for each commitment
-}
-
-func (f *file) encode() []byte {
-	text := fmt.Appendf(nil, "%s\n%s%d\n", f.statement, proofHeader, f.index)
-	for _, hash := range f.proof {
-		text = fmt.Appendln(text, hash)
-	}
-	text = fmt.Appendf(text, "\n%s\n", f.checkpoint)
-	for _, der := range f.certificates {
-		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
-	}
-	return text
-}
-
-// decode reads loosely, and then requires that the file is exactly what encode writes.
-func decode(text []byte) (f *file, ok bool) {
-	// The proof and the checkpoint each have an empty line of their own.
-	parts := strings.SplitAfterN(string(text), "\n\n", 5)
-	if len(parts) != 5 {
-		return nil, false
-	}
-	f = &file{statement: []byte(strings.TrimSuffix(parts[0], "\n")), checkpoint: strings.TrimSuffix(parts[2]+parts[3], "\n")}
-	index, hashes, _ := strings.Cut(strings.TrimPrefix(parts[1], proofHeader), "\n")
-	f.index, _ = strconv.ParseInt(index, 10, 64)
-	for line := range strings.FieldsSeq(hashes) {
-		hash, _ := tlog.ParseHash(line)
-		f.proof = append(f.proof, hash)
-	}
-	for block, rest := pem.Decode([]byte(parts[4])); block != nil; block, rest = pem.Decode(rest) {
-		f.certificates = append(f.certificates, block.Bytes)
-	}
-	return f, len(f.certificates) >= 2 && bytes.Equal(f.encode(), text)
-}
+const MaxBytes = 8 << 30
 
 // checkVersion looks only at the one field that every version will have in the same place.
 func checkVersion(text []byte) error {
@@ -85,64 +37,114 @@ func asIssued(text []byte) []byte {
 	return append(bytes.TrimRight(text, " \t\n"), '\n')
 }
 
-// A Receipt is a statement that has been found to be in a cluster's log.
-type Receipt struct {
+// An Entry is a statement, and its place in the log.
+type Entry struct {
 	*statement.Statement
 	Index int64
+}
+
+// A Cover is what the cluster says when it issues a receipt. It is signed, but is not in the log.
+type Cover struct {
+	Batch string `json:"batch"`
+	// Jobs and Digest are those of the whole batch.
+	Jobs   uint32        `json:"jobs"`
+	Digest statement.Hex `json:"digest"`
+	// OneJob is true for the receipt of one job. Otherwise the statements are
+	// those of the jobs from position First up to, but not including, Next.
+	OneJob bool   `json:"oneJob,omitempty"`
+	First  uint32 `json:"first"`
+	Next   uint32 `json:"next"`
+	Issued string `json:"issued"`
+	// Recalled names the jobs whose outputs are being checked again.
+	Recalled []string `json:"recalled,omitempty"`
+	// Files has what is in each program, input and output, by the digest that the statements have for
+	// it, in hex. Executables has the files that each program starts from. What has been dropped is left out.
+	Files       map[string]Listing `json:"files,omitempty"`
+	Executables map[string]Listing `json:"executables,omitempty"`
+}
+
+// A Receipt is some statements that have been found to be in a cluster's log: that of one job, or those of every job of a batch.
+type Receipt struct {
+	Cover
+	Entries []Entry
 	// Anyone can make a CA, so the receipt is worth only as much as the reader's trust
-	// in that of its checkpoint.
+	// in that of its checkpoint. Of several, this is the oldest.
 	Checkpoint *Checkpoint
 }
 
-// Verify checks every byte of a receipt, apart from white space at its end. It need not be one for an accepted output:
-// that is for [Receipt.CheckOutput] to say.
+// Verify checks every byte of a receipt, apart from white space at its end. It need not be one for accepted outputs:
+// that is for [Receipt.Objection] to say.
+//
+// No job can be left out of a batch's receipt. Each part is signed as a whole, with the positions
+// of its jobs and the size of the batch, and the parts must follow each other from the first job to the last.
 func Verify(text []byte) (*Receipt, error) {
 	if err := checkVersion(text); err != nil {
 		return nil, err
 	}
-	f, ok := decode(asIssued(text))
-	if !ok {
-		return nil, errors.New("it is not a receipt, or has been altered")
+	r, text, err := verifyPart(asIssued(text))
+	for err == nil && len(text) > 0 {
+		var next *Receipt
+		if next, text, err = verifyPart(text); err == nil {
+			err = r.join(next)
+		}
 	}
-	ca, workers := f.certificates[0], f.certificates[2:]
-	c, err := OpenCheckpoint(f.checkpoint, ca, f.certificates[1])
 	if err != nil {
 		return nil, err
 	}
-	if tlog.CheckRecord(f.proof, c.N, c.Hash, f.index, tlog.RecordHash(f.statement)) != nil {
-		return nil, errors.New("its statement is not in the cluster's log")
+	if !r.OneJob && (r.First != 0 || r.Next != r.Jobs) {
+		return nil, fmt.Errorf("it is not whole: it has only jobs %d to %d of the batch's %d", r.First+1, r.Next, r.Jobs)
 	}
-	s, err := statement.Decode(f.statement)
-	if err != nil {
-		return nil, fmt.Errorf("its statement: %w", err)
-	}
-	if len(workers) != len(s.Commitments) {
-		return nil, errors.New("it does not have one certificate for each worker")
-	}
-	for i, commitment := range s.Commitments {
-		w, _, err := identity.CheckWorker(ca, workers[i])
-		if err != nil {
-			return nil, err
-		}
-		if w.Owner != commitment.Owner || w.Name != commitment.Worker || !bytes.Equal(w.Key, commitment.Key) {
-			return nil, fmt.Errorf("the key of %s/%s is not the one in its certificate", commitment.Owner, commitment.Worker)
-		}
-	}
-	if err := s.Check(); err != nil {
-		return nil, err
-	}
-	return &Receipt{s, f.index, c}, nil
+	return r, nil
 }
 
-// Objection returns why a receipt vouches for no output, or nil if it does.
-func (r *Receipt) Objection() error {
+func (r *Receipt) join(next *Receipt) error {
 	switch {
-	case r.Kind == statement.Alarm:
-		return fmt.Errorf("the output of %s/%s has an alarm, and is wrong: %s", r.Batch, r.Job, r.Reason)
-	case r.Unstarted != nil:
-		return fmt.Errorf("jobs %d to %d of %s never started: %s", r.Unstarted.First+1, r.Unstarted.Last+1, r.Batch, r.Reason)
-	case r.Kind != statement.Accepted:
-		return fmt.Errorf("%s/%s is %s, and has no output: %s", r.Batch, r.Job, r.Outcome, r.Reason)
+	case r.OneJob || next.OneJob || next.Checkpoint.CA != r.Checkpoint.CA || next.Batch != r.Batch || !bytes.Equal(next.Digest, r.Digest):
+		return errors.New("it is put together from several receipts")
+	case next.First != r.Next:
+		return fmt.Errorf("it is not whole: job %d follows job %d", next.First+1, r.Next)
+	}
+	// A part from before an alarm must not pass for as recent as the others.
+	if r.Issued = min(r.Issued, next.Issued); next.Checkpoint.N < r.Checkpoint.N {
+		r.Checkpoint = next.Checkpoint
+	}
+	r.Next, r.Entries, r.Recalled = next.Next, append(r.Entries, next.Entries...), append(r.Recalled, next.Recalled...)
+	maps.Copy(r.Files, next.Files)
+	maps.Copy(r.Executables, next.Executables)
+	return nil
+}
+
+// Objection returns why a receipt does not vouch for an output of each of its jobs, or nil if it does.
+// It gives one reason, which is an alarm if there is any.
+func (r *Receipt) Objection() (first error) {
+	var alarm error
+	var jobs uint32
+	for _, e := range r.Entries {
+		err := e.Objection()
+		if first = cmp.Or(first, err); e.Kind == statement.Alarm {
+			alarm = cmp.Or(alarm, err)
+		}
+		if u := e.Unstarted; u != nil {
+			jobs += u.Last - u.First + 1
+		} else if err != nil {
+			jobs++
+		}
+	}
+	if first == nil || r.OneJob {
+		return first
+	}
+	return fmt.Errorf("there is no output to rely on for %d of the %d jobs: %w", jobs, r.Jobs, cmp.Or(alarm, first))
+}
+
+// Objection returns why a statement vouches for no output, or nil if it does.
+func (e Entry) Objection() error {
+	switch {
+	case e.Kind == statement.Alarm:
+		return fmt.Errorf("the output of %s/%s has an alarm, and is wrong: %s", e.Batch, e.Job, e.Reason)
+	case e.Unstarted != nil:
+		return fmt.Errorf("jobs %d to %d of %s never started: %s", e.Unstarted.First+1, e.Unstarted.Last+1, e.Batch, e.Reason)
+	case e.Kind != statement.Accepted:
+		return fmt.Errorf("%s/%s is %s, and has no output: %s", e.Batch, e.Job, e.Outcome, e.Reason)
 	}
 	return nil
 }

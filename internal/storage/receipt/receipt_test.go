@@ -49,6 +49,10 @@ func acceptance() *statement.Statement {
 
 // issue returns the receipt for s, in a log that has four other statements.
 func issue(i *Issuer, s *statement.Statement) []byte {
+	return issuePart(i, s, Cover{Batch: "mon", Jobs: 3, OneJob: true})
+}
+
+func issuePart(i *Issuer, s *statement.Statement, cover Cover) []byte {
 	var stored []tlog.Hash
 	hashes := tlog.HashReaderFunc(func(indexes []int64) (found []tlog.Hash, _ error) {
 		for _, index := range indexes {
@@ -59,7 +63,7 @@ func issue(i *Issuer, s *statement.Statement) []byte {
 	for n, line := range [][]byte{{0}, {1}, s.Encode(), {3}, {4}} {
 		stored = append(stored, must(tlog.StoredHashes(int64(n), line, hashes))...)
 	}
-	return must(i.Receipt(s, 2, 5, hashes))
+	return i.Receipt(must(i.Prove([]Entry{{s, 2}}, 5, hashes)), cover)
 }
 
 func newIssuer() *Issuer { return must(NewIssuer(must(identity.NewCA()))) }
@@ -102,6 +106,11 @@ func TestAReceiptOutlivesWhatMailAndEditorsDoToLineBreaks(t *testing.T) {
 	}
 }
 
+func check(r *Receipt, path string) error {
+	_, err := r.CheckOutput(path)
+	return err
+}
+
 // writeOutput returns a folder that holds out/series, and receipts for that file and for the folder.
 func writeOutput(t *testing.T) (dir, path string, file, folder *Receipt) {
 	dir = t.TempDir()
@@ -109,7 +118,8 @@ func writeOutput(t *testing.T) (dir, path string, file, folder *Receipt) {
 	must(0, os.Mkdir(filepath.Dir(path), 0o777))
 	must(0, os.WriteFile(path, []byte(output), 0o666))
 	listing := sha256.Sum256(fmt.Appendf(nil, "%x  out/series\n", sha256.Sum256([]byte(output))))
-	folder = &Receipt{Statement: statement.OfResult("mon", "a", nil, &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: &pb.Files{Sha256: listing[:]}})}
+	s := statement.OfResult("mon", "a", nil, &pb.Result{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Files: &pb.Files{Sha256: listing[:]}})
+	folder = &Receipt{Cover: Cover{OneJob: true}, Entries: []Entry{{Statement: s}}}
 	return dir, path, must(Verify(issue(newIssuer(), acceptance()))), folder
 }
 
@@ -119,7 +129,7 @@ func TestStrayFilesAreNamed(t *testing.T) {
 	add := func(name string, age time.Duration, want string) {
 		must(0, os.WriteFile(filepath.Join(dir, name), nil, 0o666))
 		must(0, os.Chtimes(filepath.Join(dir, name), time.Time{}, time.Now().Add(-age)))
-		if err := folder.CheckOutput(dir); err == nil || !strings.HasSuffix(err.Error(), want) {
+		if err := check(folder, dir); err == nil || !strings.HasSuffix(err.Error(), want) {
 			t.Errorf("with %s: %v", name, err)
 		}
 	}
@@ -132,22 +142,22 @@ func TestEveryBitOfAnOutputMatters(t *testing.T) {
 	dir, path, file, folder := writeOutput(t)
 	for bit := range 8 * len(output) {
 		must(0, os.WriteFile(path, flip([]byte(output), bit), 0o666))
-		if file.CheckOutput(path) == nil || folder.CheckOutput(dir) == nil {
+		if check(file, path) == nil || check(folder, dir) == nil {
 			t.Fatalf("bit %d does not", bit)
 		}
 	}
 	must(0, os.WriteFile(path, []byte(output), 0o666))
-	must(0, file.CheckOutput(path))
-	must(0, folder.CheckOutput(dir))
+	must(0, check(file, path))
+	must(0, check(folder, dir))
 	t.Chdir(dir)
-	must(0, folder.CheckOutput("."))
+	must(0, check(folder, "."))
 
 	must(0, os.WriteFile(".hidden", nil, 0o666))
-	if folder.CheckOutput(dir) == nil {
+	if check(folder, dir) == nil {
 		t.Error("a folder with one more file passed")
 	}
 	must(0, os.Rename(path, ".hidden"))
-	if folder.CheckOutput(dir) == nil {
+	if check(folder, dir) == nil {
 		t.Error("a folder whose file has another name passed")
 	}
 }
@@ -172,15 +182,20 @@ func TestTheLogsOwnKeyCannotVouchForWhatWorkersDidNotSign(t *testing.T) {
 
 func TestCertificatesMustBeThoseOfTheSigners(t *testing.T) {
 	honest, s := newIssuer(), acceptance()
-	foreign, _ := decode(issue(newIssuer(), s))
+	partOf := func(text []byte) *part {
+		signed, _, _ := bytes.Cut(text, []byte(signatureLine))
+		p, _ := decode(signed)
+		return p
+	}
+	foreign := partOf(issue(newIssuer(), s))
 	for name, swap := range map[string]func(certificates [][]byte){
-		"the workers'":            func(c [][]byte) { c[2], c[3] = c[3], c[2] },
+		"one worker's twice":      func(c [][]byte) { c[2] = c[3] },
 		"another CA's worker":     func(c [][]byte) { c[2] = foreign.certificates[2] },
 		"another cluster's whole": func(c [][]byte) { copy(c, foreign.certificates) },
 	} {
-		f, _ := decode(issue(honest, s))
+		f := partOf(issue(honest, s))
 		swap(f.certificates)
-		if _, err := Verify(f.encode()); err == nil {
+		if _, err := Verify(f.encode(honest.signer.key)); err == nil {
 			t.Errorf("%s passed", name)
 		}
 	}
@@ -191,5 +206,57 @@ func TestCertificatesMustBeThoseOfTheSigners(t *testing.T) {
 	worker := &Issuer{honest.ca, signer{verifier, key}, must(honest.ca.CertifyWorker("north", "w", public))}
 	if _, err := Verify(issue(worker, s)); err == nil {
 		t.Error("a worker signed a checkpoint")
+	}
+}
+
+func TestNoJobCanBeLeftOutOfABatchsReceipt(t *testing.T) {
+	cluster := newIssuer()
+	part := func(i *Issuer, batch string, job uint32) string {
+		return string(issuePart(i, acceptance(), Cover{Batch: batch, Jobs: 3, First: job, Next: job + 1, Issued: fmt.Sprint(9 - job%2)}))
+	}
+	a, b, c := part(cluster, "mon", 0), part(cluster, "mon", 1), part(cluster, "mon", 2)
+	if r := must(Verify([]byte(a + b + c))); len(r.Entries) != 3 || r.Issued != "8" {
+		t.Errorf("it has %d statements, and was issued at %s", len(r.Entries), r.Issued)
+	}
+	for name, text := range map[string]string{
+		"without its first part": b + c, "without its second": a + c, "without its last": a + b, "with a part twice": a + a + c,
+		"with a smaller batch claimed": strings.ReplaceAll(a+b, `"jobs": 3`, `"jobs": 2`),
+		"with one job claimed":         strings.Replace(a, `"first"`, `"oneJob": true, "first"`, 1),
+		"with another batch's part":    a + part(cluster, "tue", 1) + c,
+		"with another cluster's part":  a + part(newIssuer(), "mon", 1) + c,
+		"after a job's receipt":        string(issuePart(cluster, acceptance(), Cover{Batch: "mon", Jobs: 3, OneJob: true, Next: 1})) + b,
+	} {
+		if _, err := Verify([]byte(text)); err == nil {
+			t.Errorf("it passed %s", name)
+		}
+	}
+}
+
+func TestTheClusterCannotListAnOutputFileThatTheWorkersDidNotSign(t *testing.T) {
+	_, path, _, folder := writeOutput(t)
+	list := func(contents string) error {
+		var listing Listing
+		listing.Add("out/series", content.Of([]byte(contents)).Sha256)
+		folder.Files = map[string]Listing{fmt.Sprintf("%x", folder.Entries[0].Subject[0].Digest.DirHash): listing}
+		must(0, os.WriteFile(path, []byte(contents), 0o666))
+		return check(folder, path)
+	}
+	if must(0, list(output)); list("something else") == nil {
+		t.Error("it could")
+	}
+}
+
+func TestEveryJobMustHaveRunOneOfTheReviewersPrograms(t *testing.T) {
+	r, dir := &Receipt{Cover: Cover{Executables: map[string]Listing{}}}, t.TempDir()
+	var paths []string
+	for _, name := range []string{"one", "two"} {
+		paths = append(paths, filepath.Join(dir, name))
+		must(0, os.WriteFile(filepath.Join(dir, name), []byte(name), 0o666))
+		r.Entries = append(r.Entries, Entry{Statement: statement.OfResult("mon", name, &pb.Spec{Program: []byte(name)}, &pb.Result{})})
+		r.Executables[fmt.Sprintf("%x", name)] = Listing{fmt.Sprintf("%x  model", sha256.Sum256([]byte(name)))}
+	}
+	must(r.CheckPrograms(paths))
+	if _, err := r.CheckPrograms(paths[:1]); err == nil || !strings.Contains(err.Error(), "two ran another program") {
+		t.Error(err)
 	}
 }

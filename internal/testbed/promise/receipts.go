@@ -47,7 +47,8 @@ func (w *Witness) takeReceipts(ctx context.Context, c *client.Client, b *Batch) 
 			return fmt.Errorf("the receipt for %s: %w", job, err)
 		}
 		if r.Objection() == nil {
-			b.Receipts[job] = hex.EncodeToString(slices.Concat(r.Subject[0].Digest.SHA256, r.Subject[0].Digest.DirHash)) // it has one of them
+			output := r.Entries[0].Subject[0].Digest
+			b.Receipts[job] = hex.EncodeToString(slices.Concat(output.SHA256, output.DirHash)) // it has one of them
 		}
 	}
 	return nil

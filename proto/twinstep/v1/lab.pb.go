@@ -1490,9 +1490,11 @@ func (x *GetEvidenceResponse) GetCaCertificate() []byte {
 }
 
 type GetReceiptRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Batch         string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	Job           string                 `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Batch string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// Empty for the whole batch.
+	Job           string `protobuf:"bytes,2,opt,name=job,proto3" json:"job,omitempty"`
+	Page          []byte `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1541,12 +1543,20 @@ func (x *GetReceiptRequest) GetJob() string {
 	return ""
 }
 
+func (x *GetReceiptRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
 type GetReceiptResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The whole file, as docs/receipts.md describes it.
+	// The file, as docs/receipts.md describes it. A batch's is all the pages, end to end.
 	Receipt string `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	// As in a JobResult.
-	Recalled      bool `protobuf:"varint,2,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	// As in a JobResult, for any job on this page.
+	Recalled      bool   `protobuf:"varint,2,opt,name=recalled,proto3" json:"recalled,omitempty"`
+	NextPage      []byte `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1593,6 +1603,13 @@ func (x *GetReceiptResponse) GetRecalled() bool {
 		return x.Recalled
 	}
 	return false
+}
+
+func (x *GetReceiptResponse) GetNextPage() []byte {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
 }
 
 type GetCheckpointRequest struct {
@@ -2614,13 +2631,15 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\averdict\x18\x01 \x01(\x04R\averdict\"o\n" +
 	"\x13GetEvidenceResponse\x121\n" +
 	"\bevidence\x18\x01 \x01(\v2\x15.twinstep.v1.EvidenceR\bevidence\x12%\n" +
-	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\";\n" +
+	"\x0eca_certificate\x18\x02 \x01(\fR\rcaCertificate\"O\n" +
 	"\x11GetReceiptRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
-	"\x03job\x18\x02 \x01(\tR\x03job\"J\n" +
+	"\x03job\x18\x02 \x01(\tR\x03job\x12\x12\n" +
+	"\x04page\x18\x03 \x01(\fR\x04page\"g\n" +
 	"\x12GetReceiptResponse\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\tR\areceipt\x12\x1a\n" +
-	"\brecalled\x18\x02 \x01(\bR\brecalled\";\n" +
+	"\brecalled\x18\x02 \x01(\bR\brecalled\x12\x1b\n" +
+	"\tnext_page\x18\x03 \x01(\fR\bnextPage\";\n" +
 	"\x14GetCheckpointRequest\x12#\n" +
 	"\rearlier_sizes\x18\x01 \x03(\x03R\fearlierSizes\"\xb6\x01\n" +
 	"\x15GetCheckpointResponse\x12\x1e\n" +

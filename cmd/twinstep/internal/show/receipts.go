@@ -2,6 +2,8 @@ package show
 
 import (
 	"encoding/hex"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
@@ -9,36 +11,71 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/receipt"
 )
 
-// Receipt shows what a receipt has proved about the output at path.
-func Receipt(out *terminal.Output, path string, r *receipt.Receipt) error {
+// Receipt shows what a receipt has proved about the reader's files. pinned says that its CA is the one that the reader named.
+func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, pinned bool) error {
+	var only receipt.Entry
+	if r.OneJob {
+		only = r.Entries[0]
+	}
 	if out.JSON {
 		return terminal.WriteJSON(out, struct {
-			Statement *statement.Statement `json:"statement"`
+			Statement *statement.Statement `json:"statement,omitempty"`
 			Index     int64                `json:"index"`
+			Batch     string               `json:"batch"`
+			Jobs      uint32               `json:"jobs"`
+			Accepted  int                  `json:"accepted"`
+			Recalled  []string             `json:"recalled,omitempty"`
+			Issued    string               `json:"issued"`
+			Matches   []receipt.Match      `json:"matches"`
+			CAChecked bool                 `json:"ca_checked"`
 			checkpoint
-		}{r.Statement, r.Index, checkpointOf(r.Checkpoint)})
+		}{only.Statement, only.Index, r.Batch, r.Jobs, len(acceptedIn(r)), r.Recalled, r.Issued, matches, pinned, checkpointOf(r.Checkpoint)})
 	}
-	spec := r.Spec
-	out.Line("Verified: %s is the output of %s/%s that was accepted at %s.", path, r.Batch, r.Job, r.Time)
-	out.Line("  program    %s, for %s", programName(spec.Program), terminal.Count(r.Steps(), "step"))
-	out.Line("  input      %x", spec.Input.SHA256)
-	if len(spec.Args) > 0 {
-		out.Line("  arguments  %q", spec.Args)
+	for _, m := range matches {
+		out.Line("Verified: %s is %s.", m.Path, m.Is)
 	}
-	for _, m := range spec.Files {
-		out.Line("  files      %s", strings.TrimSpace(m.Name+" from the pack "+shortHex(m.Pack.SHA256)+" "+m.OutputOf))
+	if r.OneJob {
+		out.Line("The receipt is for the job %s alone. Its batch %s has %s.", only.Job, r.Batch, terminal.Count(r.Jobs, "job"))
+		jobOfReceipt(out, only)
+	} else {
+		out.Line("The receipt is for the whole batch %s: %d of its %d jobs were accepted.", r.Batch, len(acceptedIn(r)), r.Jobs)
+		owners := map[string]bool{}
+		for _, e := range acceptedIn(r) {
+			for _, c := range e.Commitments {
+				owners[c.Owner] = true
+			}
+		}
+		out.Line("  signed by  workers of %s: %.200s", terminal.Count(len(owners), "owner"), strings.Join(slices.Sorted(maps.Keys(owners)), ", "))
 	}
-	for _, c := range r.Commitments {
-		if c.Trusted {
-			out.Line("  signed by  %s/%s, in a trusted replay", c.Owner, c.Worker)
-		} else {
-			out.Line("  signed by  %s/%s", c.Owner, c.Worker)
+	for _, program := range slices.Sorted(maps.Keys(r.Executables)) {
+		for _, line := range r.Executables[program] {
+			out.Line("  executable %s", line)
 		}
 	}
-	out.Line("  log        statement %d of %d", r.Index+1, r.Checkpoint.N)
-	out.Line("  CA         %s", r.Checkpoint.CA)
-	out.Line("A receipt cannot show an alarm that came after it. `twinstep receipt %s %s` would.", r.Batch, r.Job)
+	out.Line("  CA         %s%s", r.Checkpoint.CA, map[bool]string{false: " (NOT checked)"}[pinned])
+	if r.Recalled != nil {
+		out.Line("When it was issued, the output of %.200s was being checked again.", strings.Join(r.Recalled, ", "))
+	}
+	out.Line("It was issued at %s, and cannot show an alarm that came after it. `twinstep receipt %s` would.", r.Issued, r.Batch)
 	return nil
+}
+
+func acceptedIn(r *receipt.Receipt) []receipt.Entry {
+	return slices.DeleteFunc(slices.Clone(r.Entries), func(e receipt.Entry) bool { return e.Kind != statement.Accepted })
+}
+
+func jobOfReceipt(out *terminal.Output, e receipt.Entry) {
+	out.Line("  program    %s, for %s", programName(e.Spec.Program), terminal.Count(e.Steps(), "step"))
+	out.Line("  input      %x", e.Spec.Input.SHA256)
+	if len(e.Spec.Args) > 0 {
+		out.Line("  arguments  %q", e.Spec.Args)
+	}
+	for _, m := range e.Spec.Files {
+		out.Line("  files      %s", strings.TrimSpace(m.Name+" from the pack "+shortHex(m.Pack.SHA256)+" "+m.OutputOf))
+	}
+	for _, c := range e.Commitments {
+		out.Line("  signed by  %s/%s%s", c.Owner, c.Worker, map[bool]string{true: ", in a trusted replay"}[c.Trusted])
+	}
 }
 
 // Checkpoint shows a checkpoint of the receipt log, as it was signed.

@@ -74,12 +74,15 @@ func CheckMount(disk Disk, m *pb.Mount) error {
 }
 
 // CheckWhole reads all the files of a mount's pack, and returns an error unless it can.
-func CheckWhole(disk Disk, m *pb.Mount) error {
-	r, err := Open(disk, m.Pack)
+func CheckWhole(disk Disk, m *pb.Mount) error { return EachFile(disk, m.Pack, m.Root, folder.Read) }
+
+// EachFile visits the files that a pack has under a root, in the order of their names.
+func EachFile(disk Disk, c *pb.Content, root []byte, visit folder.Visitor) error {
+	r, err := Open(disk, c)
 	if err != nil {
 		return err
 	}
-	return folder.EachInput(NewStack(chunk.Map{}, r), chunk.Digest(m.Root), m.Pack.Size, folder.Read)
+	return folder.EachInput(NewStack(chunk.Map{}, r), chunk.Digest(root), c.Size, visit)
 }
 
 // Output makes a pack of the files that a job has written. It is also a plain tar

@@ -104,8 +104,8 @@ type LabServiceClient interface {
 	// verified. What a job has printed by its end is in its output.
 	GetPrinted(context.Context, *v1.GetPrintedRequest) (*v1.GetPrintedResponse, error)
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
-	// GetReceipt returns the receipt log's latest statement on a job, with its proof. A
-	// job that has neither ended nor got an alarm is a "failed_precondition".
+	// GetReceipt returns the receipt log's latest statement on a job, or on each job of a batch, with its
+	// proof. A job that has neither ended nor got an alarm is a "failed_precondition".
 	GetReceipt(context.Context, *v1.GetReceiptRequest) (*v1.GetReceiptResponse, error)
 	// GetCheckpoint returns the receipt log's size and root hash, signed, and proves
 	// that the log has only grown since earlier checkpoints.
@@ -494,8 +494,8 @@ type LabServiceHandler interface {
 	// verified. What a job has printed by its end is in its output.
 	GetPrinted(context.Context, *v1.GetPrintedRequest) (*v1.GetPrintedResponse, error)
 	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.GetEvidenceResponse, error)
-	// GetReceipt returns the receipt log's latest statement on a job, with its proof. A
-	// job that has neither ended nor got an alarm is a "failed_precondition".
+	// GetReceipt returns the receipt log's latest statement on a job, or on each job of a batch, with its
+	// proof. A job that has neither ended nor got an alarm is a "failed_precondition".
 	GetReceipt(context.Context, *v1.GetReceiptRequest) (*v1.GetReceiptResponse, error)
 	// GetCheckpoint returns the receipt log's size and root hash, signed, and proves
 	// that the log has only grown since earlier checkpoints.

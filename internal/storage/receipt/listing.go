@@ -1,0 +1,193 @@
+package receipt
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"iter"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// A Listing is the lines that sha256sum prints for some files.
+type Listing []string
+
+// Add lists one more file.
+func (l *Listing) Add(name string, digest []byte) {
+	*l = append(*l, fmt.Sprintf("%x  %s", digest, name))
+}
+
+// files yields each name, and its digest in hex.
+func (l Listing) files() iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		for _, line := range l {
+			if digest, name, _ := strings.Cut(line, "  "); !yield(name, digest) {
+				return
+			}
+		}
+	}
+}
+
+// nameOf returns the name of a file with this digest, or "".
+func (l Listing) nameOf(digest []byte) string {
+	for name, listed := range l.files() {
+		if listed == hex.EncodeToString(digest) {
+			return name
+		}
+	}
+	return ""
+}
+
+// outputs returns the files in a job's folder, or nil. The workers signed the digest of
+// this very listing, so it does not rest on the cluster's word.
+func (r *Receipt) outputs(e Entry) Listing {
+	signed := e.Subject[0].Digest.DirHash
+	listing := r.Files[hex.EncodeToString(signed)]
+	if digest := sha256.Sum256([]byte(strings.Join(listing, "\n") + "\n")); !slices.Equal(digest[:], signed) {
+		return nil
+	}
+	return listing
+}
+
+// inputs returns the digests of the files that a job could read, by the names that it had for them. A file that
+// a later one hid from the job is not among them. It returns false if the receipt does not list them all.
+func (r *Receipt) inputs(e Entry) (files map[string]string, whole bool) {
+	files = maps.Collect(r.Files[hex.EncodeToString(e.Spec.Program)].files())
+	for _, m := range e.Spec.Files {
+		listing, listed := r.Files[hex.EncodeToString(m.Root)]
+		if !listed {
+			return nil, false
+		}
+		for name, digest := range listing.files() {
+			if m.From == "." {
+				files[path.Join(m.Name, name)] = digest
+			} else if below, inside := strings.CutPrefix(name+"/", m.From+"/"); inside {
+				files[path.Join(m.Name, below)] = digest
+			}
+		}
+	}
+	if e.Spec.Input.Size > 0 {
+		files["the standard input"] = hex.EncodeToString(e.Spec.Input.SHA256)
+	}
+	return files, true
+}
+
+// A Match says what a file of the reader's is to a receipt's jobs.
+type Match struct {
+	Path   string `json:"path"`
+	SHA256 string `json:"sha256,omitempty"` // of a file, but not of a folder
+	Is     string `json:"is"`
+}
+
+// started returns the statements that say what a job was to run.
+func (r *Receipt) started() []Entry {
+	return slices.DeleteFunc(slices.Clone(r.Entries), func(e Entry) bool { return e.Spec == nil })
+}
+
+// name words some of a receipt's jobs.
+func (r *Receipt) name(jobs []string) string {
+	if len(jobs) == 1 {
+		return r.Batch + "/" + jobs[0]
+	}
+	return fmt.Sprintf("%d of the %d jobs of %s", len(jobs), r.Jobs, r.Batch)
+}
+
+// CheckPrograms returns an error unless each file is the executable of some job, and each job's executable is among them.
+func (r *Receipt) CheckPrograms(paths []string) (matches []Match, err error) {
+	unmatched := r.started()
+	for _, local := range paths {
+		target, err := filepath.EvalSymlinks(local) // python3 is a link
+		if err != nil {
+			return nil, err
+		}
+		f, err := readFile(target, local)
+		if err != nil {
+			return nil, err
+		}
+		ran := func(e Entry) bool { return r.Executables[hex.EncodeToString(e.Spec.Program)].nameOf(f.digest) != "" }
+		var jobs []string
+		for _, e := range r.started() {
+			if ran(e) {
+				jobs = append(jobs, e.Job)
+			}
+		}
+		if jobs == nil {
+			return nil, fmt.Errorf("%s, whose SHA-256 is %x, is not the executable of any job in the receipt", local, f.digest)
+		}
+		matches, unmatched = append(matches, Match{local, hex.EncodeToString(f.digest), "the executable of " + r.name(jobs)}), slices.DeleteFunc(unmatched, ran)
+	}
+	if len(paths) > 0 && len(unmatched) > 0 {
+		return nil, fmt.Errorf("%s ran another program", r.name([]string{unmatched[0].Job}))
+	}
+	return matches, nil
+}
+
+// CheckInputs returns an error unless each file, and each file in a folder, was given to some job.
+func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
+	type use struct{ digest, name string }
+	jobs, names := map[use][]string{}, map[string][]string{}
+	for _, local := range paths {
+		files, err := readFiles(local)
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range files {
+			digest := hex.EncodeToString(f.digest)
+			matches, names[digest] = append(matches, Match{Path: f.name, SHA256: digest}), nil
+		}
+	}
+	doubt := ""
+	for _, e := range r.started() {
+		if matches == nil {
+			break
+		}
+		files, whole := r.inputs(e)
+		if !whole {
+			doubt = ", which lacks the inputs that had been dropped when it was issued"
+		}
+		for name, digest := range files {
+			if known, wanted := names[digest]; wanted {
+				if jobs[use{digest, name}] == nil {
+					names[digest] = append(known, name)
+				}
+				jobs[use{digest, name}] = append(jobs[use{digest, name}], e.Job)
+			}
+		}
+	}
+	for i, m := range matches {
+		var uses []string
+		for _, name := range slices.Sorted(slices.Values(names[m.SHA256])) {
+			uses = append(uses, fmt.Sprintf("%s, as %s", r.name(jobs[use{m.SHA256, name}]), name))
+		}
+		if uses == nil {
+			return nil, fmt.Errorf("%s, whose SHA-256 is %s, is not an input of any job in the receipt%s", m.Path, m.SHA256, doubt)
+		}
+		matches[i].Is = "an input of " + strings.Join(uses, ", and of ")
+	}
+	return matches, nil
+}
+
+// readFiles reads a file, or all the files under a folder. It follows links, as a submission does.
+func readFiles(local string) (files []outputFile, err error) {
+	if _, err := os.Stat(local); err != nil { // which also ends a loop of links
+		return nil, err
+	}
+	inside, err := os.ReadDir(local)
+	if err != nil {
+		target, _ := filepath.EvalSymlinks(local)
+		f, err := readFile(target, local)
+		return []outputFile{f}, err
+	}
+	for _, entry := range inside {
+		more, err := readFiles(filepath.Join(local, entry.Name()))
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, more...)
+	}
+	return files, nil
+}
