@@ -95,7 +95,7 @@ of these. The tokens that it printed before stay valid.`,
 		}
 		if terminal.IsTerminal(os.Stdout) {
 			terminal.Note("Save this as join.token on each worker of %s, and run there:", args[0])
-			terminal.Note(`  twinstep worker --token-file join.token --data ~/.twinstep`)
+			terminal.Note(`  twinstep worker --token-file join.token`)
 		}
 		a.Out.Line("%s", token)
 		return nil
@@ -141,7 +141,7 @@ to get another invitation. ` + "`twinstep token revoke`" + ` ends one.`,
 		}
 		if terminal.IsTerminal(os.Stdout) {
 			terminal.Note("Each volunteer saves this as invitation.token, and runs:")
-			terminal.Note(`  twinstep worker --token-file invitation.token --data ~/.twinstep`)
+			terminal.Note(`  twinstep worker --token-file invitation.token`)
 		}
 		a.Out.Line("%s", token)
 		return nil

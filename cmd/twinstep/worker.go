@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"syscall"
 	"time"
@@ -25,7 +26,7 @@ import (
 
 func workerCommand(a *cli.App) *cobra.Command {
 	var (
-		config    worker.Config
+		config    = worker.Config{Controls: new(worker.Controls)}
 		logs      cli.Logging
 		drop      float64
 		misbehave string
@@ -33,45 +34,43 @@ func workerCommand(a *cli.App) *cobra.Command {
 		timeLimit time.Duration
 	)
 	command := &cobra.Command{
-		Use:   "worker --data DIR",
-		Short: "Lend this machine to a cluster",
-		Long: `Runs jobs until it is stopped. It needs a join token or an invitation, and only dials
-out. The same token and --name enrol again after the disk is lost. An invitation is
-exchanged for a join token of your own, in DIR/owner.token. Keep a copy: it reads your
-account, and adds machines to it, this one too if its disk is lost.
+		Use:   "worker",
+		Short: "Lend this machine to a cluster, see what it is doing, or pause it",
+		Long: `Runs jobs until it is stopped. It needs an invitation or a join token, and only dials out.
+An invitation is exchanged for a join token of your own, in DIR/owner.token, which it uses
+when you give it none. Keep a copy: it reads your account, and adds machines to it. The same
+token and --name enrol again after the disk is lost.
+
+The machine's own work comes first: unless told otherwise, the worker runs at a low
+priority, within half of the memory and half of the free disk. Outside its --hours, and once
+it has sent its --upload, it takes no more work. It finishes what it has, and hands that over.
 
 SIGTERM lets it finish the runs in hand; Ctrl-C, or a second SIGTERM, stops it at once.
 Started again on the same directory, it resumes each run from its last checkpoint.
 
-The machine's own work comes first: unless told otherwise, the worker runs at a low
-priority, within half of the memory and half of the free disk. It logs what it has done
-every hour.
-
 Under a batch scheduler, give it --time-limit and --idle-exit. It then takes no run
 that it could not finish, and exits with status 0 when it is no longer needed. It is
-not idle while it keeps the trace of a job that is still open.
-
-To rehearse faults, --misbehave takes KIND[:key=value,...]. The kinds are lie, flip,
-lazy, fail, badproof, badoutput, mute, stall, slow and reorder, and for the exit of an
-executable early and endless. The keys are rate, step, seed and factor. The worker
-then confesses each misdeed on standard output.`,
-		Example: `  twinstep worker --data ~/.twinstep --token-file join.token
-  twinstep worker --data "$TMPDIR/twinstep" --time-limit 8h --idle-exit 10m --nice 0
-  twinstep worker --name liar --data /tmp/liar --misbehave lie:rate=0.1,seed=7`,
-		Args: cli.Arguments(),
+not idle while it keeps the trace of a job that is still open.`,
+		Example: `  twinstep worker --token-file invitation.token
+  twinstep worker --slots 2 --hours 22:00-07:00 --upload 2GB
+  twinstep worker --data "$TMPDIR/twinstep" --time-limit 8h --idle-exit 10m --nice 0`,
 	}
+	cli.Over(command, workerStatusCommand(a), workerPauseCommand(a), workerResumeCommand(a))
 	flags := command.Flags()
 	flags.StringVar(&config.Name, "name", "", "this worker's `NAME` (default: the host's, and digits that make it unique)")
-	flags.StringVar(&config.Dir, "data", "", "keep the key and the traces in `DIR` (required)")
+	addDataFlag(command, &config.Dir)
 	flags.IntVar(&config.Slots, "slots", runtime.GOMAXPROCS(0), "run this many jobs at once")
 	flags.Var((*cli.Size)(&config.MemoryBytes), "memory", "take only jobs that keep it within this much memory, such as 8GB; 0 for no limit (default: half)")
 	flags.Var((*cli.Size)(&config.DiskBytes), "disk", "take only jobs that keep it within this much disk, such as 100GB; 0 for no limit (default: half of what is free)")
+	flags.Var(&config.Controls.Hours, "hours", "take work only at these local times of day, such as 22:00-07:00")
+	flags.Var((*cli.Size)(&config.Controls.DailyUploadBytes), "upload", "take no more work on a day on which it has sent this much, such as 2GB")
 	flags.IntVar(&nice, "nice", defaultNice, "lower its priority to `N`, from 0 (not at all) to 19")
 	flags.DurationVar(&timeLimit, "time-limit", 0, "exit after this long, and take no run that would outlast that")
 	flags.DurationVar(&config.IdleExit, "idle-exit", 0, "exit after this long without work")
 	flags.Float64Var(&drop, "drop", 0, "rehearse: lose each request, and each reply, with probability `P`")
 	flags.StringVar(&misbehave, "misbehave", "", "rehearse: cheat or fail in the way of `KIND`")
-	command.MarkFlagRequired("data")
+	flags.MarkHidden("drop") // `twinstep drill --help` explains these two
+	flags.MarkHidden("misbehave")
 	cli.AddSandboxFlags(command, &config.Programs)
 	a.AddTokenFlags(command)
 	logs.AddFlags(command)
@@ -98,8 +97,15 @@ then confesses each misdeed on standard output.`,
 		if err := rehearse(&config, drop, misbehave); err != nil {
 			return cli.BadInput(err)
 		}
+		if config.Dir == "" {
+			return cli.BadInput(errors.New("give a directory as --data"))
+		}
 		token, err := a.ReadToken()
-		if err != nil {
+		if own, unreadable := os.ReadFile(filepath.Join(config.Dir, worker.OwnTokenFile)); !a.HasToken() && unreadable == nil {
+			token = string(own)
+		} else if !a.HasToken() {
+			return cli.Exit(err, cli.ExitBadInput, "Pass your invitation or join token as --token, or its file as --token-file. The cluster's operator makes those.")
+		} else if err != nil {
 			return err
 		}
 		if config.Token, err = identity.ParseToken(token); err != nil {

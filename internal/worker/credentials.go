@@ -33,7 +33,8 @@ type credentials struct {
 
 const (
 	enrolmentHeader = "Enrolment"
-	ownTokenFile    = "owner.token"
+	// OwnTokenFile is where in its directory a volunteer's worker keeps the volunteer's own join token.
+	OwnTokenFile = "owner.token"
 )
 
 // loadCredentials returns what is on disk, or a new key if that is not whole.
@@ -63,7 +64,7 @@ func loadCredentials(cfg Config) *credentials {
 func loadOwnToken(cfg Config) identity.Token {
 	own := cfg.Token
 	own.Secret = identity.NewSecret()
-	text, _ := os.ReadFile(filepath.Join(cfg.Dir, ownTokenFile))
+	text, _ := os.ReadFile(filepath.Join(cfg.Dir, OwnTokenFile))
 	if saved, err := identity.ParseToken(string(text)); err == nil && saved.Pin == own.Pin {
 		own.Secret = saved.Secret
 	}

@@ -161,7 +161,7 @@ func (d *dialer) enrol(ctx context.Context, node string) error {
 }
 
 func (d *dialer) keepOwnToken() {
-	path := filepath.Join(d.cfg.Dir, ownTokenFile)
+	path := filepath.Join(d.cfg.Dir, OwnTokenFile)
 	if err := durable.Replace(path, []byte(d.credentials.own.String()+"\n"), 0o600); err != nil {
 		d.cfg.Log.Warn("cannot save your own token, so your account will be lost with this directory", "error", err)
 		return

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/twinstep/twinstep/internal/notify"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -44,7 +46,7 @@ func (w *worker) stayConnected() error {
 			return err
 		}
 		var pause time.Duration
-		w.tell(func(now time.Time) { w.stream, pause = nil, w.planner.Disconnected(now) })
+		w.tell(func(now time.Time) { w.stream, w.heard, w.outage, pause = nil, nil, err, w.planner.Disconnected(now) })
 		d.lost(err)
 		notify.Sleep(w.ctx, pause)
 	}
@@ -80,7 +82,12 @@ func (w *worker) attend(heard func(*pb.Orders)) error {
 			continue
 		}
 		var fresh bool
-		if w.tell(func(now time.Time) { fresh = w.planner.Ordered(now, orders) }); fresh {
+		w.tell(func(now time.Time) {
+			if fresh = w.planner.Ordered(now, orders); fresh {
+				w.heard = orders
+			}
+		})
+		if fresh {
 			heard(orders)
 		}
 	}
@@ -99,6 +106,7 @@ func (w *worker) send(report *pb.Report) {
 		for report != nil {
 			// Receive learns why a link broke, and silence ends it in any case.
 			s.link.Send(report)
+			w.sentBytes.Add(uint64(proto.Size(report)))
 			w.mu.Lock()
 			report, s.unsent = s.unsent, nil
 			s.sending = report != nil

@@ -164,7 +164,7 @@ func (w *worker) upload(ctx context.Context, a workerside.Upload, disk *spool.Sp
 	var err error
 	for i, c := range a.States {
 		if err == nil && content.IsBlob(c) {
-			err = w.up.Upload(ctx, c, bytes.NewReader(a.Bytes[i]))
+			err = w.up.Upload(ctx, c, metered{bytes.NewReader(a.Bytes[i]), &w.sentBytes})
 		}
 	}
 	for _, c := range a.Packs {
@@ -186,7 +186,7 @@ func (w *worker) uploadPack(ctx context.Context, c *pb.Content, disk *spool.Spoo
 	if err != nil {
 		return err
 	}
-	return w.up.Upload(ctx, c, data)
+	return w.up.Upload(ctx, c, metered{data, &w.sentBytes})
 }
 
 // prepare finds a task's program and its input.

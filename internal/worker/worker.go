@@ -10,6 +10,7 @@
 //	lock          keeps a second worker out
 //	identity.pem  its key and certificate, which the join token can replace
 //	nodes         the cluster's addresses, as it last heard them
+//	status.json   what it is doing and has done, and paused, what its owner wants (controls.go)
 //	traces/       one file for each attempt whose job is still open, finished or not; small ones share
 //	inputs/       a cache of large inputs, and of programs
 //
@@ -28,6 +29,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -71,6 +73,8 @@ type Config struct {
 	// Closing Drain makes it give back what it has not started, finish the
 	// rest, stay a little for questions, and return.
 	Drain <-chan struct{}
+	// Controls are nil unless a person looks after this worker through its directory.
+	Controls *Controls
 
 	Log    *slog.Logger                       // nil: silent
 	Prover func(program.Program) trace.Prover // nil: trace.Honest
@@ -112,6 +116,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := identity.CheckName("worker", credentials.name); err != nil {
 		return err
 	}
+	cfg.Name = credentials.name
 	cfg.Log.Info("worker started", "name", credentials.name, "version", identity.Version(), "slots", cfg.Slots,
 		"memory", describeLimit(cfg.MemoryBytes), "disk", describeLimit(cfg.DiskBytes), "time_limit", describeDeadline(cfg.Deadline))
 	up := newDialer(cfg, credentials)
@@ -144,10 +149,17 @@ func (cfg *Config) setDefaults() {
 }
 
 func lockDir(cfg Config) (unlock func(), err error) {
-	lock := flock.New(filepath.Join(cfg.Dir, "lock"))
+	lock := flock.New(filepath.Join(cfg.Dir, lockFile))
 	var locked bool
 	if err = os.MkdirAll(cfg.Dir, 0o700); err == nil {
-		locked, err = lock.TryLock()
+		// [ReadStatus] holds the lock for a moment.
+		const patience, retryAfter = 200 * time.Millisecond, 20 * time.Millisecond
+		for waited := time.Duration(0); ; waited += retryAfter {
+			if locked, err = lock.TryLock(); locked || err != nil || waited >= patience {
+				break
+			}
+			time.Sleep(retryAfter)
+		}
 	}
 	switch {
 	case errors.Is(err, syscall.ENOSPC):
@@ -173,6 +185,7 @@ type worker struct {
 	ctx        context.Context
 	quit       context.CancelFunc
 	goroutines sync.WaitGroup
+	sentBytes  atomic.Uint64 // that the status has yet to count
 
 	mu      sync.Mutex
 	planner *workerside.Planner
@@ -182,6 +195,8 @@ type worker struct {
 	spools  map[workerside.ID]*spool.Spool // by trace: the chunks of its latest answer
 	stream  *stream                        // nil between nodes
 	tally   tally
+	heard   *pb.Orders        // the latest on that stream, or nil
+	outage  error             // why the last stream ended
 	left    workerside.Reason // empty unless it has drained
 }
 
@@ -219,6 +234,12 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 		w.goroutines.Go(w.awaitDrain)
 	}
 	w.goroutines.Go(w.logTallies)
+	if cfg.Controls != nil {
+		c := newController(w)
+		c.update(time.Now()) // before it asks for any work
+		w.goroutines.Go(c.keepUpdating)
+		defer func() { c.update(time.Now()) }()
+	}
 
 	err := w.stayConnected()
 

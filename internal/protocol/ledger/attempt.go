@@ -107,11 +107,11 @@ func (t *tx) fail(c *ledgerpb.Fail) {
 	if c.InProgram {
 		t.takeBack(h, failed)
 		t.stakeReplay(h.Job)
+		t.suspectOfOutage(h.Attempt, reputation.ForGivingBack)
 	} else {
 		t.takeBack(h, cancelled)
+		t.suspectOfHandingBack(h.Attempt)
 	}
-	// Giving work back costs a little, or a worker could pick its jobs.
-	t.suspectOfOutage(h.Attempt, reputation.ForGivingBack)
 }
 
 // miss has a job go on without a run that has passed its deadline. The run may be the

@@ -22,6 +22,21 @@ func (t *tx) suspectOfOutage(a *ledgerpb.Attempt, amount uint32) {
 	}
 }
 
+// suspectOfHandingBack lets a worker hand back all that it holds for nothing, as a volunteer does
+// who wants the machine. After that it costs a little each time, until the worker has a result confirmed.
+//
+// The worker's reason plays no part, since a liar would give the best one. A liar saves only this
+// suspicion, once for each result. Its owner's budget is still charged, a draw that it fails still counts
+// against the root that it was to check, and an attempt that has committed cannot be handed back at all.
+func (t *tx) suspectOfHandingBack(a *ledgerpb.Attempt) {
+	w, amount := t.Worker(a.Worker), uint32(0)
+	if w.HandedBack {
+		amount = reputation.ForGivingBack
+	}
+	w.HandedBack = w.HandedBack || a.Id >= w.OutageHorizon
+	t.suspectOfOutage(a, amount)
+}
+
 // Fades returns how often suspicion has faded with time.
 func (l *Ledger) Fades() uint64 { return l.counters.Fades }
 

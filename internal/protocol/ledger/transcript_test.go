@@ -184,6 +184,10 @@ func (s *script) proposal(verb string, args []string) *ledgerpb.Proposal {
 	case "fail-check":
 		h := s.held(args[0])
 		add(Command(&ledgerpb.Answered{Attempt: h.Id, Serial: h.Serial, Finding: &pb.Finding{FailedCheck: &pb.Steps{First: 496, Last: 503}}}))
+	case "hand-back":
+		for _, name := range args {
+			add(Command(&ledgerpb.Fail{Attempt: s.held(name).Id}))
+		}
 	case "bypass":
 		h := s.held(args[0])
 		p.Term = s.Term

@@ -70,6 +70,14 @@ func ToRun(spec *pb.Spec, c *pb.Capacity) Usage {
 	return r
 }
 
+// ToStart returns what a job's first attempt needs. It must leave the disk for another job's second.
+// A trace stays until its job closes, so a fleet whose disks were full of first attempts would wait for ever.
+func ToStart(spec *pb.Spec, c *pb.Capacity) Usage {
+	r := ToRun(spec, c)
+	r.DiskBytes *= 2
+	return r
+}
+
 // DataBytes returns the memory that a run and an answer are sure to use, which
 // tells a large job from a small one whose program is allowed a lot.
 func DataBytes(spec *pb.Spec) uint64 {

@@ -82,6 +82,7 @@ func (e Editor) Drifted(m *Member, program []byte) {
 // Confirmed records that a worker's run of a program was accepted.
 func (e Editor) Confirmed(m *Member, program []byte) {
 	m.Vouched++
+	m.HandedBack = false
 	m.SuspicionMilli = reputation.Fade(m.SuspicionMilli)
 	if a := m.Admission(program); a != nil {
 		a.DriftMilli = a.DriftMilli * (driftWindow - 1) / driftWindow

@@ -302,13 +302,10 @@ func (s *Scheduler) fits(w *worker, job *ledgerpb.Job) bool {
 	return s.canRun(w, job) && (!resources.Limited(w.capacity) || w.used.Plus(toJoin(job, w.capacity)).Within(w.capacity))
 }
 
-// toJoin returns the resources that a job's next attempt needs. A first attempt must
-// leave the disk for another job's second. A trace stays until its job closes, so a
-// fleet whose disks were full of first attempts would wait for ever.
+// toJoin returns the resources that a job's next attempt needs.
 func toJoin(job *ledgerpb.Job, c *pb.Capacity) resources.Usage {
-	need := resources.ToRun(job.Spec, c)
 	if len(job.Attempts) == 0 {
-		need.DiskBytes *= 2
+		return resources.ToStart(job.Spec, c)
 	}
-	return need
+	return resources.ToRun(job.Spec, c)
 }

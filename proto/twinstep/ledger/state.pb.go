@@ -1165,8 +1165,10 @@ type Worker struct {
 	// In thousandths of a timeout. It fades with good work, and is never blame.
 	SuspicionMilli uint32 `protobuf:"varint,12,opt,name=suspicion_milli,json=suspicionMilli,proto3" json:"suspicion_milli,omitempty"`
 	// Its last outage covers the attempts below this id.
-	OutageHorizon uint64          `protobuf:"varint,13,opt,name=outage_horizon,json=outageHorizon,proto3" json:"outage_horizon,omitempty"`
-	Admissions    []*v1.Admission `protobuf:"bytes,14,rep,name=admissions,proto3" json:"admissions,omitempty"`
+	OutageHorizon uint64 `protobuf:"varint,13,opt,name=outage_horizon,json=outageHorizon,proto3" json:"outage_horizon,omitempty"`
+	// It has handed work back since its last confirmed result.
+	HandedBack bool            `protobuf:"varint,220,opt,name=handed_back,json=handedBack,proto3" json:"handed_back,omitempty"`
+	Admissions []*v1.Admission `protobuf:"bytes,14,rep,name=admissions,proto3" json:"admissions,omitempty"`
 	// For a coordinator's own pool: the kinds of build that its node can referee.
 	Platforms []string `protobuf:"bytes,30,rep,name=platforms,proto3" json:"platforms,omitempty"`
 	// Of its binary, by its own word.
@@ -1305,6 +1307,13 @@ func (x *Worker) GetOutageHorizon() uint64 {
 		return x.OutageHorizon
 	}
 	return 0
+}
+
+func (x *Worker) GetHandedBack() bool {
+	if x != nil {
+		return x.HandedBack
+	}
+	return false
 }
 
 func (x *Worker) GetAdmissions() []*v1.Admission {
@@ -1812,7 +1821,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"vouched_as\x18R \x01(\tR\tvouchedAs\x12\x19\n" +
 	"\afailure\x18\x8c\x01 \x01(\tR\afailure\x12\x17\n" +
-	"\x06staked\x18\x8d\x01 \x01(\bR\x06stakedJ\x04\b\x13\x10\x14\"\xbe\x04\n" +
+	"\x06staked\x18\x8d\x01 \x01(\bR\x06stakedJ\x04\b\x13\x10\x14\"\xe0\x04\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -1829,7 +1838,9 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	" \x01(\rR\x06faults\x12\x16\n" +
 	"\x06drifts\x18\v \x01(\rR\x06drifts\x12'\n" +
 	"\x0fsuspicion_milli\x18\f \x01(\rR\x0esuspicionMilli\x12%\n" +
-	"\x0eoutage_horizon\x18\r \x01(\x04R\routageHorizon\x126\n" +
+	"\x0eoutage_horizon\x18\r \x01(\x04R\routageHorizon\x12 \n" +
+	"\vhanded_back\x18\xdc\x01 \x01(\bR\n" +
+	"handedBack\x126\n" +
 	"\n" +
 	"admissions\x18\x0e \x03(\v2\x16.twinstep.v1.AdmissionR\n" +
 	"admissions\x12\x1c\n" +

@@ -640,6 +640,8 @@ type Orders struct {
 	Probes []*Probe `protobuf:"bytes,9,rep,name=probes,proto3" json:"probes,omitempty"`
 	// Why the worker gets no work, for its owner to read. Empty if it may.
 	Notice string `protobuf:"bytes,10,opt,name=notice,proto3" json:"notice,omitempty"`
+	// Why a worker with no notice has nothing to run just now. That is no trouble of its own.
+	Idle string `protobuf:"bytes,220,opt,name=idle,proto3" json:"idle,omitempty"`
 	// A person wants to see what this attempt has printed. Such orders have nothing
 	// else, not even a seq. Nothing follows if the worker does not reply.
 	Peek          uint64 `protobuf:"varint,200,opt,name=peek,proto3" json:"peek,omitempty"`
@@ -743,6 +745,13 @@ func (x *Orders) GetProbes() []*Probe {
 func (x *Orders) GetNotice() string {
 	if x != nil {
 		return x.Notice
+	}
+	return ""
+}
+
+func (x *Orders) GetIdle() string {
+	if x != nil {
+		return x.Idle
 	}
 	return ""
 }
@@ -920,7 +929,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.twinstep.v1.SpecR\x04spec\"1\n" +
 	"\vProbeResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\xbd\x02\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xd2\x02\n" +
 	"\x06Orders\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\x04R\x05heard\x12#\n" +
@@ -933,6 +942,7 @@ const file_twinstep_v1_fleet_proto_rawDesc = "" +
 	"\x06probes\x18\t \x03(\v2\x12.twinstep.v1.ProbeR\x06probes\x12\x16\n" +
 	"\x06notice\x18\n" +
 	" \x01(\tR\x06notice\x12\x13\n" +
+	"\x04idle\x18\xdc\x01 \x01(\tR\x04idle\x12\x13\n" +
 	"\x04peek\x18\xc8\x01 \x01(\x04R\x04peek\"y\n" +
 	"\aPrinted\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12)\n" +

@@ -27,7 +27,13 @@ func Drill(a *cli.App) *cobra.Command {
 	command.Long = `Each drill starts a cluster of its own on loopback, acts as a lab, and records what it
 sent and got back. It then holds the record against the five promises: outputs against
 a local replay, and verdicts against what the cheats confessed. It exits 1 on a
-violation, and leaves nothing behind but the record of a drill that failed.`
+violation, and leaves nothing behind but the record of a drill that failed.
+
+To rehearse on a cluster of your own, "twinstep worker" has two hidden flags. --drop P loses
+each request and each reply with probability P. --misbehave takes KIND[:key=value,...], such as
+lie:rate=0.1,seed=7. The kinds are lie, flip, lazy, fail, badproof, badoutput, mute, stall, slow
+and reorder, and for the exit of an executable early and endless. The keys are rate, step, seed
+and factor. The worker then confesses each misdeed on standard output.`
 	return command
 }
 
@@ -126,7 +132,7 @@ for the third, and then catch up with every result and blob.`,
 }
 
 func chaosCommand() *cobra.Command {
-	var chaos drill.Chaos
+	chaos := drill.Chaos{Rounds: 1}
 	command := &cobra.Command{
 		Use:   "chaos",
 		Short: "Run chains of jobs through drops, backups, restores and faults",
@@ -136,11 +142,10 @@ killed, paused, wiped, rolled back and damaged, and the cluster is restored. Eve
 must equal that of a run outside the jail, and the backups must restore all that the
 labs had seen. It needs a C compiler and the jail.`,
 	}
-	command.Flags().IntVar(&chaos.Rounds, "rounds", 1, "play each kind of fault on the nodes this often; a round takes about 15 s")
 	command.Flags().Uint64Var(&chaos.Seed, "seed", 1, "draw the order and the targets of the faults from this")
 	return staged(command, func(stage *drill.Stage) (drill.Scenario, error) {
-		if stage.Nodes < 3 || chaos.Rounds < 1 {
-			return nil, errors.New("it takes at least 3 coordinators, and one round")
+		if stage.Nodes < 3 {
+			return nil, errors.New("it takes at least 3 coordinators")
 		}
 		return chaos, nil
 	})

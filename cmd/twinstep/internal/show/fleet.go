@@ -2,8 +2,13 @@ package show
 
 import (
 	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/worker"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -36,6 +41,31 @@ var Workers = View[*pb.WorkerStatus]{
 			Removed   bool    `json:"removed,omitempty"`
 		}{w.GetName(), w.GetOwner(), s.State, s.Reason, w.GetTrusted(), s.Slots, s.Running, w.GetVouched(), w.GetFaults(), w.GetDrifts(), suspicion(w), w.GetVersion(), w.GetRemoved()}
 	},
+}
+
+// LocalWorker shows a worker to the person at its machine.
+func LocalWorker(out *terminal.Output, s worker.Status) error {
+	if out.JSON {
+		return terminal.WriteJSON(out, s)
+	}
+	out.Line("%s is %s.", s.Name, strings.NewReplacer("outside-hours", "outside its hours", "over-cap", "over its cap on uploads").Replace(s.State))
+	row := func(wanted bool, label, format string, args ...any) {
+		if wanted {
+			out.Line("  %-12s %s", label, fmt.Sprintf(format, args...))
+		}
+	}
+	row(s.Reason != "", "why", "%s", s.Reason)
+	row(s.NoJail != "", "programs", "only WebAssembly and the built-in ones, and no executables: %s", s.NoJail)
+	row(s.Running > 0, "running", "%s on its %s, the oldest for %s", terminal.Count(s.Running, "job"), terminal.Count(s.Slots, "slot"), terminal.Brief(time.Since(s.RunningSince)))
+	row(s.Running > 0 && s.State != "working" && s.State != "offline", "", "it finishes what it has; `twinstep worker pause now` hands that back")
+	row(s.Queued > 0, "queued", "%s, waiting for a slot or a download", terminal.Count(s.Queued, "job"))
+	row(s.Kept > 0, "keeping", "%s, in case the referee asks; it is answering about %d now", terminal.Count(s.Kept, "finished run"), s.Answering)
+	row(true, "contributed", "%s core-hours (%s), in %s", humanize.FtoaWithDigits(s.CoreHours, 3),
+		terminal.Brief(time.Duration(s.CoreHours*float64(time.Hour))), terminal.Count(s.Runs, "run"))
+	row(s.DailyUploadBytes == 0, "sent", "%s on %s", humanize.Bytes(s.SentBytes), s.Day)
+	row(s.DailyUploadBytes > 0, "sent", "%s on %s, of %s a day", humanize.Bytes(s.SentBytes), s.Day, humanize.Bytes(s.DailyUploadBytes))
+	row(s.Hours != "", "hours", "%s", s.Hours)
+	return nil
 }
 
 // ownerStanding words an owner's standing in the terms of a worker's.

@@ -31,6 +31,8 @@ type Test struct {
 	Root []byte
 	// Batch is that of the job whose first steps it runs. Its inputs may go once that has ended.
 	Batch uint32
+	// Job is that job in full, which may need more of a worker than its first steps do.
+	Job *pb.Spec
 }
 
 // NewTest sets a test on the first steps of a real job, which is the one source
@@ -54,7 +56,7 @@ func NewTest(ctx context.Context, prover trace.Prover, real trace.Job, maxSteps 
 	if err != nil && !errors.Is(err, trace.ErrProgram) {
 		return Test{}, err
 	}
-	return Test{Probe: &pb.Probe{Id: r.Uint64(), Spec: spec}, Root: root}, nil
+	return Test{Probe: &pb.Probe{Id: r.Uint64(), Spec: spec}, Root: root, Job: job}, nil
 }
 
 // An examiner puts one test at a time to a worker.

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -269,6 +270,25 @@ func TestAnAcknowledgementWaitsForCompanyOnlyIfTheLogCouldBringAny(t *testing.T)
 		v.report(commitment)
 		if atOnce := len(v.ordersWithin(0)) > 0; atOnce != wantAtOnce {
 			t.Errorf("with commits %v apart, acknowledged at once is %t", gap, atOnce)
+		}
+	}
+}
+
+func TestAWorkerIsToldWhyItGetsNoWork(t *testing.T) {
+	job := &pb.Spec{Program: []byte("new"), Steps: 10, Bundle: &pb.Bundle{Platforms: []string{"linux/amd64"}, MemoryBytes: 1e9, Size: 1e6}}
+	native := job.Bundle.Platforms
+	for want, c := range map[string]*pb.Capacity{
+		"built for linux/amd64": {Platforms: []string{"wasm"}},
+		"too little memory":     {Platforms: native, MemoryBytes: 1e9},
+		"too little disk:":      {Platforms: native, DiskBytes: 1e5},
+		"waiting for admission": {Platforms: native},
+	} {
+		v := newVisit(t)
+		v.Do(ledgertest.Command(&ledgerpb.Fail{Attempt: 1}))
+		v.tests = []nodeside.Test{{Probe: &pb.Probe{Spec: job}, Job: job, Batch: 1}}
+		v.report(&pb.Report{Capacity: c})
+		if orders := v.ordersWithin(time.Second)[0]; !strings.Contains(orders.Notice+orders.Idle, want) {
+			t.Errorf("want %q, got {%v}", want, orders)
 		}
 	}
 }

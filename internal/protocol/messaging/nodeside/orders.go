@@ -38,6 +38,9 @@ func (d *Conversation) Orders(l *ledger.Ledger, tests []Test, now time.Time) (*p
 	if d.test != nil {
 		orders.Probes = []*pb.Probe{d.test.Probe}
 	}
+	if len(orders.Run) == 0 && orders.Notice == "" && w.Owner != ledger.Referee {
+		orders.Notice, orders.Idle = whyNoWork(l, w, tests, d.capacity)
+	}
 
 	pressing := d.pressing(l, orders)
 	maps.DeleteFunc(d.inHand, func(it item, _ bool) bool {
@@ -138,14 +141,4 @@ func earliest(a, b time.Time) time.Time {
 		return b
 	}
 	return a
-}
-
-var notices = map[string]string{
-	"convicted":   "this worker gave a wrong result and gets no more work; the operator has the evidence",
-	"quarantined": "the operator has quarantined this worker, or it has the key or the name of one that is barred",
-	"suspended":   "this worker's owner is suspended, by the operator or for a wrong result; the operator can lift that",
-	"drained":     "the operator has drained this worker",
-	"drift":       "this worker's arithmetic differs from the referee's; that is no fault, and it will be tested again",
-	"no-weight":   "this worker's party has no weight, so it gets no work; the operator can declare its slots",
-	"timeouts":    "this worker has missed deadlines or given work back, and gets less until it has finished some",
 }

@@ -49,3 +49,21 @@ func TestAWorkerTellsItsTimeLeftDrainsBeforeItsDeadlineAndLeavesAtIt(t *testing.
 	s.wait(time.Second)
 	s.expect("leave")
 }
+
+func TestAPausedWorkerFinishesOrHandsBackWhatItHasAndStillAnswers(t *testing.T) {
+	s := connected(t, 1)
+	s.orders(run(9, 1, 2, 3))
+	s.SetPause(s.now, workerside.Finishing)
+	s.finish(1)
+	s.expect("run 1, run 2")
+	if !s.last().Capacity.Draining {
+		t.Error("it asks for more work")
+	}
+	s.SetPause(s.now, workerside.HandingBack)
+	s.Disconnected(s.now)
+	s.wait(time.Second)
+	s.expect("stop run 2")
+	s.says("held 1, held 2, held 3, commit 1, fail 2, fail 3")
+	s.orders(ask(9, 1, 1))
+	s.expect("reply 1.1")
+}

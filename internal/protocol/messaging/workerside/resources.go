@@ -66,7 +66,7 @@ func (a *Planner) limits() *pb.Capacity {
 
 func (a *Planner) capacity(now time.Time) *pb.Capacity {
 	c := a.limits()
-	c.Draining, c.Preparing = a.leaving.draining() || a.rest.on, a.preparing()
+	c.Draining, c.Preparing = a.leaving.draining() || a.rest.on || a.pause.kind != NotPaused, a.preparing()
 	c.SecondsLeft = a.secondsLeft(now)
 	return c
 }

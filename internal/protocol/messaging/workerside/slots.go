@@ -111,7 +111,7 @@ func (a *Planner) planRuns(now time.Time) {
 	}
 	free := a.cfg.Slots - a.count(running)
 	for _, p := range a.probes {
-		if free > 0 && p.run == None && p.result == nil && a.hasMemory(resources.ToRun(p.order.Spec, a.limits())) {
+		if free > 0 && a.pause.kind == NotPaused && p.run == None && p.result == nil && a.hasMemory(resources.ToRun(p.order.Spec, a.limits())) {
 			free--
 			p.run = a.beginRun(p.order.Spec)
 			a.do(Probe{p.run, &pb.Task{Spec: p.order.Spec}})

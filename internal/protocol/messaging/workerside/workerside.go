@@ -50,6 +50,7 @@ type Planner struct {
 	crowded bool // a run waits for memory
 
 	rest    rest
+	pause   pause
 	leaving leaving
 	link    link
 
@@ -71,6 +72,7 @@ func (a *Planner) Next(now time.Time) (actions []Action, wake time.Time) {
 	a.wake = time.Time{}
 	a.planRest(now)
 	a.planDrain(now)
+	a.planPause(now)
 	a.planReplies(now)
 	a.planRuns(now)
 	a.planFetches()
