@@ -71,6 +71,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Threads take turns, and switch inside the process](threads.md) | 3.0 s against 41.4 s when the parent switches them. |
 | [Our own MPI of one rank, under the real names](one-rank-of-mpi.md) | 64 system calls, against 14,900 with 105 sockets. |
 | [The trial runs in the jail, and captures what is opened](capture.md) | NumPy had needed 17 flags, and now needs none. |
+| [A job is told only facts about the lab's machine](only-facts.md) | One guess about old outputs had caused three of six known wrong answers. |
 | [Compare the jail with a run outside](comparing-outside.md) | No dispute can find a fault that every machine shares. |
 | [Experiments find the cause of a difference](jail-trial.md) | The old rule passed a heat of 0.39 for 21.83. |
 | [Zero freed memory and keep it](cost-of-real-programs.md) | NumPy took 13 s, against 31. |

@@ -1,5 +1,7 @@
 # Capturing what a program opens
 
+**Partly replaced.** The guess about old outputs, the signs that kept the run outside from the lab's files, and `ldd` [are gone](only-facts.md).
+
 ## The problem
 
 A program used to be an executable and the libraries that `ldd` listed. Each was found under its name in every directory, and nothing else of the lab's machine
@@ -73,10 +75,7 @@ Python's temporary files, `sqlite3`, `shutil`, logging and thread pools, and For
 
 ## What is left
 
-- A file that the trial itself wrote over without reading it is "not found" for every member that looks in the same way as the trial did. It is listed.
-- A variable that only a later member reads is unset, with no warning. `program add` does not notice a standard input that its trial has not read.
-- A job's own files have the time 0 and no modes. So a program that compares times finds what it wrote older than its inputs. `symlink` fails by name.
-- The older form, `program add NAME FILE --function F`, still asks `ldd`, and still says "not found". It must work with no job to try, and on a machine with no jail.
+- A job's own files have no modes. `symlink` fails by name.
 - A write outside the folder is refused with an error, and the trial warns. At that path it does not fail a job, because libraries try their caches there and carry on.
 - A tree is a picture of one moment. A file that the lab later makes in its folder, or in a directory that was listed, is "not found".
 - Secrets are recognised by place and by a few formats, and only in the first MiB of a `--file`. A password in a namelist is not. The list is the real defence.

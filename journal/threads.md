@@ -55,7 +55,7 @@ A stack costs a state only the 64 KiB pieces that it has written to. It does tak
 - A deadlock, and threads that switch 8 million times and change no memory. The reason has the places at which they spin.
 - A spin that the loader cannot see: one with a call in it (`std::atomic` without optimisation, `try_lock`, Python's `while not flag: pass`), or on a floating-point number. It is reported with its function when a state repeats.
   We could switch threads at that moment, but the result would depend on the steps. If such a loop also counts its passes, no state repeats, and it runs until the job's bound on steps.
-- `pthread_cancel` of a thread that is waiting, locks with priority inheritance, and `socketpair`, which Python's `asyncio` needs.
+- `pthread_cancel` of a thread that is waiting, and locks with priority inheritance.
 - A thread that overflows its stack. There are no guard pages, so the jail looks at the stack's last page at each of the thread's calls and at the exit. A frame that skips that page goes unseen.
 
 ## The flags across a system call
@@ -65,4 +65,5 @@ A test in assembly then got a wrong answer, with no failure, from the stubs for 
 
 We cannot simply save the flags with a thread, because some are undefined after common instructions, and two honest machines would then have different states.
 So the loader looks at what follows each call. If that tests the flags, the call gets no stub, and a switch of threads there fails the job with its place.
-The look ends at the first instruction that is not a plain move, so a test that comes later is still missed. We have seen no real program do either.
+At first the look ended at any instruction that was not a plain move, and answered no. It now follows jumps until the flags are set again or the function calls or returns, and in doubt it answers yes.
+We have seen no real program do either.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -23,6 +24,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/onerank"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
@@ -44,6 +46,12 @@ type capturing struct {
 
 	recorder *home.Recorder
 	seen     *whole.Captured
+	// fromFile says that the command was given as a FILE with --function. Its flags then describe all of its job.
+	// With mayFail, a program is made even of a trial that fails. That failure is kept.
+	fromFile, mayFail bool
+	failure           error
+	// withheld are the variables that it may miss.
+	withheld []string
 	// tookInput says that our own standard input has been read.
 	tookInput bool
 }
@@ -55,17 +63,29 @@ func (c *capturing) addFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&c.listAll, "all", false, "name each file that is sent, also those of installed software")
 }
 
-// commandIn returns what follows "--", and the names that come before it. If there is no command, those include files.
-func commandIn(cmd *cobra.Command, args []string, names int) (before, command []string, err error) {
+// commandIn returns the command to try, and the names that come before it. If there is no command, those include files.
+func (c *executableCheck) commandIn(cmd *cobra.Command, args []string, names int) (before, command []string, err error) {
 	switch at := cmd.ArgsLenAtDash(); {
 	case at == names:
 		return args[:at], args[at:], nil
-	case at >= 0:
+	case at >= 0 || c.limits.function != "" && len(args) != names+1:
 		return nil, nil, cli.BadInput(fmt.Errorf("the usage is: %s", cmd.UseLine()))
+	case c.limits.function != "":
+		return args[:names], c.commandOf(args[names]), nil
 	case slices.ContainsFunc([]string{"env", "include", "hide", "all"}, cmd.Flags().Changed):
 		return nil, nil, cli.BadInput(errors.New("--env, --include, --hide and --all go with a command, after --"))
 	}
 	return args, nil, nil
+}
+
+// commandOf returns the command that runs an executable file on the job that the flags describe.
+func (c *executableCheck) commandOf(file string) []string {
+	if !strings.Contains(file, "/") {
+		file = "./" + file
+	}
+	command := append([]string{file}, c.arguments...)
+	c.fromFile, c.arguments = true, nil
+	return command
 }
 
 // begin finds the command's executable. It returns the command without any launcher of MPI.
@@ -94,8 +114,8 @@ func (c *executableCheck) begin(command []string) ([]string, error) {
 	return command, nil
 }
 
-// tryCommand makes a program of a command, and checks it.
-func (c *executableCheck) tryCommand(ctx context.Context, command []string) error {
+// captureCommand makes a program of a command.
+func (c *executableCheck) captureCommand(ctx context.Context, command []string) error {
 	command, err := c.begin(command)
 	if err != nil {
 		return err
@@ -104,13 +124,42 @@ func (c *executableCheck) tryCommand(ctx context.Context, command []string) erro
 	if err := c.capture(ctx, c.patience); err != nil {
 		return err
 	}
+	return c.noteTheRest()
+}
+
+// noteTheRest tells the tree what else the lab has, which a job must not be told is missing.
+func (c *executableCheck) noteTheRest() error {
+	c.recorder.InputWithheld = c.withholdsInput()
+	err := c.eachGiven(func(path string, _ uint64, _ []byte) error {
+		if path != "" && home.Within(c.recorder.Folder, path) {
+			c.recorder.Note(path) // for its time
+		}
+		return nil
+	})
 	c.recorder.NoteUnsent(c.seen.Written)
-	c.announce()
+	return err
+}
+
+// tryCommand makes a program of a command, and checks it.
+func (c *executableCheck) tryCommand(ctx context.Context, command []string) error {
+	if err := c.captureCommand(ctx, command); err != nil {
+		return err
+	}
+	return c.checkCommand(ctx)
+}
+
+func (c *executableCheck) checkCommand(ctx context.Context) error {
+	if c.announce(); c.failure != nil {
+		return c.failure
+	}
+	if c.input+c.inputFile != "" {
+		c.say(`Its standard input is no part of the program: give each job its "input".`)
+	}
 	if !c.seen.Exited {
 		c.say("Warning: the trial was stopped after %v. A job will fail if it later asks for a file outside its folder, or for memory or disk, that the trial had not yet needed. "+
 			"It is safer to try a short job that runs to its end. Otherwise, see --include and --trial-time.", rounded(c.seen.Took))
 	}
-	return c.examine(ctx, nil)
+	return c.examine(ctx)
 }
 
 // realPath makes a path absolute, and follows the links in all but its last element.
@@ -170,7 +219,9 @@ func (c *executableCheck) capture(ctx context.Context, patience time.Duration) (
 	if c.seen != nil && c.seen.ReadInput && c.takeInput() {
 		return c.capture(ctx, patience)
 	}
-	if err != nil {
+	if c.mayFail && c.seen != nil && hasStarted(err) {
+		c.failure = err
+	} else if err != nil {
 		return refused(err)
 	}
 	for _, path := range c.included {
@@ -184,7 +235,9 @@ func (c *executableCheck) capture(ctx context.Context, patience time.Duration) (
 			return err
 		}
 	}
-	c.setLimits()
+	if c.takesAdvice {
+		c.setLimits()
+	}
 	c.limits.captured = &whole.Build{Files: c.recorder.Code(), Home: c.recorder.Tree}
 	if c.limits.function == "" {
 		return nil
@@ -196,9 +249,17 @@ func (c *executableCheck) capture(ctx context.Context, patience time.Duration) (
 	return nil
 }
 
+// hasStarted reports whether a trial that ended in this way has got all of its libraries, and was refused no file.
+func hasStarted(err error) bool {
+	const linkerFailed = 127
+	exit, exited := errors.AsType[*kernel.Exit](err)
+	_, isRefusal := errors.AsType[*home.Refusal](err)
+	return !isRefusal && !errors.Is(err, context.Canceled) && !(exited && exit.Status == linkerFailed)
+}
+
 // takeInput gives our own standard input to a job that has none, and reports whether there was any.
 func (c *executableCheck) takeInput() bool {
-	if c.input+c.inputFile != "" || terminal.IsTerminal(os.Stdin) {
+	if c.input+c.inputFile != "" || c.fromFile || terminal.IsTerminal(os.Stdin) {
 		return false
 	}
 	input, _ := io.ReadAll(os.Stdin)
@@ -206,10 +267,13 @@ func (c *executableCheck) takeInput() bool {
 	return c.input != ""
 }
 
-// withholdsInput reports whether we may have a standard input that no job is given.
+// withholdsInput reports whether we have a standard input, unless the trial has found that to be empty.
 func (c *executableCheck) withholdsInput() bool {
+	if c.tookInput {
+		return c.input != ""
+	}
 	info, err := os.Stdin.Stat()
-	return c.input+c.inputFile == "" && !c.tookInput && err == nil && info.Mode()&os.ModeCharDevice == 0
+	return c.input+c.inputFile == "" && !c.fromFile && err == nil && info.Mode()&os.ModeCharDevice == 0
 }
 
 // jobFile returns the value of --file that gives a job a file of the folder under its own name.
@@ -347,14 +411,25 @@ func (c *executableCheck) announce() {
 	if c.recorder.ReplacedMPI {
 		c.say("Its MPI library is replaced by one of twinstep's, which has a single rank and needs no network.")
 	}
-	if c.input+c.inputFile != "" {
-		c.say("Its standard input is sent too.")
+	old := slices.DeleteFunc(slices.Sorted(maps.Keys(c.recorder.OldOutputs)), func(path string) bool {
+		_, isSent := files[path]
+		return isSent || tree.Entries[path].Kind != home.File
+	})
+	if len(old) > 0 {
+		c.say("These stay here, and workers learn only their names, sizes and times: %.500s.", strings.Join(old, ", "))
 	}
-	if old := c.recorder.OldOutputs; len(old) > 0 {
-		c.say("These stay here, because they look like outputs of an earlier run: %.500s. If it needs one, give that with --file.", strings.Join(old, ", "))
-	}
+	c.say("A job gets only the variables that --env names. Its HOME is its folder, and its time zone is UTC.")
+	c.withheld = c.withheldVariables()
+	c.warnOfVariables()
 	c.say("A job may use %d MiB of memory (--memory-mib), and write %d MiB (--disk-mib).", c.limits.memoryMiB, c.limits.diskMiB)
-	if len(c.seen.Beyond) > 0 {
-		c.say("Warning: it tries to write outside its folder, at %.500s. In the jail that is refused, or else is lost when the job ends. Have it write its outputs in its own folder.", strings.Join(c.seen.Beyond, ", "))
+	if len(tree.Refused) > 0 {
+		c.say("Warning: it tries to write outside its folder, at %.500s. In the jail that is refused, or else is lost when the job ends. Have it write its outputs in its own folder.", strings.Join(tree.Refused, ", "))
+	}
+}
+
+func (c *executableCheck) warnOfVariables() {
+	if len(c.withheld) > 0 {
+		c.say("Warning: its files or arguments mention these variables, which are set here and do not travel: %s. A job that reads one gets another value than here, or none. Pass those that matter with --env.",
+			strings.Join(c.withheld, ", "))
 	}
 }

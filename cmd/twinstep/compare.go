@@ -16,14 +16,15 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
-	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
+const confinedHint = "The run outside may not write in your own folder, so a model that names it by a whole path can be compared only with --unconfined."
+
 // compare runs the whole job in the jail and then outside, and says how their times and files differ.
-func (c *executableCheck) compare(ctx context.Context, builds []string, runner sandbox.Runner, job trace.Job, t *whole.Trial) error {
+func (c *executableCheck) compare(ctx context.Context, runner sandbox.Runner, job trace.Job, t *whole.Trial) error {
 	dir, err := os.MkdirTemp("", "twinstep-check-")
 	if err != nil {
 		return err
@@ -42,20 +43,24 @@ func (c *executableCheck) compare(ctx context.Context, builds []string, runner s
 		return nil
 	}
 
-	if why := c.wouldHarm(); why != "" {
-		c.say("Warning: its files were not compared with a run outside the jail, because %s.", why)
+	if err := outside.CannotConfine(); err != nil && !c.unconfined {
+		c.say("Warning: its files were not compared with a run outside the jail, because %v, so nothing could keep that run from changing your own files. With --unconfined it runs all the same.", err)
 		return nil
 	}
 	// It may hang outside, but must have time for a cold start on a busy machine.
 	const slower, startTime = 10, 30 * time.Second
-	unconfined := c.outsideJob(builds, job, startTime+slower*inJail)
-	terminal.Note("Next, %s will run on this machine outside the jail, unconfined and with your rights, on copies of its files. --jail-only leaves that out.", unconfined.Executable)
-	took, err := unconfined.Run(ctx, bare)
+	native := c.outsideJob(job, startTime+slower*inJail)
+	limit := "It can write only in a temporary folder"
+	if c.unconfined {
+		limit = "It is unconfined, and has your rights"
+	}
+	terminal.Note("Next, %s will run on this machine outside the jail, on copies of its files. %s. --jail-only leaves that out.", native.Home.Args[0], limit)
+	took, err := native.Run(ctx, bare)
 	if err != nil && c.lenient && ctx.Err() == nil {
-		c.say("Warning: its files were not compared, because outside the jail it failed: %v.", err)
+		c.say("Warning: its files were not compared, because outside the jail it failed: %v. %s", err, confinedHint)
 		return nil
 	} else if err != nil {
-		return fmt.Errorf("it ran to its end in the jail, but outside it failed: %w", err)
+		return cli.Exit(fmt.Errorf("it ran to its end in the jail, but outside it failed: %w", err), cli.ExitFailed, confinedHint)
 	}
 	c.say("Outside it takes %v. So a worker's run, with the jail, commitment and checkpoints, takes %.2f times as long.", rounded(took), inJail.Seconds()/took.Seconds())
 	if took < time.Second {
@@ -74,7 +79,7 @@ func (c *executableCheck) compare(ctx context.Context, builds []string, runner s
 	}
 	c.say("Warning: the runs in the jail and outside differ in %d of their %s.", len(differences), terminal.Count(files, "file"))
 	c.show(differences)
-	i := inquiry{executableCheck: c, tried: t, builds: builds, unconfined: unconfined, dir: dir, jailed: jailed, bare: bare}
+	i := inquiry{executableCheck: c, tried: t, native: native, dir: dir, jailed: jailed, bare: bare}
 	return i.explain(ctx, differences)
 }
 
@@ -147,20 +152,14 @@ func (t *freshTrace) Truncate(int64) error { return nil }
 
 // outsideJob gives the executable the lab's own environment, so that the comparison shows
 // whatever depends on that. But it gets no token, and no number of threads that the jail does not get.
-func (c *executableCheck) outsideJob(builds []string, job trace.Job, timeout time.Duration) outside.Job {
+func (c *executableCheck) outsideJob(job trace.Job, timeout time.Duration) outside.Job {
 	env := slices.DeleteFunc(os.Environ(), func(v string) bool {
 		name, _, _ := strings.Cut(v, "=")
 		return name == cli.TokenVariable || strings.HasSuffix(name, "_NUM_THREADS")
 	})
-	j := outside.Job{Env: env, Stdin: job.Input, Timeout: timeout}
-	if c.recorder == nil {
-		j.Executable, j.Args = builds[0], append([]string{kernel.ProgramName}, c.arguments...)
-	} else {
-		j.Home = c.recorder.Tree
-		j.Executable, j.Args = j.Home.Args[0], slices.Concat(j.Home.Args, c.arguments)
-		j.Env = slices.Concat(env, []string{"PYTHONDONTWRITEBYTECODE=1"}, j.Home.Variables)
-		j.MoveHome = c.seen.UsedWholePath
-	}
+	tree := c.recorder.Tree
+	j := outside.Job{Home: tree, Args: c.arguments, Stdin: job.Input, Timeout: timeout, Unconfined: c.unconfined}
+	j.Env = slices.Concat(env, []string{"PYTHONDONTWRITEBYTECODE=1"}, tree.Variables)
 	for i, flag := range c.paths {
 		j.Inputs = append(j.Inputs, outside.Input{Name: job.Task.Spec.Files[i].Name, Path: batchfile.ParseFile(flag).Path})
 	}

@@ -164,6 +164,9 @@ func (e *execution) run(ctx context.Context, c *client.Client) error {
 		}
 		b, err = e.submit(ctx, c)
 	}
+	if ctx.Err() == nil {
+		e.warnOfVariables()
+	}
 	if e.differs && ctx.Err() == nil {
 		terminal.Note("Warning: the trial's outputs were not those of a run outside the jail, as shown above.")
 	}

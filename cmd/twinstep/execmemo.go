@@ -119,12 +119,7 @@ func stampOf(path string) string {
 
 // stamp notes what the trial has learned of the lab's files, and those that the jobs are given.
 func (e *execution) stamp() {
-	r, written := e.recorder, map[string]bool{}
-	for _, name := range e.seen.Written {
-		for ; name != "."; name = filepath.Dir(name) {
-			written[filepath.Join(r.Folder, name)] = true
-		}
-	}
+	r := e.recorder
 	note := func(path string) { e.memo.Stamps[path] = stampOf(path) }
 	// The folders in which the lab is at work get new names all the time, such as that of a log.
 	noteNames := func(dir string) {
@@ -135,7 +130,7 @@ func (e *execution) stamp() {
 	for path, entry := range r.Entries {
 		if entry.Names != nil {
 			noteNames(path)
-		} else if entry.Kind != home.Directory && !slices.Contains(r.OldOutputs, path) && (entry.Sent || !written[path]) {
+		} else if entry.Kind != home.Directory && (entry.Sent || !home.Within(realPath(e.dir), path)) {
 			note(path)
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -34,7 +35,7 @@ func (e *execution) prepare(ctx context.Context) error {
 	if !e.seen.Exited {
 		terminal.Note("The trial was stopped before its end. If jobs later need a file that it did not, they will be run again with that. To send one now, give --include.")
 	}
-	return e.examine(ctx, nil)
+	return e.examine(ctx)
 }
 
 // captureMember adds to the program what a member's trial needs.
@@ -48,10 +49,10 @@ func (e *execution) captureMember(ctx context.Context, tried ensemble.Member, pa
 
 // declare checks and lists what all the members will be sent.
 func (e *execution) declare() error {
-	defer func(ofTrial []string) { e.paths = ofTrial }(e.paths)
-	e.paths = nil
+	defer func(args, paths []string) { e.arguments, e.paths = args, paths }(e.arguments, e.paths)
+	e.arguments, e.paths = nil, nil
 	for _, m := range e.members {
-		e.paths = append(e.paths, m.Files...)
+		e.arguments, e.paths = append(e.arguments, m.Args...), append(e.paths, m.Files...)
 	}
 	e.paths = slices.Compact(slices.Sorted(slices.Values(e.paths)))
 	// A member that is given run2/params must not be told that the lab's run2 holds nothing else.
@@ -60,12 +61,12 @@ func (e *execution) declare() error {
 			return refused(err)
 		}
 	}
-	e.recorder.NoteUnsent(e.seen.Written)
-	e.recorder.InputWithheld = e.withholdsInput()
-	if err := e.checkJob(); err != nil {
+	if err := cmp.Or(e.checkJob(), e.noteTheRest()); err != nil {
 		return err
 	}
-	e.announce()
+	if e.announce(); e.input+e.inputFile != "" {
+		terminal.Note("Its standard input is sent too.")
+	}
 	e.stamp()
 	return nil
 }
@@ -135,7 +136,7 @@ func (e *execution) cure(ctx context.Context, failed map[string]bool) error {
 	if err := e.declare(); err != nil {
 		return err
 	}
-	_, err := e.fit(ctx, nil)
+	_, err := e.fit(ctx)
 	return err
 }
 

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -27,9 +25,8 @@ import (
 // changed, and blames that cause only for what then changes.
 type inquiry struct {
 	*executableCheck
-	tried      *whole.Trial
-	builds     []string
-	unconfined outside.Job
+	tried  *whole.Trial
+	native outside.Job
 	// dir holds the folder of each run. The first two runs are in jailed and bare.
 	dir, jailed, bare string
 }
@@ -39,7 +36,7 @@ func (q inquiry) explain(ctx context.Context, differences []outside.Difference) 
 	again := filepath.Join(q.dir, "again")
 	var second errgroup.Group
 	second.Go(func() error {
-		_, err := q.unconfined.Run(ctx, again)
+		_, err := q.native.Run(ctx, again)
 		return err
 	})
 	var byClock outside.Experiment
@@ -120,50 +117,26 @@ func (q inquiry) nameCause(ctx context.Context, compared [2]string, left []outsi
 		rest, err := outside.Remaining(compared, left, append(slices.Clip(harmless), e)...)
 		return err == nil && len(rest) == 0
 	}
-	withJailsVariables, plain := q.unconfined, filepath.Join(q.dir, "environment")
-	withJailsVariables.Env = kernel.Variables(q.unconfined.Home)
-	withJailsVariables.MoveHome = true
-	// The dynamic linker's cache is looked for by every program.
-	missed := slices.DeleteFunc(q.tried.Missed, func(path string) bool {
-		info, err := os.Stat(path)
-		return err != nil || info.IsDir() || path == "/etc/ld.so.cache"
-	})
-	cause := "and twinstep cannot tell why"
+	withJailsVariables, plain := q.native, filepath.Join(q.dir, "environment")
+	withJailsVariables.Env = kernel.Variables(q.native.Home)
+	var cause string
+	hint := "Give it all that it needs with --file and --env. docs/port-your-model.md lists what is different in the jail."
 	if accountsForAll(q.inOtherJail(ctx, image.OtherMachine)) {
 		cause = "because it uses the machine's name or the size of its memory, which the jail makes up"
 	} else if _, err := withJailsVariables.Run(ctx, plain); err == nil && accountsForAll(outside.Experiment{q.bare, plain}) {
-		cause = "because it uses a variable of your environment, which the jail does not pass on" + q.suspectedVariables()
-	} else if len(missed) > 0 {
-		cause = fmt.Sprintf("perhaps because it looks for files that this machine has and the jail has not: %.500s", strings.Join(missed, ", "))
+		cause = "because it uses a variable of your environment, which the jail does not pass on"
+		if len(q.withheld) > 0 {
+			cause += " (its files mention " + strings.Join(q.withheld, ", ") + ")"
+		}
+	} else if cause = "and twinstep cannot tell why"; !q.unconfined {
+		hint += " " + confinedHint
 	}
 	err := errors.New("the jail gives it other results than it gets outside, " + cause)
-	const hint = "Give it all that it needs with --file and --env. docs/port-your-model.md lists what is different in the jail."
 	if q.differs = true; q.lenient {
 		q.say("Warning: %v. %s", err, hint)
 		return nil
 	}
 	return cli.Exit(err, cli.ExitFailed, hint+" If the difference does no harm, add it with --jail-only.")
-}
-
-// suspectedVariables names those of the lab's variables that the program's files mention, apart from those that most programs do.
-func (q inquiry) suspectedVariables() string {
-	if q.recorder == nil {
-		return ""
-	}
-	var names []string
-	usual, jails, sent := strings.Fields("_ HOME PATH PWD OLDPWD SHELL SHLVL TERM TMPDIR"), kernel.Variables(q.recorder.Tree), q.recorder.Sent()
-	for _, variable := range q.unconfined.Env {
-		name, _, _ := strings.Cut(variable, "=")
-		word := regexp.MustCompile(regexp.QuoteMeta(name) + `\b`)
-		mentions := func(path string) bool { return word.Match(q.recorder.Entries[path].Data) }
-		if !slices.Contains(usual, name) && !slices.Contains(jails, variable) && slices.ContainsFunc(sent, mentions) {
-			names = append(names, name)
-		}
-	}
-	if names == nil {
-		return ""
-	}
-	return " (its files mention " + strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ", ") + ")"
 }
 
 // inOtherJail runs the job with one thing changed. If that fails, the experiment accounts for nothing.
@@ -174,16 +147,16 @@ func (q inquiry) inOtherJail(ctx context.Context, e image.Experiment) outside.Ex
 		// A model may stop early at its limit on wall time, and the clock would be blamed for all its files. With a second step, that shows.
 		t.limits.every--
 	}
-	t.limits.step = max(t.limits.step, q.unconfined.Timeout.Truncate(time.Second))
-	if err := t.runPlainly(ctx, q.builds, max(q.tried.Steps(t.limits.every), 1), out); err != nil {
+	t.limits.step = max(t.limits.step, q.native.Timeout.Truncate(time.Second))
+	if err := t.runPlainly(ctx, max(q.tried.Steps(t.limits.every), 1), out); err != nil {
 		q.say("Warning: to see what depends on the %s, it was run with another one, but %v.", e, err)
 		out = q.jailed
 	}
 	return outside.Experiment{q.jailed, out}
 }
 
-func (t *trial) runPlainly(ctx context.Context, files []string, steps uint64, out string) error {
-	job, builds, release, err := t.load(ctx, files)
+func (t *trial) runPlainly(ctx context.Context, steps uint64, out string) error {
+	job, builds, release, err := t.load(ctx, nil)
 	if err != nil {
 		return err
 	}

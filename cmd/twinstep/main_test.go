@@ -13,6 +13,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"github.com/twinstep/twinstep/cmd/twinstep/internal/outside"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/sandbox/native"
 	"github.com/twinstep/twinstep/internal/testbed/local"
@@ -51,11 +52,13 @@ func TestScripts(t *testing.T) {
 	})
 }
 
-// condition answers a script's [thorough] and [native].
+// condition answers a script's [thorough], [native] and [landlock].
 func condition(name string) (bool, error) {
 	switch name {
 	case "thorough":
 		return os.Getenv("TWINSTEP_THOROUGH") == "1", nil
+	case "landlock":
+		return outside.CannotConfine() == nil, nil
 	case "native":
 		_, err := exec.LookPath("cc")
 		return err == nil && native.Probe() == nil, nil

@@ -36,10 +36,10 @@ func programAddCommand(a *cli.App) *cobra.Command {
 opened, at their real paths. It lists those first, because every worker can read them, and
 refuses keys and tokens. A job's "args" take the place of all the trial's arguments. The limits on
 memory and disk come from the trial. If that ends within --trial-time, the command is
-also run OUTSIDE the jail, with your rights, and the outputs are compared.
+also run OUTSIDE the jail, in a temporary folder, and the outputs are compared.
 
-With a FILE and --function, it stores an executable with only the libraries that it is linked to.
-It checks that on the job that --arg, --file and --input describe.
+A FILE with --function is such a command, whose arguments are given with --arg. It keeps the
+default limits, and is added even if it fails, provided that no flag has described a job.
 
 Otherwise it stores the builds of a program that is written to twinstep.h: a WebAssembly
 module, an executable that is linked statically with twinstep.c, or both. They must give
@@ -55,14 +55,9 @@ when it is submitted, to the version added last; one that says NAME@DIGEST choos
 	}
 	check.addFlags(command)
 	return a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
-		args, tried, err := commandIn(command, args, 1)
-		switch {
-		case err != nil:
-		case len(tried) > 0:
-			check.takesAdvice, check.lenient = true, true
-			err = check.tryCommand(ctx, tried)
-		case check.limits.function != "":
-			err = check.beforeAdding(ctx, args[1:])
+		args, tried, err := check.commandIn(command, args, 1)
+		if len(tried) > 0 {
+			err = check.beforeAdding(ctx, tried)
 		}
 		if err != nil {
 			return err
@@ -84,12 +79,10 @@ type programLimits struct {
 	function string
 	every    uint64
 	diskMiB  uint32
-	// A trial sets these. A command's build is captured, and has no files to be read from.
+	// A trial sets these. The build is captured, and has no files to be read from.
 	captured      *whole.Build
 	expectedSteps uint64
 }
-
-func (l *programLimits) isExecutable() bool { return l.function != "" || l.captured != nil }
 
 func (l *programLimits) add(ctx context.Context, c *client.Client, name string, files []string) (*pb.Program, error) {
 	b, err := l.bundle(files)
@@ -110,10 +103,8 @@ func (l *programLimits) addFlags(command *cobra.Command) {
 // bundle reads the builds in these files.
 func (l *programLimits) bundle(files []string) (*bundle.Bundle, error) {
 	b := &bundle.Bundle{Limits: bundle.Limits{MemoryBytes: uint64(l.memoryMiB) << 20, StepMs: l.step.Milliseconds()}, Builds: map[string][]byte{}}
-	if l.isExecutable() {
-		b.DiskBytes = uint64(l.diskMiB) << 20
-	}
 	if l.captured != nil {
+		b.DiskBytes = uint64(l.diskMiB) << 20
 		build := *l.captured
 		if l.function != "" {
 			build.Every = l.every
@@ -121,7 +112,7 @@ func (l *programLimits) bundle(files []string) (*bundle.Bundle, error) {
 		b.Builds[bundle.Native] = build.Pack()
 	}
 	for _, file := range files {
-		code, err := l.read(file)
+		code, err := os.ReadFile(file)
 		if err != nil {
 			return nil, cli.BadInput(err)
 		}
@@ -138,15 +129,4 @@ func (l *programLimits) bundle(files []string) (*bundle.Bundle, error) {
 		return nil, cli.BadInput(err)
 	}
 	return b, nil
-}
-
-func (l *programLimits) read(file string) ([]byte, error) {
-	if l.function == "" {
-		return os.ReadFile(file)
-	}
-	b, err := whole.Gather(file, nil, l.function, l.every, uint64(l.memoryMiB)<<20)
-	if err != nil {
-		return nil, err
-	}
-	return b.Pack(), nil
 }

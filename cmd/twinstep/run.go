@@ -101,7 +101,7 @@ func (t *trial) readInput() ([]byte, error) {
 // builds returns, by platform, those among the files that may run here. The name
 // of a built-in program will do, if there is no such file. It describes them in spec.
 func (t *trial) builds(ctx context.Context, h *sandbox.Sandbox, files []string, spec *pb.Spec) (map[string]sandbox.Runner, error) {
-	if len(files) == 1 && !t.limits.isExecutable() {
+	if len(files) == 1 {
 		info, err := os.Stat(files[0])
 		if digest, ok := builtin.ByName(files[0]); ok && (err != nil || info.IsDir()) {
 			runner, err := h.Open(&pb.Spec{Program: digest}, nil)
@@ -143,7 +143,7 @@ func programCheckCommand(a *cli.App) *cobra.Command {
 		Long: `Does all that "program add" does first, and needs no cluster.
 
 It tries a command in the jail, and lists the files that workers would be sent. Then it runs
-the job as a worker would, and once more OUTSIDE the jail, with your rights. It compares their
+the job as a worker would, and once more OUTSIDE the jail, in a temporary folder. It compares their
 times and their files, and shows where those differ. It exits 1 unless further runs show that
 each difference comes from the clock, the processor or chance. With --function it also
 says what to give as --every.
@@ -159,20 +159,17 @@ declared sums, and compares every state, between the builds too. It names the fi
 	t.addFlags(command)
 	command.Flags().Uint64Var(&t.steps, "steps", 1000, "take this many steps")
 	command.RunE = func(cmd *cobra.Command, files []string) error {
-		_, tried, err := commandIn(cmd, files, 0)
+		_, tried, err := t.commandIn(cmd, files, 0)
 		if err != nil {
 			return err
 		}
-		if t.limits.function != "" || len(tried) > 0 {
+		if len(tried) > 0 {
 			t.takesAdvice = true
 			t.say = func(format string, args ...any) {
 				a.Out.Line(format, args...)
 				a.Out.Flush() // the next run may take a while
 			}
-			if len(tried) > 0 {
-				return t.tryCommand(cmd.Context(), tried)
-			}
-			return t.examine(cmd.Context(), files)
+			return t.tryCommand(cmd.Context(), tried)
 		}
 		if t.steps < 2 || t.steps > sandbox.MaxCheckedSteps {
 			return cli.BadInput(fmt.Errorf("--steps must be from 2 to %d", sandbox.MaxCheckedSteps))
@@ -197,7 +194,7 @@ declared sums, and compares every state, between the builds too. It names the fi
 
 func runCommand(a *cli.App) *cobra.Command {
 	var (
-		t         trial
+		t         executableCheck
 		file, out string
 	)
 	command := &cobra.Command{
@@ -213,7 +210,7 @@ With --program it runs a job of your own, and needs no cluster.`,
   twinstep run mon m00001 --steps 73211 --out state.bin
   twinstep run --program ice.wasm --input 'floes=100 seed=1' --steps 5000`,
 	}
-	t.addFlags(command)
+	t.trial.addFlags(command)
 	command.Flags().Uint64Var(&t.steps, "steps", 0, "stop at state `N` (default the job's last)")
 	command.Flags().StringVar(&file, "program", "", "run this `FILE`, or built-in program")
 	command.Flags().StringVar(&out, "out", "", "also write the state, or an executable's folder of files, to `PATH`")
@@ -227,7 +224,7 @@ With --program it runs a job of your own, and needs no cluster.`,
 		return cli.Arguments("BATCH", "JOB")(cmd, args)
 	}
 	a.Listing(command, func(ctx context.Context, c *client.Client, args []string) error {
-		return replay(ctx, a, c, args[0], args[1], &t, command.Flags().Changed("steps"), out)
+		return replay(ctx, a, c, args[0], args[1], &t.trial, command.Flags().Changed("steps"), out)
 	})
 	fromCluster := command.RunE
 	command.RunE = func(cmd *cobra.Command, args []string) error {
@@ -239,8 +236,15 @@ With --program it runs a job of your own, and needs no cluster.`,
 	return command
 }
 
-func runOwn(ctx context.Context, a *cli.App, file string, t *trial, hasSteps bool, out string) error {
-	job, builds, release, err := t.load(ctx, []string{file})
+func runOwn(ctx context.Context, a *cli.App, file string, t *executableCheck, hasSteps bool, out string) error {
+	files := []string{file}
+	if t.limits.function != "" {
+		files, t.patience, t.mayFail = nil, usualPatience, true
+		if err := t.captureCommand(ctx, t.commandOf(file)); err != nil {
+			return err
+		}
+	}
+	job, builds, release, err := t.load(ctx, files)
 	if err != nil {
 		return err
 	}

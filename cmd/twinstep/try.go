@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -23,8 +22,8 @@ import (
 type executableCheck struct {
 	trial
 	capturing
-	patience time.Duration
-	jailOnly bool
+	patience             time.Duration
+	jailOnly, unconfined bool
 
 	// given reports whether the lab has set a flag. With takesAdvice, the check chooses the other settings itself.
 	given       func(flag string) bool
@@ -34,36 +33,36 @@ type executableCheck struct {
 	say              func(format string, args ...any)
 }
 
+const usualPatience = 30 * time.Second
+
 func (c *executableCheck) addFlags(command *cobra.Command) {
 	c.trial.addFlags(command)
 	c.capturing.addFlags(command)
 	c.given = command.Flags().Changed
-	command.Flags().DurationVar(&c.patience, "trial-time", 30*time.Second, "stop the trial after this time; only one that has ended is compared with a run outside the jail")
+	command.Flags().DurationVar(&c.patience, "trial-time", usualPatience, "stop the trial after this time; only one that has ended is compared with a run outside the jail")
 	command.Flags().BoolVar(&c.jailOnly, "jail-only", false, "do not run the executable outside the jail")
+	command.Flags().BoolVar(&c.unconfined, "unconfined", false, "let the run outside the jail write anywhere, also in your own files")
 }
 
-// beforeAdding is examine, except that a failure stops the adding only if the lab has described a job.
-// Most programs cannot run without arguments or files, and not every machine has the jail.
-func (c *executableCheck) beforeAdding(ctx context.Context, files []string) error {
-	if _, err := c.limits.bundle(files); err != nil {
+// beforeAdding is tryCommand. A FILE may come with no job to try, and most programs cannot
+// run without arguments or files. A failure does not stop the adding then, if the program could be made.
+func (c *executableCheck) beforeAdding(ctx context.Context, command []string) error {
+	c.takesAdvice, c.lenient = !c.fromFile, !c.fromFile
+	c.mayFail = c.fromFile && len(command) == 1 && len(c.paths) == 0 && c.input+c.inputFile == ""
+	if err := c.captureCommand(ctx, command); err != nil {
 		return err
 	}
-	err := c.examine(ctx, files)
-	givenJob := len(c.arguments)+len(c.paths) > 0 || c.input != "" || c.inputFile != ""
-	switch {
-	case errors.Is(err, sandbox.ErrNoBuild):
-		c.say("Warning: it is added without a check, because %v.", err)
-	case err != nil && !givenJob:
-		c.say("Warning: it is added, but with no arguments, files or input its check failed: %v. Use --arg, --file and --input to check it on a short job.", err)
-	default:
+	err := c.checkCommand(ctx)
+	if err == nil || !c.mayFail || ctx.Err() != nil {
 		return err
 	}
+	c.say("Warning: it is added, but with no arguments, files or input its check failed: %v. A job will fail if it asks for a file of this machine that the trial did not. Use --arg, --file and --input to try a short job.", err)
 	return nil
 }
 
 // fit measures the program, and settles how it is cut into steps.
-func (c *executableCheck) fit(ctx context.Context, files []string) (*whole.Trial, error) {
-	t, err := c.measure(ctx, files)
+func (c *executableCheck) fit(ctx context.Context) (*whole.Trial, error) {
+	t, err := c.measure(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -79,33 +78,30 @@ func (c *executableCheck) fit(ctx context.Context, files []string) (*whole.Trial
 	if c.takesAdvice && !c.given("every") {
 		c.limits.every = t.Every()
 	}
-	if c.takesAdvice && !c.given("memory-mib") && c.seen == nil {
-		c.limits.memoryMiB = uint32(t.Limit >> 20)
-	}
 	c.limits.expectedSteps = t.Steps(c.limits.every)
 	c.warn(t)
 	return t, nil
 }
 
-// examine fits the program, and checks it. A command has no files.
-func (c *executableCheck) examine(ctx context.Context, files []string) error {
-	t, err := c.fit(ctx, files)
+// examine fits the program, and checks it.
+func (c *executableCheck) examine(ctx context.Context) error {
+	t, err := c.fit(ctx)
 	if err != nil {
 		return err
 	}
-	job, builds, release, err := c.load(ctx, files)
+	job, builds, release, err := c.load(ctx, nil)
 	if err != nil {
 		return err
 	}
 	defer release()
-	steps, isShort := uint64(trace.DefaultBound), c.seen != nil && c.seen.Exited
+	steps, isShort := uint64(trace.DefaultBound), c.seen.Exited
 	if c.limits.function != "" {
 		steps = t.Steps(c.limits.every)
 		isShort = t.Exited && time.Duration(steps)*t.Commitment < c.patience
 	}
 	if isShort {
 		job.Task.Spec.Steps = steps // all of its run, whatever --steps says
-		return c.compare(ctx, files, builds[bundle.Native], job, t)
+		return c.compare(ctx, builds[bundle.Native], job, t)
 	}
 	const checkedSteps = 3
 	job.Task.Spec.Partial, steps = true, min(checkedSteps, steps-1) // these runs stop short of its exit
@@ -117,20 +113,20 @@ func (c *executableCheck) examine(ctx context.Context, files []string) error {
 	return nil
 }
 
-func (c *executableCheck) measure(ctx context.Context, files []string) (*whole.Trial, error) {
+func (c *executableCheck) measure(ctx context.Context) (*whole.Trial, error) {
 	roomy := c.trial
 	if c.limits.function == "" {
 		// The fitting of steps lays the program out a second time, which counts against its memory.
 		const codeCopies = 3
 		roomy.limits.memoryMiB += codeCopies * bundle.MaxBytes >> 20
 	}
-	job, builds, release, err := roomy.load(ctx, files)
+	job, builds, release, err := roomy.load(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	patience := c.patience
-	if c.seen != nil && !c.seen.Exited {
+	if !c.seen.Exited {
 		patience = c.seen.Took / 2 // so that it stays within what has been captured
 	}
 	if c.limits.function == "" && !c.given("trial-time") {
@@ -177,7 +173,7 @@ func (c *executableCheck) warn(t *whole.Trial) {
 
 func (c *executableCheck) warnOfChance(t *whole.Trial) {
 	if t.ReadClock {
-		c.say("Warning: it reads a clock, or one of its libraries does. The jail's clock is the same in every run, so the times and dates that it writes are not real, and members of an ensemble that seed themselves from the clock will all be alike.")
+		c.say("Warning: it reads a clock, or one of its libraries does. In every job the clock begins at the time of this trial and does not follow real time, so the times that it writes are not real, and members of an ensemble that seed themselves from the clock will all be alike.")
 	}
 	if t.AskedForRandomness {
 		c.say("Warning: it asks for random numbers, or one of its libraries does. The jail gives the same ones in every run, so members of an ensemble that seed themselves will all be alike. Give each its own seed, in an argument or a file.")

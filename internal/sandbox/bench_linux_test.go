@@ -13,7 +13,6 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
-	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -41,7 +40,7 @@ func BenchmarkLargeExecutable(b *testing.B) {
 	const steps, wrongStep = 1000, 500
 	jailtest.Require(b, jail.Probe())
 	limits := bundle.Limits{MemoryBytes: 128 << 20, StepMs: 10_000, DiskBytes: 16 << 20}
-	code := must(whole.Gather(jailtest.Compile(b, "testdata/large.c", "-static"), nil, "advance", 1, limits.MemoryBytes)).Pack()
+	code := staticBuild(jailtest.Compile(b, "testdata/large.c", "-static"))
 	l := labOf(b, &bundle.Bundle{Limits: limits, Builds: map[string][]byte{bundle.Native: code}})
 	spec := &pb.Spec{Program: l.spec.Program, Bundle: l.spec.Bundle, Steps: steps, Args: []string{fmt.Sprint(steps)}, Input: content.Of(nil)}
 	job := must(NewJob(b.Context(), l.machine(), trace.Job{Task: &pb.Task{Spec: spec}, Disk: pack.MemoryDisk{}}, steps))

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -16,11 +17,15 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
+func staticBuild(executable string) []byte {
+	return (&whole.Build{Files: image.Files{Executable: must(os.ReadFile(executable))}, Function: "advance", Every: 1}).Pack()
+}
+
 func TestAnUnmodifiedExecutableConvictsOnEveryStep(t *testing.T) {
 	jailtest.Require(t, jail.Probe())
 	limits := bundle.Limits{MemoryBytes: 16 << 20, StepMs: 10_000, DiskBytes: 1 << 20}
 	path := jailtest.Compile(t, "jail/whole/testdata/model.c", "-static", "-lm")
-	code := must(whole.Gather(path, nil, "advance", 1, limits.MemoryBytes)).Pack()
+	code := staticBuild(path)
 	l := labOf(t, &bundle.Bundle{Limits: limits, Builds: map[string][]byte{bundle.Native: code}})
 	judge := l.machine()
 	// With this argument, the model runs an rcpps in its third step.

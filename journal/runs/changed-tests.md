@@ -143,3 +143,17 @@ The four tests that this check restored (ea22b30) were read by somebody else, wh
 
 **One change breaks our own rule, and is still to be undone.** The test of resuming was right when it failed, so the system should have been mended, and not its limit.
 The mend is to free old checkpoints, so that a run can keep recent ones within the same disk. The limit of an eighth of all steps must come back with it.
+
+## Only facts about the lab's machine
+
+These held rules that [have changed](../only-facts.md). None is a test of faults. They have not yet been checked independently.
+
+| test | change |
+| --- | --- |
+| a member that refuses to replace an old output | It is tested again, in `members.txtar`. It must now refuse in the jail as it does at home. |
+| `members.txtar` and `capture.txtar`, the run outside | They required that it be left out. Now it is made, and the lab's files must be unchanged, as before. Where the kernel has no Landlock it is still left out. |
+| `capture.txtar`, the old log | The job appended to it, and the test required that it stay at home. The job now replaces it. `members.txtar` requires that an append keep the old lines. |
+| `compare.txtar` | The jail's year is now the real one, so the model changes the year in its log's name by the machine's uptime. The cause that must not be excused was a file that the jail lacked, and is now a variable, since that file would be captured. It is skipped without Landlock. |
+| `TestAProgramLearnsNothingOfItsMachine` | It also requires that the job fail by name for a file that its trial did not open. |
+| `stuck.c` | It reads the flags later, and with no jump, which the old rule missed. It sleeps before `pthread_cancel`, where it yielded: whether the other thread was waiting by then depended on how many calls the linker had made. |
+| the corpus, the golden trace | Builds are captured, files have times, and the roots were recorded again. `pipes.c` gained a pair of sockets. |

@@ -7,7 +7,9 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <time.h>
 #include <unistd.h>
+#include <utime.h>
 
 static int print(FILE *f) {
   for (int c; f && (c = getc(f)) != EOF;) putchar(c);
@@ -28,6 +30,23 @@ static int run(const char *verb, const char *path) {
     sprintf(text, "wind_%03d.dat", atoi(path));
     return print(fopen(text, "r")) && sprintf(text, "out_%s", path) && (stat(text, &s), put(text, "w"));
   }
+  if (!strcmp(verb, "once")) { // which refuses to replace an old output
+    int fd = open(path, O_WRONLY | O_CREAT | O_EXCL, 0666);
+    return fd >= 0 && write(fd, "new\n", 4) == 4;
+  }
+  if (!strcmp(verb, "over") || !strcmp(verb, "patch")) { // Fortran writes over a file, and then may cut it short
+    int fd = open(path, O_RDWR | O_CREAT, 0666);
+    return write(fd, "new\n", 4) == 4 && (*verb == 'p' || ftruncate(fd, 4) == 0);
+  }
+  if (!strcmp(verb, "newer")) { // than the file before it
+    static struct timespec last;
+    if (stat(path, &s)) return 0;
+    printf("%s ", s.st_mtim.tv_sec > last.tv_sec || (s.st_mtim.tv_sec == last.tv_sec && s.st_mtim.tv_nsec > last.tv_nsec) ? "yes" : "no");
+    return last = s.st_mtim, 1;
+  }
+  if (!strcmp(verb, "days")) return stat(path, &s) == 0 && printf("%ld ", (time(NULL) - s.st_mtime + 3600) / 86400);
+  if (!strcmp(verb, "backdate")) return utime(path, &(struct utimbuf){1e9, 1e9}) == 0;
+  if (!strcmp(verb, "late")) return strcmp(path, "2") || printf("%s ", getenv("ALBEDO") ? getenv("ALBEDO") : "unset");
   if (!strcmp(verb, "second")) return strcmp(path, "2") || print(fopen("../late.dat", "r"));
   if (!strcmp(verb, "case")) { // whose extra file is optional
     sprintf(text, "%s/params", path), print(fopen(text, "r"));

@@ -61,6 +61,7 @@ func (s *season) addModel(ctx context.Context) error {
 // command runs a program as the operator.
 func (s *season) command(ctx context.Context, name string, args ...string) error {
 	cmd := exec.CommandContext(ctx, name, args...)
+	cmd.Dir = filepath.Dir(s.model.path) // a job runs in the folder in which its program was added
 	cmd.Env = append(os.Environ(), "TWINSTEP_TOKEN="+s.Token, "XDG_STATE_HOME="+s.dir)
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w: %s", cmd, err, output)

@@ -15,12 +15,22 @@ import (
 // runOnOneCore shows the program one core, as the jail does. Its libraries then choose the same number
 // of threads as they do there, and its time can be compared. But threads that spin can be 25 times
 // slower on one core than in the jail. So after a while, they get all the cores that we have.
-func runOnOneCore(cmd *exec.Cmd, patience time.Duration) error {
+// It can write only below the writable paths, unless there are none.
+func runOnOneCore(cmd *exec.Cmd, writable []string, patience time.Duration) error {
 	var all unix.CPUSet
-	if unix.SchedGetaffinity(0, &all) != nil {
-		return cmd.Run()
-	}
-	if err := startOnThisCore(cmd, &all); err != nil {
+	unix.SchedGetaffinity(0, &all)
+	started := make(chan error)
+	go func() {
+		// A process inherits its cores and its confinement from the thread that starts it. That thread stays locked, and so ends with this goroutine.
+		runtime.LockOSThread()
+		keepToThisCore()
+		err := confine(writable)
+		if err == nil {
+			err = cmd.Start()
+		}
+		started <- err
+	}()
+	if err := <-started; err != nil {
 		return err
 	}
 	defer time.AfterFunc(patience, func() {
@@ -34,14 +44,10 @@ func runOnOneCore(cmd *exec.Cmd, patience time.Duration) error {
 	return cmd.Wait()
 }
 
-func startOnThisCore(cmd *exec.Cmd, all *unix.CPUSet) error {
-	runtime.LockOSThread() // a process inherits its cores from the thread that starts it
-	defer runtime.UnlockOSThread()
+func keepToThisCore() {
 	var one unix.CPUSet
 	var current uint32
 	unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&current)), 0, 0)
 	one.Set(int(current))
 	unix.SchedSetaffinity(0, &one)
-	defer unix.SchedSetaffinity(0, all)
-	return cmd.Start()
 }

@@ -53,5 +53,5 @@ func reproduce(to, from string, e *home.Entry, root string, tree *home.Tree) err
 		return os.Chmod(to, 0o777)
 	}
 	// The job has not read it, so only its name and size matter.
-	return errors.Join(os.WriteFile(to, nil, 0o666), os.Truncate(to, int64(e.Size)), os.Chtimes(to, untouched, untouched))
+	return errors.Join(os.WriteFile(to, nil, 0o666), os.Truncate(to, int64(e.Size)))
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,58 +22,80 @@ import (
 
 // A Job is one run of an executable.
 type Job struct {
-	Executable string
-	// Args begin with the name that the program is told it has.
+	// Home has the command, and what the job finds in its folder besides its inputs.
+	Home *home.Tree
+	// Args follow those of the command.
 	Args, Env []string
 	Stdin     []byte
 	Inputs    []Input
 	Timeout   time.Duration
-	// Home, if set, has what the job finds in its folder besides its inputs. The executable is then sought from there.
-	Home *home.Tree
-	// MoveHome makes the job's folder its HOME, as it is in the jail, so that it writes nothing in the lab's. A HOME that the lab has named is kept.
-	MoveHome bool
+	// Unconfined lets the job write wherever the lab may.
+	Unconfined bool
 }
 
 // An Input is the file or directory at Path, which the job has under Name.
 type Input struct{ Name, Path string }
 
-// untouched is the time of change of every input's copy. It tells them from outputs.
+// untouched is the time of change that an input's copy is given after the run. It tells them from outputs.
 var untouched = time.Unix(1e9, 0)
 
 // Run runs the job in dir, which it creates with some files beside it, and returns how long that took. The job gets
 // copies of its inputs, so it cannot change them. As in the jail, what it prints becomes
 // the files "stdout" and "stderr".
 func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
-	root, folder := dir+".root", dir
-	var err error
-	if j.Home == nil {
-		j.Executable, err = filepath.Abs(j.Executable)
-	} else {
-		folder = root + j.Home.Folder
-	}
-	err = errors.Join(err, os.MkdirAll(folder, 0o777))
+	root, scratch := dir+".root", dir+".tmp"
+	folder := root + j.Home.Folder
+	err := errors.Join(os.MkdirAll(folder, 0o777), os.Mkdir(scratch, 0o777))
 	for _, in := range j.Inputs {
 		err = errors.Join(err, copyAll(filepath.Join(folder, in.Name), in.Path))
 	}
 	if err != nil {
 		return 0, err
 	}
-	if j.Home == nil {
-		return j.runIn(ctx, dir, dir+".stdin")
-	}
 	// This comes second, because an input that was copied through one of its links would change the lab's files.
 	if err := mirror(root, j.Home); err != nil {
 		return 0, err
 	}
-	namesHome := slices.ContainsFunc(j.Home.Variables, func(v string) bool { return strings.HasPrefix(v, "HOME=") })
-	if j.Env = append(slices.Clip(j.Env), "PWD="+folder); j.MoveHome && !namesHome {
-		j.Env = append(j.Env, "HOME="+folder)
+	inputs, err := setTimes(folder, j.Home)
+	if err != nil {
+		return 0, err
 	}
-	took, err := j.runIn(ctx, folder, dir+".stdin")
+	if slices.Contains(j.Env, "HOME="+j.Home.Folder) {
+		j.Env = append(slices.Clip(j.Env), "HOME="+folder)
+	}
+	j.Env = append(slices.Clip(j.Env), "PWD="+folder, "TMPDIR="+scratch)
+	// Programs put their scratch files in the last two, whatever TMPDIR says. A lab that works there is protected all the same.
+	writable := slices.DeleteFunc([]string{"/tmp", "/dev/shm"}, func(shared string) bool { return home.Within(shared, j.Home.Folder) })
+	took, err := j.runIn(ctx, folder, dir+".stdin", append(writable, root, scratch))
+	for path, before := range inputs {
+		if after, err := os.Lstat(path); err == nil && os.SameFile(before, after) && after.ModTime().Equal(before.ModTime()) {
+			os.Chtimes(path, untouched, untouched)
+		}
+	}
 	return took, cmp.Or(err, os.Rename(folder, dir))
 }
 
-func (j Job) runIn(ctx context.Context, dir, stdinPath string) (time.Duration, error) {
+// setTimes gives the copies in a folder the times that they have in the jail, and returns them by path.
+func setTimes(folder string, tree *home.Tree) (map[string]fs.FileInfo, error) {
+	copies := map[string]fs.FileInfo{}
+	return copies, filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.Type() == fs.ModeSymlink {
+			return err
+		}
+		var size uint64
+		if info, err := entry.Info(); err == nil && !entry.IsDir() {
+			size = uint64(info.Size())
+		}
+		changed := time.Unix(0, tree.TimeOf(tree.Folder+path[len(folder):], size))
+		if err := os.Chtimes(path, changed, changed); err != nil {
+			return err
+		}
+		copies[path], err = os.Lstat(path)
+		return err
+	})
+}
+
+func (j Job) runIn(ctx context.Context, dir, stdinPath string, writable []string) (time.Duration, error) {
 	stdout, err := os.Create(filepath.Join(dir, "stdout"))
 	if err != nil {
 		return 0, err
@@ -94,12 +117,15 @@ func (j Job) runIn(ctx context.Context, dir, stdinPath string) (time.Duration, e
 	defer stdin.Close()
 	ctx, cancel := context.WithTimeout(ctx, j.Timeout)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, j.Executable)
-	cmd.Args, cmd.Env, cmd.Dir = j.Args, j.Env, dir
+	cmd := exec.CommandContext(ctx, j.Home.Args[0], slices.Concat(j.Home.Args[1:], j.Args)...)
+	cmd.Env, cmd.Dir = j.Env, dir
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, stderr
 	began := time.Now()
 	const shareOnOneCore = 8
-	if err := runOnOneCore(cmd, j.Timeout/shareOnOneCore); err != nil {
+	if j.Unconfined {
+		writable = nil
+	}
+	if err := runOnOneCore(cmd, writable, j.Timeout/shareOnOneCore); err != nil {
 		return 0, fmt.Errorf("%w%s", err, lastWords(stderr))
 	}
 	return time.Since(began), nil
@@ -138,5 +164,5 @@ func copyAll(to, from string) error {
 		return err
 	}
 	_, err = io.Copy(copied, source)
-	return errors.Join(err, copied.Close(), os.Chtimes(to, untouched, untouched))
+	return errors.Join(err, copied.Close())
 }

@@ -58,7 +58,28 @@ func (f *Folder) make(name string, k kind) error {
 	if err := f.mayMake(name, k); err != nil {
 		return err
 	}
-	return f.put(name, f.newEntry(name, k))
+	e := f.newEntry(name, k)
+	f.touch(e)
+	return f.put(name, e)
+}
+
+func (f *Folder) touch(e *entry) {
+	if f.Clock != nil {
+		e.time = f.Clock()
+	}
+}
+
+// SetTime gives a file or a directory another time. An input then counts as changed.
+func (f *Folder) SetTime(name string, time int64) error {
+	e, mount, err := f.lookUp(name)
+	if err != nil || name == "." {
+		return err
+	}
+	if e.kind == file {
+		f.read |= mount
+	}
+	f.note(name, uint64(time), nil)
+	return f.put(name, &entry{name, e.kind, f.take(e, mount), time})
 }
 
 // Create makes an empty file, in place of any file of that name.
@@ -111,7 +132,7 @@ func (f *Folder) Rename(from, to string) error {
 		return err
 	}
 	f.read |= mount
-	return f.put(to, &entry{to, file, f.take(e, mount)})
+	return f.put(to, &entry{to, file, f.take(e, mount), e.time})
 }
 
 // edit applies a change to a file. newSize gives the size that it will then have.
@@ -126,7 +147,7 @@ func (f *Folder) edit(name string, newSize func(old uint64) uint64, change func(
 	if mount == 0 {
 		err = f.own.set(name, e)
 	} else {
-		e = &entry{name, file, f.take(e, mount)}
+		e = &entry{name: name, kind: file, contents: f.take(e, mount)}
 		err = f.put(name, e)
 	}
 	if err != nil {
@@ -135,6 +156,7 @@ func (f *Folder) edit(name string, newSize func(old uint64) uint64, change func(
 	if err := f.resize(e.contents.Size(), newSize(e.contents.Size())); err != nil {
 		return err
 	}
+	f.touch(e)
 	before := e.contents.HeldBytes()
 	if err := change(e.contents); err != nil {
 		return err

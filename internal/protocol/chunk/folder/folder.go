@@ -62,6 +62,9 @@ type Mount struct {
 
 // A Folder is the files of one instance. It is not safe for concurrent use.
 type Folder struct {
+	// Clock, if set, is asked for the time of each change.
+	Clock func() int64
+
 	store    chunk.Store
 	mounts   []mounted // the one that takes precedence first
 	maxBytes uint64
@@ -96,7 +99,7 @@ func New(store chunk.Store, mounts []Mount, maxBytes uint64) *Folder {
 }
 
 func (f *Folder) newEntry(name string, k kind) *entry {
-	return &entry{name, k, chunk.Open(f.store, chunk.Ref{})}
+	return &entry{name: name, kind: k, contents: chunk.Open(f.store, chunk.Ref{})}
 }
 
 // input returns what the mounts have under a name, or nil, and the bit of the mount that has it.
@@ -147,15 +150,18 @@ func (f *Folder) lookUpFile(name string) (e *entry, mount uint64, err error) {
 type Info struct {
 	Size uint64
 	Dir  bool
+	// Time is that of its last change. What the job was Given, and has not changed, has none.
+	Time  int64
+	Given bool
 }
 
 // Stat describes what has this name.
 func (f *Folder) Stat(name string) (Info, error) {
-	e, _, err := f.lookUp(name)
+	e, mount, err := f.lookUp(name)
 	if err != nil {
 		return Info{}, err
 	}
-	return Info{e.contents.Size(), e.kind == directory}, nil
+	return Info{Size: e.contents.Size(), Dir: e.kind == directory, Time: e.time, Given: mount != 0 || name == "."}, nil
 }
 
 // List returns the last elements of the names in a directory, sorted. It is the one

@@ -62,7 +62,11 @@ type entry struct {
 	name     string
 	kind     kind
 	contents *chunk.Array
+	time     int64 // of its last change, by [Folder.Clock]
 }
+
+// hasTime is set in the kind of a stored entry whose time is not zero.
+const hasTime, timeBytes = 0x80, 8
 
 func openIndex(store chunk.Store, root chunk.Digest) *index {
 	return &index{store: store, root: &bucket{digest: root}, loadedBytes: new(int)}
@@ -98,7 +102,7 @@ func (x *index) load(b *bucket, depth int) error {
 	return nil
 }
 
-// An entry is its kind, the length of its name, the name, and a [chunk.Ref].
+// An entry is its kind, the length of its name, the name, a [chunk.Ref], and perhaps a time.
 func (x *index) parseEntries(data []byte) (entries []*entry, err error) {
 	const headBytes = 3
 	for len(data) > 0 {
@@ -109,13 +113,19 @@ func (x *index) parseEntries(data []byte) (entries []*entry, err error) {
 		if len(data) < end+chunk.RefBytes {
 			return nil, chunk.ErrMalformed
 		}
-		e := &entry{name: string(data[headBytes:end]), kind: kind(data[0])}
+		e := &entry{name: string(data[headBytes:end]), kind: kind(data[0] &^ hasTime)}
 		ref, err := chunk.ParseRef(data[end:][:chunk.RefBytes])
 		if err != nil || e.kind > removed || !usableName(e.name) || len(entries) > 0 && entries[len(entries)-1].name >= e.name {
 			return nil, chunk.ErrMalformed
 		}
 		e.contents = chunk.Open(x.store, ref)
-		entries, data = append(entries, e), data[end+chunk.RefBytes:]
+		if end += chunk.RefBytes; data[0]&hasTime != 0 {
+			if len(data) < end+timeBytes {
+				return nil, chunk.ErrMalformed
+			}
+			e.time, end = int64(binary.LittleEndian.Uint64(data[end:])), end+timeBytes
+		}
+		entries, data = append(entries, e), data[end:]
 	}
 	return entries, nil
 }
@@ -226,8 +236,12 @@ func (x *index) save(b *bucket, keep bool) error {
 		if err != nil {
 			return err
 		}
+		kindAt := len(data)
 		data = binary.LittleEndian.AppendUint16(append(data, byte(e.kind)), uint16(len(e.name)))
-		data = ref.Append(append(data, e.name...))
+		if data = ref.Append(append(data, e.name...)); e.time != 0 {
+			data[kindAt] |= hasTime
+			data = binary.LittleEndian.AppendUint64(data, uint64(e.time))
+		}
 	}
 	b.digest, b.stale = chunk.Sum(data), false
 	if !keep {

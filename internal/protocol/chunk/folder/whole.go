@@ -15,7 +15,7 @@ import (
 func Build(store chunk.Store, files map[string]chunk.Ref, dirs []string) (root chunk.Digest, err error) {
 	entries := map[string]*entry{}
 	for name, ref := range files {
-		entries[name] = &entry{name, file, chunk.Open(store, ref)}
+		entries[name] = &entry{name: name, kind: file, contents: chunk.Open(store, ref)}
 		dirs = append(dirs, path.Dir(name))
 	}
 	// A stranger's names can have hundreds of directories each, so the limit is checked on the way.
@@ -27,7 +27,7 @@ func Build(store chunk.Store, files map[string]chunk.Ref, dirs []string) (root c
 			if entries[dir] != nil {
 				break // and so are those above it
 			}
-			entries[dir] = &entry{dir, directory, chunk.Open(store, chunk.Ref{})}
+			entries[dir] = &entry{name: dir, kind: directory, contents: chunk.Open(store, chunk.Ref{})}
 		}
 		if len(entries) > MaxEntries {
 			return root, fmt.Errorf("there are more than %d files and directories, which is the limit", MaxEntries)

@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
@@ -27,7 +28,8 @@ func NewRecorder(command string, variables []string, options Options) (*Recorder
 	if folder == "/" || IsMadeUp(folder) {
 		return nil, fmt.Errorf("a job cannot run in %s: go to another directory", folder)
 	}
-	r := &Recorder{Tree: &Tree{Folder: folder, Variables: variables, Entries: map[string]*Entry{}}, Options: options, opened: map[string]bool{}, asked: map[string]Question{}}
+	r := &Recorder{Options: options, OldOutputs: map[string]bool{}, opened: map[string]bool{}}
+	r.Tree = &Tree{Folder: folder, Began: time.Now().UnixNano(), Variables: variables, Entries: map[string]*Entry{}}
 	r.recorder = r
 	for _, dir := range []string{folder, scratchDirectory} { // the two that a job can write to
 		if _, err := r.Find(dir); err != nil {

@@ -2,9 +2,9 @@
 // same on every worker: files, directories and links at their real paths, and the paths at
 // which there was nothing.
 //
-// A [Recorder] fills a [Tree] while the program has its trial in the jail. On a worker the tree
-// answers only what was asked then. Any other question gets an [Unasked], which fails the job. To
-// answer "no such file" would be a guess, and two workers would agree on the wrong result.
+// A [Recorder] fills a [Tree] while the program has its trial in the jail. The tree holds only facts
+// about that machine at that time. A question that it cannot answer from those gets an [Unasked],
+// which fails the job. Any other answer would be a guess, and two workers would agree on the wrong result.
 package home
 
 import (
@@ -15,6 +15,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -36,7 +37,7 @@ const (
 // An Entry is what the trial has learned about one path.
 type Entry struct {
 	Kind Kind `json:"kind"`
-	// Size and Time, in seconds, are a file's. Python checks its compiled modules against both.
+	// Size is a file's. Time is that of the last change, in nanoseconds since 1970.
 	Size       uint64 `json:"size,omitzero"`
 	Time       int64  `json:"time,omitzero"`
 	Executable bool   `json:"executable,omitzero"`
@@ -48,25 +49,7 @@ type Entry struct {
 	Target string `json:"target,omitzero"`
 	// Names are all that a directory holds. It is nil unless the trial has listed it.
 	Names map[string]Kind `json:"names,omitzero"`
-	// LikeOutput marks a file that is named like one that the trial wrote. A job finds it there, and may write over it.
-	// It may be the job's input all the same, such as a restart file, so a job that reads it fails with an [Unasked].
-	LikeOutput bool `json:"like_output,omitzero"`
-	// Unanswered is set for an old output, which has stayed at home. See [Tree.Ask].
-	Unanswered Question `json:"unanswered,omitzero"`
 }
-
-// A Question is a set of ways to find out whether a file is there.
-type Question uint8
-
-// The ways. An open that empties the file is none of them.
-const (
-	ByStat Question = 1 << iota
-	ByAccess
-	ByOpen
-	ByOpenOrCreate
-	ByRemoval
-	anyQuestion = 1<<iota - 1
-)
 
 // A Tree is a command, and the part of the lab's machine that it needs.
 type Tree struct {
@@ -78,15 +61,19 @@ type Tree struct {
 	Variables []string `json:"variables,omitzero"`
 	// Folder is where the command was given. A job has its own files there, on top of the entries.
 	Folder string `json:"folder"`
+	// Began is when the trial did, in nanoseconds since 1970. Every job's clock begins at the next whole
+	// second, so the lab's files have their true ages, and whatever a job writes is newer than they are.
+	Began int64 `json:"began,omitzero"`
 
 	// Entries are by absolute path, with no link before the last element.
 	Entries map[string]*Entry `json:"entries"`
 	// Unsent has, in order, the checksums of the paths in Folder and in /tmp that exist but have no entry.
+	// Each path ends in a slash, unless it is that of a plain file.
 	// Every other path in Folder is taken as missing, because jobs choose names that the trial never used.
 	Unsent []uint32 `json:"unsent,omitzero"`
 	// Refused are, in order, the paths outside Folder and /tmp that the trial has tried to change.
 	Refused []string `json:"refused,omitzero"`
-	// InputWithheld says that the command had a standard input, which was not sent because the trial did not read it.
+	// InputWithheld says that the command had a standard input, so a job that is given none must not be told that it is empty.
 	InputWithheld bool `json:"input_withheld,omitzero"`
 
 	recorder *Recorder // nil but in a trial
@@ -98,7 +85,13 @@ type Unasked string
 // UnaskedWords are in the reason of every job that has failed with an [Unasked].
 const UnaskedWords = "which its trial never did"
 
+// standardInput stands for that in an [Unasked].
+const standardInput = "/dev/stdin"
+
 func (u Unasked) Error() string {
+	if u == standardInput {
+		return "it read its standard input without being given one, " + UnaskedWords + `: give the job an "input", or add the program with </dev/null`
+	}
 	return fmt.Sprintf("it asked for %.200q, %s, so the answer on the lab's machine is unknown: add the program again with --include and that path, or with a trial that asks for it",
 		string(u), UnaskedWords)
 }
@@ -119,10 +112,30 @@ func IsMadeUp(name string) bool {
 
 func checksum(name string) uint32 { return uint32(xxh3.HashString(name)) }
 
+func (t *Tree) hasChecksum(text string) bool {
+	_, found := slices.BinarySearch(t.Unsent, checksum(text))
+	return found
+}
+
 // IsUnsent reports whether a path is among [Tree.Unsent].
-func (t *Tree) IsUnsent(name string) bool {
-	_, unsent := slices.BinarySearch(t.Unsent, checksum(name))
-	return unsent
+func (t *Tree) IsUnsent(name string) bool { return t.hasChecksum(name) || t.hasChecksum(name+"/") }
+
+// IsReplaceable is for a path that [Tree.Find] knows nothing of. It reports whether that is a plain file or nothing, in which
+// case a job that puts a new file there need not know which. It would not succeed on a directory, and would write through a link.
+func (t *Tree) IsReplaceable(name string) bool {
+	if parent := t.Entries[path.Dir(name)]; parent != nil && parent.Names != nil {
+		return parent.Names[path.Base(name)] == File
+	}
+	return !t.hasChecksum(name + "/")
+}
+
+// TimeOf returns the time of a file or directory that a job is given. If that is the lab's own at the same
+// path, as far as its size shows, it has the same time. Any other was copied there just before the job began.
+func (t *Tree) TimeOf(name string, size uint64) int64 {
+	if e := t.Entries[name]; e != nil && (e.Kind == File || e.Kind == Directory) && e.Size == size {
+		return e.Time
+	}
+	return t.Began
 }
 
 // Find returns what is at a clean absolute path. It follows no link.
@@ -147,24 +160,10 @@ func (t *Tree) Find(name string) (*Entry, error) {
 	return nil, Unasked(name)
 }
 
-// Ask is told how the program looks for a file that is not its own. That an old output is missing is a guess, which is
-// safe only for the questions that the trial asked before it wrote such a file. A job that asks in another way
-// has taken another path, on which the file may be an input: a warm start reads what a cold start only writes.
-func (t *Tree) Ask(name string, q Question) error {
-	e := t.Entries[name]
-	inDoubt := e != nil && e.Unanswered&q != 0
-	if t.recorder != nil {
-		t.recorder.ask(name, q, inDoubt)
-	} else if inDoubt {
-		return Unasked(name)
-	}
-	return nil
-}
-
 // AskForInput is told that the program reads its standard input.
 func (t *Tree) AskForInput() error {
 	if t.InputWithheld && t.recorder == nil {
-		return Unasked("/dev/stdin")
+		return Unasked(standardInput)
 	}
 	return nil
 }
@@ -219,13 +218,12 @@ func (t *Tree) Load(name string) error {
 	return nil
 }
 
-// Overwrite is told that the program changes or removes a file, and reports whether that is an old output.
-func (t *Tree) Overwrite(name string) bool {
+// Replace is told that the program has put a file of its own in the place of one that it has not read.
+func (t *Tree) Replace(name string) {
 	if t.recorder != nil {
-		return t.recorder.overwrite(name)
+		delete(t.recorder.opened, name)
+		t.recorder.OldOutputs[name] = true
 	}
-	e := t.Entries[name]
-	return e != nil && e.LikeOutput && !e.Sent
 }
 
 // Follow returns where a path leads, with each link in it replaced by its target. A link at the end is
@@ -272,6 +270,7 @@ func (o Obstacle) Error() string {
 // Code returns the files of the program's image.
 func (t *Tree) Code() image.Files {
 	files := image.Files{Executable: t.Entries[t.Executable].Data, Libraries: map[string][]byte{}, Linker: t.Linker}
+	files.EpochSeconds = uint32((time.Duration(t.Began) + time.Second - 1) / time.Second)
 	for name, e := range t.Entries {
 		if e.Library {
 			files.Libraries[name] = e.Data

@@ -25,13 +25,12 @@ type Recorder struct {
 
 	// Changed is set when a run that began now would be told something else than this one was.
 	Changed bool
-	// OldOutputs are the files in the folder that the trial wrote without reading them. They stay at home.
-	OldOutputs []string
+	// OldOutputs are the files that the trial has replaced, and their likes. Their entries travel, and their contents only if they are read.
+	OldOutputs map[string]bool
 	// ReplacedMPI says that our MPI of one rank travels in place of the lab's.
 	ReplacedMPI bool
 
 	opened    map[string]bool
-	asked     map[string]Question
 	sentBytes uint64
 }
 
@@ -86,14 +85,14 @@ func (r *Recorder) find(name string) (*Entry, error) {
 		e.Kind = Forbidden
 	case err != nil:
 	case info.IsDir():
-		e.Kind = Directory
+		e.Kind, e.Time = Directory, info.ModTime().UnixNano()
 	case info.Mode()&fs.ModeSymlink != 0:
 		e.Kind = Link
 		if e.Target, err = os.Readlink(name); err != nil {
 			return nil, err
 		}
 	default:
-		e = &Entry{Kind: File, Size: uint64(info.Size()), Time: info.ModTime().Unix(), Executable: info.Mode()&0o111 != 0}
+		e = &Entry{Kind: File, Size: uint64(info.Size()), Time: info.ModTime().UnixNano(), Executable: info.Mode()&0o111 != 0}
 		if info.Mode().IsRegular() && !isReadable(name) {
 			e = &Entry{Kind: Forbidden}
 		}
@@ -163,34 +162,6 @@ func (r *Recorder) list(name string) (map[string]Kind, error) {
 	return names, nil
 }
 
-// overwrite takes a file that is changed before it is read for the output of an earlier run.
-func (r *Recorder) overwrite(name string) bool {
-	e := r.Entries[name]
-	if e == nil || e.Kind != File || e.Sent {
-		return false
-	}
-	r.leaveOut(name)
-	return true
-}
-
-func (r *Recorder) leaveOut(name string) {
-	r.Entries[name] = &Entry{Kind: Missing}
-	delete(r.Entries[path.Dir(name)].Names, path.Base(name))
-	r.OldOutputs, r.Changed = append(r.OldOutputs, name), true
-}
-
-// ask brings an old output back if it is in doubt, so that the trial can show what it is.
-func (r *Recorder) ask(name string, q Question, inDoubt bool) {
-	if r.asked[name] |= q; !inDoubt {
-		return
-	}
-	delete(r.Entries, name)
-	if names := r.Entries[path.Dir(name)].Names; names != nil {
-		names[path.Base(name)] = File
-	}
-	r.OldOutputs, r.Changed = slices.DeleteFunc(r.OldOutputs, func(old string) bool { return old == name }), true
-}
-
 // locate returns where an absolute path leads, and what is there.
 func (r *Recorder) locate(name string) (string, *Entry, error) {
 	found, err := Follow(name, true, r.Find)
@@ -250,57 +221,44 @@ func (r *Recorder) Anticipate() error {
 }
 
 // NoteUnsent makes a job fail if it asks for something that the folder or /tmp has here, and that does not travel.
-// A job may still look at a file that is [Entry.LikeOutput], if the trial looked for such a file before it wrote one. That is
-// any name that differs only in its digits from one that the trial has written, and from none that it has read.
+//
+// Fortran looks at each file before it replaces it, so every member with an old output would fail. Therefore a name that
+// differs only in its digits from one that the trial has written gets an entry. That guesses at what jobs will ask, and never at the answer.
 func (r *Recorder) NoteUnsent(written []string) {
-	const maxOldOutputs = maxEntries / 8 // or else the tree would be too large
 	digits, outputs := regexp.MustCompile(`[0-9]+`), map[string]bool{}
 	for _, name := range written {
 		for ; name != "."; name = path.Dir(name) {
 			outputs[digits.ReplaceAllString(path.Join(r.Folder, name), "0")] = true
 		}
 	}
-	for _, name := range r.Sent() {
-		delete(outputs, digits.ReplaceAllString(name, "0"))
-	}
-	answered := map[string]Question{}
-	for name, q := range r.asked {
-		if e := r.Entries[name]; e == nil || e.Kind == Missing {
-			answered[digits.ReplaceAllString(name, "0")] |= q
-		}
-	}
 	r.Unsent = nil
 	for paths := slices.Sorted(maps.Keys(r.Entries)); len(paths) > 0; paths = paths[1:] {
 		dir := paths[0]
-		if r.Entries[dir].Kind != Directory || !Within(r.Folder, dir) {
+		if r.Entries[dir].Kind != Directory || !Within(r.Folder, dir) && dir != scratchDirectory {
 			continue
 		}
 		inside, _ := os.ReadDir(dir)
 		for _, entry := range inside {
 			name := path.Join(dir, entry.Name())
-			switch like := digits.ReplaceAllString(name, "0"); {
+			switch {
 			case r.Entries[name] != nil || r.Hides(name):
-			case !outputs[like] || !entry.IsDir() && (answered[like] == 0 || len(r.OldOutputs) >= maxOldOutputs):
+			case outputs[digits.ReplaceAllString(name, "0")] && r.Note(name):
+				r.OldOutputs[name], paths = true, append(paths, name) // another job's directory may hold its inputs too
+			case entry.Type().IsRegular():
 				r.Unsent = append(r.Unsent, checksum(name))
-			case entry.IsDir():
-				r.Entries[name], paths = &Entry{Kind: Directory}, append(paths, name) // another job's, which may hold its inputs too
 			default:
-				if e, err := r.find(name); err == nil && e.Kind == File {
-					e.LikeOutput, r.OldOutputs = true, append(r.OldOutputs, name)
-				} else if err != nil {
-					r.Unsent = append(r.Unsent, checksum(name))
-				}
+				r.Unsent = append(r.Unsent, checksum(name+"/"))
 			}
 		}
 	}
-	for _, name := range r.OldOutputs {
-		r.Entries[name].Unanswered = anyQuestion &^ answered[digits.ReplaceAllString(name, "0")]
-	}
-	scratch, _ := os.ReadDir(scratchDirectory)
-	for _, entry := range scratch {
-		if name := path.Join(scratchDirectory, entry.Name()); r.Entries[name] == nil {
-			r.Unsent = append(r.Unsent, checksum(name))
-		}
-	}
 	slices.Sort(r.Unsent)
+}
+
+// Note gives a path an entry that no trial has asked for, and reports whether the tree had room for it.
+func (r *Recorder) Note(name string) bool {
+	if len(r.Entries) >= maxEntries*3/4 {
+		return false
+	}
+	_, err := r.Find(name)
+	return err == nil
 }

@@ -11,8 +11,8 @@ func TestADirectoryInTheLabsScratchIsNotTakenForMissing(t *testing.T) {
 		t.Skip(err)
 	}
 	defer os.Remove(dir)
-	r := &Recorder{Tree: &Tree{}}
-	if r.NoteUnsent(nil); !r.IsUnsent(dir) {
+	r := &Recorder{Tree: &Tree{Folder: "/lab", Entries: map[string]*Entry{scratchDirectory: {Kind: Directory}}}}
+	if r.NoteUnsent(nil); !r.IsUnsent(dir) || r.IsReplaceable(dir) {
 		t.Errorf("a job would be told that %s is not there", dir)
 	}
 }

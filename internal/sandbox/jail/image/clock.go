@@ -17,12 +17,21 @@ const Tick = uint64(100 * time.Microsecond)
 // A Clock has a tick in nanoseconds, and the date at which every run begins.
 type Clock struct{ tick, epochSeconds uint32 }
 
-var (
-	// UsualClock begins on 1 January 2000.
-	UsualClock = Clock{uint32(Tick), 946_684_800}
-	// otherClock differs in every field of a date, and in a length of time however it is rounded.
-	otherClock = Clock{1_234_567_891, uint32(time.Date(2011, 12, 23, 14, 36, 47, 0, time.UTC).Unix())}
-)
+// UsualClock begins on 1 January 2000. A program that has had a trial has the date of that in its [Files].
+var UsualClock = Clock{uint32(Tick), 946_684_800}
+
+const otherTick = 1_234_567_891
+
+// other returns a clock that differs in every field of a date, and in a length of time however it is rounded.
+func (clock Clock) other() Clock {
+	const years, months, days, rest = 11, 5, 13, 7*time.Hour + 29*time.Minute + 31*time.Second
+	return Clock{otherTick, uint32(time.Unix(int64(clock.epochSeconds), 0).UTC().AddDate(-years, -months, -days).Add(-rest).Unix())}
+}
+
+// Date returns, in nanoseconds since 1970, when the clock has run for this many.
+func (clock Clock) Date(nanoseconds uint64) int64 {
+	return int64(clock.epochSeconds)*int64(time.Second) + int64(nanoseconds)
+}
 
 // Read moves a process's clock on by a tick, and returns its nanoseconds. A reading that
 // is noted shows at [ReadClockAddr].
@@ -69,9 +78,9 @@ var ClockCalls = map[uint64]ClockCall{
 	228: {1, 16, second, 1, realTimeClocks},   // clock_gettime
 }
 
-// paced makes otherClock count only half of the time as the processor's, because models print that share.
+// paced makes the other clock count only half of the time as the processor's, because models print that share.
 func (clock Clock) paced(c ClockCall) ClockCall {
-	if clock == otherClock && c.Dates == 0 { // getrusage and times
+	if clock.tick == otherTick && c.Dates == 0 { // getrusage and times
 		c.Unit, c.Fraction = 2*c.Unit, 2*c.Fraction
 	}
 	return c
@@ -90,7 +99,7 @@ func (clock Clock) Answer(c ClockCall, argument, now uint64) (whole, fraction ui
 // tick moves the clock on. It changes the flags.
 func (a *assembler) tick() {
 	a.absolute("\x48\x81", 0, ClockAddr).word(a.clock.tick) // addq $tick, clock
-	if a.clock == otherClock {
+	if a.clock.tick == otherTick {
 		// One tick in 256 lasts 20 minutes. A clock that was only faster would not change the share of the time that each routine takes.
 		var leap assembler
 		leap.absolute("\x81", 0, ClockAddr+4).word(280)                  // addl $280, the upper half of clock
@@ -104,13 +113,13 @@ func (a *assembler) readClock(c ClockCall) {
 	c = a.clock.paced(c)
 	a.yieldNowAndThen()
 	a.tick()
-	a.absolute("\xc6", 0, ReadClockAddr).emit("\x01")       // movb $1, readClock
-	a.absolute("\x48\x89", rdx, scratchAddr)                // mov %rdx, scratch
-	a.absolute("\x48\x8b", rax, ClockAddr).emit("\x31\xd2") // mov clock, %rax; xor %edx, %edx
-	a.emit("\xb9").word(c.Unit).emit("\x48\xf7\xf1")        // mov $unit, %ecx; div %rcx
-	a.emit("\xb9").word(c.Dates).emit("\x0f\xa3\xf9")       // mov $dates, %ecx; bt %edi, %ecx
-	a.emit("\x73\x06\x48\x05").word(a.clock.epochSeconds)   // jnc over; add $epoch, %rax
-	a.emit("\x49\x89\xc3")                                  // over: mov %rax, %r11
+	a.absolute("\xc6", 0, ReadClockAddr).emit("\x01")                      // movb $1, readClock
+	a.absolute("\x48\x89", rdx, scratchAddr)                               // mov %rdx, scratch
+	a.absolute("\x48\x8b", rax, ClockAddr).emit("\x31\xd2")                // mov clock, %rax; xor %edx, %edx
+	a.emit("\xb9").word(c.Unit).emit("\x48\xf7\xf1")                       // mov $unit, %ecx; div %rcx
+	a.emit("\xb9").word(c.Dates).emit("\x0f\xa3\xf9")                      // mov $dates, %ecx; bt %edi, %ecx
+	a.emit("\x73\x08\xb9").word(a.clock.epochSeconds).emit("\x48\x01\xc8") // jnc over; mov $epoch, %ecx; add %rcx, %rax
+	a.emit("\x49\x89\xc3")                                                 // over: mov %rax, %r11
 	if c.Fraction != 0 {
 		a.emit("\x89\xd0\x31\xd2\xb9").word(c.Fraction).emit("\xf7\xf1") // mov %edx, %eax; xor %edx, %edx; mov $fraction, %ecx; div %ecx
 	}

@@ -22,7 +22,7 @@ const (
 // Apply is an edit for [Load], and must be the first.
 func (e Experiment) Apply(img *Image) error {
 	if img.Experiment = e; e == OtherClock {
-		img.Clock = otherClock
+		img.Clock = img.Clock.other()
 	}
 	return nil
 }

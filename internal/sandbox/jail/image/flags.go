@@ -29,6 +29,87 @@ func overwritesFlags(i instruction) bool {
 	return i.opcode == 0x84 || i.opcode == 0x85 || i.opcode == 0xa8 || i.opcode == 0xa9 // test
 }
 
+// readsFlags is true of every instruction of x86-64-v3 whose result depends on an arithmetic flag.
+func readsFlags(d decoded) bool {
+	const moveIf, setIf, addWithCarry, subtractWithBorrow = 0x40, 0x90, 2, 3
+	withCarry := func(operation byte) bool { return operation == addWithCarry || operation == subtractWithBorrow }
+	switch op := d.opcode; {
+	case d.vex || d.evex:
+		return false
+	case d.table == 1:
+		return op&0xf0 == moveIf || op&0xf0 == setIf || d.flow() == ifCondition
+	case d.table > 1:
+		return op == 0xf6 // adcx, adox
+	case op < 0x40:
+		return withCarry(op >> 3)
+	case op&0xfc == 0x80, op&0xfe == 0xc0, op&0xfc == 0xd0: // with a constant, and rcl and rcr, which have the same numbers
+		return withCarry(d.reg())
+	case op&0xfe == 0xda: // fcmov
+		return d.modRM&0xe0 == 0xc0
+	}
+	return d.flow() == ifCondition || slices.Contains([]byte{0x9c, 0x9f, 0xf5, 0xe0, 0xe1}, d.opcode) // pushf, lahf, cmc, loope
+}
+
+// spoilsFlags is true of the common instructions after which no compiler counts on a flag from before.
+func spoilsFlags(i instruction) bool {
+	const shiftLeft, not = 4, 2
+	if e, known := effectOf(i.decoded, i.code, 0); known || i.vex || i.evex {
+		return e.setsFlags || overwritesFlags(i)
+	}
+	switch op := int(i.table)<<8 | int(i.opcode); op {
+	case 0xc0, 0xc1, 0xd0, 0xd1:
+		return i.reg() >= shiftLeft
+	case 0xf6, 0xf7:
+		return i.reg() != not
+	default: // imul, dec of a byte, the tests of bits, xadd, cmpxchg, and the searches for bits
+		return overwritesFlags(i) || slices.Contains([]int{0x69, 0x6b, 0x1af, 0xfe, 0x1a3, 0x1ab, 0x1b3, 0x1ba, 0x1c0, 0x1c1, 0x1b0, 0x1b1, 0x1b8, 0x1bc, 0x1bd}, op)
+	}
+}
+
+// mayReadFlags reports whether the code from an address on may test the arithmetic flags before it sets them. Linux keeps
+// them across a system call, and Rust may rely on that, but our stubs and a switch of threads do not.
+//
+// A conditional jump is such a test, so there is only one path to follow. The flags do not outlive a call, a return
+// or a jump through a pointer. In doubt the answer is yes, which costs a stub, or fails the job by name.
+func mayReadFlags(addr uint64, codeAt func(uint64) []byte) bool {
+	const mostInstructions = 1024
+	var jumps []uint64
+	for range mostInstructions {
+		code := codeAt(addr)
+		if len(code) == 0 {
+			break
+		}
+		i := instructionAt(addr, code)
+		switch flow := i.flow(); {
+		case i.length == 0 || readsFlags(i.decoded) || flow == ifCounter:
+			return true
+		case flow == byJump && !slices.Contains(jumps, addr):
+			jumps = append(jumps, addr)
+			addr, _ = i.target()
+		case flow == toNext && !spoilsFlags(i), string(code[:i.length]) == syscall:
+			addr = i.end()
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+// mayReadFlagsIn is [mayReadFlags] within one piece of code.
+func mayReadFlagsIn(code []byte, at int) bool {
+	return mayReadFlags(uint64(at), func(at uint64) []byte { return code[min(at, uint64(len(code))):] })
+}
+
+// MayReadFlags is [mayReadFlags] for the image's code. A program that leaves that code stops, as at a hlt.
+func (img *Image) MayReadFlags(addr uint64) bool {
+	return mayReadFlags(addr, func(addr uint64) []byte {
+		if code := img.Constant(addr); len(code) > 0 {
+			return code
+		}
+		return []byte{hlt}
+	})
+}
+
 // A flow is where the program goes after an instruction.
 type flow int
 

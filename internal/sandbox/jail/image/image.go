@@ -73,6 +73,8 @@ type Files struct {
 	Libraries map[string][]byte
 	// Linker says which of them that is, if it is not the file name that the executable asks for.
 	Linker string
+	// EpochSeconds, unless it is zero, is the date at which the program's clock begins.
+	EpochSeconds uint32
 }
 
 // An Image is an address space. It does not change once a process has been started from it.
@@ -120,6 +122,7 @@ func Load(files Files, memoryBytes uint64, edits ...func(*Image) error) (*Image,
 		return nil, fmt.Errorf("a program has at most 1 TiB of memory and %d libraries", maxLibraries)
 	}
 	img := &Image{Libraries: map[string]*Object{}, MemoryBytes: memoryBytes &^ (PageBytes - 1), Clock: UsualClock}
+	img.Clock.epochSeconds = cmp.Or(files.EpochSeconds, UsualClock.epochSeconds)
 	img.Code = []Segment{switchRoutine(), constants()}
 	img.Writable = []Segment{{Span: Span{turnsAddr, 2 * PageBytes}, DataAddr: turnsAddr, Data: firstRing()}}
 	next := uint64(movableAddr)

@@ -201,7 +201,7 @@ func remedyFor(d decoded, code []byte) *remedy {
 func remedyInOneByte(d decoded, code []byte) *remedy {
 	switch d.opcode {
 	case 0xb8: // mov $number, %eax; syscall
-		if d.length != 5 || string(code[5:min(7, len(code))]) != syscall || readsFlagsFirst(code, d.length+len(syscall)) {
+		if d.length != 5 || string(code[5:min(7, len(code))]) != syscall || mayReadFlagsIn(code, d.length+len(syscall)) {
 			break
 		}
 		if number := binary.LittleEndian.Uint32(code[1:]); number == yieldNumber {

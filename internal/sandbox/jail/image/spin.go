@@ -19,7 +19,7 @@ func (s stretch) turnRemedy(d decoded, at int, usesFutex bool) *remedy {
 	case d.table == 0 && d.opcode == 0x90 && d.length == 2 && code[at] == 0xf3 && areFlagsDead(code, at+d.length):
 		return pause
 	case !s.isFunction:
-	case usesFutex && string(code[at:at+d.length]) == syscall && !readsFlagsFirst(code, at+d.length):
+	case usesFutex && string(code[at:at+d.length]) == syscall && !mayReadFlagsIn(code, at+d.length):
 		return futexCall
 	case isSpin(d, code, at):
 		first := at + d.length + int(int8(code[at+1]))
@@ -55,27 +55,6 @@ func areFlagsDead(code []byte, at int) bool {
 	}
 	return false
 }
-
-// readsFlagsFirst reports whether the code from here on tests the flags, with only moves before that. Linux keeps the
-// flags across a system call, but our stubs and a switch of threads do not. Compiled C never relies on that, and Rust may.
-func readsFlagsFirst(code []byte, at int) bool {
-	const farthest, moveIf, setIf = 32, 0x40, 0x90
-	for n := 0; n < farthest && at < len(code); n++ {
-		d := decodeAt(code, at)
-		e, known := effectOf(d, code, at)
-		isConditional := d.table == 1 && !d.vex && (d.opcode&0xf0 == moveIf || d.opcode&0xf0 == setIf)
-		if isConditional || d.flow() == ifCondition {
-			return true
-		}
-		if at += d.length; !known || e.setsFlags || d.flow() != toNext {
-			break
-		}
-	}
-	return false
-}
-
-// ReadsFlagsFirst is [readsFlagsFirst] for the code at an address.
-func (img *Image) ReadsFlagsFirst(addr uint64) bool { return readsFlagsFirst(img.Constant(addr), 0) }
 
 // isSpin reports whether the instruction at code[at:] closes a short loop whose end depends on memory, and
 // not on what earlier passes have done. Only another thread can end such a loop. It may count its passes.

@@ -24,7 +24,7 @@ var harmless = map[string]error{
 	"mprotect": nil,
 	// The job's own limits hold, and a program that passes one fails.
 	"setrlimit": nil,
-	// Files have no modes, owners or times here, and outputs get none.
+	// Files have no modes or owners here, and outputs get none.
 	"fchmod": nil, "fchown": nil,
 	// Older kernels lack them, and glibc and libstdc++ then get the same result by other calls.
 	"rseq": notImplemented, "statx": notImplemented, "sendfile": notImplemented, "copy_file_range": notImplemented, "renameat2": notImplemented,
@@ -41,6 +41,9 @@ var harmless = map[string]error{
 
 // workingDirectory is AT_FDCWD, where a call takes a directory's descriptor.
 const workingDirectory = 1<<32 - 100
+
+// noFollowing is AT_SYMLINK_NOFOLLOW.
+const noFollowing = 0x100
 
 type arguments [6]uint64
 
@@ -100,7 +103,6 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "stat", "lstat":
 		return 0, k.stat(workingDirectory, a[0], a[1], call == "stat")
 	case "newfstatat":
-		const noFollowing = 0x100
 		return 0, k.stat(a[0], a[1], a[2], a[3]&noFollowing == 0)
 	case "statfs":
 		if err := k.access(workingDirectory, a[0], 0); err != nil {
@@ -111,13 +113,14 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return 0, k.access(workingDirectory, a[0], a[1])
 	case "faccessat", "faccessat2":
 		return 0, k.access(a[0], a[1], a[2])
-	case "chmod", "chown", "utime", "utimes": // as for fchmod there is nothing to change, but the file must be there
+	case "chmod", "chown": // as for fchmod there is nothing to change, but the file must be there
 		return 0, k.access(workingDirectory, a[0], 0)
-	case "fchmodat", "fchownat", "utimensat":
-		if a[1] == 0 { // this is how glibc does futimens
-			return 0, nil
-		}
+	case "fchmodat", "fchownat":
 		return 0, k.access(a[0], a[1], 0)
+	case "utime", "utimes":
+		return 0, k.setTime(call, workingDirectory, a[0], a[1], followLink)
+	case "utimensat":
+		return 0, k.setTime(call, a[0], a[1], a[2], a[3]&noFollowing == 0)
 	case "readlink":
 		return k.readlink(workingDirectory, a[0], a[1], a[2])
 	case "readlinkat":
@@ -143,11 +146,10 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "truncate":
 		return 0, k.truncate(a[0], a[1])
 	case "chdir":
-		f, err := k.lookUp(workingDirectory, a[0], followLink, 0)
+		f, err := k.lookUp(workingDirectory, a[0], followLink)
 		if err != nil {
 			return 0, err
 		}
-		k.noteWholePath(workingDirectory, a[0], string(f.Name))
 		return 0, k.chdir(f)
 	case "getcwd":
 		if uint64(len(k.Directory)) >= a[1] {
@@ -184,7 +186,7 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 	case "vfork":
 		return 0, k.vfork(r, 0)
 	case "execve":
-		return 0, k.exec(a[1])
+		return 0, k.exec(a[0], a[1], a[2])
 	case "wait4":
 		return k.waitForChild(a[1])
 	case "waitid":
@@ -282,8 +284,10 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return 0, cmp.Or(k.putIfAsked(a[0], uint32(0)), k.putIfAsked(a[1], uint32(0)))
 	case "getrandom":
 		return k.getrandom(a[0], a[1], uint32(a[2]))
-	case "getpeername", "getsockname", "getsockopt":
-		return 0, notSocket
+	case "getpeername", "getsockname", "getsockopt", "sendto", "recvfrom":
+		return k.onSocket(call, a)
+	case "socketpair":
+		return 0, k.socketpair(uint32(a[0]), uint32(a[1]), a[3])
 	case "socket":
 		// glibc asks a local cache for names of users, and reads the files itself if there is none.
 		if local := uint32(1); uint32(a[0]) == local {

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -15,23 +14,15 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
-// A program that was added with its command also sees what its trial found on the lab's machine. Those files lie
+// A program also sees what its trial found on the lab's machine. Those files lie
 // beneath the job's own. They are part of the program, so they are in no state. A job that changes one, in its
 // folder or in /tmp, first gets a copy of its own, and a mark among its scratch files then hides the original.
 
 func hidingMark(abs string) string { return fmt.Sprintf("/hidden/%x", xxh3.HashString128(abs).Bytes()) }
 
-// jobDirectory is the path of the job's folder.
-func (k *Kernel) jobDirectory() string {
-	if k.Home != nil {
-		return k.Home.Folder
-	}
-	return usualJobDirectory
-}
-
 // isScratchTop reports whether a path is /tmp, unless that is the job's folder.
 func (k *Kernel) isScratchTop(abs string) bool {
-	return abs == scratchDirectory && abs != k.jobDirectory()
+	return abs == scratchDirectory && abs != k.Home.Folder
 }
 
 // own returns what the job's folder has at a path, or nil.
@@ -53,7 +44,7 @@ func (k *Kernel) own(abs string) (*home.Entry, error) {
 
 // captured returns what the lab's machine has at a path, unless the job has hidden that.
 func (k *Kernel) captured(abs string) (*home.Entry, error) {
-	if k.Home == nil || home.IsMadeUp(abs) {
+	if home.IsMadeUp(abs) {
 		return &home.Entry{Kind: home.Missing}, nil
 	}
 	e, err := k.Home.Find(abs)
@@ -78,17 +69,6 @@ func (k *Kernel) entry(abs string) (*home.Entry, error) {
 	return k.captured(abs)
 }
 
-// ask is [home.Tree.Ask], unless the job has a file of its own at the path.
-func (k *Kernel) ask(abs string, q home.Question) error {
-	if k.Home == nil {
-		return nil
-	}
-	if e, err := k.own(abs); e != nil || err != nil {
-		return err
-	}
-	return k.Home.Ask(abs, q)
-}
-
 // orFree is for a path that the program is about to create or remove, or is making sure is free. A job names its
 // scratch files as it likes, so in /tmp a name is free unless the lab's machine is known to have it.
 func (k *Kernel) orFree(abs string, err error) error {
@@ -101,7 +81,7 @@ func (k *Kernel) orFree(abs string, err error) error {
 // makeParents gives the job's folder the directories above a path, which only the lab's machine may have had.
 func (k *Kernel) makeParents(abs string) error {
 	dir := path.Dir(abs)
-	if e, err := k.own(dir); e != nil || err != nil || k.Home == nil {
+	if e, err := k.own(dir); e != nil || err != nil {
 		return err
 	}
 	name, changeable := k.folderName(dir)
@@ -120,7 +100,7 @@ type contents uint8
 const (
 	discarded contents = iota
 	removed
-	edited // they are kept, unless the trial shows the file to be an old output
+	edited
 	moved
 )
 
@@ -133,7 +113,7 @@ func (k *Kernel) takeOver(abs string, fate contents) error {
 	}
 	e, err := k.captured(abs)
 	_, unasked := err.(home.Unasked)
-	switch replaced := unasked && (own != nil || fate < edited); {
+	switch replaced := unasked && (own != nil || fate < edited && k.Home.IsReplaceable(abs)); {
 	case replaced && home.Within(k.Home.Folder, abs): // the lab has such a file
 		return cmp.Or(k.makeParents(abs), k.Files.Create(hidingMark(abs)))
 	case replaced || err == nil && e.Kind == home.Missing:
@@ -141,13 +121,12 @@ func (k *Kernel) takeOver(abs string, fate contents) error {
 	case err != nil:
 		return err
 	}
-	k.noteChange(abs, !home.Within(k.Home.Folder, abs))
 	if err := cmp.Or(k.makeParents(abs), k.Files.Create(hidingMark(abs))); err != nil || own != nil {
 		return err
 	}
 	switch {
 	case e.Kind == home.Directory:
-		return k.Files.Mkdir(name)
+		return cmp.Or(k.Files.Mkdir(name), k.Files.SetTime(name, e.Time))
 	case e.Kind == home.Forbidden:
 		return failure("it changed %.100q, which the lab itself may not read", abs)
 	case e.Kind == home.Link && fate == moved:
@@ -158,70 +137,104 @@ func (k *Kernel) takeOver(abs string, fate contents) error {
 	}
 	k.moveMappings(abs, name)
 	var data []byte
-	if oldOutput := fate != moved && k.Home.Overwrite(abs); !oldOutput && fate >= edited {
-		if data, err = k.Home.Read(abs); err != nil {
-			return err
-		}
+	if fate < edited {
+		k.Home.Replace(abs)
+	} else if data, err = k.Home.Read(abs); err != nil {
+		return err
 	}
 	for _, f := range k.Open {
 		if f.isCaptured(abs) {
 			f.Kind, f.Name = regular, []byte(name)
 		}
 	}
-	return cmp.Or(k.Files.Create(name), k.Files.WriteAt(name, data, 0))
+	return cmp.Or(k.Files.Create(name), k.Files.WriteAt(name, data, 0), k.Files.SetTime(name, e.Time))
 }
 
 func (f *openFile) isCaptured(abs string) bool {
 	return f != nil && f.Kind == library && string(f.Name) == abs
 }
 
-// mayWrite prepares an open file to be changed.
-func (k *Kernel) mayWrite(f *openFile) error {
+// mayWrite prepares an open file to be changed from this offset on.
+//
+// Fortran replaces a file by writing over it from its start, and only then cuts it short. The old contents do not matter
+// then, and need not have been sent. So the job's copy starts empty, and gets the rest only if [Kernel.needTail] finds that it must.
+func (k *Kernel) mayWrite(f *openFile, offset uint64) error {
 	if f.Kind != library {
+		return k.needTail(string(f.Name), offset)
+	}
+	abs := string(f.Name)
+	if err := k.mayChange(abs); err != nil {
+		return wroteOutside(abs)
+	}
+	if e := k.Home.Entries[abs]; offset == 0 && !e.Sent {
+		f.HomeSize = min(e.Size, maxOffset)
+		return k.takeOver(abs, discarded)
+	}
+	return k.takeOver(abs, edited)
+}
+
+// unfinished returns the open file that is being written over, and still lacks the tail of the lab's, or nil.
+func (k *Kernel) unfinished(name string) *openFile {
+	if i := slices.IndexFunc(k.Open, func(f *openFile) bool { return f.is(name) && f.HomeSize > 0 }); i >= 0 {
+		return k.Open[i]
+	}
+	return nil
+}
+
+// needTail makes sure that a file of the job's is whole up to an offset.
+func (k *Kernel) needTail(name string, end uint64) error {
+	f := k.unfinished(name)
+	if f == nil {
 		return nil
 	}
-	if _, changeable := k.folderName(string(f.Name)); !changeable || k.Home == nil {
-		k.noteChange(string(f.Name), true)
-		return wroteOutside(string(f.Name))
+	info, err := k.Files.Stat(name)
+	if err != nil || min(end, f.HomeSize) <= info.Size {
+		return err
 	}
-	return k.takeOver(string(f.Name), edited)
+	f.HomeSize = 0
+	data, err := k.Home.Read(k.pathOf(name))
+	if err != nil {
+		return err
+	}
+	return k.Files.WriteAt(name, data[min(info.Size, uint64(len(data))):], info.Size)
+}
+
+// dropTail is for a file that has been cut short.
+func (k *Kernel) dropTail(name string) {
+	if f := k.unfinished(name); f != nil {
+		f.HomeSize = 0
+	}
+}
+
+// needTails is for the exit.
+func (k *Kernel) needTails() (err error) {
+	for _, f := range k.Open {
+		if f != nil && f.HomeSize > 0 {
+			err = cmp.Or(err, k.needTail(string(f.Name), maxOffset))
+		}
+	}
+	return err
+}
+
+// mayChange returns nil for a path in the job's folder, and for a scratch file. A directory that the lab has in /tmp is like
+// any other outside the folder, except that the jail can hold a change there. That is lost when the job ends, which the lab is told.
+func (k *Kernel) mayChange(abs string) error {
+	_, canHold := k.folderName(abs)
+	dir := k.Home.Entries[path.Dir(abs)]
+	isLabs := dir != nil && dir.Kind == home.Directory && path.Dir(abs) != scratchDirectory && !home.Within(k.Home.Folder, abs)
+	switch {
+	case k.Files == nil || home.IsMadeUp(abs):
+		return denied
+	case (isLabs || !canHold) && !k.Home.Refuse(abs):
+		return wroteOutside(abs)
+	case !canHold:
+		return denied
+	}
+	return nil
 }
 
 func wroteOutside(abs string) error {
 	return failure("it wrote to %.100q, and a job may write only in its own folder and in /tmp", abs)
-}
-
-// noteChange records a change, or an attempt at one, that would reach beyond the job's folder on the lab's machine.
-func (k *Kernel) noteChange(abs string, beyond bool) {
-	const mostNoted = 16
-	if beyond && len(k.Beyond) < mostNoted && !slices.Contains(k.Beyond, abs) {
-		k.Beyond = append(k.Beyond, abs)
-	}
-}
-
-// follow is [home.Follow]. It notes whether the way has left the job's folder and the directories above
-// it, or has taken a link back to the top. A copy of the folder does not hold such a way in.
-func (k *Kernel) follow(name string, last bool) (string, error) {
-	k.detoured = false
-	return home.Follow(name, last, func(abs string) (*home.Entry, error) {
-		e, err := k.entry(abs)
-		k.detoured = k.detoured || !k.leadsIn(abs) || err == nil && path.IsAbs(e.Target) && !strings.HasPrefix(e.Target, k.Home.Folder+"/")
-		return e, err
-	})
-}
-
-// leadsIn reports whether a path is in the job's folder, or above it.
-func (k *Kernel) leadsIn(abs string) bool {
-	return home.Within(k.jobDirectory(), abs) || home.Within(abs, k.jobDirectory())
-}
-
-// noteWholePath records how the program has reached the path that was resolved last. A directory that
-// it holds open may have been reached from the top.
-func (k *Kernel) noteWholePath(from, addr uint64, abs string) {
-	if given, _ := k.text(addr); k.leadsIn(abs) {
-		k.UsedWholePath = k.UsedWholePath || path.IsAbs(given) || uint32(from) != workingDirectory
-		k.UsedDetour = k.UsedDetour || k.detoured
-	}
 }
 
 // readCaptured reads from a library, or another file that is part of the program.
@@ -231,17 +244,6 @@ func (k *Kernel) readCaptured(name string, to []byte, offset uint64) (uint64, er
 	}
 	data, err := k.Home.Read(name)
 	return uint64(copy(to, data[min(offset, uint64(len(data))):])), err
-}
-
-// capturedEntry returns nil unless the name is that of a file that is part of the program.
-func (k *Kernel) capturedEntry(name string) *home.Entry {
-	if k.Home != nil {
-		return k.Home.Entries[name]
-	}
-	if o := k.image.Libraries[name]; o != nil {
-		return &home.Entry{Kind: home.File, Size: uint64(len(o.File))}
-	}
-	return nil
 }
 
 // contentsOf returns the names in a directory, in order, and what each is.
@@ -256,10 +258,10 @@ func (k *Kernel) contentsOf(abs string) (names []string, kinds map[string]home.K
 	if err != nil {
 		return nil, nil, err
 	}
-	if own == nil && (k.Home == nil || home.IsMadeUp(abs)) {
+	if own == nil && home.IsMadeUp(abs) {
 		return nil, nil, unanswered("getdents64 on %.100q", abs)
 	}
-	if k.Home != nil && !k.isScratchTop(abs) { // which starts empty, whatever other programs have left in the lab's
+	if !k.isScratchTop(abs) { // which starts empty, whatever other programs have left in the lab's
 		captured, err := k.Home.List(abs)
 		if err != nil {
 			return nil, nil, err

@@ -30,7 +30,7 @@ type kind uint8
 const (
 	regular   kind = iota // its name is the folder's
 	directory             // its name is an absolute path
-	library               // or any other file that is part of the program; its name is the image's or the home tree's
+	library               // or any other file that is part of the program; its name is an absolute path
 	system                // its name is an absolute path, in /proc or /sys
 	standardInput
 	null
@@ -39,6 +39,7 @@ const (
 	pipeEnd
 	eventCounter
 	epollSet
+	socketEnd
 	kinds // how many there are
 )
 
@@ -48,18 +49,20 @@ type openFile struct {
 	Name   []byte // not a string, which JSON would change unless it is UTF-8
 	Flags  uint64
 	Offset uint64
+	// HomeSize is that of the lab's file, while the job's copy has only what it has written over the start of it. See [Kernel.mayWrite].
+	HomeSize uint64 `json:",omitempty"`
 	// Listed is the last name that a directory has given. Counting entries would skip some, if others were removed meanwhile.
 	Listed []byte `json:",omitempty"`
 	Pipe   uint8  `json:",omitempty"` // an index into the table of pipes
-	// An epoll set has a Serial number, and a file that is in one has an Interest.
+	// An epoll set or a socket has a Serial number, and a file that is in a set has an Interest.
 	Serial   uint64    `json:",omitempty"`
 	Interest *interest `json:",omitempty"`
 }
 
 func (k *Kernel) soundFiles(t *tables) bool {
 	sound := func(f *openFile) bool {
-		return f.Kind < kinds && max(len(f.Name), len(f.Listed)) <= maxPathBytes && f.Offset <= maxOffset &&
-			(f.Kind != library || k.capturedEntry(string(f.Name)) != nil) && (f.Kind != regular || k.Files != nil)
+		return f.Kind < kinds && max(len(f.Name), len(f.Listed)) <= maxPathBytes && max(f.Offset, f.HomeSize) <= maxOffset &&
+			(f.Kind != library || k.Home.Entries[string(f.Name)] != nil) && (f.Kind != regular || k.Files != nil)
 	}
 	return len(t.Descriptors) <= maxDescriptors && len(t.Open) <= maxDescriptors && max(len(t.Directory), len(t.OldName)) <= maxPathBytes && (len(t.Shared) == 0 || k.Files != nil) &&
 		!slices.ContainsFunc(t.Open, func(f *openFile) bool { return f != nil && !sound(f) }) &&
@@ -71,8 +74,9 @@ func (k *Kernel) createOutputs() error {
 	if k.HasOutputs || k.Files == nil {
 		return nil
 	}
+	err := cmp.Or(k.Files.Create(stdoutName), k.Files.Create(stderrName), k.Files.Mkdir(scratchDirectory))
 	k.HasOutputs = true
-	return cmp.Or(k.Files.Create(stdoutName), k.Files.Create(stderrName), k.Files.Mkdir(scratchDirectory))
+	return err
 }
 
 func (k *Kernel) file(descriptor uint64) (*openFile, error) {
@@ -111,6 +115,11 @@ func (k *Kernel) assign(descriptor uint32, f *openFile) error {
 		return nil
 	}
 	last := k.Open[old]
+	if last.HomeSize > 0 {
+		if err := k.needTail(string(last.Name), maxOffset); err != nil {
+			return err
+		}
+	}
 	if k.Open[old] = nil; last.isPipe() {
 		k.closeEnd(last)
 	}
@@ -145,7 +154,7 @@ func (k *Kernel) onDescriptor(call string, a arguments) (uint64, error) {
 		if f.Flags&accessModes == readOnly {
 			return 0, invalid
 		}
-		if err := k.mayWrite(f); err != nil || f.Kind != regular {
+		if err := k.mayWrite(f, a[1]); err != nil || f.Kind != regular {
 			return 0, cmp.Or[error](err, invalid)
 		}
 		return 0, k.resize(string(f.Name), a[1])
@@ -154,7 +163,6 @@ func (k *Kernel) onDescriptor(call string, a arguments) (uint64, error) {
 	case "fstatfs":
 		return 0, k.put(a[1], fileSystem)
 	case "fchdir":
-		k.UsedWholePath = true // as in noteWholePath
 		return 0, k.chdir(f)
 	case "getdents64":
 		return k.list(f, a[1], uint64(uint32(a[2])))
@@ -279,10 +287,11 @@ func (k *Kernel) transferEach(f *openFile, write bool, vector, count uint64, off
 func (k *Kernel) readAt(f *openFile, to []byte, offset uint64) (uint64, error) {
 	switch f.Kind {
 	case regular:
-		if err := k.store(k.mappingsOf(string(f.Name), offset, uint64(len(to)))...); err != nil {
+		name, size := string(f.Name), uint64(len(to))
+		if err := cmp.Or(k.needTail(name, offset+size), k.store(k.mappingsOf(name, offset, size)...)); err != nil {
 			return 0, err
 		}
-		n, err := k.Files.ReadAt(string(f.Name), to, offset)
+		n, err := k.Files.ReadAt(name, to, offset)
 		return uint64(n), err
 	case directory:
 		return 0, isDirectory
@@ -295,7 +304,7 @@ func (k *Kernel) readAt(f *openFile, to []byte, offset uint64) (uint64, error) {
 		clear(to)
 		return uint64(len(to)), nil
 	case standardInput:
-		if k.ReadInput = true; k.Home != nil && len(k.Stdin) == 0 {
+		if k.ReadInput = true; len(k.Stdin) == 0 {
 			return 0, k.Home.AskForInput()
 		}
 		return uint64(copy(to, k.Stdin[min(offset, uint64(len(k.Stdin))):])), nil
@@ -314,13 +323,16 @@ func (k *Kernel) writeAt(f *openFile, data []byte, offset *uint64) (err error) {
 	case stderrName:
 		k.LastError, stream = keepEnd(k.LastError, data), printed.Stderr
 	}
-	if err := k.mayWrite(f); err != nil || f.Kind != regular || len(data) == 0 {
-		return err
+	if f.Kind != regular && f.Kind != library || len(data) == 0 {
+		return nil
 	}
 	if f.Flags&appendOnly != 0 {
 		if *offset, err = k.size(f); err != nil {
 			return err
 		}
+	}
+	if err := k.mayWrite(f, *offset); err != nil || f.Kind != regular {
+		return err
 	}
 	if stream != 0 && k.Print != nil {
 		k.Print(stream, *offset, data)
@@ -332,9 +344,12 @@ func (k *Kernel) size(f *openFile) (uint64, error) {
 	switch f.Kind {
 	case regular:
 		info, err := k.Files.Stat(string(f.Name))
+		if unfinished := k.unfinished(string(f.Name)); unfinished != nil {
+			info.Size = max(info.Size, unfinished.HomeSize)
+		}
 		return min(info.Size, maxOffset), err
 	case library:
-		return min(k.capturedEntry(string(f.Name)).Size, maxOffset), nil
+		return min(k.Home.Entries[string(f.Name)].Size, maxOffset), nil
 	case standardInput:
 		return uint64(len(k.Stdin)), nil
 	}
@@ -372,7 +387,9 @@ func (k *Kernel) describe(f *openFile, to uint64) error {
 	if err != nil {
 		return err
 	}
+	changed := k.timeOf(f)
 	s := stat{
+		Accessed: changed, Modified: changed, Changed: changed,
 		Device: uint64(f.Kind) + 1, Inode: inodeOf(f.Name), Links: 1, Mode: regularMode | 0o644, User: user, Group: user,
 		Size: size, BlockSize: blockBytes, Blocks: (size + sectorBytes - 1) / sectorBytes,
 	}
@@ -383,9 +400,11 @@ func (k *Kernel) describe(f *openFile, to uint64) error {
 		s.Mode = characterMode | 0o666
 	case pipeEnd:
 		s.Mode, s.Inode, s.BlockSize = pipeMode|0o600, 1+uint64(f.Pipe), wholeWriteBytes
+	case socketEnd:
+		s.Mode, s.Inode = socketMode|0o777, 2*uint64(f.Pipe)+f.Serial
 	case library:
-		e := k.capturedEntry(string(f.Name))
-		if s.Modified = e.Time; e.Kind == home.Link {
+		e := k.Home.Entries[string(f.Name)]
+		if e.Kind == home.Link {
 			s.Mode, s.Size = linkMode|0o777, uint64(len(e.Target))
 		} else if e.Executable {
 			s.Mode |= 0o111

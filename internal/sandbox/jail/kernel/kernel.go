@@ -41,7 +41,7 @@ type Config struct {
 	// Files are the program's working directory, where what it prints becomes the files
 	// "stdout" and "stderr". With none, it can open nothing but its libraries.
 	Files *folder.Folder
-	// Home is nil unless the program was added with its command.
+	// Home is nil for a program that has had no trial: a step function, or the golden trace. It finds nothing outside its folder.
 	Home *home.Tree
 	// Print, unless it is nil, is told of each write to "stdout" or "stderr", as stream 1 or 2. It changes no state.
 	Print func(stream int, offset uint64, data []byte)
@@ -59,13 +59,6 @@ type Kernel struct {
 	MostHeapBytes uint64
 	// AskedForRandomness and ReadInput say whether it has done so since then.
 	AskedForRandomness, ReadInput bool
-	// Missed are the first absolute paths outside its job's folder at which it has found no file.
-	Missed []string
-	// Beyond are the first paths outside its job's folder, other than scratch files, that it has tried to change.
-	// UsedWholePath says that it has given an absolute path to change something inside, or to go there.
-	// UsedDetour says that it has done so by a way that leads outside first, and detoured that the last path did.
-	Beyond                              []string
-	UsedWholePath, UsedDetour, detoured bool
 }
 
 // The tables are the kernel's part of a state.
@@ -112,8 +105,9 @@ func (e *Exit) Error() string { return fmt.Sprint("it exited with status ", e.St
 // New returns the kernel of a process that has not started.
 func New(img *image.Image, memory Memory, cfg Config) *Kernel {
 	k := &Kernel{Config: cfg, image: img, memory: memory}
+	k.Home = cmp.Or(k.Home, &home.Tree{Folder: usualFolder, Executable: usualFolder + "/" + programName, Args: []string{programName}})
 	k.tables = tables{
-		Break: img.Heap.Addr, Directory: []byte(k.jobDirectory()), Descriptors: []int{0, 1, 2}, Umask: 0o22,
+		Break: img.Heap.Addr, Directory: []byte(k.Home.Folder), Descriptors: []int{0, 1, 2}, Umask: 0o22,
 		Actions: map[uint32]action{},
 		Threads: []*thread{{ID: process, Context: image.FirstContextAddr}}, LastThread: process, CallsLeft: callsInTurn,
 		Open: []*openFile{
@@ -124,12 +118,14 @@ func New(img *image.Image, memory Memory, cfg Config) *Kernel {
 	}
 	if cfg.Files == nil {
 		k.Open[1].Kind, k.Open[2].Kind = null, null
+	} else {
+		cfg.Files.Clock = k.timeOfChange
 	}
 	return k
 }
 
-// ProgramName is the first argument of a program that was not added with its command.
-const ProgramName = "model"
+// The first is the process's name. Both are the command and folder of a program that has had no trial.
+const programName, usualFolder = "model", "/job"
 
 // Environment is that of every program, except for the variables that the lab has named.
 var Environment = []string{
@@ -139,16 +135,13 @@ var Environment = []string{
 	"MALLOC_ARENA_MAX=1",         // or glibc would take 128 MiB of the heap for each thread
 	"GFORTRAN_ERROR_BACKTRACE=0", // it would push the error itself out of the last words
 	"GODEBUG=asyncpreemptoff=1",  // or Go would interrupt its own threads with signals
-	"HOME=" + usualJobDirectory, "TZ=UTC0",
+	"PYTHONDONTWRITEBYTECODE=1",  // Python's compiled modules would count as outputs
+	"TZ=UTC0",
 }
 
-// Variables returns the environment of a program with this tree, which may be nil.
+// Variables returns the environment of a program with this tree.
 func Variables(tree *home.Tree) []string {
-	if tree == nil {
-		return Environment
-	}
-	// Python's compiled modules would count as outputs.
-	all := slices.Concat(Environment, []string{"HOME=" + tree.Folder, "PYTHONDONTWRITEBYTECODE=1"}, tree.Variables)
+	all := slices.Concat(Environment, []string{"HOME=" + tree.Folder}, tree.Variables)
 	values := map[string]string{}
 	for _, variable := range all {
 		name, _, _ := strings.Cut(variable, "=")
@@ -158,12 +151,7 @@ func Variables(tree *home.Tree) []string {
 }
 
 // command returns all of the program's arguments, its name first.
-func (k *Kernel) command() []string {
-	if k.Home != nil {
-		return slices.Concat(k.Home.Args, k.Args)
-	}
-	return append([]string{ProgramName}, k.Args...)
-}
+func (k *Kernel) command() []string { return slices.Concat(k.Home.Args, k.Args) }
 
 // Boot puts on the stack what Linux would: arguments, environment and auxiliary vector.
 func (k *Kernel) Boot(r *jail.Registers) error {

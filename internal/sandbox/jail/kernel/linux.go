@@ -117,15 +117,14 @@ func answerTo(refusal folder.Error) error {
 	return failure("it used a name that a job's files cannot have: one that is too long, is not UTF-8, or has a backslash or a control character")
 }
 
-// A stat is Linux's struct stat. Its times are zero, except when a captured file was modified.
+// A stat is Linux's struct stat.
 type stat struct {
-	Device, Inode, Links       uint64
-	Mode, User, Group, _       uint32
-	_, Size, BlockSize, Blocks uint64
-	_                          [2]uint64
-	Modified                   int64
-	_                          [6]uint64
+	Device, Inode, Links        uint64
+	Mode, User, Group, _        uint32
+	_, Size, BlockSize, Blocks  uint64
+	Accessed, Modified, Changed timespec
+	_                           [3]uint64
 }
 
 // Types of file, as in a stat's mode.
-const pipeMode, characterMode, directoryMode, regularMode, linkMode = 0o10000, 0o20000, 0o40000, 0o100000, 0o120000
+const pipeMode, characterMode, directoryMode, regularMode, linkMode, socketMode = 0o10000, 0o20000, 0o40000, 0o100000, 0o120000, 0o140000

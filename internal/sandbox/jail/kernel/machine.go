@@ -97,12 +97,12 @@ func (k *Kernel) systemFile(path string) (text string, ok bool) {
 		return strings.Join(k.command(), "\x00") + "\x00", true
 	case "/proc/self/stat":
 		return fmt.Sprintf("%d (%s) R 1 %[1]d %[1]d 0 -1 0 0 0 0 0 0 0 0 0 20 0 1 0 0 %[3]d %d%s\n",
-			process, ProgramName, used, used/image.PageBytes, strings.Repeat(" 0", 28)), true
+			process, programName, used, used/image.PageBytes, strings.Repeat(" 0", 28)), true
 	case "/proc/self/statm":
 		return fmt.Sprintf("%d %[1]d 0 0 0 %[1]d 0\n", used/image.PageBytes), true
 	case "/proc/self/status":
 		return fmt.Sprintf("Name:\t%s\nPid:\t%d\nTracerPid:\t0\nVmPeak:\t%d kB\nVmSize:\t%[3]d kB\nVmHWM:\t%[3]d kB\nVmRSS:\t%[3]d kB\n"+
-			"Threads:\t1\nCpus_allowed:\t1\nMems_allowed:\t1\n", ProgramName, process, used>>10), true
+			"Threads:\t1\nCpus_allowed:\t1\nMems_allowed:\t1\n", programName, process, used>>10), true
 	case "/proc/self/maps": // in which glibc looks for the stack
 		heap, stack := k.image.Heap, k.image.Stack
 		return fmt.Sprintf("%x-%x rw-p 00000000 00:00 0 [heap]\n%x-%x rw-p 00000000 00:00 0 [stack]\n", heap.Addr, heap.End(), stack.Addr, stack.End()), true

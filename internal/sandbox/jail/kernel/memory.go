@@ -62,7 +62,7 @@ func (k *Kernel) mmap(addr, size, flags, descriptor, offset uint64) (uint64, err
 	// The protection does not say whether it will write through a mapping, because mprotect can change that.
 	mayWrite := file != nil && flags&shared != 0 && file.Flags&accessModes == readAndWrite
 	if mayWrite {
-		if err := k.mayWrite(file); err != nil {
+		if err := k.mayWrite(file, maxOffset); err != nil {
 			return 0, err
 		}
 	}

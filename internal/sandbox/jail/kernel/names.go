@@ -10,11 +10,9 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
-// A program sees its job's files in /job, scratch files in /tmp, and a few devices.
-// If it was added with its command, the job's files are where that was given, and captured.go has
-// the rest. If not, its libraries are in every other directory, so it finds them wherever it looks first.
+// A program sees its job's files where its command was given, scratch files in /tmp, and a few devices. captured.go has the rest.
 const (
-	usualJobDirectory, scratchDirectory = "/job", "/tmp"
+	scratchDirectory = "/tmp"
 	// This is another name for /tmp. The OpenMP libraries of LLVM and Intel make a file there when they start.
 	sharedMemoryDirectory = "/dev/shm"
 
@@ -53,9 +51,7 @@ func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 		}
 		name = "/" + string(f.Name) + "/" + name
 	}
-	if k.Home == nil {
-		name = path.Clean(name)
-	} else if name, err = k.follow(name, follow); name == ownExecutable && follow {
+	if name, err = home.Follow(name, follow, k.entry); name == ownExecutable && follow {
 		name = k.Home.Executable
 	}
 	if len(name) > maxPathBytes {
@@ -68,15 +64,23 @@ const ownExecutable = "/proc/self/exe"
 
 // folderName returns what the job's folder calls a path, if it can hold it.
 func (k *Kernel) folderName(abs string) (name string, ok bool) {
-	switch name, inJob := strings.CutPrefix(abs, k.jobDirectory()+"/"); {
+	switch name, inJob := strings.CutPrefix(abs, k.Home.Folder+"/"); {
 	case k.Files == nil:
 		return "", false
 	case inJob:
 		return name, true
-	case abs == k.jobDirectory():
+	case abs == k.Home.Folder:
 		return ".", true
 	}
 	return abs, strings.HasPrefix(abs+"/", scratchDirectory+"/")
+}
+
+// pathOf is the reverse of folderName.
+func (k *Kernel) pathOf(name string) string {
+	if path.IsAbs(name) {
+		return name
+	}
+	return path.Join(k.Home.Folder, name)
 }
 
 // changeable resolves a path at which the program wants to change something.
@@ -84,24 +88,13 @@ func (k *Kernel) changeable(from, addr uint64, follow bool) (abs, name string, e
 	if abs, err = k.resolve(from, addr, follow); err != nil {
 		return "", "", err
 	}
-	name, ok := k.folderName(abs)
-	k.noteWholePath(from, addr, abs)
-	if dir := path.Dir(abs); k.Home != nil && !home.Within(k.Home.Folder, abs) && dir != scratchDirectory {
-		e := k.Home.Entries[dir]
-		k.noteChange(abs, !ok || e != nil && e.Kind == home.Directory)
-	}
-	switch {
-	case ok:
-		return abs, name, nil
-	case k.Home != nil && !home.IsMadeUp(abs) && !k.Home.Refuse(abs):
-		return "", "", wroteOutside(abs)
-	}
-	return "", "", denied
+	name, _ = k.folderName(abs)
+	return abs, name, k.mayChange(abs)
 }
 
 // find returns what is at an absolute path, as if it had just been opened.
 func (k *Kernel) find(abs string) (*openFile, error) {
-	name, inFolder := k.folderName(abs)
+	name, _ := k.folderName(abs)
 	switch e, err := k.own(abs); {
 	case err != nil:
 		return nil, err
@@ -121,7 +114,7 @@ func (k *Kernel) find(abs string) (*openFile, error) {
 		return &openFile{Kind: library, Name: []byte(abs)}, nil
 	}
 	switch abs {
-	case "/", k.jobDirectory(), scratchDirectory:
+	case "/", k.Home.Folder, scratchDirectory:
 		return &openFile{Kind: directory, Name: []byte(abs)}, nil
 	case "/dev/null":
 		return &openFile{Kind: null}, nil
@@ -138,30 +131,16 @@ func (k *Kernel) find(abs string) (*openFile, error) {
 	if _, ok := k.systemFile(abs); ok {
 		return &openFile{Kind: system, Name: []byte(abs)}, nil
 	}
-	if name := path.Base(abs); k.Home == nil && !inFolder && k.image.Libraries[name] != nil {
-		return &openFile{Kind: library, Name: []byte(name)}, nil
-	}
-	k.miss(abs)
 	return nil, noSuchFile
 }
 
-func (k *Kernel) miss(abs string) {
-	const mostMissed = 256
-	if len(k.Missed) < mostMissed && !home.Within(k.jobDirectory(), abs) && !slices.Contains(k.Missed, abs) {
-		k.Missed = append(k.Missed, abs)
-	}
-}
-
-func (k *Kernel) lookUp(from, addr uint64, follow bool, q home.Question) (*openFile, error) {
+func (k *Kernel) lookUp(from, addr uint64, follow bool) (*openFile, error) {
 	abs, err := k.resolve(from, addr, follow)
 	if err != nil {
 		return nil, err
 	}
 	if n, ok := descriptorAt(abs); ok {
 		return k.file(n)
-	}
-	if err := k.ask(abs, q); err != nil {
-		return nil, err
 	}
 	f, err := k.find(abs)
 	return f, k.orFree(abs, err)
@@ -175,19 +154,10 @@ func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
 	if n, ok := descriptorAt(abs); ok {
 		return k.onDescriptor("dup", arguments{n})
 	}
-	switch {
-	case flags&create == 0:
-		err = k.ask(abs, home.ByOpen)
-	case flags&(truncate|exclusive) != truncate:
-		err = k.ask(abs, home.ByOpenOrCreate)
-	}
-	if err != nil {
-		return 0, err
-	}
 	f, err := k.find(abs)
 	_, inFolder := k.folderName(abs)
 	// Fortran opens its inputs with O_CREAT too. Only if the file is emptied does it not matter whether the lab has one.
-	if _, unasked := err.(home.Unasked); unasked && inFolder && flags&(create|truncate|exclusive) == create|truncate {
+	if _, unasked := err.(home.Unasked); unasked && inFolder && flags&(create|truncate|exclusive) == create|truncate && k.Home.IsReplaceable(abs) {
 		err = noSuchFile
 	} else if flags&create != 0 {
 		err = k.orFree(abs, err)
@@ -200,25 +170,21 @@ func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
 	case err == noSuchFile && flags&create != 0:
 		f, err = k.create(from, addr)
 	case err != nil:
-	case flags&(create|exclusive) == create|exclusive && f.Kind == library && inFolder && k.Home.Overwrite(abs):
-		f, err = k.create(from, addr)
 	case flags&(create|exclusive) == create|exclusive:
 		return 0, exists
 	case flags&onlyDirectory != 0 && f.Kind != directory:
 		return 0, notDirectory
 	case changing && f.Kind == directory:
 		return 0, isDirectory
-	case changing && (f.Kind == library && k.Home == nil || f.Kind == system):
+	case changing && f.Kind == system:
 		return 0, denied
 	case changing && (f.Kind == regular || f.Kind == library) && flags&truncate != 0:
 		f, err = k.create(from, addr)
-	case changing:
-		k.noteWholePath(from, addr, abs)
 	}
 	if err != nil {
 		return 0, err
 	}
-	if f.Kind == library && k.Home != nil {
+	if f.Kind == library {
 		k.Home.Open(abs)
 	}
 	f.Flags = flags & (accessModes | appendOnly)
@@ -234,6 +200,7 @@ func (k *Kernel) create(from, addr uint64) (*openFile, error) {
 	if err != nil {
 		return nil, err
 	}
+	k.dropTail(name)
 	return &openFile{Kind: regular, Name: []byte(name)}, cmp.Or(k.Files.Create(name), k.load(name, 0, maxOffset))
 }
 
@@ -252,26 +219,23 @@ func (k *Kernel) readlink(from, addr, to, size uint64) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	target := usualJobDirectory + "/" + ProgramName
-	if k.Home != nil {
-		target = k.Home.Executable
-	}
+	target := k.Home.Executable
 	if abs != ownExecutable {
-		f, err := k.lookUp(from, addr, keepLink, home.ByStat)
+		f, err := k.lookUp(from, addr, keepLink)
 		if err != nil {
 			return 0, err
 		}
-		if f.Kind != library || k.capturedEntry(string(f.Name)).Kind != home.Link {
+		if f.Kind != library || k.Home.Entries[string(f.Name)].Kind != home.Link {
 			return 0, invalid
 		}
-		target = k.capturedEntry(string(f.Name)).Target
+		target = k.Home.Entries[string(f.Name)].Target
 	}
 	target = target[:min(uint64(len(target)), size)]
 	return uint64(len(target)), k.put(to, []byte(target))
 }
 
 func (k *Kernel) stat(from, addr, to uint64, follow bool) error {
-	f, err := k.lookUp(from, addr, follow, home.ByStat)
+	f, err := k.lookUp(from, addr, follow)
 	if name, textErr := k.text(addr); name == "" && textErr == nil && uint32(from) != workingDirectory {
 		f, err = k.file(from) // this is how glibc does fstat
 	}
@@ -284,12 +248,12 @@ func (k *Kernel) stat(from, addr, to uint64, follow bool) error {
 // access agrees with stat about what can be executed.
 func (k *Kernel) access(from, addr, mode uint64) error {
 	const execute, write = 1, 2
-	f, err := k.lookUp(from, addr, followLink, home.ByAccess)
+	f, err := k.lookUp(from, addr, followLink)
 	// SQLite tries this one first for its scratch files, and goes on to /tmp.
-	if err == nil && mode&write != 0 && string(f.Name) == "/var/tmp" && k.jobDirectory() != "/var/tmp" {
+	if err == nil && mode&write != 0 && string(f.Name) == "/var/tmp" && k.Home.Folder != "/var/tmp" {
 		return denied
 	}
-	if err != nil || mode&execute == 0 || f.Kind == directory || f.Kind == library && k.capturedEntry(string(f.Name)).Executable {
+	if err != nil || mode&execute == 0 || f.Kind == directory || f.Kind == library && k.Home.Entries[string(f.Name)].Executable {
 		return err
 	}
 	return denied
@@ -324,6 +288,11 @@ func (k *Kernel) mkdir(from, addr uint64) error {
 func (k *Kernel) truncate(addr, size uint64) error {
 	abs, name, err := k.changeable(workingDirectory, addr, followLink)
 	if err == nil {
+		err = k.access(workingDirectory, addr, 0)
+	}
+	if err == nil && size == 0 {
+		err = k.takeOver(abs, discarded)
+	} else if err == nil {
 		err = k.takeOver(abs, edited)
 	}
 	if err != nil {
@@ -336,6 +305,10 @@ func (k *Kernel) resize(name string, size uint64) error {
 	if size > maxOffset {
 		return invalid
 	}
+	if err := k.needTail(name, size); err != nil {
+		return err
+	}
+	k.dropTail(name)
 	return cmp.Or(k.Files.Truncate(name, size), k.load(name, size, maxOffset))
 }
 
@@ -344,9 +317,6 @@ func (k *Kernel) remove(from, addr uint64, dir bool) error {
 		return nil
 	}
 	abs, _, err := k.changeable(from, addr, keepLink)
-	if err == nil {
-		err = k.ask(abs, home.ByRemoval)
-	}
 	if err != nil {
 		return err
 	}
@@ -362,7 +332,7 @@ func (k *Kernel) removePath(abs string, dir bool) error {
 		return isDirectory
 	case f.Kind != directory && dir:
 		return notDirectory
-	case dir && k.Home != nil:
+	case dir:
 		if inside, _, err := k.contentsOf(abs); err != nil || len(inside) > 0 {
 			return cmp.Or[error](err, notEmpty)
 		}
@@ -447,6 +417,9 @@ func (k *Kernel) renameFile(abs, newAbs string) (err error) {
 		return isDirectory
 	}
 	if err = k.takeOver(abs, moved); err == nil {
+		err = k.keepTime(name)
+	}
+	if err == nil {
 		err = k.takeOver(newAbs, removed)
 	}
 	if err == nil && k.isOpen(newName) {
@@ -465,7 +438,7 @@ func (k *Kernel) unlink(name string) error {
 
 // move renames a file, and takes its descriptors with it.
 func (k *Kernel) move(name, newName string) error {
-	if err := k.Files.Rename(name, newName); err != nil {
+	if err := cmp.Or(k.needTail(name, maxOffset), k.Files.Rename(name, newName)); err != nil {
 		return err
 	}
 	k.moveMappings(newName, "")

@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// Pipes and eventfds connect the threads of the one process.
+// Pipes, eventfds and pairs of sockets connect the threads of the one process.
 
 const (
 	maxPipes = 64 // so that a word has a bit for each
@@ -21,6 +21,8 @@ type pipe struct {
 	Data        []byte `json:",omitempty"`
 	Count       uint64 `json:",omitempty"`
 	IsSemaphore bool   `json:",omitempty"`
+	// Sender is the Serial of the socket that has written the Data.
+	Sender uint64 `json:",omitempty"`
 }
 
 // begun is how far a call had got when its thread began to wait.
@@ -29,7 +31,9 @@ type begun struct{ Written, Until uint64 }
 // errAgain is the answer to a call that the thread must make again when it is woken.
 var errAgain = errors.New("the call has to wait")
 
-func (f *openFile) isPipe() bool { return f != nil && (f.Kind == pipeEnd || f.Kind == eventCounter) }
+func (f *openFile) isPipe() bool {
+	return f != nil && (f.Kind == pipeEnd || f.Kind == socketEnd || f.Kind == eventCounter)
+}
 
 func (t *tables) soundPipes() bool {
 	return len(t.Pipes) <= maxPipes &&
@@ -142,8 +146,10 @@ func (k *Kernel) transferOnPipe(f *openFile, write bool, buffers ...buffer) (uin
 		return k.writePipe(f, views, total)
 	}
 	p, done := k.Pipes[f.Pipe], uint64(0)
-	if len(p.Data) == 0 && k.hasOtherEnd(f) {
+	if k.unread(f) == 0 && k.hasOtherEnd(f) {
 		return k.waitForPipe(f, 0)
+	} else if k.unread(f) == 0 {
+		return 0, nil
 	}
 	for _, view := range views {
 		n := copy(view, p.Data)
@@ -168,6 +174,10 @@ func (k *Kernel) writePipe(f *openFile, views [][]byte, total uint64) (written u
 	default:
 		return 0, brokenPipe
 	}
+	if len(p.Data) > 0 && p.Sender != f.Serial {
+		return 0, unanswered("write, to a socket that has data to be read")
+	}
+	p.Sender = f.Serial
 	if room := uint64(pipeBytes - len(p.Data)); room >= total || total > wholeWriteBytes && room > 0 {
 		skipped := written
 		for _, view := range views {
@@ -223,7 +233,7 @@ func (k *Kernel) onPipe(call string, f *openFile, a arguments) (result uint64, a
 	case call == "fcntl" && uint32(a[1]) == getSize:
 		result = pipeBytes
 	case call == "ioctl" && uint32(a[1]) == bytesLeft:
-		err = k.put(a[2], uint32(len(k.Pipes[f.Pipe].Data)))
+		err = k.put(a[2], uint32(k.unread(f)))
 	default:
 		return 0, false, nil
 	}

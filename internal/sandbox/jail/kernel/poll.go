@@ -28,6 +28,10 @@ func (k *Kernel) events(f *openFile) (events uint16) {
 	case f.Kind == eventCounter:
 		add(mayRead, p.Count > 0)
 		add(mayWrite, p.Count < maxCount)
+	case f.Kind == socketEnd:
+		add(mayRead, k.unread(f) > 0 || !k.hasOtherEnd(f))
+		add(mayWrite, k.unread(f) > 0 || pipeBytes-len(p.Data) >= wholeWriteBytes)
+		add(hasHungUp, !k.hasOtherEnd(f))
 	case f.Flags&accessModes == readOnly:
 		add(mayRead, len(p.Data) > 0)
 		add(hasHungUp, !k.hasOtherEnd(f))

@@ -39,7 +39,7 @@ func (k *Kernel) prctl(operation uint32, argument uint64) (uint64, error) {
 	case refuseHugePages: // it affects only speed
 		return 0, nil
 	case getName:
-		return 0, k.put(argument, [16]byte(append([]byte(ProgramName), make([]byte, 16)...)))
+		return 0, k.put(argument, [16]byte(append([]byte(programName), make([]byte, 16)...)))
 	case readCapability: // libcap counts them when it is loaded
 		return 0, invalid
 	}

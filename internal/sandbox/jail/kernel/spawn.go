@@ -72,7 +72,8 @@ func (k *Kernel) answerChild(r *jail.Registers, call string, a arguments) (uint6
 			k.Child.Refused = true
 			return 0, noSuchFile
 		}
-		return 0, k.exec(a[1])
+		const mostWords = 8
+		return 0, otherProcess(fmt.Sprintf(" to run %.150q", strings.Join(k.words(a[1], mostWords), " ")))
 	case "write": // Python's child reports the failure through a pipe of its own
 		if f, _ := k.file(a[0]); uint32(a[0]) > 2 && f.isPipe() && a[2] <= wholeWriteBytes && k.events(f) == mayWrite {
 			return k.onDescriptor(call, a)
@@ -90,15 +91,39 @@ func (k *Kernel) answerChild(r *jail.Registers, call string, a arguments) (uint6
 	return 0, otherProcess("")
 }
 
-// exec fails with the first words of the command, whose addresses are in a list.
-func (k *Kernel) exec(list uint64) error {
-	const mostWords = 8
-	var words []string
-	for addr := uint64(0); len(words) < mostWords && k.get(list+8*uint64(len(words)), &addr) == nil && addr != 0; {
+// words reads the first strings of a list of addresses.
+func (k *Kernel) words(list uint64, most int) (words []string) {
+	for addr := uint64(0); len(words) < most && k.get(list+8*uint64(len(words)), &addr) == nil && addr != 0; {
 		word, _ := k.text(addr)
 		words = append(words, word)
 	}
-	return otherProcess(fmt.Sprintf(" to run %.150q", strings.Join(words, " ")))
+	return words
+}
+
+// exec fails a program that ends by becoming another, as a wrapper script does. The reason has the command to give in its place.
+func (k *Kernel) exec(fileAddr, arguments, environment uint64) error {
+	const mostWords = 256
+	var command []string
+	ours := Variables(k.Home)
+	for _, v := range slices.Sorted(slices.Values(k.words(environment, mostWords))) {
+		name, _, _ := strings.Cut(v, "=")
+		if !slices.Contains(ours, v) && !slices.Contains([]string{"_", "PWD", "OLDPWD", "SHLVL"}, name) { // which a shell sets for itself
+			command = append(command, "--env", v)
+		}
+	}
+	file, _ := k.text(fileAddr)
+	words := k.words(arguments, mostWords)
+	command = append(append(command, "--", file), words[min(1, len(words)):]...)
+	for i, word := range command {
+		if word == "" || strings.ContainsAny(word, " \t\n!\"#$&'()*;<>?[\\]`{|}~") {
+			command[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+		}
+	}
+	where := ""
+	if string(k.Directory) != k.Home.Folder {
+		where = fmt.Sprintf(", from the directory %.200q", k.Directory)
+	}
+	return failure("it ends by running another program with exec, which a job may not. Give that one in its place%s: %.1000s", where, strings.Join(command, " "))
 }
 
 func (k *Kernel) waitForChild(statusTo uint64) (uint64, error) {

@@ -134,7 +134,7 @@ func (k *Kernel) checkStacks(threads ...*thread) error {
 }
 
 func (k *Kernel) exitProgram(status uint8) error {
-	return cmp.Or[error](k.checkStacks(k.Threads...), k.checkOldName(), k.store(k.Shared...), &Exit{status})
+	return cmp.Or[error](k.checkStacks(k.Threads...), k.checkOldName(), k.needTails(), k.store(k.Shared...), &Exit{status})
 }
 
 func (k *Kernel) exitThread(status uint8) error {

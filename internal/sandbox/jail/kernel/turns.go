@@ -77,8 +77,8 @@ func (k *Kernel) endCall(r *jail.Registers) error {
 	} else if next != t {
 		// A context cannot keep the arithmetic flags, because some may be undefined, and differ between processors.
 		const arithmeticFlags = 0x8d5
-		if k.image.ReadsFlagsFirst(r.Rip) {
-			return failure("it reads the processor's flags after a system call, at %s, and they are lost when threads switch: run it with one thread", k.image.Locate(r.Rip))
+		if k.image.MayReadFlags(r.Rip) {
+			return failure("it may read the processor's flags after a system call, at %s, and they are lost when threads switch: run it with one thread", k.image.Locate(r.Rip))
 		}
 		r.Eflags &^= arithmeticFlags
 		k.put(image.ResumeAddr, r.Rip)

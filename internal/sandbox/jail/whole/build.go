@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/format"
@@ -31,24 +30,22 @@ type Build struct {
 	Every    uint64
 	// Pace makes the steps if there is no Function.
 	Pace Pace
-	// Home is nil unless the program was added with its command. Files are then made from it.
+	// Files are made from Home. Without one, the build is a static executable that finds nothing outside its folder.
 	Home *home.Tree
 }
 
-// The manifest is the second line of a build's file. The executable follows it, and
-// then the libraries in order of name. If it has a Home, that tree's files follow in their place.
+// The manifest is the second line of a build's file. The files of its Home follow it in order of name, or else the executable.
 type manifest struct {
-	Function   string            `json:"function"`
-	Every      uint64            `json:"every"`
-	Pace       Pace              `json:"pace,omitzero"`
-	Executable uint64            `json:"executable_bytes"`
-	Libraries  map[string]uint64 `json:"library_bytes"`
-	Home       *home.Tree        `json:"home,omitzero"`
+	Function   string     `json:"function"`
+	Every      uint64     `json:"every"`
+	Pace       Pace       `json:"pace,omitzero"`
+	Executable uint64     `json:"executable_bytes"`
+	Home       *home.Tree `json:"home,omitzero"`
 }
 
 // Pack returns the build as one file.
 func (b *Build) Pack() []byte {
-	m := manifest{Function: b.Function, Every: b.Every, Pace: b.Pace, Libraries: map[string]uint64{}, Home: b.Home}
+	m := manifest{Function: b.Function, Every: b.Every, Pace: b.Pace, Home: b.Home}
 	parts := [][]byte{[]byte(firstLine), nil, {'\n'}}
 	if b.Home != nil {
 		for _, name := range b.Home.Sent() {
@@ -56,10 +53,6 @@ func (b *Build) Pack() []byte {
 		}
 	} else {
 		m.Executable, parts = uint64(len(b.Executable)), append(parts, b.Executable)
-		for _, name := range slices.Sorted(maps.Keys(b.Libraries)) {
-			m.Libraries[name] = uint64(len(b.Libraries[name]))
-			parts = append(parts, b.Libraries[name])
-		}
 	}
 	parts[1], _ = json.Marshal(m)
 	return slices.Concat(parts...)
@@ -80,10 +73,7 @@ func Unpack(file []byte) (*Build, error) {
 		}
 		return part
 	}
-	b := &Build{Files: image.Files{Executable: take(m.Executable), Libraries: map[string][]byte{}}, Function: m.Function, Every: m.Every, Pace: m.Pace}
-	for _, name := range slices.Sorted(maps.Keys(m.Libraries)) {
-		b.Libraries[name] = take(m.Libraries[name])
-	}
+	b := &Build{Files: image.Files{Executable: take(m.Executable)}, Function: m.Function, Every: m.Every, Pace: m.Pace}
 	if b.Home = m.Home; ok && b.Home != nil {
 		if err := b.Home.Check(); err != nil {
 			return nil, err

@@ -22,9 +22,8 @@ type Captured struct {
 	MemoryBytes, DiskBytes uint64
 	// Written are the names of its outputs so far.
 	Written []string
-	// These are as in [kernel.Kernel].
-	Beyond                               []string
-	UsedWholePath, UsedDetour, ReadInput bool
+	// ReadInput says that it has read its standard input.
+	ReadInput bool
 }
 
 // Capture runs a job in the jail, to its exit or for this long, while r answers its questions about files
@@ -89,7 +88,7 @@ func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryB
 		}
 		tick(c.Took)
 	}
-	c.MemoryBytes, c.Beyond, c.UsedWholePath, c.UsedDetour = m.neededMemory(), m.kernel.Beyond, m.kernel.UsedWholePath, m.kernel.UsedDetour
+	c.MemoryBytes = m.neededMemory()
 	return c, errors.Join(ctx.Err(), job.Files.EachOutput(func(name string, _ uint64, _ io.Reader) error {
 		c.Written = append(c.Written, name)
 		return nil

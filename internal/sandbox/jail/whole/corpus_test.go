@@ -107,7 +107,7 @@ func TestCorpus(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			executable := compileFromCorpus(t, c.compile)
-			b := must(Gather(executable, nil, "advance", 1, corpusMemory))
+			b := must(gatherFor(time.Hour, executable, nil, "advance", 1, corpusMemory))
 			line, outputs, seen := runAtThreeLengths(t, name, b)
 			line = strings.TrimSuffix(line, "\n") + " " + runWithAutomaticSteps(t, name, b, outputs) + "\n"
 			switch {
@@ -185,7 +185,7 @@ func runAtThreeLengths(t *testing.T, name string, b *Build) (line string, output
 		return program.Job{Input: []byte(corpusInput), Chunks: store, Files: folder.New(store, nil, corpusDisk)}
 	}
 	load := func(every uint64) *Program {
-		return must(Load(&Build{Files: b.Files, Function: b.Function, Every: every}, corpusMemory, time.Hour))
+		return must(Load(&Build{Files: b.Files, Home: b.Home, Function: b.Function, Every: every}, corpusMemory, time.Hour))
 	}
 	trial, err := load(1).Try(func(p program.Program) (program.Instance, error) { return p.Start(newJob()) }, time.Hour)
 	if err != nil {

@@ -13,6 +13,19 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
 
+// Name sets the build's function, which may be named as in the source.
+func (b *Build) Name(function string, memoryBytes uint64) error {
+	img, err := image.Load(b.Files, memoryBytes)
+	if err != nil || function == "" {
+		return err
+	}
+	if b.Function, err = symbolOf(img, function); err != nil {
+		return err
+	}
+	_, _, err = b.layOut(memoryBytes, "")
+	return err
+}
+
 // functions yields those of the executable, and then those of its libraries.
 func functions(img *image.Image) iter.Seq[image.Symbol] {
 	objects := []*image.Object{img.Executable}

@@ -27,7 +27,7 @@ import (
 var goldenExecutable []byte
 
 // goldenDigest changes with anything that changes states. So must the version of format.Commitment.
-const goldenDigest = "ccc215d4490d881d95f98c39471fedc2"
+const goldenDigest = "cecc35b3fa0347a9ba74d2b039330187"
 
 // Probe returns nil if this machine can set the jail up and reproduces the golden trace in it.
 // Otherwise it says why not.

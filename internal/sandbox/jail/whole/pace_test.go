@@ -87,7 +87,7 @@ func TestEveryKindOfLoopIsCutIntoStepsThatAreTheSameHoweverTheyAreComputed(t *te
 				printed := l.outside(t, path, fmt.Sprint(n))
 				var digests []string
 				for _, translateFor := range []int{0, math.MaxInt} {
-					m := start(t, p, newJob(chunk.Map{}, path, fmt.Sprint(n), "model"))
+					m := start(t, p, newJob(chunk.Map{}, path, fmt.Sprint(n), l.plugin))
 					m.translateFor = translateFor
 					digest, err := digestOfSteps(m)
 					if err != nil {

@@ -81,7 +81,7 @@ func TestThreadsThatCannotFinishSayWhy(t *testing.T) {
 		"unread":   "a pipe that nothing reads",
 		"cancel":   "pthread_cancel",
 		"fork":     "it started another process",
-		"flags":    "it reads the processor's flags after a system call, at yield_keeps_flags",
+		"flags":    "it may read the processor's flags after a system call, at yield_keeps_flags",
 	} {
 		err := finish(start(t, p, newJob(chunk.Map{}, deed)))
 		// A failure that is the same on every machine is the job's result, and counts against no worker.
@@ -94,7 +94,7 @@ func TestThreadsThatCannotFinishSayWhy(t *testing.T) {
 func TestASpinThatTheJailCannotSeeIsReportedWithItsPlace(t *testing.T) {
 	named := compileThreaded(t, "testdata/stuck.c")
 	named.stepLimit = 200 * time.Millisecond
-	automatic := must(Load(&Build{Files: named.build.Files, Pace: quickPace}, memoryBytes, time.Hour))
+	automatic := must(Load(&Build{Files: named.build.Files, Home: named.build.Home, Pace: quickPace}, memoryBytes, time.Hour))
 	_, inTrial := automatic.Try(func(p program.Program) (program.Instance, error) { return p.Start(newJob(chunk.Map{}, "calls")) }, time.Hour)
 	for i, err := range []error{
 		finish(start(t, named, newJob(chunk.Map{}, "calls"))),

@@ -225,8 +225,6 @@ type Observed struct {
 	ReadClock, AskedForRandomness bool
 	// Replaced is the last approximate instruction that ran, or nil. The jail gives it an exact result.
 	Replaced *Place
-	// Missed are paths at which it looked for a file and found none.
-	Missed []string
 }
 
 // A Place is an instruction, and where it is.
@@ -236,7 +234,7 @@ type Place struct{ Instruction, Place string }
 func (m *instance) observed() Observed {
 	readClock, _ := m.process.Memory(image.ReadClockAddr, 1)
 	replaced, _ := m.process.Memory(image.ReplacedAddr, 4)
-	o := Observed{ReadClock: readClock[0] != 0, AskedForRandomness: m.kernel.AskedForRandomness, Missed: m.kernel.Missed}
+	o := Observed{ReadClock: readClock[0] != 0, AskedForRandomness: m.kernel.AskedForRandomness}
 	if name, place, ok := m.image.Replaced(binary.LittleEndian.Uint32(replaced)); ok {
 		o.Replaced = &Place{name, place}
 	}

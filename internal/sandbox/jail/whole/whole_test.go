@@ -14,6 +14,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 )
 
@@ -213,6 +214,10 @@ func TestAProgramLearnsNothingOfItsMachine(t *testing.T) {
 	t.Setenv("TWINSTEP_TOKEN", "secret")
 	key, _ := filepath.Abs("whole_test.go")
 	_, p := compile(t)
+	if err := finish(start(t, p, newJob(chunk.Map{}, "pry", key))); err == nil || !strings.Contains(err.Error(), home.UnaskedWords) {
+		t.Errorf("for a file that its trial did not open, it got %v", err)
+	}
+	place(p.build.Home, key, &home.Entry{Kind: home.Missing})
 	var printed []string
 	for range 2 {
 		m := start(t, p, newJob(chunk.Map{}, "pry", key))
@@ -278,7 +283,7 @@ func TestTheFunctionMayBeInALibraryThatIsLoadedLater(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	m := start(t, p, newJob(chunk.Map{}))
+	m := start(t, p, newJob(chunk.Map{}, plugin))
 	if err := finish(m); err != nil || read(t, m, "stdout") != "101 102 101 102 " {
 		t.Errorf("it printed %q: %v", read(t, m, "stdout"), err)
 	}

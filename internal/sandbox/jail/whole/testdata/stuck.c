@@ -24,11 +24,12 @@ __attribute__((noipa)) void go_back_once(void) {
   __asm__ volatile("jmp 2f; 1: cmpl $0, %0; je 3f; 2: cmpl $0, %0; je 1b; 3:" ::"m"(never));
 }
 
-/* Linux keeps the flags across a system call, and Rust's compiler may rely on that. */
+/* Linux keeps the flags across a system call, and Rust's compiler may rely on that. Here they are read late, and with no jump. */
 #define KEEPS_FLAGS(number, first, second) ({ \
   char kept; \
-  __asm__ volatile("xor %%edx, %%edx; stc; mov $" #number ", %%eax; syscall; mov %%rax, %%rcx; setc %0" \
-                   : "=r"(kept) : "D"(first), "S"(second) : "rax", "rcx", "rdx", "r11", "memory"); \
+  __asm__ volatile("xor %%edx, %%edx; stc; mov $" #number ", %%eax; syscall; mov %%rax, %%rcx; " \
+                   "jmp 1f; ud2; 1: xorps %%xmm0, %%xmm0; .rept 40; not %%rcx; .endr; adc %%edx, %%edx; mov %%dl, %0" \
+                   : "=r"(kept) : "D"(first), "S"(second) : "rax", "rcx", "rdx", "r11", "xmm0", "memory"); \
   kept; })
 __attribute__((noipa)) int futex_keeps_flags(void) { return KEEPS_FLAGS(202, &never, 1); }
 __attribute__((noipa)) int time_keeps_flags(void) { return KEEPS_FLAGS(201, 0, 0); }
@@ -64,7 +65,7 @@ __attribute__((noipa)) void advance(void) {
   if (is("spin")) spin_and_count();
   if (is("calls")) spin_on_calls();
   if (is("once")) go_back_once(), _exit(never);
-  if (is("cancel")) sched_yield(), pthread_cancel(thread);
+  if (is("cancel")) sleep(1), pthread_cancel(thread);
   pthread_join(thread, 0);
 }
 

@@ -11,6 +11,7 @@
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/select.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -85,6 +86,21 @@ int main(void) {
   signal(SIGPIPE, SIG_IGN), close(ends[0]);
   SHOW(events(ends[1], 0));
   SHOW(write(ends[1], "x", 1));
+
+  SHOW(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends));
+  SHOW((fstat(ends[0], &about), S_ISSOCK(about.st_mode)));
+  for (int from = 0; from < 2; from++) {
+    SHOW(send(ends[from], "xy", 2, 0));
+    SHOW(recv(ends[from], block, 9, 0));
+    SHOW(events(ends[from], 0));
+    SHOW(events(ends[!from], 0));
+    SHOW(read(ends[!from], block, 9));
+  }
+  close(ends[0]);
+  SHOW(events(ends[1], 0));
+  SHOW(recv(ends[1], block, 9, 0));
+  SHOW(send(ends[1], "x", 1, 0));
+  close(ends[1]);
 
   event = eventfd(2, EFD_SEMAPHORE | EFD_NONBLOCK);
   for (int i = 0; i < 3; i++) SHOW(read(event, &count, sizeof count) + 100 * count);

@@ -1,0 +1,97 @@
+package kernel
+
+import (
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+)
+
+// A file has one time, that of its last change. The lab's files have their own, and the program's clock begins
+// after those. So a program that picks the newest file, or rebuilds a stale one, chooses as it would at home.
+
+// timeOfChange moves the clock on a little, so that of two changes the second is always the later one.
+func (k *Kernel) timeOfChange() int64 {
+	if !k.HasOutputs { // they are there before the program starts
+		return k.image.Clock.Date(0)
+	}
+	return k.image.Clock.Date(image.PassTime(k.memory, uint64(time.Microsecond)))
+}
+
+// timeOf gives a device, a pipe or a file of the system the time at which the job began.
+func (k *Kernel) timeOf(f *openFile) timespec {
+	nanoseconds := k.Home.Began
+	if e := k.Home.Entries[string(f.Name)]; e != nil {
+		nanoseconds = e.Time
+	}
+	name, mayBeOwn := string(f.Name), f.Kind == regular
+	if f.Kind == directory {
+		name, mayBeOwn = k.folderName(name)
+	}
+	if mayBeOwn {
+		if info, err := k.Files.Stat(name); err == nil {
+			nanoseconds = k.timeOfOwn(name, info)
+		}
+	}
+	t := time.Unix(0, nanoseconds)
+	return timespec{uint64(t.Unix()), uint64(t.Nanosecond())}
+}
+
+func (k *Kernel) timeOfOwn(name string, info folder.Info) int64 {
+	if !info.Given {
+		return info.Time
+	}
+	k.Home.Find(k.pathOf(name)) // so that a trial learns of the lab's file at that path
+	return k.Home.TimeOf(k.pathOf(name), info.Size)
+}
+
+// keepTime is for a file that is about to be renamed. One that the job was given has its time only by its name.
+func (k *Kernel) keepTime(name string) error {
+	info, err := k.Files.Stat(name)
+	if err != nil || !info.Given {
+		return err
+	}
+	return k.Files.SetTime(name, k.timeOfOwn(name, info))
+}
+
+// setTime answers utime, utimes and utimensat. Each has a time of access, which no file has here, before that of the change.
+func (k *Kernel) setTime(call string, from, addr, timesAddr uint64, follow bool) error {
+	const now, unchanged = 1<<30 - 1, 1<<30 - 2
+	times, err := [2]timespec{1: {Nanoseconds: now}}, error(nil)
+	switch {
+	case timesAddr == 0:
+	case call == "utime":
+		err, times[1].Nanoseconds = k.get(timesAddr+8, &times[1].Seconds), 0
+	case call == "utimes":
+		err = k.get(timesAddr, &times)
+		times[1].Nanoseconds *= uint64(time.Microsecond)
+	default:
+		err = k.get(timesAddr, &times)
+	}
+	if err != nil {
+		return err
+	}
+	f, err := k.file(from) // with no path, this is how glibc does futimens
+	if addr != 0 {
+		f, err = k.lookUp(from, addr, follow)
+	}
+	if err != nil || times[1].Nanoseconds == unchanged || f.Kind != regular && f.Kind != directory && f.Kind != library {
+		return err
+	}
+	abs := k.pathOf(string(f.Name))
+	name, _ := k.folderName(abs)
+	if f.Kind == regular {
+		name = string(f.Name)
+	} else if f.Kind == library && k.Home.Entries[abs].Kind == home.Link {
+		return unanswered("%s of the link %.100q", call, abs)
+	} else if err := k.mayChange(abs); err != nil {
+		return err
+	} else if err := k.takeOver(abs, edited); err != nil {
+		return err
+	}
+	if times[1].Nanoseconds == now {
+		return k.Files.SetTime(name, k.timeOfChange())
+	}
+	return k.Files.SetTime(name, int64(times[1].Seconds*uint64(time.Second)+times[1].Nanoseconds))
+}
