@@ -157,3 +157,4 @@ These held rules that [have changed](../only-facts.md). None is a test of faults
 | `TestAProgramLearnsNothingOfItsMachine` | It also requires that the job fail by name for a file that its trial did not open. |
 | `stuck.c` | It reads the flags later, and with no jump, which the old rule missed. It sleeps before `pthread_cancel`, where it yielded: whether the other thread was waiting by then depended on how many calls the linker had made. |
 | the corpus, the golden trace | Builds are captured, files have times, and the roots were recorded again. `pipes.c` gained a pair of sockets. |
+| `unmodified.txtar` | The model now finds its namelist in the folder with no `--file`, so the case in which it lacks that hides it. |
