@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -17,9 +19,15 @@ import (
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/sandbox/native"
 	"github.com/twinstep/twinstep/internal/testbed/local"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 const scriptTimeout = time.Minute
+
+// longScripts each take over five seconds. See [long.Test].
+var longScripts = []string{
+	"built_on", "capture", "compare", "drill_disks", "drill_disputes", "exec", "files", "hostile", "members", "waiting",
+}
 
 // TestMain puts this test binary on the PATH as twinstep.
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"twinstep": main}) }
@@ -32,6 +40,9 @@ func TestScripts(t *testing.T) {
 		Dir:                 "testdata",
 		RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {
+			if t := env.T().(testing.TB); slices.Contains(longScripts, path.Base(t.Name())) {
+				long.Test(t)
+			}
 			addresses, err := local.FreeAddresses(1)
 			if err != nil {
 				return err

@@ -17,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -55,6 +56,7 @@ func TestAWorkerCannotSpeakForItsPartnerOrCopyItsCommitment(t *testing.T) {
 }
 
 func TestAWorkerLearnsNothingOfItsPartnerAndCannotFrameIt(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, 1)
 	victim, cheat, victims, cheats := r.pair(smallSea)
 	honest := victim.run(victims)

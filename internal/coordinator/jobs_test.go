@@ -17,6 +17,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 	"github.com/twinstep/twinstep/internal/storage/evidence"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -64,6 +65,7 @@ func TestBlobsCarryAJobThroughADisputeToEvidenceAndAcceptance(t *testing.T) {
 }
 
 func TestAuditsFindColludersAndATrustedShareStopsThem(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, 1)
 	const jobs, steps = 6, 4000
 	var inputs []string

@@ -16,6 +16,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/blob/s3"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -68,6 +69,7 @@ func (r *rig) wantNobodySuspected(batch string) {
 }
 
 func TestABucketThatCannotStoreIsReportedAndHeldAgainstNobody(t *testing.T) {
+	long.Test(t)
 	r, down := newRigWithBucket(t)
 	down.Store(true)
 	r.hire("north", "")
@@ -79,6 +81,7 @@ func TestABucketThatCannotStoreIsReportedAndHeldAgainstNobody(t *testing.T) {
 }
 
 func TestAnInputThatCannotBeServedIsReportedAndHeldAgainstNobody(t *testing.T) {
+	long.Test(t)
 	r, down := newRigWithBucket(t)
 	r.hire("north", "")
 	r.hire("south", "")

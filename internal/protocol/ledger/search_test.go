@@ -20,6 +20,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -67,6 +68,7 @@ var searchScope = flag.String("search", "quick", "how far the exhaustive search 
 // that it reaches. The moves are in this file, and what must hold after each of them is
 // in search_checks_test.go. journal/search.md says what is left out, and why.
 func TestSearchEveryOrderOfMoves(t *testing.T) {
+	long.Test(t)
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var failed atomic.Bool
 	for _, sc := range scopes[*searchScope] {

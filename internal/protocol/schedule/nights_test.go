@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/schedule"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	"github.com/twinstep/twinstep/internal/testbed/sim"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -57,6 +58,7 @@ func TestABatchHasItsFirstResultAfterTwoRuns(t *testing.T) {
 }
 
 func TestVolunteersOfUnlikeSpeedsEndABatchTogether(t *testing.T) {
+	long.Test(t)
 	all := ratios(t, 10, func(n *sim.Night) {
 		for _, kind := range []struct{ workers, slowness int }{{12, 1}, {8, 2}, {8, 4}, {4, 10}} {
 			for i := range kind.workers {
@@ -82,6 +84,7 @@ func TestVolunteersOfUnlikeSpeedsEndABatchTogether(t *testing.T) {
 
 // It prints the table in journal/blind-pairing.md.
 func TestBlindPairingCostsOnlyABatchThatIsSmallerThanTheFleet(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		jobs     int
 		run      time.Duration

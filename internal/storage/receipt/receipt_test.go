@@ -19,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/statement"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -75,6 +76,7 @@ func flip(data []byte, bit int) []byte {
 }
 
 func TestEveryBitOfAReceiptMatters(t *testing.T) {
+	long.Test(t)
 	text := issue(newIssuer(), acceptance())
 	must(Verify(text))
 	var group errgroup.Group

@@ -9,12 +9,14 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/testbed/gang"
 	"github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // The lengths of these jobs are known to nobody before they have run. See journal/run-to-the-exit.md.
 func TestJobsOfUnknownLength(t *testing.T) {
+	long.Test(t)
 	const stepTime = time.Second
 	for _, c := range []struct {
 		name                     string

@@ -1,0 +1,19 @@
+// Package long keeps a plain `go test ./...` within five minutes on two cores, compilation included.
+package long
+
+import (
+	"flag"
+	"os"
+	"testing"
+)
+
+// Test marks a test that takes more than about five seconds, of the processor or of waiting.
+//
+// It runs whenever -run is given, so asking for it by name never passes without running it.
+// `go test -run . ./...` runs every such test, and .ci/run does that with and without the race detector.
+func Test(t testing.TB) {
+	t.Helper()
+	if flag.Lookup("test.run").Value.String() == "" && os.Getenv("TWINSTEP_THOROUGH") != "1" {
+		t.Skip("it takes long; name it with -run, or run all such tests with `-run .`")
+	}
+}
