@@ -57,5 +57,6 @@ A list of five signs decided whether the run outside could reach the lab's files
 | a mount namespace, with an overlay on the folder | Not built. It would be the better judge, since the model would see the real folder. But Ubuntu 24.04 and Docker refuse it to ordinary users. |
 | **Landlock** | Chosen. It needs no privilege, and three system calls on the thread that starts the run. `go-landlock` confines every thread, and so would have needed a second process. |
 
-A model that writes in its folder by a whole path is refused outside, and can be compared only with `--unconfined`. Without the Landlock of Linux 6.2, which is the first that stops `truncate`, the run is left out and the lab is told.
+We first left `/tmp` open to it, for scratch files. An independent trial had a Fortran model overwrite the lab's own file there, so it now has only a `TMPDIR` of its own.
+A model that writes in its folder or in `/tmp` by a whole path is refused outside, and can be compared only with `--unconfined`. Without the Landlock of Linux 6.2, which is the first that stops `truncate`, the run is left out and the lab is told.
 It does not stop `chmod` or `utime`. The run still works on a copy that is made from the tree, so it cannot find a mistake in the tree itself. `members.txtar` therefore states the answers that it expects.

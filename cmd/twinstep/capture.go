@@ -418,10 +418,13 @@ func (c *executableCheck) announce() {
 	if len(old) > 0 {
 		c.say("These stay here, and workers learn only their names, sizes and times: %.500s.", strings.Join(old, ", "))
 	}
-	c.say("A job gets only the variables that --env names. Its HOME is its folder, and its time zone is UTC.")
+	c.say("A job gets only the variables that --env names. Its HOME is its folder and its time zone is UTC. It sees one core, and lists directories in order of name.")
 	c.withheld = c.withheldVariables()
 	c.warnOfVariables()
 	c.say("A job may use %d MiB of memory (--memory-mib), and write %d MiB (--disk-mib).", c.limits.memoryMiB, c.limits.diskMiB)
+	if c.seen.Exited && len(c.seen.Scratch) > 0 {
+		c.say("Warning: it leaves files in /tmp, which are not outputs and are lost when the job ends: %.500s.", strings.Join(c.seen.Scratch, ", "))
+	}
 	if len(tree.Refused) > 0 {
 		c.say("Warning: it tries to write outside its folder, at %.500s. In the jail that is refused, or else is lost when the job ends. Have it write its outputs in its own folder.", strings.Join(tree.Refused, ", "))
 	}

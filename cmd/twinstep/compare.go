@@ -21,7 +21,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-const confinedHint = "The run outside may not write in your own folder, so a model that names it by a whole path can be compared only with --unconfined."
+const confinedHint = "The run outside may not write in your own folder or in /tmp, so a model that names either by a whole path can be compared only with --unconfined."
 
 // compare runs the whole job in the jail and then outside, and says how their times and files differ.
 func (c *executableCheck) compare(ctx context.Context, runner sandbox.Runner, job trace.Job, t *whole.Trial) error {

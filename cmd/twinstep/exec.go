@@ -19,6 +19,7 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/show"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -239,6 +240,7 @@ func (e *execution) collect(ctx context.Context, c *client.Client, b *pb.Batch) 
 		}
 		unsettled = b.Paused == "" && missing != nil && (missing.Recalled > 0 || missing.Lost > int(b.LostOutputs))
 	}
+	warnIfAlike(results)
 	err = show.Downloads(e.app.Out, show.These(results...), e.dir)
 	if err = cmp.Or(err, e.app.Out.Flush()); err != nil || missing == nil {
 		return nil, err
@@ -269,6 +271,20 @@ func (e *execution) collect(ctx context.Context, c *client.Client, b *pb.Batch) 
 	}
 	e.memo.Batch = ""
 	return curable, cmp.Or(e.memo.save(), cli.Exit(missing, cli.ExitNotAccepted, hint))
+}
+
+// warnIfAlike is for members that seed themselves from the clock or from the system, which give each the same.
+func warnIfAlike(results []*pb.JobResult) {
+	first := map[string]string{} // by the digest of its output
+	for _, r := range results {
+		digest, _ := content.OfResult(r.Result)
+		if twin, seen := first[string(digest)]; seen && r.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED {
+			terminal.Note("Warning: the jobs %s and %s have the same output, byte for byte. If they should differ by chance, give each its own seed.", twin, r.Name)
+			return
+		} else if r.Result.Outcome == pb.Outcome_OUTCOME_ACCEPTED {
+			first[string(digest)] = r.Name
+		}
+	}
 }
 
 // download saves the outputs that the batch has so far, and notes those that are not in doubt.

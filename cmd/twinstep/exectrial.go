@@ -120,19 +120,28 @@ func (e *execution) cure(ctx context.Context, failed map[string]bool) error {
 		return err
 	}
 	began := time.Now()
+	var cured *executableCheck
+	var hopeless error
 	for i := range slices.Backward(e.members) { // the last is often the largest
 		m := e.members[i]
 		if !failed[m.Name] {
 			continue
 		}
 		terminal.Note("The job %s needed more than the trial did, so it is tried here to its end.", m.Name)
-		if err := e.captureMember(ctx, m, math.MaxInt64); err != nil {
-			return err
+		if hopeless = e.captureMember(ctx, m, math.MaxInt64); hopeless == nil {
+			cured = new(e.executableCheck)
+		} else if ctx.Err() != nil {
+			return hopeless
 		}
 		if time.Since(began) > e.patience {
 			break
 		}
 	}
+	if cured == nil {
+		return hopeless
+	}
+	// One that fails here too says nothing of the others. The steps are fitted on one that has run.
+	e.arguments, e.paths, e.seen = cured.arguments, cured.paths, cured.seen
 	if err := e.declare(); err != nil {
 		return err
 	}

@@ -173,7 +173,7 @@ func (c *executableCheck) warn(t *whole.Trial) {
 
 func (c *executableCheck) warnOfChance(t *whole.Trial) {
 	if t.ReadClock {
-		c.say("Warning: it reads a clock, or one of its libraries does. In every job the clock begins at the time of this trial and does not follow real time, so the times that it writes are not real, and members of an ensemble that seed themselves from the clock will all be alike.")
+		c.say("Warning: it reads a clock, or one of its libraries does. In every job the clock begins at the time of this trial and does not follow real time, so the times that it writes are not real, a limit on time that it sets itself may never be reached, and members of an ensemble that seed themselves from the clock will all be alike.")
 	}
 	if t.AskedForRandomness {
 		c.say("Warning: it asks for random numbers, or one of its libraries does. The jail gives the same ones in every run, so members of an ensemble that seed themselves will all be alike. Give each its own seed, in an argument or a file.")

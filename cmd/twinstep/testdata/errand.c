@@ -11,6 +11,8 @@
 #include <unistd.h>
 #include <utime.h>
 
+static const char *command;
+
 static int print(FILE *f) {
   for (int c; f && (c = getc(f)) != EOF;) putchar(c);
   return f != NULL;
@@ -46,6 +48,13 @@ static int run(const char *verb, const char *path) {
   }
   if (!strcmp(verb, "days")) return stat(path, &s) == 0 && printf("%ld ", (time(NULL) - s.st_mtime + 3600) / 86400);
   if (!strcmp(verb, "backdate")) return utime(path, &(struct utimbuf){1e9, 1e9}) == 0;
+  if (!strcmp(verb, "name")) return printf("%s ", command);
+  if (!strcmp(verb, "hurry")) {
+    struct timespec began, now;
+    clock_gettime(CLOCK_MONOTONIC, &began);
+    for (long n = atol(path); n; n--) clock_gettime(CLOCK_MONOTONIC, &now);
+    return printf(now.tv_sec - began.tv_sec < 2 ? "in time " : "late ");
+  }
   if (!strcmp(verb, "late")) return strcmp(path, "2") || printf("%s ", getenv("ALBEDO") ? getenv("ALBEDO") : "unset");
   if (!strcmp(verb, "second")) return strcmp(path, "2") || print(fopen("../late.dat", "r"));
   if (!strcmp(verb, "case")) { // whose extra file is optional
@@ -90,5 +99,6 @@ static int run(const char *verb, const char *path) {
 }
 
 int main(int argc, char **argv) {
+  command = argv[0];
   for (int i = 1; i + 1 < argc; i += 2) printf("%s: %s\n", argv[i], run(argv[i], argv[i + 1]) ? "done" : strerror(errno));
 }

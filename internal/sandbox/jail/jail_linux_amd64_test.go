@@ -206,7 +206,7 @@ func TestSignalsFromOthersChangeNothing(t *testing.T) {
 func TestTheProcessorIsAlwaysTheSame(t *testing.T) {
 	p := start(t, "\x0f\xa2"+trap+"\x0f\x31"+trap+"\x31\xc9\x0f\x01\xd0"+trap)
 	p.Regs.Rax = 1
-	for _, want := range []uint64{0x306c0, image.Tick, 7} { // from cpuid, rdtsc and xgetbv
+	for _, want := range []uint64{0x306c0, image.StampTick, 7} { // from cpuid, rdtsc and xgetbv
 		if expect(t, p, Trap); p.Regs.Rax != want {
 			t.Errorf("got %#x, want %#x", p.Regs.Rax, want)
 		}
@@ -221,9 +221,9 @@ func TestTheProcessorGivesItsCacheWhereOpenBLASLooks(t *testing.T) {
 }
 
 func TestClocksAreReadWithoutAStop(t *testing.T) {
-	const before = 3*uint64(time.Second) + 250*uint64(time.Millisecond)
 	for number, call := range image.ClockCalls {
-		for _, clock := range []uint64{0, 1} {
+		for i, clock := range []uint64{0, 1, 0} {
+			before := uint64([]time.Duration{3250 * time.Millisecond, 3250 * time.Millisecond, time.Millisecond}[i])
 			p := start(t, "\xb8"+string([]byte{byte(number), 0, 0, 0})+syscallInstruction+trap)
 			image.PassTime(p, before)
 			memory, _ := p.Memory(jailtest.DataAddr, 200)
@@ -231,9 +231,14 @@ func TestClocksAreReadWithoutAStop(t *testing.T) {
 			p.Regs.Rdi, p.Regs.Rdx = clock, 7
 			*[]*uint64{&p.Regs.Rdi, &p.Regs.Rsi}[call.Argument] = jailtest.DataAddr + 1
 			expect(t, p, Trap)
-			whole, fraction := image.UsualClock.Answer(call, clock, before+image.Tick)
+			after := image.PassTime(p, 0)
+			image.PassTime(p, before-after)
+			if kernels := image.UsualClock.ReadFor(p, call); after != kernels || before > uint64(time.Second) && after-before > 250 {
+				t.Errorf("call %d moved the clock from %d to %d, and the kernel would to %d", number, before, after, kernels)
+			}
+			whole, fraction := image.UsualClock.Answer(call, clock, after)
 			want, _ := binary.Append(nil, binary.LittleEndian, [32]uint64{whole, fraction})
-			if !strings.HasPrefix(string(memory), "x"+string(want[:call.Bytes])+"x") || p.Regs.Rdx != 7 || (p.Regs.Rax == whole) != (call.Fraction == 0) {
+			if !strings.HasPrefix(string(memory), "x"+string(want[:call.Bytes])+"x") || p.Regs.Rdx != 7 || p.Regs.Rax != map[bool]uint64{true: whole}[call.Fraction == 0] {
 				t.Errorf("call %d gave %d and %q", number, p.Regs.Rax, memory)
 			}
 		}

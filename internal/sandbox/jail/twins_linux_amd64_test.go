@@ -23,7 +23,7 @@ func TestNoHiddenInstructionReadsTheRealCounter(t *testing.T) {
 	for _, hidden := range []string{rdtsc + nop + nop, "\x0f\x01\xf9" + nop} {
 		for before := range 5 {
 			p := start(t, paddedTo(image.PageBytes-len(intoOperand)-before, "")+intoOperand+hidden+trap)
-			if expect(t, p, Trap); p.Regs.Rax != image.Tick || p.Regs.Rdx != 0 {
+			if expect(t, p, Trap); p.Regs.Rax != image.StampTick || p.Regs.Rdx != 0 {
 				t.Errorf("%x, %d bytes before a page, read %#x:%#x", hidden, before, p.Regs.Rdx, p.Regs.Rax)
 			}
 		}
@@ -44,7 +44,7 @@ func TestCodeThatTheProgramWritesCannotReadTheRealCounter(t *testing.T) {
 	p.Regs.Rsp -= image.PageBytes
 	stack, _ := p.Memory(p.Regs.Rsp, image.PageBytes)
 	copy(stack, rdtsc+trap)
-	if expect(t, p, Trap); p.Regs.Rax != image.Tick {
+	if expect(t, p, Trap); p.Regs.Rax != image.StampTick {
 		t.Errorf("it read %#x", p.Regs.Rax)
 	}
 }

@@ -64,9 +64,11 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 		j.Env = append(slices.Clip(j.Env), "HOME="+folder)
 	}
 	j.Env = append(slices.Clip(j.Env), "PWD="+folder, "TMPDIR="+scratch)
-	// Programs put their scratch files in the last two, whatever TMPDIR says. A lab that works there is protected all the same.
-	writable := slices.DeleteFunc([]string{"/tmp", "/dev/shm"}, func(shared string) bool { return home.Within(shared, j.Home.Folder) })
-	took, err := j.runIn(ctx, folder, dir+".stdin", append(writable, root, scratch))
+	writable := []string{root, scratch}
+	if semaphores := "/dev/shm"; !home.Within(semaphores, j.Home.Folder) {
+		writable = append(writable, semaphores)
+	}
+	took, err := j.runIn(ctx, folder, dir+".stdin", writable)
 	for path, before := range inputs {
 		if after, err := os.Lstat(path); err == nil && os.SameFile(before, after) && after.ModTime().Equal(before.ModTime()) {
 			os.Chtimes(path, untouched, untouched)

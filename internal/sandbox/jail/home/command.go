@@ -36,19 +36,23 @@ func NewRecorder(command string, variables []string, options Options) (*Recorder
 			return nil, err
 		}
 	}
-	if command, err = onPath(command); err != nil {
+	found, err := onPath(command)
+	if err != nil {
 		return nil, err
 	}
-	r.Args = []string{command}
+	r.Args = []string{found}
 	const maxScripts = 4 // as in Linux
-	for range maxScripts + 1 {
+	for scripts := range maxScripts + 1 {
 		name, data, err := r.contents(r.Args[0])
 		if err != nil {
 			return nil, err
 		}
 		line, isScript := bytes.CutPrefix(data, []byte("#!"))
 		if !isScript {
-			r.Executable = name
+			if r.Executable = name; scripts == 0 && found != command && path.IsAbs(found) {
+				// Programs print the name that was typed. An interpreter finds its library from that and PATH, whose rest is the default.
+				r.Args[0], r.Variables = command, append([]string{"PATH=" + path.Dir(found) + ":/bin:/usr/bin"}, r.Variables...)
+			}
 			return r, r.findLinker(data)
 		}
 		line, _, _ = bytes.Cut(line, []byte("\n"))
@@ -61,7 +65,7 @@ func NewRecorder(command string, variables []string, options Options) (*Recorder
 	return nil, fmt.Errorf("the #! line of %s leads through too many scripts", command)
 }
 
-// onPath gives a command its whole path. An interpreter finds its library from that, since a job has no PATH.
+// onPath gives a command its whole path.
 func onPath(command string) (string, error) {
 	if strings.Contains(command, "/") {
 		return command, nil

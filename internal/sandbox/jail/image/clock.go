@@ -6,15 +6,23 @@ import (
 )
 
 // The program's clock cannot follow real time, which differs between machines. It moves
-// by one Tick whenever it is read and whenever a call is counted, and by the length of each
+// by a tick whenever it is read and whenever a call is counted, and by the length of each
 // sleep. None of those depends on where the steps fall.
 //
-// A clock that is too slow makes a program wait or measure for longer. One that is too fast
-// makes a model stop early at its limit on wall time, which is worse. A Tick is about the
-// real time between two readings in a model that times each of its routines.
-const Tick = uint64(100 * time.Microsecond)
+// A clock that is too slow makes a program wait or measure for longer. One that is too fast makes a model stop early
+// at its limit on wall time, with a wrong result and no failure. So a tick is about the least that a reading can really take.
+// Only the first ticks are longer, so that a short program which divides by the time that it took does not get zero.
+const (
+	// Tick is the length of the first ticks, until the clock shows quickUntil.
+	Tick, quickUntil = uint64(100 * time.Microsecond), uint32(200 * time.Millisecond)
+	// fineTick is the least that changes a date which is kept in a float64, as Python's is.
+	// coarseTick is for a call that gives no fraction of a second, and which Linux answers in a few nanoseconds.
+	fineTick, coarseTick = 250, 10
+	// StampTick is for rdtsc. FFTW repeats a measurement until the counter has moved by 5,000 in it.
+	StampTick = 8000
+)
 
-// A Clock has a tick in nanoseconds, and the date at which every run begins.
+// A Clock has its first tick in nanoseconds, and the date at which every run begins.
 type Clock struct{ tick, epochSeconds uint32 }
 
 // UsualClock begins on 1 January 2000. A program that has had a trial has the date of that in its [Files].
@@ -33,13 +41,29 @@ func (clock Clock) Date(nanoseconds uint64) int64 {
 	return int64(clock.epochSeconds)*int64(time.Second) + int64(nanoseconds)
 }
 
-// Read moves a process's clock on by a tick, and returns its nanoseconds. A reading that
+// Read moves a process's clock on as rdtsc does, and returns its nanoseconds. A reading that
 // is noted shows at [ReadClockAddr].
 func (clock Clock) Read(m Memory, noted bool) uint64 {
 	if mark, _ := m.Memory(ReadClockAddr, 1); noted {
 		mark[0] = 1
 	}
-	return PassTime(m, uint64(clock.tick))
+	return PassTime(m, uint64(clock.stampTick()))
+}
+
+func (clock Clock) stampTick() uint32 {
+	if clock.tick == otherTick {
+		return otherTick
+	}
+	return StampTick
+}
+
+// ReadFor is [Clock.Read] for a system call.
+func (clock Clock) ReadFor(m Memory, c ClockCall) uint64 {
+	mark, _ := m.Memory(ReadClockAddr, 1)
+	if mark[0] = 1; clock.tick == otherTick || PassTime(m, 0) < uint64(quickUntil) {
+		return PassTime(m, uint64(clock.tick))
+	}
+	return PassTime(m, uint64(c.laterTick()))
 }
 
 // PassTime moves a process's clock on, and returns its nanoseconds.
@@ -60,6 +84,13 @@ type ClockCall struct {
 	Unit, Fraction uint32
 	// Dates has a bit for each clock, named by the first argument, that gives a date. The other clocks begin at zero.
 	Dates uint32
+}
+
+func (c ClockCall) laterTick() uint32 {
+	if c.Fraction == 0 {
+		return coarseTick
+	}
+	return fineTick
 }
 
 const (
@@ -96,15 +127,19 @@ func (clock Clock) Answer(c ClockCall, argument, now uint64) (whole, fraction ui
 	return whole, fraction
 }
 
-// tick moves the clock on. It changes the flags.
-func (a *assembler) tick() {
-	a.absolute("\x48\x81", 0, ClockAddr).word(a.clock.tick) // addq $tick, clock
+// tick moves the clock on as [Clock.ReadFor] does. It changes the flags.
+func (a *assembler) tick(later uint32) {
+	var more assembler
 	if a.clock.tick == otherTick {
 		// One tick in 256 lasts 20 minutes. A clock that was only faster would not change the share of the time that each routine takes.
-		var leap assembler
-		leap.absolute("\x81", 0, ClockAddr+4).word(280)                  // addl $280, the upper half of clock
-		a.absolute("\xf6", 0, ClockAddr).emit("\xff").skip("\x75", leap) // testb $0xff, clock; jnz over
+		more.absolute("\x81", 0, ClockAddr+4).word(280)                  // addl $280, the upper half of clock
+		a.absolute("\x48\x81", 0, ClockAddr).word(otherTick)             // addq $tick, clock
+		a.absolute("\xf6", 0, ClockAddr).emit("\xff").skip("\x75", more) // testb $0xff, clock; jnz over
+		return
 	}
+	more.absolute("\x48\x81", 0, ClockAddr).word(a.clock.tick - later)       // addq $difference, clock
+	a.absolute("\x48\x81", 7, ClockAddr).word(quickUntil).skip("\x73", more) // cmpq $quickUntil, clock; jae over
+	a.absolute("\x48\x81", 0, ClockAddr).word(later)                         // over: addq $later, clock
 }
 
 // readClock answers a clock call as the kernel would, but with no stop of the process,
@@ -112,7 +147,7 @@ func (a *assembler) tick() {
 func (a *assembler) readClock(c ClockCall) {
 	c = a.clock.paced(c)
 	a.yieldNowAndThen()
-	a.tick()
+	a.tick(c.laterTick())
 	a.absolute("\xc6", 0, ReadClockAddr).emit("\x01")                      // movb $1, readClock
 	a.absolute("\x48\x89", rdx, scratchAddr)                               // mov %rdx, scratch
 	a.absolute("\x48\x8b", rax, ClockAddr).emit("\x31\xd2")                // mov clock, %rax; xor %edx, %edx
@@ -142,11 +177,11 @@ func (a *assembler) readClock(c ClockCall) {
 // readTimeStamp does what the jail does when rdtsc or rdtscp faults, but with no stop of the process. GROMACS
 // times every routine with them, and LLVM's OpenMP every barrier. It changes no flag.
 func (a *assembler) readTimeStamp(i instruction) {
-	a.absolute("\x48\x8b", rax, ClockAddr).emit("\x48\x8d\x80").word(a.clock.tick) // mov clock, %rax; lea tick(%rax), %rax
-	a.absolute("\x48\x89", rax, ClockAddr)                                         // mov %rax, clock
-	a.absolute("\xc6", 0, ReadClockAddr).emit("\x01")                              // movb $1, readClock
-	a.absolute("\x8b", rdx, ClockAddr+4)                                           // mov clock+4, %edx
-	a.emit("\x89\xc0")                                                             // mov %eax, %eax
+	a.absolute("\x48\x8b", rax, ClockAddr).emit("\x48\x8d\x80").word(a.clock.stampTick()) // mov clock, %rax; lea tick(%rax), %rax
+	a.absolute("\x48\x89", rax, ClockAddr)                                                // mov %rax, clock
+	a.absolute("\xc6", 0, ReadClockAddr).emit("\x01")                                     // movb $1, readClock
+	a.absolute("\x8b", rdx, ClockAddr+4)                                                  // mov clock+4, %edx
+	a.emit("\x89\xc0")                                                                    // mov %eax, %eax
 	if i.opcode != rdtscOpcode {
 		a.emit("\xb9").word(0) // mov $0, %ecx
 	}

@@ -24,7 +24,7 @@ func (img *Image) CountCalls(function Span) (afterTrap uint64, err error) {
 	code = code[:function.Size]
 	var moved int
 	stub := img.placeNear(function.Addr, func(a *assembler) {
-		a.tick()
+		a.tick(coarseTick)
 		a.absolute("\x48\x83", 5, CounterAddr).emit("\x01\x75\x01\xcc") // subq $1, counter; jnz over; int3
 		afterTrap = a.here()
 		for moved = 0; moved < jumpBytes; {

@@ -243,10 +243,8 @@ func (k *Kernel) answer(r *jail.Registers, a arguments) (uint64, error) {
 		return 0, k.sleep(never, nil)
 	case "rt_sigtimedwait":
 		return 0, cmp.Or[error](k.sleep(k.timeAfter(a[2])), tryAgain)
-	case "alarm": // a timer may only be cancelled
-		if uint32(a[0]) == 0 {
-			return 0, nil
-		}
+	case "alarm":
+		return k.alarm(uint32(a[0]))
 	case "getitimer":
 		return 0, k.put(a[1], [4]uint64{})
 	case "timer_create": // Ruby makes one in case it is needed

@@ -197,7 +197,10 @@ func (k *Kernel) closeRange(first, last, flags uint32) (err error) {
 
 func (k *Kernel) ioctl(f *openFile, request uint32, argument uint64) error {
 	const forTerminals, setBlocking, keepOnExec, closeOnExec = 'T', 0x5421, 0x5450, 0x5451
+	const shareBlocks = 0x4004_9409
 	switch {
+	case request == shareBlocks: // most file systems cannot, and cp then copies
+		return notSupported
 	case request == bytesLeft: // libstdc++'s in_avail and readsome
 		size, err := k.size(f)
 		return cmp.Or(err, k.put(argument, uint32(size-min(f.Offset, size))))

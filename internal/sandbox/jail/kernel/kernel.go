@@ -83,6 +83,7 @@ type tables struct {
 	Child   *child `json:",omitempty"`
 
 	Actions map[uint32]action // by signal
+	Alarm   uint64            `json:",omitempty"` // a time on the program's clock
 
 	// Threads are in order of their IDs.
 	Threads    []*thread
@@ -191,7 +192,7 @@ func (k *Kernel) Call(r *jail.Registers) error {
 	if r.Orig_rax == image.CheckCall {
 		return k.check()
 	}
-	if err := cmp.Or(k.createOutputs(), k.findRunning()); err != nil {
+	if err := cmp.Or(k.createOutputs(), k.findRunning(), k.checkAlarm()); err != nil {
 		return err
 	}
 	result, err := k.answer(r, arguments{r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9})

@@ -177,6 +177,19 @@ func TestACallThatIsNotAnsweredFailsByName(t *testing.T) {
 	}
 }
 
+func TestALongAlarmFailsTheJobOnlyIfItWouldRing(t *testing.T) {
+	k := newKernel(t)
+	call(k, "alarm", 3600)
+	image.PassTime(k.memory, 600e9)
+	if left, err := call(k, "alarm", 60); left != 3000 || err != nil {
+		t.Errorf("%d s are left: %v", left, err)
+	}
+	image.PassTime(k.memory, 60e9)
+	if _, err := call(k, "exit_group"); err == nil || !strings.Contains(err.Error(), "would ring") {
+		t.Error(err)
+	}
+}
+
 // The corpus has a program that compares shared mappings with Linux's.
 func TestAFileThatMayBeWrittenIsMappedOnlyOnce(t *testing.T) {
 	const shared = 1

@@ -15,7 +15,7 @@ type timespec struct{ Seconds, Nanoseconds uint64 }
 
 func (k *Kernel) readClock(c image.ClockCall, a arguments) (result uint64, err error) {
 	words := make([]uint64, max(c.Bytes/8, 2))
-	if words[0], words[1] = k.image.Clock.Answer(c, a[0], k.image.Clock.Read(k.memory, true)); c.Fraction == 0 {
+	if words[0], words[1] = k.image.Clock.Answer(c, a[0], k.image.Clock.ReadFor(k.memory, c)); c.Fraction == 0 {
 		result = words[0]
 	}
 	return result, k.putIfAsked(a[c.Argument], words[:c.Bytes/8])
@@ -64,4 +64,26 @@ func (k *Kernel) sleep(until uint64, err error) error {
 		k.endTurn()
 	}
 	return err
+}
+
+// alarm takes a long one for a safety net, which the program does not mean to reach. No handler ever runs,
+// so a job that does reach it fails. A short one is meant to ring, and a job that only computes would wait for ever.
+func (k *Kernel) alarm(seconds uint32) (secondsLeft uint64, err error) {
+	const shortest = 60
+	if k.Alarm != 0 {
+		secondsLeft = (k.Alarm - k.now() + uint64(time.Second) - 1) / uint64(time.Second)
+	}
+	if k.Alarm = 0; seconds >= shortest {
+		k.Alarm = k.now() + uint64(seconds)*uint64(time.Second)
+	} else if seconds > 0 {
+		return 0, unanswered("alarm, for under %d s", shortest)
+	}
+	return secondsLeft, nil
+}
+
+func (k *Kernel) checkAlarm() error {
+	if k.Alarm != 0 && k.now() >= k.Alarm {
+		return failure("its alarm would ring, and the jail sends no signals: give it a longer one, or none")
+	}
+	return nil
 }

@@ -20,8 +20,8 @@ type Captured struct {
 	Took   time.Duration
 	// MemoryBytes is the least limit on memory that would have done, and DiskBytes the most that its files took.
 	MemoryBytes, DiskBytes uint64
-	// Written are the names of its outputs so far.
-	Written []string
+	// Written are the names of its outputs so far, and Scratch those of what it has in /tmp.
+	Written, Scratch []string
 	// ReadInput says that it has read its standard input.
 	ReadInput bool
 }
@@ -89,6 +89,7 @@ func capturePass(ctx context.Context, r *home.Recorder, job program.Job, memoryB
 		tick(c.Took)
 	}
 	c.MemoryBytes = m.neededMemory()
+	c.Scratch, _ = job.Files.List("/tmp")
 	return c, errors.Join(ctx.Err(), job.Files.EachOutput(func(name string, _ uint64, _ io.Reader) error {
 		c.Written = append(c.Written, name)
 		return nil
