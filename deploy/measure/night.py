@@ -7,6 +7,7 @@ machine is given the administrator's token, in TWINSTEP_TOKEN.
 """
 import argparse
 import hashlib
+import itertools
 import json
 import os
 import shutil
@@ -16,11 +17,13 @@ import tempfile
 import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 POLL_S = 0.25
 PATIENCE_S = 600  # the longest wait with no job ending
 NOT_WHOLE = 3  # the exit status of `results` for a batch with an alarm or a job that was not accepted
+PROBE_SHARE = 0.01  # of a machine's cores
 EARLY_READING = 0.4  # results are also read when this share has ended, to see that none changes
 # The verdict that each misdeed may bring. A worker's misdeeds are what it confesses on standard output.
 DESERVES = {"lie": "wrong-step", "flip": "wrong-step", "lazy": "wrong-step", "mute": "wrong-step", "reorder": "drift"}
@@ -65,12 +68,31 @@ def run_bare(args, job):
         return digest(folder / "stdout" if step_function else folder, args.ignore), usage.ru_utime + usage.ru_stime
 
 
+def probe(args):
+    """Times a short command on each core in turn, until it is stopped. A shared host's speed moves by a third within minutes."""
+    cores = sorted(os.sched_getaffinity(0))
+    with open(args.records / f"probes-{args.machine}.jsonl", "a", buffering=1) as record, tempfile.TemporaryDirectory() as folder:
+        for core in itertools.cycle(cores):
+            os.sched_setaffinity(0, {core})
+            child = subprocess.Popen(args.command, cwd=folder, stdout=subprocess.DEVNULL)
+            with suppress(OSError):  # or a neighbour that wakes often would slow the probe, and flatter itself
+                os.sched_setscheduler(child.pid, os.SCHED_FIFO, os.sched_param(1))
+            _, child.returncode, usage = os.wait4(child.pid, 0)
+            if child.returncode:
+                sys.exit("the probe failed")
+            cpu_s = usage.ru_utime + usage.ru_stime
+            ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+            print(json.dumps({"at": time.time(), "cpu_s": cpu_s, "ticks": sum(ticks), "idle": ticks[3] + ticks[4], "stolen": ticks[7]}), file=record)
+            time.sleep(cpu_s / PROBE_SHARE / len(cores))
+
+
 def bare(args):
     """Runs this machine's share of the jobs outside twinstep, for the true outputs and the machine's speed."""
     jobs = lines(args.file.read_text())[args.machine::args.machines]
+    began = time.time()
     with ThreadPoolExecutor(args.slots) as pool:
         runs = list(pool.map(lambda job: run_bare(args, job), jobs))
-    record = {"slots": args.slots, "cpu_s": sum(cpu_s for _, cpu_s in runs),
+    record = {"machine": args.machine, "slots": args.slots, "span": (began, time.time()), "cpu_s": sum(cpu_s for _, cpu_s in runs),
               "digests": {job["name"]: sha256 for job, (sha256, _) in zip(jobs, runs)}}
     (args.records / f"bare-{args.machine}.json").write_text(json.dumps(record))
 
@@ -90,6 +112,7 @@ def lab(args):
 
     began, progress, early = time.monotonic(), [(0, 0)], None
     twinstep(args, "submit", args.file, "--batch", args.batch, *args.flags)
+    submit_s = time.monotonic() - began
     while True:
         status, = ask("status", args.batch)
         now, ended = time.monotonic() - began, status["accepted"] + status["both_wrong"] + status["unresolved"]
@@ -104,12 +127,13 @@ def lab(args):
         time.sleep(POLL_S)
     with tempfile.TemporaryDirectory() as folder:
         results = ask("results", args.batch, "--out", f"{folder}/out")
-        wall_s = time.monotonic() - began
+        wall_s, ended_at = time.monotonic() - began, time.time()
         downloaded = {path.name: digest(path, args.ignore) for path in Path(folder, "out").iterdir()}
     while ask("status", args.batch)[0]["open_disputes"] and time.monotonic() - began < wall_s + PATIENCE_S:
         time.sleep(POLL_S)
-    record = {"wall_s": wall_s, "progress": progress, "early": early, "results": results, "downloaded": downloaded,
-              "status": ask("status", args.batch)[0], "verdicts": ask("verdicts", args.batch), "workers": ask("workers")}
+    record = {"wall_s": wall_s, "span": (ended_at - wall_s, ended_at), "submit_s": submit_s, "progress": progress, "early": early,
+              "results": results, "downloaded": downloaded, "status": ask("status", args.batch)[0],
+              "verdicts": ask("verdicts", args.batch), "workers": ask("workers")}
     (args.records / "lab.json").write_text(json.dumps(record))
 
 
@@ -131,6 +155,22 @@ def violations(seen, truth, misdeeds):
         yield "a dispute never ended"
 
 
+def conditions(records, machine, batch_span):
+    """What the probes say of one machine during the batch: its speed over that in its bare runs, and where its cores' time went."""
+    probes = [row for file in records.rglob(f"probes-{machine['machine']}.jsonl") for row in lines(file.read_text())]
+    before, during = ([row for row in probes if first <= row["at"] <= last] for first, last in (machine["span"], batch_span))
+    if not before or len(during) < 2:
+        sys.exit(f"machine {machine['machine']} has too few probes: start `probe` before `bare`, with a shorter command")
+
+    def speed(rows):
+        return sum(1 / row["cpu_s"] for row in rows) / len(rows)
+
+    def share(kind):
+        return (during[-1][kind] - during[0][kind]) / (during[-1]["ticks"] - during[0]["ticks"])
+    probed = sum(row["cpu_s"] for row in during) / machine["slots"] / (batch_span[1] - batch_span[0])
+    return {"speed": speed(during) / speed(before), "probed": probed, "idle": share("idle"), "stolen": share("stolen")}
+
+
 def check(args):
     """Holds what the lab saw against the bare runs and the confessions, and prints the figures."""
     seen, = (json.loads(file.read_text()) for file in args.records.rglob("lab.json"))
@@ -146,10 +186,16 @@ def check(args):
 
     # Machines differ, and the quick ones make more of the runs. So the ideal goes by their summed speed.
     runs_s = [machine["cpu_s"] / len(machine["digests"]) for machine in machines]
-    ideal_s = 2 * len(truth) / sum(machine["slots"] / run_s for machine, run_s in zip(machines, runs_s))
+    rates = [machine["slots"] / run_s for machine, run_s in zip(machines, runs_s)]
+    states = [conditions(args.records, machine, seen["span"]) for machine in machines]
+    fleet = {key: sum(rate * state[key] for rate, state in zip(rates, states)) / sum(rates) for key in states[0]}
+    raw_ideal_s = 2 * len(truth) / sum(rates)
+    ideal_s = raw_ideal_s / fleet["speed"] / (1 - fleet["probed"])
     times = [at for at, _ in seen["progress"]]
     print(json.dumps({
-        "violations": len(found), "ratio": round(seen["wall_s"] / ideal_s, 3), "wall_s": round(seen["wall_s"], 1), "ideal_s": round(ideal_s, 1),
+        "violations": len(found), "ratio": round(seen["wall_s"] / ideal_s, 3), "raw_ratio": round(seen["wall_s"] / raw_ideal_s, 3),
+        "wall_s": round(seen["wall_s"], 1), "ideal_s": round(ideal_s, 1), "submit_s": round(seen["submit_s"], 1),
+        **{key: round(value, 3) for key, value in fleet.items()},
         "bare_run_s": [round(min(runs_s), 3), round(max(runs_s), 3)], "first_result_s": round(times[1], 1), "last_result_s": round(times[-1], 1),
         "longest_pause_s": round(max((b - a for a, b in zip(times[1:], times[2:])), default=0), 1),
         "misdeeds": Counter(m["misdeed"] for some in misdeeds.values() for m in some), "verdicts": Counter(v["kind"] for v in seen["verdicts"]),
@@ -170,6 +216,9 @@ def main():
         sub.set_defaults(run=run)
         return sub.add_argument
 
+    add = command(probe)
+    add("--machine", type=int, required=True, help="this machine's number, from 0")
+    add("command", nargs="+", help="a short run of the model, by its full path, after --")
     add = command(bare)
     add("file", type=Path, help="the batch file")
     add("--model", type=Path, required=True, help="the ordinary executable")
