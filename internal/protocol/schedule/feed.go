@@ -208,7 +208,10 @@ func (s *Scheduler) start(store ledger.Reader, q *queue, w *worker) *ledgerpb.Jo
 	if !q.mayStart() {
 		return nil
 	}
-	job := ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: q.batch.Started + q.starting})
+	if index := q.batch.Started + q.starting; q.next == nil || q.next.Index != index {
+		q.next = ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: index})
+	}
+	job := q.next
 	if w.capacity.GetSecondsLeft() > 0 && !s.timing(job).known() {
 		return nil
 	}
@@ -274,7 +277,7 @@ func (s *Scheduler) grant(q *queue, job *ledgerpb.Job, w *worker, urgent bool, a
 	}
 	s.markStale(w)
 	if w.queued < w.slots && !w.Suspect() && !w.Trusted {
-		s.rushedAt = s.now // a slot is idle until this is logged
+		s.rush(q.run) // a slot is idle until this is logged
 	}
 	s.count(w, job.Spec, t, w.runOn(t, job.Spec), urgent, false)
 	if !w.Trusted { // start-time fair queueing: a batch saves up no credit while it is idle

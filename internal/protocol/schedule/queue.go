@@ -25,6 +25,8 @@ type queue struct {
 
 	heldUntil time.Duration // the end of its one wait for its sample, once that has begun
 
+	next *ledgerpb.Job // the latest that was read in order to start it. Idle workers that may not start it ask in every plan.
+
 	untried pool // jobs that may go to any party, since no root of theirs needs checking
 	undrawn pool
 	drawAt  time.Duration    // no draw is asked for before this

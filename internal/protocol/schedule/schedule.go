@@ -36,7 +36,8 @@ type Scheduler struct {
 	sweptAt  time.Duration
 	fadedAt  time.Duration
 	upsetAt  time.Duration // when a node was last found to have gone
-	rushedAt time.Duration // when someone was last found waiting for the log
+	// When someone was last found waiting for the log, and the time between commits that they can afford.
+	rushedAt, rushInterval time.Duration
 
 	workers   []*worker // by id, from 1
 	owners    map[string]*owner
@@ -72,7 +73,7 @@ type Scheduler struct {
 func New(l *ledger.Ledger, timeouts Timeouts, seed [32]byte) *Scheduler {
 	s := &Scheduler{
 		ledger: l, timeouts: timeouts, rand: rand.New(rand.NewChaCha8(seed)), firstGrant: l.Horizon(),
-		epoch: milliseconds(l.ClockMs()), meanRun: lead, sweptAt: -time.Hour,
+		epoch: milliseconds(l.ClockMs()), meanRun: lead, sweptAt: -time.Hour, rushInterval: shortCommitInterval,
 		owners: map[string]*owner{}, parties: map[string]*party{}, nodeHeard: map[uint32]time.Duration{}, queues: map[uint32]*queue{},
 		refused: map[peers]int{},
 	}
@@ -182,22 +183,37 @@ func (s *Scheduler) propose(c *ledgerpb.Command) { s.plan = append(s.plan, c) }
 
 func (s *Scheduler) full() bool { return len(s.plan) >= maxCommands }
 
-// CommitInterval returns how long the log may wait between commits. In the middle
-// of a large batch every worker has seconds of work queued, and nobody waits for any
-// one entry. Committing seldom then saves most of the coordinators' CPU.
+// CommitInterval returns how long the log may wait between commits. A commit costs the
+// coordinators about as much for one command as for fifty, so they are as far apart as the
+// batches can afford. In the middle of a large batch every worker has seconds of work
+// queued, and nobody waits for any one entry.
 func (s *Scheduler) CommitInterval() time.Duration {
 	if s.now-s.rushedAt < lead/2 {
-		return shortCommitInterval
+		return s.rushInterval
 	}
 	return MaxTick
+}
+
+// rush says that someone is waiting for the log, on behalf of runs of this length. The
+// shortest interval that is asked for holds until nobody has asked for it for a while.
+func (s *Scheduler) rush(run time.Duration) {
+	interval := min(max(run/commitsPerRun, shortCommitInterval), longestRushInterval)
+	if interval <= s.CommitInterval() {
+		s.rushedAt, s.rushInterval = s.now, interval
+	}
 }
 
 // noteRush keeps commits frequent at a batch's start and end, while its runs are
 // brief, and while it has a backlog of disputes.
 func (s *Scheduler) noteRush(queues []*queue) {
-	if len(queues) == 0 || slices.ContainsFunc(queues, func(q *queue) bool {
-		return s.isYoung(q) || q.allStarted() || q.run < briefRun || q.batch.OpenDisputes >= backlogOfDisputes
-	}) {
-		s.rushedAt = s.now
+	if len(queues) == 0 {
+		s.rush(lead)
+	}
+	for _, q := range queues {
+		if q.run < briefRun || q.batch.OpenDisputes >= backlogOfDisputes {
+			s.rush(0)
+		} else if s.isYoung(q) || q.allStarted() {
+			s.rush(q.run)
+		}
 	}
 }

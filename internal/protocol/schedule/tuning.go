@@ -27,8 +27,10 @@ const (
 	// MaxTick is the most that one Plan advances the scheduler's clock. If the
 	// leader is paused or overloaded, its timeouts slow down with it.
 	MaxTick = 200 * time.Millisecond
-	// The time between commits while someone is waiting for the log. Otherwise it is MaxTick.
-	shortCommitInterval = 10 * time.Millisecond
+	// While someone is waiting for the log, this many commits fit in one of their runs. A job
+	// needs six in a row. The time between them stays within these limits. Otherwise it is MaxTick.
+	commitsPerRun                            = 6
+	shortCommitInterval, longestRushInterval = 10 * time.Millisecond, 50 * time.Millisecond
 	// With this many disputes open in a batch, someone is waiting for the log.
 	backlogOfDisputes = 64
 	// The limits on how often the cluster's clock is logged when there is nothing else to log.
