@@ -49,7 +49,7 @@ func BenchmarkOperation(b *testing.B) {
 		night := l.run(instance, l.job(instance, string(job.Input), 200_000))
 		delivery := night.answer(referee.Delivery(night.job.Task.Spec, night.job.Task.Spec.Steps, false, 0))
 		for operation, do := range map[string]func(){
-			"size":     func() { must(instance.StateSize(b.Context(), job.Input)) },
+			"size":     func() { must(instance.StateSizes(b.Context(), job.Input)) },
 			"delivery": func() { instance.Examine(b.Context(), delivery) },
 			"run":      func() { l.run(instance, job) },
 		} {

@@ -31,10 +31,13 @@ func (f *Flaw) Error() string {
 // NewJob returns the job of running r for the first steps of another, whose task
 // may be nil or lack the size of its states.
 func NewJob(ctx context.Context, r Runner, like trace.Job, steps uint64) (trace.Job, error) {
-	size, err := r.StateSize(ctx, like.Input)
+	sizes, err := r.StateSizes(ctx, like.Input)
+	if err != nil {
+		return trace.Job{}, err
+	}
 	spec := trace.Beginning(cmp.Or(like.Task.GetSpec(), new(pb.Spec)), steps)
-	spec.StateBytes = uint64(size)
-	return trace.Job{Task: &pb.Task{Spec: spec}, Input: like.Input, Disk: like.Disk}, err
+	spec.StateBytes = sizes[0]
+	return trace.Job{Task: &pb.Task{Spec: spec}, Input: like.Input, Disk: like.Disk}, nil
 }
 
 // Check does to each build what workers and referees will, and returns a [*Flaw]

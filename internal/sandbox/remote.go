@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"time"
@@ -73,12 +74,16 @@ func (b *remote) spawn(ctx context.Context) (*child, error) {
 	return c, nil
 }
 
-func (b *remote) StateSize(ctx context.Context, input []byte) (int, error) {
-	results, err := b.call(ctx, sizeOp, trace.Job{Input: input}, services{})
+func (b *remote) StateSizes(ctx context.Context, inputs ...[]byte) ([]uint64, error) {
+	results, err := b.call(ctx, sizeOp, trace.Job{Input: inputs[0]}, services{}, inputs[1:]...)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return int(numberIn(results[0])), nil
+	sizes := make([]uint64, len(inputs))
+	if _, err := binary.Decode(results[0], binary.LittleEndian, sizes); err != nil {
+		return nil, errGarbled
+	}
+	return sizes, nil
 }
 
 func (b *remote) Run(ctx context.Context, job trace.Job, traceFile trace.File, progress func(step uint64)) ([]byte, error) {

@@ -44,8 +44,8 @@ var ErrNoBuild = errors.New("no build of the program can run here")
 // for concurrent use.
 type Runner interface {
 	trace.Prover
-	// StateSize is that of [program.Program].
-	StateSize(ctx context.Context, input []byte) (int, error)
+	// StateSizes is [program.Program.StateSize] for each of one or more inputs. It fails if any one does.
+	StateSizes(ctx context.Context, inputs ...[]byte) ([]uint64, error)
 	// Examine is [referee.Examine].
 	Examine(ctx context.Context, c referee.Case) (f *pb.Finding, output []byte, err error)
 	// Walk takes plain steps, with no commitment, and returns where they led.
@@ -193,12 +193,18 @@ type local struct {
 	program program.Program
 }
 
-func (l local) StateSize(_ context.Context, input []byte) (int, error) {
-	size, err := l.program.StateSize(input)
-	if err != nil && !errors.Is(err, program.ErrRefused) {
-		err = fmt.Errorf("%w on its input: %w", trace.ErrProgram, err)
+func (l local) StateSizes(_ context.Context, inputs ...[]byte) ([]uint64, error) {
+	sizes := make([]uint64, len(inputs))
+	for i, input := range inputs {
+		size, err := l.program.StateSize(input)
+		if errors.Is(err, program.ErrRefused) {
+			return nil, err
+		} else if err != nil {
+			return nil, fmt.Errorf("%w on its input: %w", trace.ErrProgram, err)
+		}
+		sizes[i] = uint64(size)
 	}
-	return size, err
+	return sizes, nil
 }
 
 func (l local) Examine(ctx context.Context, c referee.Case) (*pb.Finding, []byte, error) {

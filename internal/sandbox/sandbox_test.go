@@ -145,7 +145,7 @@ func TestAHostileProgramFailsClearlyAndSpoilsNoOtherJob(t *testing.T) {
 			}
 		}
 		for _, input := range []string{"refuse", "huge"} {
-			if _, err := instance.StateSize(t.Context(), []byte(input)); !errors.Is(err, program.ErrRefused) {
+			if _, err := instance.StateSizes(t.Context(), []byte(input)); !errors.Is(err, program.ErrRefused) {
 				t.Errorf("%s: the error is %v", input, err)
 			}
 		}

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -99,8 +100,9 @@ func (s *server) do(op kind, fields [][]byte) (_ [][]byte, err error) {
 	ctx := context.Background() // the parent cancels by killing
 	switch ask, answer := new(pb.Ask), new(pb.Answer); op {
 	case sizeOp:
-		size, err := s.local.StateSize(ctx, job.Input)
-		return [][]byte{number(uint64(size))}, err
+		sizes, err := s.local.StateSizes(ctx, append([][]byte{job.Input}, more...)...)
+		encoded, _ := binary.Append(nil, binary.LittleEndian, sizes)
+		return [][]byte{encoded}, err
 	case runOp:
 		tails := new(printed.Tails)
 		job.Checkpoints, job.Print = int(numberIn(more[0])), tails.Print

@@ -32,7 +32,7 @@ type Lab struct {
 		Spread(context.Context, *pb.Content) error
 	}
 	Referee interface {
-		StateSizer(context.Context, *pb.Spec) (func(ctx context.Context, input []byte) (int, error), error)
+		StateSizer(context.Context, *pb.Spec) (func(ctx context.Context, inputs ...[]byte) ([]uint64, error), error)
 		CheckBuilds(context.Context, *bundle.Bundle) error
 	}
 	Guard interface {

@@ -123,7 +123,7 @@ type programsNamed struct {
 
 type pinned struct {
 	*pb.Program
-	stateSize func(ctx context.Context, input []byte) (int, error)
+	stateSizes func(ctx context.Context, inputs ...[]byte) ([]uint64, error)
 }
 
 // resolve finds the program that a job names, and makes sure that it can be refereed.
@@ -150,11 +150,11 @@ func (s Lab) resolve(ctx context.Context, reference string, known programsNamed)
 		return nil, err
 	}
 	spec := &pb.Spec{Program: chosen.Digest, Bundle: chosen.Bundle}
-	stateSize, err := s.Referee.StateSizer(ctx, spec)
+	stateSizes, err := s.Referee.StateSizer(ctx, spec)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %v", errProgramLost, err)
 	}
-	known.byReference[reference] = &pinned{chosen, stateSize}
+	known.byReference[reference] = &pinned{chosen, stateSizes}
 	return known.byReference[reference], nil
 }
 

@@ -135,42 +135,45 @@ type sharedInput struct {
 	size    uint64
 }
 
-// askSizesAhead fills in the sizes for small inputs, several at a time. Each takes a
-// word with another process, and the fleet is idle meanwhile. It stops at the first
-// error, which the jobs' checks then meet in their order.
+func share(program string, input *pb.Content) sharedInput {
+	return sharedInput{program, content.Digest(input), input.Size}
+}
+
+// askSizesAhead fills in the sizes for small inputs. The fleet is idle meanwhile, and a word with
+// the program's process costs more than a check does, so each word asks for many. It stops at
+// the first error, which the jobs' checks then meet in their order.
 func (s Lab) askSizesAhead(ctx context.Context, jobs []*pb.NewJob, programs programsNamed, sizes stateSizes) {
-	// A check may take 256 MiB. With one for each 2 GiB of the pool's memory, four
-	// submissions together take a quarter of the node's.
-	const mostAtOnce, poolBytesEach, jobsEach = 8, 2 << 30, 256
-	atOnce := min(mostAtOnce, max(1, int(config.PoolMemoryBytes()/poolBytesEach)))
+	// A check may take 256 MiB. With one for each GiB of the pool's memory, four
+	// submissions together take at most half of the node's.
+	const mostAtOnce, poolBytesEach, inputsEach = 8, 1 << 30, 256
+	inputs := map[string][][]byte{} // by the program's name, and each only once
+	seen := map[sharedInput]bool{}
+	for _, job := range jobs {
+		if c := content.Of(job.GetInput()); job.GetInputBlob() == nil && !content.IsBlob(c) && !seen[share(job.Program, c)] {
+			seen[share(job.Program, c)], inputs[job.Program] = true, append(inputs[job.Program], job.GetInput())
+		}
+	}
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(atOnce, runtime.GOMAXPROCS(0)))
-	ask := func(job *pb.NewJob) error {
-		mu.Lock()
-		p, err := s.resolve(ctx, job.Program, programs)
-		mu.Unlock()
-		input := content.Of(job.GetInput())
-		if err != nil || job.GetInputBlob() != nil || content.IsBlob(input) {
-			return err
-		}
-		size, err := p.stateSize(ctx, job.GetInput())
-		if err == nil {
-			mu.Lock()
-			defer mu.Unlock()
-			sizes[sharedInput{job.Program, content.Digest(input), input.Size}] = uint64(size)
-		}
-		return err
-	}
-	for some := range slices.Chunk(jobs, jobsEach) {
-		group.Go(func() (err error) {
-			for i := 0; i < len(some) && err == nil && ctx.Err() == nil; i++ {
-				err = ask(some[i])
+	defer group.Wait()
+	group.SetLimit(min(mostAtOnce, int(config.PoolMemoryBytes()/poolBytesEach), runtime.GOMAXPROCS(0)))
+	for name, all := range inputs {
+		p, err := s.resolve(ctx, name, programs)
+		for some := range slices.Chunk(all, inputsEach) {
+			if err != nil || ctx.Err() != nil {
+				return
 			}
-			return err
-		})
+			group.Go(func() error {
+				found, err := p.stateSizes(ctx, some...)
+				mu.Lock()
+				defer mu.Unlock()
+				for i, size := range found {
+					sizes[share(name, content.Of(some[i]))] = size
+				}
+				return err
+			})
+		}
 	}
-	group.Wait()
 }
 
 func (s Lab) specify(ctx context.Context, job *pb.NewJob, programs programsNamed, sizes stateSizes) (*pb.Spec, error) {
@@ -193,7 +196,7 @@ func (s Lab) specify(ctx context.Context, job *pb.NewJob, programs programsNamed
 	if !content.Valid(spec.Input) || content.IsBlob(spec.Input) != (job.GetInputBlob() != nil) {
 		return nil, fmt.Errorf("an input is uploaded as a blob if, and only if, it is over %d bytes", content.MaxInlineBytes)
 	}
-	shared := sharedInput{job.Program, content.Digest(spec.Input), spec.Input.Size}
+	shared := share(job.Program, spec.Input)
 	if size, known := sizes[shared]; known {
 		spec.StateBytes = size
 		return spec, nil
@@ -203,9 +206,12 @@ func (s Lab) specify(ctx context.Context, job *pb.NewJob, programs programsNamed
 			return nil, err
 		}
 	}
-	size, err := p.stateSize(ctx, input)
-	spec.StateBytes, sizes[shared] = uint64(size), uint64(size)
-	return spec, err
+	found, err := p.stateSizes(ctx, input)
+	if err != nil {
+		return nil, err
+	}
+	spec.StateBytes, sizes[shared] = found[0], found[0]
+	return spec, nil
 }
 
 // checkUpload is the gate for every blob that a caller names. It treats a blob as missing if

@@ -42,27 +42,27 @@ func examine(ctx context.Context, examiner referee.Examiner, c referee.Case, hel
 	return f, output, err
 }
 
-// StateSizer returns the function with which a job's program checks an input, and gives the
-// size of its states. That runs the lab's code, so its time and its memory are bounded.
-func (b *Verifier) StateSizer(ctx context.Context, spec *pb.Spec) (func(ctx context.Context, input []byte) (int, error), error) {
+// StateSizer returns the function with which a job's program checks inputs, and gives the
+// sizes of their states. That runs the lab's code, so its time and its memory are bounded.
+func (b *Verifier) StateSizer(ctx context.Context, spec *pb.Spec) (func(ctx context.Context, inputs ...[]byte) ([]uint64, error), error) {
 	program, err := b.program(ctx, spec)
 	if err != nil {
 		return nil, err
 	}
-	return func(ctx context.Context, input []byte) (int, error) {
+	return func(ctx context.Context, inputs ...[]byte) ([]uint64, error) {
 		if greedy(spec) {
 			if err := b.lines.greedyChecks.Acquire(ctx, 1); err != nil {
-				return 0, err
+				return nil, err
 			}
 			defer b.lines.greedyChecks.Release(1)
 		}
 		limited, cancel := context.WithTimeoutCause(ctx, maxCheckTime, errTooLong)
 		defer cancel()
-		size, err := program.StateSize(limited, input)
+		sizes, err := program.StateSizes(limited, inputs...)
 		if err != nil && context.Cause(limited) == errTooLong {
 			err = fmt.Errorf("the program took over %v to check the input", maxCheckTime)
 		}
-		return size, err
+		return sizes, err
 	}, nil
 }
 
