@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -70,15 +71,13 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	defer os.Remove(partial.Name())
-	if err := write(partial); err != nil {
-		partial.Close()
-		return err
+	if err = cmp.Or(write(partial), partial.Close()); err == nil {
+		err = os.Rename(partial.Name(), path)
 	}
-	if err := partial.Close(); err != nil {
-		return err
+	if err != nil { // only then, since the folder's entries are most of the time that small outputs take
+		os.Remove(partial.Name())
 	}
-	return os.Rename(partial.Name(), path)
+	return err
 }
 
 func (n *node) getBlob(ctx context.Context, c *pb.Content, w io.Writer) error {

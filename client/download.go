@@ -71,7 +71,15 @@ func (e *IncompleteError) Error() string {
 // [*IncompleteError]. A file that already has such a job's name, perhaps from last
 // night, would pass for its output, so it is moved into a hidden folder in dir.
 func (c *Client) Download(ctx context.Context, batch, dir string) iter.Seq2[*pb.JobResult, error] {
-	wanted := func(r *pb.JobResult) bool { return accepted(r) && !r.Lost && !r.Alarm }
+	return c.download(ctx, batch, dir, c.saveOutput)
+}
+
+// A saver puts an output at a path.
+type saver func(ctx context.Context, r *pb.Result, path string) error
+
+func hasOutput(r *pb.JobResult) bool { return accepted(r) && !r.Lost && !r.Alarm }
+
+func (c *Client) download(ctx context.Context, batch, dir string, save saver) iter.Seq2[*pb.JobResult, error] {
 	return each(func(yield func([]*pb.JobResult, error) bool) {
 		var missing IncompleteError
 		for jobs, err := range c.resultPages(ctx, &pb.ListResultsRequest{Batch: batch, Outputs: true, Unended: true}) {
@@ -80,10 +88,10 @@ func (c *Client) Download(ctx context.Context, batch, dir string) iter.Seq2[*pb.
 				err = checkNames(jobs)
 			}
 			if err == nil {
-				err = c.saveAll(ctx, jobs, wanted, dir)
+				err = saveAll(ctx, jobs, dir, save)
 			}
 			if err == nil {
-				ended, err = missing.note(jobs, wanted, dir)
+				ended, err = missing.note(jobs, dir)
 			}
 			if !yield(ended, err) || err != nil {
 				return
@@ -107,7 +115,7 @@ func checkNames(jobs []*pb.JobResult) error {
 
 // note counts the jobs that have no output, and clears their names in dir. It
 // returns the jobs that have ended.
-func (e *IncompleteError) note(jobs []*pb.JobResult, wanted func(*pb.JobResult) bool, dir string) (ended []*pb.JobResult, err error) {
+func (e *IncompleteError) note(jobs []*pb.JobResult, dir string) (ended []*pb.JobResult, err error) {
 	for _, job := range jobs {
 		e.Jobs++
 		if job.Result != nil {
@@ -129,7 +137,7 @@ func (e *IncompleteError) note(jobs []*pb.JobResult, wanted func(*pb.JobResult) 
 		case job.Recalled:
 			e.Recalled++
 		}
-		if wanted(job) {
+		if hasOutput(job) {
 			continue
 		}
 		if err := e.moveAside(dir, job.Name); err != nil {
@@ -153,7 +161,7 @@ func (e *IncompleteError) moveAside(dir, name string) (err error) {
 	return os.Rename(path, filepath.Join(e.StaleDir, name))
 }
 
-func (c *Client) saveAll(ctx context.Context, results []*pb.JobResult, wanted func(*pb.JobResult) bool, dir string) error {
+func saveAll(ctx context.Context, results []*pb.JobResult, dir string, save saver) error {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
 	}
@@ -163,10 +171,10 @@ func (c *Client) saveAll(ctx context.Context, results []*pb.JobResult, wanted fu
 		group.Go(func() error {
 			for i := taken.Add(1) - 1; i < int64(len(results)) && ctx.Err() == nil; i = taken.Add(1) - 1 {
 				r := results[i]
-				if !wanted(r) {
+				if !hasOutput(r) {
 					continue
 				}
-				if err := c.saveOutput(ctx, r.Result, filepath.Join(dir, r.Name)); errors.Is(err, ErrLost) {
+				if err := save(ctx, r.Result, filepath.Join(dir, r.Name)); errors.Is(err, ErrLost) {
 					r.Lost = true // this download is the first to find that out
 				} else if err != nil {
 					return fmt.Errorf("the output of %s: %w", r.Name, err)

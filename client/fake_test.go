@@ -10,10 +10,12 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/network/transfer"
@@ -34,6 +36,7 @@ type fake struct {
 	puts   atomic.Int32 // that carry bytes
 	paused atomic.Bool
 	thaw   chan struct{}
+	mu     sync.Mutex // for changing results during calls
 
 	// Set these before the first call.
 	admit    func(ctx context.Context)       // runs before each request is read
@@ -183,11 +186,13 @@ func (f *fake) ListResults(ctx context.Context, r *pb.ListResultsRequest) (*pb.L
 	if err := f.enter(ctx); err != nil {
 		return nil, err
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	from := len(r.Page) * f.pageSize // a page's token is its number, in unary
 	if to := from + f.pageSize; to < len(f.results) {
-		return &pb.ListResultsResponse{Results: f.results[from:to], NextPage: append(r.Page, 1)}, nil
+		return proto.CloneOf(&pb.ListResultsResponse{Results: f.results[from:to], NextPage: append(r.Page, 1)}), nil
 	}
-	return &pb.ListResultsResponse{Results: f.results[from:]}, nil
+	return proto.CloneOf(&pb.ListResultsResponse{Results: f.results[from:]}), nil
 }
 
 // accept adds an accepted job with this output.

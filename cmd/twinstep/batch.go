@@ -230,8 +230,7 @@ func sitOutOutages(command *cobra.Command, c *client.Client) {
 }
 
 // follow shows a batch's progress, and returns it once it is settled.
-func follow(ctx context.Context, command *cobra.Command, c *client.Client, b *pb.Batch) (_ *pb.Batch, err error) {
-	sitOutOutages(command, c)
+func follow(ctx context.Context, c *client.Client, b *pb.Batch) (_ *pb.Batch, err error) {
 	var bar show.Progress
 	ask := func() *pb.ListWaitsResponse { // the wait goes on even if no node can say
 		ctx, cancel := context.WithTimeout(ctx, outlookTimeout)
@@ -249,7 +248,8 @@ func follow(ctx context.Context, command *cobra.Command, c *client.Client, b *pb
 }
 
 func await(ctx context.Context, a *cli.App, command *cobra.Command, c *client.Client, b *pb.Batch) error {
-	b, err := follow(ctx, command, c, b)
+	sitOutOutages(command, c)
+	b, err := follow(ctx, c, b)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -231,11 +232,13 @@ func (e *execution) submit(ctx context.Context, c *client.Client) (*pb.Batch, er
 func (e *execution) collect(ctx context.Context, c *client.Client, b *pb.Batch) (curable map[string]bool, err error) {
 	var missing *client.IncompleteError
 	var results []*pb.JobResult
+	sitOutOutages(e.cobra, c)
+	wait := func(ctx context.Context) (err error) {
+		b, err = follow(ctx, c, b)
+		return err
+	}
 	for unsettled := true; unsettled; {
-		if b, err = follow(ctx, e.cobra, c, b); err != nil {
-			return nil, err
-		}
-		if results, missing, err = e.download(ctx, c); err != nil {
+		if results, missing, err = e.download(c.DownloadAfter(ctx, b.Name, e.dir, wait)); err != nil {
 			return nil, err
 		}
 		unsettled = b.Paused == "" && missing != nil && (missing.Recalled > 0 || missing.Lost > int(b.LostOutputs))
@@ -288,8 +291,8 @@ func warnIfAlike(results []*pb.JobResult) {
 }
 
 // download saves the outputs that the batch has so far, and notes those that are not in doubt.
-func (e *execution) download(ctx context.Context, c *client.Client) (results []*pb.JobResult, missing *client.IncompleteError, err error) {
-	for r, err := range c.Download(ctx, e.memo.Batch, e.dir) {
+func (e *execution) download(outputs iter.Seq2[*pb.JobResult, error]) (results []*pb.JobResult, missing *client.IncompleteError, err error) {
+	for r, err := range outputs {
 		if errors.As(err, &missing) {
 			break
 		} else if err != nil {

@@ -49,7 +49,7 @@ func (e *execution) runLocally(ctx context.Context) error {
 		const patience = time.Minute
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
 		defer cancel()
-		e.download(ctx, cluster.Client)
+		e.download(cluster.Client.Download(ctx, e.memo.Batch, e.dir))
 	}
 	terminal.Note("These outputs are not verified. For that, set TWINSTEP_TOKEN to the token of a cluster with workers of several parties.")
 	return errors.Join(err, cluster.Check())

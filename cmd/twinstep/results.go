@@ -48,7 +48,7 @@ it cannot pass for this batch's output.`,
 		if dir == "" {
 			return show.Results.Print(a.Out, c.Results(ctx, args[0]))
 		}
-		return download(ctx, a, c, args[0], dir, dir)
+		return download(ctx, a, c, args[0], dir, dir, func(context.Context) error { return nil })
 	})
 }
 
@@ -79,13 +79,15 @@ func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *cl
 		draft = filepath.Join(filepath.Dir(filepath.Clean(dir)), ".partial-"+rand.Text())
 		defer os.RemoveAll(draft)
 	}
-	for recalled := true; recalled; {
-		if b, err = follow(ctx, command, c, b); err != nil {
-			return err
-		} else if b.Paused != "" {
+	sitOutOutages(command, c)
+	wait := func(ctx context.Context) (err error) {
+		if b, err = follow(ctx, c, b); err == nil && b.Paused != "" {
 			return paused(b)
 		}
-		err = download(ctx, a, c, b.Name, draft, dir)
+		return err
+	}
+	for recalled := true; recalled; {
+		err = download(ctx, a, c, b.Name, draft, dir, wait)
 		missing, incomplete := errors.AsType[*client.IncompleteError](err)
 		if err != nil && !incomplete {
 			return err
@@ -98,14 +100,14 @@ func awaitOutputs(ctx context.Context, a *cli.App, command *cobra.Command, c *cl
 	return err
 }
 
-// download saves a batch's outputs in dir, which people will know as shownDir.
-func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir, shownDir string) error {
+// download saves a batch's outputs in dir, which people will know as shownDir, once wait has returned.
+func download(ctx context.Context, a *cli.App, c *client.Client, batch, dir, shownDir string, wait func(context.Context) error) error {
 	ctx, stop := cli.Interruptible(ctx) // to leave no partial file
 	defer stop()
 	var missing *client.IncompleteError
 	ours := map[string]bool{}
 	results := func(yield func(*pb.JobResult, error) bool) {
-		for r, err := range c.Download(ctx, batch, dir) {
+		for r, err := range c.DownloadAfter(ctx, batch, dir, wait) {
 			if errors.As(err, &missing) || !yield(r, err) {
 				return
 			}
