@@ -117,8 +117,10 @@ func ReadStatus(dir string) (s Status, err error) {
 	lock := flock.New(filepath.Join(dir, lockFile))
 	defer lock.Close()
 	if free, _ := lock.TryRLock(); free {
-		s.State, s.Reason, s.Activity = Stopped, "", workerside.Activity{}
-		if readPause(dir) != workerside.NotPaused {
+		if s.State != Stopped { // it was killed
+			s.State, s.Reason = Stopped, ""
+		}
+		if s.Activity = (workerside.Activity{}); s.Reason == "" && readPause(dir) != workerside.NotPaused {
 			s.Reason = "it will still be paused when it starts"
 		}
 	}
@@ -216,14 +218,23 @@ func (c *controller) update(now time.Time) {
 		s.State, s.Reason = "idle", cmp.Or(w.heard.Notice, w.heard.Idle)
 	}
 	w.mu.Unlock()
-	c.save(w.ctx.Err() != nil)
+	c.save()
+}
+
+// stop saves the last counts, and why the cluster has refused the worker, if it has.
+func (c *controller) stop(refusal error) {
+	c.update(time.Now())
+	if c.status.State, c.status.Reason = Stopped, ""; refusal != nil {
+		c.status.Reason = refusal.Error()
+	}
+	c.save()
 }
 
 // save writes the status if it has changed. An idle worker's signs of life alone are not worth a write.
-func (c *controller) save(last bool) {
+func (c *controller) save() {
 	const notableBytes = 64 << 10
 	unchanged := c.saved
-	if c.status.SentBytes-c.saved.SentBytes < notableBytes && !last {
+	if c.status.SentBytes-c.saved.SentBytes < notableBytes {
 		unchanged.SentBytes = c.status.SentBytes
 	}
 	if c.status == unchanged {

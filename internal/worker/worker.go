@@ -200,7 +200,7 @@ type worker struct {
 	left    workerside.Reason // empty unless it has drained
 }
 
-func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) error {
+func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) (err error) {
 	w := &worker{
 		cfg: cfg, key: key, up: up,
 		planner: workerside.New(workerside.Config{
@@ -238,10 +238,10 @@ func work(ctx context.Context, cfg Config, key ed25519.PrivateKey, up Uplink) er
 		c := newController(w)
 		c.update(time.Now()) // before it asks for any work
 		w.goroutines.Go(c.keepUpdating)
-		defer func() { c.update(time.Now()) }()
+		defer func() { c.stop(err) }()
 	}
 
-	err := w.stayConnected()
+	err = w.stayConnected()
 
 	w.mu.Lock()
 	w.quit() // under the lock, so that no goroutine starts after it

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -51,48 +52,55 @@ func (e Entry) describe() string {
 	return fmt.Sprintf("the output of %s/%s that was accepted at %s", e.Batch, e.Job, e.Time)
 }
 
-// checkOneFile finds a file among the outputs of the jobs. whole is its whole path, with slashes.
-func (r *Receipt) checkOneFile(path, whole string, jobs []Entry) (Match, error) {
-	f, err := readFile(path, filepath.Base(path))
+// A candidate is a file in a job's folder, or else has no name, and is the job's whole output.
+type candidate struct {
+	Entry
+	name, digest string
+}
+
+// likeness says how well a path names a candidate: by its job and name, else by its job, else by its name.
+func (c candidate) likeness(whole string) (score int) {
+	const byName, byJob, byBoth = 1, 2, 4
+	if strings.HasSuffix(whole, "/"+path.Join(c.Job, c.name)) {
+		return byBoth
+	}
+	if path.Base(path.Dir(whole)) == c.Job {
+		score += byJob
+	}
+	if strings.HasSuffix(whole, "/"+c.name) {
+		score += byName
+	}
+	return score
+}
+
+// checkOneFile requires a file to be one of the outputs that its whole path names best.
+func (r *Receipt) checkOneFile(local, whole string, jobs []Entry) (Match, error) {
+	f, err := readFile(local, filepath.Base(local))
 	if err != nil {
 		return Match{}, err
 	}
-	// A candidate is the output of a job that makes one file, which has no name, or a file in a job's folder.
-	type candidate struct {
-		Entry
-		name, digest string
-	}
 	var likeliest []candidate
-	mostAlike, doubt := 0, ""
+	best, doubt := 0, ""
 	consider := func(c candidate) {
-		alike := 0 // how much of the path names the candidate
-		if full := strings.TrimSuffix(c.Job+"/"+c.name, "/"); strings.HasSuffix(whole, "/"+full) {
-			alike = len(full)
-		} else if strings.HasSuffix(whole, "/"+c.name) {
-			alike = len(c.name)
-		}
-		if alike > mostAlike {
-			mostAlike, likeliest = alike, nil
-		}
-		if alike == mostAlike {
+		if score := c.likeness(whole); score > best {
+			best, likeliest = score, []candidate{c}
+		} else if score == best {
 			likeliest = append(likeliest, c)
 		}
 	}
 	for _, e := range jobs {
-		listing := r.outputs(e)
-		if listing == nil && e.Objection() != nil && strings.HasSuffix(whole, "/"+e.Job+"/"+f.name) {
-			return Match{}, fmt.Errorf("%s is not vouched for: %w", path, e.Objection())
+		listing, output := r.outputs(e), e.Subject[0].Digest
+		if listing == nil {
+			consider(candidate{e, "", hex.EncodeToString(output.SHA256)})
 		}
-		if e.Subject[0].Digest.DirHash == nil {
-			consider(candidate{e, "", hex.EncodeToString(e.Subject[0].Digest.SHA256)})
-		} else if listing == nil {
+		if listing == nil && output.DirHash != nil {
 			doubt = "; the receipt does not list the files of outputs that had been dropped, so check the whole folder"
 		}
 		for name, digest := range listing.files() {
 			consider(candidate{e, name, digest})
 		}
 	}
-	match := Match{Path: path, SHA256: hex.EncodeToString(f.digest)}
+	match := Match{Path: local, SHA256: hex.EncodeToString(f.digest)}
 	for _, c := range likeliest {
 		if c.digest == match.SHA256 && c.Objection() == nil {
 			if match.Is = c.describe(); c.name != "" {
@@ -101,14 +109,13 @@ func (r *Receipt) checkOneFile(path, whole string, jobs []Entry) (Match, error) 
 			return match, nil
 		}
 	}
-	if len(likeliest) != 1 {
-		return Match{}, fmt.Errorf("%s, whose SHA-256 is %x, is not an accepted output of any job in the receipt%s", path, f.digest, doubt)
+	switch {
+	case likeliest == nil || likeliest[0].Job != likeliest[len(likeliest)-1].Job:
+		return Match{}, fmt.Errorf("%s, whose SHA-256 is %x, is not an accepted output of any job in the receipt%s", local, f.digest, doubt)
+	case likeliest[0].Objection() != nil:
+		return Match{}, fmt.Errorf("%s is not vouched for: %w", local, likeliest[0].Objection())
 	}
-	c := likeliest[0]
-	if c.Objection() != nil {
-		return Match{}, fmt.Errorf("%s is not vouched for: %w", path, c.Objection())
-	}
-	return Match{}, fmt.Errorf("%s is not the output of %s/%s: its digest is %x, not %s", path, c.Batch, c.Job, f.digest, c.digest)
+	return Match{}, fmt.Errorf("%s is not the output of %s/%s: its SHA-256 is %x%s", local, likeliest[0].Batch, likeliest[0].Job, f.digest, doubt)
 }
 
 // checkBatchFolder requires the output of each accepted job, and nothing else that a reader could take for one.
@@ -138,7 +145,7 @@ func (r *Receipt) checkBatchFolder(dir string, jobs []Entry) (Match, error) {
 		delete(others, e.Job)
 	}
 	if len(others) > 0 {
-		return Match{}, fmt.Errorf("%s has every accepted output of %s, but it also holds %.200s", dir, r.Batch, strings.Join(slices.Sorted(maps.Keys(others)), ", "))
+		return Match{}, fmt.Errorf("%s has every accepted output of %s, but it also holds %.200s; if those are from another batch, give --output for each job", dir, r.Batch, strings.Join(slices.Sorted(maps.Keys(others)), ", "))
 	}
 	return Match{Path: dir, Is: "a folder with the accepted output of " + r.name(names)}, nil
 }

@@ -39,6 +39,9 @@ func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, 
 		jobOfReceipt(out, only)
 	} else {
 		out.Line("The receipt is for the whole batch %s: %d of its %d jobs were accepted.", r.Batch, len(acceptedIn(r)), r.Jobs)
+		if first := r.Entries[0]; first.Spec != nil && first.Spec.Args != nil {
+			out.Line("  arguments  %q for the job %s; the receipt has those of each", first.Spec.Args, first.Job)
+		}
 		owners := map[string]bool{}
 		for _, e := range acceptedIn(r) {
 			for _, c := range e.Commitments {
