@@ -88,6 +88,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [A bookmark lets a run resume](long-runs.md) | 300 of 300 restarted runs resumed. |
 | [Limits on memory and disk follow from the job](worker-limits.md) | A slot with states of 256 MiB peaks at 1,100 MB, against 1,358. |
 | [A volunteer draws its own secret](invitations.md) | By argument: anybody with the invitation could take a name. |
+| [A pause is free, and so is handing work back once for each result](handing-back.md) | By argument: a liar saves a quarter of a timeout, and gets no further draw. |
 | [A worker is active, limited or barred](three-standings.md) | There had been eleven words. |
 | [A removed worker keeps its record](removed-workers.md) | It costs 630 bytes. Deleting it would clear a conviction. |
 | [Bound what each caller costs, and hang up on the heaviest](hostile-callers.md) | A hostile report took 171 MiB and 260 ms, and is now refused in 0.2 ms. |
@@ -108,6 +109,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [A bucket sits behind the nodes, with a new key for each write](bucket.md) | By argument: a late delete can then hit only the old copy. |
 | [A backup pins the blobs, in the ledger](backups.md) | A backup had lacked 116 of 122 blobs, and exited 0. |
 | [`Apply` appends each receipt's statement](receipts.md) | It needs no recovery code, and cost 10 to 14% of the peak rate. |
+| [The node lists a receipt's files when it is asked](batch-receipts.md) | Nothing changes in the log. 40,000 jobs take 83 MB, and 6 s to verify. |
 | [Four format versions, each including those in it](format-versions.md) | An upgrade had suspended three honest owners. |
 | [No log ever holds two versions](upgrades.md) | By argument: replicas could otherwise part in silence. |
 
@@ -130,6 +132,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | decision | what decided it |
 | --- | --- |
 | [One command runs an ensemble](exec.md) | It had taken four commands and a batch file. |
+| [One name for one idea on the command line](fewer-commands.md) | 72 commands and 98 flags became 64 and 82, with the new ones. |
 | [The client tries a second node after 300 ms](client.md) | A paused node costs `status` 0.3 s, and not a timeout. |
 | [The dashboard runs on the viewer's machine](dashboard.md) | By argument. An open page costs the nodes 0.5% of a core. |
 | [A lab is a prefix of a name](labs.md) | By argument: every record then says whose it is. |

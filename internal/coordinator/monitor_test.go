@@ -63,6 +63,11 @@ func TestMetricsTellOfACheatAndNameNobody(t *testing.T) {
 			t.Errorf("without a reader's token: %d %.100s", status, body)
 		}
 	}
+	for role, allowed := range map[pb.Role]bool{pb.Role_ROLE_OPERATOR: true, pb.Role_ROLE_SUBMITTER: false, pb.Role_ROLE_JOIN: false} {
+		if status, _ := r.get("/debug/pprof/heap", r.token(role, "owner", 0).String()); (status == http.StatusOK) != allowed {
+			t.Errorf("a profile for %v: %d", role, status)
+		}
+	}
 }
 
 func TestANodeThatWaitsForOthersIsLiveButNotReady(t *testing.T) {

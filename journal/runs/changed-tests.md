@@ -159,3 +159,14 @@ These held rules that [have changed](../only-facts.md). None is a test of faults
 | the corpus, the golden trace | Builds are captured, files have times, and the roots were recorded again. `pipes.c` gained a pair of sockets. |
 | `unmodified.txtar` | The model now finds its namelist in the folder with no `--file`, so the case in which it lacks that hides it. |
 | `TestClocksAreReadWithoutAStop`, and the three tests that expect `rdtsc` to give one tick | The [ticks are shorter](../clock.md). The first now also requires that the stub and the kernel move the clock alike, before and after its first 0.2 s. |
+
+
+## Changed with the smaller command line and the receipts for batches, and not yet checked
+
+| test | change |
+| --- | --- |
+| many scripts, `grow_test.go`, `recovery_test.go` | They use the new names of commands and flags. `backup.txtar` tries three bad lists of nodes, in place of two bad moves. |
+| `recall.txtar` | `--with-alarms` has gone. So the retried output is compared with the wrong one by its digest, and not by its bytes. |
+| `retry.txtar`, `drill_load.txtar` | The checks of `profile` and `--record` went with them. That only an operator may have a profile is now checked in `monitor_test.go`. |
+| `files.txtar` | One file of a job's output used to be refused, and now passes. The same file of another job is refused. |
+| `TestCertificatesMustBeThoseOfTheSigners` | The order of the workers' certificates means nothing now. In place of swapping two, it gives one worker's twice. Each forged receipt is signed again with the log's key. |
