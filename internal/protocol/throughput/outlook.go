@@ -16,8 +16,9 @@ const (
 	runsPerJob = 2
 	// The usual length of a run is taken from this many jobs.
 	sampledJobs = 32
-	// Below this length, much of a run's cost is in handing it out, so the batch goes by its rate of results.
-	shortRun = 2 * time.Second
+	// Below this length, much of a run's cost is in starting it and in handing it out. So a run that
+	// has only just begun says nothing of its length, and a batch of such runs goes by its rate of results.
+	shortRun = 200 * time.Millisecond
 	// That rate is taken over this long, once results have come for the shorter time.
 	rateWindowMs, leastRateWindowMs = 30_000, 3000
 	// No estimate goes beyond this, whatever is claimed.
@@ -144,7 +145,7 @@ func (a *Activity) Outlook(r ledger.Reader, nowMs int64) *pb.Outlook {
 			share, known := c.share(usual)
 			if !known {
 				share, openEnded = min(share, 1), max(openEnded, c.Ran, time.Millisecond)
-			} else if share > 0 {
+			} else if share > 0 && c.Ran >= shortRun {
 				ran, shares = ran+c.Ran, shares+share
 			}
 			left, computing = left-share, computing || c.Step < job.Spec.Steps

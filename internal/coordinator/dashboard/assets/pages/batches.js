@@ -123,13 +123,13 @@ export async function batch(query) {
     await report(query.batch, b),
     tiles(
       ["Done", share(b), `${number(ended(b))} of ${count(b.jobs, "job")} ended`],
-      ["Rate", rate(b.throughput.rate), b.endedMs ? "over the whole batch" : "of late"],
+      ended(b) > 0 ? ["Rate", rate(b.throughput.rate), b.endedMs ? "over the whole batch" : "of late"] : ["Rate", "–", "no job has ended yet"],
       b.endedMs ? ["Took", duration(b.endedMs - b.submittedMs), `until ${clock(b.endedMs)}`] : timeLeftTile(b),
       ["Open disputes", number(b.openDisputes), link("verdicts", { batch: b.name }, "See the verdicts")]),
     card("Progress", h(".keys",
       key("good", b.accepted, "accepted"), key("bad", b.bothWrong, "both wrong"), key("warn", b.unresolved, "unresolved"),
       key("busy", running, "running"), key("plain", b.jobs - ended(b) - running, "waiting")),
-      h(".body", progress(b), chart(b))),
+      h(".body", progress(b), ended(b) > 0 && chart(b))),
     jobs(query, found),
   ];
 }

@@ -61,9 +61,9 @@ function attemptLane(story, a, nowMs) {
   const toMs = a.endedMs || nowMs;
   return {
     who: [workerLink(story, a), h(".note", a.owner)], state, notes, fromMs: a.grantedMs, toMs,
-    queuedMs: a.root || !a.endedMs ? Math.max(0, toMs - a.grantedMs - (a.running?.ranMs ?? Number(a.runUs) / 1000)) : 0,
-    // The timeline is long enough for the rest of a run, so that its bar fills as it goes.
-    leftMs: a.running?.share ? a.running.ranMs * (1 / a.running.share - 1) : 0, running: a.running,
+    queuedMs: (a.root || !a.endedMs) && !a.running ? Math.max(0, toMs - a.grantedMs - Number(a.runUs) / 1000) : 0,
+    // The timeline has room for the rest of a run, so that its bar fills as it goes. One of unknown length stays half way, and fades out.
+    leftMs: a.running ? (toMs - a.grantedMs) * (1 / Math.max(a.running.share ?? 0.5, 1e-4) - 1) : 0, running: a.running,
   };
 }
 
@@ -83,6 +83,7 @@ function timeline(story, query) {
   const lanes = [...job.attempts.map((a) => attemptLane(story, a, nowMs)), ...job.disputes.map((d, i) => disputeLane(story, query, d, i, nowMs))];
   lanes.sort((a, b) => a.fromMs - b.fromMs);
   const fromMs = lanes[0].fromMs, spanMs = Math.max(1, (job.result?.endedMs ?? 0) - fromMs, ...lanes.map((lane) => lane.toMs + (lane.leftMs ?? 0) - fromMs));
+  const openEnded = lanes.some(({ running }) => running && !running.share);
   const place = (startMs, endMs) => ({ left: percent((startMs - fromMs) / spanMs), width: percent(Math.max(0, endMs - startMs) / spanMs) });
   return h(".body.timeline",
     lanes.map(({ who, state, notes, fromMs, toMs, queuedMs, running }) => h(".lane",
@@ -90,10 +91,10 @@ function timeline(story, query) {
       h(".stretch",
         h(".track", { tone: toneOf(state) },
           h("i.queued", { style: place(fromMs, fromMs + queuedMs) }),
-          h("i", { style: place(fromMs + queuedMs, toMs) })),
+          h(running && running.share === undefined ? "i.fading" : "i", { style: place(fromMs + queuedMs, toMs) })),
         h(".note", [running ? soFar(running) : state !== "queued" && duration(toMs - fromMs - queuedMs), ...notes].filter(Boolean).map((note, i) => [i > 0 && " · ", note]))),
       h(".state", badge(state)))),
-    h(".lane", h(".name"), h(".stretch.axis", h("span", clock(fromMs)), h("span", `+${duration(spanMs / 2)}`), h("span", `+${duration(spanMs)}`))));
+    h(".lane", h(".name"), h(".stretch.axis", h("span", clock(fromMs)), !openEnded && [h("span", `+${duration(spanMs / 2)}`), h("span", `+${duration(spanMs)}`)])));
 }
 
 function outcome({ result, alarm, recall }) {
