@@ -55,6 +55,7 @@ type Leadership struct {
 	mu        sync.Mutex
 	scheduler *schedule.Scheduler // nil unless this node leads
 	term      uint64
+	survey    survey
 }
 
 // New takes the client with which to reach the other nodes.

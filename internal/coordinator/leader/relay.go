@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
@@ -144,7 +145,9 @@ func (p peer) ListPresent(context.Context, *ledgerpb.ListPresentRequest) (*ledge
 
 func (p peer) ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
 	var resp pb.ListWaitsResponse
-	_, err := p.leading(func(d *schedule.Scheduler, r ledger.Reader) { resp.Reasons, resp.Outlooks = d.Waits(r), outlooks(d, r) })
+	_, err := p.leading(func(d *schedule.Scheduler, r ledger.Reader) {
+		resp.Reasons, resp.Outlooks = d.Waits(r), maps.Clone(p.surveyed(d, r).outlooks)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -13,12 +13,28 @@ import (
 
 // This file serves a person who watches jobs run. All of it is worked out only when somebody asks.
 
-func outlooks(d *schedule.Scheduler, r ledger.Reader) map[string]*pb.Outlook {
-	all := map[string]*pb.Outlook{}
-	for _, activity := range d.Activities() {
-		all[activity.Batch.Name] = activity.Outlook(r, time.Now().UnixMilli())
+// A survey reads the whole fleet while the log waits. So it is kept for this many times as
+// long as it took, and those who ask cannot take more than 1% of the leader's time with it.
+const surveyLifePerCost = 100
+
+// A survey is how the running batches stood a moment ago.
+type survey struct {
+	outlooks map[string]*pb.Outlook       // by the batch's name
+	usual    map[uint32]throughput.Length // by its id
+	until    time.Time
+}
+
+// surveyed returns the latest survey, which nobody may change. The caller is [Leadership.leading].
+func (l *Leadership) surveyed(d *schedule.Scheduler, r ledger.Reader) survey {
+	if began := time.Now(); began.After(l.survey.until) {
+		l.survey = survey{outlooks: map[string]*pb.Outlook{}, usual: map[uint32]throughput.Length{}}
+		for id, activity := range d.Activities() {
+			l.survey.usual[id] = throughput.UsualLength(r, activity.Batch)
+			l.survey.outlooks[activity.Batch.Name] = activity.Outlook(r, l.survey.usual[id], began.UnixMilli())
+		}
+		l.survey.until = time.Now().Add(surveyLifePerCost * time.Since(began))
 	}
-	return all
+	return l.survey
 }
 
 // Running asks the leader which of some attempts are running, and where. If it cannot say, the answer is empty.
@@ -47,17 +63,10 @@ func (l *Leadership) Peek(ctx context.Context, node, worker uint32, attempt uint
 func (p peer) ListRunning(_ context.Context, req *ledgerpb.ListRunningRequest) (*ledgerpb.ListRunningResponse, error) {
 	resp := ledgerpb.ListRunningResponse{Running: map[uint64]*pb.Running{}, Nodes: map[uint64]uint32{}}
 	_, err := p.leading(func(d *schedule.Scheduler, r ledger.Reader) {
-		usual := map[uint32]throughput.Length{} // by batch
 		for _, id := range req.Attempts {
-			claim, node, running := d.Claim(id)
-			if !running {
-				continue
+			if claim, node, running := d.Claim(id); running {
+				resp.Running[id], resp.Nodes[id] = claim.Progress(p.surveyed(d, r).usual[claim.Job.Batch]), node
 			}
-			batch := claim.Job.Batch
-			if _, known := usual[batch]; !known {
-				usual[batch] = throughput.UsualLength(r, ledger.ReadBatchByID(r, batch))
-			}
-			resp.Running[id], resp.Nodes[id] = claim.Progress(usual[batch]), node
 		}
 	})
 	return &resp, err

@@ -25,3 +25,11 @@ func TestATailIsTheEndOfWhatWasPrintedAndStaysBounded(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkPrintingALine(b *testing.B) {
+	var tails Tails
+	line := make([]byte, 80)
+	for offset := uint64(0); b.Loop(); offset += uint64(len(line)) {
+		tails.Print(Stdout, offset, line)
+	}
+}

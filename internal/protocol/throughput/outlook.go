@@ -131,8 +131,8 @@ func (a *Activity) usableSlots() int {
 
 // Outlook returns how far the batch is, and the time that it has left: its remaining
 // runs spread over its slots, but no less than one job needs for its runs in turn.
-func (a *Activity) Outlook(r ledger.Reader, nowMs int64) *pb.Outlook {
-	b, usual, o := a.Batch, UsualLength(r, a.Batch), new(pb.Outlook)
+func (a *Activity) Outlook(r ledger.Reader, usual Length, nowMs int64) *pb.Outlook {
+	b, o := a.Batch, new(pb.Outlook)
 	untouched := int(b.Jobs - b.Accepted - b.BothWrong - b.Unresolved)
 	var runsLeft, mostOfOneJob, shares float64
 	var ran, openEnded time.Duration

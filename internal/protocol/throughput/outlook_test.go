@@ -42,7 +42,7 @@ func TestAnOutlookComesFromTheRunsUnderWay(t *testing.T) {
 		for range c.running {
 			activity.AddRun(throughput.Claim{Job: &ledgerpb.Job{Spec: c.spec, Attempts: c.earlier}, Step: c.step, Ran: time.Duration(c.ranS) * time.Second})
 		}
-		o := activity.Outlook(ledgertest.Store{}, 0)
+		o := activity.Outlook(ledgertest.Store{}, throughput.UsualLength(ledgertest.Store{}, activity.Batch), 0)
 		got := fmt.Sprintf("%.0f%%, %.0f s left", math.Round(100*float64(o.Share)), float64(o.LeftMs)/1000)
 		if o.LeftMs == 0 {
 			got = fmt.Sprintf("%.0f%%, unknown after %d s", 100*o.Share, o.OpenEndedMs/1000)

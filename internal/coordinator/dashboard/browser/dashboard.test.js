@@ -143,7 +143,7 @@ test("a busy batch counts as running only what has a slot", async () => {
   await see("until about");
   await until("two bars", async () => (await page.locator("td .progress").count()) === 2);
   assert.equal(await page.locator("td .badge", { hasText: "running" }).count(), 2);
-  assert.doesNotMatch(await page.locator(".report").innerText(), /of 40|40 jobs/);
+  assert.doesNotMatch(await page.locator(".report").innerText(), /of 40|40 jobs|Collusion/);
   await inspect("busy");
   await cluster.do("cancel", "busy");
 });

@@ -113,6 +113,8 @@ function jobs(query, found) {
 
 export async function batch(query) {
   const [{ all: [b] }, found] = await Promise.all([find({ batch: query.batch }), get("jobs", query)]);
+  // While a batch runs well, its progress matters more than its report.
+  const trust = await report(query.batch, b), reportLeads = Boolean(b.endedMs || b.alarms || b.paused);
   const running = Math.min(b.outlook?.running ?? 0, b.jobs - ended(b));
   const key = (tone, n, label) => h("span.key", { tone }, h("strong", number(n)), ` ${label}`);
   return [
@@ -120,7 +122,7 @@ export async function batch(query) {
       Boolean(b.options?.priority) && h("span.note", `priority ${b.options.priority}`),
       b.droppedMs > 0 && h("span.note", `outputs dropped at ${clock(b.droppedMs)}`)),
     h("", b.wait && notice("warn", "This batch is waiting.", sentence(b.wait))),
-    await report(query.batch, b),
+    reportLeads && trust,
     tiles(
       ["Done", share(b), `${number(ended(b))} of ${count(b.jobs, "job")} ended`],
       ended(b) > 0 ? ["Rate", rate(b.throughput.rate), b.endedMs ? "over the whole batch" : "of late"] : ["Rate", "–", "no job has ended yet"],
@@ -128,8 +130,9 @@ export async function batch(query) {
       ["Open disputes", number(b.openDisputes), link("verdicts", { batch: b.name }, "See the verdicts")]),
     card("Progress", h(".keys",
       key("good", b.accepted, "accepted"), key("bad", b.bothWrong, "both wrong"), key("warn", b.unresolved, "unresolved"),
-      key("busy", running, "running"), key("plain", b.jobs - ended(b) - running, "waiting")),
+      link("batch", { batch: query.batch, filter: "JOB_FILTER_OPEN" }, key("busy", running, "running")), key("plain", b.jobs - ended(b) - running, "waiting")),
       h(".body", progress(b), ended(b) > 0 && chart(b))),
+    !reportLeads && trust,
     jobs(query, found),
   ];
 }

@@ -15,7 +15,8 @@ export async function report(batch, b) {
       command && [" ", h("code.command", command)]);
   // A report is kept for a while, so its counts of a running batch would differ from the page's own.
   const counting = !b.endedMs;
-  const shown = sections.map(({ title, lines }) => ({ title, lines: lines.slice(counting && title === "Results" ? 1 : 0) })).filter(({ lines }) => lines.length > 0);
+  const linesWithCounts = counting ? { Results: 1, Collusion: Infinity } : {};
+  const shown = sections.map(({ title, lines }) => ({ title, lines: lines.slice(linesWithCounts[title]) })).filter(({ lines }) => lines.length > 0);
   return h("section.card.report",
     h(".answer", { tone: tones[answer] }, h(".note", "Can this batch be trusted?"), h("h2", counting && answer === "not-yet" && !b.paused ? "Not yet. Some jobs have not ended." : headline), line(next)),
     h("dl.facts", shown.map(({ title, lines }) => [h("dt", title), h("dd", lines.map(line))])));
