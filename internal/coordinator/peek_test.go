@@ -17,6 +17,7 @@ func TestAnyNodeShowsWhatARunPrintsAndBelievesOnlyAProperReply(t *testing.T) {
 	r.hire("bob", "stall")
 	r.submit("night", nil, 1000, "nx=16 ny=16 seed=1 wind=100", "nx=16 ny=16 seed=2 wind=100", "nx=16 ny=16 seed=3 wind=100")
 	task := p.awaitTask()
+	must(r.TakeAction(r.ctx, "bob", pb.Action_ACTION_DRAIN)) // so that only ada runs this job, however late she is
 	var name string
 	for _, name = range []string{"j0", "j1", "j2"} {
 		if job := r.job("night", name); len(job.Attempts) > 0 && job.Attempts[0].Id == task.Attempt {

@@ -61,7 +61,7 @@ func (f *Fleet) Peek(ctx context.Context, worker uint32, attempt uint64) *pb.Pri
 			p.askedAt = time.Now()
 		case <-time.After(wait):
 		case reply := <-p.replies:
-			if reply.Attempt == attempt && printed.Plausible(reply) {
+			if reply.Attempt == attempt {
 				return reply
 			}
 		case <-ctx.Done():
@@ -70,8 +70,12 @@ func (f *Fleet) Peek(ctx context.Context, worker uint32, attempt uint64) *pb.Pri
 	}
 }
 
-// hear passes a reply on. It never waits, and keeps at most one that nobody has asked for.
+// hear passes a reply on, and never waits. It drops one that nobody waits for, or that is too
+// large, so that a worker cannot make this node hold memory that no bound counts.
 func (p *peeks) hear(reply *pb.Printed) {
+	if len(p.turn) == 0 || !printed.Plausible(reply) {
+		return
+	}
 	select {
 	case p.replies <- reply:
 	default:
