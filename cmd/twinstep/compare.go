@@ -12,12 +12,12 @@ import (
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outside"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
-	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	"github.com/twinstep/twinstep/internal/storage/batchfile"
+	"github.com/twinstep/twinstep/internal/worker/tracestore"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -103,11 +103,14 @@ func aboutReplaced(r *whole.Place) string {
 // rehearseJob does what a worker and the referee will do with a job, and saves the output
 // that the cluster would accept in dir. It returns the time of the worker's run.
 func rehearseJob(ctx context.Context, runner sandbox.Runner, job trace.Job, dir string) (time.Duration, error) {
-	draft, err := job.Disk.Draft()
+	traces, _ := tracestore.Open(dir + ".traces")
+	defer traces.Close()
+	traceFile, err := traces.Blank()
 	if err != nil {
 		return 0, err
 	}
-	traceFile, began := &freshTrace{Draft: draft}, time.Now()
+	defer traceFile.Discard()
+	began := time.Now()
 	root, err := runner.Run(ctx, job, traceFile, nil)
 	took := time.Since(began)
 	if err != nil {
@@ -135,20 +138,6 @@ func rehearseJob(ctx context.Context, runner sandbox.Runner, job trace.Job, dir 
 	}
 	return took, saveEnding(sandbox.Ending{Output: f.Output, Files: f.Files}, job.Disk, dir)
 }
-
-// A freshTrace is a [trace.File] for one run, which starts on it empty and so has nothing to cut.
-type freshTrace struct {
-	pack.Draft
-	size int64
-}
-
-func (t *freshTrace) Write(p []byte) (int, error) {
-	t.size += int64(len(p))
-	return t.Draft.Write(p)
-}
-
-func (t *freshTrace) Size() int64          { return t.size }
-func (t *freshTrace) Truncate(int64) error { return nil }
 
 // outsideJob gives the executable the lab's own environment, so that the comparison shows
 // whatever depends on that. But it gets no token, and no number of threads that the jail does not get.

@@ -73,3 +73,36 @@ func TestGoingBackToTakeAStepInTranslationIsProgressAndNotOneLongStep(t *testing
 		}
 	}
 }
+
+// rewritten is a trace file that counts the writes over its old bytes.
+type rewritten struct {
+	trace.MemoryFile
+	writes int
+}
+
+func (f *rewritten) WriteAt(p []byte, offset int64) (int, error) {
+	f.writes++
+	return f.MemoryFile.WriteAt(p, offset)
+}
+
+func TestAConfinedRunResumesFromACheckpointThatItWroteOverAnother(t *testing.T) {
+	jailtest.Require(t, jail.Probe())
+	limits := bundle.Limits{MemoryBytes: 12 << 20, StepMs: 10_000, DiskBytes: 1 << 20} // small enough for two checkpoints at once
+	path := jailtest.Compile(t, "jail/whole/testdata/model.c", "-static", "-lm")
+	l := labOf(t, &bundle.Bundle{Limits: limits, Builds: map[string][]byte{bundle.Native: must(whole.Gather(path, nil, "advance", 1, limits.MemoryBytes)).Pack()}})
+	machine := l.machine()
+	spec := &pb.Spec{Program: l.spec.Program, Bundle: l.spec.Bundle, Steps: 10, Args: []string{"approximate"}, Input: content.Of(nil)}
+	job := must(NewJob(t.Context(), machine, trace.Job{Task: &pb.Task{Spec: spec}, Disk: pack.MemoryDisk{}}, spec.Steps))
+	job.Task.Attempt, job.Task.Platform, job.Checkpoints = 1, bundle.Native, 1
+	job.Task.Spec.Layout = &pb.Layout{StretchStates: 2, FingerprintBytes: 4}
+	var traceFile rewritten
+	root := must(machine.Run(t.Context(), job, &traceFile, nil))
+	if traceFile.writes == 0 {
+		t.Fatal("it wrote over nothing")
+	}
+	var reported []uint64
+	again := must(machine.Run(t.Context(), job, &traceFile, func(step uint64) { reported = append(reported, step) }))
+	if !slices.Equal(again, root) || len(reported) == 0 || reported[0] < 3 {
+		t.Errorf("it reported the steps %v, and came to the root %x in place of %x", reported, again, root)
+	}
+}

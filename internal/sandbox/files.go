@@ -96,6 +96,9 @@ func (f *files) change(k kind, request []byte) error {
 		return nil
 	case k == truncateTraceFile && f.trace != nil:
 		return f.trace.Truncate(int64(min(numberIn(request), math.MaxInt64)))
+	case k == rewriteTraceFile && f.trace != nil:
+		_, err := f.trace.WriteAt(afterNumber(request), int64(min(numberIn(request), math.MaxInt64)))
+		return err
 	}
 	return errGarbled
 }
@@ -158,6 +161,13 @@ func (f *farFile) Write(p []byte) (int, error) {
 		f.queue(writeFile, f.handle, piece)
 	}
 	f.size += int64(len(p))
+	return len(p), nil
+}
+
+// WriteAt is only for the trace file, and for no more than a chunk.
+func (f *farFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.ahead = f.ahead[:0]
+	f.queue(rewriteTraceFile, number(uint64(offset)), p)
 	return len(p), nil
 }
 

@@ -41,6 +41,7 @@ const (
 	writeFile // a handle, and the bytes
 	keepDraft // a handle, and a Content
 	truncateTraceFile
+	rewriteTraceFile // an offset, and the bytes
 	progressed
 	wrote // a stream, an offset, and the bytes
 	said

@@ -23,6 +23,7 @@ type recording struct {
 
 	savedAt    time.Duration
 	savedBytes int64
+	replaced   bool // an old checkpoint has been written over since then
 }
 
 // record returns a blank trace file for a task, or the unfinished one if from is not nil.
@@ -46,13 +47,22 @@ func (r *recording) save() error {
 	return r.Save(r.task, &pb.Progress{Step: r.step, RunUs: uint64(r.ran().Microseconds())})
 }
 
+func (r *recording) WriteAt(p []byte, offset int64) (int, error) {
+	r.replaced = true
+	return r.File.WriteAt(p, offset)
+}
+
 // progressed saves the run if that is due. It leaves any error on the trace file, for
 // the run's next write to find.
 func (r *recording) progressed(step uint64) {
 	r.step = max(r.step, step)
-	if ran := r.ran(); ran-r.savedAt >= max(minSaveGap, ran/savesPerAge) && r.Size() != r.savedBytes {
+	gap := max(minSaveGap, r.ran()/savesPerAge)
+	if r.replaced { // or more checkpoints could be written over than the disk has new ones
+		gap = minSaveGap
+	}
+	if r.ran()-r.savedAt >= gap && r.Size() != r.savedBytes {
 		r.save()
-		r.savedAt, r.savedBytes = r.ran(), r.Size()
+		r.savedAt, r.savedBytes, r.replaced = r.ran(), r.Size(), false
 	}
 }
 

@@ -5,10 +5,12 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk"
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/testbed/logbook"
@@ -61,7 +63,7 @@ func (m slowInstance) Save(keep bool) ([]byte, error) {
 func TestAnExecutableKeepsCheckpointsByTheClockAndItsRootIsTheSame(t *testing.T) {
 	job := largeBookJob()
 	root := commit(trace.Honest(book), job).root
-	for run, want := range map[time.Duration]int{time.Minute: 0, 15 * time.Minute: 2, 24 * time.Hour: 7} {
+	for run, want := range map[time.Duration]int{time.Minute: 0, 15 * time.Minute: 2, 24 * time.Hour: 11} {
 		synctest.Test(t, func(t *testing.T) {
 			slow := &slowBook{run: run}
 			if s := commit(trace.Honest(slow), job); slow.kept != want || !bytes.Equal(s.root, root) {
@@ -132,21 +134,104 @@ func TestARunThatConfirmsItsFailureGoesOnReportingProgress(t *testing.T) {
 	})
 }
 
-func TestARunKeepsNoMoreCheckpointsThanItsWorkerHasDiskFor(t *testing.T) {
-	const run, allowed = 24 * time.Hour, 2
+// busyBookJob is largeBookJob with stretches of two steps, so that any step can be near a checkpoint.
+func busyBookJob(checkpoints int) trace.Job {
+	job := largeBookJob()
+	job.Task.Spec.Layout, job.Checkpoints = &pb.Layout{StretchStates: 2, FingerprintBytes: 4}, checkpoints
+	return job
+}
+
+func TestARestartLosesAnEighthOfALongRunOrAnHour(t *testing.T) {
+	for _, checkpoints := range []int{1, 2, trace.MaxCheckpoints} {
+		for _, run := range []time.Duration{4 * time.Hour, 48 * time.Hour} {
+			synctest.Test(t, func(t *testing.T) {
+				job, prover := busyBookJob(checkpoints), trace.Honest(&slowBook{run: run})
+				s, stretch := &side{job: job, prover: prover}, 2*run/bookSteps
+				// Each life takes the run a fifth further, and so loses what is left of one leg.
+				for reached := run / 5; reached < run; reached += run / 5 {
+					ctx, cancel := context.WithCancel(t.Context())
+					began := time.Now()
+					prover.Run(ctx, job, &s.traceFile, func(step uint64) {
+						if time.Duration(step)*run/bookSteps >= reached {
+							cancel()
+						}
+					})
+					cancel()
+					if lost := time.Since(began) - run/5; lost > min((reached-run/5)/8, time.Hour)+2*stretch {
+						t.Errorf("with %d checkpoints, a restart after %v lost %v", checkpoints, reached-run/5, lost)
+					}
+				}
+				if !bytes.Equal(must(prover.Run(t.Context(), job, &s.traceFile, nil)), commit(trace.Honest(book), job).root) {
+					t.Error("it has another root")
+				}
+			})
+		}
+	}
+}
+
+func TestARunHoldsNoMoreCheckpointsThanItsWorkerHasDiskFor(t *testing.T) {
+	const run, allowed, memoryChunks = 24 * time.Hour, 2, 16
 	synctest.Test(t, func(t *testing.T) {
-		job, slow := largeBookJob(), &slowBook{run: run}
-		job.Checkpoints = allowed
+		job, slow := busyBookJob(allowed), &slowBook{run: run}
+		job.Task.Spec.Args[0] = fmt.Sprint(memoryChunks)
+		withNone := commit(trace.Honest(book), job).traceFile.Size()
 		s := &side{job: job, prover: trace.Honest(slow)}
 		ctx, cancel := context.WithTimeout(t.Context(), run/2)
 		defer cancel()
 		s.prover.Run(ctx, job, &s.traceFile, nil)
-		if s.root = must(s.prover.Run(t.Context(), job, &s.traceFile, nil)); slow.kept != allowed {
-			t.Errorf("over a restart, it kept %d", slow.kept)
+		s.root = must(s.prover.Run(t.Context(), job, &s.traceFile, nil))
+		// Each checkpoint also leaves the last chunk of the log behind.
+		if held := (s.traceFile.Size() - withNone) / (memoryChunks * chunk.MaxBytes); held != allowed || slow.kept < 10*allowed {
+			t.Errorf("over a restart it wrote %d, and its file has room for %d", slow.kept, held)
 		}
 		q, began := question(step, trace.Span{First: bookSteps, Last: bookSteps}), time.Now()
 		if s.answer(q); time.Since(began) > trace.ReplayTime(job.Task.Spec, q, run) {
 			t.Errorf("its answer took %v", time.Since(began))
 		}
 	})
+}
+
+// overwriting is a trace file that fails halfway through one of the writes over an old checkpoint.
+type overwriting struct {
+	*trace.MemoryFile
+	writesLeft int
+}
+
+func (f *overwriting) WriteAt(p []byte, offset int64) (int, error) {
+	if f.writesLeft--; f.writesLeft < 0 {
+		f.MemoryFile.WriteAt(noise(1, len(p)/2), offset)
+		return 0, errors.New("the power is cut")
+	}
+	return f.MemoryFile.WriteAt(p, offset)
+}
+
+func TestACrashWhileACheckpointIsWrittenOverCostsOnlyTime(t *testing.T) {
+	const run = 24 * time.Hour
+	for _, checkpoints := range []int{1, 3} {
+		for writes := 0; writes < 90; writes += 17 {
+			synctest.Test(t, func(t *testing.T) {
+				job := busyBookJob(checkpoints)
+				s := &side{job: job, prover: trace.Honest(&slowBook{run: run})}
+				began := time.Now()
+				if _, err := s.prover.Run(t.Context(), job, &overwriting{&s.traceFile, writes}, nil); err == nil {
+					t.Fatal("it did not crash")
+				}
+				// The run ends with no further checkpoint, so the damaged one is still there for the answers.
+				reached, taken := time.Since(began), 0
+				s.prover = trace.Honest(tampered{book, func(uint64, program.Instance) { taken++ }})
+				if s.root = must(s.prover.Run(t.Context(), job, &s.traceFile, nil)); !bytes.Equal(s.root, commit(trace.Honest(book), job).root) {
+					t.Fatal("it has another root")
+				}
+				if lost := reached - (run - time.Duration(taken)*run/bookSteps); checkpoints > 1 && lost > time.Hour+4*run/bookSteps {
+					t.Errorf("a crash after %v lost %v", reached, lost)
+				}
+				s.prover = trace.Honest(book)
+				for at := uint64(1); at < bookSteps; at += 13 {
+					if f := examineWith(book, s.answer(question(step, trace.Span{First: at, Last: at}))); f.Unavailable || f.Ruling != nil {
+						t.Fatalf("after %d writes, step %d is found to be %s", writes, at, describe(f))
+					}
+				}
+			})
+		}
+	}
 }

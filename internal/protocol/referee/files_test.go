@@ -359,6 +359,33 @@ func (f interrupted) Write(p []byte) (int, error) {
 }
 
 func TestARunWithFilesResumesFromATornOrRottenTraceFile(t *testing.T) {
+	job := bookJob(nil)
+	whole := commit(trace.Honest(book), job)
+	want := examineWith(book, whole.answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0))).Output
+	r, spared := rand.New(rand.NewPCG(1, 1)), 0
+	for i := range 40 {
+		s := &side{job: job}
+		trace.Honest(book).Run(t.Context(), job, interrupted{&s.traceFile, r.Int64N(whole.traceFile.Size())}, nil)
+		if data := must(io.ReadAll(io.NewSectionReader(&s.traceFile, 0, s.traceFile.Size()))); i%2 == 1 {
+			data[r.IntN(len(data))] ^= 1
+			s.traceFile.Truncate(0)
+			s.traceFile.Write(data)
+		}
+		spared += bookSteps
+		s.prover = trace.Honest(tampered{book, func(uint64, program.Instance) { spared-- }})
+		s.root = must(s.prover.Run(t.Context(), job, &s.traceFile, nil))
+		s.prover = trace.Honest(book)
+		got := examineWith(book, s.answer(Delivery(job.Task.Spec, job.Task.Spec.Steps, false, 0))).Output
+		if !bytes.Equal(s.root, whole.root) || !bytes.Equal(got.GetSha256(), want.Sha256) {
+			t.Fatal("a resumed run has another root or output")
+		}
+	}
+	if spared < 40*bookSteps/8 {
+		t.Errorf("resuming spared only %d steps", spared)
+	}
+}
+
+func TestEachDamagedTraceFileSparesHalfOfTheStepsBeforeTheDamage(t *testing.T) {
 	synctest.Test(t, resumeFromTornOrRottenTraceFiles)
 }
 

@@ -1,7 +1,6 @@
 package trace
 
 import (
-	"crypto/sha256"
 	"math"
 	"time"
 
@@ -13,36 +12,38 @@ import (
 // its owner's disk. So there are few. See journal/checkpoints.md.
 //
 // A step function's legs have equal numbers of steps. An executable's checkpoint holds all of its
-// memory, and nobody knows how long its run will take. So its worker goes by the clock, and makes each
-// leg as long as all those before it together. Going back then costs at most half of the run. After
-// some hours the legs grow faster, so that the disk for eight checkpoints lasts for days. That changes only the worker's own file: the root is the same
-// whichever checkpoints are kept.
+// memory, and nobody knows how long its run will take. So its worker weighs two costs as it goes. It
+// writes checkpoints no faster than a fixed rate, which spares the disk. Within that rate a leg is an
+// eighth of the run before it, or an hour if that is less, which bounds what a restart loses. A new
+// checkpoint is written over an old one (chunkfile.go), so a run of any length needs the same space.
+// That changes only the worker's own file: the root is the same whichever checkpoints are kept.
 
 const (
 	// A step function's run has as many legs as their checkpoints fit the budget, within these limits.
 	checkpointBudgetBytes = 256 << 20
 	minLegs, maxLegs      = 8, 32
 
-	// An executable's first leg is long enough to write its limit on memory at this rate,
+	// An executable's checkpoints come no faster than this, counted by its limit on memory.
 	checkpointBytesPerSecond = 512 << 10
-	// within these limits.
-	minFirstLeg, maxFirstLeg = time.Second, 10 * time.Minute
+	// The largest may come this often all the same, so that a restart loses little.
+	maxCheckpointGap = 10 * time.Minute
+	// A run may be this far ahead of that rate. That is 30 MiB, which costs too little to save on.
+	headStart = time.Minute
+	// Without this limit, a machine that is switched off each night could never finish a run of many days.
+	longestLeg = time.Hour
 
-	// MaxCheckpoints is how many an executable keeps, if its worker has the disk.
+	// MaxCheckpoints is how many an executable holds at once, if its worker has the disk.
 	MaxCheckpoints = 8
 )
-
-// checkpointTimes are when an executable keeps them, in multiples of its first leg.
-var checkpointTimes = [MaxCheckpoints]time.Duration{1, 2, 4, 8, 16, 32, 128, 512}
 
 // legs returns how many legs the run of a step function has.
 func (g Layout) legs() uint64 {
 	return min(max(checkpointBudgetBytes/max(g.stateBytes, 1), minLegs), maxLegs)
 }
 
-func (g Layout) firstLeg() time.Duration {
-	seconds := min(g.memoryBytes/checkpointBytesPerSecond, uint64(maxFirstLeg/time.Second))
-	return max(time.Duration(seconds)*time.Second, minFirstLeg)
+// checkpointGap returns the time that pays for one of an executable's checkpoints.
+func (g Layout) checkpointGap() time.Duration {
+	return min(max(time.Duration(g.memoryBytes/checkpointBytesPerSecond), 1)*time.Second, maxCheckpointGap)
 }
 
 // Forever is longer than any run.
@@ -53,55 +54,47 @@ func (g Layout) slowestRun() time.Duration {
 	return time.Duration(min(float64(g.bound)*float64(max(g.stepLimitMs, 0))*float64(time.Millisecond), float64(Forever)))
 }
 
-// checkpointTime returns when checkpoint i is due, or zero for the one before the first.
-func (g Layout) checkpointTime(i int) time.Duration {
-	if i < 0 {
-		return 0
-	}
-	return checkpointTimes[i] * g.firstLeg()
-}
-
-// CheckpointsWithin returns how many an executable may keep in a run of this length.
+// CheckpointsWithin returns how many an executable may hold after a run of this length.
 func CheckpointsWithin(spec *pb.Spec, run time.Duration) int {
 	g, _ := LayoutOf(spec)
 	return g.checkpointsWithin(run)
 }
 
-func (g Layout) checkpointsWithin(run time.Duration) (n int) {
-	for n < len(checkpointTimes) && g.checkpointTime(n) <= min(run, g.slowestRun()) {
-		n++
-	}
-	return n
+func (g Layout) checkpointsWithin(run time.Duration) int {
+	return int(min((min(run, g.slowestRun())+headStart)/g.checkpointGap(), MaxCheckpoints))
 }
 
-// A pace decides which of a run's checkpoints are kept.
+// A pace decides which of an executable's states become checkpoints.
 type pace struct {
 	Layout
-	kept, most int
-	since      time.Time // when this leg began
+	file      *chunkFile
+	most      int       // that the file may hold
+	paidUntil time.Time // for the checkpoints so far
+	// The state at which this leg began, and the time.
+	from  uint64
+	since time.Time
 }
 
-// allows reports whether a checkpoint is kept now, and if so counts it.
-func (p *pace) allows() bool {
-	if !p.chunked {
-		return true
+// begin reports whether the machine's state is to be a checkpoint, and if so makes room for it.
+func (p *pace) begin(m *Machine) (bool, error) {
+	paid := time.Since(p.paidUntil) >= p.checkpointGap()
+	long := m.at-p.from >= p.from/minLegs || time.Since(p.since) >= longestLeg
+	// Each checkpoint also keeps what the job's files then held, for good. A program that rewrites
+	// them must not fail for that, so the last part of the room for files is left to the program.
+	room := p.file.shelves[filesShelf].sizeBytes < int64(p.chunkBytes(0)-p.diskBytes-spareChunkBytes/2)
+	if !paid || !long || !room || p.most == 0 {
+		return false, nil
 	}
-	if p.kept >= p.most || time.Since(p.since) < p.checkpointTime(p.kept)-p.checkpointTime(p.kept-1) {
-		return false
+	p.paidUntil, p.from, p.since = p.paidUntil.Add(p.checkpointGap()), m.at, time.Now()
+	if _, err := m.files.Save(true); err != nil {
+		return false, err
 	}
-	p.kept, p.since = p.kept+1, time.Now()
-	return true
+	return true, p.file.beginCheckpoint(p.most)
 }
 
-// hasCheckpoint reports whether the trace file holds the last state of a stretch.
+// hasCheckpoint reports whether a run can be restored to the last state of a stretch.
 func (r *reader) hasCheckpoint(stretch uint64) bool {
-	if !r.chunked || !r.isCheckpoint(stretch) {
-		return r.isCheckpoint(stretch)
-	}
-	state := make([]byte, r.stateBytes)
-	r.readInto(state, r.checkpointAt(stretch))
-	_, leaf := r.stretch(stretch)
-	return sha256.Sum256(state) == leaf.Last
+	return r.isCheckpoint(stretch) && (!r.chunked || r.chunks.holds(r.checkpointAt(stretch)))
 }
 
 // checkpointBefore returns the last stretch before this one whose last state the trace file holds.

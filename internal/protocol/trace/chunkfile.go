@@ -2,9 +2,12 @@ package trace
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"iter"
 	"maps"
 	"slices"
 
@@ -20,42 +23,70 @@ import (
 // Underneath it is a series of frames, so every chunk comes before the checkpoint
 // that needs it, and cutting the file back leaves the two in step. A frame is:
 //
-//	the number of its chunks (4 bytes), and of its bytes of trace (4)
+//	the number of its chunks (4 bytes), of its bytes of trace (4), and of its shelf (4)
 //	each chunk's digest and size (4)
 //	the bytes of trace
-//	the chunks
+//	a CRC-32 of all that
+//	those of its chunks that did not take the place of an older one
+//
+// Shelf 0 has the chunks of the job's files, which stay until the file is deleted. Each other
+// shelf has the rest of one checkpoint, and the next checkpoint on that shelf is written over it.
+// A crash can leave any mix of the two, so a checkpoint is used only once all its chunks have been checked.
 type chunkFile struct {
 	MemoryFile // the trace, which is small, since the states are only digests
 
-	under    File
-	maxBytes int64 // of that, not counting the trace
-	frames   []frame
-	places   map[chunk.Digest]chunkPlace
+	under                File
+	chunkBytes, maxBytes int64 // on that file, not counting the frames themselves
+	frames               []frame
+	shelves              [1 + MaxCheckpoints]shelf
 
-	pending      chunk.Map // for the next frame
+	// For the next frame.
+	filling      int // its shelf
+	pending      chunk.Map
 	pendingBytes int
 }
 
 // A frame says where one ends, in the trace and in the file underneath.
 type frame struct{ traceEnd, end int64 }
 
+// A shelf shares no place with another, so writing over one checkpoint harms no other.
+type shelf struct {
+	places map[chunk.Digest]chunkPlace
+	// The offsets of all the places that it has ever had, and of those that are now unused, by their size.
+	all, unused map[int64][]int64
+	sizeBytes   int64 // of all of them
+	// stateAt is where its checkpoint's state is in the trace, or 0 until its last frame.
+	stateAt int64
+}
+
 type chunkPlace struct{ offset, size int64 }
 
 const (
-	frameHeadBytes  = 8
+	filesShelf = 0
+
+	frameHeadBytes  = 12
 	frameEntryBytes = len(chunk.Digest{}) + 4
 	// Chunks wait in memory until they make a frame of this size.
 	maxPendingBytes = 8 << 20
 	maxFrameChunks  = 1 << 12
 )
 
-// openChunkFile reads the frames up to the first that is damaged. It reads their
-// chunks only if it is to check them.
+// openChunkFile reads the frames up to the first that is damaged. It reads the chunks
+// of the job's files only if it is to check them.
 func openChunkFile(g Layout, under File, check bool) *chunkFile {
-	f := &chunkFile{under: under, maxBytes: g.maxKeptBytes(MaxCheckpoints), places: map[chunk.Digest]chunkPlace{}, pending: chunk.Map{}}
-	for f.readFrame(check) {
-	}
+	f := &chunkFile{under: under, maxBytes: g.maxKeptBytes(MaxCheckpoints)}
+	f.readFrames(check, under.Size())
 	return f
+}
+
+// readFrames forgets all frames, and reads those that begin before an offset.
+func (f *chunkFile) readFrames(check bool, before int64) {
+	*f = chunkFile{under: f.under, maxBytes: f.maxBytes, pending: chunk.Map{}}
+	for i := range f.shelves {
+		f.shelves[i] = shelf{places: map[chunk.Digest]chunkPlace{}, all: map[int64][]int64{}}
+	}
+	for f.last().end < before && f.readFrame(check) {
+	}
 }
 
 func (f *chunkFile) last() frame {
@@ -77,58 +108,159 @@ func (f *chunkFile) read(offset, size int64) []byte {
 	return data
 }
 
+// readChunk returns nil unless the place has that chunk.
+func (f *chunkFile) readChunk(d chunk.Digest, p chunkPlace) []byte {
+	if data := f.read(p.offset, p.size); chunk.Sum(data) == d {
+		return data
+	}
+	return nil
+}
+
 func (f *chunkFile) readFrame(check bool) bool {
 	at := f.last().end
 	head := f.read(at, frameHeadBytes)
 	if head == nil {
 		return false
 	}
-	count, traceBytes := int64(binary.LittleEndian.Uint32(head)), int64(binary.LittleEndian.Uint32(head[4:]))
-	listBytes := count * int64(frameEntryBytes)
-	if count+traceBytes == 0 || count > maxFrameChunks || traceBytes > MaxStatementBytes {
+	number := func(i int) int64 { return int64(binary.LittleEndian.Uint32(head[4*i:])) }
+	count, traceBytes, shelf := number(0), number(1), number(2)
+	if count > maxFrameChunks || traceBytes > MaxStatementBytes || shelf > MaxCheckpoints {
 		return false
 	}
-	body := f.read(at+frameHeadBytes, listBytes+traceBytes)
-	if body == nil {
+	size := frameHeadBytes + count*int64(frameEntryBytes) + traceBytes
+	whole := f.read(at, size+crc32.Size)
+	if whole == nil || crc32.ChecksumIEEE(whole[:size]) != binary.LittleEndian.Uint32(whole[size:]) {
 		return false
 	}
-	at += frameHeadBytes + listBytes + traceBytes
-	places, chunkBytes := map[chunk.Digest]chunkPlace{}, int64(0)
-	for entry := range slices.Chunk(body[:listBytes], frameEntryBytes) {
-		d, size := chunk.Digest(entry), int64(binary.LittleEndian.Uint32(entry[len(chunk.Digest{}):]))
-		if size > min(chunk.MaxBytes, f.under.Size()-at-chunkBytes) || check && chunk.Sum(f.read(at+chunkBytes, size)) != d {
-			return false
+	list := whole[frameHeadBytes : size-traceBytes]
+	if check && shelf == filesShelf {
+		at := at + int64(len(whole))
+		for d, size := range entriesOf(list) {
+			if at += size; size > chunk.MaxBytes || f.readChunk(d, chunkPlace{at - size, size}) == nil {
+				return false
+			}
 		}
-		places[d] = chunkPlace{at + chunkBytes, size}
-		chunkBytes += size
 	}
-	maps.Copy(f.places, places)
-	f.MemoryFile.Write(body[listBytes:])
-	f.frames = append(f.frames, frame{f.Size(), at + chunkBytes})
+	f.addFrame(int(shelf), list, whole[size-traceBytes:size])
 	return true
 }
 
-// Write adds a frame, with the chunks that have been put since the last.
+// entriesOf yields the digest and the size of each chunk in a frame's list.
+func entriesOf(list []byte) iter.Seq2[chunk.Digest, int64] {
+	return func(yield func(chunk.Digest, int64) bool) {
+		for entry := range slices.Chunk(list, frameEntryBytes) {
+			if !yield(chunk.Digest(entry), int64(binary.LittleEndian.Uint32(entry[len(chunk.Digest{}):]))) {
+				return
+			}
+		}
+	}
+}
+
+// addFrame gives each chunk of the next frame its place. A reader finds the
+// same places as the writer did, since they follow from the frames so far.
+func (f *chunkFile) addFrame(onShelf int, list, trace []byte) {
+	s := &f.shelves[onShelf]
+	s.reopen()
+	end := f.last().end + int64(frameHeadBytes+len(list)+len(trace)+crc32.Size)
+	for d, size := range entriesOf(list) {
+		if unused := s.unused[size]; len(unused) > 0 {
+			s.places[d], s.unused[size] = chunkPlace{unused[0], size}, unused[1:]
+			continue
+		}
+		s.places[d] = chunkPlace{end, size}
+		if onShelf != filesShelf {
+			s.all[size] = append(s.all[size], end)
+		}
+		end, s.sizeBytes, f.chunkBytes = end+size, s.sizeBytes+size, f.chunkBytes+size
+	}
+	f.MemoryFile.Write(trace)
+	f.frames = append(f.frames, frame{f.Size(), end})
+	if onShelf != filesShelf && len(trace) > 0 {
+		s.stateAt = f.Size()
+	}
+}
+
+// reopen gives up the shelf's checkpoint, if it has a whole one.
+func (s *shelf) reopen() {
+	if s.stateAt != 0 {
+		clear(s.places)
+		s.unused, s.stateAt = maps.Clone(s.all), 0
+	}
+}
+
+// beginCheckpoint has the chunks that come before the next write put on one of the first n shelves.
+// If they are all in use, it gives up the checkpoint whose neighbours are nearest to each other. So
+// those that stay are spread over the whole run, for disputes. The newest goes only if it is the only
+// one, since a crash now would need it.
+func (f *chunkFile) beginCheckpoint(n int) error {
+	if len(f.pending) > 0 {
+		if _, err := f.Write(nil); err != nil {
+			return err
+		}
+	}
+	var oldestFirst []int
+	for i := range n {
+		oldestFirst = append(oldestFirst, 1+i)
+	}
+	slices.SortStableFunc(oldestFirst, func(i, j int) int { return cmp.Compare(f.shelves[i].stateAt, f.shelves[j].stateAt) })
+	f.filling = oldestFirst[0]
+	if f.shelves[f.filling].stateAt != 0 {
+		before, leastGap := int64(0), f.Size()
+		for i, shelf := range oldestFirst[:n-1] {
+			if gap := f.shelves[oldestFirst[i+1]].stateAt - before; gap < leastGap {
+				f.filling, leastGap = shelf, gap
+			}
+			before = f.shelves[shelf].stateAt
+		}
+	}
+	f.shelves[f.filling].reopen()
+	return nil
+}
+
+// holds reports whether the state at this offset of the trace is a checkpoint, all of whose chunks are sound.
+func (f *chunkFile) holds(stateAt int64) bool {
+	i := slices.IndexFunc(f.shelves[:], func(s shelf) bool { return s.stateAt == stateAt })
+	if i < 0 {
+		return false
+	}
+	for d, place := range f.shelves[i].places {
+		if f.readChunk(d, place) == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// Write adds a frame, with the chunks that have been put since the last. Any bytes of trace end a checkpoint.
 func (f *chunkFile) Write(p []byte) (int, error) {
-	head := binary.LittleEndian.AppendUint32(nil, uint32(len(f.pending)))
-	head = binary.LittleEndian.AppendUint32(head, uint32(len(p)))
+	var head, list []byte
+	for _, n := range []int{len(f.pending), len(p), f.filling} {
+		head = binary.LittleEndian.AppendUint32(head, uint32(n))
+	}
 	digests := slices.SortedFunc(maps.Keys(f.pending), func(a, b chunk.Digest) int { return bytes.Compare(a[:], b[:]) })
 	for _, d := range digests {
-		head = binary.LittleEndian.AppendUint32(append(head, d[:]...), uint32(len(f.pending[d])))
+		list = binary.LittleEndian.AppendUint32(append(list, d[:]...), uint32(len(f.pending[d])))
 	}
-	if _, err := f.under.Write(append(head, p...)); err != nil {
+	whole := slices.Concat(head, list, p)
+	_, err := f.under.Write(binary.LittleEndian.AppendUint32(whole, crc32.ChecksumIEEE(whole)))
+	f.addFrame(f.filling, list, p)
+	for _, d := range digests {
+		switch offset := f.shelves[f.filling].places[d].offset; {
+		case err != nil:
+		case offset < f.under.Size():
+			_, err = f.under.WriteAt(f.pending[d], offset)
+		default:
+			_, err = f.under.Write(f.pending[d])
+		}
+	}
+	if err != nil {
 		return 0, err
 	}
-	for _, d := range digests {
-		f.places[d] = chunkPlace{f.under.Size(), int64(len(f.pending[d]))}
-		if _, err := f.under.Write(f.pending[d]); err != nil {
-			return 0, err
-		}
+	if len(p) > 0 {
+		f.filling = filesShelf
 	}
 	clear(f.pending)
 	f.pendingBytes = 0
-	f.MemoryFile.Write(p)
-	f.frames = append(f.frames, frame{f.Size(), f.under.Size()})
 	return len(p), nil
 }
 
@@ -137,20 +269,20 @@ func (f *chunkFile) Truncate(size int64) error {
 	for len(f.frames) > 0 && (size == 0 || f.last().traceEnd > size) {
 		f.frames = f.frames[:len(f.frames)-1]
 	}
-	if f.last().traceEnd != size {
+	last := f.last()
+	if f.readFrames(false, last.end); f.last() != last || last.traceEnd != size {
 		return errors.New("no frame of the trace file ends at its checkpoint")
 	}
-	maps.DeleteFunc(f.places, func(_ chunk.Digest, p chunkPlace) bool { return p.offset+p.size > f.last().end })
-	f.MemoryFile.Truncate(size)
-	return f.under.Truncate(f.last().end)
+	return f.under.Truncate(last.end)
 }
 
 // Put implements [chunk.Store].
 func (f *chunkFile) Put(d chunk.Digest, data []byte) error {
-	if _, ok := f.places[d]; ok || f.pending[d] != nil {
+	_, amongFiles := f.shelves[filesShelf].places[d]
+	if _, onShelf := f.shelves[f.filling].places[d]; amongFiles || onShelf || f.pending[d] != nil {
 		return nil
 	}
-	if f.pendingBytes += len(data); f.under.Size()-f.Size()+int64(f.pendingBytes) > f.maxBytes {
+	if f.pendingBytes += len(data); f.filling == filesShelf && f.chunkBytes+int64(f.pendingBytes) > f.maxBytes {
 		return fmt.Errorf("%w: %w: their old contents fill %d MiB; raise --disk-mib", ErrProgram, pack.ErrFull, f.maxBytes>>20)
 	}
 	f.pending.Put(d, data)
@@ -165,22 +297,24 @@ func (f *chunkFile) Put(d chunk.Digest, data []byte) error {
 
 // Get implements [chunk.Source].
 func (f *chunkFile) Get(d chunk.Digest) ([]byte, error) {
-	if p, ok := f.places[d]; ok {
-		if data := f.read(p.offset, p.size); chunk.Sum(data) == d {
-			return data, nil
+	for i := range f.shelves {
+		if place, ok := f.shelves[i].places[d]; ok {
+			if data := f.readChunk(d, place); data != nil {
+				return data, nil
+			}
 		}
 	}
 	return f.pending.Get(d)
 }
 
-// beside is a store for a replay, which need not keep what the trace file has already.
+// beside is a store for a replay, which need not keep the files that the trace file has already.
 type beside struct {
 	chunk.Store
 	file *chunkFile
 }
 
 func (s beside) Put(d chunk.Digest, data []byte) error {
-	if _, ok := s.file.places[d]; ok {
+	if _, ok := s.file.shelves[filesShelf].places[d]; ok {
 		return nil
 	}
 	return s.Store.Put(d, data)

@@ -9,11 +9,13 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A File is the append-only storage of one trace. Nothing read from it is
-// trusted, so it needs no checksums and no fsync. It gets a write for each
-// stretch, so one on a disk should buffer them.
+// A File is the storage of one trace. Nothing read from it is trusted, so it needs no
+// checksums and no fsync. It gets a write for each stretch, so one on a disk should buffer them.
 type File interface {
+	// Write appends.
 	io.Writer
+	// WriteAt replaces bytes that have been written. It cannot make the file longer.
+	io.WriterAt
 	io.ReaderAt
 	Size() int64
 	// Truncate drops all but the first size bytes. Writing goes on from there.
@@ -26,6 +28,13 @@ type MemoryFile struct{ data []byte }
 func (t *MemoryFile) Write(p []byte) (int, error) {
 	t.data = append(t.data, p...)
 	return len(p), nil
+}
+
+func (t *MemoryFile) WriteAt(p []byte, offset int64) (int, error) {
+	if offset < 0 || offset > t.Size()-int64(len(p)) {
+		return 0, io.ErrShortWrite
+	}
+	return copy(t.data[offset:], p), nil
 }
 
 func (t *MemoryFile) ReadAt(p []byte, offset int64) (int, error) {
@@ -90,7 +99,7 @@ func (g Layout) maxKeptBytes(checkpoints int) int64 {
 //	its leaf's hash, and those of the subtrees that the leaf completes
 //	if it is a checkpoint: a seal on the trace file so far, and its last state
 //
-// Any stretch of an executable may be a checkpoint. Most are skipped, and have zeros for the state (checkpoints.go).
+// Any stretch of an executable may be a checkpoint. Most states are of no use, since their chunks were not kept (checkpoints.go).
 // That of a run with an [End] stops there, with a note in place of the last state (end.go).
 type fileLayout struct {
 	Layout

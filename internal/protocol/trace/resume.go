@@ -17,7 +17,7 @@ func (r *recording) resume(traceFile File, m *Machine, tick *ticker) error {
 	if traceFile.Size() == 0 {
 		return nil
 	}
-	tree, last, count := r.lastSoundCheckpoint(traceFile, tick)
+	tree, last := r.lastSoundCheckpoint(traceFile, tick)
 	if err := tick.ctx.Err(); err != nil {
 		return err
 	}
@@ -30,18 +30,18 @@ func (r *recording) resume(traceFile File, m *Machine, tick *ticker) error {
 	if digest, err := m.Digest(); err != nil || digest != last {
 		return errors.New("a checkpoint read differently the second time")
 	}
-	r.tree, r.checkpoints = tree, count
+	r.tree = tree
 	return traceFile.Truncate(r.stretchAt(tree.size))
 }
 
-// lastSoundCheckpoint returns the tree up to that checkpoint, the digest of its
-// state, and how many there are. A checkpoint is sound if every byte up to its end is what a run of
+// lastSoundCheckpoint returns the tree up to that checkpoint, and the digest of its
+// state. A checkpoint is sound if every byte up to its end is what a run of
 // this job would write, given the marks and digests among them. Those in turn
 // are under the checkpoint's seal.
-func (r recording) lastSoundCheckpoint(traceFile File, tick *ticker) (sound frontier, digest Hash, count int) {
+func (r recording) lastSoundCheckpoint(traceFile File, tick *ticker) (sound frontier, digest Hash) {
 	in := bufio.NewReaderSize(io.NewSectionReader(traceFile, 0, traceFile.Size()), scanBufferBytes)
 	if sumsBytes, err := in.ReadByte(); err != nil || int(sumsBytes) != r.sumsBytes {
-		return sound, digest, 0
+		return sound, digest
 	}
 	var record []byte
 	for stretch := uint64(0); stretch < r.stretches() && tick.ctx.Err() == nil; stretch++ {
@@ -64,17 +64,16 @@ func (r recording) lastSoundCheckpoint(traceFile File, tick *ticker) (sound fron
 			continue
 		}
 		state := sha256.New()
-		_, err = io.CopyN(state, in, int64(r.stateBytes))
-		held := err == nil && Hash(state.Sum(nil)) == last
-		if !held && r.chunked {
-			continue // it was skipped, or is as good as skipped
-		} else if !held {
+		if _, err := io.CopyN(state, in, int64(r.stateBytes)); err != nil || Hash(state.Sum(nil)) != last {
 			break
 		}
-		sound, digest, count = frontier{r.tree.size, slices.Clone(r.tree.peaks)}, last, count+1
+		if r.chunked && !r.chunks.holds(r.checkpointAt(stretch)) {
+			continue
+		}
+		sound, digest = frontier{r.tree.size, slices.Clone(r.tree.peaks)}, last
 		if tick.progress != nil {
 			tick.progress(r.states(stretch).Last)
 		}
 	}
-	return sound, digest, count
+	return sound, digest
 }

@@ -35,11 +35,12 @@ func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(
 func (h honest) record(ctx context.Context, job Job, traceFile File, progress func(step uint64)) (root Hash, failure, err error) {
 	g, _ := LayoutOf(job.Task.GetSpec())
 	rootOnly := IsForRootOnly(traceFile)
+	var chunks *chunkFile
 	switch {
 	case g.chunked && rootOnly:
 		job, err = job.WithChunks(job.Scratch())
 	case g.chunked:
-		chunks := openChunkFile(g, traceFile, true)
+		chunks = openChunkFile(g, traceFile, true)
 		if traceFile = chunks; chunks.Size() == 0 {
 			err = chunks.Truncate(0) // there may be part of a frame
 		}
@@ -55,7 +56,7 @@ func (h honest) record(ctx context.Context, job Job, traceFile File, progress fu
 		return root, nil, err
 	}
 	defer m.Close()
-	r := &recording{fileLayout: newFileLayout(g, len(m.Sums())), spec: job.Task.Spec}
+	r := &recording{fileLayout: newFileLayout(g, len(m.Sums())), spec: job.Task.Spec, chunks: chunks}
 	tick := &ticker{ctx: ctx, progress: progress}
 	if err := r.resume(traceFile, m, tick); err != nil {
 		return root, nil, fmt.Errorf("resuming from the trace file: %w", err)
@@ -67,13 +68,19 @@ func (h honest) record(ctx context.Context, job Job, traceFile File, progress fu
 		}
 	}
 	var record []byte
-	pace := pace{g, r.checkpoints, min(cmp.Or(job.Checkpoints, MaxCheckpoints), g.checkpointsWithin(Forever)), time.Now()}
+	most := min(cmp.Or(job.Checkpoints, MaxCheckpoints), g.checkpointsWithin(Forever))
+	pace := pace{g, chunks, most, time.Now().Add(-headStart), m.at, time.Now()}
 	for stretch := r.tree.size; stretch < g.stretches(); stretch++ {
 		m.Expect(g.planFrom(stretch))
 		if record, err = g.appendMarks(record[:0], m, g.states(stretch), r.sumsBytes, tick); err != nil {
 			return root, nil, err
 		}
-		keep := !rootOnly && (m.end != nil || r.isCheckpoint(stretch) && pace.allows())
+		keep := !rootOnly && (m.end != nil || r.isCheckpoint(stretch))
+		if keep && m.end == nil && g.chunked {
+			if keep, err = pace.begin(m); err != nil {
+				return root, nil, fmt.Errorf("beginning a checkpoint: %w", err)
+			}
+		}
 		state, err := m.Save(keep)
 		if err != nil {
 			return root, nil, fmt.Errorf("saving state %d: %w", g.states(stretch).Last, err)
@@ -83,10 +90,11 @@ func (h honest) record(ctx context.Context, job Job, traceFile File, progress fu
 		case err != nil:
 		case m.end != nil:
 			_, err = traceFile.Write(encodeNote(state, m.reason))
-		case keep:
-			_, err = traceFile.Write(state)
-		case r.isCheckpoint(stretch) && !rootOnly:
+		case rootOnly || !r.isCheckpoint(stretch):
+		case uint64(len(state)) != g.stateBytes: // it cannot be restored, and must not move all that follows
 			_, err = traceFile.Write(make([]byte, g.stateBytes))
+		default:
+			_, err = traceFile.Write(state)
 		}
 		if err != nil {
 			return root, nil, fmt.Errorf("writing the trace file: %w", err)
@@ -150,8 +158,8 @@ type recording struct {
 	fileLayout
 	spec *pb.Spec
 	tree frontier
-	// checkpoints is how many the trace file had when the run resumed.
-	checkpoints int
+	// chunks is the trace file of an executable, or nil.
+	chunks *chunkFile
 }
 
 // finishStretch adds the next stretch to the tree. It appends to the stretch's

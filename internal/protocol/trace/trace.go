@@ -67,7 +67,7 @@ type Job struct {
 	// instances needs Chunks, which [Job.WithChunks] sets.
 	Disk   pack.Disk
 	Chunks *pack.Stack
-	// Checkpoints is the most that the run of an executable keeps. Zero means [MaxCheckpoints].
+	// Checkpoints is the most that the run of an executable holds at once. Zero means [MaxCheckpoints].
 	Checkpoints int
 	// Print is that of [program.Job]. It may be told of several writes at once, and only of their end.
 	Print func(stream int, offset uint64, data []byte)

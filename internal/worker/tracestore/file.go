@@ -16,7 +16,7 @@ var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
 
 var errSealed = errors.New("the trace file is sealed")
 
-// A File is the append-only storage of one trace, for one goroutine at a time.
+// A File is the storage of one trace, for one goroutine at a time.
 type File struct {
 	traceStore *Store
 	file
@@ -75,6 +75,23 @@ func (t *File) Write(p []byte) (n int, err error) {
 		}
 	}
 	return n, t.writeFail
+}
+
+// WriteAt replaces bytes that have been written.
+func (t *File) WriteAt(p []byte, offset int64) (int, error) {
+	if offset < 0 || offset > t.Size()-int64(len(p)) {
+		return 0, io.ErrShortWrite
+	}
+	at := headBytes + offset
+	onDisk := min(max(t.flushed-at, 0), int64(len(p)))
+	if onDisk > 0 && t.writeFail == nil {
+		_, t.writeFail = t.f.WriteAt(p[:onDisk], at)
+	}
+	if t.writeFail != nil {
+		return 0, t.writeFail
+	}
+	copy(t.buffer[max(at-t.flushed, 0):], p[onDisk:])
+	return len(p), nil
 }
 
 func (t *File) flush() {

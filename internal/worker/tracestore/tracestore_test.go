@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"math/rand/v2"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -64,6 +65,26 @@ func TestATraceFileReadsBackAtEverySizeAndNeverShowsAnEarlierOne(t *testing.T) {
 		}
 		traceFile.Close()
 		s.Free(trace)
+	}
+}
+
+func TestBytesCanBeReplacedOnEitherSideOfTheBufferAndNowhereElse(t *testing.T) {
+	s, _ := tracestore.Open(t.TempDir())
+	defer s.Close()
+	data, traceFile := noise(150_000), must(s.Blank())
+	defer traceFile.Discard()
+	must(traceFile.Write(data))
+	for at := 0; at+30_000 <= len(data); at += 10_000 {
+		piece := bytes.Repeat([]byte{byte(at / 10_000)}, 30_000)
+		copy(data[at:], piece)
+		if must(traceFile.WriteAt(piece, int64(at))); !bytes.Equal(contents(traceFile), data) {
+			t.Fatalf("it reads back wrong after a write at %d", at)
+		}
+	}
+	for _, at := range []int64{-1, traceFile.Size(), math.MaxInt64} {
+		if _, err := traceFile.WriteAt([]byte{0}, at); err == nil {
+			t.Errorf("it took a write at %d", at)
+		}
 	}
 }
 
