@@ -140,3 +140,19 @@ func TestASampleCatchesATraceThatDoesNotEndWhereItsLastStateSays(t *testing.T) {
 		t.Errorf("it is found to be {%v}", f)
 	}
 }
+
+func TestACheatWithNoStepCanLieAnywhereInAJobFarLongerThanItsTrial(t *testing.T) {
+	job := bookJob(nil)
+	job.Task.Spec.Steps, job.Task.Spec.Bundle.ExpectedSteps = trace.DefaultBound, 3
+	truth := commit(trace.Honest(book), job)
+	for _, kind := range []string{"lie", "early"} {
+		var latest uint64
+		for seed := range 16 {
+			d := playWith(t, book, truth, commit(bookCheat(fmt.Sprintf("%s:seed=%d", kind, seed)), job))
+			latest = max(latest, d.rulings[1].GetStep())
+		}
+		if latest < bookSteps/2 || latest >= bookSteps {
+			t.Errorf("the latest step at which a cheat of the kind %s was named is %d", kind, latest)
+		}
+	}
+}

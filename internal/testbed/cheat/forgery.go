@@ -91,7 +91,7 @@ func (m *forger) step(honestly func() error) error {
 	exited := errors.Is(err, program.ErrExited)
 	if exited && !f.replaying && m.taken < f.step {
 		// A step past the end means the last. Some kinds need the state before it, and must run again.
-		if due = !f.repeats() && f.kind != fail; due {
+		if due = !f.repeats() && f.kind != fail && f.anywhere == 0; due {
 			f.step = m.taken
 		} else {
 			f.exitedIn = m.taken

@@ -91,7 +91,13 @@ type deed struct {
 	bit  uint64 // picks one in the second half of the state
 	// exitAt is the step in which a lazy run says that it exits, or 0 for none.
 	exitAt uint64
+	// anywhere, if not 0, picks the step once a first run has shown the executable's length.
+	anywhere uint64
 }
+
+// An executable may run for much longer than its trial. To cheat anywhere in it takes two runs,
+// so only one deed in this many does.
+const anywhereOneIn = 4
 
 // deedFor returns false if the plan leaves this task alone.
 func (p Plan) deedFor(task *pb.Task) (deed, bool) {
@@ -118,6 +124,8 @@ func (p Plan) deedFor(task *pb.Task) (deed, bool) {
 		d.step = min(max(*p.step, 1), spec.Steps) // state 0 has none before it to repeat, and is no exit
 	case p.step != nil:
 		d.step = min(*p.step, spec.Steps)
+	case trace.Chunked(spec) && random.Uint64()%anywhereOneIn == 0:
+		d.step, d.anywhere = spec.Steps, random.Uint64()
 	}
 	// A lazy run of an executable is no shorter than others are expected to be, or it would stand out.
 	if p.kind == lazy && trace.Chunked(spec) {

@@ -70,9 +70,9 @@ func (p *prover) Run(ctx context.Context, job trace.Job, traceFile trace.File, p
 	default:
 		f := &forgery{Program: p.program, deed: d, kind: p.kind}
 		if root, err = f.run(ctx, job, traceFile, progress); err == nil && f.exitedIn > 0 {
-			atExit := p.Plan
-			atExit.step = &f.exitedIn
-			d, _ = atExit.deedFor(job.Task)
+			again := p.Plan
+			again.step = new(f.exitedIn - d.anywhere%f.exitedIn)
+			d, _ = again.deedFor(job.Task)
 			f = &forgery{Program: p.program, deed: d, kind: p.kind}
 			root, err = f.run(ctx, job, traceFile, progress)
 		}
