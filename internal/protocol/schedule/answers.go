@@ -47,7 +47,7 @@ func (s *Scheduler) hearAnswering(w *worker, answering []uint64) {
 // checkAnswers gives up on questions that have gone unanswered. An answer may
 // mean rebuilding states from a checkpoint, and may wait behind others.
 func (s *Scheduler) checkAnswers(w *worker) {
-	var making, usualMaking, uploading time.Duration
+	var making, usualMaking, uploading, usualUploading time.Duration
 	for _, a := range w.attempts {
 		if !ledger.Awaited(a.Attempt) {
 			continue
@@ -62,7 +62,8 @@ func (s *Scheduler) checkAnswers(w *worker) {
 		run := a.believedRun()
 		making += timeToAnswer(a, run)
 		usualMaking += timeToAnswer(a, a.usualRun())
-		uploading += timeToMove(trace.MaxReruns*a.Job.Spec.StateBytes+trace.MaxPackBytes(a.Job.Spec), slowLinkBytesPerSecond)
+		uploading += a.believedUpload()
+		usualUploading += a.usualUpload()
 		limit := s.timeouts.Answer
 		// Once a job has its outcome and one side is silent, the others may well have gone too.
 		if a.Job.Result != nil && slices.ContainsFunc(a.Job.Attempts, (*ledgerpb.Attempt).GetSilent) {
@@ -70,14 +71,11 @@ func (s *Scheduler) checkAnswers(w *worker) {
 		}
 		// A worker can keep an answer on its way for ever, so that too has a limit.
 		onItsWay := (giveUpAfterAnswers-1)*(limit+a.usualRun()/2+usualMaking) + uploading
-		if a.Refuted != nil && a.Purpose == ledgerpb.Purpose_PURPOSE_WITNESS {
-			onItsWay -= uploading // it has no root left to speak for, and only keeps its job open
-		}
 		limit += run/2 + making + a.behind
 		if s.overdue(w, a, s.now-a.since, limit) || s.overdue(w, a, s.now-a.began, limit+onItsWay) {
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Silence{Silence: &ledgerpb.Silence{Attempt: a.Id, Serial: a.Serial}}})
 		} else {
-			s.bypassIfLate(w, a, usualMaking, uploading)
+			s.bypassIfLate(w, a, usualMaking, usualUploading)
 		}
 	}
 }
@@ -118,8 +116,22 @@ func (a *attempt) usualRun() time.Duration {
 	return min(time.Duration(a.RunUs)*time.Microsecond, a.timing.allowedRun(a.Job.Spec, maxAllowedSlowness))
 }
 
+// believedUpload returns the time for the largest answer on the slowest link, for as long
+// as the attempt may have been honest.
+func (a *attempt) believedUpload() time.Duration {
+	if a.Refuted != nil {
+		return a.usualUpload()
+	}
+	return timeToMove(trace.MaxReruns*a.Job.Spec.StateBytes+trace.MaxPackBytes(a.Job.Spec), slowLinkBytesPerSecond)
+}
+
+// usualUpload returns the time for an answer with all of a job's memory and files, on a usual link.
+func (a *attempt) usualUpload() time.Duration {
+	return timeToMove(trace.MaxReruns*resources.StateBytes(a.Job.Spec)+a.Job.Spec.Bundle.GetDiskBytes(), usualLinkBytesPerSecond)
+}
+
 // bypassIfLate has a job go on without an answer that is late. making and uploading are the
-// times that the worker needs for it.
+// times that a usual worker needs for it. A slower one loses nothing, since its question stays open.
 func (s *Scheduler) bypassIfLate(w *worker, a *attempt, making, uploading time.Duration) {
 	q := s.queues[a.Job.Batch]
 	if q == nil || !q.allStarted() || a.Bypassed || s.full() || !holdsUpJob(a) {

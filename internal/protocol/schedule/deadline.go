@@ -19,53 +19,81 @@ import (
 // again, and the late run goes on. That costs the worker no standing, so a deadline can
 // be short, and an estimate that is far too low does little harm.
 //
-// A run is taken back, with suspicion, only if it stops making progress, or if it is so
-// late that no estimate can be that wrong.
+// A run is taken back, with suspicion, only if it stops making progress, or if it is far
+// later than its job's result shows to be needed.
+//
+// An executable's job may be a million times as long as its program's trial. Until most of the fleet
+// has finished some of a batch's runs, their length is unknown, and a late run may as well be a long
+// one as a staller's. So no single party's word counts, either way. The next run is allowed as long as
+// the late one has had (outlasting), and only a trusted replay can show that a late one has had
+// time enough (giveUp). See journal/unknown-lengths.md.
 
 // allowed returns the time until the deadline of a run that should be over within finish.
 func (s *Scheduler) allowed(q *queue, job *ledgerpb.Job, finish time.Duration) time.Duration {
 	usual := scale(s.usualAllowance(job, finish), doubling(job))
 	// Nobody waits for a run while its batch has much else to do, and a miss would waste one.
 	left := scale(s.backlog(q), float64(max(s.slots, 1))/float64(max(s.slots, s.weight, 1)))
-	return max(usual, min(scale(left, relaxedShare), scale(usual, maxRelaxed)), s.outlasting(q, job))
+	return max(usual, min(scale(left, relaxedShare), scale(usual, maxRelaxed)), s.outlasting(job))
 }
 
-// outlasting returns the least time that is allowed for one more run of an executable's job,
-// beside late ones that still go on. Such a job may be a million times as long as its program's
-// trial, and only those runs show that. Without this, it would use up its attempts before one had ended.
-//
-// A staller can keep its run going too. That moves no deadline which has been set, and lengthens
-// the next only as much as a doubling would. It gains more only until the batch has its first result.
-func (s *Scheduler) outlasting(q *queue, job *ledgerpb.Job) time.Duration {
-	i := slices.IndexFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Late && a.State == ledger.Granted })
-	if i < 0 || !wantsRuns(job) || !trace.Chunked(job.Spec) {
+// outlasting returns the least time that is allowed for one more run of unknown length. Without it, a
+// long job would use up its attempts before one of them had ended. It is the job's age, so a miss
+// doubles the wait. Until a run has ended it is that much for each party that is late, which spares a
+// long job about half of its wasted runs. One party gains no more than a doubling, whatever its size.
+func (s *Scheduler) outlasting(job *ledgerpb.Job) time.Duration {
+	if s.timing(job).knowsLength() {
 		return 0
 	}
-	age := s.now - s.at(job.Attempts[i].SinceMs)
-	if q.batch.Accepted == 0 {
-		return scale(age, unknownLengthFactor)
+	var age time.Duration
+	late := map[string]bool{}
+	for _, a := range job.Attempts {
+		if a.Late && a.State == ledger.Granted {
+			age, late[a.Party] = max(age, s.now-s.at(a.SinceMs)), true
+		}
 	}
-	return age
+	if slices.ContainsFunc(job.Attempts, hasEnded) {
+		return age
+	}
+	return scale(age, float64(len(late)))
 }
 
-// wantsRuns reports whether a job has no result, or one that is in question.
-func wantsRuns(job *ledgerpb.Job) bool { return job.Result == nil || ledger.Recalled(job) }
+// hasEnded reports whether a run has given a root that is not refuted.
+func hasEnded(a *ledgerpb.Attempt) bool {
+	return a.State == ledger.Committed && a.Verdict == 0 && a.Refuted == nil
+}
 
-// hopeless reports whether a late run has taken so long that no estimate can be that wrong.
-//
-// Nothing says that of an executable while its job wants runs. Nor does a result, since colluders
-// can agree at once that the program exits early, and the late run may be the one that would expose
-// them. It is kept until most of the fleet has shown what the batch's runs take, or for a week.
+// hopeless reports whether a late run has taken far longer than it was allowed, and than
+// the runs that gave its job a result. While a job wants runs, nothing shows how long they take.
 func hopeless(a *attempt, taken, allowed time.Duration) bool {
-	if trace.Chunked(a.Job.Spec) {
-		if wantsRuns(a.Job) || !a.timing.shown && taken < longestUnknownRun {
-			return false
-		}
-		for _, other := range a.Job.Attempts {
-			allowed = max(allowed, time.Duration(other.RunUs)*time.Microsecond)
-		}
+	if a.Job.Result == nil || ledger.Recalled(a.Job) {
+		return false
+	}
+	for _, other := range a.Job.Attempts {
+		allowed = max(allowed, time.Duration(other.RunUs)*time.Microsecond)
 	}
 	return taken > scale(allowed, giveUpAfterDeadlines)
+}
+
+// giveUp ends the wait for a hopeless run. If its length is unknown, colluders may have agreed
+// that the program exits early, and this may be the run that would expose them. So the result is
+// audited first, and the ledger calls the run off once the replay has ended. If the result
+// is true, that costs the trusted side under a hundredth of the time for which a staller gave up a slot.
+func (s *Scheduler) giveUp(a *attempt) {
+	replays := func(w *worker) bool { return w.Trusted && s.working(w) && s.canRun(w, a.Job) }
+	switch {
+	case a.timing.knowsLength() || a.audited:
+	case s.now < s.upsetAt+absentAfter: // the trusted workers may be on their way to this leader
+		return
+	case slices.ContainsFunc(s.active, replays):
+		a.audited = true
+		s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Audit{Audit: &ledgerpb.Audit{Batch: a.Job.Batch, Jobs: []uint32{a.Job.Index}}}})
+		return
+	}
+	s.revoke(a)
+}
+
+func (s *Scheduler) revoke(a *attempt) {
+	s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Revoke{Revoke: &ledgerpb.Revoke{Attempt: a.Id}}})
 }
 
 func (s *Scheduler) usualAllowance(job *ledgerpb.Job, finish time.Duration) time.Duration {
@@ -93,7 +121,7 @@ func doubling(job *ledgerpb.Job) float64 {
 				missedBy = append(missedBy, a.Party)
 			}
 		}
-		if a.State == ledger.Committed && a.Verdict == 0 && a.Refuted == nil {
+		if hasEnded(a) {
 			if ended++; !a.Late {
 				inTime++
 			}
@@ -153,8 +181,7 @@ func (s *Scheduler) hearProgress(w *worker, p *pb.Progress) {
 	step := min(p.Step, a.Job.Spec.Steps)
 	// A restarted run goes back to its last checkpoint, which may be its start, and what it redoes
 	// is progress. That is believed only a few times, or a staller could go to and fro for ever.
-	// An executable also goes back by itself, to take a slow step again.
-	restarted := step < a.step && (a.restarts < maxRestarts || trace.Chunked(a.Job.Spec) && a.restarts < maxExecutableRestarts)
+	restarted := step < a.step && a.restarts < maxRestarts
 	if restarted {
 		a.restarts++
 	}
@@ -178,13 +205,15 @@ func (s *Scheduler) checkRuns(w *worker, elapsed time.Duration) {
 			a.since = max(a.since, w.advancedAt)
 		}
 		allowed, due := s.allowedFor(a)
-		if w.Trusted && a.started && trace.Chunked(a.Job.Spec) {
+		if w.Trusted && a.started {
 			allowed = longest // its progress is true, so a second replay would only end later
 		}
 		switch taken := s.now - a.began; {
 		case !due || s.full():
-		case a.timing.known() && s.overdue(w, a, s.now-a.since, s.patience(w, a)), hopeless(a, taken, allowed):
-			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Revoke{Revoke: &ledgerpb.Revoke{Attempt: a.Id}}})
+		case a.timing.known() && s.overdue(w, a, s.now-a.since, s.patience(w, a)):
+			s.revoke(a)
+		case hopeless(a, taken, allowed):
+			s.giveUp(a)
 		case !a.Late && (taken > allowed && s.now >= rollCall || s.deserted(w, a)):
 			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Miss{Miss: &ledgerpb.Miss{Attempt: a.Id}}})
 		}

@@ -249,3 +249,23 @@ func TestARefutedWitnessCannotKeepItsJobOpenWithAnEndlessUpload(t *testing.T) {
 		t.Error(ledgertest.Describe(s.Job(id)))
 	}
 }
+
+func TestAnEndlessUploadHoldsUpItsJobOnlyForTheTimeOfAUsualLink(t *testing.T) {
+	spec := ledgertest.AsExecutable(ledgertest.Spec(ledgertest.Lasting, 1, 40), 600_000, 40)
+	s := newShift(t, ledgertest.Stage("night", nil, spec))
+	liar := s.Seat("rogue", "w", ledgertest.Player{Kind: ledgertest.Lie, Step: 20})
+	s.Do(s.Grant(ledger.JobID{Batch: 1}, liar))
+	held := s.Worker(liar).Held[0]
+	s.Do(s.Run(held))
+	s.stalling[liar] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) { p.Answering = []uint64{held.Id} }
+	for range 3 {
+		w := s.Worker(s.hire(1))
+		s.stalling[w.Id] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) {
+			p.Capacity.Platforms = []string{ledgertest.Platform}
+			s.work(w)
+		}
+	}
+	if s.pass(2 * time.Minute); ledger.ReadBatch(s.Store, "night").Accepted != 1 || len(s.OpenJobs()) > 0 {
+		t.Error(ledgertest.Describe(held.Job))
+	}
+}

@@ -133,10 +133,10 @@ func TestAnOwnerIsHeldToItsBudgetWhateverItOffers(t *testing.T) {
 		if declared {
 			n.DeclareAll()
 		}
-		n.Submit(sim.Batch{Name: "a", Jobs: 1000, Run: time.Minute})
+		n.Submit(sim.Batch{Name: "a", Jobs: 600, Run: time.Minute})
 		n.Pass(30 * time.Second)
 		held, atFirst := len(large[0].Record().Queue()), n.Scheduler().Waits(n.Store)["a"]
-		n.Pass(5 * time.Minute) // until enough results are confirmed
+		n.Pass(4 * time.Minute) // until enough results are confirmed
 		reason := n.Scheduler().Waits(n.Store)["a"]
 		if declared && (held != 100 || atFirst+reason != "") || !declared && (held != 2*schedule.DefaultSlots || !strings.Contains(reason, "says that it has 100")) {
 			t.Errorf("declared %v: it holds %d, and the batch is told %q", declared, held, reason)

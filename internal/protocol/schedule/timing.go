@@ -67,6 +67,9 @@ func (t *timing) known() bool {
 	return t.referee > 0 || !slices.ContainsFunc(t.samples, func(s *sample) bool { return !s.timed })
 }
 
+// knowsLength reports whether the estimates rest on more than a guess at the number of steps.
+func (t *timing) knowsLength() bool { return t.shown || !trace.Chunked(t.job.Spec) }
+
 // load returns the share of a slot that an attempt takes up in a budget. Short runs
 // take less than a whole one, since each slot has several of them queued.
 func (t *timing) load(spec *pb.Spec) float64 {

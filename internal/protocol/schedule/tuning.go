@@ -152,8 +152,6 @@ const (
 	// Deadlines double with each miss after this many. The first few are likelier to be
 	// stallers' than the job's own doing, and stallers would gain from longer deadlines.
 	missesBeforeDoubling, maxDoublings = 2, 10
-	// Until a batch has a result, a run beside a late one of unknown length may take this many times its age.
-	unknownLengthFactor = 7
 	// While a batch has much left to do, a deadline may be this share of that time, up
 	// to maxRelaxed times its usual length.
 	relaxedShare, maxRelaxed = 0.25, 8
@@ -161,12 +159,9 @@ const (
 	gracesPerRun = 16
 	// A late run is given up after this many times the time that it was allowed.
 	giveUpAfterDeadlines = 128
-	// An executable reaches the default bound in about this time.
-	longestUnknownRun = 7 * 24 * time.Hour
-	// A run may go back to an earlier step this many times, and still count as making progress.
-	maxRestarts = 3
-	// The jail goes back up to seven times before the default bound, and as often again after each restart.
-	maxExecutableRestarts = maxRestarts + 7*(1+maxRestarts)
+	// A run may go back to an earlier step this many times, and still count as making progress. That
+	// allows for three restarts, and in each of those lives for the seven times that the jail may go back.
+	maxRestarts = 3 + 7*(1+3)
 	// A run shows progress at least this often in each typical run, and for each this many steps.
 	progressPerRun, stepsPerProgress = 2, 3
 	// An answer that is always on its way is given up after this many of its timeouts.

@@ -53,6 +53,7 @@ type attempt struct {
 	timing  *timing
 	timed   bool // its run time is in its worker's pace
 	settled bool // its owner has been charged, if it came to nothing
+	audited bool // its job's audit has been asked for, on its account
 
 	// By its worker's word.
 	started  bool

@@ -124,3 +124,45 @@ func TestALateRunOfUnknownLengthIsTakenBackOnceTheFleetHasShownTheLength(t *test
 		t.Error("it still keeps a job open")
 	}
 }
+
+// Nobody can tell these from a job that is far longer than its trial, so they must gain no more than a doubling each.
+func TestVolunteersThatOnlyClaimProgressCannotMultiplyADeadline(t *testing.T) {
+	const run, seeds = 10 * time.Second, 16
+	var longest [2]time.Duration
+	for seed := range uint64(seeds) {
+		for i, b := range []Batch{{Name: "a", Jobs: 1, Run: run}, {Name: "a", Jobs: 1, Run: run, Trial: run, StepTime: time.Second}} {
+			n := New(seed)
+			n.AddTrusted(1)
+			n.AddMany(4, Machine{})
+			n.DeclareAll()
+			n.Invite("volunteers", 16)
+			n.AddMany(8, Machine{Invited: "volunteers"})
+			n.AddMany(8, Machine{Invited: "volunteers", Behaviour: gang.Named("creeping").Plot()})
+			n.Submit(b)
+			longest[i] = max(longest[i], finish(t, n, 24*time.Hour).Took)
+		}
+	}
+	if t.Logf("a step function took up to %v, and an executable %v", longest[0], longest[1]); longest[1] > 3*longest[0] {
+		t.Error("want at most three times as long")
+	}
+}
+
+func TestAStallerCannotKeepTheDecidedJobOfASmallBatchOpen(t *testing.T) {
+	for _, trusted := range []int{1, 0} {
+		n := New(1)
+		if trusted > 0 {
+			n.AddTrusted(trusted)
+		}
+		n.Add(Machine{Behaviour: gang.Named("creeping").Plot()})
+		n.Submit(Batch{Name: "a", Jobs: 1, Trial: time.Second, StepTime: time.Second, Run: time.Second})
+		n.Pass(5 * time.Second)
+		n.AddMany(12, Machine{})
+		n.DeclareAll()
+		if finish(t, n, time.Minute); len(n.Ledger().OpenJobs()) == 0 {
+			t.Fatal("it holds no run")
+		}
+		if !n.Until(time.Hour, func() bool { return len(n.Ledger().OpenJobs()) == 0 }) {
+			t.Errorf("with %d trusted workers, it still keeps the job open", trusted)
+		}
+	}
+}
