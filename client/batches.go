@@ -76,8 +76,8 @@ func (c *Client) Wait(ctx context.Context, name string) (b *pb.Batch, err error)
 	return b, err
 }
 
-// Cancel ends a batch's remaining jobs as unresolved, and gives up checking its recalled
-// results. Results so far are kept.
+// Cancel ends a batch's remaining jobs as unresolved, and gives up its audits. Results
+// so far are kept, and those that are in doubt stay recalled until they have been checked.
 func (c *Client) Cancel(ctx context.Context, name string) (*pb.Batch, error) {
 	r, err := write(ctx, c, (*node).Cancel, &pb.CancelRequest{Batch: name})
 	return r.GetBatch(), err

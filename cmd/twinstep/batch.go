@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -208,7 +209,7 @@ func waitCommand(a *cli.App) *cobra.Command {
 		Long: `Waits until every job has its outcome and no recall is open, of its own jobs or of those
 that they were built on. It exits 3 unless all were accepted, none has an alarm or a lost
 output, and no recall is blocked. If the batch is stuck, it says why.
-If the batch is paused, it says why and exits 3.
+If the batch is paused, or needs a lost file to be uploaded again, it says so and exits 3.
 Once it has found the batch, it sits out an outage of half an hour, unless
 --timeout says otherwise.`,
 		Example: `  twinstep wait mon && twinstep results mon --out outputs`,
@@ -232,15 +233,21 @@ func sitOutOutages(command *cobra.Command, c *client.Client) {
 // follow shows a batch's progress, and returns it once it is settled.
 func follow(ctx context.Context, c *client.Client, b *pb.Batch) (_ *pb.Batch, err error) {
 	var bar show.Progress
+	var outlooks *pb.ListWaitsResponse
 	ask := func() *pb.ListWaitsResponse { // the wait goes on even if no node can say
 		ctx, cancel := context.WithTimeout(ctx, outlookTimeout)
 		defer cancel()
-		outlooks, _ := c.Outlooks(ctx)
+		outlooks, _ = c.Outlooks(ctx)
 		return outlooks
 	}
 	for b, err = range c.Watch(ctx, b.Name) {
-		if err == nil {
-			bar.Update(b, ask)
+		if err != nil {
+			break
+		}
+		if bar.Update(b, ask); slices.Contains(outlooks.GetParked(), b.Name) {
+			err = cli.Exit(fmt.Errorf("%s cannot end, because %s", b.Name, outlooks.Reasons[b.Name]), cli.ExitNotAccepted,
+				fmt.Sprintf("It carries on once the file is back. `twinstep cancel %s` gives up its jobs.", b.Name))
+			break
 		}
 	}
 	terminal.EraseProgress()
@@ -283,23 +290,19 @@ func cancelCommand(a *cli.App) *cobra.Command {
 	return a.Listing(&cobra.Command{
 		Use:     "cancel BATCH [JOB]",
 		Short:   "End a batch's remaining jobs, or one job, as unresolved",
-		Long:    "Ends the jobs that have no outcome yet as unresolved, for good, and gives up checking\nthe results that are recalled or audited. Results so far are kept.",
+		Long:    "Ends the jobs that have no outcome yet as unresolved, for good, and gives up the batch's\naudits. Results so far are kept. Those that are in doubt are still checked.",
 		Example: "  twinstep cancel mon\n  twinstep cancel mon m00417",
 		Args:    cli.Arguments("BATCH", "[JOB]"),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		if len(args) == 2 {
 			return cancelJob(ctx, a, c, args[0], args[1])
 		}
-		before, err := c.Batch(ctx, args[0])
-		if err != nil {
-			return err
-		}
 		b, err := c.Cancel(ctx, args[0])
-		if err == nil && before.OpenRecalls+before.BlockedRecalls > before.LostOutputs {
-			terminal.Note("Warning: its recalled results are no longer checked, and may be wrong. See `twinstep report %s`.", b.Name)
+		if err == nil {
+			b, err = c.Batch(ctx, args[0]) // with all its recalls
 		}
-		if err == nil && client.Ended(b) < b.Jobs {
-			b, err = c.Wait(ctx, args[0]) // a large batch ends in instalments
+		if recalled := b.GetOpenRecalls() + b.GetBlockedRecalls(); recalled > 0 {
+			terminal.Note("%s still recalled. `twinstep wait %s` says whether the batch can be used.", terminal.Count(recalled, "result"), b.Name)
 		}
 		switch {
 		case err != nil:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
@@ -36,9 +37,14 @@ func fillScreen[R any](records iter.Seq2[[]byte, R]) (screen []R, next []byte) {
 
 func (s Overview) ListWaits(ctx context.Context, req *pb.ListWaitsRequest) (*pb.ListWaitsResponse, error) {
 	resp, err := s.Leader.ListWaits(ctx, req)
-	maps.DeleteFunc(resp.GetReasons(), func(batch, _ string) bool { return !labOf(ctx).Reaches(batch) })
-	maps.DeleteFunc(resp.GetOutlooks(), func(batch string, _ *pb.Outlook) bool { return !labOf(ctx).Reaches(batch) })
-	return resp, err
+	if err != nil {
+		return nil, err
+	}
+	hidden := func(batch string) bool { return !labOf(ctx).Reaches(batch) }
+	maps.DeleteFunc(resp.Reasons, func(batch, _ string) bool { return hidden(batch) })
+	maps.DeleteFunc(resp.Outlooks, func(batch string, _ *pb.Outlook) bool { return hidden(batch) })
+	resp.Parked = slices.DeleteFunc(resp.Parked, hidden)
+	return resp, nil
 }
 
 func (s Overview) FindBatches(ctx context.Context, req *pb.FindBatchesRequest) (*pb.FindBatchesResponse, error) {

@@ -51,6 +51,13 @@ func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (_ *pb.SubmitRes
 	if err != nil {
 		return nil, err
 	}
+	// The batch may exist already, and be submitted again only to bring a lost input back.
+	var anyLost bool
+	if s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { anyLost = ledger.ReadLost(r) != nil }); anyLost {
+		if err := s.spreadInputs(ctx, jobs); err != nil {
+			return nil, err
+		}
+	}
 	batch, err := s.enter(ctx, describe(req, jobs), jobs)
 	return &pb.SubmitResponse{Batch: publicBatch(batch)}, err
 }
@@ -280,9 +287,7 @@ func putInOrder(jobs []*ledgerpb.StagedJob, digest []byte) {
 	})
 }
 
-// stage logs the jobs. If the node dies midway, nobody has seen the batch, and a
-// retry completes it.
-func (s Lab) stage(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.StagedJob) error {
+func (s Lab) spreadInputs(ctx context.Context, jobs []*ledgerpb.StagedJob) error {
 	durable := map[blob.Digest]bool{}
 	for _, job := range jobs {
 		// An accepted output is durable already, and the ledger checks that it is still kept.
@@ -300,6 +305,15 @@ func (s Lab) stage(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.
 			}
 			durable[content.Digest(input)] = true
 		}
+	}
+	return nil
+}
+
+// stage logs the jobs. If the node dies midway, nobody has seen the batch, and a
+// retry completes it.
+func (s Lab) stage(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.StagedJob) error {
+	if err := s.spreadInputs(ctx, jobs); err != nil {
+		return err
 	}
 	putInOrder(jobs, batch.Digest)
 	for first := 0; first < len(jobs); {

@@ -230,7 +230,11 @@ func (d *Syncer) Spread(ctx context.Context, c *pb.Content) error {
 		}
 		return err
 	})
-	return cmp.Or(err, callersFault)
+	// Whoever has uploaded a lost blob again must not be told next that it is still lost.
+	if err = cmp.Or(err, callersFault); err == nil && d.isLost(content.Digest(c)) {
+		return d.ledger.ProposeNow(ctx, setLost(content.Digest(c), false))
+	}
+	return err
 }
 
 // Names reports whether any record names a blob.

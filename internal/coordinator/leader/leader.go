@@ -25,6 +25,7 @@ import (
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	"github.com/twinstep/twinstep/proto/twinstep/ledger/ledgerpbconnect"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // A Ledger is what the scheduler reads, and where its plans go.
@@ -144,7 +145,9 @@ func (l *Leadership) Census() (present map[uint32]uint32, heldUp, shortOfWeight 
 	_, err = l.leading(func(d *schedule.Scheduler, r ledger.Reader) {
 		present, reasons, shortOfWeight = d.Present(), d.Waits(r), d.ShortOfWeight(r)
 	})
-	return present, len(l.withParked(l.withOutages(reasons))), shortOfWeight, err
+	waits := &pb.ListWaitsResponse{Reasons: l.withOutages(reasons)}
+	l.addParked(waits)
+	return present, len(waits.Reasons), shortOfWeight, err
 }
 
 // timeouts returns the scheduler's defaults, with what the node's file overrides.

@@ -10,15 +10,15 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// withParked adds to the reasons why batches wait: some of their jobs need a lost blob.
+// addParked adds to the reasons why batches wait: some of their jobs need a lost blob.
 // That goes before any other reason, since the lab may have to act on it.
-func (l *Leadership) withParked(reasons map[string]string) map[string]string {
+func (l *Leadership) addParked(waits *pb.ListWaitsResponse) {
 	l.ledger.View(func(state *ledger.Ledger, r ledger.Reader) {
 		if ledger.ReadLost(r) == nil {
 			return
 		}
-		if reasons == nil {
-			reasons = map[string]string{}
+		if waits.Reasons == nil {
+			waits.Reasons = map[string]string{}
 		}
 		parked := map[uint32][]*ledgerpb.Job{}
 		for _, id := range state.OpenJobs() {
@@ -35,32 +35,39 @@ func (l *Leadership) withParked(reasons map[string]string) map[string]string {
 				}
 				atLeast = "at least "
 			}
-			if len(jobs) > 0 {
-				reasons[b.Name] = fmt.Sprintf("%s%s parked: %s needs %s",
-					atLeast, english.Plural(len(jobs), "job is", "jobs are"), jobs[0].Name, whatIsLost(state, r, jobs[0].Spec))
+			for _, job := range jobs {
+				what, returns := whatIsLost(state, r, job.Spec)
+				waits.Reasons[b.Name] = fmt.Sprintf("%s%s parked: %s needs %s", atLeast, english.Plural(len(jobs), "job is", "jobs are"), job.Name, what)
+				if !returns {
+					waits.Parked = append(waits.Parked, b.Name)
+					break
+				}
 			}
 		}
 	})
-	return reasons
 }
 
 // whatIsLost names a lost blob that a parked job needs, and says what will bring it back.
-func whatIsLost(state *ledger.Ledger, r ledger.Reader, spec *pb.Spec) string {
+// It reports whether that will happen with nobody's help.
+func whatIsLost(state *ledger.Ledger, r ledger.Reader, spec *pb.Spec) (what string, returns bool) {
+	const upload = ", which is lost; run the same `twinstep submit` again, to upload it"
 	if state.Lost(spec.Program) {
-		return "its program, which is lost; run the same `twinstep program add` again"
+		return "its program, which is lost; run the same `twinstep program add` again", false
 	}
-	input := "its input"
+	if state.Lost(spec.Input.GetSha256()) {
+		return "its input" + upload, false
+	}
 	for _, m := range spec.Files {
 		if !state.Lost(m.Pack.GetSha256()) {
 			continue
 		}
-		if _, source := ledger.ReadSource(r, m); source == nil {
-			input = fmt.Sprintf("its input %q", m.Name)
-		} else if ledger.Recalled(source) {
-			return fmt.Sprintf("the output of %s, which is lost and is being computed again", m.OutputOf)
-		} else {
-			return fmt.Sprintf("the output of %s, which is lost and cannot be computed again, since its own inputs are lost or dropped", m.OutputOf)
+		switch _, source := ledger.ReadSource(r, m); {
+		case source == nil:
+			return fmt.Sprintf("its input %q%s", m.Name, upload), false
+		case !ledger.Recalled(source):
+			return fmt.Sprintf("the output of %s, which is lost and cannot be computed again, since its own inputs are lost or dropped", m.OutputOf), false
 		}
+		what = fmt.Sprintf("the output of %s, which is lost and is being computed again", m.OutputOf)
 	}
-	return input + ", which is lost; run the same `twinstep submit` again, to upload it"
+	return what, true
 }

@@ -151,6 +151,7 @@ func (p peer) ListWaits(context.Context, *pb.ListWaitsRequest) (*pb.ListWaitsRes
 	if err != nil {
 		return nil, err
 	}
-	resp.Reasons = p.withParked(p.withOutages(resp.Reasons))
+	resp.Reasons = p.withOutages(resp.Reasons)
+	p.addParked(&resp)
 	return &resp, nil
 }

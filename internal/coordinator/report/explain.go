@@ -230,7 +230,7 @@ func explainWorker(w *pb.WorkerReport) (line Line, worthALine bool) {
 }
 
 func (e explainer) recalls() []Line {
-	recalled := e.RecallsConfirmed + e.RecallsWithAlarm + e.RecallsWithWrongTrace + e.RecallsUnchecked + e.batch.OpenRecalls + e.batch.BlockedRecalls
+	recalled := e.RecallsConfirmed + e.RecallsWithAlarm + e.RecallsWithWrongTrace + e.batch.OpenRecalls + e.batch.BlockedRecalls
 	if recalled == 0 {
 		return []Line{{Text: "No result was recalled."}}
 	}
@@ -247,7 +247,6 @@ func (e explainer) recalls() []Line {
 	add(e.RecallsWithAlarm, "turned out to be wrong, and has an alarm.", "turned out to be wrong, and have alarms.", true)
 	add(e.RecallsWithWrongTrace, "went wrong on the way, but its output is right.", "went wrong on the way, but their outputs are right.", true)
 	add(e.RecallsConfirmed, "was confirmed.", "were confirmed.", false)
-	add(e.RecallsUnchecked, "was not checked, because the batch was cancelled.", "were not checked, because the batch was cancelled.", false)
 	add(e.batch.OpenRecalls, "is still being checked.", "are still being checked.", false)
 	add(e.batch.BlockedRecalls, "cannot be checked at present.", "cannot be checked at present.", false)
 	return lines

@@ -166,8 +166,6 @@ func (g gatherer) noteRecall(job *ledgerpb.Job) {
 	switch {
 	case job.Recall == pb.Recall_RECALL_CONFIRMED:
 		g.RecallsConfirmed++
-	case job.Recall == pb.Recall_RECALL_UNCHECKED:
-		g.RecallsUnchecked++
 	case job.Recall == pb.Recall_RECALL_REFUTED && job.Alarm:
 		g.RecallsWithAlarm++
 	case job.Recall == pb.Recall_RECALL_REFUTED:
@@ -199,7 +197,7 @@ func (g gatherer) noteAccepted(job *ledgerpb.Job) (doubtful bool) {
 		if len(owners) == 2 {
 			g.pairs[[2]string(owners)]++
 		}
-		if doubtful = (job.Unchecked || len(believed) < 2) && !job.Doubted && !job.Audited; doubtful {
+		if doubtful = len(believed) < 2 && !job.Doubted && !job.Audited; doubtful {
 			g.Doubtful++
 			for _, w := range vouchers {
 				w.Doubtful++

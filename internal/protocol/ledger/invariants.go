@@ -58,5 +58,5 @@ func (l *Ledger) brokenInvariant(job *ledgerpb.Job, open bool) string {
 
 // knownToBeChallenged reports whether a root other than the accepted one has been, or is being, dealt with.
 func knownToBeChallenged(job *ledgerpb.Job, open bool) bool {
-	return recallPending(job) || job.Unchecked || overturned(job) || job.Alarm || open && hasLateChallenger(job)
+	return recallPending(job) || overturned(job) || job.Alarm || open && hasLateChallenger(job)
 }

@@ -22,7 +22,7 @@ import (
 
 // StateVersion numbers the rules. Raise it with any change to what Apply makes of a
 // command, so that nodes with different rules refuse each other instead of parting.
-const StateVersion = 12
+const StateVersion = 13
 
 // A Ledger is not safe for concurrent use. The records that it hands out are
 // its own: read them, and only until the next Apply.
@@ -183,7 +183,7 @@ func (t *tx) do(command *ledgerpb.Command) {
 	case *ledgerpb.Command_Stop:
 		t.stop(t.batches[c.Stop.Batch], c.Stop.Reason)
 		if c.Stop.Recalls {
-			t.cancelRecalls(c.Stop.Batch)
+			t.cancelAudits(c.Stop.Batch)
 			t.stopLateRuns(c.Stop.Batch)
 		}
 	case *ledgerpb.Command_Pause:

@@ -23,10 +23,9 @@ const (
 	// trace, and it opens again by itself. Meanwhile its batch is not whole.
 	recallBlocked = pb.Recall_RECALL_BLOCKED
 
-	// These say how the latest recall ended. Only a person can leave one unchecked.
+	// These say how the latest recall ended.
 	recallConfirmed = pb.Recall_RECALL_CONFIRMED
 	recallRefuted   = pb.Recall_RECALL_REFUTED
-	recallUnchecked = pb.Recall_RECALL_UNCHECKED
 )
 
 // Recalled reports whether a job is accepted, and is being run again.
@@ -81,7 +80,8 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 	case t.recallLacks(job) != Need{} || inProgress && !t.Parked(job.Spec):
 		t.setRecall(job, recallOpen)
 	case overturned(job) && job.Doubted:
-		t.condemnUnchecked(job)
+		// The output may be right all the same, but nothing speaks for it.
+		t.condemn(job, "the referee refuted its root, and no other run was finished")
 	default:
 		t.setRecall(job, recallBlocked)
 	}
@@ -91,19 +91,11 @@ func (l *Ledger) hasReason(job *ledgerpb.Job) bool {
 	return job.Doubted || job.Audited || l.outputLost(job)
 }
 
-// condemnUnchecked raises an alarm on an output whose root is refuted, and that no other
-// run has been compared with. It may be right all the same, but nothing speaks for it.
-func (t *tx) condemnUnchecked(job *ledgerpb.Job) {
-	t.condemn(job, "the referee refuted its root, and no other run was finished")
-}
-
 func (t *tx) endRecall(job *ledgerpb.Job) {
 	t.callOff(job)
 	switch {
 	case job.OverturnedMs != 0:
 		t.setRecall(job, recallRefuted)
-	case job.Unchecked:
-		t.setRecall(job, recallUnchecked)
 	case t.cleared(job, t.recheckers(job)):
 		t.setRecall(job, recallConfirmed)
 	default: // an audit was cancelled, or one of the first two parties has restored the output
@@ -130,17 +122,16 @@ func (t *tx) setRecall(job *ledgerpb.Job, state pb.Recall) {
 	}
 }
 
-// cancelRecalls gives up checking a batch's results. Its lost outputs are still computed
-// again, since the jobs of other batches may wait for them.
-func (t *tx) cancelRecalls(batch uint32) {
+// cancelAudits gives up the checks of a batch's results that were only asked for. Nobody can give
+// up a recall that has another reason. A result that an exposed liar vouched for would then pass for
+// a good one, in its own batch and in all that were built on it, and other jobs may wait for a lost output.
+func (t *tx) cancelAudits(batch uint32) {
 	for _, id := range readJobIDs(t.store, pendingRecalls.key().u32(batch)) {
-		job := t.findJob(id)
-		if t.openRecall(job); overturned(job) && job.Doubted {
-			t.condemnUnchecked(job)
-		}
-		job.Unchecked = job.Unchecked || job.Doubted
-		if job.Doubted, job.Audited = false, false; !t.hasReason(job) {
-			t.endRecall(job)
+		if job := t.findJob(id); job.Audited {
+			job.Audited = false
+			if t.openRecall(job); !t.hasReason(job) {
+				t.endRecall(job)
+			}
 		}
 	}
 }

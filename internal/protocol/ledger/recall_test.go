@@ -127,7 +127,7 @@ func TestATrustedReplayInARecallRefutesTheAcceptedRoot(t *testing.T) {
 	}
 }
 
-func TestARefutedOutputGetsItsAlarmEvenIfItsRecallIsCancelled(t *testing.T) {
+func TestARefutedOutputGetsItsAlarmEvenIfItsBatchIsCancelled(t *testing.T) {
 	p := newPlot(t, Lasting)
 	p.catchBonnie()
 	p.Do(p.Grant(ledger.JobID{Batch: 1}, p.north.Id))
@@ -136,11 +136,9 @@ func TestARefutedOutputGetsItsAlarmEvenIfItsRecallIsCancelled(t *testing.T) {
 	if job.Alarm || job.Attempts[0].Refuted == nil {
 		t.Fatal(Describe(job))
 	}
-	if p.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); !ledger.Recalled(p.job(2)) {
-		t.Fatal("the recall of another batch was cancelled")
-	}
+	p.do(&ledgerpb.Stop{Batch: 1, Recalls: true})
 	p.do(&ledgerpb.Stop{Batch: 2, Recalls: true})
-	if !job.Alarm || p.job(2).Alarm || ledger.Recalled(p.job(2)) {
+	if !p.finish(job).Alarm || p.job(2).Alarm || !ledger.Recalled(p.job(2)) {
 		t.Error(Describe(job), Describe(p.job(2)))
 	}
 }
@@ -342,11 +340,11 @@ func TestAFailedCheckOfADrawnStretchRecallsWhatItsHoldersVouchedFor(t *testing.T
 	}
 }
 
-func TestCancellingABatchEndsItsRecallsAndGivesItsOtherJobsNone(t *testing.T) {
+func TestCancellingABatchLeavesItsRecallsOpenAndGivesItsOtherJobsNone(t *testing.T) {
 	m := newMill(t, 10)
 	m.expose("cloud", Lie)
 	disputed, recalled := m.Job(ledger.JobID{Batch: 1}), m.work(m.join("cloud", "good", truthful), 1)
-	if m.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); ledger.Recalled(recalled) || disputed.Recall != pb.Recall_RECALL_UNSPECIFIED {
+	if m.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); !ledger.Recalled(recalled) || disputed.Recall != pb.Recall_RECALL_UNSPECIFIED {
 		t.Error(Describe(recalled), Describe(disputed))
 	}
 }
@@ -387,7 +385,7 @@ func TestARecallThatHasUsedUpItsAttemptsIsBlockedAndNotGivenUp(t *testing.T) {
 	if p.job(1).Recall != pb.Recall_RECALL_BLOCKED {
 		t.Fatal(Describe(p.job(1)))
 	}
-	if p.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); p.job(1).Recall != pb.Recall_RECALL_UNCHECKED {
+	if p.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); p.job(1).Recall != pb.Recall_RECALL_BLOCKED {
 		t.Error(Describe(p.job(1)))
 	}
 }

@@ -36,7 +36,7 @@ func (t *tx) recheck(job *ledgerpb.Job) {
 	}
 	switch recheckers := t.recheckers(job); {
 	case t.cleared(job, recheckers):
-		job.Doubted, job.Unchecked = false, false
+		job.Doubted = false
 		job.Audited = job.Audited && !slices.ContainsFunc(recheckers, trusted)
 		t.confirm(job, recheckers)
 		for _, a := range recheckers {

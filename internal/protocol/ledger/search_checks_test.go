@@ -25,7 +25,7 @@ func (s *search) checkMove(before *position, m move, p *position) {
 		s.fail(p, "promise 1: its result has changed")
 	}
 	accepted := before.job.Result == nil && p.job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED
-	cleared := p.job.Recall != before.job.Recall && (p.job.Recall == pb.Recall_RECALL_CONFIRMED || p.job.Recall == pb.Recall_RECALL_UNCHECKED)
+	cleared := p.job.Recall != before.job.Recall && p.job.Recall == pb.Recall_RECALL_CONFIRMED
 	wrong := (accepted || cleared) && !s.isTrue(p.job.Result.Root)
 	if wrong && slices.ContainsFunc(p.job.Attempts, s.honest) {
 		s.fail(p, "promise 2: a wrong result has passed over an honest root")

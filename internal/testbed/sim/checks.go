@@ -139,7 +139,7 @@ func (n *Night) checkJob(b *ledgerpb.Batch, job *ledgerpb.Job) {
 		n.fail(fmt.Errorf("job %s was given up: %s", job.Name, job.Result.Reason))
 	}
 	// An honest run that was late may come after a wrong result was accepted. It must then be heard.
-	if wrong := job.Result.Root != nil && !bytes.Equal(root, job.Result.Root); wrong && b.Stopped == "" && !job.Alarm && job.Recall != pb.Recall_RECALL_REFUTED && !job.Unchecked &&
+	if wrong := job.Result.Root != nil && !bytes.Equal(root, job.Result.Root); wrong && b.Stopped == "" && !job.Alarm && job.Recall != pb.Recall_RECALL_REFUTED &&
 		slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.Late && bytes.Equal(a.Root, root) && n.honest(a.Worker) }) {
 		n.fail(fmt.Errorf("promise 2: a late honest root was not heard, in %s", ledgertest.Describe(job)))
 	}

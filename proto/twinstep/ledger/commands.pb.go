@@ -799,7 +799,7 @@ type Stop struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Batch  uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	// It gives up the batch's open and blocked recalls too.
+	// It gives up the batch's audits and late runs too.
 	Recalls       bool `protobuf:"varint,60,opt,name=recalls,proto3" json:"recalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

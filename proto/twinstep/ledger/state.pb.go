@@ -397,8 +397,6 @@ type Job struct {
 	// Reasons for its recall that have yet to be answered.
 	Doubted bool `protobuf:"varint,110,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	Audited bool `protobuf:"varint,111,opt,name=audited,proto3" json:"audited,omitempty"`
-	// It was doubted, and a person gave up the check.
-	Unchecked bool `protobuf:"varint,112,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// Its accepted output has been shown to be wrong.
 	Alarm bool `protobuf:"varint,61,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// When the accepted run itself was shown to be wrong.
@@ -527,13 +525,6 @@ func (x *Job) GetDoubted() bool {
 func (x *Job) GetAudited() bool {
 	if x != nil {
 		return x.Audited
-	}
-	return false
-}
-
-func (x *Job) GetUnchecked() bool {
-	if x != nil {
-		return x.Unchecked
 	}
 	return false
 }
@@ -1735,7 +1726,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\faccounted_ms\x18F \x01(\x03R\vaccountedMs\x124\n" +
 	"\x13unstarted_statement\x18P \x01(\x03H\x00R\x12unstartedStatement\x88\x01\x01\x12%\n" +
 	"\x04odds\x18d \x01(\v2\x11.twinstep.v1.OddsR\x04oddsB\x16\n" +
-	"\x14_unstarted_statement\"\x90\x06\n" +
+	"\x14_unstarted_statement\"\xf2\x05\n" +
 	"\x03Job\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -1748,8 +1739,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06result\x18\b \x01(\v2\x13.twinstep.v1.ResultR\x06result\x12+\n" +
 	"\x06recall\x18< \x01(\x0e2\x13.twinstep.v1.RecallR\x06recall\x12\x18\n" +
 	"\adoubted\x18n \x01(\bR\adoubted\x12\x18\n" +
-	"\aaudited\x18o \x01(\bR\aaudited\x12\x1c\n" +
-	"\tunchecked\x18p \x01(\bR\tunchecked\x12\x14\n" +
+	"\aaudited\x18o \x01(\bR\aaudited\x12\x14\n" +
 	"\x05alarm\x18= \x01(\bR\x05alarm\x12#\n" +
 	"\roverturned_ms\x18F \x01(\x03R\foverturnedMs\x120\n" +
 	"\x11outcome_statement\x18P \x01(\x03H\x00R\x10outcomeStatement\x88\x01\x01\x12,\n" +

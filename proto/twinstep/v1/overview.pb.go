@@ -117,6 +117,8 @@ type ListWaitsResponse struct {
 	// By batch, a phrase such as "only one party is online". A batch that nothing
 	// holds up is absent.
 	Reasons map[string]string `protobuf:"bytes,1,rep,name=reasons,proto3" json:"reasons,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Those of the batches that cannot end until somebody uploads something that is lost.
+	Parked []string `protobuf:"bytes,2,rep,name=parked,proto3" json:"parked,omitempty"`
 	// By batch, for each that has started a job and has not ended.
 	Outlooks      map[string]*Outlook `protobuf:"bytes,200,rep,name=outlooks,proto3" json:"outlooks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -156,6 +158,13 @@ func (*ListWaitsResponse) Descriptor() ([]byte, []int) {
 func (x *ListWaitsResponse) GetReasons() map[string]string {
 	if x != nil {
 		return x.Reasons
+	}
+	return nil
+}
+
+func (x *ListWaitsResponse) GetParked() []string {
+	if x != nil {
+		return x.Parked
 	}
 	return nil
 }
@@ -817,9 +826,10 @@ var File_twinstep_v1_overview_proto protoreflect.FileDescriptor
 const file_twinstep_v1_overview_proto_rawDesc = "" +
 	"\n" +
 	"\x1atwinstep/v1/overview.proto\x12\vtwinstep.v1\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\x12\n" +
-	"\x10ListWaitsRequest\"\xb4\x02\n" +
+	"\x10ListWaitsRequest\"\xcc\x02\n" +
 	"\x11ListWaitsResponse\x12E\n" +
-	"\areasons\x18\x01 \x03(\v2+.twinstep.v1.ListWaitsResponse.ReasonsEntryR\areasons\x12I\n" +
+	"\areasons\x18\x01 \x03(\v2+.twinstep.v1.ListWaitsResponse.ReasonsEntryR\areasons\x12\x16\n" +
+	"\x06parked\x18\x02 \x03(\tR\x06parked\x12I\n" +
 	"\boutlooks\x18\xc8\x01 \x03(\v2,.twinstep.v1.ListWaitsResponse.OutlooksEntryR\boutlooks\x1a:\n" +
 	"\fReasonsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -87,7 +87,7 @@ const (
 	Recall_RECALL_CONFIRMED Recall = 2
 	// The accepted root is wrong. The job has an alarm, unless its output is right all the same.
 	Recall_RECALL_REFUTED Recall = 3
-	// The result was in doubt, and the batch was cancelled before it was checked.
+	// No longer used: a result that is in doubt stays recalled until it has been checked.
 	Recall_RECALL_UNCHECKED Recall = 4
 	// It cannot be made at present, and opens again by itself when it can.
 	Recall_RECALL_BLOCKED Recall = 110

@@ -41,7 +41,8 @@ type BatchReport struct {
 	RecallsWithAlarm uint32 `protobuf:"varint,7,opt,name=recalls_with_alarm,json=recallsWithAlarm,proto3" json:"recalls_with_alarm,omitempty"`
 	// The accepted run went wrong on the way to the right output.
 	RecallsWithWrongTrace uint32 `protobuf:"varint,8,opt,name=recalls_with_wrong_trace,json=recallsWithWrongTrace,proto3" json:"recalls_with_wrong_trace,omitempty"`
-	RecallsUnchecked      uint32 `protobuf:"varint,9,opt,name=recalls_unchecked,json=recallsUnchecked,proto3" json:"recalls_unchecked,omitempty"`
+	// Always zero now.
+	RecallsUnchecked uint32 `protobuf:"varint,9,opt,name=recalls_unchecked,json=recallsUnchecked,proto3" json:"recalls_unchecked,omitempty"`
 	// The accepted jobs that have no alarm, by what they rest on.
 	OnTrustedReplay uint32 `protobuf:"varint,10,opt,name=on_trusted_replay,json=onTrustedReplay,proto3" json:"on_trusted_replay,omitempty"`
 	OnThreeOwners   uint32 `protobuf:"varint,11,opt,name=on_three_owners,json=onThreeOwners,proto3" json:"on_three_owners,omitempty"`

@@ -71,7 +71,7 @@ func reportJSON(r *pb.BatchReport, s report.Summary) any {
 		"batch": b.Name, "answer": s.Answer, "headline": s.Headline, "jobs": b.Jobs, "accepted": b.Accepted, "alarms": b.Alarms, "workers": workers,
 		"recalls": map[string]any{
 			"open": b.OpenRecalls, "blocked": b.BlockedRecalls, "confirmed": r.RecallsConfirmed, "alarm": r.RecallsWithAlarm,
-			"wrong_trace": r.RecallsWithWrongTrace, "unchecked": r.RecallsUnchecked,
+			"wrong_trace": r.RecallsWithWrongTrace,
 		},
 		"on_trusted_replay": r.OnTrustedReplay, "on_three_owners": r.OnThreeOwners, "on_two_owners": r.OnTwoOwners,
 		"lost_outputs": b.LostOutputs, "ancestors": r.Ancestors, "built_on_doubtful": r.BuiltOnDoubtful, "with_unread_inputs": r.Unread.GetJobs(),

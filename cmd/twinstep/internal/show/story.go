@@ -131,7 +131,6 @@ var recallMeanings = map[pb.Recall]string{
 	pb.Recall_RECALL_BLOCKED:   "it waits for a third party to enrol, or for a lost input",
 	pb.Recall_RECALL_CONFIRMED: "a third party or a trusted replay came to the same result",
 	pb.Recall_RECALL_REFUTED:   "the referee has shown that the accepted run went wrong",
-	pb.Recall_RECALL_UNCHECKED: "the batch was cancelled before it was checked; `twinstep audit` can check it",
 }
 
 func recallState(job *pb.Job) string {
