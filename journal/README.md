@@ -26,6 +26,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Recall the results of an exposed worker](recall.md) | 0.065 wrong outputs were left for each exposed lie. |
 | [A party that loses a gamble is in doubt for 2,500 results](doubt.md) | Ten parties lose at most 13 gambles in a night, at about the old cost. |
 | [A recall has three reasons, and can be blocked](recall-reasons.md) | A rotted input held another lab's batch for over a minute, and now for 1.2 s. |
+| [A cancel does not give up a recall](cancel-and-recalls.md) | `wait` exited 0 on results that an exposed liar had vouched for. |
 | [Doubt passes down a chain of nights, and survives a drop](chains.md) | All 24 wrong results got an alarm, where 16 had none. |
 | [A new key does not inherit attempts](key-changes.md) | Without the rule, a stolen token gets an honest root refuted. |
 
@@ -38,7 +39,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [A missed draw must be made up for](second-draws.md) | It holds colluders to *p* / (1 - *p*), where every other rule gave them certainty. |
 | [Only the operator raises a weight](weights.md) | By argument, and 30,000 random moves by workers raise none. |
 | [One deadline for each run, and a late run goes on](deadlines.md) | 50 short jobs behind a large batch took 5.9 s, against 17. |
-| [Deadlines for runs of unknown length](unknown-lengths.md) | With the bound as the deadline, one staller held a batch for over a day. |
+| [Deadlines for runs of unknown length](unknown-lengths.md) | With the bound as the deadline, one staller held a batch for over a day. Stalling volunteers hold a job of 10 s for 4 minutes at worst. |
 | [Each owner has a budget](budgets.md) | It limits a party to about 1% of its size in trusted work. |
 | [Suspicion counts once for each outage](suspicion.md) | A server that had been down made 1,004 runs in 8 hours, against 1. |
 | [Wait 30 s for an answer](answer-timeouts.md) | 3 storms of 3 passed, where a cleverer and shorter wait failed 5 of 6. |
@@ -85,6 +86,7 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [One stream, on which each side says how things stand](transport.md) | By argument. At 20% loss, 99% of answers arrive in 275 ms. |
 | [Trace files are written over](tapes.md) | 1.0 ms for a trace, against 4.4 ms for a new file. |
 | [Checkpoints go by the clock](checkpoints.md) | A run of a minute writes 4 MB, against 574. |
+| [New checkpoints are written over old ones](reused-checkpoints.md) | A restart loses an eighth of a run, against three quarters, with the same disk. |
 | [A bookmark lets a run resume](long-runs.md) | 300 of 300 restarted runs resumed. |
 | [Limits on memory and disk follow from the job](worker-limits.md) | A slot with states of 256 MiB peaks at 1,100 MB, against 1,358. |
 | [A volunteer draws its own secret](invitations.md) | By argument: anybody with the invitation could take a name. |

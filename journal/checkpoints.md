@@ -1,5 +1,7 @@
 # Checkpoints by the clock
 
+An executable now writes [new checkpoints over old ones](reused-checkpoints.md), at the rate that is chosen here.
+
 This replaces the number of checkpoints in [the commitment](commitment.md), and the length of an executable's stretches.
 
 ## The problem
@@ -62,7 +64,7 @@ We first let every change of step count as progress, reasoning that a staller ca
 
 ## What is worse
 
-Since jobs [run to their exit](run-to-the-exit.md#checkpoints), the legs are no longer equal, and the first and the last of these have changed.
+The first and the last of these [have changed](reused-checkpoints.md#the-rule).
 
 - A restart loses up to 10 minutes and an eighth of the run. A worker that is stopped in good order does not save a checkpoint first.
 - A dispute, a sample or a failure costs a worker up to one more run of a short job, and a silent liar is waited for that much longer.

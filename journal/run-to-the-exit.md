@@ -61,7 +61,7 @@ A program with `--function` and steps of a millisecond reaches it in ten minutes
 
 ## What is worse, or left
 
-- A restart loses up to half of a run, or three quarters after some hours. With an exact `steps` it lost an eighth and ten minutes. A machine that is never up for a whole leg makes no progress. The cure is to free old checkpoints, which the trace file cannot do.
+- A restart loses up to half of a run, or three quarters after some hours. With an exact `steps` it lost an eighth and ten minutes. A machine that is never up for a whole leg makes no progress. The cure is to free old checkpoints, which [has been done since](reused-checkpoints.md).
 - A section is up to a sixteenth of the run before it, where it was a 32nd of the whole run.
 - Colluders who win a draw can claim the bound as their length, and are paid for it until the result is overturned.
 - If both sides lie, the rounds follow from the shorter of their two lengths, and not from the real one. If an outline has gone with a dropped batch, they follow from the bound.

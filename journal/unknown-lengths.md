@@ -1,5 +1,7 @@
 # Deadlines for runs of unknown length
 
+The rules in the first sections were four exceptions for executables. [One rule](#one-rule-in-place-of-four) has replaced them.
+
 ## The problem
 
 A [deadline](deadlines.md) was the time of a few steps, multiplied by the job's steps. A job that [runs to its exit](run-to-the-exit.md) has only a bound. Its program's trial
@@ -44,14 +46,37 @@ With a job of two hours and a trial of 1 s, the wrong result then never got its 
 
 We thought of keeping every late run for a week. But then a machine that only claims progress would make honest workers keep their traces for that long, in every batch.
 
+## One rule in place of four
+
+Those rules let each staller multiply the next deadline by eight, and keep a decided job open for a week. Two of them did not need to be exceptions, and now hold for every program: a trusted run is never late,
+and a run may go back 31 times. No run that makes progress is taken back while its job wants runs. What is left asks one question, whether the batch's length is known.
+
+**The next deadline.** Until some run ends, nothing tells a staller from a long job. So whatever spares a long job its wasted runs also pays stallers, and the choice is of who can gain.
+The stalled job takes 10 s, and its figure is the worst of 32 seeds. The others are medians of three, on 24 parties with a trial of 1 s.
+
+| a new run is allowed the job's age | half of the volunteers stall | 6 of 24 parties stall | 10 of 24 | runs wasted on a job of an hour | runs wasted, and replays, in 24 jobs of 15 minutes beside 4 false early exits |
+| --- | --- | --- | --- | --- | --- |
+| times seven, until the batch has a result (before) | 44 min | 51 min | over 8 hours | 3 | 62, 3.5% |
+| once | 4.4 min | 12 min | 40 min | 9 | 59, 2.8% |
+| once for each late party | 4.4 min | 4.5 min | over 8 hours | 5 | |
+| **that, but only once after a run has ended** | **4.4 min** | **4.5 min** | **2.3 hours** | **5** | **61, 2.1%** |
+| that, but not at all after a run has ended | 2.5 min | 4.5 min | 1.3 hours | 5 | 80, 3.5% |
+
+The median for a stalled job is 20 to 68 s in every row. Plain doubling is the simplest, and the best against the strongest attack. But `TestJobsOfUnknownLength` allows a long job five wasted runs, and we kept that limit.
+The last row fails the test of a false early exit in a recall. Counting parties was our first guess, and it was no better than the old rule once ten of them stalled: the factors multiply.
+
+**The end of a late run.** The accepted runs cannot show that the time was enough, since they may be colluders'. We thought of comparing the weight that is late with the weight that has finished, but two colluders outweigh
+one honest party. A trusted replay can show it, and is cheap exactly when the result is true: the late run has by then taken 128 times as long. So the job is audited, and the ledger calls the run off when
+the replay ends. A staller's decided job now closes within an hour in the simulator. If no trusted worker can run the job, the run is taken back on the accepted runs' word.
+
+**An answer that is always on its way** held its job up for as long as the largest pack takes on the slowest link, which is 17 minutes or more. The job now goes on after the time that its memory and files need on a usual link,
+and the question stays open. A worker whose root is refuted gets no more than that for any question. One that may be honest still gets the longer time before it is suspected.
+
 ## What is left
 
-- A small batch that is far longer than its trial, on an idle fleet, wastes about three runs for each job, and can take nearly twice as long as it should. `submit --run-time` avoids that.
+- A small batch that is far longer than its trial, on an idle fleet, wastes three to five runs for each job, and can take nearly twice as long as it should. `submit --run-time` avoids that.
 - A job's own `steps` no longer lengthen its deadline, even if they are exact.
-- An executable may go back 31 times and still count as making progress, because the jail does so after a slow step. The old limit of three took honest runs back. With no limit, a staller kept a job open in seed 54 of `RunToTheirExit`.
-- Suppose that colluders win every draw of a job that is some hundreds of times as long as the others of its batch. The late honest run is then still taken back, with suspicion. A recall or an audit finds the lie.
-- A machine that claims progress for ever keeps its attempt until the job has a result. In a batch too small for half of the fleet, it keeps it for a week, or until the batch is dropped.
-- Until a batch has a result, each such machine that is drawn makes the next deadline eight times as long. One job of 10 s took up to 46 minutes over 16 seeds when half of the volunteers did that, and a step function's up to 2.4.
-- A false early exit makes honest checkers miss their deadlines, which can lead to a trusted replay. With a seventh of the weight doing that in 160 long jobs, replays were 0 to 2.3% of the work over 18 runs.
-- A worker that keeps its answers "on their way" is allowed the upload of each, which is 17 minutes or more for an executable. That keeps decided jobs open, and failed seed 2308 of `RunToTheirExit`.
-  A witness whose root is refuted now gets no time to upload. Any other question still does.
+- Stallers in many registered parties still gain more than a doubling each, until one run of the job has ended.
+- Suppose that colluders win every draw of a job that is some hundreds of times as long as the others of a large batch. The late honest run is then still taken back, with suspicion. A recall or an audit finds the lie.
+- A run that is called off after an audit earns no suspicion. While that audit runs, its batch is not whole.
+- A false early exit makes honest checkers miss their deadlines, which can lead to a trusted replay.

@@ -141,8 +141,30 @@ form of the second mend. The test was not changed, and 3,000 seeds pass at 1379c
 
 The four tests that this check restored (ea22b30) were read by somebody else, who found each stricter than before.
 
-**One change breaks our own rule, and is still to be undone.** The test of resuming was right when it failed, so the system should have been mended, and not its limit.
-The mend is to free old checkpoints, so that a run can keep recent ones within the same disk. The limit of an eighth of all steps must come back with it.
+**One change broke our own rule.** The test of resuming was right when it failed, so the system should have been mended, and not its limit. The next section undoes it.
+
+## What was undone, and what changed with it
+
+| weakened | now |
+| --- | --- |
+| `TestARunWithFilesResumesFromATornOrRottenTraceFile` | It is again as at 990760a, with the same seed, no clock and the limit of 1,500. Only its calls of `Delivery` have the new argument. It spares 1,785 steps, since [old checkpoints are freed](../reused-checkpoints.md). The form that had replaced it stays too, as `TestEachDamagedTraceFileSparesHalfOfTheStepsBeforeTheDamage`. |
+| `--misbehave` with no step | One deed in four now runs the job to its exit, and then again with a lie anywhere in that length. The others stay within the trial's length, which costs no second run. |
+| `TestAnOwnerIsHeldToItsBudgetWhateverItOffers` | It has its 600 jobs again, and reads the advice after 4.5 minutes in place of 5.5. The first 30 s cannot come back: the advice goes by confirmed work, and a run takes a minute. It is not there after 3.5. |
+| The auditor, for a flip with no fingerprints | Not undone. With no fingerprints, the exit is the first false claim that the worker signs. |
+| The model `converge` | Not undone. A flipped run that never ends commits nothing, so there would be no verdict to check. |
+
+| changed with its rule | how |
+| --- | --- |
+| `TestAnExecutableKeepsCheckpointsByTheClock...` | A day's run writes 11 checkpoints where it wrote 7. It holds 8. |
+| `TestARunKeepsNoMoreCheckpointsThanItsWorkerHasDiskFor` | It counted the checkpoints that were written, and those are now written over each other. As `TestARunHolds...` it requires the file to have room for exactly as many as are allowed. |
+| `TestCancellingABatchEndsItsRecalls...`, `TestARecallThatHasUsedUpItsAttempts...`, `recalling.txt`, `audit.txtar` | They required [a cancel](../cancel-and-recalls.md) to give up a recall, or to warn that it had. They now require the recall to stay open or blocked. |
+| `TestARefutedOutputGetsItsAlarmEvenIfItsRecallIsCancelled` | The alarm came at the cancel. The recall now goes on, and the test requires the alarm when it ends. |
+| The exhaustive search, and promise 2 in the simulator | They no longer name the state "unchecked", which has gone. The simulator had excused it. |
+
+**`lost.txtar` was wrong.** It once timed out under heavy load. It rots a node's files one by one, the output before the input, while the node is reading them for an admission test.
+If the test is held up between the two, the node finds the output lost, and a trusted replay restores it from the input that is still sound. That is what the system should do, and the test then waits in vain for
+a blocked recall. A pause of 4 s after each file made it fail by that path, though at an earlier line. The test now drains the trusted worker while the files rot, and passes with the pause. Every assertion is as before, and one is added.
+We cannot be sure that this was the cause of that one failure, whose log is gone.
 
 ## Only facts about the lab's machine
 
