@@ -89,7 +89,7 @@ func TestAConfinedRunResumesFromACheckpointThatItWroteOverAnother(t *testing.T) 
 	jailtest.Require(t, jail.Probe())
 	limits := bundle.Limits{MemoryBytes: 12 << 20, StepMs: 10_000, DiskBytes: 1 << 20} // small enough for two checkpoints at once
 	path := jailtest.Compile(t, "jail/whole/testdata/model.c", "-static", "-lm")
-	l := labOf(t, &bundle.Bundle{Limits: limits, Builds: map[string][]byte{bundle.Native: must(whole.Gather(path, nil, "advance", 1, limits.MemoryBytes)).Pack()}})
+	l := labOf(t, &bundle.Bundle{Limits: limits, Builds: map[string][]byte{bundle.Native: staticBuild(path)}})
 	machine := l.machine()
 	spec := &pb.Spec{Program: l.spec.Program, Bundle: l.spec.Bundle, Steps: 10, Args: []string{"approximate"}, Input: content.Of(nil)}
 	job := must(NewJob(t.Context(), machine, trace.Job{Task: &pb.Task{Spec: spec}, Disk: pack.MemoryDisk{}}, spec.Steps))
