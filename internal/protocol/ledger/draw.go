@@ -32,7 +32,7 @@ import (
 func (l *Ledger) checksLacking(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) int {
 	lacking := 1
 	if l.options(job).GetBothAtOnce() || slices.ContainsFunc(vouchers, trusted) {
-		if l.hasIndependentPair(vouchers, (*ledgerpb.Attempt).GetParty) {
+		if l.voices(vouchers, (*ledgerpb.Attempt).GetParty) >= 2 {
 			lacking--
 		}
 		return lacking

@@ -41,7 +41,7 @@ func newYard(t *testing.T) *yard {
 	}
 	t.Cleanup(func() {
 		for i, w := range ledger.Load(y.Store).Workers() {
-			if live := y.Workers()[i]; !proto.Equal(w.Worker, live.Worker) || w.Suspicion() != live.Suspicion() {
+			if live := y.Workers()[i]; !proto.Equal(w.Worker, live.Worker) || w.SuspicionMilli != live.SuspicionMilli {
 				t.Errorf("%s is {%v} in memory and {%v} in the store", w.Name, live.Worker, w.Worker)
 			}
 		}

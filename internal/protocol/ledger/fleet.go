@@ -77,7 +77,7 @@ func (t *tx) rosterChanged(record proto.Message) {
 func (t *tx) review(id uint32) {
 	w := t.Worker(id)
 	for _, h := range slices.Clone(w.Held) {
-		untrusted := trusted(h.Attempt) && !w.Trusted && (h.Job.Result == nil || Recalled(h.Job))
+		untrusted := trusted(h.Attempt) && !w.Trusted && Undecided(h.Job)
 		if h.State == Granted && (untrusted || w.Barred()) {
 			t.takeBack(h, cancelled)
 		} else if untrusted {

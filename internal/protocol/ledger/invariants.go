@@ -29,7 +29,7 @@ func (t *tx) assertInvariants() {
 func (l *Ledger) brokenInvariant(job *ledgerpb.Job, open bool) string {
 	accepted := job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED || Agreed(job)
 	switch {
-	case accepted && !l.hasIndependentPair(job.Attempts, (*ledgerpb.Attempt).GetVouchedAs):
+	case accepted && l.voices(job.Attempts, (*ledgerpb.Attempt).GetVouchedAs) < 2:
 		return "is accepted without the word of two independent parties"
 	case accepted && !HasRoot(job, job.Result.Root):
 		return "is accepted with a root that nobody committed"
@@ -37,7 +37,7 @@ func (l *Ledger) brokenInvariant(job *ledgerpb.Job, open bool) string {
 		return "is accepted while another root stands"
 	case !accepted && job.Recall != pb.Recall_RECALL_UNSPECIFIED:
 		return "is recalled, and was never accepted"
-	case !open && (job.Result == nil || Recalled(job)):
+	case !open && Undecided(job):
 		return "has closed too early"
 	}
 	for _, a := range job.Attempts {

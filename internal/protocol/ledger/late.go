@@ -12,7 +12,7 @@ import (
 
 // wantsLateRuns reports whether a run that ends after a job has ended could still matter.
 func (t *tx) wantsLateRuns(job *ledgerpb.Job) bool {
-	return job.Result.GetRoot() != nil && !job.Alarm && !replayed(job) && !t.Parked(job.Spec)
+	return Agreed(job) && !job.Alarm && !replayed(job) && !t.Parked(job.Spec)
 }
 
 // hearLateRoots settles a root that came after its job was accepted with another, and
@@ -22,7 +22,7 @@ func (t *tx) wantsLateRuns(job *ledgerpb.Job) bool {
 // with no further run. Only if it cannot, or if the accepted root loses, is the job
 // recalled. A recall holds up its batch, so a cheat must not get one for the asking.
 func (t *tx) hearLateRoots(job *ledgerpb.Job) bool {
-	if job.Result.Root == nil || !hasLateChallenger(job) {
+	if !Agreed(job) || !hasLateChallenger(job) {
 		return false
 	}
 	if t.judgeInAbsence(job); !slices.ContainsFunc(job.Attempts, questioned) {
@@ -39,7 +39,7 @@ func hasLateChallenger(job *ledgerpb.Job) bool {
 // cannot keep the batch from being cancelled or dropped.
 func (t *tx) stopLateRuns(batch uint32) {
 	for _, id := range t.OpenJobs() {
-		if job := t.jobs[id]; id.Batch == batch && job != nil && job.Result != nil && !Recalled(job) {
+		if job := t.jobs[id]; id.Batch == batch && job != nil && !Undecided(job) {
 			for _, a := range job.Attempts {
 				if granted(a) {
 					t.takeBack(Held{a, job}, cancelled)

@@ -93,7 +93,7 @@ func (l *Ledger) Barred(job *ledgerpb.Job, party string) bool {
 // hasFreePlace reports whether w may be given a job although its party was not drawn.
 func (l *Ledger) hasFreePlace(job *ledgerpb.Job, w *Worker) bool {
 	switch {
-	case job.Result != nil && !Recalled(job), l.Parked(job.Spec), l.Barred(job, w.Party()):
+	case !Undecided(job), l.Parked(job.Spec), l.Barred(job, w.Party()):
 		return false
 	case w.Trusted:
 		return true

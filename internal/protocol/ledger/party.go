@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 
@@ -22,23 +21,12 @@ func ReadParties(r Reader, page []byte) iter.Seq2[[]byte, *ledgerpb.Party] {
 	return scan[ledgerpb.Party](r, parties.key(), page)
 }
 
-// hasIndependentPair reports whether two of the attempts are by independent parties.
-// It skips an attempt for which party returns "".
-func (l *Ledger) hasIndependentPair(attempts []*ledgerpb.Attempt, party func(*ledgerpb.Attempt) string) bool {
-	first := ""
-	for _, a := range attempts {
-		// If all are dependent on the first, they are the same party or are all invited.
-		if first = cmp.Or(first, party(a)); party(a) != "" && l.Independent(first, party(a)) {
-			return true
-		}
-	}
-	return false
-}
-
-// voices counts the parties of some attempts. All invited parties count as one.
-func (l *Ledger) voices(attempts []*ledgerpb.Attempt) (n int) {
+// voices counts the parties of some attempts. All invited parties count as one. It skips
+// an attempt for which party returns "".
+func (l *Ledger) voices(attempts []*ledgerpb.Attempt, party func(*ledgerpb.Attempt) string) (n int) {
 	for i, a := range attempts {
-		if !slices.ContainsFunc(attempts[:i], func(b *ledgerpb.Attempt) bool { return !l.Independent(a.Party, b.Party) }) {
+		heard := func(b *ledgerpb.Attempt) bool { return !l.Independent(party(a), party(b)) }
+		if party(a) != "" && !slices.ContainsFunc(attempts[:i], heard) {
 			n++
 		}
 	}

@@ -31,6 +31,9 @@ const (
 // Recalled reports whether a job is accepted, and is being run again.
 func Recalled(job *ledgerpb.Job) bool { return job.Recall == recallOpen }
 
+// Undecided reports whether a job takes runs, because it has no outcome or is recalled.
+func Undecided(job *ledgerpb.Job) bool { return job.Result == nil || Recalled(job) }
+
 func recallPending(job *ledgerpb.Job) bool { return Recalled(job) || job.Recall == recallBlocked }
 
 // recall has an accepted job checked by a third party, unless that could show nothing new.

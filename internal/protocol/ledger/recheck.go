@@ -78,7 +78,7 @@ func (l *Ledger) cleared(job *ledgerpb.Job, recheckers []*ledgerpb.Attempt) bool
 	// A party that was not drawn, such as one whose first attempt ended late, may have chosen this job.
 	recheckers = slices.DeleteFunc(slices.Clone(recheckers), func(a *ledgerpb.Attempt) bool { return !a.Drawn && !trusted(a) })
 	if l.restsOnColluders(job) && !slices.ContainsFunc(recheckers, trusted) {
-		return l.voices(recheckers) >= partiesToClearColluders
+		return l.voices(recheckers, (*ledgerpb.Attempt).GetParty) >= partiesToClearColluders
 	}
 	return len(recheckers) > 0
 }

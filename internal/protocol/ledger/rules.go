@@ -46,7 +46,7 @@ func (t *tx) settle(job *ledgerpb.Job) {
 	if job.Result == nil || Agreed(job) {
 		t.openDisputes(job)
 	}
-	if job.Result == nil || Recalled(job) {
+	if Undecided(job) {
 		t.judgeInAbsence(job)
 	} else if !t.hearLateRoots(job) && !slices.ContainsFunc(job.Attempts, questioned) && !slices.ContainsFunc(job.Attempts, granted) {
 		sharers := sharersOfWrongRoots(job)

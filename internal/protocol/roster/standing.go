@@ -69,9 +69,6 @@ func (m *Member) Revoked() bool { return m.roster.revoked(m.roster.tokens[m.Toke
 // Suspect reports whether a worker has earned enough suspicion to get less work.
 func (m *Member) Suspect() bool { return m.SuspicionMilli >= reputation.Suspect }
 
-// Suspicion returns a worker's suspicion, in thousandths of a timeout.
-func (m *Member) Suspicion() uint32 { return m.SuspicionMilli }
-
 func (m *Member) detained() bool {
 	return m.Hold == pb.Hold_HOLD_CONVICTED || m.Hold == pb.Hold_HOLD_QUARANTINED
 }

@@ -167,7 +167,7 @@ func (s *Scheduler) bypassIfLate(w *worker, a *attempt, making, uploading time.D
 }
 
 func holdsUpJob(a *attempt) bool {
-	return (a.Job.Result == nil || ledger.Recalled(a.Job)) && a.Purpose != ledgerpb.Purpose_PURPOSE_SPOT_CHECK
+	return ledger.Undecided(a.Job) && a.Purpose != ledgerpb.Purpose_PURPOSE_SPOT_CHECK
 }
 
 // learnLag moves the fleet's lag a little toward the time that an output took to come.

@@ -65,7 +65,7 @@ func hasEnded(a *ledgerpb.Attempt) bool {
 // hopeless reports whether a late run has taken far longer than it was allowed, and than
 // the runs that gave its job a result. While a job wants runs, nothing shows how long they take.
 func hopeless(a *attempt, taken, allowed time.Duration) bool {
-	if a.Job.Result == nil || ledger.Recalled(a.Job) {
+	if ledger.Undecided(a.Job) {
 		return false
 	}
 	for _, other := range a.Job.Attempts {

@@ -167,7 +167,7 @@ func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker) bool {
 // resting reports whether w is suspect, and was given a job too lately to have another.
 // The rest doubles with each further timeout.
 func (s *Scheduler) resting(w *worker, q *queue) bool {
-	doublings := (float64(w.Suspicion()) - reputation.Suspect) / reputation.ForTimeout
+	doublings := (float64(w.SuspicionMilli) - reputation.Suspect) / reputation.ForTimeout
 	return w.Suspect() && s.now-w.grantedAt < scale(max(q.run, lead), math.Exp2(doublings))
 }
 

@@ -282,7 +282,7 @@ func (w *worker) usableSlots() int {
 // risk returns how many deadlines a run on w may be expected to miss, going by its own
 // past and its owner's.
 func (w *worker) risk() float64 {
-	return max(float64(w.Suspicion())/reputation.ForTimeout, w.owner.risk())
+	return max(float64(w.SuspicionMilli)/reputation.ForTimeout, w.owner.risk())
 }
 
 // canRun reports whether a worker could run a job once it had nothing else.
