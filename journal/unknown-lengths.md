@@ -72,6 +72,9 @@ the replay ends. A staller's decided job now closes within an hour in the simula
 **An answer that is always on its way** held its job up for as long as the largest pack takes on the slowest link, which is 17 minutes or more. The job now goes on after the time that its memory and files need on a usual link,
 and the question stays open. A worker whose root is refuted gets no more than that for any question. One that may be honest still gets the longer time before it is suspected.
 
+**What the simulator found.** Seed 1022 of `RunToTheirExit` then failed: a staller that had stopped making progress was waited for for 15 minutes. The wait allowed for twelve steps, and took a step to be the
+run divided by the *trial's* steps. The flaw was older, and the new deadlines only led to it. A step is now never taken to be longer than its program's limit. The test was not changed.
+
 ## What is left
 
 - A small batch that is far longer than its trial, on an idle fleet, wastes three to five runs for each job, and can take nearly twice as long as it should. `submit --run-time` avoids that.

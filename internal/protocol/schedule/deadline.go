@@ -152,8 +152,11 @@ func (s *Scheduler) allowedFor(a *attempt) (time.Duration, bool) {
 // until it has timed the batch again.
 func (s *Scheduler) patience(w *worker, a *attempt) time.Duration {
 	spec, run := a.Job.Spec, a.timing.expected(a.Job.Spec)
-	steps := scale(run, unknownSlowness*stepsPerProgress/float64(max(trace.ExpectedSteps(spec), 1)))
-	limit := max(s.timeouts.Progress, 2*milliseconds(spec.Bundle.GetStepMs())) + handling(spec) + run/progressPerRun + steps
+	step, stepLimit := run/time.Duration(max(trace.ExpectedSteps(spec), 1)), milliseconds(spec.Bundle.GetStepMs())
+	if stepLimit > 0 { // a run that is longer than its trial has more steps, and not longer ones
+		step = min(step, stepLimit)
+	}
+	limit := max(s.timeouts.Progress, 2*stepLimit) + handling(spec) + run/progressPerRun + scale(step, unknownSlowness*stepsPerProgress)
 	if !a.started && w.present && w.capacity.GetPreparing() {
 		limit += timeToMove(spec.Bundle.GetSize()+inputBytes(spec), slowLinkBytesPerSecond)
 	}
