@@ -22,7 +22,7 @@ func (t *tx) wantsLateRuns(job *ledgerpb.Job) bool {
 // with no further run. Only if it cannot, or if the accepted root loses, is the job
 // recalled. A recall holds up its batch, so a cheat must not get one for the asking.
 func (t *tx) hearLateRoots(job *ledgerpb.Job) bool {
-	if !Agreed(job) || !hasLateChallenger(job) {
+	if job.Result.Root == nil || !hasLateChallenger(job) {
 		return false
 	}
 	if t.judgeInAbsence(job); !slices.ContainsFunc(job.Attempts, questioned) {
