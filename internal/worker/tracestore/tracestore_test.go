@@ -3,8 +3,8 @@ package tracestore_test
 import (
 	"bytes"
 	"io"
-	"math/rand/v2"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
