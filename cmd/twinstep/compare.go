@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/cpu"
 
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/outside"
@@ -74,6 +77,8 @@ func (c *executableCheck) compare(ctx context.Context, runner sandbox.Runner, jo
 		c.say("Its %s are the same in the jail and outside, byte for byte.", terminal.Count(files, "file"))
 		if t.Replaced != nil {
 			c.say("Warning: the last digits of other jobs may differ. %s", aboutReplaced(t.Replaced))
+		} else if cpu.X86.HasAVX512F && slices.ContainsFunc(native.Home.Sent(), regexp.MustCompile(`/lib[^/]*(blas|blis|mkl|fftw)[^/]*$`).MatchString) {
+			c.say("Warning: the last digits of other jobs may differ. Its numerical library may use AVX-512 on this machine, and never does in the jail.")
 		}
 		return nil
 	}

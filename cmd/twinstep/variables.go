@@ -2,7 +2,8 @@ package main
 
 import (
 	"bytes"
-	"debug/elf"
+	"iter"
+	"maps"
 	"os"
 	"regexp"
 	"slices"
@@ -20,34 +21,40 @@ import (
 const sessionVariables = `^(HOME|(OLD)?PWD|PATH|SHELL|SHLVL|TERM|COLORTERM|USER|LOGNAME|HOSTNAME|LANG(UAGE)?|LC_\w+|TMPDIR|DISPLAY|EDITOR|PAGER|MAIL|XDG_\w+|SSH_\w+)$`
 
 // withheldVariables returns the names of those that are set here, that a job does not get, and that its files or arguments mention.
-func (c *executableCheck) withheldVariables() (names []string) {
-	// Installed software is large, so only its words in capitals are kept.
-	var own [][]byte
-	tree, installed := c.recorder.Tree, map[string]bool{}
-	for _, path := range tree.Sent() {
-		if data := tree.Entries[path].Data; home.Package(path) != "" || home.Within("/usr", path) || home.Within("/etc", path) {
-			addCapitals(installed, data)
-		} else {
-			own = append(own, data)
-		}
-	}
-	c.eachGiven(func(_ string, _ uint64, start []byte) error {
-		own = append(own, start)
-		return nil
-	})
-	isSession, isName, jails := regexp.MustCompile(sessionVariables), regexp.MustCompile(`^_*[A-Za-z]\w*$`), kernel.Variables(tree)
+func (c *executableCheck) withheldVariables() []string {
+	tree, isSession, isName := c.recorder.Tree, regexp.MustCompile(sessionVariables), regexp.MustCompile(`^_*[A-Za-z]\w*$`)
+	isCommon, jails := map[string]bool{}, kernel.Variables(tree) // for each that stays here
 	for _, variable := range os.Environ() {
 		name, _, _ := strings.Cut(variable, "=")
 		isNamed := slices.ContainsFunc(tree.Variables, func(v string) bool { return strings.HasPrefix(v, name+"=") })
-		if isNamed || slices.Contains(jails, variable) || name == cli.TokenVariable || !isName.MatchString(name) {
-			continue
-		}
-		isCommon := isSession.MatchString(name)
-		if slices.ContainsFunc(own, func(text []byte) bool { return mentions(text, name, isCommon) }) || !isCommon && installed[name] {
-			names = append(names, name)
+		if !isNamed && !slices.Contains(jails, variable) && name != cli.TokenVariable && isName.MatchString(name) {
+			isCommon[name] = isSession.MatchString(name)
 		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(names)))
+	found := map[string]bool{}
+	searchOwn := func(_ string, _ uint64, text []byte) error {
+		for name, common := range isCommon {
+			if !found[name] && mentions(text, name, common) {
+				found[name] = true
+			}
+		}
+		return nil
+	}
+	c.eachGiven(searchOwn)
+	for _, path := range tree.Sent() {
+		data := tree.Entries[path].Data
+		if home.Package(path) == "" && !home.Within("/usr", path) && !home.Within("/etc", path) {
+			searchOwn(path, 0, data)
+			continue
+		}
+		// Installed software is large, so it is read only once.
+		for word := range capitals(data) {
+			if common, stays := isCommon[string(word)]; stays && !common {
+				found[string(word)] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(found))
 }
 
 func isCapital(b byte) bool { return b >= 'A' && b <= 'Z' || b >= '0' && b <= '9' || b == '_' }
@@ -55,12 +62,15 @@ func isCapital(b byte) bool { return b >= 'A' && b <= 'Z' || b >= '0' && b <= '9
 // leastTelling is the length from which a name is unlikely to be in a binary file by chance.
 const leastTelling = 5
 
-// addCapitals adds the words of a text that could be such names.
-func addCapitals(words map[string]bool, text []byte) {
-	for start, i := 0, 0; i <= len(text); i++ {
-		if i == len(text) || !isCapital(text[i]) {
-			if i-start >= leastTelling {
-				words[string(text[start:i])] = true
+// capitals yields the words of a text that could be such names.
+func capitals(text []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for start, i := 0, 0; i <= len(text); i++ {
+			if i < len(text) && isCapital(text[i]) {
+				continue
+			}
+			if i-start >= leastTelling && !yield(text[start:i]) {
+				return
 			}
 			start = i + 1
 		}
@@ -73,7 +83,7 @@ func mentions(text []byte, name string, isCommon bool) bool {
 	if stem := strings.TrimRight(name, "0123456789"); len(stem) >= leastTelling && !isCommon {
 		return bytes.Contains(text, []byte(stem))
 	}
-	isBinary := bytes.HasPrefix(text, []byte(elf.ELFMAG))
+	isBinary := bytes.IndexByte(text, 0) >= 0
 	for at := 0; ; at++ {
 		found := bytes.Index(text[at:], []byte(name))
 		if found < 0 {
@@ -82,8 +92,8 @@ func mentions(text []byte, name string, isCommon bool) bool {
 		at += found
 		before, after := text[:at], text[at+len(name):]
 		isWord := (len(before) == 0 || !isCapital(before[at-1])) && (len(after) == 0 || !isCapital(after[0]))
-		// One or two letters are all over machine code, so there they must be a whole string of C.
-		const leastRare = 3
+		// Any few letters are somewhere in a large binary file, so there they must be a whole string of C.
+		const leastRare = 4
 		if isWord && (!isBinary || len(name) >= leastRare || bytes.HasSuffix(before, []byte{0}) && bytes.HasPrefix(after, []byte{0})) {
 			return true
 		}

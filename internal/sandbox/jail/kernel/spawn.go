@@ -123,7 +123,7 @@ func (k *Kernel) exec(fileAddr, arguments, environment uint64) error {
 	if string(k.Directory) != k.Home.Folder {
 		where = fmt.Sprintf(", from the directory %.200q", k.Directory)
 	}
-	return failure("it ends by running another program with exec, which a job may not. Give that one in its place%s: %.1000s", where, strings.Join(command, " "))
+	return failure("it ends by running another program with exec, which a job may not. Without your variables, it comes to this. Give that in its place%s: %.1000s", where, strings.Join(command, " "))
 }
 
 func (k *Kernel) waitForChild(statusTo uint64) (uint64, error) {
