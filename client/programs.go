@@ -26,6 +26,8 @@ type Program struct {
 	// ExpectedSteps is about how many steps an executable's jobs take, or zero if that is
 	// not known. It only sets the first deadlines, and one that is too low does little harm.
 	ExpectedSteps uint64
+	// Temporary has it removed when a batch that runs it is dropped. Otherwise it is kept for ever.
+	Temporary bool
 }
 
 // AddProgram durably stores a program, and makes it the one that name stands for
@@ -43,7 +45,7 @@ func (c *Client) AddProgram(ctx context.Context, name string, p Program) (*pb.Pr
 	if err != nil {
 		return nil, &failure{ErrInvalid, err.Error()}
 	}
-	request := &pb.AddProgramRequest{Name: name, Bundle: content.Of(file)}
+	request := &pb.AddProgramRequest{Name: name, Bundle: content.Of(file), Temporary: p.Temporary}
 	return call(ctx, c, shape{write: true, bytes: uint64(len(file))}, func(ctx context.Context, n *node) (*pb.Program, error) {
 		if err := n.putBlob(ctx, request.Bundle, bytes.NewReader(file)); err != nil {
 			return nil, err

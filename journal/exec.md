@@ -46,3 +46,9 @@ that are saved, and the size and time of each file that they depend on. The same
 run again, so outputs from a local cluster never pass for verified ones.
 
 A local cluster ends with its command. On Ctrl-C it saves what has been accepted, but after `kill -9` that work is done again.
+
+## Its programs
+
+Each `exec` adds a program of up to 512 MiB, and programs were kept for ever. Such a program is now marked as temporary. Each batch that runs it holds its bundle, and lets go when its own inputs go, a day after it ended and once it is dropped.
+A batch with evidence never lets go. We could have put the mark in each job's specification, and counted it like an input. But workers sign that, and retention is none of their business.
+A program whose batch was never submitted still stays.

@@ -81,6 +81,7 @@ It exits 3 unless DIR has every job's output.`,
 		},
 	}
 	e.say, e.takesAdvice, e.lenient, e.maxInputBytes = terminal.Note, true, true, maxFolderInputBytes
+	e.limits.temporary = true
 	e.addFlags(e.cobra)
 	flags := e.cobra.Flags()
 	flags.SetInterspersed(false) // the command's own flags are not ours, even with no "--"

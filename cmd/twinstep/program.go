@@ -82,6 +82,8 @@ type programLimits struct {
 	// A trial sets these. The build is captured, and has no files to be read from.
 	captured      *whole.Build
 	expectedSteps uint64
+	// temporary is for the program of one `exec`.
+	temporary bool
 }
 
 func (l *programLimits) add(ctx context.Context, c *client.Client, name string, files []string) (*pb.Program, error) {
@@ -89,7 +91,7 @@ func (l *programLimits) add(ctx context.Context, c *client.Client, name string, 
 	if err != nil {
 		return nil, err
 	}
-	return c.AddProgram(ctx, name, client.Program{Builds: b.Builds, MemoryBytes: b.MemoryBytes, StepLimit: l.step, DiskBytes: b.DiskBytes, ExpectedSteps: l.expectedSteps})
+	return c.AddProgram(ctx, name, client.Program{Builds: b.Builds, MemoryBytes: b.MemoryBytes, StepLimit: l.step, DiskBytes: b.DiskBytes, ExpectedSteps: l.expectedSteps, Temporary: l.temporary})
 }
 
 func (l *programLimits) addFlags(command *cobra.Command) {

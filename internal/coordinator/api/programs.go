@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -37,7 +38,7 @@ func (s Lab) AddProgram(ctx context.Context, req *pb.AddProgramRequest) (_ *pb.A
 	if err := s.Blobs.Spread(ctx, req.Bundle); err != nil {
 		return nil, apierror.Unavailable("cannot store the program: %w", err)
 	}
-	add := &pb.Program{Name: req.Name, Digest: req.Bundle.Sha256, Bundle: b.Describe(req.Bundle.Size)}
+	add := &pb.Program{Name: req.Name, Digest: req.Bundle.Sha256, Bundle: b.Describe(req.Bundle.Size), Temporary: req.Temporary}
 	entry := asked(ctx, "add program", fmt.Sprintf("%s@%.4x", add.Name, add.Digest))
 	if err := s.Ledger.ProposeNow(ctx, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_AddProgram{AddProgram: add}}); err != nil {
 		return nil, err
@@ -119,6 +120,16 @@ func (s Lab) versions(name string) (versions []*pb.Program) {
 type programsNamed struct {
 	lab         labs.Lab // of the batch
 	byReference map[string]*pinned
+}
+
+// temporary returns, in a fixed order, those that go when their batch is dropped.
+func (n programsNamed) temporary() (programs []*pb.Program) {
+	for _, reference := range slices.Sorted(maps.Keys(n.byReference)) {
+		if p := n.byReference[reference]; p.Temporary {
+			programs = append(programs, p.Program)
+		}
+	}
+	return programs
 }
 
 type pinned struct {

@@ -48,7 +48,7 @@ func (s Lab) Retry(ctx context.Context, req *pb.RetryRequest) (*pb.RetryResponse
 		Priority: old.Options.GetPriority(), TrustedShare: old.Options.GetTrustedShare(), DrawShare: old.Options.GetDrawShare(), RunMs: old.Options.GetRunMs(),
 	}
 	header := describe(&pb.SubmitRequest{Batch: name, Options: options}, plan.jobs)
-	header.RetryOf = old.Id
+	header.RetryOf, header.Temporary = old.Id, old.Temporary
 	batch, err := s.enter(ctx, header, plan.jobs)
 	return &pb.RetryResponse{Batch: publicBatch(batch), Heirs: plan.heirs}, err
 }
@@ -75,7 +75,7 @@ func planRetry(r ledger.Reader, lab labs.Lab, b *ledgerpb.Batch) (plan retryPlan
 			continue
 		}
 		if !ledger.InputsKept(b, job) {
-			return plan, errDropped("large inputs", b)
+			return plan, errDropped("large inputs or the program", b)
 		}
 		for _, m := range job.Spec.Files {
 			batch, source := ledger.ReadSource(r, m)

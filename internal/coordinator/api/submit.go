@@ -47,7 +47,8 @@ func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (_ *pb.SubmitRes
 	if err := checkBatch(req); err != nil {
 		return nil, apierror.Invalid("%w", err)
 	}
-	jobs, err := s.checkJobs(ctx, req.Batch, req.Jobs)
+	programs := programsNamed{labs.Of(req.Batch), map[string]*pinned{}}
+	jobs, err := s.checkJobs(ctx, req.Batch, req.Jobs, programs)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +59,9 @@ func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (_ *pb.SubmitRes
 			return nil, err
 		}
 	}
-	batch, err := s.enter(ctx, describe(req, jobs), jobs)
+	header := describe(req, jobs)
+	header.Temporary = programs.temporary()
+	batch, err := s.enter(ctx, header, jobs)
 	return &pb.SubmitResponse{Batch: publicBatch(batch)}, err
 }
 
@@ -98,10 +101,10 @@ func checkBatch(req *pb.SubmitRequest) error {
 	return nil
 }
 
-func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob) ([]*ledgerpb.StagedJob, error) {
+func (s Lab) checkJobs(ctx context.Context, batch string, jobs []*pb.NewJob, programs programsNamed) ([]*ledgerpb.StagedJob, error) {
 	staged := make([]*ledgerpb.StagedJob, len(jobs))
 	names := make(map[string]bool, len(jobs))
-	sizes, programs := stateSizes{}, programsNamed{labs.Of(batch), map[string]*pinned{}}
+	sizes := stateSizes{}
 	files := s.newFileChecker(ctx, batch)
 	s.askSizesAhead(ctx, jobs, programs, sizes)
 	poolBytes := config.PoolMemoryBytes()

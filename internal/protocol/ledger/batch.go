@@ -90,8 +90,11 @@ func (t *tx) staging(c *ledgerpb.Stage) *Batch {
 	t.counters.Batch++
 	b := &Batch{Batch: &ledgerpb.Batch{
 		Id: t.counters.Batch, Name: c.Batch.Name, Digest: c.Batch.Digest,
-		Options: c.Batch.Options, Programs: c.Batch.Programs, Jobs: c.Batch.Jobs, RetryOf: c.Batch.RetryOf,
+		Options: c.Batch.Options, Programs: c.Batch.Programs, Temporary: c.Batch.Temporary, Jobs: c.Batch.Jobs, RetryOf: c.Batch.RetryOf,
 	}}
+	for _, p := range b.Temporary {
+		t.useBlob(bundleOf(p), b.Name)
+	}
 	t.batches[b.Id] = b
 	t.store.Set(name, encodeID(b.Id))
 	t.store.Set(liveBatches.key().u32(b.Id), nil)
@@ -102,6 +105,9 @@ func (t *tx) staging(c *ledgerpb.Stage) *Batch {
 func (t *tx) discard(b *Batch) {
 	if b == nil || Whole(b.Batch) {
 		return
+	}
+	for _, p := range b.Temporary {
+		t.releaseBlob(bundleOf(p))
 	}
 	for index := range b.Staged {
 		for _, c := range content.InputBlobs(ReadJob(t.store, JobID{b.Id, index}).Spec) {

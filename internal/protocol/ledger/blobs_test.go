@@ -142,7 +142,9 @@ func TestEveryRecordKeepsItsBlobsForAsLongAsItNeedsThem(t *testing.T) {
 		spec := Spec(Lasting, 1, 20)
 		spec.Input = &pb.Content{Sha256: blobNamed(name + " input").Sha256, Size: content.MaxInlineBytes + 1, Inline: spec.Input.Inline}
 		spec.Files = []*pb.Mount{{Pack: blobNamed(name + " files")}, {Pack: blobNamed("shared files")}}
-		return Stage(name, nil, spec)
+		stage, program := Stage(name, nil, spec), blobNamed(name+" program")
+		stage.Batch.Temporary = []*pb.Program{{Name: name, Digest: program.Sha256, Bundle: &pb.Bundle{Size: program.Size}}}
+		return stage
 	}
 	north, south, rogue := y.join("north", "n", truthful), y.join("south", "s", truthful), y.join("rogue", "r", liar)
 	for batch, name := range []string{"calm", "disputed"} {
@@ -163,15 +165,15 @@ func TestEveryRecordKeepsItsBlobsForAsLongAsItNeedsThem(t *testing.T) {
 	y.do(&ledgerpb.Drop{Batch: 1})
 	y.do(&ledgerpb.Drop{Batch: 1})
 	want("after a drop", false, "calm output")
-	want("while a recall may need them", true, "calm input", "calm files")
+	want("while a recall may need them", true, "calm input", "calm files", "calm program")
 	y.NowMs += dayMs
 	y.do(&ledgerpb.Drop{Batch: 1})
-	want("a day after a drop", false, "calm input", "calm files")
+	want("a day after a drop", false, "calm input", "calm files", "calm program")
 	want("after a drop of another batch", true, "shared files", "disputed input", "disputed files", "disputed output")
 	y.do(&ledgerpb.Drop{Batch: 2})
 	y.do(&ledgerpb.Drop{Batch: 2})
 	y.do(&ledgerpb.Drop{Batch: 99})
-	want("for the evidence of a verdict", true, "disputed input")
+	want("for the evidence of a verdict", true, "disputed input", "disputed program")
 	want("after its own drop", false, "shared files", "disputed output")
 
 	half := stage("half")
@@ -181,7 +183,7 @@ func TestEveryRecordKeepsItsBlobsForAsLongAsItNeedsThem(t *testing.T) {
 	other := stage("other")
 	other.Batch.Name = "half"
 	y.do(other)
-	want("once another batch has taken its name", false, "half input", "half files")
+	want("once another batch has taken its name", false, "half input", "half files", "half program")
 	want("for that batch", true, "other input", "shared files")
 }
 

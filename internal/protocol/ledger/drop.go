@@ -8,7 +8,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A drop gives up a batch's outputs at once, and its inputs and outlines only when no
+// A drop gives up a batch's outputs at once, and its inputs, outlines and temporary programs only when no
 // recall can need them any more. So a drop never shields a wrong result, on which later
 // jobs may have been built. No job's record changes.
 
@@ -17,7 +17,7 @@ const prunedPerEntry = 256
 
 // InputsKept reports whether a job of b can still be run.
 func InputsKept(b *ledgerpb.Batch, job *ledgerpb.Job) bool {
-	return job.Index >= b.PrunedInputs || len(content.InputBlobs(job.Spec)) == 0
+	return job.Index >= b.PrunedInputs || len(content.InputBlobs(job.Spec))+len(b.Temporary) == 0
 }
 
 // NextDrop returns a dropped batch that has more blobs to give up now, or zero.
@@ -53,6 +53,7 @@ func (t *tx) drop(c *ledgerpb.Drop) {
 		if t.prune(b, &b.PrunedInputs, unneededInputs); b.PrunedInputs == b.Jobs {
 			t.store.DeleteRange(outlines.key().u32(b.Id), outlines.key().u32(b.Id).end())
 			t.store.Delete(dropping.key().u32(b.Id))
+			t.removeTemporary(b)
 		}
 	}
 }

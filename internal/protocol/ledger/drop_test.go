@@ -54,6 +54,37 @@ func TestALargeDropTakesManyShortEntriesAndSurvivesARestart(t *testing.T) {
 	}
 }
 
+func TestATemporaryProgramGoesWithTheLastBatchThatRunsIt(t *testing.T) {
+	store, nowMs := Store{}, int64(1)
+	do := func(commands ...*ledgerpb.Command) {
+		ledger.Load(store).Apply(store, ledger.Entry{NowMs: nowMs, Proposal: &ledgerpb.Proposal{Commands: commands}})
+	}
+	program := &pb.Program{Name: "exec", Digest: fmt.Appendf(nil, "%032d", 1), Bundle: &pb.Bundle{Size: content.MaxInlineBytes + 1}, Temporary: true}
+	do(Command(program))
+	for _, name := range []string{"first", "second"} {
+		stage := Stage(name, nil, &pb.Spec{Steps: 1, Program: program.Digest, Input: content.Of(nil)})
+		stage.Batch.Temporary = []*pb.Program{program}
+		do(Command(stage))
+	}
+	for _, id := range []uint32{1, 2} {
+		drop := Command(&ledgerpb.Drop{Batch: id})
+		if do(Command(&ledgerpb.Stop{Batch: id})); id == 1 && len(ledger.ReadVersions(store, "exec")) != 1 {
+			t.Fatal("it has gone before any drop")
+		}
+		if do(drop, drop, drop); ledger.ReadBlob(store, program.Digest) == nil {
+			t.Fatalf("it has gone while a recall in batch %d could need it", id)
+		}
+		nowMs += dayMs
+		do(drop, drop)
+		if b := ledger.ReadBatchByID(store, id); ledger.InputsKept(b, ledger.ReadJob(store, ledger.JobID{Batch: id})) {
+			t.Errorf("an audit would try to run batch %d", id)
+		}
+	}
+	if ledger.ReadBlob(store, program.Digest) != nil || ledger.ReadVersions(store, "exec") != nil {
+		t.Error("it is still kept")
+	}
+}
+
 func TestADroppedResultIsStillRecalledAndItsAlarmReachesWhatWasBuiltOnIt(t *testing.T) {
 	p := newPlot(t, Lasting)
 	p.jobs++

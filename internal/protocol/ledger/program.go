@@ -12,20 +12,51 @@ import (
 // MaxVersions bounds the versions under one name.
 const MaxVersions = 1000
 
-// addProgram makes a version the one that its name stands for. Its bundle is kept
-// for ever, since jobs, audits and evidence all name it by digest.
+// addProgram makes a version the one that its name stands for. Unless it is temporary,
+// its bundle is kept for ever, since jobs, audits and evidence all name it by digest.
 func (t *tx) addProgram(c *pb.Program) {
-	versions := ReadVersions(t.store, c.Name)
+	versions, isTemporary := ReadVersions(t.store, c.Name), c.Temporary
 	switch i := slices.IndexFunc(versions, func(p *pb.Program) bool { return bytes.Equal(p.Digest, c.Digest) }); {
-	case i > 0:
+	case i > 0, i == 0 && versions[0].Temporary && !c.Temporary:
+		isTemporary = isTemporary && versions[i].Temporary // or a drop would remove what was added for good
 		versions = slices.Delete(versions, i, i+1)
 	case i == 0 || len(versions) >= MaxVersions:
 		return
 	default:
-		t.useBlob(&pb.Content{Sha256: c.Digest, Size: c.Bundle.GetSize()}, c.Name)
+		t.useBlob(bundleOf(c), c.Name)
 	}
-	latest := &pb.Program{Name: c.Name, Digest: c.Digest, Bundle: c.Bundle, AddedMs: t.nowMs}
+	latest := &pb.Program{Name: c.Name, Digest: c.Digest, Bundle: c.Bundle, AddedMs: t.nowMs, Temporary: isTemporary}
 	put(t.store, programs.key().name(c.Name), &ledgerpb.Versions{Programs: slices.Insert(versions, 0, latest)})
+}
+
+func bundleOf(p *pb.Program) *pb.Content {
+	return &pb.Content{Sha256: p.Digest, Size: p.Bundle.GetSize()}
+}
+
+// removeTemporary takes the temporary programs of a dropped batch off their names. Each batch that runs
+// one has its own hold on the bundle, so no other batch loses it. This one keeps its hold if it has evidence.
+func (t *tx) removeTemporary(b *ledgerpb.Batch) {
+	hasEvidence := false
+	for _, v := range ReadVerdicts(t.store, b, nil) {
+		if hasEvidence = ReadEvidence(t.store, v.Id) != nil; hasEvidence {
+			break
+		}
+	}
+	for _, p := range b.Temporary {
+		if !hasEvidence {
+			t.releaseBlob(bundleOf(p))
+		}
+		versions, k := ReadVersions(t.store, p.Name), programs.key().name(p.Name)
+		i := slices.IndexFunc(versions, func(v *pb.Program) bool { return v.Temporary && bytes.Equal(v.Digest, p.Digest) })
+		if i < 0 {
+			continue
+		}
+		if t.releaseBlob(bundleOf(p)); len(versions) == 1 {
+			t.store.Delete(k)
+		} else {
+			put(t.store, k, &ledgerpb.Versions{Programs: slices.Delete(versions, i, i+1)})
+		}
+	}
 }
 
 // ReadVersions returns the programs that have had this name, the latest first.

@@ -94,7 +94,9 @@ type Batch struct {
 	Options *v1.BatchOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
 	// The digests of the programs that its jobs run.
 	Programs [][]byte `protobuf:"bytes,5,rep,name=programs,proto3" json:"programs,omitempty"`
-	Jobs     uint32   `protobuf:"varint,6,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	// Those of them that are temporary. The batch keeps their bundles for as long as its inputs.
+	Temporary []*v1.Program `protobuf:"bytes,220,rep,name=temporary,proto3" json:"temporary,omitempty"`
+	Jobs      uint32        `protobuf:"varint,6,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	// Jobs in the ledger so far. The batch exists once that is all of them.
 	Staged uint32 `protobuf:"varint,7,opt,name=staged,proto3" json:"staged,omitempty"`
 	// Jobs start in order, so this is also the index of the next to start.
@@ -199,6 +201,13 @@ func (x *Batch) GetOptions() *v1.BatchOptions {
 func (x *Batch) GetPrograms() [][]byte {
 	if x != nil {
 		return x.Programs
+	}
+	return nil
+}
+
+func (x *Batch) GetTemporary() []*v1.Program {
+	if x != nil {
+		return x.Temporary
 	}
 	return nil
 }
@@ -1689,13 +1698,14 @@ var File_twinstep_ledger_state_proto protoreflect.FileDescriptor
 
 const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xc0\a\n" +
+	"\x1btwinstep/ledger/state.proto\x12\x0ftwinstep.ledger\x1a\x19twinstep/v1/content.proto\x1a\x16twinstep/v1/game.proto\x1a\x19twinstep/v1/records.proto\"\xf5\a\n" +
 	"\x05Batch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x123\n" +
 	"\aoptions\x18\x04 \x01(\v2\x19.twinstep.v1.BatchOptionsR\aoptions\x12\x1a\n" +
-	"\bprograms\x18\x05 \x03(\fR\bprograms\x12\x12\n" +
+	"\bprograms\x18\x05 \x03(\fR\bprograms\x123\n" +
+	"\ttemporary\x18\xdc\x01 \x03(\v2\x14.twinstep.v1.ProgramR\ttemporary\x12\x12\n" +
 	"\x04jobs\x18\x06 \x01(\rR\x04jobs\x12\x16\n" +
 	"\x06staged\x18\a \x01(\rR\x06staged\x12\x18\n" +
 	"\astarted\x18\b \x01(\rR\astarted\x12\x1a\n" +
@@ -1903,47 +1913,49 @@ var file_twinstep_ledger_state_proto_goTypes = []any{
 	(*Voucher)(nil),         // 9: twinstep.ledger.Voucher
 	(*Milestone)(nil),       // 10: twinstep.ledger.Milestone
 	(*v1.BatchOptions)(nil), // 11: twinstep.v1.BatchOptions
-	(*v1.Odds)(nil),         // 12: twinstep.v1.Odds
-	(*v1.Spec)(nil),         // 13: twinstep.v1.Spec
-	(*v1.Dispute)(nil),      // 14: twinstep.v1.Dispute
-	(*v1.Result)(nil),       // 15: twinstep.v1.Result
-	(v1.Recall)(0),          // 16: twinstep.v1.Recall
-	(v1.AttemptState)(0),    // 17: twinstep.v1.AttemptState
-	(*v1.Question)(nil),     // 18: twinstep.v1.Question
-	(*v1.Finding)(nil),      // 19: twinstep.v1.Finding
-	(*v1.Steps)(nil),        // 20: twinstep.v1.Steps
-	(v1.VerdictKind)(0),     // 21: twinstep.v1.VerdictKind
-	(v1.Hold)(0),            // 22: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 23: twinstep.v1.Admission
+	(*v1.Program)(nil),      // 12: twinstep.v1.Program
+	(*v1.Odds)(nil),         // 13: twinstep.v1.Odds
+	(*v1.Spec)(nil),         // 14: twinstep.v1.Spec
+	(*v1.Dispute)(nil),      // 15: twinstep.v1.Dispute
+	(*v1.Result)(nil),       // 16: twinstep.v1.Result
+	(v1.Recall)(0),          // 17: twinstep.v1.Recall
+	(v1.AttemptState)(0),    // 18: twinstep.v1.AttemptState
+	(*v1.Question)(nil),     // 19: twinstep.v1.Question
+	(*v1.Finding)(nil),      // 20: twinstep.v1.Finding
+	(*v1.Steps)(nil),        // 21: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 22: twinstep.v1.VerdictKind
+	(v1.Hold)(0),            // 23: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 24: twinstep.v1.Admission
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
 	11, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
-	12, // 1: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
-	13, // 2: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
-	5,  // 3: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
-	14, // 4: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
-	4,  // 5: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
-	15, // 6: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
-	16, // 7: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
-	17, // 8: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
-	18, // 9: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
-	0,  // 10: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
-	19, // 11: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	18, // 12: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	20, // 13: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	21, // 14: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
-	9,  // 15: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
-	9,  // 16: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
-	22, // 17: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	23, // 18: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
-	9,  // 19: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
-	9,  // 20: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
-	9,  // 21: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	12, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
+	13, // 2: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
+	14, // 3: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
+	5,  // 4: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
+	15, // 5: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
+	4,  // 6: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
+	16, // 7: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
+	17, // 8: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
+	18, // 9: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
+	19, // 10: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
+	0,  // 11: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
+	20, // 12: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
+	19, // 13: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	21, // 14: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	22, // 15: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	9,  // 16: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
+	9,  // 17: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
+	23, // 18: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	24, // 19: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	9,  // 20: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
+	9,  // 21: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
+	9,  // 22: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }

@@ -2033,9 +2033,11 @@ func (x *ListAlarmsResponse) GetNextPage() []byte {
 }
 
 type AddProgramRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Bundle        *Content               `protobuf:"bytes,2,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Bundle *Content               `protobuf:"bytes,2,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	// As in Program.
+	Temporary     bool `protobuf:"varint,3,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2082,6 +2084,13 @@ func (x *AddProgramRequest) GetBundle() *Content {
 		return x.Bundle
 	}
 	return nil
+}
+
+func (x *AddProgramRequest) GetTemporary() bool {
+	if x != nil {
+		return x.Temporary
+	}
+	return false
 }
 
 type AddProgramResponse struct {
@@ -2671,10 +2680,11 @@ const file_twinstep_v1_lab_proto_rawDesc = "" +
 	"\x04page\x18\x02 \x01(\fR\x04page\"]\n" +
 	"\x12ListAlarmsResponse\x12*\n" +
 	"\x06alarms\x18\x01 \x03(\v2\x12.twinstep.v1.AlarmR\x06alarms\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"U\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"s\n" +
 	"\x11AddProgramRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
-	"\x06bundle\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x06bundle\"D\n" +
+	"\x06bundle\x18\x02 \x01(\v2\x14.twinstep.v1.ContentR\x06bundle\x12\x1c\n" +
+	"\ttemporary\x18\x03 \x01(\bR\ttemporary\"D\n" +
 	"\x12AddProgramResponse\x12.\n" +
 	"\aprogram\x18\x01 \x01(\v2\x14.twinstep.v1.ProgramR\aprogram\")\n" +
 	"\x13ListProgramsRequest\x12\x12\n" +

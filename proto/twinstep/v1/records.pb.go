@@ -2254,7 +2254,9 @@ type Program struct {
 	// Absent if it is built in.
 	Bundle *Bundle `protobuf:"bytes,3,opt,name=bundle,proto3" json:"bundle,omitempty"`
 	// The version added last is the one that the name stands for.
-	AddedMs       int64 `protobuf:"varint,4,opt,name=added_ms,json=addedMs,proto3" json:"added_ms,omitempty"`
+	AddedMs int64 `protobuf:"varint,4,opt,name=added_ms,json=addedMs,proto3" json:"added_ms,omitempty"`
+	// It is removed with the inputs of a batch that runs it, after that batch's drop.
+	Temporary     bool `protobuf:"varint,5,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2315,6 +2317,13 @@ func (x *Program) GetAddedMs() int64 {
 		return x.AddedMs
 	}
 	return 0
+}
+
+func (x *Program) GetTemporary() bool {
+	if x != nil {
+		return x.Temporary
+	}
+	return false
 }
 
 var File_twinstep_v1_records_proto protoreflect.FileDescriptor
@@ -2505,12 +2514,13 @@ const file_twinstep_v1_records_proto_rawDesc = "" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06action\x18\x04 \x01(\tR\x06action\x12\x18\n" +
 	"\asubject\x18\x05 \x01(\tR\asubject\x12\x19\n" +
-	"\bon_batch\x18\x06 \x01(\bR\aonBatch\"}\n" +
+	"\bon_batch\x18\x06 \x01(\bR\aonBatch\"\x9b\x01\n" +
 	"\aProgram\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12+\n" +
 	"\x06bundle\x18\x03 \x01(\v2\x13.twinstep.v1.BundleR\x06bundle\x12\x19\n" +
-	"\badded_ms\x18\x04 \x01(\x03R\aaddedMs*h\n" +
+	"\badded_ms\x18\x04 \x01(\x03R\aaddedMs\x12\x1c\n" +
+	"\ttemporary\x18\x05 \x01(\bR\ttemporary*h\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x16\n" +
