@@ -18,6 +18,9 @@ Only the last of these was built (f5f9ac1).
 
 The list of an output does not rest on that signature, because the workers signed its digest. The price is that a receipt must be fetched before the batch is dropped, and that the cluster reads all its outputs once more.
 
+Our first version unpacked a submitter's program in the node itself, and did so again for every receipt. A review caught it. The [confined child](confined-child.md) now does that.
+A node reads at most two blobs at a time for receipts, and remembers the lists of programs and inputs.
+
 ## One format
 
 A receipt is one or more parts, and a job's is a part with one statement. Each part is signed as a whole, with its positions in the batch and the batch's size. So a missing job shows as a gap,

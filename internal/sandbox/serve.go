@@ -87,8 +87,11 @@ func (s *server) do(op kind, fields [][]byte) (_ [][]byte, err error) {
 			err = fmt.Errorf("%w: it brought out a bug in twinstep, which should be reported: panic in %s: %.200s", trace.ErrProgram, panicSite(), fmt.Sprint(cause))
 		}
 	}()
-	if op == loadOp {
+	switch op {
+	case loadOp:
 		return nil, s.load(fields[0], fields[1], image.Experiment(fields[2]))
+	case listOp:
+		return s.list(fields[0])
 	}
 	job := trace.Job{Task: new(pb.Task), Input: fields[1], Disk: &farDisk{wire: s.wire}}
 	if err := proto.Unmarshal(fields[0], job.Task); err != nil {

@@ -30,6 +30,7 @@ const (
 	examineOp
 	walkOp
 	tryOp
+	listOp
 
 	// Of the child's requests, only the first two are answered, with a field. If
 	// the parent cannot grant one, it ends the child.

@@ -11,6 +11,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/receipt"
@@ -34,6 +35,7 @@ type Lab struct {
 	Referee interface {
 		StateSizer(context.Context, *pb.Spec) (func(ctx context.Context, inputs ...[]byte) ([]uint64, error), error)
 		CheckBuilds(context.Context, *bundle.Bundle) error
+		List(ctx context.Context, c *pb.Content, root []byte, shared bool) ([]sandbox.File, error)
 	}
 	Guard interface {
 		MayName(*pb.Token, blob.Digest) bool

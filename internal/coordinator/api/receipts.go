@@ -2,22 +2,15 @@ package api
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
-	"io"
-	"maps"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/report"
-	"github.com/twinstep/twinstep/internal/protocol/chunk/pack"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
-	"github.com/twinstep/twinstep/internal/sandbox/jail/whole"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/receipt"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -50,18 +43,20 @@ type source struct {
 	key  []byte
 	blob *pb.Content
 	root []byte
+	// shared is false for an output, which is only one job's.
+	shared bool
 }
 
 func sourcesOf(r ledger.Reader, job *ledgerpb.Job) (sources []source) {
 	if program := bundle.Of(job.Spec); program != nil {
-		sources = append(sources, source{program.Sha256, program, nil})
+		sources = append(sources, source{program.Sha256, program, nil, true})
 	}
 	for _, m := range job.Spec.Files {
-		sources = append(sources, source{m.Root, m.Pack, m.Root})
+		sources = append(sources, source{m.Root, m.Pack, m.Root, true})
 	}
 	if files := job.Result.GetFiles(); files != nil {
 		job.Result.Output.Inline = ledger.ReadOutput(r, job)
-		sources = append(sources, source{files.Sha256, job.Result.Output, files.Root})
+		sources = append(sources, source{files.Sha256, job.Result.Output, files.Root, false})
 	}
 	return sources
 }
@@ -142,11 +137,9 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 	if err != nil {
 		return nil, err
 	}
-	disk := s.Blobs.Spool(ctx)
-	defer disk.Close()
 	for _, from := range d.sources {
 		// A receipt is still worth having without the files of a blob that is lost.
-		if err := from.list(disk, d.cover); err != nil && !errors.Is(err, blob.ErrLost) {
+		if err := s.list(ctx, from, d.cover); err != nil && !errors.Is(err, blob.ErrLost) {
 			return nil, apierror.Unavailable("cannot list the files of a job: %w", err)
 		}
 	}
@@ -155,57 +148,21 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 }
 
 // list puts the plain SHA-256 of each of a source's files on the cover.
-func (s source) list(disk pack.Disk, cover receipt.Cover) (err error) {
-	files, key := receipt.Listing{}, hex.EncodeToString(s.key)
-	if s.root == nil {
-		cover.Executables[key], files, err = listProgram(disk, s.blob)
-	} else {
-		err = pack.EachFile(disk, s.blob, s.root, func(name string, _ uint64, contents io.Reader) error {
-			hash := sha256.New()
-			_, err := io.Copy(hash, contents)
-			files.Add(name, hash.Sum(nil))
-			return err
-		})
-	}
-	if err == nil {
-		cover.Files[key] = files
-	}
-	return err
-}
-
-// listProgram lists what a program starts from, and the other files that it brings.
-func listProgram(disk pack.Disk, program *pb.Content) (executables, files receipt.Listing, err error) {
-	packed, err := pack.ReadAll(disk, program)
+func (s Lab) list(ctx context.Context, from source, cover receipt.Cover) error {
+	files, err := s.Referee.List(ctx, from.blob, from.root, from.shared)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	b, err := bundle.Unpack(packed)
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, platform := range b.Platforms() {
-		code := b.Builds[platform]
-		build, err := whole.Unpack(code)
-		if err != nil { // it is a step function
-			executables.Add(platform, content.Of(code).Sha256)
-			continue
+	key := hex.EncodeToString(from.key)
+	cover.Files[key] = receipt.Listing{}
+	for _, f := range files {
+		onto := cover.Files
+		if f.Executable {
+			onto = cover.Executables
 		}
-		name := platform
-		if home := build.Home; home != nil {
-			// A job's own files go by these names too, and hide the program's.
-			inFolder := func(path string) string { return strings.TrimPrefix(path, strings.TrimSuffix(home.Folder, "/")+"/") }
-			name = inFolder(home.Executable)
-			for _, path := range home.Sent() {
-				files.Add(inFolder(path), content.Of(home.Entries[path].Data).Sha256)
-			}
-		} else {
-			for _, library := range slices.Sorted(maps.Keys(build.Libraries)) {
-				files.Add(library, content.Of(build.Libraries[library]).Sha256)
-			}
-		}
-		executables.Add(name, content.Of(build.Executable).Sha256)
+		onto[key] = onto[key].With(f.Name, f.SHA256[:])
 	}
-	return executables, files, nil
+	return nil
 }
 
 func (s Lab) GetCheckpoint(_ context.Context, req *pb.GetCheckpointRequest) (resp *pb.GetCheckpointResponse, err error) {

@@ -4,7 +4,7 @@
 // worker must pass before its runs of a program count (admission.go). Both first
 // wait for room (lines.go), which bounds the memory and the cores that a fleet can
 // make a node use. No one party can take all of that room (passes.go), and nothing that
-// a stranger asks for can keep it for ever (limits.go).
+// a stranger asks for can keep it for ever (limits.go). It also lists the files of programs and packs, for receipts (listings.go).
 package verifier
 
 import (
@@ -19,6 +19,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/twinstep/twinstep/internal/coordinator/config"
@@ -62,6 +63,8 @@ type Verifier struct {
 	log     *slog.Logger
 	lines   lines
 
+	listings listings
+
 	tests   atomic.Pointer[[]nodeside.Test]
 	restock notify.Notifier // a batch has come, or a test has been set
 }
@@ -70,6 +73,7 @@ type Verifier struct {
 func New(h *sandbox.Sandbox, blobs Blobs, l Ledger, outages *outage.Tracker, log *slog.Logger) *Verifier {
 	lines := newLines(int64(runtime.GOMAXPROCS(0)), int64(config.RefereeMemoryBytes()))
 	b := &Verifier{sandbox: h, blobs: blobs, ledger: l, outages: outages, log: log, lines: lines, restock: notify.New()}
+	b.listings.turns = semaphore.NewWeighted(maxListings)
 	b.tests.Store(new([]nodeside.Test))
 	return b
 }

@@ -16,9 +16,9 @@ import (
 // A Listing is the lines that sha256sum prints for some files.
 type Listing []string
 
-// Add lists one more file.
-func (l *Listing) Add(name string, digest []byte) {
-	*l = append(*l, fmt.Sprintf("%x  %s", digest, name))
+// With appends one more file.
+func (l Listing) With(name string, digest []byte) Listing {
+	return append(l, fmt.Sprintf("%x  %s", digest, name))
 }
 
 // files yields each name, and its digest in hex.

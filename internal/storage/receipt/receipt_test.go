@@ -237,8 +237,7 @@ func TestNoJobCanBeLeftOutOfABatchsReceipt(t *testing.T) {
 func TestTheClusterCannotListAnOutputFileThatTheWorkersDidNotSign(t *testing.T) {
 	_, path, _, folder := writeOutput(t)
 	list := func(contents string) error {
-		var listing Listing
-		listing.Add("out/series", content.Of([]byte(contents)).Sha256)
+		listing := Listing{}.With("out/series", content.Of([]byte(contents)).Sha256)
 		folder.Files = map[string]Listing{fmt.Sprintf("%x", folder.Entries[0].Subject[0].Digest.DirHash): listing}
 		must(0, os.WriteFile(path, []byte(contents), 0o666))
 		return check(folder, path)
