@@ -18,7 +18,7 @@ Only the last of these was built (f5f9ac1).
 
 The list of an output does not rest on that signature, because the workers signed its digest. The price is that a receipt must be fetched before the batch is dropped, and that the cluster reads all its outputs once more.
 
-Our first version unpacked a submitter's program in the node itself, and did so again for every receipt. A review caught it. The [confined child](confined-child.md) now does that.
+Our first version unpacked a submitter's program in the node itself, and did so again for every receipt. A review caught it. The [confined child](confined-child.md) now does that (f60746f).
 A node reads at most two blobs at a time for receipts, and remembers the lists of programs and inputs.
 
 ## One format
@@ -26,7 +26,7 @@ A node reads at most two blobs at a time for receipts, and remembers the lists o
 A receipt is one or more parts, and a job's is a part with one statement. Each part is signed as a whole, with its positions in the batch and the batch's size. So a missing job shows as a gap,
 and a client only has to join the pages. One signature on a whole night would need a call that lasts minutes, and that cannot move to another node.
 
-| one run each, on four busy cores | size | fetched in | verified in |
+| one run each, on four busy cores (8563524) | size | fetched in | verified in |
 | --- | --- | --- | --- |
 | 40,000 jobs of a step function, with all outputs checked | 83 MB | 10.3 s | 6.2 s, in 308 MB of memory |
 | 30 jobs of an executable, with 10 MB of output each | 92 kB | 0.5 s | not timed |

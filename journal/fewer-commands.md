@@ -18,10 +18,10 @@ We count every word that can follow `twinstep` or another command, also those th
 Three rules did most of it. A noun by itself lists, as `workers` already did. What can be done to a worker can be done to its owner with `--owner`.
 A flag takes the name that the same idea has elsewhere, such as `--drop` for lost messages. The [changelog](../CHANGELOG.md) has each change.
 
-| | before | after, with what was added (8563524) | of those, in the help |
+| | before | after, with what was added (f60746f) | of those, in the help |
 | --- | --- | --- | --- |
 | commands | 72 | 64 | 54 |
-| names of flags | 98 | 82 | 73 |
+| names of flags | 98 | 83 | 74 |
 
 Of the 12 commands that went, only `profile` took an ability with it, and curl does that. Of the 19 flags, 9 were deleted and 10 were merged into another flag or became arguments.
 
