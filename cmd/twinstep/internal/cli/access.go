@@ -71,7 +71,9 @@ func (a *App) Remote(command *cobra.Command, run func(ctx context.Context, c *cl
 		defer rememberNodes(c)
 		c.Delayed = func(why error) { terminal.Note("%v; still trying", why) }
 		err = run(cmd.Context(), c, args)
-		if a.watching[command] && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, context.Canceled) {
+		// A mistake in the input has shown no result, and must be told at once even if no node answers.
+		shownNothing := errors.Is(err, client.ErrUnavailable) || errors.Is(err, context.Canceled) || explain(err).status == ExitBadInput
+		if a.watching[command] && !shownNothing {
 			a.warnIfRewritten(cmd.Context(), c)
 		}
 		return err
