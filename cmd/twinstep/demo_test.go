@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 // demoIn returns a demo that keeps its files in dir.
@@ -99,6 +101,7 @@ func TestAKilledDemoTakesItsProcessesWithIt(t *testing.T) {
 }
 
 func TestADemoThatStaysShowsItsNightUntilItIsInterrupted(t *testing.T) {
+	long.Test(t)
 	dir := t.TempDir()
 	cmd := demoIn(t, dir, "--steps", "20000", "--stay")
 	story, err := cmd.StdoutPipe()

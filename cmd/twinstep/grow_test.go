@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/testbed/local"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -20,6 +21,7 @@ func (s *site) configuredNodes() []string {
 }
 
 func TestAClusterGrowsFromOneNodeToFiveAndOutlivesItsFirst(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	s.run("alone", blobSide)
 	for _, name := range []string{"three", "five"} {
@@ -49,6 +51,7 @@ func TestAClusterGrowsFromOneNodeToFiveAndOutlivesItsFirst(t *testing.T) {
 }
 
 func TestACopyOfTheLoneNodeConfirmsNothingToThoseWhoKnowThatTheClusterHasGrown(t *testing.T) {
+	long.Test(t)
 	s := newSite(t, 1)
 	s.run("alone", smallSide)
 	first, config := s.Coordinators[0], filepath.Join(s.dir, "config", "node-1.conf")

@@ -9,6 +9,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -47,6 +48,7 @@ func matchesEach() int {
 
 // The auditor holds each verdict to the step that its cheat confessed, and each dispute to the real length.
 func TestAnHonestWorkerBeatsEveryLieAboutAnExecutablesRun(t *testing.T) {
+	long.Test(t)
 	eachExit(t, func(t *testing.T, m match, players func(uint64) []Player, r *rand.Rand) {
 		cheats := players(1)
 		root, _ := Replay(m.spec())
@@ -72,6 +74,7 @@ func TestAnHonestWorkerBeatsEveryLieAboutAnExecutablesRun(t *testing.T) {
 }
 
 func TestThePromisesHoldBetweenAnyTwoCheatsOfAnExecutable(t *testing.T) {
+	long.Test(t)
 	eachExit(t, func(t *testing.T, m match, players func(uint64) []Player, r *rand.Rand) {
 		lefts, rights := players(1), players(2)
 		for range matchesEach() {

@@ -4,6 +4,7 @@ package long
 import (
 	"flag"
 	"os"
+	"runtime/debug"
 	"testing"
 )
 
@@ -16,4 +17,14 @@ func Test(t testing.TB) {
 	if flag.Lookup("test.run").Value.String() == "" && os.Getenv("TWINSTEP_THOROUGH") != "1" {
 		t.Skip("it takes long; name it with -run, or run all such tests with `-run .`")
 	}
+}
+
+// Main is the TestMain of a package whose tests make much garbage on a small heap.
+// Collecting it less often saves them about a fifth of their time.
+func Main(m *testing.M) {
+	const heapGrowthPercent = 400
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(heapGrowthPercent)
+	}
+	m.Run()
 }

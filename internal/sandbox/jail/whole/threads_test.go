@@ -12,6 +12,7 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
+	"github.com/twinstep/twinstep/internal/testbed/long"
 )
 
 func compileThreaded(t *testing.T, source string, flags ...string) *Program {
@@ -69,6 +70,7 @@ func TestASystemCallKeepsTheFlagsThatAreReadAfterIt(t *testing.T) {
 }
 
 func TestThreadsThatCannotFinishSayWhy(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	p := compileThreaded(t, "testdata/stuck.c")
 	for deed, reason := range map[string]string{

@@ -1,0 +1,9 @@
+package schedule_test
+
+import (
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
+)
+
+func TestMain(m *testing.M) { long.Main(m) }

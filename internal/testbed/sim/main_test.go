@@ -1,0 +1,9 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/twinstep/twinstep/internal/testbed/long"
+)
+
+func TestMain(m *testing.M) { long.Main(m) }
