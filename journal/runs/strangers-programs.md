@@ -1,7 +1,7 @@
 # An independent trial of ordinary programs
 
 Someone who had not written twinstep read only the README, [port your model](../../docs/port-your-model.md) and [files](../../docs/files.md),
-and then ran programs that nobody had tried before. **Everything here was seen on 16fb52f**, so it says nothing of later fixes.
+and then ran programs that nobody had tried before. **All but the last section was seen on 16fb52f.**
 
 Each case is one `twinstep exec` with no token, and nearly all have two or three members. In most, the later members run longer than the first, or take other paths.
 Every member was also run natively, and all the files were compared. The programs are Debian 12's, or were written for the trial.
@@ -104,3 +104,12 @@ failed for want of a file or of memory, and that `exec` ran it again by itself. 
 
 `--out` refused to replace a folder of the user's, and a second `exec` kept a note that had been added to the outputs. A changed input made the jobs run again.
 Files stayed as they were when the model wrote to them through a symbolic link, an absolute path, `..` or `HOME`. Only the file in `/tmp` was overwritten.
+
+## Again on 72a7c04
+
+All 119 cases were repeated after the first fixes, the slowest of them with smaller members.
+
+- **Mended:** the three time limits, the file in `/tmp`, the program's name, POV-Ray, `alarm` and `cp`. `exec` now says when members came out alike, and
+  that the jail has one core and lists folders in order. The random forest is cured, though that case had not ended when it was stopped after 180 s.
+- **New:** a job that makes a file in a folder of `/tmp` that exists at home now fails. The reason says that "a job may write only in its own folder and in /tmp".
+- The other programs that failed still do, and MOPAC, CalculiX and CBC still differ. The costs were not measured again.
