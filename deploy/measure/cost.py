@@ -10,7 +10,6 @@ import argparse
 import json
 import os
 import shutil
-import socket
 import subprocess
 import sys
 import tempfile
@@ -18,6 +17,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from statistics import median
 
+LOG_BYTES = 2000
 OWNERS = "north", "south"
 # Where /proc/PID/stat has these, counting from the field after the command's name.
 PARENT, OWN_TIMES, ENDED_CHILDRENS_TIMES = 1, slice(11, 13), slice(13, 15)
@@ -48,9 +48,8 @@ class Cluster:
     def __init__(self, args, folder, cores, stack):
         self.args, self.folder, self.stack, self.batches = args, folder, stack, 0
         self.env = {**os.environ, "XDG_STATE_HOME": str(folder)}
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            port = free.getsockname()[1]
-        self.ask("init", folder / "keys", "--nodes", f"127.0.0.1:{port}")
+        (folder / "log").touch()
+        self.ask("init", folder / "keys", "--nodes", f"127.0.0.1:{args.port}")
         self.env["TWINSTEP_TOKEN"] = (folder / "keys/admin.token").read_text().strip()
         self.start("node", os.sched_getaffinity(0) - cores or cores, "coordinator", "--config", folder / "keys/node-1.conf")
         model, *words = args.command
@@ -58,7 +57,7 @@ class Cluster:
             self.ask("program", "add", "model", model)
             self.job = {"input": words[0], "steps": int(words[1])}
         else:
-            self.ask("program", "add", "model", "--", model, *words)
+            self.ask("program", "add", "model", "--jail-only", "--", model, *words)
             self.job = {"args": words}
         self.workers = []
         for owner in OWNERS:
@@ -68,12 +67,13 @@ class Cluster:
     def ask(self, *words):
         done = subprocess.run([self.args.twinstep, *words], env=self.env, stdin=subprocess.DEVNULL, capture_output=True, text=True)
         if done.returncode:
-            sys.exit(f"`twinstep {words[0]}` failed: {done.stderr}")
+            sys.exit(f"`twinstep {words[0]}` failed: {done.stderr}The cluster's log ends with:\n{(self.folder / 'log').read_text()[-LOG_BYTES:]}")
         return done.stdout
 
     def start(self, name, cores, *words):
-        process = subprocess.Popen([self.args.twinstep, *words, "--data", self.folder / name], env=self.env,
-                                   stderr=subprocess.DEVNULL, preexec_fn=lambda: os.sched_setaffinity(0, cores))
+        with open(self.folder / "log", "ab") as log:
+            process = subprocess.Popen([self.args.twinstep, *words, "--data", self.folder / name], env=self.env,
+                                       stderr=log, preexec_fn=lambda: os.sched_setaffinity(0, cores))
         self.stack.callback(process.wait)
         self.stack.callback(process.kill)
         return process
@@ -119,6 +119,7 @@ def measure(args, folder, stack):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--twinstep", default="twinstep", help="the binary")
+    parser.add_argument("--port", type=int, default=8600, help="the first of ten for the coordinator")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--together", action="store_true", help="make the native runs and the job at the same time, on a machine whose speed drifts")
     parser.add_argument("--step-function", action="store_true", help="the command is MODEL INPUT STEPS, and the model is linked with twinstep.c")
