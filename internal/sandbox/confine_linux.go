@@ -5,6 +5,7 @@ package sandbox
 import (
 	"fmt"
 	"os"
+	"os/signal"
 	"runtime"
 	"slices"
 	"unsafe"
@@ -76,6 +77,9 @@ func confine(withJail bool) error {
 		calls, rules = slices.Concat(calls, forTheJail), slices.Concat(rulesForTheJail(), rules)
 		// Or else Linux before 5.16 would slow the jailed process down, to stop speculation within it.
 		flags |= unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
+		// Or else every stop of a jailed process would run Go's handler, which takes a sixth of the stop's time.
+		// Linux still keeps the exit of a process that is being traced until it is waited for.
+		signal.Ignore(unix.SIGCHLD)
 	}
 	filter := filterOf(calls, rules)
 
