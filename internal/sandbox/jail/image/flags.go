@@ -178,6 +178,12 @@ func blockFrom(i instruction) []instruction {
 	return block
 }
 
+// ArithmeticFlags are those of which an instruction may leave some undefined.
+const ArithmeticFlags = 0x8d5
+
+// MayEndStepAt reports whether the program has an instruction of its own at this address, which overwrites those flags.
+func (img *Image) MayEndStepAt(addr uint64) bool { return overwritesFlags(img.instructionAt(addr)) }
+
 // lastStop returns the index of the last instruction of a block before which a step may end, or -1.
 func lastStop(block []instruction) int {
 	for n, i := range slices.Backward(block) {

@@ -154,7 +154,7 @@ const (
 
 // AfterTrap deals with a trap in a copy. Unless the process goes on, it leaves the registers as the program has them.
 func (t *Translator) AfterTrap(r Trapped) Outcome {
-	const arithmeticFlags, auxiliaryCarry = 0x8d5, 0x10
+	const auxiliaryCarry = 0x10
 	offset := uint32(*r.Rip - translationAddr)
 	e, ok := t.exits[offset]
 	switch {
@@ -170,7 +170,7 @@ func (t *Translator) AfterTrap(r Trapped) Outcome {
 	case !ok:
 		return Crashed
 	case e.kind == toStop:
-		*r.Rip, *r.Eflags = e.target, *r.Eflags&^arithmeticFlags
+		*r.Rip, *r.Eflags = e.target, *r.Eflags&^ArithmeticFlags
 		return Spent
 	case e.kind == toStopKeepingFlags:
 		*r.Rip, *r.Eflags = e.target, *r.Eflags&^auxiliaryCarry // which is often undefined, and which no jump can test

@@ -19,13 +19,14 @@ import (
 // from its first state, and ends at the first of these:
 //
 //  1. The meters that a trial has placed (see fit.go) have used the budget up.
-//  2. It has run a far larger number of instructions. The job is then in code that the meters do not
+//  2. It has made as many system calls as suit the budget.
+//  3. It has run a far larger number of instructions. The job is then in code that the meters do not
 //     cover, and all its later steps count instructions in place of the meters.
 //
-// Both depend on the state alone. But instructions can be counted only in translation, which is
+// All depend on the state alone. But instructions can be counted only in translation, which is
 // slow. So a step first runs at full speed, and is timed. No processor runs more than
 // mostInstructionsPerNanosecond. If the step has ended soon enough, it therefore cannot have reached
-// the second limit, and its state is right. If not, the process goes back to the last state that
+// the last limit, and its state is right. If not, the process goes back to the last state that
 // it can rebuild, and takes the step again in translation. The clock thus decides only how a
 // machine computes a state, and never which state it computes.
 //
@@ -54,6 +55,11 @@ const (
 	// A job may pass a meter far more often than the trial did, and would then spend its time on commitment.
 	// So every machine takes one step in this many in translation, and compares the meters with the instructions.
 	stepsPerCheck = 256
+	// A system call takes 10 to 70 µs, which is far more than the meters allow for it. A step that was
+	// full of them would take too long, and be taken again. So this many make one Step.
+	callsPerStep = 1000
+
+	unlimited = math.MaxInt64
 
 	// With this many instructions, a process gets through any one block of code.
 	leastInstructions = 1 << 12
@@ -146,7 +152,7 @@ func (m *instance) attempt() error {
 	weight, instructions := pace.instructions(budget), mostInstructionsPerNanosecond*patience.Nanoseconds()
 	counted := m.Counted || len(pace.Meters) == 0
 	if counted {
-		weight, instructions = math.MaxInt64, weight
+		weight, instructions = unlimited, weight
 	} else {
 		weight <<= min(int(m.Doublings), bits.LeadingZeros64(uint64(weight))-2)
 	}
@@ -161,7 +167,11 @@ func (m *instance) attempt() error {
 	} else if m.process.StopTranslating(); !m.rebuilding {
 		m.process.Alarm = m.process.OwnTime() + patience
 	}
-	stop, err := m.runMetered(weight)
+	calls := int64(unlimited)
+	if !counted && !checksMeters {
+		calls = int64(callsPerStep * budget / pace.step())
+	}
+	stop, err := m.runMetered(weight, calls)
 	alarm := m.process.Alarm
 	if m.process.Alarm = 0; alarm != 0 && m.process.OwnTime() > alarm {
 		return errTooLong
@@ -189,10 +199,11 @@ func doublingsFor(weight, instructions int64) uint8 {
 	return uint8(bits.Len64(uint64(excess/excessLeft)) - 1)
 }
 
-// runMetered runs the process until its meters have taken this weight, or until it stops for another reason.
-func (m *instance) runMetered(weight int64) (jail.Stop, error) {
+// runMetered runs the process until its meters have taken this weight, until it has
+// made so many system calls, or until it stops for another reason.
+func (m *instance) runMetered(weight, calls int64) (jail.Stop, error) {
 	m.setCounter(weight)
-	stop, err := m.resume()
+	stop, err := m.resume(calls)
 	if stop == jail.Trap && !m.image.IsAfterMeter(m.process.Regs.Rip) {
 		err = m.strayTrap()
 	}

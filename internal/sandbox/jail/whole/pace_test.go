@@ -175,6 +175,24 @@ func TestMetersThatAreFarTooHeavyDoNotMakeAJobAllSteps(t *testing.T) {
 	}
 }
 
+func TestManySystemCallsEndAStepWhereThereIsNoMeter(t *testing.T) {
+	t.Parallel()
+	l := fitLoops(t)
+	l.build.Pace.Step = time.Second // so nothing else ends one
+	const wantSteps = 4
+	var digests [2]string
+	for i, translateFor := range []int{0, math.MaxInt} {
+		m := start(t, l.load(), newJob(chunk.Map{}, "calling", fmt.Sprint((wantSteps-1)*callsPerStep+callsPerStep/2)))
+		m.translateFor = translateFor
+		if digests[i] = must(digestOfSteps(m)); m.Steps != wantSteps {
+			t.Errorf("it took %d steps", m.Steps)
+		}
+	}
+	if digests[0] != digests[1] {
+		t.Error("its states at full speed are not those in translation")
+	}
+}
+
 // A referee starts from any state, and a worker goes back to its last checkpoint.
 func TestAnyStepCanBeTakenFromTheStateBeforeIt(t *testing.T) {
 	t.Parallel()

@@ -65,7 +65,7 @@ func (p *Program) profile(start func(program.Program) (program.Instance, error),
 		}
 		translator.Allow(allowed)
 		m.process.Allow(p.stepLimit + patience)
-		_, err := m.runMetered(math.MaxInt64)
+		_, err := m.runMetered(unlimited, unlimited)
 		if err == nil {
 			err = m.settleUnlessEndless(uint64(len(windows)))
 		}
@@ -106,7 +106,7 @@ func (p *Program) speed(start func(program.Program) (program.Instance, error), p
 	for part := 0; part < parts && err == nil; part++ {
 		from, weight := m.process.OwnTime(), int64(instructions/parts)+1
 		m.process.Alarm = from + min(patience, longest)/parts
-		if _, err = m.runMetered(weight); err != nil && !isCleanExit(err) {
+		if _, err = m.runMetered(weight, unlimited); err != nil && !isCleanExit(err) {
 			return 0, m.explain(err)
 		}
 		speed = max(speed, float64(weight-m.counter())/float64((m.process.OwnTime()-from).Microseconds()+1))

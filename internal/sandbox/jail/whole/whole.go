@@ -176,7 +176,7 @@ func (m *instance) runCalls() error {
 // run lets this many calls of the function begin, and stops at the start of the next.
 func (m *instance) run(wanted uint64) (calls uint64, err error) {
 	m.setCounter(int64(wanted + 1))
-	stop, err := m.resume()
+	stop, err := m.resume(unlimited)
 	if stop == jail.Trap && m.process.Regs.Rip != m.boundary {
 		err = m.strayTrap()
 	}
@@ -184,10 +184,16 @@ func (m *instance) run(wanted uint64) (calls uint64, err error) {
 }
 
 // resume runs the process and answers its system calls, until it stops for another reason.
-func (m *instance) resume() (jail.Stop, error) {
+// After so many of them, it also stops at the first after which a step may end.
+func (m *instance) resume(mostCalls int64) (jail.Stop, error) {
 	stop, err := m.process.Resume()
 	for stop == jail.SystemCall {
-		if err = m.kernel.Call(&m.process.Regs); err != nil {
+		r := &m.process.Regs
+		if err = m.kernel.Call(r); err != nil {
+			break
+		}
+		if mostCalls--; mostCalls <= 0 && m.image.MayEndStepAt(r.Rip) {
+			r.Eflags &^= image.ArithmeticFlags // processors may differ in them, and the next instruction sets them
 			break
 		}
 		stop, err = m.process.Resume()
