@@ -11,7 +11,7 @@ So did every batch that was built on them. Only `report` said "check first".
 | --- | --- |
 | Count unchecked results, and exit 3 for them | One more count in the API, both clients and the dashboard, and it must be passed down to later batches. |
 | Turn the recall into a blocked one, which only an audit opens | It needs no new count. But a blocked recall keeps a dropped batch's inputs, and would do so for ever. |
-| **Give up only audits** | It removes a state and a flag. |
+| **Give up only audits** (ad153ae) | It removes a state and a flag. |
 
 The last also fits the other rules. A liar that is exposed a minute after the cancel has its results recalled anyway, even in a batch that was dropped.
 

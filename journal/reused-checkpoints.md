@@ -19,7 +19,7 @@ The counts are worked out for a limit of 176 MiB and a run of a day. Only the fi
 | legs of an eighth, and the file only grows | 34; 34 | an eighth | The disk that each attempt sets aside would be four times as large. |
 | the same, and holes are punched in the file | 8; 34 | an eighth | It is the least code. But some file systems have no holes, and there a worker would fill its owner's disk. |
 | a file for each checkpoint | 8; 34 | an eighth | The confined child, the store and the search for unfinished runs would all have to know of several files. |
-| **legs of an eighth or an hour, written over old ones** | 8; about 40 | an eighth, or an hour | |
+| **legs of an eighth or an hour, written over old ones** (716931f) | 8; about 40 | an eighth, or an hour | |
 
 ## The rule
 

@@ -59,7 +59,7 @@ The stalled job takes 10 s, and its figure is the worst of 32 seeds. The others 
 | times seven, until the batch has a result (before) | 44 min | 51 min | over 8 hours | 3 | 62, 3.5% |
 | once | 4.4 min | 12 min | 40 min | 9 | 59, 2.8% |
 | once for each late party | 4.4 min | 4.5 min | over 8 hours | 5 | |
-| **that, but only once after a run has ended** | **4.4 min** | **4.5 min** | **2.3 hours** | **5** | **61, 2.1%** |
+| **that, but only once after a run has ended** (f9c062f) | **4.4 min** | **4.5 min** | **2.3 hours** | **5** | **61, 2.1%** |
 | that, but not at all after a run has ended | 2.5 min | 4.5 min | 1.3 hours | 5 | 80, 3.5% |
 
 The median for a stalled job is 20 to 68 s in every row. Plain doubling is the simplest, and the best against the strongest attack. But `TestJobsOfUnknownLength` allows a long job five wasted runs, and we kept that limit.
@@ -73,7 +73,7 @@ the replay ends. A staller's decided job now closes within an hour in the simula
 and the question stays open. A worker whose root is refuted gets no more than that for any question. One that may be honest still gets the longer time before it is suspected.
 
 **What the simulator found.** Seed 1022 of `RunToTheirExit` then failed: a staller that had stopped making progress was waited for for 15 minutes. The wait allowed for twelve steps, and took a step to be the
-run divided by the *trial's* steps. The flaw was older, and the new deadlines only led to it. A step is now never taken to be longer than its program's limit. The test was not changed.
+run divided by the *trial's* steps. The flaw was older, and the new deadlines only led to it. A step is now never taken to be longer than its program's limit (5b4a713). The test was not changed.
 
 ## What is left
 
@@ -83,3 +83,4 @@ run divided by the *trial's* steps. The flaw was older, and the new deadlines on
 - Suppose that colluders win every draw of a job that is some hundreds of times as long as the others of a large batch. The late honest run is then still taken back, with suspicion. A recall or an audit finds the lie.
 - A run that is called off after an audit earns no suspicion. While that audit runs, its batch is not whole.
 - A false early exit makes honest checkers miss their deadlines, which can lead to a trusted replay.
+- If that audit's replays give no root, the recall is blocked, and `wait` exits 3 until somebody cancels the audit.
