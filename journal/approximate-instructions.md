@@ -32,7 +32,7 @@ The stub divides. But a division raises exceptions that `rcpps` does not: glibc 
 | outside the jail | 0.91 | 0.44 | 0.52 |
 | divide, and let the exceptions through (wrong; never committed) | 1.52 | 0.95 | 0.70 |
 | **mask them in MXCSR, divide, restore it** (b39c431†) | 1.68 | 1.14 | 1.20 |
-| clamp the operand with integer instructions, and patch the special lanes (7525192, removed in f89b8cf†) | 2.53 | 1.26 | 1.02 |
+| clamp the operand with integer instructions, and patch the special lanes (7525192†, removed in f89b8cf†) | 2.53 | 1.26 | 1.02 |
 
 Each figure is the best of 3 runs, or of 24 on Zen 5, and they are noisy: an earlier round on Zen 4 gave 0.68, 2.07 and 2.20 for the first, third and fourth rows. We had expected
 `ldmxcsr` to be far the slower, and it was not. Neither wins on both processors. Masking has 7 instructions for about 30, ignores the program's rounding mode, and leaves no flag behind, so we kept it.

@@ -56,7 +56,7 @@ A dispute about a short run now recomputes it from the start. Four waits had rel
 | --- | --- | --- |
 | for an answer | It allowed a 16th of the run for rebuilding a state. | `trace.ReplayTime` says what the question needs, and the leader allows twice that, since the answer shares a core. A question that needs no steps gets no such time. |
 | for an answer behind another | A worker makes one large answer at a time, so a quick one could time out behind a replay. | It is also allowed the longest answer that was open when it was asked. That is fixed once, or a worker could add to it for ever. |
-| for progress after a restart | Only a step above the highest so far was progress, so a run that began again looked stuck. | A lower step counts too, three times (8646342). |
+| for progress after a restart | Only a step above the highest so far was progress, so a run that began again looked stuck. | A lower step counts too, three times (8646342†). |
 | for progress after a failure | A worker repeats a failed step before it commits, and reported nothing on the way back to it. | It reports those steps (c8250fe†). |
 
 We first let every change of step count as progress, reasoning that a staller can invent higher steps just as well. The simulator's night of faults then failed on 4 of

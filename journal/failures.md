@@ -13,7 +13,7 @@ A worker could only say "the program failed", and nothing could check that but r
 
 ## The decision
 
-The step that fails makes one more state, the end, and every later state repeats it (6422659). The trace keeps its shape, so disputes, outlines, delivery, recalls and
+The step that fails makes one more state, the end, and every later state repeats it (6422659†). The trace keeps its shape, so disputes, outlines, delivery, recalls and
 evidence needed no new case. `trace.Machine` is the one place that turns an error into that state, for every kind of program.
 
 | on real processes, 200 jobs of which 100 fail | before | after |
