@@ -190,3 +190,6 @@ Figures from the study that came before the code are marked as such, and have no
 A commit marked † is not in this repository. The commits between 1fffd0c and aa88f15 were lost with the machine that held them, and only their
 final tree was saved, as aa88f15. Their figures are as we measured them, and the names still tell which figures come from the same code.
 But those figures cannot be reproduced from history, and neither can the designs that were built and removed in that time.
+
+We built every other commit that the journal cites. All of them build, except 3bf1ece, dc19bb6 and 4f563aa, which a rebase left with one line that names a
+missing field, in `internal/dispatch/waits.go`. The entries on [resuming](long-runs.md) and [the rehearsal](runs/rehearsal.md) cite those, and b8ae899 is the next commit of that work that builds.
