@@ -153,6 +153,9 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | --- | --- |
 | [Each part of a node declares what it needs](packages.md) | One package of 4,070 lines became parts of at most 1,200. |
 | [Eight folders, and a test of their imports](floor-plan.md) | There had been 23 side by side. This entry also lists the old names that early entries use. |
+| [Chunks and packs live together, and there is one kind of pack](one-kind-of-pack.md) | Without the worker's shared trace files, a load drill took 73 to 74 s of processor time, against 75 to 96. |
+| [Remove what is doubled, and keep what users were promised](pruning.md) | We found only 228 lines to remove. The goal of 56,100 lines is missed. |
+| [A plain `go test` skips the long tests, and CI runs in lanes](test-time.md) | 246 s on two cores, with only Go. |
 | [Test the rules with a matrix, transcripts and a simulator](simulator.md) | The simulator found 11 real bugs. |
 | [One simulator, with the real planner](one-simulator.md) | Its first run showed 499 honest timeouts that neither old tool had. |
 | [Search every order of moves on one job](search.md) | It finds all 17 bugs that we plant in the ledger. |

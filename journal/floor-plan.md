@@ -18,6 +18,8 @@ The ledger stored the API's own messages, so its bookkeeping was public. It now 
 and `api/public.go` copies the public fields by name. We also considered giving both messages the same field numbers, and converting
 by encoding one and decoding the other. That is less code, but a new private field could then leak through a number that was used twice.
 
+`program/` and the chunks [moved later](one-kind-of-pack.md).
+
 Older entries in this journal use the old names:
 
 | old | new | old | new |

@@ -37,6 +37,8 @@ first orders free them again. A file that no run has wanted for 5 s is deleted.
 
 ## Packs
 
+**Replaced.** Every trace has [a file of its own](one-kind-of-pack.md) again (a39035b).
+
 Writing over helps only a worker that has a freed file. In a fleet of 30,000, each gets 16 brief runs at once and then nothing for
 a while, so every run made a new file and deleted it later. Now a shelf that has two files and none to spare appends each trace
 under 64 KiB to one more, which goes with its last trace (`dd551a4`; [figures](leaders-lock.md)). Keeping such traces in

@@ -11,7 +11,7 @@
 //	identity.pem  its key and certificate, which the join token can replace
 //	nodes         the cluster's addresses, as it last heard them
 //	status.json   what it is doing and has done, and paused, what its owner wants (controls.go)
-//	traces/       one file for each attempt whose job is still open, finished or not; small ones share
+//	traces/       one file for each attempt whose job is still open, finished or not
 //	inputs/       a cache of large inputs, and of programs
 //
 // Any of it may be lost at any time. That costs work, and never brings blame.

@@ -192,3 +192,13 @@ These held rules that [have changed](../only-facts.md). None is a test of faults
 | `retry.txtar`, `drill_load.txtar` | The checks of `profile` and `--record` went with them. That only an operator may have a profile is now checked in `monitor_test.go`. |
 | `files.txtar` | One file of a job's output used to be refused, and now passes. The same file of another job is refused. |
 | `TestCertificatesMustBeThoseOfTheSigners` | The order of the workers' certificates means nothing now. In place of swapping two, it gives one worker's twice. Each forged receipt is signed again with the log's key. |
+
+## Changed to save time and lines, and not yet checked
+
+| test | change |
+| --- | --- |
+| 16 scripts (`longScripts`), and the 15 tests that call `long.Test` | A plain `go test` [skips them](../test-time.md). CI runs them as before. Their bodies, limits and seeds are the same. |
+| the tests of `ledger`, `schedule` and `sim` | They collect garbage less often. |
+| `.ci/run` | It has the same steps, in lanes. The searches now also run beside the plain tests, on idle processor time, and the programs in the jail run beside the tests of other software. |
+| `tracestore/pack_test.go` | Its three tests, one of them of a torn pack, went with [the packs](../one-kind-of-pack.md). |
+| `imports_test.go` | The protocol may import `golang.org/x/sys/cpu`, as the fingerprint always did. It may no longer import anything of ours outside itself but the schemas. |

@@ -1,0 +1,38 @@
+# A plain `go test` skips the long tests, and CI runs in lanes
+
+**Problem.** `go test ./...` must pass in a fresh clone on two cores within five minutes. It took seven. `.ci/run` took 30 minutes, and should take under 25.
+
+## Where the time went
+
+At 7ed2335 the tests took 434 s of processor time, and building them took the other 324 s. In a separate run, compiling took 204 s (88 s of it for our code), linking 69 test
+binaries 41 s, and `vet` 30 s. With a C compiler, Pebble's zstd is compiled too. The `go` command runs two things at once on two cores, so a test that only waits costs as much as one that computes.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Find a slow path in the product. | The slowest scripts spend their time on real steps and hashes. But `bad_file.txtar` waited for 24 s and computed for 0.5. Each refused file was followed by a check of the cluster's history, which waited 2 s for a node that was down. Users waited too. Fixed in 423f62c. |
+| Collect garbage less often. | With `GOGC=800`, the ledger's tests took 34 s for 52, the scheduler's 39 for 51, and the simulator's 22 for 31. Those three packages now use 400, which takes less memory. |
+| Run more tests at once than there are cores. | Not tried. It would change the load under tests of faults. |
+| Run the long tests only under `TWINSTEP_THOROUGH=1`. | The race detector would then have lost them, because that switch also turns on searches that are too long for it. |
+| **Skip a long test unless `-run` is given** (af28983, 9e9254a). | Chosen. CI passes `-run .`, with and without the race detector, so it runs all that it ran before. A test that is asked for by name is never skipped. |
+
+16 scripts and 15 other tests are marked as long. None of them was changed in any other way. The price is that a contributor who runs only `go test ./...` meets some failures first in CI.
+
+## Figures
+
+Each is one run, in a fresh clone with an empty build cache and the modules downloaded, on two cores of a machine whose other 30 were busy. The load fell during the last row.
+
+| commit | with only Go | with a C compiler too |
+| --- | --- | --- |
+| 7ed2335 | | 413 s (758 s of processor time) |
+| af28983, which had gained some tests meanwhile | 359 s (606 s) | 440 s (746 s) |
+| 9e9254a | **246 s** (432 s) | 300 s (536 s) |
+
+About 260 s of the 432 go to building, so the margin is small.
+
+## CI
+
+All steps but the searches used to take turns, though many of them only wait for a server. On 16 cores or more, `.ci/run` now has four lanes. The searches and the simulations only compute, so they
+run from early on under Linux's idle policy, which gives way at once to any other process. The programs in the jail run beside the tests of other software, such as Slurm and the browser.
+The plain tests, the drills and the race detector still have no other test with timeouts beside them. On fewer cores the lanes take turns. No step was dropped or shortened.
