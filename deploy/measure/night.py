@@ -82,7 +82,8 @@ def probe(args):
                 sys.exit("the probe failed")
             cpu_s = usage.ru_utime + usage.ru_stime
             ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
-            print(json.dumps({"at": time.time(), "cpu_s": cpu_s, "ticks": sum(ticks), "idle": ticks[3] + ticks[4], "stolen": ticks[7]}), file=record)
+            print(json.dumps({"at": time.time(), "cpu_s": cpu_s, "user_s": usage.ru_utime,
+                              "ticks": sum(ticks), "idle": ticks[3] + ticks[4], "stolen": ticks[7]}), file=record)
             time.sleep(cpu_s / PROBE_SHARE / len(cores))
 
 
@@ -163,7 +164,8 @@ def conditions(records, machine, batch_span):
         sys.exit(f"machine {machine['machine']} has too few probes: start `probe` before `bare`, with a shorter command")
 
     def speed(rows):
-        return sum(1 / row["cpu_s"] for row in rows) / len(rows)
+        # Without the kernel's time. A virtual machine can take longer to find a short run its memory than to run it.
+        return sum(1 / row["user_s"] for row in rows) / len(rows)
 
     def share(kind):
         return (during[-1][kind] - during[0][kind]) / (during[-1]["ticks"] - during[0]["ticks"])
