@@ -108,10 +108,14 @@ func (f *forgery) run(ctx context.Context, job trace.Job, traceFile trace.File, 
 
 // runSlowly sleeps as it goes, so that its progress is slow too.
 func (p *prover) runSlowly(ctx context.Context, job trace.Job, traceFile trace.File, progress func(uint64)) ([]byte, error) {
+	var owed time.Duration // below zero after a sleep that went on too long
 	woke := time.Now()
 	dawdle := func() error {
-		err := p.wait(ctx, time.Duration(float64(time.Since(woke))*(p.factor-1)))
+		asleep := time.Now()
+		owed += time.Duration(float64(asleep.Sub(woke)) * (p.factor - 1))
+		err := p.wait(ctx, max(owed, 0))
 		woke = time.Now()
+		owed -= woke.Sub(asleep)
 		return err
 	}
 	root, err := trace.Honest(p.program).Run(ctx, job, traceFile, func(step uint64) {
