@@ -127,6 +127,9 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Keep one constant of the built-in model in a register](model-alignment.md) | The linker had moved its speed by 7%. |
 | [Keep the default TLS handshake](tls-handshake.md) | The best alternative saves a quarter of 1.08 ms. |
 | [Walk a batch file's lines by hand](batch-files.md) | 111 ms for 40,000 lines, against 360. |
+| [Ask a program for many sizes at once](state-sizes.md) | 40,000 jobs are submitted in 3.3 s, against 5.8. |
+| [Download outputs while the batch runs](early-download.md) | By argument: 400 GB take 53 minutes at 1 Gbit/s. |
+| [Time a probe while the batch runs](drifting-hosts.md) | By argument: the hosts' speed moves by a third within minutes. |
 | [Four writers save the outputs](saving-outputs.md) | 1.43 s for 40,000, against 2.04 with one. |
 
 ## People

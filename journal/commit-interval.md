@@ -18,3 +18,20 @@ At full size a night with faults still took 0.47 of a core, and each node was wa
 or six messages, two of them a grant and its receipt. A grant for the back of a long queue now rides with the next
 acknowledgement (`8c64e92`). The calm night that followed took 0.38 of a core, 1.3% of the ideal. It has no loss and no disputes,
 so that does not isolate the gain. The gap later became [200 ms](wake-ups.md#fewer-wake-ups).
+
+## Many small batches
+
+`accept small_batches` failed, with the coordinators at 3.4% against a limit of 3%. Some batch is always young there, so commits were always 10 ms apart. In a profile, the log, its calls between nodes
+and the wake-ups that they cause were about half of the time. But a run of a quarter of a second gains little from commits 25 times as frequent.
+
+So those who wait for the log now ask for a sixth of their run, between 10 and 50 ms (441640f). A job needs six commits in a row. The same commit keeps the job that a batch will start next,
+because the idle workers of parties in doubt had it read from the store in every plan. That was 6% of the time with 120 batches open.
+
+| the coordinators' processor time, on 8 cores of an EPYC | 16fb52f | after |
+| --- | --- | --- |
+| 120 batches on 32 workers that mostly sleep, one run after the other (the interval alone) | 80 s | 66 s |
+| 80 batches of 6 jobs, both at once on one VM, of the ideal | 9.2% | 7.6% |
+| 40 batches of up to 16 jobs, the same | 7.9% | 6.8% |
+
+**The price.** In the simulator, 50 short jobs behind a large batch take 1.6 s where they took 1.5 (medians of 40 seeds). A staller holds up five of the 40 either way. In the last two rows the longest wait of any batch
+was 57 s, against 45. Both VMs were overloaded, and the newer code had other changes too. With cores to spare we saw 11 s with both versions, so we put that down to chance, and did not prove it.

@@ -31,7 +31,7 @@ fewer. By our estimate that saves half a percent on 32 cores, and idles an hones
 
 ## A step function on a busy host
 
-This is the largest cost that we cannot explain. On each of 100 VMs we ran three things at once on the one core, and counted a profiler's samples (7ae6359).
+This was the largest cost that we could not explain. On each of 100 VMs we ran three things at once on the one core, and counted a profiler's samples (7ae6359).
 
 | the reference's time, for 200,000 steps | VMs | the same model, linked with `twinstep.c` and run outside | the jailed process |
 | --- | --- | --- | --- |
@@ -45,6 +45,45 @@ every 200 ms, and not every 25, changed nothing either.
 
 So the night on those 100 VMs took 1.42 times the ideal. The jailed process is about 15 points of that, and the rest of a worker about 6. `submit` took 14 s, or 6 points, because a node with 8 GB asks
 the program for one job's state size at a time. The download took 8 s. The remaining 11 points are the tunnels, time that the hosts took from the VMs, the cheats and the end; we did not separate them.
+
+### Found: making `rdtsc` fault
+
+We put the same loop of steps and fingerprints into an ordinary process, and gave it one property of the jail at a time. All variants shared one core, on each of 16 cores of two EPYC VMs (family 26).
+
+| the process has | time over the reference's, on each VM |
+| --- | --- |
+| nothing of the jail | 1.05, 1.08 |
+| the jail's addresses; shared memory; x87 registers in use | 1.05, 1.08 to 1.09 |
+| **`prctl(PR_SET_TSC, PR_TSC_SIGSEGV)`** | **1.23, 1.23** |
+| the upper half of a `ymm` register in use | 2.7, 3.1 |
+
+The real jail had 1.26 in the same test. Our guess is that the processor then does without its cache of decoded instructions, and shares the decoder with the core's other thread. We had been looking at
+memory, because the loss was spread so evenly. Since b21029e, code that cannot read the clock runs without that fault. A 25th or a 50th of `calm` on 8 cores then had 1.14, where it had 1.27, on different VMs.
+There the jailed process went from 1.16 to 1.03 times a bare run. The rest of a worker takes 3 points, and no one thing in it more than 0.6.
+
+Fixed addresses cost 1 to 2% more, and that is the stack's and not the state's. A job must have the same addresses everywhere, so we left it.
+
+## On 32 cores
+
+`accept real_size` in full at 16fb52f, one run, had a ratio of **1.23** (raw 1.21), with the coordinators at 1.2%. So the arithmetic above was right about them, and too hopeful about the ratio. We sampled the machine's counters every 5 s, and read every job's history.
+
+| | of the ideal |
+| --- | --- |
+| the start: admission, before the first run | 0.5% |
+| idle slots at the end, which is 0.6 of a run for each; none was idle in between | 2.4% |
+| the download of 1.7 GB | 1% |
+| 12 runs beyond the 864, and the replays for five disputes | 2% |
+| the coordinators | 1.2% |
+| time that the host took from the VM | 3% |
+| the driver's `status`, and other small work on the machine | 2% |
+| the runs themselves, by subtraction | 11% |
+
+The first runs took 30 to 35 s and the last 20 to 24, which the driver's small probe did not see. On a quieter VM, and after b21029e, all of a worker's processes took 1.03 times a bare run of 16 s.
+
+The simulator has the same end: 1.022 for this batch with no overheads, 1.10 for 96 jobs on 12 machines of two slots, and 1.16 for 36 jobs on 12 of one (means of 24 seeds). It gives `volunteers` 1.12.
+A draw for many roots at once, without replacement, would keep each job's odds and level the last wave. We did not build it. It helps only when the last roots come together, and would need a new proof.
+
+A program with 270 MiB of libraries waits about 10 s for its first run, on busy cores. Most of that is the loader reading all of its code, once on a node and then once on the worker. We did not mend that.
 
 ## The costs behind the runbook's sizing
 
@@ -63,4 +102,4 @@ With steps that twinstep chooses, such a model's step takes about a second. A sa
 
 - We started a second cluster on the ports of a running one, and threw that night's figure away.
 - Three VMs were taken away during the last runs. That ended one run of `real_size`, and left the last run on 12 machines with no valid ratio.
-- `night.py` measures a machine's speed only before the batch. When the hosts slow down afterwards, its ratio is too high, and we can only say so.
+- `night.py` measures a machine's speed only before the batch. When the hosts slow down afterwards, its ratio is too high, and we can only say so. [Now it has a probe](../drifting-hosts.md).
