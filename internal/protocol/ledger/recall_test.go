@@ -340,6 +340,19 @@ func TestAFailedCheckOfADrawnStretchRecallsWhatItsHoldersVouchedFor(t *testing.T
 	}
 }
 
+func TestACancelGivesUpOnlyTheAuditsOfItsOwnBatchAndNoDoubt(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.audit(1)
+	p.audit(2)
+	if p.do(&ledgerpb.Stop{Batch: 1, Recalls: true}); ledger.Recalled(p.job(1)) || !ledger.Recalled(p.job(2)) {
+		t.Fatal(Describe(p.job(1)), Describe(p.job(2)))
+	}
+	p.catchBonnie()
+	if p.do(&ledgerpb.Stop{Batch: 2, Recalls: true}); !ledger.Recalled(p.job(2)) {
+		t.Error("a doubt went with the audit:", Describe(p.job(2)))
+	}
+}
+
 func TestCancellingABatchLeavesItsRecallsOpenAndGivesItsOtherJobsNone(t *testing.T) {
 	m := newMill(t, 10)
 	m.expose("cloud", Lie)

@@ -233,7 +233,7 @@ func TestClocksAreReadWithoutAStop(t *testing.T) {
 			expect(t, p, Trap)
 			after := image.PassTime(p, 0)
 			image.PassTime(p, before-after)
-			if kernels := image.UsualClock.ReadFor(p, call); after != kernels || before > uint64(time.Second) && after-before > 250 {
+			if kernels := image.UsualClock.ReadFor(p, call); after != kernels || after <= before || before > uint64(time.Second) && after-before > 250 {
 				t.Errorf("call %d moved the clock from %d to %d, and the kernel would to %d", number, before, after, kernels)
 			}
 			whole, fraction := image.UsualClock.Answer(call, clock, after)

@@ -190,8 +190,13 @@ func TestCertificatesMustBeThoseOfTheSigners(t *testing.T) {
 		return p
 	}
 	foreign := partOf(issue(newIssuer(), s))
+	must(Verify(partOf(issue(honest, s)).encode(honest.signer.key))) // so only the swap can fail a case
+	north, south := ed25519.PublicKey(s.Commitments[0].Key), ed25519.PublicKey(s.Commitments[1].Key)
 	for name, swap := range map[string]func(certificates [][]byte){
 		"one worker's twice":      func(c [][]byte) { c[2] = c[3] },
+		"another key":             func(c [][]byte) { c[2] = must(honest.ca.CertifyWorker("north", "w", south)) },
+		"another owner":           func(c [][]byte) { c[2] = must(honest.ca.CertifyWorker("east", "w", north)) },
+		"another name":            func(c [][]byte) { c[2] = must(honest.ca.CertifyWorker("north", "x", north)) },
 		"another CA's worker":     func(c [][]byte) { c[2] = foreign.certificates[2] },
 		"another cluster's whole": func(c [][]byte) { copy(c, foreign.certificates) },
 	} {

@@ -45,6 +45,10 @@ func TestProgressSaysWhenTheTimeLeftIsUnknown(t *testing.T) {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}
+	b.OpenDisputes = 1
+	if got, want := describe(b, nil), "60%  600/1000 ended  2 not accepted  1 dispute"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
 }
 
 func TestAFollowedLogMarksEveryLineOfAWorkerAndRepeatsNone(t *testing.T) {
