@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 	"github.com/twinstep/twinstep/internal/testbed/promise"
 )
 
@@ -27,7 +28,7 @@ var stoppedForRoom = regexp.MustCompile(`(?m)^twinstep: node 1 has stopped: [^\\
 // shrinkDisk moves node 1 to a small disk, and returns what it has logged since.
 func (s *site) shrinkDisk(dir, size string) (logged func() string) {
 	if err := exec.Command("unshare", "-rm", "mount", "-t", "tmpfs", "none", s.dir).Run(); err != nil {
-		s.t.Skipf("this user cannot mount a small disk: %v", err)
+		jailtest.Require(s.t, fmt.Errorf("this user cannot mount a small disk: %w", err))
 	}
 	s.Coordinators[0].Kill()
 	log, err := os.Create(filepath.Join(s.dir, "log"))

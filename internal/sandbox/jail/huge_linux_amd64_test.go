@@ -2,6 +2,7 @@ package jail
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"regexp"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/jailtest"
 )
 
 // hasHugePages reports whether any shared memory of this process is on huge pages.
@@ -44,7 +46,7 @@ func TestMemoryThatIsInUseMovesToHugePagesAndStaysAsItWas(t *testing.T) {
 	// The kernel maps a new huge page when it is next used, as by the comparison above.
 	if !hasHugePages() {
 		if err := unix.Madvise(used, unix.MADV_COLLAPSE); err != nil {
-			t.Skipf("this kernel gives no huge page: %v", err)
+			jailtest.Require(t, fmt.Errorf("this kernel gives no huge page: %w", err))
 		}
 		t.Error("it got no huge page, though the kernel gives one when asked")
 	}

@@ -3,6 +3,7 @@ package image
 import (
 	"bufio"
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"strconv"
@@ -112,7 +113,7 @@ func TestWritableMemoryAddsUpToTheLimit(t *testing.T) {
 func TestLengthsAgreeWithObjdump(t *testing.T) {
 	listing, err := exec.Command("objdump", "-d", "--insn-width=16", "/lib/x86_64-linux-gnu/libm.so.6", "/lib/x86_64-linux-gnu/libmvec.so.1").Output()
 	if err != nil {
-		t.Skip("it needs objdump and Debian's libm:", err)
+		jailtest.Require(t, fmt.Errorf("it needs objdump and Debian's libm: %w", err))
 	}
 	checked := 0
 	for lines := bufio.NewScanner(bytes.NewReader(listing)); lines.Scan(); {

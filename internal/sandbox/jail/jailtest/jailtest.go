@@ -17,11 +17,11 @@ const (
 	DataBytes = 0x4000
 )
 
-// Require skips a test on a machine that lacks what it needs, such as the jail. In CI, where
-// nothing may be lacking, it fails the test.
+// Require skips a test on a machine that lacks what it needs, such as the jail. With
+// TWINSTEP_THOROUGH=1, nothing may be lacking, and it fails the test.
 func Require(t testing.TB, lack error) {
 	t.Helper()
-	if lack != nil && os.Getenv("CI") != "" {
+	if lack != nil && os.Getenv("TWINSTEP_THOROUGH") == "1" {
 		t.Fatal(lack)
 	} else if lack != nil {
 		t.Skip(lack)
@@ -47,7 +47,7 @@ func Executable(code string) []byte {
 }
 
 // Compile builds a C file with the machine's compiler, and returns the executable's
-// path. It skips the test if there is no compiler, except in CI.
+// path. It requires the compiler.
 func Compile(t testing.TB, source string, flags ...string) string {
 	t.Helper()
 	_, err := exec.LookPath("cc")
