@@ -228,6 +228,30 @@ func TestMemoryAtAnAddressOfTheProgramsChoiceIsNotGivenOutAgain(t *testing.T) {
 	}
 }
 
+func TestMemoryThatGrowsPageByPageSeldomMoves(t *testing.T) {
+	const anonymous, mayMove, pages, mostMoves = 0x22, 1, 10, 5
+	k, moves := newKernel(t), 0
+	addr, _ := call(k, "mmap", 0, page, 3, anonymous)
+	for n := uint64(1); n < pages; n++ {
+		view, _ := k.memory.Memory(addr, n*page)
+		view[len(view)-1] = 1
+		next, err := call(k, "mremap", addr, n*page, (n+1)*page, mayMove)
+		view, _ = k.memory.Memory(next, (n+1)*page)
+		if err != nil || bytes.Count(view, []byte{1}) != int(n) || !slices.Equal(k.Mapped, []image.Span{{Addr: next, Size: (n + 1) * page}}) {
+			t.Fatalf("with %d pages it got %#x, %v, and has %x", n+1, next, err, k.Mapped)
+		}
+		if next != addr {
+			addr, moves = next, moves+1
+		}
+	}
+	if moves > mostMoves {
+		t.Errorf("it moved %d times", moves)
+	}
+	if next, _ := call(k, "mremap", addr, page, 2*page, 0); next == addr {
+		t.Error("its first page grew into its second")
+	}
+}
+
 func TestAMappedFileNeverTurnsToZeros(t *testing.T) {
 	const shared, private, dontNeed, mayMove = 1, 2, 4, 1
 	for _, flags := range []uint64{shared, private} {

@@ -135,7 +135,7 @@ func (k *Kernel) insert(i int, span image.Span) {
 // isFromFile reports whether any of these bytes are mapped from a file. Where a call gives other
 // memory zeros, Linux gives such memory the file's bytes. The jail has only a copy, so it cannot.
 func (k *Kernel) isFromFile(addr, size uint64) bool {
-	return slices.ContainsFunc(k.FromFiles, func(s image.Span) bool { return s.Addr < addr+size && addr < s.End() })
+	return overlaps(k.FromFiles, image.Span{Addr: addr, Size: size})
 }
 
 func (k *Kernel) mremap(addr, size, newSize, flags uint64) (uint64, error) {
@@ -144,11 +144,13 @@ func (k *Kernel) mremap(addr, size, newSize, flags uint64) (uint64, error) {
 		return 0, invalid
 	}
 	size, newSize = image.RoundUp(size), image.RoundUp(newSize)
-	switch {
+	switch more := (image.Span{Addr: addr + size, Size: newSize - size}); {
 	case uint32(flags) > mayMove || !k.image.Heap.Holds(addr, size) || k.isFromFile(addr, size):
 		return 0, unanswered("mremap(%#x) of something other than anonymous memory from mmap", uint32(flags))
 	case newSize <= size:
 		return addr, k.munmap(addr+newSize, size-newSize)
+	case k.isFree(more): // or else an array that realloc grows bit by bit would be copied for each page
+		return addr, k.occupy(more)
 	case uint32(flags) != mayMove:
 		return 0, noMemory
 	}
@@ -160,6 +162,15 @@ func (k *Kernel) mremap(addr, size, newSize, flags uint64) (uint64, error) {
 	to, _ := k.memory.Memory(newAddr, size)
 	copy(to, from)
 	return newAddr, k.munmap(addr, size)
+}
+
+// isFree reports whether a span lies in the heap, and neither brk nor mmap has given any of it out.
+func (k *Kernel) isFree(span image.Span) bool {
+	return k.image.Heap.Holds(span.Addr, span.Size) && span.Addr >= k.Break && !overlaps(k.Mapped, span)
+}
+
+func overlaps(spans []image.Span, span image.Span) bool {
+	return slices.ContainsFunc(spans, func(s image.Span) bool { return s.Addr < span.End() && span.Addr < s.End() })
 }
 
 // allocate takes the highest free part of the heap that is large enough.
