@@ -6,7 +6,7 @@
 Three came from one guess: a file that the trial changed without reading it was taken for an old output, and hidden. So an append lost the old lines, an exclusive create
 succeeded, and a member that looked for the file did not find it. The comparison with a run outside said "the same, byte for byte" in each case, because it copied the folder from the same guess.
 
-We had mended that guess twice by adding exceptions. This time we removed it.
+We had mended that guess twice by adding exceptions. This time we removed it (50f571d).
 
 ## Files
 
@@ -18,6 +18,7 @@ We had mended that guess twice by adding exceptions. This time we removed it.
 
 A program that writes over a file from its start gets an empty copy. The rest of the lab's file is fetched only if the program reads it, writes beyond it, or closes the file with some of it left.
 Fortran cuts the file short before that. Five kinds of question and two marks on entries went.
+A Fortran ensemble of 12 had eight old outputs for each member: sequential, unformatted, stream, direct and appended. All 96 new ones equalled those at home, and only the 12 that it appends to were sent.
 
 One guess remains, about what to record and never about an answer: a name that differs from an output's only in its digits gets its size and time recorded.
 The price of the truth is that a model which appends to a log has the log sent, and one that refuses to replace an output refuses in the jail too.
@@ -60,3 +61,8 @@ A list of five signs decided whether the run outside could reach the lab's files
 We first left `/tmp` open to it, for scratch files. An independent trial had a Fortran model overwrite the lab's own file there, so it now has only a `TMPDIR` of its own.
 A model that writes in its folder or in `/tmp` by a whole path is refused outside, and can be compared only with `--unconfined`. Without the Landlock of Linux 6.2, which is the first that stops `truncate`, the run is left out and the lab is told.
 It does not stop `chmod` or `utime`. The run still works on a copy that is made from the tree, so it cannot find a mistake in the tree itself. `members.txtar` therefore states the answers that it expects.
+
+## What still fails by name
+
+R runs `sed`, `which`, `uname` and `rm` through a shell as it starts and ends. To answer for those would be to fake them. A wrapper that ends in `exec` is told the command to give in its place.
+We do not follow it ourselves, because it may treat each member's arguments differently.

@@ -69,6 +69,9 @@ func (c *executableCheck) compare(ctx context.Context, runner sandbox.Runner, jo
 	if took < time.Second {
 		c.say("For a job this short, much of that is the cost of starting.")
 	}
+	if cpu.X86.HasAVX512F && slices.ContainsFunc(native.Home.Sent(), regexp.MustCompile(`/lib[^/]*(blas|blis|mkl|fftw)[^/]*$`).MatchString) {
+		c.say("Warning: the last digits of its results may differ from those at home, even if this job's do not. Its numerical library may use AVX-512 here, and never does in the jail.")
+	}
 	files, differences, err := outside.Compare([2]string{jailed, bare})
 	if err != nil {
 		return err
@@ -77,8 +80,6 @@ func (c *executableCheck) compare(ctx context.Context, runner sandbox.Runner, jo
 		c.say("Its %s are the same in the jail and outside, byte for byte.", terminal.Count(files, "file"))
 		if t.Replaced != nil {
 			c.say("Warning: the last digits of other jobs may differ. %s", aboutReplaced(t.Replaced))
-		} else if cpu.X86.HasAVX512F && slices.ContainsFunc(native.Home.Sent(), regexp.MustCompile(`/lib[^/]*(blas|blis|mkl|fftw)[^/]*$`).MatchString) {
-			c.say("Warning: the last digits of other jobs may differ. Its numerical library may use AVX-512 on this machine, and never does in the jail.")
 		}
 		return nil
 	}

@@ -180,6 +180,7 @@ These held rules that [have changed](../only-facts.md). None is a test of faults
 | `stuck.c` | It reads the flags later, and with no jump, which the old rule missed. It sleeps before `pthread_cancel`, where it yielded: whether the other thread was waiting by then depended on how many calls the linker had made. |
 | the corpus, the golden trace | Builds are captured, files have times, and the roots were recorded again. `pipes.c` gained a pair of sockets. |
 | `unmodified.txtar` | The model now finds its namelist in the folder with no `--file`, so the case in which it lacks that hides it. |
+| `exec.txtar`, a trial that is cut short | It failed once the jail had become faster: its model ended within the half second for which a first pass waits for more libraries, so nothing was left to cure. The model now spins four times as long. The assertions are the same. |
 | `TestClocksAreReadWithoutAStop`, and the three tests that expect `rdtsc` to give one tick | The [ticks are shorter](../clock.md). The first now also requires that the stub and the kernel move the clock alike, before and after its first 0.2 s. |
 
 

@@ -216,8 +216,8 @@ func (k *Kernel) needTails() (err error) {
 	return err
 }
 
-// mayChange returns nil for a path in the job's folder, and for a scratch file. A directory that the lab has in /tmp is like
-// any other outside the folder, except that the jail can hold a change there. That is lost when the job ends, which the lab is told.
+// mayChange returns nil for a path in the job's folder, and for a scratch file. A directory that the lab has in /tmp may be
+// meant for results, and what a job writes there is lost. So it may do that only if the trial did, and the lab has been warned.
 func (k *Kernel) mayChange(abs string) error {
 	_, canHold := k.folderName(abs)
 	dir := k.Home.Entries[path.Dir(abs)]
@@ -225,16 +225,18 @@ func (k *Kernel) mayChange(abs string) error {
 	switch {
 	case k.Files == nil || home.IsMadeUp(abs):
 		return denied
-	case (isLabs || !canHold) && !k.Home.Refuse(abs):
-		return wroteOutside(abs)
-	case !canHold:
+	case !canHold && k.Home.Refuse(abs):
 		return denied
+	case !canHold, isLabs && !k.Home.Refuse(path.Dir(abs)):
+		return wroteOutside(abs)
+	case isLabs:
+		k.Home.Refuse(abs) // so that the warning names the file too
 	}
 	return nil
 }
 
 func wroteOutside(abs string) error {
-	return failure("it wrote to %.100q, and a job may write only in its own folder and in /tmp", abs)
+	return failure("it wrote to %.100q, which is outside its folder and would be lost: have it write its outputs in its own folder", abs)
 }
 
 // readCaptured reads from a library, or another file that is part of the program.

@@ -110,6 +110,17 @@ func TestWhatTheTrialDidNotLearnIsNeverMadeUp(t *testing.T) {
 	}
 }
 
+func TestAJobWritesInOneOfTheLabsScratchDirectoriesOnlyIfItsTrialDid(t *testing.T) {
+	for _, refused := range [][]string{nil, {"/tmp/d"}} {
+		k := capturedKernel(t, labTree)
+		k.Home.Entries["/tmp/d"], k.Home.Refused = &home.Entry{Kind: home.Directory}, refused
+		k.put(scratchBuffer, []byte("/tmp/d/result\x00"))
+		if _, err := call(k, "creat", scratchBuffer); (err == nil) != (refused != nil) {
+			t.Errorf("after a warning of %q it got %v", refused, err)
+		}
+	}
+}
+
 func TestOnlyOneDirectoryForTemporaryFilesIsSaidToBeWritable(t *testing.T) {
 	const write = 2
 	k := capturedKernel(t, labTree)
