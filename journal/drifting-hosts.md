@@ -14,5 +14,5 @@ One figure of 1.43 had bare runs that were 25% slower just afterwards.
 **A mistake.** The first version went by the probe's whole processor time. For the model with 100 MB it found the machines 1.83 times as fast during the batch, and made a ratio of 2.34 out of a raw 1.29.
 The probe took 0.35 s beside the bare runs and 0.2 s beside the batch. Much of so short a run is the kernel finding it memory, which we take to be slow in a VM that has just started. Now only the time outside the kernel counts.
 
-**A second error, in a rehearsal.** A worker with `--misbehave slow` sleeps every few milliseconds, and each sleep goes on for up to 1 ms too long since workers [have slack on their timers](runs/full-size.md#a-waiting-node).
+**A second error, in a rehearsal.** A worker with `--misbehave slow` sleeps every few milliseconds, and each sleep goes on for up to 1 ms too long since workers [have slack on their timers](wake-ups.md#later-slack-on-the-timers).
 By arithmetic, `slow:factor=2` was then up to an eighth slower than it said, and `accept volunteers` counts on the factor. The next sleep is now shorter by as much. Whatever that gains is no gain of the scheduler's.

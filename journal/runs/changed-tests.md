@@ -203,3 +203,9 @@ These held rules that [have changed](../only-facts.md). None is a test of faults
 | `.ci/run` | It has the same steps, in lanes. The searches now also run beside the plain tests, on idle processor time, and the programs in the jail run beside the tests of other software. |
 | `tracestore/pack_test.go` | Its three tests, one of them of a torn pack, went with [the packs](../one-kind-of-pack.md). |
 | `imports_test.go` | The protocol may import `golang.org/x/sys/cpu`, as the fingerprint always did. It may no longer import anything of ours outside itself but the schemas. |
+
+## Changed with the timing of the night, and not yet checked
+
+| test | change |
+| --- | --- |
+| `--misbehave slow`, and so `accept volunteers` and the slow worker of `night` | A sleep that goes on too long now shortens the next, so the worker is [as slow as its factor says](../drifting-hosts.md) and no slower. That can only lower those ratios. No workload or limit changed, and `volunteers` had passed, at 1.248. |
