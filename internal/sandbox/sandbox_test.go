@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -148,6 +149,18 @@ func TestAHostileProgramFailsClearlyAndSpoilsNoOtherJob(t *testing.T) {
 			if _, err := instance.StateSizes(t.Context(), []byte(input)); !errors.Is(err, program.ErrRefused) {
 				t.Errorf("%s: the error is %v", input, err)
 			}
+		}
+	})
+}
+
+func TestEachOfSeveralInputsGetsItsOwnSize(t *testing.T) {
+	bothWays(t, "ocean", oceanSource, func(t *testing.T, l *lab) {
+		instance, small, large := l.machine(), []byte("nx=2 ny=2 seed=1 wind=0"), []byte("nx=4 ny=4 seed=1 wind=0")
+		if sizes, err := instance.StateSizes(t.Context(), small, large, small); !slices.Equal(sizes, []uint64{80, 224, 80}) {
+			t.Errorf("got %v, %v", sizes, err)
+		}
+		if _, err := instance.StateSizes(t.Context(), small, []byte("nx=1"), large); !errors.Is(err, program.ErrRefused) {
+			t.Errorf("with one bad input, the error is %v", err)
 		}
 	})
 }
