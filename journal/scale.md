@@ -7,7 +7,7 @@ history should change nothing. `twinstep drill load` first gave 6,556 and 3,081 
 job took 5.2 s from grant to acceptance.
 
 All figures are from VMs of 32 threads that also carried the workers. The same code gave 7,726 to 9,590 jobs/s on different VMs,
-so single runs from different rows show only large effects. The final figures are in [performance](../docs/performance.md).
+so single runs from different rows show only large effects. The final ones are among [the earlier figures](runs/earlier-figures.md#from-30-to-30000-workers).
 
 ## The rate
 
@@ -54,6 +54,6 @@ takes 10%, which is the next thing to cut.
 
 ## Measured again at `790f358`
 
-The curve and the history were run again after [the changes to the tempo](wake-ups.md) ([figures](../docs/performance.md#from-30-to-30000-workers)).
+The curve and the history were run again after [the changes to the tempo](wake-ups.md) ([figures](runs/earlier-figures.md#from-30-to-30000-workers)).
 The host's speed changed by half in the middle, which made the first history useless as a comparison. So it was run a second time, with a new
 cluster straight after it as a control. Both runs are given. 30,000 workers kept 78% and 79% of the rate in two of four pairs, so that target has no slack.

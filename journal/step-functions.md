@@ -53,6 +53,6 @@ so eight are asked at once.
 
 Timed alternately with `3160071`, the calm night at 6% of its size went from 1.52 to 1.13 by the medians, and the coordinators' CPU from 3.8 to 1.3%. The machine then made 27,000 task switches
 a second, against 150,000 with the shared library. The night with faults, at 3.5% of its size, went from 1.50 to 1.24 and 1.20, and a third run was stopped after 170 s.
-[Performance](../docs/performance.md#the-labs-own-build) has every figure.
+[The earlier figures](runs/earlier-figures.md#the-labs-own-build) have every figure.
 
 Long runs, which pay almost only for the commitment, have 1.07 to 1.09. The fingerprint is about 3 of those points. We have not taken apart the 5 more that runs of a quarter of a second cost.

@@ -7,7 +7,7 @@ These are runs of [the main job](../main-job.md) with the built-in model, from `
 To fit two full nights into a quiet half hour, we timed their reference runs ahead, at idle priority beside other work. That
 assumed that a run's processor time is steady, and on a VM it is not: the same runs averaged 0.270 s then and 0.313 s during the
 night. So one night's ratio reads 1.24 and the other's 1.09, for times of 841 s and 820 s. Time the reference straight before the
-night, and sample it during the night as well ([figures](../../docs/performance.md#the-full-night)).
+night, and sample it during the night as well ([figures](earlier-figures.md#the-full-night)).
 
 ## The full nights
 
@@ -44,7 +44,7 @@ We found the causes afterwards: [the alignment of a loop](../model-alignment.md)
 
 At `790f358` the calm night took 848 s: **a ratio of 1.06, with 1.1% for the coordinators**. The ratio fell by much more than the time did (from 863
 and 925 s), because the host was slower: a reference run took 0.32 s, where it had taken 0.28 and 0.29. A busy host is also where the Go model is at its best
-beside the reference. So we expected up to 1.2 on a quiet one. The small nights, [timed alternately with the baseline](../../docs/performance.md#against-the-baseline), gave 1.08 to 1.18, which
+beside the reference. So we expected up to 1.2 on a quiet one. The small nights, [timed alternately with the baseline](earlier-figures.md#against-the-baseline), gave 1.08 to 1.18, which
 is no better than before. The gain in CPU shows there too: 1.2% in all three, from 1.4 to 1.6%.
 
 The night with faults took 825 s (1.08), against 819 s (1.18) at `c551e04`: the same time, over a slower reference. Later the host fell quiet, and twelve workers had

@@ -1,0 +1,160 @@
+# Figures from earlier versions
+
+These were once in [Performance](../../docs/performance.md), which has the present ones. Their limits are those of their day.
+
+## How they were taken
+
+The figures below are from commit `790f358`, unless they name another, and so from earlier schedulers. Except on separate machines, each run had one VM with
+32 hardware threads of an AMD EPYC: three coordinators with real fsync, every worker, and the client, over loopback. Every accepted output was checked.
+
+The bare runs are the model's reference in C, timed straight before the batch. On these VMs one takes from 0.17 to 0.43 s, depending on what
+else the host is doing, so a ratio can be a tenth or two too high or too low. The workers run the model in Go, which takes 0.92 times as long as the reference
+on a busy host and 1.09 times on a quiet one. That is part of every ratio here, and has nothing to do with verification
+([journal](../model-alignment.md)).
+
+## The lab's own build
+
+The same model in C, built as `examples/build/ocean` with the reference's flags, on default workers. These are parts of the night, timed alternately on an idle
+AMD EPYC with 32 threads ([journal](../step-functions.md)). They ran with a newer scheduler than the figures further down.
+
+| | ratio, in the order run | not corrected for the host's speed | coordinators' CPU |
+| --- | --- | --- | --- |
+| calm, 2,400 jobs: a shared library with no sandbox (`3160071`) | 1.62, 1.51, 1.52 | 1.81, 1.49, 1.51 | 3.6 to 4.0% |
+| calm, 2,400 jobs: **in the jail** (`aeeb1c2`) | **1.13, 1.13, 1.14** | 1.17, 1.13, 1.12 | 1.2 to 1.3% |
+| with faults, 1,400 jobs: a shared library | 1.55, 1.47, 1.50 | 1.63, 1.53, 1.44 | 4.5 to 4.6% |
+| with faults, 1,400 jobs: **in the jail** (`8061966`) | no figure, **1.24, 1.20** | 1.22, 1.12 | 1.9 to 2.0% |
+| with faults, 4,000 jobs: **in the jail** (`b257561`), one run | **1.17** | 1.15 | 1.7% |
+| 36 runs of 16 million steps on 12 cores, in the jail; two at once, on different cores | **1.07, 1.09** | 1.08, 1.06 | 0.9% |
+
+The calm night meets its limit of 1.15, and misses the goal of 1.05. **The night with faults misses its limit of 1.18 with 1,400 jobs**, and just meets it with 4,000. The smaller one lasts only 40 to 47 s,
+so its start, its end and the five rogue workers weigh far more than in a full night. Its first run in the jail had not finished when we stopped it after 170 s, and we do not know why. In the others every output was
+right.
+
+## The full night
+
+40,000 runs of 200,000 steps on 32 honest workers, of whom one owner has a third. In the night with faults, 0.5% of honest pairs
+disagree, 5% of messages are lost each way, five more workers lie, flip bits, go mute, stall or crawl, and the leader is killed halfway.
+
+| | calm, two runs | with faults, one run | limits |
+| --- | --- | --- | --- |
+| time | 848 and 669 s | 825 s | |
+| **ratio** | **1.06 and 1.28** | **1.08** | 1.25 and 1.35; the goal is 1.10 |
+| wrong results, false blame, jobs given up | 0 | 0 | 0 |
+| verdicts | none | 2 faults and 193 drifts, in 4 rounds at most | 6 rounds |
+| longest time with no job ending | 0.5 s in both | 0.5 s | 3 s with faults |
+| from 99% to the last job | 7.5 and 6.5 s | 7.9 s | 12 s with faults |
+| coordinators' CPU, of the ideal | 1.1 and 1.2% | 1.2% | 1.5% when calm |
+| largest coordinator, largest worker | 307 MB, 40 MB | 311 MB, 40 MB | 100 MB for a worker |
+
+The first calm night and the night with faults meet every limit, and the goal. But that was **on a busy host, which flatters them**: a reference run took
+0.31 to 0.32 s. **The second calm night missed the limit on the ratio**, although it was the fastest of the three. Its reference runs took 0.21 s, and the same
+runs took 0.26 s just after it, so the host had slowed in between ([journal](first-full-nights.md#a-second-calm-night-missed)).
+
+## On separate machines
+
+The night with faults on 100 one-core VMs, with 5% packet loss on the workers' links and a power cut on the leader, took 236 s:
+a **ratio of 1.22**, against a target of 1.5. Every output and verdict was right, 19 of the 40,000 results rest on a trusted
+replay, and jobs stopped ending for 1.4 s at the cut. The bottleneck was the workers' CPU, 94% busy, and five of the hundred were
+rogues. One run; two earlier commits had 1.29 and 1.30, on faster VMs ([journal](separate-machines.md)).
+The VMs' speeds differed by a factor of two, and their traffic went through tunnels that use their own cores.
+
+The largest fleet was 3,005 workers on 300 one-core VMs, with cheats but no loss and no cut. Three nights took 57 to 58 s:
+**ratios of 1.26, 1.29 and 1.29**. Every output was right, and 0.1% of results rest on a trusted replay. The bottleneck was
+the workers' CPU, 99% busy, while each coordinator used under one core of eight, and up to 2.6 in the last seconds.
+
+**The night on 1,000 machines has never been run**, so its aim of 2.5 is untested. Four requests for 900 to 1,000 cores all failed
+to start. The 300 VMs put only 30% of that load on the coordinators.
+
+## Against the baseline
+
+The calm night at 5% of its size (2,000 jobs, 32 workers), timed alternately on an idle VM. No result was wrong.
+
+| | ratio, in the order run | median | coordinators' CPU, of the ideal |
+| --- | --- | --- | --- |
+| tag `baseline` | 2.18, 2.18, 2.49 | 2.18 | 3.0 to 3.2% |
+| now | 1.18, 1.08, 1.11 | 1.11 | 1.2% |
+
+The Go model itself is up to 5% faster than at the baseline, and that much of the gain is not verification's.
+
+## Beside BOINC
+
+Twelve one-core workers of twelve owners, with the coordinators on the same twelve threads (`taskset -c 0-11`; the VM does not
+say which threads share a core). Three runs of each. BOINC 8.3.0, with quorum 2 and its bitwise validator, ran the same model.
+**Its figures were measured on another day**, in one or two runs each.
+
+| | twinstep | BOINC, stock | BOINC, tuned |
+| --- | --- | --- | --- |
+| ratio on 36 long runs (16 million steps: 14 s here, 21 s for BOINC): the fair comparison | 1.18, 1.20, 1.19 | 1.16 | 1.11 |
+| ratio on 300 short runs (200,000 steps), where BOINC mostly waits for its timers | 1.22, 1.26, 1.25 | 11.9 | 4.7 |
+| 4 of the 12 share one fault: wrong results accepted, of 30 | 0, 3, 1 | 7 | |
+| the same: honest workers blamed | 0, 0, 0 | 3 | |
+
+With the built-in Go model, **twinstep was slower than BOINC** on long runs, stock or tuned. [With the C model](../../docs/performance.md#against-the-limits) it is about as fast as a tuned BOINC when it pairs as BOINC does, and slower when it pairs blind. The host was quiet, where the Go model accounts for about half of the excess; on a busy
+one, `c551e04` had 1.05 to 1.13. Two faulty owners who are paired, and agree, are
+[beyond what twinstep can catch](../../docs/threat-model.md) without a trusted share. It accepts fewer of their results than BOINC, since each
+is convicted as soon as it meets an honest worker.
+
+The nights, the baseline and these loads come from the acceptance workloads, whose driver uses only the command line and is not
+in this repository. To time a batch by hand: `twinstep submit`, then `twinstep results --out`.
+
+## From 30 to 30,000 workers
+
+The jobs here take about a millisecond, so that the coordinators are the limit. The lab's real night needs 1.4 jobs a second.
+Each worker has its own key and TLS connection. The rows for 3,000 and 30,000 workers were timed alternately.
+
+![Jobs a second stay near 10,000 up to 300 workers, and fall to 8,500 at 30,000](load.svg)
+
+| workers | runs | jobs/s, median | worst | latency p50 / p99 | leader's CPU a job | largest node | all connected in |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 30 | 1 | 10,404 | | 0.13 / 0.19 s | 404 µs | 263 MB | 0.2 s |
+| 300 | 1 | 10,295 | | 0.33 / 2.4 s | 392 µs | 438 MB | 0.3 s |
+| 3,000 | 3 | 9,293 | 8,806 | 0.56 / 1.3 s | 437 µs | 728 MB | 1.7 s |
+| 10,000 | 1 | 8,724 | | 0.67 / 1.4 s | 522 µs | 1,285 MB | 5.1 s |
+| 30,000 | 3 | 8,514 | 7,718 | 0.77 / 1.4 s | 651 µs | 3,378 MB | 24 s |
+
+Memory is the highest of any run. Latency is from a job's first grant to its acceptance. The target of 5,000 jobs/s is met at
+every size, in under 4 GB. By the medians, 30,000 workers keep **92%** of the rate of 3,000, against a target of 80%. Pair by pair it was
+**78%**, 92% and 158%: the last, of 13,916 jobs/s, seems to have met a quiet spell of the host. One more pair, run an hour earlier with 100,000 jobs
+for the smaller fleet, had 79% ([journal](../scale.md)).
+
+    ulimit -n "$(ulimit -Hn)"
+    twinstep drill load --workers 3000 --jobs 200000     # 100,000 jobs at 30 and 300 workers
+
+## With history
+
+Two runs with 3,000 workers, in batches of 200,000 jobs.
+
+| jobs so far | 200,000 | 600,000 | 1.2 million | 1.8 million | 2.2 million |
+| --- | --- | --- | --- | --- | --- |
+| jobs/s, first run | 9,710 | 15,335 | 12,388 | 12,242 | 12,456 |
+| jobs/s, second run | 14,842 | 14,198 | 12,773 | 13,006 | 12,985 |
+| largest node, of either | 725 MB | 963 MB | 1,021 MB | 1,038 MB | 1,057 MB |
+
+The target is a rate within 10%. The first run ended 28% above its start and 19% below its best, and **the second 13% below its start**. A new cluster
+with no history, run straight after the second, made 12,917 jobs/s, the same as with 2 million jobs. So the host's speed may explain it all, but these runs do not prove that.
+
+Memory rises while the caches fill, and by 10 to 15% more from 600,000 jobs to the end. The leader was then killed, and had caught up 0.3 and 0.5 s
+after it was started again. A build without cgo, as released, levelled off about 150 MB higher at an earlier commit ([journal](../history.md)).
+
+    twinstep drill load --workers 3000 --jobs 200000 --history 2000000
+
+## Disputes through a crash
+
+The disputes are held open at mixed depths, and then nodes are killed. Each must resume at its round and end in one verdict, at
+the right step. One run of each size.
+
+| open disputes | killed | a leader was up after | all had ended, after a further |
+| --- | --- | --- | --- |
+| 6,000 | the leader | 0.1 s | 2.0 s |
+| 6,000 | every node | 0.9 s | 1.2 s |
+| 60,000 | the leader | 0.7 s | 22.5 s |
+| 60,000 | every node | 4.3 s | 24.5 s |
+
+To hold the disputes, the drill raises the timeout for an answer so far that nothing is late. The larger one takes 6 minutes.
+
+    twinstep drill disputes --jobs 6000
+
+## A small batch behind a large one
+
+Five batches of 50 jobs, submitted one by one behind the full night on 32 workers, took 1.73, 1.59, 1.65, 1.71 and 2.01 s from `submit`
+until `wait` returned. A bare run took 0.37 s of CPU meanwhile, so the target of 5 run times and 1 s was 2.83 s.
