@@ -98,12 +98,12 @@ func setTimes(folder string, tree *home.Tree) (map[string]fs.FileInfo, error) {
 }
 
 func (j Job) runIn(ctx context.Context, dir, stdinPath string, writable []string) (time.Duration, error) {
-	stdout, err := os.Create(filepath.Join(dir, "stdout"))
+	stdout, err := createAfresh(filepath.Join(dir, "stdout"))
 	if err != nil {
 		return 0, err
 	}
 	defer stdout.Close()
-	stderr, err := os.Create(filepath.Join(dir, "stderr"))
+	stderr, err := createAfresh(filepath.Join(dir, "stderr"))
 	if err != nil {
 		return 0, err
 	}
@@ -131,6 +131,12 @@ func (j Job) runIn(ctx context.Context, dir, stdinPath string, writable []string
 		return 0, fmt.Errorf("%w%s", err, lastWords(stderr))
 	}
 	return time.Since(began), nil
+}
+
+// createAfresh never follows a link. The mirror has the lab's own links, and this process is not confined.
+func createAfresh(path string) (*os.File, error) {
+	os.Remove(path)
+	return os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666)
 }
 
 func lastWords(stderr *os.File) string {
