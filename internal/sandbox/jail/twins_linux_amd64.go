@@ -29,15 +29,21 @@ const maxFastSpans = 1 << 12
 
 // mayReadCounter reports whether these bytes could begin an instruction that the slow twin is forbidden.
 func mayReadCounter(code []byte) bool {
-	const escape, longest = 0x0f, 3
+	const escape, rdtscOpcode, longest = 0x0f, 0x31, 3
+	// With Intel's APX, a REX2 prefix stands for the escape byte if its second byte has the top bit. That is not allowed on rdtsc itself.
+	const rex2, rex2Escape = 0xd5, 0x80
 	switch {
-	case code[0] != escape:
+	case code[0] != escape && code[0] != rex2:
 		return false
-	case len(code) < longest: // the rest of it may be in the next segment
+	case len(code) < longest || code[0] == rex2 && len(code) == longest: // the rest of it may be in the next segment
 		return true
+	case code[0] == rex2 && (code[1]&rex2Escape == 0 || code[2] == rdtscOpcode):
+		return false
+	case code[0] == rex2:
+		code = code[1:]
 	}
 	switch opcode := binary.BigEndian.Uint16(code[1:]); {
-	case opcode>>8 == 0x31, opcode == 0x01f9, opcode == 0x01fd: // rdtsc, rdtscp, rdpru
+	case opcode>>8 == rdtscOpcode, opcode == 0x01f9, opcode == 0x01fd: // rdtsc, rdtscp, rdpru
 		return true
 	default:
 		return opcode&^7 == 0xaef0 // tpause and umwait, which compare the counter with a number

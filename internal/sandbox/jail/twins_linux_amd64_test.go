@@ -29,6 +29,12 @@ func TestNoHiddenInstructionReadsTheRealCounter(t *testing.T) {
 		}
 	}
 	const rdpru, tpause = "\x0f\x01\xfd" + nop, "\x66\x0f\xae\xf1"
+	const rdtscpOfAPX, tpauseOfAPX = "\xd5\x80\x01\xf9", "\x66\xd5\x80\xae\xf1"
+	for _, hidden := range []string{rdtscpOfAPX, tpauseOfAPX} { // few processors have these, so only the page is checked
+		for span := range fastSpans(image.Segment{Span: image.Span{Size: image.PageBytes}, Data: []byte(hidden + nop)}) {
+			t.Errorf("the fast twin may run %x in %v", hidden, span)
+		}
+	}
 	for _, hidden := range []string{rdpru, tpause} {
 		p := start(t, intoOperand+hidden+trap)
 		if stop, _ := p.Resume(); stop != 0 || !p.slow {
