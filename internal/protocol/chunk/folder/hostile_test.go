@@ -85,3 +85,30 @@ func expectHeapBelow(t *testing.T, f *Folder, limit uint64) {
 	}
 	runtime.KeepAlive(f)
 }
+
+// A receipt lists an input with EachInput, and a job finds its files by name. A submitter must not make the two differ.
+func TestAnInputThatListsOtherFilesThanAJobFindsIsRefused(t *testing.T) {
+	store := chunk.Map{}
+	put := func(data []byte) chunk.Digest {
+		store[chunk.Sum(data)] = data
+		return chunk.Sum(data)
+	}
+	list := func(k kind, name string) chunk.Digest {
+		data := binary.LittleEndian.AppendUint16([]byte{listTag, byte(k)}, uint16(len(name)))
+		return put(chunk.Ref{}.Append(append(data, name...)))
+	}
+	misplaced, decoy := make([]byte, 1+branches*len(empty)), list(file, "table")
+	misplaced[0] = branchTag
+	copy(misplaced[1+(digit(chunk.Sum([]byte("table")), 0)+1)%branches*len(empty):], decoy[:])
+	for what, root := range map[string]chunk.Digest{
+		"a file in another name's bucket":         put(misplaced),
+		"a few files that are listed 2,048 times": repeated(store, 0),
+		"a mark that hides another input's file":  list(removed, "table"),
+		"a file without its directory":            list(file, "data/table"),
+	} {
+		if err := EachInput(store, root, 0, Read); !errors.Is(err, chunk.ErrMalformed) {
+			t.Errorf("%s: the error is %v", what, err)
+		}
+	}
+	must(0, EachInput(store, decoy, 0, Read))
+}

@@ -56,8 +56,23 @@ func Read(_ string, _ uint64, contents io.Reader) error {
 func (f *Folder) EachOutput(visit Visitor) error { return f.own.eachFile(f.maxBytes, visit) }
 
 // EachInput visits the files that [Build] stored, unless they have more than maxBytes.
+//
+// A receipt says that a job was given the files that this visits. So it refuses an index that Build would not make,
+// and in which a job would find something else under one of those names. That also keeps a small index from listing one name without end.
 func EachInput(store chunk.Store, root chunk.Digest, maxBytes uint64, visit Visitor) error {
-	return openIndex(store, root).eachFile(maxBytes, visit)
+	x := openIndex(store, root)
+	entries, err := x.all()
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		found, _ := x.find(e.name) // every bucket is loaded, so this cannot fail
+		dir := path.Dir(e.name)
+		if parent, _ := x.find(dir); found != e || e.kind == removed || dir != "." && (parent == nil || parent.kind != directory) {
+			return fmt.Errorf("%w: its record of %.80q makes no sense", chunk.ErrMalformed, e.name)
+		}
+	}
+	return x.eachFile(maxBytes, visit)
 }
 
 // eachFile counts the sizes itself, since a hostile state can say anything of them.

@@ -294,6 +294,7 @@ const (
 
 // Check returns an error unless the tree is one that the jail can serve. A submitter may have written
 // anything in it. Whatever it says, all workers read the same, so it need only be safe, and not be true.
+// But a receipt lists a job's files by name, so no link may lead a job that opens one of those names to another file.
 func (t *Tree) Check() error {
 	isPath := func(name string) bool {
 		return path.IsAbs(name) && path.Clean(name) == name && len(name) < MaxPathBytes && !strings.Contains(name, "\x00")
@@ -311,8 +312,17 @@ func (t *Tree) Check() error {
 	case executable == nil || !executable.Sent || !isPath(t.Folder) || t.Folder == "/" || IsMadeUp(t.Folder):
 		return errors.New("it has no executable, or no folder to run in")
 	}
+	for dir := t.Folder; dir != "/"; dir = path.Dir(dir) {
+		if e := t.Entries[dir]; e != nil && e.Kind == Link {
+			return errors.New("the path of its folder has a link in it")
+		}
+	}
+	isInDirectory := func(name string) bool {
+		parent := t.Entries[path.Dir(name)]
+		return path.Dir(name) == "/" || parent != nil && parent.Kind == Directory
+	}
 	for name, e := range t.Entries {
-		if e == nil || !isPath(name) || e.Kind < Missing || e.Kind > Link || e.Library && !e.Sent || e.Sent && e.Kind != File ||
+		if e == nil || !isPath(name) || !isInDirectory(name) || e.Kind < Missing || e.Kind > Link || e.Library && !e.Sent || e.Sent && e.Kind != File ||
 			len(e.Target) >= MaxPathBytes || (e.Kind == Link) != (e.Target != "") {
 			return fmt.Errorf("its record of %.100q makes no sense", name)
 		}

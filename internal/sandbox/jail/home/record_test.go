@@ -16,3 +16,27 @@ func TestADirectoryInTheLabsScratchIsNotTakenForMissing(t *testing.T) {
 		t.Errorf("a job would be told that %s is not there", dir)
 	}
 }
+
+// A receipt would list /home/lab/data/table, or an input of that name, while a job that opened it read another file.
+func TestNoLinkMayLeadAJobPastTheFilesThatItIsGiven(t *testing.T) {
+	check := func(link string, paths ...string) error {
+		tree := &Tree{Executable: "/x", Args: []string{"x"}, Folder: "/home/lab", Entries: map[string]*Entry{"/x": {Kind: File, Sent: true}}}
+		for _, name := range paths {
+			tree.Entries[name] = &Entry{Kind: Directory}
+		}
+		tree.Entries[link] = &Entry{Kind: Link, Target: "/fake"}
+		return tree.Check()
+	}
+	if err := check("/home/lab/data", "/home", "/home/lab"); err != nil {
+		t.Error(err)
+	}
+	for what, err := range map[string]error{
+		"above an entry":     check("/home/lab/data", "/home", "/home/lab", "/home/lab/data/table"),
+		"far above an entry": check("/home/lab/data", "/home", "/home/lab", "/home/lab/data/2024/table"),
+		"above the folder":   check("/home"),
+	} {
+		if err == nil {
+			t.Errorf("a link %s passed", what)
+		}
+	}
+}
