@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"slices"
 	"strings"
 
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
@@ -17,13 +18,15 @@ type File struct {
 	SHA256 [sha256.Size]byte
 	// Executable is true for the file that the program starts from.
 	Executable bool
+	// Command is that file's variables, and then the arguments that come before a job's own.
+	Command []string `json:",omitempty"`
 }
 
 // List returns the files of a program. It needs no jail, because it runs none of them.
 func (h *Sandbox) List(ctx context.Context, b *bundle.Bundle) (files []File, err error) {
 	if !bundle.IsExecutable(b.Builds[bundle.Native]) {
 		for _, platform := range b.Platforms() {
-			files = append(files, File{platform, sha256.Sum256(b.Builds[platform]), true})
+			files = append(files, File{Name: platform, SHA256: sha256.Sum256(b.Builds[platform]), Executable: true})
 		}
 		return files, nil
 	}
@@ -55,10 +58,14 @@ func (s *server) list(code []byte) ([][]byte, error) {
 	if home := build.Home; home != nil {
 		for _, path := range home.Sent() {
 			name := strings.TrimPrefix(path, strings.TrimSuffix(home.Folder, "/")+"/")
-			files = append(files, File{name, sha256.Sum256(home.Entries[path].Data), path == home.Executable})
+			f := File{Name: name, SHA256: sha256.Sum256(home.Entries[path].Data)}
+			if path == home.Executable {
+				f.Executable, f.Command = true, slices.Concat(home.Variables, home.Args)
+			}
+			files = append(files, f)
 		}
 	} else {
-		files = append(files, File{bundle.Native, sha256.Sum256(build.Executable), true})
+		files = append(files, File{Name: bundle.Native, SHA256: sha256.Sum256(build.Executable), Executable: true})
 	}
 	encoded, err := json.Marshal(files)
 	return [][]byte{encoded}, err

@@ -10,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/report"
 	"github.com/twinstep/twinstep/internal/protocol/content"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/storage/blob"
 	"github.com/twinstep/twinstep/internal/storage/receipt"
@@ -26,6 +27,8 @@ const (
 	// One part of a batch's receipt ends at any of these bounds, so that a node makes it in a fraction of a second.
 	// It has to read every file that it lists.
 	partJobs, partReadBytes, partOutputFiles = 256, 64 << 20, 10_000
+	// One job can have gigabytes of names. A part leaves out any source whose lines would take it past this.
+	partListedBytes, digestBytes = 32 << 20, 64
 )
 
 // A draft is a part of a receipt, with the programs and packs whose files it has yet to list.
@@ -36,6 +39,7 @@ type draft struct {
 	sources          []source
 	seen             map[string]bool // by key
 	readBytes, files uint64
+	listedBytes      int
 }
 
 // A source is a program, or else a pack with this root. The statements know it by its key.
@@ -118,7 +122,7 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 	err := browseBatch(ctx, s.Ledger, req.Batch, func(r ledger.Reader, b *ledgerpb.Batch) (err error) {
 		d.cover = receipt.Cover{
 			Batch: b.Name, Jobs: b.Jobs, Digest: b.Digest, OneJob: req.Job != "", Issued: time.Now().UTC().Format(time.RFC3339),
-			Files: map[string]receipt.Listing{}, Executables: map[string]receipt.Listing{},
+			Files: map[string]receipt.Listing{}, Executables: map[string]receipt.Listing{}, Commands: map[string][]string{},
 		}
 		if req.Job == "" {
 			resp.NextPage, err = d.addPage(r, b, req.Page)
@@ -139,7 +143,9 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 	}
 	for _, from := range d.sources {
 		// A receipt is still worth having without the files of a blob that is lost.
-		if err := s.list(ctx, from, d.cover); err != nil && !errors.Is(err, blob.ErrLost) {
+		if files, err := s.Referee.List(ctx, from.blob, from.root, from.shared); err == nil {
+			d.list(hex.EncodeToString(from.key), files)
+		} else if !errors.Is(err, blob.ErrLost) {
 			return nil, apierror.Unavailable("cannot list the files of a job: %w", err)
 		}
 	}
@@ -147,22 +153,26 @@ func (s Lab) GetReceipt(ctx context.Context, req *pb.GetReceiptRequest) (*pb.Get
 	return &resp, nil
 }
 
-// list puts the plain SHA-256 of each of a source's files on the cover.
-func (s Lab) list(ctx context.Context, from source, cover receipt.Cover) error {
-	files, err := s.Referee.List(ctx, from.blob, from.root, from.shared)
-	if err != nil {
-		return err
-	}
-	key := hex.EncodeToString(from.key)
-	cover.Files[key] = receipt.Listing{}
+// list puts the plain SHA-256 of each of a source's files on the cover, if there is room for them all.
+func (d *draft) list(key string, files []sandbox.File) {
+	listedBytes := d.listedBytes
 	for _, f := range files {
-		onto := cover.Files
+		listedBytes += digestBytes + len(f.Name)
+	}
+	if listedBytes > partListedBytes {
+		return
+	}
+	d.listedBytes, d.cover.Files[key] = listedBytes, receipt.Listing{}
+	for _, f := range files {
+		onto := d.cover.Files
 		if f.Executable {
-			onto = cover.Executables
+			onto = d.cover.Executables
+		}
+		if f.Command != nil {
+			d.cover.Commands[key] = f.Command
 		}
 		onto[key] = onto[key].With(f.Name, f.SHA256[:])
 	}
-	return nil
 }
 
 func (s Lab) GetCheckpoint(_ context.Context, req *pb.GetCheckpointRequest) (resp *pb.GetCheckpointResponse, err error) {

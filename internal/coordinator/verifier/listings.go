@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"io"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -49,7 +50,7 @@ func (l *listings) keep(key listingKey, files []sandbox.File) {
 	}
 	l.kept[key], l.bytes = files, l.bytes+listedFileBytes
 	for _, f := range files {
-		l.bytes += listedFileBytes + len(f.Name)
+		l.bytes += listedFileBytes + len(f.Name) + len(strings.Join(f.Command, " "))
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/twinstep/twinstep/internal/protocol/statement"
 )
 
 // A Listing is the lines that sha256sum prints for some files.
@@ -40,6 +42,16 @@ func (l Listing) nameOf(digest []byte) string {
 		}
 	}
 	return ""
+}
+
+// namesBesides returns the names of the files that have none of these digests.
+func (l Listing) namesBesides(digests map[string]bool) (names []string) {
+	for name, digest := range l.files() {
+		if !digests[digest] {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // outputs returns the files in a job's folder, or nil. The workers signed the digest of
@@ -96,9 +108,23 @@ func (r *Receipt) name(jobs []string) string {
 	return fmt.Sprintf("%d of the %d jobs of %s", len(jobs), r.Jobs, r.Batch)
 }
 
-// CheckPrograms returns an error unless each file is the executable of some job, and each job's executable is among them.
+// ran returns the executables of a job. Of a step function's builds, those are the ones that its signers ran:
+// a lab can make the builds differ, and the reviewer does not know which signer to believe.
+func (r *Receipt) ran(e Entry) Listing {
+	builds := r.Executables[hex.EncodeToString(e.Spec.Program)]
+	if len(builds) < 2 || len(e.Commitments) == 0 {
+		return builds
+	}
+	return slices.DeleteFunc(slices.Clone(builds), func(line string) bool {
+		return !slices.ContainsFunc(e.Commitments, func(c statement.Commitment) bool { return strings.HasSuffix(line, "  "+c.Platform) })
+	})
+}
+
+// CheckPrograms returns an error unless each file is the executable of some job, and each job's executables are among them.
 func (r *Receipt) CheckPrograms(paths []string) (matches []Match, err error) {
-	unmatched := r.started()
+	if len(paths) == 0 {
+		return nil, nil
+	}
 	for _, local := range paths {
 		target, err := filepath.EvalSymlinks(local) // python3 is a link
 		if err != nil {
@@ -108,22 +134,48 @@ func (r *Receipt) CheckPrograms(paths []string) (matches []Match, err error) {
 		if err != nil {
 			return nil, err
 		}
-		ran := func(e Entry) bool { return r.Executables[hex.EncodeToString(e.Spec.Program)].nameOf(f.digest) != "" }
 		var jobs []string
 		for _, e := range r.started() {
-			if ran(e) {
+			if r.ran(e).nameOf(f.digest) != "" {
 				jobs = append(jobs, e.Job)
 			}
 		}
 		if jobs == nil {
-			return nil, fmt.Errorf("%s, whose SHA-256 is %x, is not the executable of any job in the receipt", local, f.digest)
+			return nil, fmt.Errorf("%s, whose SHA-256 is %x, is not the executable of any job in the receipt, or is a build that no signer ran", local, f.digest)
 		}
-		matches, unmatched = append(matches, Match{local, hex.EncodeToString(f.digest), "the executable of " + r.name(jobs)}), slices.DeleteFunc(unmatched, ran)
+		matches = append(matches, Match{local, hex.EncodeToString(f.digest), "the executable of " + r.name(jobs)})
 	}
-	if len(paths) > 0 && len(unmatched) > 0 {
-		return nil, fmt.Errorf("%s ran another program", r.name([]string{unmatched[0].Job}))
+	for _, e := range r.started() {
+		if ran := r.ran(e); len(ran) == 0 || len(ran.namesBesides(digestsOf(matches))) > 0 {
+			return nil, fmt.Errorf("%s ran another program, or another build of it too", r.name([]string{e.Job}))
+		}
 	}
 	return matches, nil
+}
+
+func digestsOf(matches []Match) map[string]bool {
+	digests := map[string]bool{}
+	for _, m := range matches {
+		digests[m.SHA256] = true
+	}
+	return digests
+}
+
+// Unchecked returns the names of the files that came with the jobs' programs and inputs, and that are none of the reader's.
+// Any of them can decide an output, since it may be a library, or a module that an interpreter loads.
+func (r *Receipt) Unchecked(matches []Match) (names []string) {
+	sources, checked := map[string]bool{}, digestsOf(matches)
+	for _, e := range r.started() {
+		sources[hex.EncodeToString(e.Spec.Program)] = true
+		for _, m := range e.Spec.Files {
+			sources[hex.EncodeToString(m.Root)] = true
+		}
+	}
+	for key := range sources {
+		names = append(names, r.Files[key].namesBesides(checked)...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // CheckInputs returns an error unless each file, and each file in a folder, was given to some job.
@@ -147,7 +199,7 @@ func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
 		}
 		files, whole := r.inputs(e)
 		if !whole {
-			doubt = ", which lacks the inputs that had been dropped when it was issued"
+			doubt = ", which lacks the inputs that had been dropped when it was issued, or had too many names"
 		}
 		for name, digest := range files {
 			if known, wanted := names[digest]; wanted {

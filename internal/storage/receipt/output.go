@@ -94,7 +94,7 @@ func (r *Receipt) checkOneFile(local, whole string, jobs []Entry) (Match, error)
 			consider(candidate{e, "", hex.EncodeToString(output.SHA256)})
 		}
 		if listing == nil && output.DirHash != nil {
-			doubt = "; the receipt does not list the files of outputs that had been dropped, so check the whole folder"
+			doubt = "; the receipt does not list the files of outputs that had been dropped or had too many names, so check the whole folder"
 		}
 		for name, digest := range listing.files() {
 			consider(candidate{e, name, digest})
@@ -126,7 +126,11 @@ func (r *Receipt) checkBatchFolder(dir string, jobs []Entry) (Match, error) {
 	}
 	others := map[string]bool{}
 	for _, entry := range inside {
-		if !strings.HasPrefix(entry.Name(), ".") {
+		switch {
+		case strings.HasPrefix(entry.Name(), "."):
+		case entry.Type() == fs.ModeSymlink:
+			return Match{}, fmt.Errorf("%q in %s is a link, and not an output", entry.Name(), dir)
+		default:
 			others[entry.Name()] = true
 		}
 	}

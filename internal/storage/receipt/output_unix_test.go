@@ -33,3 +33,13 @@ func TestALinkOrAPipeIsNoOutputThoughItGivesTheRightBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobsFolderMayNotBeALink(t *testing.T) {
+	dir, _, _, r := writeOutput(t)
+	r.OneJob = false
+	outputs := t.TempDir()
+	must(0, os.Symlink(dir, filepath.Join(outputs, "a")))
+	if err := check(r, outputs); err == nil {
+		t.Error("it passed")
+	}
+}

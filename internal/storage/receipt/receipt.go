@@ -58,9 +58,11 @@ type Cover struct {
 	// Recalled names the jobs whose outputs are being checked again.
 	Recalled []string `json:"recalled,omitempty"`
 	// Files has what is in each program, input and output, by the digest that the statements have for
-	// it, in hex. Executables has the files that each program starts from. What has been dropped is left out.
+	// it, in hex. Executables has the files that each program starts from. What has been dropped, or has too many names, is left out.
 	Files       map[string]Listing `json:"files,omitempty"`
 	Executables map[string]Listing `json:"executables,omitempty"`
+	// Commands has each program's variables, and then the arguments that come before a job's own.
+	Commands map[string][]string `json:"commands,omitempty"`
 }
 
 // A Receipt is some statements that have been found to be in a cluster's log: that of one job, or those of every job of a batch.
@@ -111,6 +113,7 @@ func (r *Receipt) join(next *Receipt) error {
 	r.Next, r.Entries, r.Recalled = next.Next, append(r.Entries, next.Entries...), append(r.Recalled, next.Recalled...)
 	maps.Copy(r.Files, next.Files)
 	maps.Copy(r.Executables, next.Executables)
+	maps.Copy(r.Commands, next.Commands)
 	return nil
 }
 

@@ -266,3 +266,41 @@ func TestEveryJobMustHaveRunOneOfTheReviewersPrograms(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A lab can add an honest module, and beside it a native build that computes what it likes.
+func TestEveryBuildThatASignerRanMustBeAmongTheReviewersPrograms(t *testing.T) {
+	s := acceptance()
+	r, paths := &Receipt{Cover: Cover{Executables: map[string]Listing{}}, Entries: []Entry{{Statement: s}}}, map[string]string{}
+	for _, build := range []string{"native", "wasm"} {
+		key := fmt.Sprintf("%x", s.Spec.Program)
+		paths[build], r.Executables[key] = filepath.Join(t.TempDir(), build), r.Executables[key].With(build, content.Of([]byte(build)).Sha256)
+		must(0, os.WriteFile(paths[build], []byte(build), 0o666))
+	}
+	for ran, want := range map[[2]string]bool{{"wasm", "wasm"}: true, {"wasm", "native"}: false, {"native", "native"}: false} {
+		s.Commitments[0].Platform, s.Commitments[1].Platform = ran[0], ran[1]
+		if _, err := r.CheckPrograms([]string{paths["wasm"]}); (err == nil) != want {
+			t.Errorf("the workers ran %s, and the module gets %v", ran, err)
+		}
+		must(r.CheckPrograms([]string{paths[ran[0]], paths[ran[1]]}))
+	}
+}
+
+// Anyone can make a CA, so a stranger can sign any cover at all.
+func FuzzVerify(f *testing.F) {
+	issuer := newIssuer()
+	listing := Listing{}.With("a", make([]byte, sha256.Size))
+	seed, _, _ := bytes.Cut(issuePart(issuer, acceptance(), Cover{Jobs: 1, Next: 1, Files: map[string]Listing{"6f6365616e": listing}}), []byte(signatureLine))
+	f.Add(seed)
+	dir := f.TempDir()
+	file := filepath.Join(dir, "a")
+	must(0, os.WriteFile(file, []byte(output), 0o666))
+	f.Fuzz(func(_ *testing.T, signed []byte) {
+		if r, err := Verify(fmt.Appendf(nil, "%s%s%x\n", signed, signatureLine, ed25519.Sign(issuer.signer.key, signed))); err == nil {
+			r.Objection()
+			r.CheckPrograms([]string{file})
+			r.CheckInputs([]string{file})
+			r.CheckOutput(file)
+			r.CheckOutput(dir)
+		}
+	})
+}

@@ -17,6 +17,7 @@ func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, 
 	if r.OneJob {
 		only = r.Entries[0]
 	}
+	unchecked := r.Unchecked(matches)
 	if out.JSON {
 		return terminal.WriteJSON(out, struct {
 			Statement *statement.Statement `json:"statement,omitempty"`
@@ -27,9 +28,11 @@ func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, 
 			Recalled  []string             `json:"recalled,omitempty"`
 			Issued    string               `json:"issued"`
 			Matches   []receipt.Match      `json:"matches"`
+			Commands  map[string][]string  `json:"commands,omitempty"`
+			Unchecked []string             `json:"unchecked,omitempty"`
 			CAChecked bool                 `json:"ca_checked"`
 			checkpoint
-		}{only.Statement, only.Index, r.Batch, r.Jobs, len(acceptedIn(r)), r.Recalled, r.Issued, matches, pinned, checkpointOf(r.Checkpoint)})
+		}{only.Statement, only.Index, r.Batch, r.Jobs, len(acceptedIn(r)), r.Recalled, r.Issued, matches, r.Commands, unchecked, pinned, checkpointOf(r.Checkpoint)})
 	}
 	for _, m := range matches {
 		out.Line("Verified: %s is %s.", m.Path, m.Is)
@@ -54,8 +57,16 @@ func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, 
 		for _, line := range r.Executables[program] {
 			out.Line("  executable %s", line)
 		}
+		if command := r.Commands[program]; command != nil {
+			out.Line("  starts as  %q, before a job's arguments", command)
+		}
 	}
 	out.Line("  CA         %s%s", r.Checkpoint.CA, map[bool]string{false: " (NOT checked)"}[pinned])
+	if unchecked != nil {
+		slices.Reverse(unchecked) // the lab's own files then come before the system's
+		out.Line("NOT checked, and able to change any output: %s that jobs were given, such as %.200s. --file checks them.",
+			terminal.Count(len(unchecked), "other file"), strings.Join(unchecked, " "))
+	}
 	if r.Recalled != nil {
 		out.Line("When it was issued, the output of %.200s was being checked again.", strings.Join(r.Recalled, ", "))
 	}
