@@ -15,6 +15,8 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/statement"
 )
 
+const standardInput = "the standard input"
+
 // A Listing is the lines that sha256sum prints for some files.
 type Listing []string
 
@@ -83,7 +85,7 @@ func (r *Receipt) inputs(e Entry) (files map[string]string, whole bool) {
 		}
 	}
 	if e.Spec.Input.Size > 0 {
-		files["the standard input"] = hex.EncodeToString(e.Spec.Input.SHA256)
+		files[standardInput] = hex.EncodeToString(e.Spec.Input.SHA256)
 	}
 	return files, true
 }
@@ -166,13 +168,21 @@ func digestsOf(matches []Match) map[string]bool {
 func (r *Receipt) Unchecked(matches []Match) (names []string) {
 	sources, checked := map[string]bool{}, digestsOf(matches)
 	for _, e := range r.started() {
-		sources[hex.EncodeToString(e.Spec.Program)] = true
+		if e.Spec.Bundle != nil {
+			sources[hex.EncodeToString(e.Spec.Program)] = true
+		}
 		for _, m := range e.Spec.Files {
 			sources[hex.EncodeToString(m.Root)] = true
 		}
+		if e.Spec.Input.Size > 0 && !checked[hex.EncodeToString(e.Spec.Input.SHA256)] {
+			names = append(names, standardInput)
+		}
 	}
 	for key := range sources {
-		names = append(names, r.Files[key].namesBesides(checked)...)
+		listing, listed := r.Files[key]
+		if names = append(names, listing.namesBesides(checked)...); !listed { // a lab could drop a file in order to hide it
+			names = append(names, "whatever the receipt does not list")
+		}
 	}
 	slices.Sort(names)
 	return slices.Compact(names)

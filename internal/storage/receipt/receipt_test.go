@@ -304,3 +304,11 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+func TestAnInputThatTheReceiptDoesNotListCountsAsUnchecked(t *testing.T) {
+	s := acceptance()
+	s.Spec.Files = []statement.Mount{{Root: []byte("dropped")}}
+	if names := (&Receipt{Entries: []Entry{{Statement: s}}}).Unchecked(nil); len(names) != 2 {
+		t.Errorf("a job with a standard input and a dropped pack has only %q", names)
+	}
+}

@@ -64,8 +64,8 @@ func Receipt(out *terminal.Output, r *receipt.Receipt, matches []receipt.Match, 
 	out.Line("  CA         %s%s", r.Checkpoint.CA, map[bool]string{false: " (NOT checked)"}[pinned])
 	if unchecked != nil {
 		slices.Reverse(unchecked) // the lab's own files then come before the system's
-		out.Line("NOT checked, and able to change any output: %s that jobs were given, such as %.200s. --file checks them.",
-			terminal.Count(len(unchecked), "other file"), strings.Join(unchecked, " "))
+		out.Line("Jobs were also given %s, which you have NOT checked with --file and which could change any output: %.200s",
+			terminal.Count(len(unchecked), "file"), strings.Join(unchecked, ", "))
 	}
 	if r.Recalled != nil {
 		out.Line("When it was issued, the output of %.200s was being checked again.", strings.Join(r.Recalled, ", "))
