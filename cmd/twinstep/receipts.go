@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -108,12 +109,24 @@ func (c claims) check(r *receipt.Receipt) ([]receipt.Match, error) {
 		return nil, err
 	}
 	matches = append(matches, inputs...)
+	makers, wholeBatch := map[string]bool{}, false
 	for _, path := range c.outputs {
 		output, err := r.CheckOutput(path)
 		if err != nil {
 			return nil, err
 		}
-		matches = append(matches, output)
+		matches, wholeBatch = append(matches, output), wholeBatch || output.Jobs == nil
+		for _, job := range output.Jobs {
+			makers[job] = true
+		}
+	}
+	// Two lines that each begin "Verified" are easily read as "this input made this output".
+	stray := slices.IndexFunc(inputs, func(m receipt.Match) bool {
+		return !slices.ContainsFunc(m.Jobs, func(job string) bool { return makers[job] })
+	})
+	if stray >= 0 && len(makers) > 0 && !wholeBatch {
+		return nil, cli.Exit(fmt.Errorf("%s did not go into the outputs that you named: it is %s", inputs[stray].Path, inputs[stray].Is),
+			cli.ExitFailed, "To check files of different jobs, run verify once for each job, or give --output the folder of all outputs.")
 	}
 	return matches, nil
 }

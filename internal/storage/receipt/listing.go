@@ -95,6 +95,8 @@ type Match struct {
 	Path   string `json:"path"`
 	SHA256 string `json:"sha256,omitempty"` // of a file, but not of a folder
 	Is     string `json:"is"`
+	// Jobs are those that were given an input, or the one that made an output. A folder of all outputs has none.
+	Jobs []string `json:"-"`
 }
 
 // started returns the statements that say what a job was to run.
@@ -145,7 +147,7 @@ func (r *Receipt) CheckPrograms(paths []string) (matches []Match, err error) {
 		if jobs == nil {
 			return nil, fmt.Errorf("%s, whose SHA-256 is %x, is not the executable of any job in the receipt, or is a build that no signer ran", local, f.digest)
 		}
-		matches = append(matches, Match{local, hex.EncodeToString(f.digest), "the executable of " + r.name(jobs)})
+		matches = append(matches, Match{Path: local, SHA256: hex.EncodeToString(f.digest), Is: "the executable of " + r.name(jobs)})
 	}
 	for _, e := range r.started() {
 		if ran := r.ran(e); len(ran) == 0 || len(ran.namesBesides(digestsOf(matches))) > 0 {
@@ -224,6 +226,7 @@ func (r *Receipt) CheckInputs(paths []string) (matches []Match, err error) {
 		var uses []string
 		for _, name := range slices.Sorted(slices.Values(names[m.SHA256])) {
 			uses = append(uses, fmt.Sprintf("%s, as %s", r.name(jobs[use{m.SHA256, name}]), name))
+			matches[i].Jobs = append(matches[i].Jobs, jobs[use{m.SHA256, name}]...)
 		}
 		if uses == nil {
 			return nil, fmt.Errorf("%s, whose SHA-256 is %s, is not an input of any job in the receipt%s", m.Path, m.SHA256, doubt)

@@ -42,7 +42,7 @@ func (r *Receipt) CheckOutput(path string) (Match, error) {
 	}
 	for _, e := range jobs {
 		if r.OneJob || strings.HasSuffix(whole, "/"+e.Job) {
-			return Match{Path: path, Is: e.describe()}, e.checkOutput(path)
+			return Match{Path: path, Is: e.describe(), Jobs: []string{e.Job}}, e.checkOutput(path)
 		}
 	}
 	return r.checkBatchFolder(path, jobs)
@@ -103,7 +103,7 @@ func (r *Receipt) checkOneFile(local, whole string, jobs []Entry) (Match, error)
 	match := Match{Path: local, SHA256: hex.EncodeToString(f.digest)}
 	for _, c := range likeliest {
 		if c.digest == match.SHA256 && c.Objection() == nil {
-			if match.Is = c.describe(); c.name != "" {
+			if match.Is, match.Jobs = c.describe(), []string{c.Job}; c.name != "" {
 				match.Is = fmt.Sprintf("the file %s in %s", c.name, match.Is)
 			}
 			return match, nil
