@@ -50,13 +50,14 @@ func (c *Client) Log(ctx context.Context, batch, name string) (*Log, error) {
 	case err != nil:
 		return nil, err
 	case r.Worker == "":
-		return &Log{Origin: "No worker is running it just now."}, nil
+		return &Log{Origin: "No worker is running it just now. It may be waiting for its first run, or for its second."}, nil
 	case r.Printed == nil:
 		return &Log{Origin: r.Worker + " is running it, but has not replied."}, nil
 	}
 	log := &Log{Origin: "This is the word of " + r.Worker + ", which is running it. Nobody has checked it.", Stdout: r.Printed.Stdout, Stderr: r.Printed.Stderr}
 	if len(log.Stdout.GetData())+len(log.Stderr.GetData()) == 0 {
-		log.Origin = r.Worker + " is running it, and says that it has printed nothing yet. Most programs hold back what they print to a file: call fflush, or use python3 -u."
+		log.Origin = r.Worker + " is running it, and says that it has printed nothing yet. Most programs hold back what they print to a file. " +
+			"Next time give --env GFORTRAN_UNBUFFERED_PRECONNECTED=y for Fortran, call fflush in C, or use python3 -u."
 	}
 	return log, nil
 }

@@ -62,6 +62,7 @@ Patterns in the arguments, or in --file, make an ensemble, with a job for each c
 
 Put them in quotes. If a shell has already written a range out as 1 2 3 and so on, that
 counts as the range, unless the words are names of files. --literal turns all this off.
+A pattern in --file that is spelled like an earlier one takes the same value, and adds no jobs.
 
 The trial runs in the jail, and changes none of your files. If it ends within --trial-time, the
 command is also run OUTSIDE the jail, in a temporary folder, and the outputs are compared.
@@ -72,7 +73,8 @@ With no token it starts a cluster on this machine. That shows the mechanism, and
 It exits 3 unless DIR has every job's output.`,
 		Example: `  twinstep exec --out runs -- ./model {1..100}
   twinstep exec --out runs --env OMP_NUM_THREADS=4 -- python3 heat.py --seed '{1..20}' --alpha '{0.1,0.2}'
-  twinstep exec --out runs --file 'data=members/{01..30}.nml' -- ./mitgcmuv`,
+  twinstep exec --out runs --file 'data=members/{01..30}.nml' -- ./mitgcmuv
+  twinstep exec --out night2 --file 'data=members/{01..30}.nml' --file 'restart=runs/{01..30}/restart' -- ./model`,
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) == 0 {
 				return errors.New("give the command to run, after --")

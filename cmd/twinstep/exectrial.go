@@ -25,7 +25,7 @@ func (e *execution) prepare(ctx context.Context) error {
 		return nil
 	}
 	first := e.members[0]
-	terminal.Note("Trying %s here, for at most %v at a time.", strings.Join(append(e.command[:1:1], first.Args...), " "), e.patience)
+	terminal.Note("This makes %s. Trying %s here first, for at most %v at a time.", terminal.Count(len(e.members), "job"), strings.Join(append(e.command[:1:1], first.Args...), " "), e.patience)
 	if err := e.captureMember(ctx, first, e.patience); err != nil {
 		return err
 	}

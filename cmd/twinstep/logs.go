@@ -20,7 +20,7 @@ func logsCommand(a *cli.App) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "logs BATCH JOB",
 		Short: "Show what a job prints, also while it runs",
-		Long: `Shows a job's standard output and standard error, each on ours, without control codes.
+		Long: `Shows a job's standard output and standard error, without control codes.
 
 While the job runs, they come from its worker, which may lie. Each such line begins with
 "[unverified]", and only the last 16 KiB of each stream are kept. A program that does not

@@ -21,9 +21,15 @@ const (
 
 // An axis is one parameter of a sweep.
 type axis struct {
-	before string // the template's text since the last axis
-	label  string // what the parameter is called there, and "=", or nothing
-	values []string
+	pattern string
+	label   string // what the parameter is called there, and "=", or nothing
+	values  []string
+}
+
+// A place is where a template takes the value of an axis.
+type place struct {
+	before string // the template's text since the last place
+	axis   int
 }
 
 // HasPattern reports whether a template has anything to vary.
@@ -34,31 +40,48 @@ func HasPattern(template string) bool {
 // Sweep yields a name and an input for every combination of the values in a
 // template such as "seed={1..100} wind={50,100}". The last varies fastest.
 func Sweep(template string) (iter.Seq2[string, string], error) {
+	return SweepInStep(template, len(template))
+}
+
+// SweepInStep is like [Sweep]. But from the byte at offset on, a pattern that is spelled
+// like an earlier one takes the value of that one, and so makes no more jobs.
+func SweepInStep(template string, offset int) (iter.Seq2[string, string], error) {
 	var axes []axis
+	var places []place
 	jobs, end := 1, 0
 	for _, at := range regexp.MustCompile(axisPattern).FindAllStringIndex(template, -1) {
-		values, err := expand(template[at[0]+1 : at[1]-1])
+		before, pattern := template[end:at[0]], template[at[0]:at[1]]
+		end = at[1]
+		if i := slices.IndexFunc(axes, func(a axis) bool { return a.pattern == pattern }); i >= 0 && at[0] >= offset {
+			places = append(places, place{before, i})
+			continue
+		}
+		values, err := expand(pattern[1 : len(pattern)-1])
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", template[at[0]:at[1]], err)
+			return nil, fmt.Errorf("%s: %w", pattern, err)
 		}
 		if len(values) > MaxJobs/jobs {
 			return nil, fmt.Errorf("a batch holds at most %d jobs: split the sweep into several", MaxJobs)
 		}
-		a := axis{before: template[end:at[0]], values: values}
-		if label := regexp.MustCompile(labelPattern).FindStringSubmatch(a.before); label != nil {
+		a := axis{pattern: pattern, values: values}
+		if label := regexp.MustCompile(labelPattern).FindStringSubmatch(before); label != nil {
 			a.label = label[1] + "="
 		}
-		axes, jobs, end = append(axes, a), jobs*len(values), at[1]
+		places = append(places, place{before, len(axes)})
+		axes, jobs = append(axes, a), jobs*len(values)
 	}
 	if len(axes) == 0 {
 		return nil, errors.New("the input has nothing to vary: write a range as {1..100}, or a list as {50,100} with no spaces")
 	}
 	return func(yield func(name, input string) bool) {
-		names, parts := make([]string, len(axes)), make([]string, len(axes))
+		names, values, parts := make([]string, len(axes)), make([]string, len(axes)), make([]string, len(places))
 		for job := range jobs {
 			for i, a := range slices.Backward(axes) {
 				value := a.values[job%len(a.values)]
-				names[i], parts[i], job = a.label+value, a.before+value, job/len(a.values)
+				names[i], values[i], job = a.label+value, value, job/len(a.values)
+			}
+			for i, p := range places {
+				parts[i] = p.before + values[p.axis]
 			}
 			if !yield(strings.Join(names, ","), strings.Join(parts, "")+template[end:]) {
 				return

@@ -24,13 +24,14 @@ type Member struct {
 func Only(args, files []string) []Member { return []Member{{Name: "job", Args: args, Files: files}} }
 
 // Of returns a member for each combination of the patterns in some arguments and files, which are as for [batchfile.Sweep].
+// A file's pattern that repeats an earlier one goes in step with it, so that a member gets its own namelist and its own restart file.
 func Of(args, files []string) ([]Member, error) {
 	const separator = " \x00" // no argument holds the second, and no pattern reaches across the first
 	template := strings.Join(slices.Concat(args, files), separator)
 	if !batchfile.HasPattern(template) {
 		return Only(args, files), nil
 	}
-	jobs, err := batchfile.Sweep(template)
+	jobs, err := batchfile.SweepInStep(template, len(strings.Join(args, separator)))
 	if err != nil {
 		return nil, err
 	}

@@ -32,6 +32,24 @@ func TestEachMemberKeepsTheBoundsOfItsArguments(t *testing.T) {
 	}
 }
 
+func TestAFileGoesInStepWithAnEarlierPatternOfTheSameSpelling(t *testing.T) {
+	for _, c := range []struct{ args, files, want string }{
+		{"", "in=m/{1..2} restart=r/{1..2}", "1[][in=m/1 restart=r/1] 2[][in=m/2 restart=r/2] "},
+		{"{1..2}", "r/{1..2}", "1[1][r/1] 2[2][r/2] "},
+		{"{1..2}", "r/{1,2}", "1,1[1][r/1] 1,2[1][r/2] 2,1[2][r/1] 2,2[2][r/2] "},
+		{"{1..2} {1..2}", "", "1,1[1 1][] 1,2[1 2][] 2,1[2 1][] 2,2[2 2][] "},
+	} {
+		members, err := Of(strings.Fields(c.args), strings.Fields(c.files))
+		got := ""
+		for _, m := range members {
+			got += fmt.Sprintf("%s%s%s ", m.Name, m.Args, m.Files)
+		}
+		if got != c.want {
+			t.Errorf("%+v: got %s, %v", c, got, err)
+		}
+	}
+}
+
 func TestAFileIsRenamedOnlyWhereItHoldsAMembersValue(t *testing.T) {
 	members, _ := Of([]string{"{7..12}"}, []string{"data={warm,cold}"})
 	for name, want := range map[string]string{"wind_007.nc": "wind_012.nc", "7/warm.nml": "12/cold.nml", "era1977.nc": "era1977.nc"} {

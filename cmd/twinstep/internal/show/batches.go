@@ -95,7 +95,7 @@ var Batches = ExplainedBatches(nil)
 func ExplainedBatches(heard *pb.ListWaitsResponse) View[*pb.Batch] {
 	waits, outlooks := heard.GetReasons(), heard.GetOutlooks()
 	return View[*pb.Batch]{
-		none:    "There are no batches yet. `twinstep submit --help` shows how to make one.",
+		none:    "There are no batches yet. `twinstep submit` makes one, and so does `twinstep exec` after its trial.",
 		headers: []string{"BATCH", "STATE", "DONE", "JOBS", "ACCEPTED", "BOTH-WRONG", "UNRESOLVED", "DISPUTES", "RECALLS", "TIME", "LEFT", "REASON"},
 		cells: func(b *pb.Batch) []any {
 			until := b.EndedMs
