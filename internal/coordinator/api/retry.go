@@ -95,7 +95,7 @@ func planRetry(r ledger.Reader, lab labs.Lab, b *ledgerpb.Batch) (plan retryPlan
 	}
 	for _, id := range slices.Sorted(maps.Keys(heirs)) {
 		// A submission that was never finished leaves its jobs among the users.
-		if heir := ledger.ReadBatchByID(r, id); heir != nil && ledger.Whole(heir) && lab.Reaches(heir.Name) {
+		if heir := ledger.ReadBatchByID(r, id); heir != nil && ledger.FullyStaged(heir) && lab.Reaches(heir.Name) {
 			plan.heirs = append(plan.heirs, heir.Name)
 		}
 	}

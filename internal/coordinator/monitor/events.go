@@ -67,7 +67,7 @@ func newEventLog(log *slog.Logger, l *ledger.Ledger, r ledger.Reader) *eventLog 
 	c := &eventLog{log: log, unended: map[uint32]bool{}, faultLines: rate.NewLimiter(rate.Every(faultLineEvery), faultLinesAtOnce)}
 	for _, b := range l.Batches() {
 		if b.EndedMs == 0 {
-			c.unended[b.Id] = ledger.Whole(b.Batch)
+			c.unended[b.Id] = ledger.FullyStaged(b.Batch)
 		}
 	}
 	c.owners, c.inDoubt = map[string]ownerNews{}, map[string]bool{}
@@ -104,7 +104,7 @@ func (c *eventLog) tellSubmissions(r ledger.Reader) (ended []*ledgerpb.Batch) {
 			delete(c.unended, id)
 			continue
 		}
-		if ledger.Whole(b) && !c.unended[id] {
+		if ledger.FullyStaged(b) && !c.unended[id] {
 			c.unended[id] = true
 			c.log.Info("batch submitted", "batch", b.Name, "jobs", b.Jobs)
 		}

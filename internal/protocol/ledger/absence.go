@@ -41,8 +41,8 @@ func (t *tx) judgeInAbsence(job *ledgerpb.Job) {
 	}
 }
 
-// beyondDispute reports whether a's root is in the way of the witness's, and no dispute
-// can settle that. None can for an accepted root, whatever becomes of its holders.
+// beyondDispute reports whether a's root blocks the witness's root, and no dispute can settle which is right. A
+// dispute never settles that for an accepted root, because a verdict on its holder does not refute the root.
 func beyondDispute(job *ledgerpb.Job, a, witness *ledgerpb.Attempt) bool {
 	if holdsAccepted(job, a) {
 		return a.Refuted == nil
@@ -58,8 +58,8 @@ func haveMet(job *ledgerpb.Job, a, b *ledgerpb.Attempt) bool {
 	})
 }
 
-// witnessed takes the true hash of the section that a witness was asked about. It
-// refutes every root that reaches the section as the witness's does, and has another.
+// witnessed takes the true hash of the section that a witness was asked about. It refutes every root that agrees
+// with the witness's root up to that section, and has a different hash for the section itself.
 func (t *tx) witnessed(h Held, hash []byte) {
 	section := trace.Span{First: h.Question.FirstState, Last: h.Question.LastState}
 	i, witness := slices.Index(sectionsOf(h.Job), section), t.outline(h.Job, h.Attempt).Whole(h.Job.Spec)
@@ -94,7 +94,7 @@ func (t *tx) refute(h Held, steps *pb.Steps) {
 	}
 }
 
-// refutable reports whether it would be news that a's root is wrong.
+// refutable reports whether refuting a's root would add anything to what the ledger knows.
 func refutable(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	return committed(a) && a.Refuted == nil && (a.Verdict == 0 || holdsAccepted(job, a))
 }

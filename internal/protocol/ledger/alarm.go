@@ -90,8 +90,8 @@ func (t *tx) sources(job *ledgerpb.StagedJob) (ids []JobID) {
 	return ids
 }
 
-// unfounded reports whether a job uses an output that has an alarm, or is no longer
-// kept. The API has checked that, but it may have changed since.
+// unfounded reports whether a job uses an output that has an alarm, or is no longer kept. The API has already
+// checked this, but the output's state may have changed since.
 func (t *tx) unfounded(job *ledgerpb.StagedJob) bool {
 	gone := func(m *pb.Mount) bool {
 		return m.OutputOf != "" && content.IsBlob(m.Pack) && ReadBlob(t.store, m.Pack.Sha256) == nil

@@ -26,8 +26,8 @@ func (t *tx) recordAsked(commands []*ledgerpb.Command) {
 
 func wasAsked(command *ledgerpb.Command) bool { return command.Asked != nil }
 
-// A watchedWriter notes whether any record gets a new value. That a record was
-// written says nothing: a command that is refused may write one back as it was.
+// A watchedWriter notes whether any record gets a new value. It compares values, because a command that is refused
+// may still write a record back unchanged.
 type watchedWriter struct {
 	Writer
 	changed bool

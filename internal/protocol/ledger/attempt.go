@@ -60,7 +60,8 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 	t.reconsider(job)
 }
 
-// running is the fence: it returns an attempt only if it may still commit.
+// running returns an attempt only if it may still commit. Commands about a run go through it, so a late or repeated
+// one does nothing.
 func (t *tx) running(id uint64) (Held, bool) {
 	h, ok := t.attempts[id]
 	return h, ok && h.State == Granted
@@ -102,7 +103,8 @@ func (t *tx) fail(c *ledgerpb.Fail) {
 	if !ok {
 		return
 	}
-	// The error is what tells a give-back from a run that the cluster called off, which is free.
+	// An attempt that the worker gave back always has an error. One that the cluster called off has none, and costs
+	// the worker nothing.
 	h.Error = cmp.Or(c.Error, "the worker gave no reason")
 	if c.InProgram {
 		t.takeBack(h, failed)

@@ -18,12 +18,12 @@ type Batch struct {
 	openJobs int
 }
 
-// Whole reports whether all of a batch's jobs are in the ledger. Until then
-// nothing runs and nobody sees it, which is what makes a submission atomic.
-func Whole(b *ledgerpb.Batch) bool { return b.Staged == b.Jobs }
+// FullyStaged reports whether all of a batch's jobs are in the ledger. Until then no job runs and no client sees
+// the batch, which makes a submission atomic.
+func FullyStaged(b *ledgerpb.Batch) bool { return b.Staged == b.Jobs }
 
 // Running reports whether a batch has jobs that still need an outcome.
-func Running(b *ledgerpb.Batch) bool { return Whole(b) && b.EndedMs == 0 }
+func Running(b *ledgerpb.Batch) bool { return FullyStaged(b) && b.EndedMs == 0 }
 
 // Working reports whether a batch may have work to give out: it is running, or some of
 // its results have been recalled.
@@ -69,14 +69,14 @@ func (t *tx) stage(c *ledgerpb.Stage) {
 	t.dirtyBatches.add(b)
 }
 
-// staging returns the batch that c adds to, or nil if there is none. Only a
-// whole batch holds on to its name.
+// staging returns the batch that c adds to, or nil if there is none. A new submission may take over the name of a
+// batch that is not fully staged.
 func (t *tx) staging(c *ledgerpb.Stage) *Batch {
 	name := batchNames.key().name(c.Batch.Name)
 	if id, ok := t.store.Get(name); ok {
 		b := t.batches[decodeID(id)]
 		switch {
-		case b == nil || Whole(b.Batch):
+		case b == nil || FullyStaged(b.Batch):
 			return nil
 		case bytes.Equal(b.Digest, c.Batch.Digest):
 			return b
@@ -103,7 +103,7 @@ func (t *tx) staging(c *ledgerpb.Stage) *Batch {
 }
 
 func (t *tx) discard(b *Batch) {
-	if b == nil || Whole(b.Batch) {
+	if b == nil || FullyStaged(b.Batch) {
 		return
 	}
 	for _, p := range b.Temporary {

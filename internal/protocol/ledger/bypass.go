@@ -6,9 +6,8 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// bypass has a job go on as if an answer would never come, while the question
-// stays open. It costs the worker nothing, so the leader need not be sure, and it
-// is logged, so the next leader does not begin the wait again.
+// bypass lets a job go on without a late answer, while the question stays open. The worker is not penalised, so the
+// leader may do this early. It is logged so that the next leader does not begin the wait again.
 func (t *tx) bypass(c *ledgerpb.Bypass) {
 	if h, ok := t.awaited(c.Attempt, c.Serial); ok {
 		h.Bypassed = true

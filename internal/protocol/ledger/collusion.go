@@ -9,8 +9,8 @@ import (
 
 // This file has what follows when two owners are found to hold the same wrong root.
 
-// suspendVoucher stops the owner of an attempt whose root was accepted and is wrong,
-// until the operator decides. To stop only the worker would leave it its other names.
+// suspendVoucher suspends the owner of an attempt whose root was accepted and is wrong, until the operator decides.
+// Stopping only the worker would let the owner go on with its other workers.
 func (t *tx) suspendVoucher(a *ledgerpb.Attempt) {
 	owner := t.Owner(t.Worker(a.Worker).Owner)
 	if owner.Name == Referee {
@@ -22,8 +22,8 @@ func (t *tx) suspendVoucher(a *ledgerpb.Attempt) {
 		return
 	}
 	t.setOwner(&ledgerpb.SetOwner{Name: owner.Name, Suspended: new(true)})
-	// Every wrong result has a party that is not invited, whose list finds the others.
-	// So the results of a volunteer's fellows are left alone.
+	// Every accepted result has at least one voucher from a party that is not invited. Searching the lists of those
+	// parties finds all the wrong results, so the results of an invited party need no search.
 	if p := t.PartyOf(owner.Name); !p.Invited {
 		t.doubt(p, t.nowMs)
 		t.recallFrom(p.Latest, recalledOfParty, 0, (*ledgerpb.Attempt).GetEarlierOfParty, anyVoucher)
@@ -40,8 +40,8 @@ func (l *Ledger) restsOnColluders(job *ledgerpb.Job) bool {
 	})
 }
 
-// sharersOfWrongRoots returns the attempts of a closing job that committed the same wrong
-// root as another owner. Machines do not fail alike by chance, though they do drift alike.
+// sharersOfWrongRoots returns the attempts of a closing job that committed the same wrong root as another owner.
+// Two faulty machines do not get the same wrong root by chance. Two drifting machines can, so drift is left out.
 func sharersOfWrongRoots(job *ledgerpb.Job) (sharers []*ledgerpb.Attempt) {
 	for _, a := range job.Attempts {
 		if !committed(a) || a.Released || holdsAccepted(job, a) {
@@ -62,8 +62,8 @@ func sharersOfWrongRoots(job *ledgerpb.Job) (sharers []*ledgerpb.Attempt) {
 	return sharers
 }
 
-// warnOf counts shared wrong roots against their owners, for the operator to see. No
-// hardware explains one, so it puts a party in doubt even if that party was the checker.
+// warnOf counts shared wrong roots against their owners, for the operator to see. A hardware fault cannot explain a
+// shared wrong root, so it puts a party in doubt even if that party was only the checker.
 func (t *tx) warnOf(sharers []*ledgerpb.Attempt) {
 	for _, a := range sharers {
 		if owner := t.Owner(t.Worker(a.Worker).Owner); owner.Name != Referee {

@@ -23,8 +23,8 @@ func questioned(a *ledgerpb.Attempt) bool { return a.Question != nil }
 // Awaited reports whether an attempt owes an answer.
 func Awaited(a *ledgerpb.Attempt) bool { return questioned(a) && a.Finding == nil }
 
-// available reports whether an attempt can be drawn into a dispute or asked
-// to deliver. Nobody is judged twice.
+// available reports whether an attempt can be put into a dispute or asked to deliver. An attempt gets at most one
+// verdict.
 func available(a *ledgerpb.Attempt) bool {
 	return committed(a) && a.Verdict == 0 && !a.Silent && !a.Released && !questioned(a)
 }
@@ -44,22 +44,22 @@ func (t *tx) withdraw(a *ledgerpb.Attempt) {
 	t.told.add(a.Worker)
 }
 
-// awaited is the fence for answers: it returns an attempt only if this is the
-// question that it still owes an answer to.
+// awaited returns an attempt only if it still owes an answer to this question. So a late or repeated answer does
+// nothing.
 func (t *tx) awaited(id uint64, serial uint32) (Held, bool) {
 	h, ok := t.attempts[id]
 	return h, ok && Awaited(h.Attempt) && h.Serial == serial
 }
 
-// openDisputes sets every root that stands against one that differs. No two
-// attempts meet twice.
+// openDisputes pairs each root that stands with a different root, in a dispute. The same two attempts never have a
+// second dispute.
 func (t *tx) openDisputes(job *ledgerpb.Job) {
 	for _, a := range job.Attempts {
 		if !available(a) || !stands(job, a) {
 			continue
 		}
-		// Those that are refuted already can wait. They decide nothing, and a
-		// supply of them could keep two standing roots from ever meeting.
+		// While two roots stand, disputes with refuted attempts wait. Such disputes do not decide the job, and a
+		// cheat with many refuted attempts could otherwise keep the two standing roots from ever meeting.
 		contested := opposed(job, a)
 		for _, b := range job.Attempts {
 			if available(b) && differ(a, b) && !haveMet(job, a, b) && (stands(job, b) || !contested || job.Result != nil) {
@@ -131,8 +131,8 @@ func (t *tx) silence(c *ledgerpb.Silence) {
 	}
 }
 
-// fallSilent stops asking an attempt. Its root stands as before: silence loses
-// no dispute, and wins none for the other side.
+// fallSilent stops asking an attempt. Its root still stands: a silent side does not lose the dispute, and the other
+// side does not win it.
 func (t *tx) fallSilent(h Held) {
 	h.Silent = true
 	t.suspectOfOutage(h.Attempt, reputation.ForTimeout)
@@ -170,14 +170,16 @@ func (t *tx) weigh(h Held, f *pb.Finding) {
 		return
 	}
 	if onLeft == nil && onRight == nil {
-		// One side has evaded, and nothing says which. Their outlines will.
+		// One side has evaded the question, and the answers do not show which. judgeInAbsence decides from their
+		// outlines.
 		t.breakOff(h, pb.DisputeState_DISPUTE_STATE_ABANDONED)
 		return
 	}
 	t.breakOff(h, pb.DisputeState_DISPUTE_STATE_RULED)
 	t.rule(left, onLeft, len(d.Rounds))
 	t.rule(right, onRight, len(d.Rounds))
-	// A latecomer must not be able to throw away the job of one who came before.
+	// The job does not end both-wrong while an earlier attempt is still running or stands. Otherwise two cheats who
+	// came later could throw away an honest worker's job.
 	preceded := slices.ContainsFunc(h.Job.Attempts, func(a *ledgerpb.Attempt) bool {
 		return a.Id < max(left.Id, right.Id) && (granted(a) || stands(h.Job, a))
 	})

@@ -87,9 +87,9 @@ func (l *Ledger) Weights(job *ledgerpb.Job, checked *ledgerpb.Attempt) []uint64 
 // DrawShare returns the share of the weight that a batch's draws are held among.
 func DrawShare(b *ledgerpb.Batch) float64 { return cmp.Or(b.Options.GetDrawShare(), draw.DefaultShare) }
 
-// Shortlist returns the parties among which a job's next draw would be held, or false if
-// there can be none with this ranking. Parties that have failed the job go last, so
-// they take turns if there is nobody else.
+// Shortlist returns the parties among which a job's next draw would be held, or false if there can be none with
+// this ranking. Parties that have failed the job go last, so they get it again only if too few others are
+// available.
 func (l *Ledger) Shortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking []int) (draw.Shortlist, bool) {
 	weights := l.Weights(job, checked)
 	times := failures(job)
@@ -117,7 +117,7 @@ func bounded(job *ledgerpb.Job, checked *ledgerpb.Attempt) bool {
 	return checked != nil || job.Result != nil
 }
 
-// failures counts how often each party has let a job down.
+// failures counts, for each party, its runs of a job that were late, lost, refuted or silent, and its lapsed draws.
 func failures(job *ledgerpb.Job) map[string]int {
 	times := map[string]int{}
 	for _, a := range job.Attempts {

@@ -24,8 +24,8 @@ func (t *tx) confirm(job *ledgerpb.Job, runs []*ledgerpb.Attempt) {
 	}
 }
 
-// overturn dates the discovery that a job's accepted run was wrong. An alarm that a job
-// only inherits from its input is not that: its workers ran what they were given.
+// overturn records when a job's accepted run was found to be wrong. It is not called for an alarm that a job only
+// inherits from its input, because that job's workers correctly ran what they were given.
 func (t *tx) overturn(job *ledgerpb.Job) {
 	if job.OverturnedMs == 0 {
 		job.OverturnedMs = t.nowMs

@@ -8,15 +8,14 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Colluders get a wrong result accepted only by a gamble. One of them commits a false root,
-// and hopes that the party that is drawn to check it is an accomplice. That is nearly always
-// a job's first root. The party that was drawn risks nothing, and can start nothing.
+// Colluders get a wrong result accepted only by a gamble. One of them commits a false root, and hopes that the
+// party that is drawn to check it is an accomplice. That is nearly always a job's first root. The drawn party takes
+// no risk by agreeing with a false root, but it cannot start a gamble itself.
 //
-// The draw bounds the chance that a gamble is won. This file bounds how many there are. A
-// lost gamble is exposed, and puts its party in doubt. A result is recalled if it rests on
-// a check of a party in doubt, so that party can win nothing more by one draw. An invited
-// party is always in doubt, because its volunteers can take a fresh name for every gamble.
-// Doubt is not blame, and it costs no runs while other parties start the jobs.
+// The draw bounds the chance that a gamble is won. This file bounds how many there are. A lost gamble is exposed,
+// and puts its party in doubt. A result is recalled if it rests on a check of a party in doubt, so that party can
+// win nothing more by one draw. An invited party is always in doubt, because its volunteers can take a fresh name
+// for every gamble. Doubt is not blame, and it costs no runs while other parties start the jobs.
 //
 // journal/doubt.md has the figures behind the constants.
 
@@ -32,8 +31,8 @@ const (
 	recallWithinMs = 24 * 60 * 60 * 1000
 )
 
-// expose follows the discovery that an attempt is at fault, or is wrong where the checks
-// before acceptance do not look. Others like it may have been accepted.
+// expose is called when an attempt is found to be at fault, or wrong in steps that the checks before acceptance do
+// not re-run. Similar wrong results of its worker may have been accepted, so its latest results are recalled.
 func (t *tx) expose(h Held) {
 	// A false root that comes after acceptance cannot be accepted, so it starts no recalls.
 	// Otherwise parties could take turns to lie in recalls or in late runs, and keep a batch from ending.
@@ -48,10 +47,9 @@ func (t *tx) expose(h Held) {
 	}
 }
 
-// wasChecked reports whether a party was drawn to check an attempt's root, so that a lie
-// would have been a gamble. The order of the grants does not tell, because an accomplice
-// can hold an earlier attempt and decide later what to make of it. In a job that had no
-// draws, the first attempt that committed stands in.
+// wasChecked reports whether a party was drawn to check an attempt's root, so that a lie would have been a gamble.
+// The order of the grants does not tell, because an accomplice can hold an earlier attempt and decide later what to
+// make of it. In a job that had no draws, it is true of the earliest attempt that has committed.
 func wasChecked(h Held) bool {
 	if len(h.Job.Draws) == 0 {
 		return h.Job.Attempts[slices.IndexFunc(h.Job.Attempts, committed)] == h.Attempt
@@ -59,11 +57,11 @@ func wasChecked(h Held) bool {
 	return slices.ContainsFunc(h.Job.Draws, func(d *ledgerpb.Draw) bool { return d.Checks == h.Id })
 }
 
-// doubt puts a party in doubt, as from when it committed the root with which it lost a
-// gamble. So it gains nothing by making many at once, or by dragging out a dispute.
+// doubt puts a party in doubt. The doubt is backdated to when the party committed the root with which it lost a
+// gamble. So the party gains nothing by making many gambles at once, or by dragging out a dispute.
 //
-// The search has no limit of depth, since the party could bury the gambles that it won under
-// honest results. It goes on from where it last stopped, so one doubt reads each result once.
+// The search for results to recall has no limit of depth, since the party could hide the gambles that it won behind
+// many honest results. It goes on from where it last stopped, so one period of doubt reads each result once.
 func (t *tx) doubt(p *Party, sinceMs int64) {
 	if p.Doubt == 0 {
 		p.Unsearched = p.Latest
@@ -78,7 +76,8 @@ func anyVoucher(Held) bool { return true }
 // noteAccepted follows the acceptance of a job on the word of these attempts.
 func (t *tx) noteAccepted(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 	for _, a := range vouchers {
-		// A gamble that began in doubt stays in doubt, however long its acceptance is put off.
+		// A result is also recalled if its attempt was granted while the party was in doubt. Otherwise the party
+		// could delay the acceptance until its doubt had ended.
 		if p := t.Party(a.Party); p != nil && (p.InDoubt() || a.Id < p.DoubtHorizon) && wasChecked(Held{a, job}) {
 			t.recall(job)
 		}

@@ -8,23 +8,23 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// A program's failure is a result. It is under the root, so it is agreed on, disputed and
-// recalled by the same rules as an output. What is left for this file is its reason, and
-// the job that gives no root on any machine, for example because a step never ends.
+// A program's failure is a result. The root covers it, so it is agreed on, disputed and recalled by the same rules
+// as an output. This file handles the rest: the text that explains a failure, and a job that gives no root on any
+// machine, for example because a step never ends.
 
 const (
 	// A party pays this much toward a trusted replay of a job that it gave back. Each
 	// result that it vouches for pays off one.
 	replayStake = 500
-	// Its give-backs bring no more replays while it owes this much.
+	// While a party owes this much, the jobs that it gives back get no more trusted replays.
 	maxReplayDebt = 4 * replayStake
 )
 
 // Agreed reports whether a job has ended with a root: it is accepted, or its program failed.
 func Agreed(job *ledgerpb.Job) bool { return job.GetResult().GetRoot() != nil }
 
-// reasonForFailure words the failure that the vouchers have committed to. Its text is not
-// under the root, so a text that they do not all give is marked as its owner's word.
+// reasonForFailure describes the failure that the vouchers have committed to. The root does not cover the text, so
+// if their texts differ, each is quoted with its owner's name.
 func reasonForFailure(step uint64, vouchers []*ledgerpb.Attempt) string {
 	where, text := fmt.Sprint("at step ", step), vouchers[0].Failure
 	if step == 0 {
@@ -40,14 +40,14 @@ func reasonForFailure(step uint64, vouchers []*ledgerpb.Attempt) string {
 	return fmt.Sprintf("the program failed %s: %s", where, text)
 }
 
-// defeated reports whether an attempt blames the job for not getting to its output. Either
-// it gave the job back, or the program failed on an answer.
+// defeated reports whether an attempt says that the job itself cannot be finished: the worker gave the job back and
+// blamed the program, or the program failed during an answer.
 func defeated(a *ledgerpb.Attempt) bool { return a.State == failed || a.Unanswerable }
 
-// noteUnanswerable is for an answer on which the program failed. A bug in the code that restores
-// a state does that on every machine, and the job would go from worker to worker until its
-// attempts ran out. So this counts toward a trusted replay, as a give-back does. An excuse gains
-// a worker nothing: it earns the suspicion of silence, and is repaid only if the replay fails too.
+// noteUnanswerable records that the program failed during an answer. A bug in the code that restores a state does
+// that on every machine, and the job would go from worker to worker until its attempts ran out. So this counts
+// toward a trusted replay, as giving the job back does. A worker gains nothing by a false excuse: it earns as much
+// suspicion as for silence, and that is taken back only if the replay fails too.
 func (t *tx) noteUnanswerable(h Held, reason string) {
 	if h.Error = reason; h.Job.Result == nil {
 		h.Unanswerable = true
@@ -98,7 +98,8 @@ func (t *tx) payOff(a *ledgerpb.Attempt, amount uint32) {
 	}
 }
 
-// unfinishable returns the trusted replay that a job has defeated, as it did two parties, or nil.
+// unfinishable returns the trusted replay that failed to finish a job which two parties also failed to finish, or
+// nil.
 func unfinishable(job *ledgerpb.Job) *ledgerpb.Attempt {
 	i := slices.IndexFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && defeated(a) })
 	if i < 0 || !slices.ContainsFunc(job.Attempts, (*ledgerpb.Attempt).GetStaked) {

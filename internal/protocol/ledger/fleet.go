@@ -70,10 +70,10 @@ func (t *tx) rosterChanged(record proto.Message) {
 	}
 }
 
-// review follows a change in a worker's standing. A barred worker's work is taken away, and
-// the jobs that leaned on its word look for another. It is still asked to defend what it
-// has committed. If it has lost the operator's trust, its word is its owner's again in
-// every job that is undecided.
+// review is called after a change in a worker's standing. A barred worker loses its running attempts, and the jobs
+// that relied on its results look for another worker. It must still answer questions about what it has committed.
+// If a worker is no longer trusted, its attempts in undecided jobs count as its owner's, and not as trusted
+// replays.
 func (t *tx) review(id uint32) {
 	w := t.Worker(id)
 	for _, h := range slices.Clone(w.Held) {

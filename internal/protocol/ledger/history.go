@@ -14,21 +14,21 @@ import (
 // beside Apply. Those that list take a page, nil for the first, and yield each
 // record with the page that would start at it.
 
-// ReadBatch returns the whole batch of that name, or nil.
+// ReadBatch returns the fully staged batch of that name, or nil.
 func ReadBatch(r Reader, name string) *ledgerpb.Batch {
 	if id, ok := r.Get(batchNames.key().name(name)); ok {
-		if b := get[ledgerpb.Batch](r, batches.key().bytes(id)); Whole(b) {
+		if b := get[ledgerpb.Batch](r, batches.key().bytes(id)); FullyStaged(b) {
 			return b
 		}
 	}
 	return nil
 }
 
-// ReadBatches lists the whole batches, oldest first.
+// ReadBatches lists the fully staged batches, oldest first.
 func ReadBatches(r Reader, page []byte) iter.Seq2[[]byte, *ledgerpb.Batch] {
 	return func(yield func([]byte, *ledgerpb.Batch) bool) {
 		for at, b := range scan[ledgerpb.Batch](r, batches.key(), page) {
-			if Whole(b) && !yield(at, b) {
+			if FullyStaged(b) && !yield(at, b) {
 				return
 			}
 		}

@@ -48,7 +48,7 @@ func ReadMilestones(r Reader, b *ledgerpb.Batch) (all []*ledgerpb.Milestone) {
 	return all
 }
 
-// FindBatches lists the whole batches, newest first.
+// FindBatches lists the fully staged batches, newest first.
 func FindBatches(r Reader, page []byte) iter.Seq2[[]byte, *ledgerpb.Batch] {
 	return func(yield func([]byte, *ledgerpb.Batch) bool) {
 		id := get[ledgerpb.Counters](r, counters.key()).GetBatch()
@@ -56,7 +56,7 @@ func FindBatches(r Reader, page []byte) iter.Seq2[[]byte, *ledgerpb.Batch] {
 			id = min(id, decodeID(page))
 		}
 		for ; id > 0; id-- {
-			if b := ReadBatchByID(r, id); b != nil && Whole(b) && !yield(encodeID(id), b) {
+			if b := ReadBatchByID(r, id); b != nil && FullyStaged(b) && !yield(encodeID(id), b) {
 				return
 			}
 		}

@@ -56,7 +56,8 @@ func (l *Ledger) brokenInvariant(job *ledgerpb.Job, open bool) string {
 	return ""
 }
 
-// knownToBeChallenged reports whether a root other than the accepted one has been, or is being, dealt with.
+// knownToBeChallenged reports whether the ledger has dealt with, or is dealing with, a root other than the accepted
+// one.
 func knownToBeChallenged(job *ledgerpb.Job, open bool) bool {
 	return recallPending(job) || overturned(job) || job.Alarm || open && hasLateChallenger(job)
 }

@@ -15,12 +15,12 @@ func (t *tx) wantsLateRuns(job *ledgerpb.Job) bool {
 	return Agreed(job) && !job.Alarm && !replayed(job) && !t.Parked(job.Spec)
 }
 
-// hearLateRoots settles a root that came after its job was accepted with another, and
-// reports whether the job is now recalled.
+// hearLateRoots settles a root that came after its job was accepted with another, and reports whether the job is
+// now recalled.
 //
-// The holders of both roots are usually still there, so the referee can tell them apart
-// with no further run. Only if it cannot, or if the accepted root loses, is the job
-// recalled. A recall holds up its batch, so a cheat must not get one for the asking.
+// The holders of both roots are usually still there, so the referee can tell them apart with no further run. Only
+// if it cannot, or if the accepted root loses, is the job recalled. A recall holds up its batch, so a cheat must
+// not be able to cause one just by committing another root late.
 func (t *tx) hearLateRoots(job *ledgerpb.Job) bool {
 	if job.Result.Root == nil || !hasLateChallenger(job) {
 		return false

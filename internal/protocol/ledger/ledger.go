@@ -20,8 +20,8 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// StateVersion numbers the rules. Raise it with any change to what Apply makes of a
-// command, so that nodes with different rules refuse each other instead of parting.
+// StateVersion numbers the rules. Raise it with any change to what Apply makes of a command, so that nodes with
+// different rules refuse each other instead of building different ledgers.
 const StateVersion = 13
 
 // A Ledger is not safe for concurrent use. The records that it hands out are

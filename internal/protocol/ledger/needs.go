@@ -9,8 +9,9 @@ import (
 const (
 	// A job that has lost many draws makes up for them this many at a time.
 	maxChecksAtOnce = 2
-	// One that lacks more than this may never catch up, because most of the weight keeps
-	// failing it. A trusted replay may end it. A minority can hardly win so many draws in a row.
+	// A job that lacks more checks than this may never catch up, because parties with most of the weight keep
+	// failing it. It is offered to a trusted replay. A minority is very unlikely to win so many draws in a row, so
+	// it cannot cause that.
 	maxChecksLacking = 5
 )
 

@@ -33,9 +33,9 @@ func (l *Ledger) voices(attempts []*ledgerpb.Attempt, party func(*ledgerpb.Attem
 	return n
 }
 
-// setOwner follows an owner that moves to another party. What it has said about open jobs
-// becomes the word of that party. So two owners who are joined stop confirming each other
-// at once, and an owner cannot confirm from its new party what it said in its old one.
+// setOwner changes an owner, and handles a move to another party. The owner's attempts in open jobs then count for
+// its new party. So two owners who are put in one party stop confirming each other at once, and an owner cannot
+// confirm, from its new party, a root that it committed in its old one.
 func (t *tx) setOwner(c *ledgerpb.SetOwner) {
 	before := t.PartyOf(c.Name)
 	if t.edit.SetOwner(c); before != nil && t.PartyOf(c.Name) != before {

@@ -33,8 +33,9 @@ func bundleOf(p *pb.Program) *pb.Content {
 	return &pb.Content{Sha256: p.Digest, Size: p.Bundle.GetSize()}
 }
 
-// removeTemporary takes the temporary programs of a dropped batch off their names. Each batch that runs
-// one has its own hold on the bundle, so no other batch loses it. This one keeps its hold if it has evidence.
+// removeTemporary removes the temporary programs of a dropped batch from the list of programs. Each batch that runs
+// one has its own reference to the bundle, so no other batch loses it. This batch keeps its reference if it has
+// evidence, which needs the bundle.
 func (t *tx) removeTemporary(b *ledgerpb.Batch) {
 	hasEvidence := false
 	for _, v := range ReadVerdicts(t.store, b, nil) {

@@ -44,7 +44,7 @@ func (t *tx) recall(job *ledgerpb.Job) {
 	}
 }
 
-// audit has accepted jobs replayed on trusted workers. One replay is enough for good.
+// audit has accepted jobs replayed on trusted workers. A job that has had a trusted replay is not replayed again.
 func (t *tx) audit(c *ledgerpb.Audit) {
 	for _, index := range c.Jobs {
 		if job := t.findJob(JobID{c.Batch, index}); t.recallable(job) && !job.Audited && t.replayOf(job) == nil {
@@ -83,7 +83,7 @@ func (t *tx) settleRecall(job *ledgerpb.Job) {
 	case t.recallLacks(job) != Need{} || inProgress && !t.Parked(job.Spec):
 		t.setRecall(job, recallOpen)
 	case overturned(job) && job.Doubted:
-		// The output may be right all the same, but nothing speaks for it.
+		// The output may still be right, but no run that stands supports it.
 		t.condemn(job, "the referee refuted its root, and no other run was finished")
 	default:
 		t.setRecall(job, recallBlocked)

@@ -67,9 +67,9 @@ func (l *Ledger) recheckers(job *ledgerpb.Job) (recheckers []*ledgerpb.Attempt) 
 	return recheckers
 }
 
-// cleared reports whether these recheckers show that a job's output is right. One party's
-// word will do, except for proven colluders' results: a wave of their lies is recalled all
-// at once, and a few accomplices that have kept clean would be sure to draw some of it.
+// cleared reports whether these recheckers show that a job's output is right. One party is enough, except for the
+// results of proven colluders. Many of those are recalled at once, so an accomplice that has not been caught would
+// be sure to be drawn for some of them.
 func (l *Ledger) cleared(job *ledgerpb.Job, recheckers []*ledgerpb.Attempt) bool {
 	// The output follows from the root, so it does not matter which of them delivered it.
 	if overturned(job) && !slices.ContainsFunc(recheckers, (*ledgerpb.Attempt).GetSameOutput) {
@@ -127,8 +127,8 @@ func (l *Ledger) recallNeeds(job *ledgerpb.Job) Need {
 func (l *Ledger) recallLacks(job *ledgerpb.Job) Need {
 	timeouts := count(job.Attempts, func(a *ledgerpb.Attempt) bool { return a.State == TimedOut })
 	failedReplays := count(job.Attempts, func(a *ledgerpb.Attempt) bool { return trusted(a) && a.State == failed })
-	// One bad machine has hundreds of results recalled. That is too many for the trusted
-	// side, so it stands in for a third party only where more than that is amiss.
+	// One bad machine has hundreds of results recalled. That is too many for the trusted workers. So they replace a
+	// missing third party only if there is a stronger reason than an exposed voucher.
 	pressing := challenged(job) || overturned(job) || l.restsOnColluders(job) || l.outputLost(job)
 	switch {
 	case l.Parked(job.Spec) || Exhausted(job) || failedReplays >= maxFailedReplays:

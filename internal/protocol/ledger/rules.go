@@ -18,14 +18,14 @@ const (
 
 	// MaxAttempts is where a job that keeps losing its workers is given up.
 	MaxAttempts = 64
-	// So that no party can do that alone.
+	// One party may fail a job this many times, so that it cannot use up all of the job's attempts alone.
 	maxFailuresOfOneParty = MaxAttempts / 2
 	// A draw whose party never starts uses up no attempt, so draws have a limit of their own.
 	maxDraws = 2 * MaxAttempts
 )
 
-// settle takes every step that a job's attempts allow. It looks only at how
-// things stand, so the order in which they came about cannot matter.
+// settle applies every rule that a job's attempts allow. It looks only at the current state of the job, so the
+// order of the events that led there cannot matter.
 func (t *tx) settle(job *ledgerpb.Job) {
 	if t.jobs[IDOf(job)] == nil {
 		return
@@ -74,9 +74,8 @@ func (l *Ledger) vouches(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	return stands(job, a) && !l.Worker(a.Worker).Barred()
 }
 
-// agreement returns the attempts on whose word a job may be accepted, or nil.
-// It takes a pair of them, and that no other root stands: otherwise two colluders
-// would outvote an honest worker.
+// agreement returns the attempts on whose word a job may be accepted, or nil. At least two must agree, and no other
+// root may stand. Without the second condition, two colluders could outvote an honest worker.
 func (l *Ledger) agreement(job *ledgerpb.Job) []*ledgerpb.Attempt {
 	var first *ledgerpb.Attempt
 	var vouchers []*ledgerpb.Attempt
@@ -138,8 +137,8 @@ func Exhausted(job *ledgerpb.Job) bool {
 	return len(job.Attempts) >= MaxAttempts || len(job.Draws) >= maxDraws
 }
 
-// askForOutput has one of the vouchers deliver, unless one is at it. A trusted
-// replay does not wait for a worker.
+// askForOutput asks one of the vouchers for the output, unless one has been asked already. If one of them is a
+// trusted replay, it is asked even while an untrusted worker still owes the output.
 func (t *tx) askForOutput(job *ledgerpb.Job, vouchers []*ledgerpb.Attempt) {
 	vouchers = slices.DeleteFunc(vouchers, unresponsive)
 	if i := slices.IndexFunc(vouchers, func(a *ledgerpb.Attempt) bool {

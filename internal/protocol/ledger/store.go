@@ -131,8 +131,7 @@ func scan[T any, R record[T]](r Reader, prefix key, page []byte) iter.Seq2[[]byt
 	}
 }
 
-// decode panics on damage, since carrying on would let this node's ledger part
-// from the others'.
+// decode panics on a damaged record. If the node went on, its ledger would come to differ from the other nodes'.
 func decode[T any, R record[T]](k key, data []byte) R {
 	message := R(new(T))
 	if err := proto.Unmarshal(data, message); err != nil {

@@ -22,11 +22,11 @@ func (t *tx) suspectOfOutage(a *ledgerpb.Attempt, amount uint32) {
 	}
 }
 
-// suspectOfHandingBack lets a worker hand back all that it holds for nothing, as a volunteer does
-// who wants the machine. After that it costs a little each time, until the worker has a result confirmed.
+// suspectOfHandingBack lets a worker hand back all its attempts once with no penalty, as a volunteer does who needs
+// the machine. After that, each time earns a little suspicion, until the worker has a result confirmed.
 //
-// The worker's reason plays no part, since a liar would give the best one. A liar saves only this
-// suspicion, once for each result. Its owner's budget is still charged, a draw that it fails still counts
+// The reason that the worker gives is ignored, since a liar would give the best one. A liar avoids only this
+// suspicion, once for each confirmed result. Its owner's budget is still charged, a draw that it fails still counts
 // against the root that it was to check, and an attempt that has committed cannot be handed back at all.
 func (t *tx) suspectOfHandingBack(a *ledgerpb.Attempt) {
 	w, amount := t.Worker(a.Worker), uint32(0)

@@ -25,9 +25,9 @@ import (
 // SampleOneIn returns how many deliveries of jobs like this, whose root has this many steps,
 // there are for each that is sampled. See journal/delivery.md.
 func SampleOneIn(spec *pb.Spec, steps uint64) int {
-	// An executable's sample moves all its memory. If a stretch is much of its run, samples
-	// are rarer still, so that the referee takes only one of so many steps. Colluders gain nothing
-	// by claiming a short run: each of its stretches is then likelier to be re-run, not less.
+	// Sampling an executable means transferring all its memory, so it is rare. If one stretch is a large part of
+	// the run, it is rarer still, so that the referee re-runs about one step in executablesSteps. Colluders gain
+	// nothing by claiming a short run: each of its stretches is then likelier to be re-run, not less.
 	const stepFunctions, executables, executablesSteps = 16, 100, 1000
 	g, ok := trace.LayoutOf(spec)
 	if !ok || !trace.Chunked(spec) {
@@ -80,7 +80,7 @@ func (h *hearing) deliverState(m *trace.Machine) (f *pb.Finding, output []byte, 
 
 // deliverFiles returns the finding that gives an executable's output, which it has even if it failed.
 //
-// Other files than the last state names are as good as silence, and no fault: an honest
+// If the files are not those that the last state names, the answer counts as silence and not as a fault: an honest
 // worker's memory or disk can spoil a pack after the run, and that says nothing of its root.
 func (h *hearing) deliverFiles() (*pb.Finding, error) {
 	spec, output := h.Job.Task.Spec, h.Answer.Output

@@ -68,8 +68,8 @@ func Opening(spec *pb.Spec, left, right trace.Outline) *pb.Question {
 	case l == nil || r == nil || i == len(sections):
 		return narrowTo(g, g.States())
 	case i > 0 && sections[i-1].First > min(left.Steps(spec), right.Steps(spec)):
-		// The section before holds nothing but one side's end, and the other side has it too,
-		// yet claims another end. No honest trace does that. To open that state is a bad proof.
+		// The section before holds nothing but one side's end. The other side has that same section, yet claims a
+		// different end, which no honest trace does. Asking for this state makes that side give a bad proof.
 		return question(step, trace.Span{First: sections[i].First, Last: sections[i].First})
 	}
 	return narrowTo(g, sections[i])
@@ -110,7 +110,7 @@ func Compare(spec *pb.Spec, q *pb.Question, left, right *pb.Finding) (next *pb.Q
 			return question(digests, stretch), nil, nil
 		}
 	case kind == step && len(l) > 0 && bytes.Equal(l, r):
-		// Both stood on the same state, so this is where they parted.
+		// Both sides started the step from the same state, so this step is where their traces first differ.
 		return nil, left.Ruling, right.Ruling
 	case kind == step && !q.Final:
 		return question(digests, stretch), nil, nil

@@ -15,7 +15,8 @@ import (
 func (h *hearing) checkReruns(ctx context.Context, q *pb.Question) (f *pb.Finding, output []byte, err error) {
 	f, output, err = h.rerun(ctx, q)
 	if f.GetFailedCheck() != nil {
-		// It refutes the attempt all the same, so make sure that the slip was not ours.
+		// A mismatch still refutes the attempt, so run again to make sure that the referee's own machine made no
+		// error.
 		first := f.FailedCheck
 		if f, output, err = h.rerun(ctx, q); f.GetFailedCheck() != nil && !proto.Equal(f.FailedCheck, first) {
 			return nil, nil, errors.New("the referee cannot repeat its own run")

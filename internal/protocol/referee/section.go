@@ -22,7 +22,8 @@ func (h *hearing) hashSection(ctx context.Context, states trace.Span) (*pb.Findi
 		return nil, err
 	}
 	if hash != h.disclosed.Parts[0] {
-		// No other run bears this hash out, so make sure that the slip was not ours.
+		// No worker's run confirms this hash, so run again to make sure that the referee's own machine made no
+		// error.
 		if again, err := h.rerunSection(ctx, states); err != nil || again != hash {
 			return nil, errors.Join(errors.New("the referee cannot repeat its own run"), err)
 		}

@@ -10,7 +10,7 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// judgeStep rules on step s. The summary says which state the worker stood on.
+// judgeStep rules on step s. The summary identifies the state from which the worker started that step.
 func (h *hearing) judgeStep(s uint64) (*pb.Finding, error) {
 	f := &pb.Finding{Summary: []byte("the input")}
 	if s > 0 {

@@ -17,8 +17,8 @@ const (
 	maxDriftMilli    = 500
 )
 
-// Admitted reports whether a worker's runs of a program count. The pool on the
-// coordinators is what the others are tested against.
+// Admitted reports whether a worker may run a program. The coordinators' own workers always may, since the others
+// are tested against them.
 func (m *Member) Admitted(program []byte) bool {
 	a := m.Admission(program)
 	return m.Owner == Referee || a != nil && a.PassesNeeded == 0
@@ -54,7 +54,7 @@ func (e Editor) Tested(c *ledgerpb.Tested) {
 	a.TestedMs = max(e.NowMs, a.TestedMs+1)
 	switch {
 	case !c.Passed:
-		// One failure is bad luck. After more, one pass would be too.
+		// After one failure, one pass admits the worker. After several, one pass could be luck, so it needs more.
 		a.Failures++
 		a.PassesNeeded = max(a.PassesNeeded, min(a.Failures, passesAfterDrift))
 	case a.PassesNeeded == 1:

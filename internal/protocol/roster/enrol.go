@@ -29,7 +29,7 @@ type Member struct {
 	roster *Roster
 }
 
-// Names belong to owners, so nobody can squat on another's.
+// A worker's name is unique only within its owner, so no owner can take a name that another needs.
 type memberName struct{ owner, name string }
 
 // Party returns the name of the party whose word the worker's attempts are.
@@ -130,9 +130,9 @@ func (m *Member) resembles(other *Member) bool {
 // the lists. Its record stays: verdicts still name it, what it has committed still
 // counts, and if it returns it has its standing again, a conviction too.
 
-// Expires reports whether a worker is removed by itself once it has been gone for a
-// while. The operator sees to those that are trusted. One that is convicted or
-// quarantined keeps its place, or its owner could fill that with a new name.
+// Expires reports whether a worker is removed automatically once it has been offline for a while. Only the operator
+// removes a trusted worker. A convicted or quarantined one keeps its place under its owner's limit, or the owner
+// could replace it with a worker of a new name.
 func (m *Member) Expires() bool { return !m.Removed && !m.Trusted && !m.detained() }
 
 // HasPlace reports whether a worker has a place under its owner's limit, or can get one.

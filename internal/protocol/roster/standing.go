@@ -124,7 +124,8 @@ func (e Editor) detain(m *Member, hold pb.Hold) {
 
 // pardon gives a worker a fresh start. Its faults and its drift stay on record.
 func (e Editor) pardon(m *Member) {
-	// To end a drain does not bring back an owner that the operator took out.
+	// Reinstating a worker that was only drained must not restore an owner's weight, which the operator may have
+	// withdrawn.
 	if m.detained() {
 		e.withdraw(m.owner, false)
 	}

@@ -22,8 +22,8 @@ func (r *Roster) Token(secretDigest []byte) *pb.Token {
 // TokenByID returns a token's record, or nil.
 func (r *Roster) TokenByID(id string) *pb.Token { return r.tokens[id] }
 
-// Expired reports whether a token has outlived its lifetime. That bars no worker. It only
-// closes the door to new ones.
+// Expired reports whether a token has outlived its lifetime. The workers that enrolled with it go on working, but
+// no new one can enrol.
 func Expired(token *pb.Token, nowMs int64) bool {
 	return token.ExpiresMs != 0 && nowMs >= token.ExpiresMs
 }

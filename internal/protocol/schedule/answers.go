@@ -17,9 +17,9 @@ import (
 
 // overdue reports whether a wait has passed its limit, and the leader may act on that.
 //
-// When the whole fleet is slow to answer, as behind a congested link, a fixed limit
-// would fail honest workers by the hundred. What is added for that never shrinks during
-// one wait, since the last worker to get through a bad spell does so after the rest.
+// When the whole fleet is slow to answer, as behind a congested link, a fixed limit would fail honest workers by
+// the hundred. So the limit grows with the fleet's lag. It never shrinks during one wait, because the last worker
+// to recover from congestion is still slow when the lag is back to normal.
 func (s *Scheduler) overdue(w *worker, a *attempt, waited, limit time.Duration) bool {
 	a.congestion = max(a.congestion, min(congestionFactor*(s.lag-usualDelay), 2*DefaultTimeouts.Answer))
 	if w.present {
@@ -102,7 +102,7 @@ func (a *attempt) hasLargeStates() bool {
 	return resources.StateBytes(a.Job.Spec) > content.MaxInlineBytes
 }
 
-// believedRun returns the time that an attempt's run took, for as long as it may have been honest.
+// believedRun returns the time that an attempt's run took. For a refuted attempt it is capped, as by usualRun.
 func (a *attempt) believedRun() time.Duration {
 	if a.Refuted != nil { // it is not a slow honest run, whose worker must be waited for
 		return a.usualRun()
@@ -116,8 +116,8 @@ func (a *attempt) usualRun() time.Duration {
 	return min(time.Duration(a.RunUs)*time.Microsecond, a.timing.allowedRun(a.Job.Spec, maxAllowedSlowness))
 }
 
-// believedUpload returns the time for the largest answer on the slowest link, for as long
-// as the attempt may have been honest.
+// believedUpload returns the time for the largest answer on the slowest link. A refuted attempt gets only the usual
+// time.
 func (a *attempt) believedUpload() time.Duration {
 	if a.Refuted != nil {
 		return a.usualUpload()
@@ -170,8 +170,8 @@ func holdsUpJob(a *attempt) bool {
 	return ledger.Undecided(a.Job) && a.Purpose != ledgerpb.Purpose_PURPOSE_SPOT_CHECK
 }
 
-// learnLag moves the fleet's lag a little toward the time that an output took to come.
-// Steps of one size track the median, which no few workers can move.
+// learnLag moves the fleet's lag one small step toward the time that an output took to arrive. Steps that do not
+// depend on that time make the lag follow the median, which a few workers cannot move.
 func (s *Scheduler) learnLag(a *attempt) {
 	if a.serial == 0 && a.Serial > 0 {
 		a.began = s.now // it was asked and answered between two sweeps

@@ -19,7 +19,7 @@ type budget struct {
 	slots float64
 	// In slots. unconfirmed includes open, and open includes late.
 	open, unconfirmed, late float64
-	// Attempts that came to nothing of late. It fades.
+	// Recent attempts that gave no result. It decays with time.
 	lost float64
 }
 
@@ -48,16 +48,16 @@ type owner struct {
 	known   bool // one of them has vouched for a result, and is not suspect
 }
 
-// shownSlots returns how many slots of the typical speed its confirmed work has needed of late.
-// Unlike the slots that it offers, that is no mere claim.
+// shownSlots returns how many slots of the typical speed the owner's recently confirmed work would have needed.
+// This is measured, whereas the slots that it offers are only a claim.
 func (o *owner) shownSlots() float64 { return o.confirmed / lossLastsRuns }
 
-// yields reports whether w is a volunteer that gets only the runs which the others leave. The
-// draws limit how many runs their party gets, so one that is new, or has lately had more
-// than its slots would make at the typical speed, must not take them from the rest.
+// yields reports whether w is a volunteer that gets only the runs which the other volunteers leave. The draws limit
+// how many runs their party gets. So a volunteer must not take runs from the others if it is new, or has recently
+// had more than its slots could make at the typical speed.
 func (s *Scheduler) yields(w *worker) bool {
 	o := w.owner
-	isNew := s.now-o.metAt < min(newForRuns*s.meanRun, o.metAt) // to a new leader, all are old
+	isNew := s.now-o.metAt < min(newForRuns*s.meanRun, o.metAt) // a new leader counts none as new
 	return (isNew || o.shownSlots() > float64(o.offered)) && s.ledger.Invited(o.Party)
 }
 

@@ -13,20 +13,19 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// Every run has one deadline. It is logged with the grant or the draw, on the cluster's
-// clock. Its own worker cannot move it: it grows only if the referee or most of the fleet
-// finds the batch's runs to be longer. A run that passes it is late: the job is drawn
-// again, and the late run goes on. That costs the worker no standing, so a deadline can
-// be short, and an estimate that is far too low does little harm.
+// Every run has one deadline. It is logged with the grant or the draw, on the cluster's clock. Its own worker
+// cannot move it: it grows only if the referee or most of the fleet finds the batch's runs to be longer. A run that
+// passes it is late: the job is drawn again, and the late run goes on. That costs the worker no standing, so a
+// deadline can be short, and an estimate that is far too low does little harm.
 //
-// A run is taken back, with suspicion, only if it stops making progress, or if it is far
-// later than its job's result shows to be needed.
+// A run is taken back, with suspicion, only if it stops making progress, or if it is far later than its job's
+// result shows to be needed.
 //
-// An executable's job may be a million times as long as its program's trial. Until most of the fleet
-// has finished some of a batch's runs, their length is unknown, and a late run may as well be a long
-// one as a staller's. So no single party's word counts, either way. The next run is allowed as long as
-// the late one has had (outlasting), and only a trusted replay can show that a late one has had
-// time enough (giveUp). See journal/unknown-lengths.md.
+// An executable's job may be a million times as long as its program's trial. Until most of the fleet has finished
+// some of a batch's runs, their length is unknown, and the leader cannot tell a long run from a worker that stalls.
+// So it believes no single party about the length. The next run is allowed as much time as the late one has had
+// (outlasting), and only a trusted replay can show that a late run has had enough time (giveUp). See
+// journal/unknown-lengths.md.
 
 // allowed returns the time until the deadline of a run that should be over within finish.
 func (s *Scheduler) allowed(q *queue, job *ledgerpb.Job, finish time.Duration) time.Duration {
@@ -36,10 +35,11 @@ func (s *Scheduler) allowed(q *queue, job *ledgerpb.Job, finish time.Duration) t
 	return max(usual, min(scale(left, relaxedShare), scale(usual, maxRelaxed)), s.outlasting(job))
 }
 
-// outlasting returns the least time that is allowed for one more run of unknown length. Without it, a
-// long job would use up its attempts before one of them had ended. It is the job's age, so a miss
-// doubles the wait. Until a run has ended it is that much for each party that is late, which spares a
-// long job about half of its wasted runs. One party gains no more than a doubling, whatever its size.
+// outlasting returns the least time that is allowed for one more run of unknown length. Without it, a long job
+// would use up its attempts before one of them had ended. The time is the age of the job's oldest late run, so each
+// miss doubles the wait. Until some run has ended, that age is multiplied by the number of late parties, which
+// spares a long job about half of its wasted runs. One party can at most double the wait, however many workers it
+// has.
 func (s *Scheduler) outlasting(job *ledgerpb.Job) time.Duration {
 	if s.timing(job).knowsLength() {
 		return 0
@@ -62,8 +62,8 @@ func hasEnded(a *ledgerpb.Attempt) bool {
 	return a.State == ledger.Committed && a.Verdict == 0 && a.Refuted == nil
 }
 
-// hopeless reports whether a late run has taken far longer than it was allowed, and than
-// the runs that gave its job a result. While a job wants runs, nothing shows how long they take.
+// hopeless reports whether a late run has taken far longer than it was allowed, and than the runs that gave its job
+// a result. No run is hopeless while its job is undecided, because nothing shows yet how long it should take.
 func hopeless(a *attempt, taken, allowed time.Duration) bool {
 	if ledger.Undecided(a.Job) {
 		return false
@@ -74,10 +74,10 @@ func hopeless(a *attempt, taken, allowed time.Duration) bool {
 	return taken > scale(allowed, giveUpAfterDeadlines)
 }
 
-// giveUp ends the wait for a hopeless run. If its length is unknown, colluders may have agreed
-// that the program exits early, and this may be the run that would expose them. So the result is
-// audited first, and the ledger calls the run off once the replay has ended. If the result
-// is true, that costs the trusted side under a hundredth of the time for which a staller gave up a slot.
+// giveUp ends the wait for a hopeless run. If its length is unknown, colluders may have agreed that the program
+// exits early, and this may be the run that would expose them. So the result is audited first, and the ledger calls
+// the run off once the replay has ended. If the result is true, the replay takes under a hundredth of the time for
+// which the staller had to hold its own slot.
 func (s *Scheduler) giveUp(a *attempt) {
 	replays := func(w *worker) bool { return w.Trusted && s.working(w) && s.canRun(w, a.Job) }
 	switch {
@@ -201,7 +201,7 @@ func (s *Scheduler) hearProgress(w *worker, p *pb.Progress) {
 // checkRuns finds a worker's runs that are late, and those that are to be taken back.
 func (s *Scheduler) checkRuns(w *worker, elapsed time.Duration) {
 	for _, a := range w.queue {
-		if a.heldUp { // by the cluster, so its time stands still
+		if a.heldUp { // the cluster is the cause, so this time does not count
 			a.began, a.since = a.began+elapsed, s.now
 		}
 		if !a.started { // it waits for a slot for as long as the runs before it advance

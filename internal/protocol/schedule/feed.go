@@ -186,8 +186,9 @@ func (s *Scheduler) grantOwed(q *queue, w *worker) bool {
 	if i < 0 {
 		return false
 	}
-	// The party's quickest workers always may, and so may any that would finish before those had got
-	// through what it owes. The others may if they would not hold up the batch, and would meet the deadline.
+	// Decide whether w is fast enough. The party's quickest workers always get the run, and so does any that would
+	// finish it before they could get to it. A slower one gets it only if it would meet the deadline and not delay
+	// the batch.
 	d := o.debts[i]
 	standing := s.ranked(q, d.job).byParty[w.Party()]
 	if standing != nil && s.prospect(w, d.job) > max(scale(standing.quickest, aboutAsFast), standing.wait+standing.run) {

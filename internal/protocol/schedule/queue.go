@@ -53,7 +53,7 @@ type debt struct {
 // openQueues returns a queue for each batch that may need workers, and ends overdue batches.
 func (s *Scheduler) openQueues(elapsed time.Duration, wallMs int64) (queues []*queue) {
 	for _, b := range s.ledger.Batches() {
-		if !ledger.Whole(b.Batch) {
+		if !ledger.FullyStaged(b.Batch) {
 			if wallMs-b.SubmittedMs > abandonedAfter.Milliseconds() {
 				s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_Discard{Discard: &ledgerpb.Discard{Batch: b.Id}}})
 			}

@@ -210,9 +210,8 @@ func (s *Scheduler) requestDraws(q *queue) {
 	}
 	q.drawAt = s.now + max(s.rankInterval(), negligible(q.run)/2)
 	r := s.rank(q, q.undrawn.pick(s.rand, func(waiting) bool { return true }))
-	// The ledger puts a party last once it has failed the job, even a large one that has lost one
-	// machine. Those that fail every job belong further back still, so a job that is drawn again
-	// does without them if it can.
+	// The ledger ranks a party last once it has failed this job, even a large party that has lost only one machine.
+	// Parties that fail every job are worse than that, so a second draw leaves them out if it can.
 	again := s.newDraws(r, func(c *contender) bool { return !s.party(c.Name).failing() })
 	checks := s.newDraws(r, func(*contender) bool { return true })
 	starts := s.newDraws(r, func(c *contender) bool { return s.mayGoFirst(q, r, c.Name) })

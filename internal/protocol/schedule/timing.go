@@ -56,8 +56,8 @@ func (t *timing) run(spec *pb.Spec) time.Duration {
 	return max(lead, t.least)
 }
 
-// expected is run for deadlines. It is never less than the lab has said, or than any of
-// the referee's samples suggests.
+// expected is the run time that deadlines are based on. It is like run, but never less than the lab has said, or
+// than any of the referee's samples suggests.
 func (t *timing) expected(spec *pb.Spec) time.Duration {
 	return max(t.run(spec), duration(t.slowest*Work(spec)), t.least)
 }
@@ -213,7 +213,7 @@ func (s *Scheduler) timeRuns(queues []*queue) {
 		voters += float64(record.Weight())
 		for _, w := range s.party(record.Name).workers {
 			for _, p := range w.paces {
-				// Progress is only a claim, and the time of a finished run is not.
+				// A worker can lie about its progress, so progress alone can raise its vote only so far.
 				if pace := min(w.currentPace(p), max(p.finished(), unknownSlowness*p.timing.slowest)); pace > 0 {
 					p.timing.votes = append(p.timing.votes, vote{pace, w.weight, p.finished() > 0})
 				}
