@@ -66,8 +66,8 @@ port and the nine after it.`,
 	return command
 }
 
-// A small fleet leaves a node a heap of a few megabytes, which Go would collect
-// every second. Ballast is never touched, so it costs only the garbage it allows.
+// With a small fleet a node's heap is a few megabytes, which Go would collect every second. The ballast makes the
+// heap look larger. It is never touched, so it uses no physical memory itself.
 const ballastBytes = 48 << 20
 
 func coordinatorCommand() *cobra.Command {

@@ -71,8 +71,9 @@ func (e *execution) declare() error {
 	return nil
 }
 
-// provideFor gives each member its likes of the files that one has asked for: if member 1 reads wind_1.nc, member 2 gets wind_2.nc.
-// large are the files that the trial has left out of the program, as values of --file.
+// provideFor gives each member its own version of the files that one member has asked for: if member 1 reads
+// wind_1.nc, member 2 gets wind_2.nc. large are the files that the trial has left out of the program, as values of
+// --file.
 func (e *execution) provideFor(tried ensemble.Member, large []string) error {
 	r := e.recorder
 	// Outside the folder only a file's own name is changed, unless the arguments hold a path. /home/u1 says nothing about /home/u2.
@@ -113,8 +114,9 @@ func (e *execution) provideFor(tried ensemble.Member, large []string) error {
 	return nil
 }
 
-// cure finds out what some jobs have lacked by trying them here, each to its end. It tries at least one, and more
-// while that is quick. What their workers say that they lacked is not used, or else two could have any of the lab's files sent to them.
+// cure finds out which files some jobs lacked, by running them here to their end. It tries at least one, and more
+// while that is quick. It ignores what their workers say was missing. Otherwise two colluding workers could have
+// any of the lab's files sent to them.
 func (e *execution) cure(ctx context.Context, failed map[string]bool) error {
 	if err := e.prepare(ctx); err != nil {
 		return err

@@ -63,7 +63,8 @@ func (q inquiry) explain(ctx context.Context, differences []outside.Difference) 
 	compared := [2]string{q.jailed, q.bare}
 	left, err := outside.Remaining(compared, differences, harmless...)
 	if err == nil && len(left) > 0 {
-		// The processor can change every number. To leave those out would hide any other cause, so the comparison starts again from this run.
+		// A different processor can change every number. Ignoring all those numbers would hide any other cause, so
+		// the comparison starts again from this run.
 		onHost := q.inOtherJail(ctx, image.HostProcessor)
 		compared[0] = onHost[1]
 		if err = q.blameProcessor(ctx, onHost); err == nil {

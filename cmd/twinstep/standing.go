@@ -59,8 +59,8 @@ func workerActions(a *cli.App) []*cobra.Command {
 	}
 }
 
-// holdInForce words how a worker stands after a drain or a quarantine. A graver
-// hold may have been there before, and another operator may have lifted it since.
+// holdInForce describes a worker's standing after a drain or a quarantine. It may differ from what was asked for: a
+// stricter hold may have been there before, or another operator may have lifted it since.
 func holdInForce(w *pb.Worker) string {
 	if w.Hold == pb.Hold_HOLD_UNSPECIFIED {
 		return "not held: someone reinstated it just now"

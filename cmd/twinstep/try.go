@@ -44,8 +44,8 @@ func (c *executableCheck) addFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&c.unconfined, "unconfined", false, "let the run outside the jail write anywhere, also in your own files")
 }
 
-// beforeAdding is tryCommand. A FILE may come with no job to try, and most programs cannot
-// run without arguments or files. A failure does not stop the adding then, if the program could be made.
+// beforeAdding is tryCommand for `program add`. A FILE may come with no job to try, and most programs cannot run
+// without arguments or files. A failed trial then does not stop the program from being added, if it could be built.
 func (c *executableCheck) beforeAdding(ctx context.Context, command []string) error {
 	c.takesAdvice, c.lenient = !c.fromFile, !c.fromFile
 	c.mayFail = c.fromFile && len(command) == 1 && len(c.paths) == 0 && c.input+c.inputFile == ""

@@ -162,8 +162,8 @@ func rehearse(config *worker.Config, drop float64, misbehave string) error {
 	if err != nil {
 		return fmt.Errorf("--misbehave: %w", err)
 	}
-	// One unbuffered write a line: the confession must be out before the
-	// commitment is, even if the process is killed next.
+	// Each line is one unbuffered write. The record of a lie must be written before the commitment is sent, even if
+	// the process is killed right after.
 	confess := func(m cheat.Misdeed) { terminal.WriteJSON(os.Stdout, m) }
 	config.Prover = func(p program.Program) trace.Prover { return plan.Prover(p, confess, cheat.Sleep) }
 	config.Programs.ChildArgs = []string{misbehave}

@@ -10,8 +10,8 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// state machine is a node as its replica sees it. Everything else that the node does
-// is set going from here, so nothing is shown to anyone before it is committed.
+// stateMachine is the node in its role as the replica's state machine. Everything else that the node does is
+// triggered from here, so nothing is shown to anyone before it is committed.
 type stateMachine node
 
 func (m *stateMachine) Load(r replica.Reader) error {

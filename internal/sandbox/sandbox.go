@@ -1,19 +1,18 @@
-// Package sandbox runs programs for workers, referees and the command line, and
-// keeps them from harming the process that asked.
+// Package sandbox runs programs for workers, referees and the command line, and keeps them from harming the process
+// that asked.
 //
-// A built-in program is our own code, and runs in this process. Any other comes from a
-// stranger, as do the states that it is restored from. So it is loaded and run by a child,
-// which is this same binary (see [Serve]). The child has no key, can open no file or socket
-// (confine_linux.go), and has limits on its memory and time (guard.go). It runs a
-// WebAssembly module itself. It runs a native build in the jail, whose system calls it answers.
+// A built-in program is our own code, and runs in this process. Any other comes from a stranger, as do the states
+// that it is restored from. So it is loaded and run by a child, which is this same binary (see [Serve]). The child
+// has no key, can open no file or socket (confine_linux.go), and has limits on its memory and time (guard.go). It
+// runs a WebAssembly module itself. It runs a native build in the jail, whose system calls it answers.
 //
-// A step can take a microsecond, and a word with another process takes tens, so the child
-// does whole operations: a run, an answer, an examination (remote.go and serve.go). It
-// reads and writes their files through its parent (files.go).
+// A step can take a microsecond, and a call to another process takes tens of them, so the child does whole
+// operations: a run, an answer, an examination (remote.go and serve.go). It reads and writes their files through
+// its parent (files.go).
 //
-// An error wraps [trace.ErrProgram] only if the job brought it about: by a trap, a crash,
-// passing one of its limits, or making our own code in the child panic. A process that the
-// machine kills or stops is the machine's trouble.
+// An error wraps [trace.ErrProgram] only if the job brought it about: by a trap, a crash, passing one of its
+// limits, or making our own code in the child panic. A process that the machine kills or stops is the machine's
+// trouble.
 package sandbox
 
 import (

@@ -1,6 +1,6 @@
 // Package worker is a machine that runs attempts for a cluster.
 //
-// Every decision is made by package workerside. This package gives it hands: a
+// Every decision is made by package workerside. This package carries them out, with a
 // goroutine for each piece of work, a trace store for traces, and one stream to one
 // node. Events reach the planner under a single lock, and nothing that holds the
 // lock waits for the network or the disk.

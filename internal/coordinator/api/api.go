@@ -1,11 +1,9 @@
-// Package api answers people: the [Lab], the [Operator], and whoever watches the
-// [Overview]. Each method implements the procedure of its name, which the schema
-// in proto/ documents.
+// Package api answers people: the [Lab], the [Operator], and whoever watches the [Overview]. Each method implements
+// the procedure of its name, which the schema in proto/ documents.
 //
-// By the time one runs, package auth has checked the caller and brought this node
-// up to date, so a read is only a read. A write checks what it can, proposes a
-// command, and then reads what the ledger made of it, since another node's command
-// may have come first. Clients repeat calls through a failover, so every one is
+// By the time one runs, package auth has checked the caller and brought this node up to date, so a method can read
+// the local ledger directly. A write checks what it can, proposes a command, and then reads what the ledger made of
+// it, since another node's command may have come first. Clients repeat calls through a failover, so every one is
 // safe to repeat.
 package api
 

@@ -39,8 +39,8 @@ func (s Operator) Backup(ctx context.Context, _ *pb.BackupRequest, stream *conne
 			}
 		}
 		for c := range ledger.ReadBlobs(r) {
-			// What every node has lost must not keep the rest from being saved. But if the blob has been
-			// dropped since, no node was meant to fetch it again, and the caller's next try will not need it.
+			// A blob that every node has lost must not stop the backup of the rest. But if the blob has been
+			// dropped since the backup began, it is not lost, and the caller's next try will not need it.
 			if err := s.backUpBlob(ctx, file, c); errors.Is(err, transfer.ErrMissing) && s.Blobs.Names(content.Digest(c)) {
 				s.Log.Error("no node has a blob that the ledger names", "sha256", fmt.Sprintf("%x", c.Sha256))
 				manifest.LostBlobs++

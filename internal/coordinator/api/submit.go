@@ -149,9 +149,9 @@ func share(program string, input *pb.Content) sharedInput {
 	return sharedInput{program, content.Digest(input), input.Size}
 }
 
-// askSizesAhead fills in the sizes for small inputs. The fleet is idle meanwhile, and a word with
-// the program's process costs more than a check does, so each word asks for many. It stops at
-// the first error, which the jobs' checks then meet in their order.
+// askSizesAhead fills in the state sizes for small inputs. The fleet is idle meanwhile, and a call to the program's
+// process costs more than one check does, so each call asks for many. It stops at the first error. The jobs' own
+// checks then find that error, in their order.
 func (s Lab) askSizesAhead(ctx context.Context, jobs []*pb.NewJob, programs programsNamed, sizes stateSizes) {
 	// A check may take 256 MiB. With one for each GiB of the pool's memory, four
 	// submissions together take at most half of the node's.

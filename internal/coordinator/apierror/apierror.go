@@ -1,5 +1,5 @@
-// Package apierror words a node's refusals. The code tells a client what to do next,
-// and the text tells a person why.
+// Package apierror builds the errors with which a node refuses a call. The code tells a client what to do next, and
+// the text tells a person why.
 package apierror
 
 import (

@@ -1,9 +1,8 @@
-// Package blobsync keeps a node's blobs in step with its ledger.
+// Package blobsync makes a node store exactly the blobs that its ledger names.
 //
-// The rule is that the log may name a blob only once it is durable on a majority,
-// or in the bucket. So whoever proposes an entry that names one calls
-// [Syncer.Spread] first. In return, every node fetches what its ledger names, and
-// deletes what it has not named for [OrphanAge].
+// The rule is that the log may name a blob only once it is durable on a majority, or in the bucket. So whoever
+// proposes an entry that names one calls [Syncer.Spread] first. In return, every node fetches what its ledger
+// names, and deletes what it has not named for [OrphanAge].
 package blobsync
 
 import (

@@ -29,9 +29,9 @@ const (
 	lossesPerEntry = 256
 )
 
-// suspectLoss is told of a fetch that has found no copy. While some node is silent, only a
-// fetch that somebody waits for counts. That node may be the one from which new nodes are
-// still copying everything, and a whole history should not be computed again for its pause.
+// suspectLoss is told of a fetch that has found no copy. While some node does not answer, only a fetch that
+// somebody waits for counts. The silent node may be the one from which new nodes are still copying everything, and
+// its pause must not cause every old output to be computed again.
 func (d *Syncer) suspectLoss(digest blob.Digest) {
 	d.suspects.LoadOrStore(digest, time.Now())
 	d.suspected.Notify()

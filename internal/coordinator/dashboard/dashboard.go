@@ -1,14 +1,12 @@
-// Package dashboard is the dashboard: a few static files, and the read-only API that
-// they call.
+// Package dashboard serves the web dashboard: a few static files, and the read-only API that they call.
 //
-// It is a process of its own, and no part of a coordinator. Their certificates come
-// from a private CA, which a browser would warn of, and a page served by one node
-// would die with it. Here package client does the pinning and the failover.
+// It is a process of its own, and no part of a coordinator. Their certificates come from a private CA, which a
+// browser would warn of, and a page served by one node would die with it. Here package client does the pinning and
+// the failover.
 //
-// A browser holds a key and never keeps a token. The key is good for reading only, and
-// only while this process lives. The page sends it in a header, because a cookie would
-// also go to every other port of the same host. One viewer on loopback gets the key in
-// a link. The members of a team each log in for theirs, over TLS (team.go).
+// A browser holds a key and never keeps a token. The key is good for reading only, and only while this process
+// lives. The page sends it in a header, because a cookie would also go to every other port of the same host. One
+// viewer on loopback gets the key in a link. The members of a team each log in for theirs, over TLS (team.go).
 package dashboard
 
 import (

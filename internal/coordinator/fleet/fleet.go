@@ -1,11 +1,10 @@
-// Package fleet is the face that a node shows to workers, none of which it trusts.
+// Package fleet is the part of a node that talks to workers, none of which it trusts.
 //
-// A worker enrols (enrol.go), and then attends one node on one stream (attend.go).
-// Package nodeside does the thinking; this one carries messages. What a worker has to
-// tell goes to the log through the outbox, its answers by way of the referee, and
-// its signs of life go to the leader as heartbeats. Its orders are read from the ledger
-// whenever an entry may have changed them. limits.go and blobs.go bound what it can
-// cost, read and write, and heldup.go excuses it when the cluster itself is at fault.
+// A worker enrols (enrol.go), and then keeps one stream open to one node, which is called attending it (attend.go).
+// Package nodeside decides what to say, and this package carries the messages. A worker's reports go to the log
+// through the outbox, its answers go to the referee first, and its signs of life go to the leader as heartbeats.
+// Its orders are read from the ledger whenever an entry may have changed them. limits.go and blobs.go bound what it
+// can cost, read and write, and heldup.go keeps it from timing out when the cluster itself is at fault.
 //
 // The node's own pool for trusted replays is one more worker (replay.go).
 package fleet

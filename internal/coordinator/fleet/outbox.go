@@ -66,9 +66,8 @@ func (f *Fleet) DrainOutbox(ctx context.Context) {
 	f.outbox.drain(ctx, propose, f.ledger.CommitGap, f.DismissAll)
 }
 
-// drain has one proposal on its way at a time, so news gathers at whatever tempo
-// the leader commits. If it gives any up it calls hangUp, so that the workers
-// tell it afresh.
+// drain keeps one proposal in flight at a time, so the slower the leader commits, the more news each proposal
+// carries. If it has to drop some news it calls hangUp, so that the workers reconnect and send it again.
 func (o *outbox) drain(ctx context.Context, propose func([]*ledgerpb.Command) error, commitGap func() time.Duration, hangUp func()) {
 	for early := forwardWithin; o.notifier.Wait(ctx, time.Hour); {
 		began := time.Now()

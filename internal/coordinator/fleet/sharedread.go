@@ -6,10 +6,9 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 )
 
-// While an entry is applied, every attendee that stirs must wait to see the
-// ledger. If each waited on its lock, the next entry could not start until the
-// last of those thousands had been given a core. So they wait in a few lanes,
-// and the first in each lane looks for all who are behind it.
+// While an entry is applied, every worker's connection that wants to read the ledger must wait. If each waited on
+// the ledger's lock, the next entry could not start until the last of those thousands had been given a core. So
+// they wait in a few lanes, and the first in each lane does the reads for all who are behind it.
 const lanes = 8
 
 type lane struct {

@@ -1,10 +1,9 @@
-// Package leader is the only work that is not spread over all nodes: the leader
-// runs the scheduler, and logs its plans (leader.go).
+// Package leader has the work that only the Raft leader does: it runs the scheduler, and logs its plans
+// (leader.go).
 //
-// What the scheduler knows of who is online and how far they have got is never
-// logged. Every node relays that to whichever leads, and asks it in turn when a
-// person wants to know (relay.go). The reply tells a node whether it has more than
-// its share of the workers (balance.go).
+// What the scheduler knows of who is online and how far they have got is never logged. Every node relays that to
+// whichever leads, and asks it in turn when a person wants to know (relay.go). The reply tells a node whether it
+// has more than its share of the workers (balance.go).
 package leader
 
 import (

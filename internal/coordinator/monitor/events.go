@@ -23,9 +23,9 @@ const (
 	countEvery       = time.Minute
 )
 
-// A event log tells the operator what has happened in the ledger. It looks once a
-// second, rather than hear from Apply, so that a blocked standard error cannot hold
-// up the log, and a restart does not tell old news again.
+// An event log tells the operator what has happened in the ledger. It reads the ledger once a second, and is not
+// called by Apply. So a blocked standard error cannot delay the Raft log, and a restart does not report old events
+// again.
 type eventLog struct {
 	log         *slog.Logger
 	lastBatch   uint32

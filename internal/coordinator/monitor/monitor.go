@@ -1,8 +1,8 @@
-// Package monitor tells the operator how a node and its cluster are doing: by
-// metrics, health checks and profiles, and by a event log on standard error.
+// Package monitor tells the operator how a node and its cluster are doing: by metrics, health checks and profiles,
+// and by an event log on standard error.
 //
-// It looks at the rest of the node, which knows nothing of it. So it changes
-// nothing, and a reader that is slow or stuck holds nothing up.
+// It only reads the rest of the node, which does not depend on it. So a reader that is slow or stuck cannot delay
+// the node.
 package monitor
 
 import (

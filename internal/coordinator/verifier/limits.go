@@ -24,13 +24,13 @@ var errTooLong = errors.New("it took too long")
 
 // examine gives up on an answer that takes far longer to examine than its whole run took.
 //
-// A cheat can make up a state whose every step takes nearly as long as the program's limit
-// allows. But an honest answer costs only steps that its worker has taken too, usually a few
-// in a hundred and each at most four times. The time that the worker held the job comes from the
-// ledger, so a cheat can buy the referee's time only by waiting for a fourth as long itself.
+// A cheat can make up a state whose every step takes nearly as long as the program's limit allows. But an honest
+// answer costs only steps that its worker has taken too, usually a few in a hundred and each at most four times.
+// The time that the worker held the job comes from the ledger, so a cheat must hold a job for at least a quarter of
+// the time that it makes the referee spend.
 //
-// The finding blames nobody, since the node may just be slow. If every answer about a job
-// is given up, a trusted replay follows, whose time is that of a node.
+// The finding blames nobody, since the node may just be slow. If every answer about a job is given up, a trusted
+// replay follows, whose time is that of a node.
 func examine(ctx context.Context, examiner referee.Examiner, c referee.Case, held time.Duration) (*pb.Finding, []byte, error) {
 	limit := leastExaminationTime + heldFactor*max(held, 0)
 	limited, cancel := whileAwake(ctx, limit)

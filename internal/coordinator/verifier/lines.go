@@ -60,9 +60,9 @@ func memoryToExamine(spec *pb.Spec, q *pb.Question) int64 {
 	return maxSmallBytes
 }
 
-// memoryBytes returns the memory that a job counts for. A step function with no more than
-// the default limit counts only for its data, since most touch little else and would
-// crowd the large line. One that has asked for more is taken at its word.
+// memoryBytes returns the memory that a job counts for. A step function with no more than the default limit counts
+// only for its data, since most touch little else and would crowd the large line. One that has asked for a higher
+// limit counts for all of it.
 func memoryBytes(spec *pb.Spec) int64 {
 	size := resources.DataBytes(spec) // which includes an executable's limit
 	if greedy(spec) {

@@ -1,7 +1,7 @@
-// Package reputation decides how much work a party is trusted with, from what it
-// has done. Nothing here is blame: only a verdict with evidence is that.
+// Package reputation says how much suspicion a worker earns for what may be bad luck, such as a timeout, and how
+// that fades.
 //
-// A worker earns suspicion for what may be bad luck, such as a timeout.
+// A suspect worker gets less work. Suspicion is never blame: only a verdict with evidence is that.
 package reputation
 
 import "time"

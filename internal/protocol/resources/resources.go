@@ -1,7 +1,7 @@
 // Package resources says how much of a worker's memory and disk a job takes.
 //
-// The leader and the worker do the same sums, so the leader grants only what the
-// worker would accept. Both follow from the job, the worker's limits, and the time of a run that is over.
+// The leader and the worker do the same calculation, so the leader grants only what the worker would accept. Both
+// follow from the job, the worker's limits, and the time of a run that is over.
 package resources
 
 import (

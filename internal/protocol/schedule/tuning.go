@@ -79,7 +79,8 @@ const (
 	briefRun, maxGrantsAtOnce = 100 * time.Millisecond, 16
 	// The whole fleet has at most this many attempts waiting for a slot. More would only queue at the nodes.
 	maxAhead = 16_384
-	// So would more open jobs than this, in a batch of brief runs and in one with trusted replays.
+	// For the same reason, a batch has at most this many open jobs if its runs are brief, or if it has trusted
+	// replays.
 	maxOpenBriefJobs, maxOpenReplayedJobs = 12_288, 24_576
 	// A batch's last jobs, this many for each slot of the fleet, all start before any
 	// more checks do. The checks then keep the fleet busy until the end. No job ends

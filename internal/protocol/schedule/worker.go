@@ -24,7 +24,7 @@ type worker struct {
 	node    uint32 // that it is connected to; 0 until this leader hears of it
 	present bool
 	heardAt time.Duration
-	// It is out of touch because its node or the leader went, and has until then to come back.
+	// If it is out of touch because its node or the leader went down, it has until this time to come back.
 	excusedUntil time.Duration
 	slots        int
 	capacity     *pb.Capacity

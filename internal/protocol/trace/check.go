@@ -121,7 +121,8 @@ func (c *checker) marksFit() (ok bool) {
 func (c *checker) digestsFit() bool {
 	digests := c.statement.Digests
 	if len(digests) == 0 {
-		// One who has suffered a flip cannot give the digest of the state it spoiled.
+		// A worker whose run had a bit flip cannot give the digest of the spoiled state, since it cannot compute
+		// that state again.
 		return c.shape.kind != pb.QuestionKind_QUESTION_KIND_DIGESTS
 	}
 	if !c.shape.wantsDigests() || uint64(len(digests)) != c.shape.about.Len() {

@@ -23,11 +23,12 @@ const (
 	checkpointBudgetBytes = 256 << 20
 	minLegs, maxLegs      = 8, 32
 
-	// An executable's checkpoints come no faster than this, counted by its limit on memory.
+	// An executable writes checkpoints at no more than this rate. Each is taken to be as large as the job's memory
+	// limit.
 	checkpointBytesPerSecond = 512 << 10
-	// The largest may come this often all the same, so that a restart loses little.
+	// Even the largest checkpoints may be written this often, so that a restart loses little work.
 	maxCheckpointGap = 10 * time.Minute
-	// A run may be this far ahead of that rate. That is 30 MiB, which costs too little to save on.
+	// A run may write this far ahead of that rate. That is 30 MiB, which is too little to be worth saving.
 	headStart = time.Minute
 	// Without this limit, a machine that is switched off each night could never finish a run of many days.
 	longestLeg = time.Hour

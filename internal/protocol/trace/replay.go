@@ -115,10 +115,9 @@ func (p *replay) isAtEndOf(stretch uint64) bool {
 	return err == nil && digest == p.leaves[stretch].Last
 }
 
-// testify returns states and digests from inside the question's stretch. No
-// digest of theirs is under the root, so the worker must make sure for itself
-// that they are its trace's before it signs them: it replays the whole stretch,
-// from the digest at one end to the digest at the other.
+// testify returns states and digests from inside the question's stretch. The root does not cover their digests, so
+// the worker must make sure that they belong to its trace before it signs them. It replays the whole stretch, from
+// the digest at one end to the digest at the other.
 func (p *replay) testify(sh *shape) (states, digests [][]byte, err error) {
 	stretch := sh.stretch()
 	if err := p.seek(max(p.marks.states.First, 1) - 1); err != nil {
@@ -139,7 +138,7 @@ func (p *replay) testify(sh *shape) (states, digests [][]byte, err error) {
 			}
 		}
 		if fingerprint, _ := p.marks.Of(s); !bytes.Equal(fingerprint, p.AppendFingerprint(nil, p.instance.Fingerprint())) {
-			// A flip, and this is its step. What came before it still stands.
+			// The run had a bit flip in this step. The states before it are still right.
 			if sh.kind == pb.QuestionKind_QUESTION_KIND_STEP && s >= sh.about.First {
 				return states, digests, nil
 			}
@@ -154,7 +153,7 @@ func (p *replay) testify(sh *shape) (states, digests [][]byte, err error) {
 		}
 	}
 	if !p.isAtEndOf(stretch) {
-		// A flip that no fingerprint caught. It could be anywhere in the stretch.
+		// The run had a bit flip that no fingerprint caught. It could be anywhere in the stretch.
 		return nil, nil, errCannotReproduce
 	}
 	return states, digests, nil

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A ticker looks up from the work every few milliseconds, be a step a
-// microsecond or a minute. The clock decides only when; no result depends on it.
+// A ticker checks for cancellation and reports progress every few milliseconds, or at every step if steps take
+// longer. The clock decides only when that happens, and no result depends on it.
 type ticker struct {
 	ctx      context.Context
 	progress func(step uint64) // may be nil

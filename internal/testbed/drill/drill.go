@@ -1,12 +1,11 @@
 // Package drill rehearses faults and load on real processes.
 //
-// Each scenario starts a cluster on loopback (package local) and workers
-// (package crowd), acts as a lab, and hurts the cluster. Whatever else it
-// checks, it ends by holding what the lab saw against the five promises
-// (package promise). The honest code knows nothing of any of this.
+// Each scenario starts a cluster on loopback (package local) and workers (package crowd), acts as a lab, and hurts
+// the cluster. Whatever else it checks, it ends by checking what the lab saw against the five promises (package
+// promise). The honest code knows nothing of any of this.
 //
-// The scenarios are [Disputes], [Storm], [Disks], [Chaos], [Load], [RealTime] and [Siege],
-// each in a file of its own. lab.go has the moves that they share.
+// The scenarios are [Disputes], [Storm], [Disks], [Chaos], [Load], [RealTime] and [Siege], each in a file of its
+// own. lab.go has the moves that they share.
 package drill
 
 import (

@@ -1,9 +1,8 @@
-// Package promise holds a cluster to its five promises, from the outside.
+// Package promise checks from the outside that a cluster keeps its five promises.
 //
-// A [Witness] acts as a lab, and writes what it sent and what it got back in a
-// [Record]. [Check] then reads only that record. It trusts nothing that the
-// cluster can influence: outputs are held against the bare model, and verdicts
-// against what the cheats themselves confessed.
+// A [Witness] acts as a lab, and writes what it sent and what it got back in a [Record]. [Check] then reads only
+// that record. It trusts nothing that the cluster can influence: it compares outputs with those of the model run by
+// itself, and verdicts with the cheats' own logs of their lies.
 package promise
 
 import (

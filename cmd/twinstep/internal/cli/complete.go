@@ -39,8 +39,8 @@ func offer[T any](a *App, list func(*client.Client, context.Context) iter.Seq2[T
 	}
 }
 
-// completions goes by what the help calls an argument or a flag's value, so a new
-// command has them without asking.
+// completions chooses by the name that the help gives to an argument or a flag's value, so a new command needs no
+// completion code of its own.
 func (a *App) completions(placeholder string) cobra.CompletionFunc {
 	among := func(words ...string) cobra.CompletionFunc {
 		return cobra.FixedCompletions(words, cobra.ShellCompDirectiveNoFileComp)

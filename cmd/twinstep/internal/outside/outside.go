@@ -36,7 +36,7 @@ type Job struct {
 // An Input is the file or directory at Path, which the job has under Name.
 type Input struct{ Name, Path string }
 
-// untouched is the time of change that an input's copy is given after the run. It tells them from outputs.
+// untouched is the modification time that an input's copy is given after the run, to tell it from the outputs.
 var untouched = time.Unix(1e9, 0)
 
 // Run runs the job in dir, which it creates with some files beside it, and returns how long that took. The job gets

@@ -1,8 +1,7 @@
 // Package terminal writes for people and for scripts, and knows nothing of jobs.
 //
-// Workers choose some of the text that a cluster reports, so whatever is written
-// here first loses its power to steer a terminal. Colour and redrawing are used
-// only where they will be understood.
+// Workers choose some of the text that a cluster reports, so control characters are made harmless before anything
+// is written. Colour and redrawing are used only where they will be understood.
 package terminal
 
 import (

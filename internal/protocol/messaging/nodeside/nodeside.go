@@ -1,10 +1,9 @@
 // Package nodeside is a node's side of its conversation with one worker.
 //
-// A Conversation turns the worker's reports into news for the log, and the ledger into
-// orders. Both directions say how things stand rather than what has changed, so
-// a conversation remembers nothing that matters: any node can take the worker over, and
-// a lost message is made good by the next. Like the ledger, it reads no clock
-// and no socket.
+// A Conversation turns the worker's reports into news for the log, and the ledger into orders. Messages in both
+// directions describe the current state, and not a change. So a conversation has no state that must be saved: any
+// node can take the worker over, and the next message replaces a lost one. Like the ledger, it reads no clock and
+// no socket.
 package nodeside
 
 import (

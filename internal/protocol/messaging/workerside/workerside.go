@@ -1,13 +1,11 @@
-// Package workerside decides everything that a worker does: what to run, what to
-// answer, what to keep, what to tell its node and when to try another.
+// Package workerside decides everything that a worker does: what to run, what to answer, what to keep, what to tell
+// its node and when to try another.
 //
-// It reads no clock, socket, disk or random source. Its driver reports events
-// by calling methods, then calls [Planner.Next] and carries out the actions that
-// come back. The same events always give the same actions.
+// It reads no clock, socket, disk or random source. Its driver reports events by calling methods, then calls
+// [Planner.Next] and carries out the actions that come back. The same events always give the same actions.
 //
-// Orders say how things stand, so the planner never follows a command. It
-// compares the latest orders with what it has, and closes the gap. Nothing in
-// it waits for the network except the network's own business.
+// Orders describe the state that the cluster wants, and are not commands. The planner compares the latest orders
+// with what it has, and acts on the difference. Runs go on while the network is down.
 package workerside
 
 import (
