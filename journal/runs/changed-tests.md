@@ -209,3 +209,9 @@ These held rules that [have changed](../only-facts.md). None is a test of faults
 | test | change |
 | --- | --- |
 | `--misbehave slow`, and so `accept volunteers` and the slow worker of `night` | A sleep that goes on too long now shortens the next, so the worker is [as slow as its factor says](../drifting-hosts.md) and no slower. That can only lower those ratios. No workload or limit changed, and `volunteers` had passed, at 1.248. |
+
+## After the second attack
+
+| test | change |
+| --- | --- |
+| the planted bug "let a faked drift expose nobody" | Two rules now expose a faked drift, so taking one away was no longer a bug. The bug is now planted in `expose`, which both call. The search still finds it, by the same check. |

@@ -112,6 +112,19 @@ func (t *tx) refuteOverruled(job *ledgerpb.Job, winner *ledgerpb.Attempt) {
 	}
 }
 
+// exposeFalseDrift exposes each attempt that was ruled to have drifted, if it first parts from the
+// accepted trace where a delivery need not look. The step of its verdict does not show that. A
+// liar and an accomplice can hold a dispute at any step, on a state that they have made up, and
+// nobody is judged twice. That would let the liar out of a gamble which it has seen to be lost.
+func (t *tx) exposeFalseDrift(accepted Held) {
+	for _, a := range accepted.Job.Attempts {
+		h := Held{a, accepted.Job}
+		if a.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT && differ(a, accepted.Attempt) && referee.MayMiss(h.Job.Spec, t.whereWrong(h, accepted)) {
+			t.expose(h)
+		}
+	}
+}
+
 // whereWrong returns the steps in which a trace first differs from the true one. That
 // is anywhere, if its outline has gone with a dropped batch.
 func (t *tx) whereWrong(h, truth Held) *pb.Steps {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -52,7 +53,7 @@ func (t *tx) grant(c *ledgerpb.Grant) {
 		Platform: c.Platform, SinceMs: t.ClockMs(), AllowedMs: c.AllowedMs,
 	}
 	for _, d := range owed {
-		d.Attempt, a.Drawn = a.Id, a.Drawn || d.Bounded
+		d.Attempt = a.Id
 	}
 	job.Attempts = append(job.Attempts, a)
 	t.hold(Held{a, job})
@@ -72,10 +73,12 @@ func (t *tx) commit(c *ledgerpb.Commit) {
 	if !ok {
 		return
 	}
-	// A job is picked for a trusted replay at its second commitment, when it is too late
-	// for a pair to choose honesty.
+	// A job is picked for a trusted replay when a root is committed for the second time. It is then
+	// too late for that pair to choose honesty. Each root is picked or not by itself, or else
+	// colluders could first spend two roots that cost nothing, to learn whether a lie is safe.
 	b := t.batches[h.Job.Batch]
-	if count(h.Job.Attempts, committed) == 1 && t.rand.Float64() < b.Options.GetTrustedShare() {
+	sameRoot := func(a *ledgerpb.Attempt) bool { return committed(a) && bytes.Equal(a.Root, c.Root) }
+	if count(h.Job.Attempts, sameRoot) == 1 && t.rand.Float64() < b.Options.GetTrustedShare() {
 		h.Job.NeedsReplay = true
 	}
 	t.keepOutline(h.Job, c)

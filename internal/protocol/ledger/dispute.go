@@ -179,9 +179,10 @@ func (t *tx) weigh(h Held, f *pb.Finding) {
 	t.rule(left, onLeft, len(d.Rounds))
 	t.rule(right, onRight, len(d.Rounds))
 	// The job does not end both-wrong while an earlier attempt is still running or stands. Otherwise two cheats who
-	// came later could throw away an honest worker's job.
+	// came later could throw away an honest worker's job. A run that missed its deadline has lost its place
+	// to others, so it counts as the last to come.
 	preceded := slices.ContainsFunc(h.Job.Attempts, func(a *ledgerpb.Attempt) bool {
-		return a.Id < max(left.Id, right.Id) && (granted(a) || stands(h.Job, a))
+		return (a.Id < max(left.Id, right.Id) || left.Late || right.Late) && (granted(a) || stands(h.Job, a))
 	})
 	if isFault(onLeft) && isFault(onRight) && !preceded {
 		t.end(h.Job, &pb.Result{

@@ -118,10 +118,11 @@ func bounded(job *ledgerpb.Job, checked *ledgerpb.Attempt) bool {
 }
 
 // failures counts, for each party, its runs of a job that were late, lost, refuted or silent, and its lapsed draws.
+// A root that a trusted replay overrules counts at once, although it is marked as refuted only when the job is accepted.
 func failures(job *ledgerpb.Job) map[string]int {
 	times := map[string]int{}
 	for _, a := range job.Attempts {
-		if !underWay(a) && (!committed(a) || refuted(a) || unresponsive(a)) {
+		if !underWay(a) && (!stands(job, a) || unresponsive(a)) {
 			times[a.Party]++
 		}
 	}

@@ -75,12 +75,21 @@ func (l *Ledger) cleared(job *ledgerpb.Job, recheckers []*ledgerpb.Attempt) bool
 	if overturned(job) && !slices.ContainsFunc(recheckers, (*ledgerpb.Attempt).GetSameOutput) {
 		return false
 	}
-	// A party that was not drawn, such as one whose first attempt ended late, may have chosen this job.
-	recheckers = slices.DeleteFunc(slices.Clone(recheckers), func(a *ledgerpb.Attempt) bool { return !a.Drawn && !trusted(a) })
+	recheckers = slices.DeleteFunc(slices.Clone(recheckers), func(a *ledgerpb.Attempt) bool { return !drawnToRecheck(job, a) && !trusted(a) })
 	if l.restsOnColluders(job) && !slices.ContainsFunc(recheckers, trusted) {
 		return l.voices(recheckers, (*ledgerpb.Attempt).GetParty) >= partiesToClearColluders
 	}
 	return len(recheckers) > 0
+}
+
+// drawnToRecheck reports whether a's party was drawn after the accepted root was logged: for a
+// recall, or to check that root. Any other run may be an accomplice's, which got the job first
+// and went late on purpose. Its fellows would then have lied knowing that a recall was safe.
+func drawnToRecheck(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
+	return slices.ContainsFunc(job.Draws, func(d *ledgerpb.Draw) bool {
+		checked := withID(job.Attempts, d.Checks)
+		return d.Attempt == a.Id && d.Bounded && (checked == nil || holdsAccepted(job, checked))
+	})
 }
 
 // replays reports whether a is a trusted replay that stands, by a worker that is still trusted.

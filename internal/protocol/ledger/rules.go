@@ -185,6 +185,7 @@ func (t *tx) delivered(job *ledgerpb.Job, a *ledgerpb.Attempt, f *pb.Finding) {
 	}
 	t.useBlob(f.Output, t.batches[job.Batch].Name)
 	t.refuteOverruled(job, a)
+	t.exposeFalseDrift(Held{a, job})
 	job.OutputPath, job.LastState = f.OutputPath, f.LastState
 	for _, voucher := range vouchers {
 		voucher.VouchedAs = voucher.Party

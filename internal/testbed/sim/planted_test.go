@@ -126,8 +126,8 @@ var subtleBugs = []plantedBug{
 		"if job.Result.Root == nil ||", "if true ||",
 	},
 	{
-		"let a faked drift expose nobody", "ledger/dispute.go",
-		"isFault(ruling) || referee.MayMiss(", "isFault(ruling) || false && referee.MayMiss(",
+		"let a faked drift expose nobody", "ledger/exposure.go",
+		"if h.Exposed ||", "if h.Exposed || h.VerdictKind == pb.VerdictKind_VERDICT_KIND_DRIFT ||",
 	},
 }
 

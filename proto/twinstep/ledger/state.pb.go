@@ -805,8 +805,6 @@ type Attempt struct {
 	Late bool `protobuf:"varint,102,opt,name=late,proto3" json:"late,omitempty"`
 	// For an executable: the step in which its root says that the run ended.
 	Steps uint64 `protobuf:"varint,190,opt,name=steps,proto3" json:"steps,omitempty"`
-	// Its party was drawn by the weights, to check a root or for a recall.
-	Drawn bool `protobuf:"varint,103,opt,name=drawn,proto3" json:"drawn,omitempty"`
 	// Its job has closed since, so its worker has let go of its trace.
 	Released bool `protobuf:"varint,61,opt,name=released,proto3" json:"released,omitempty"`
 	// It has been counted as a reason to recall results.
@@ -1051,13 +1049,6 @@ func (x *Attempt) GetSteps() uint64 {
 		return x.Steps
 	}
 	return 0
-}
-
-func (x *Attempt) GetDrawn() bool {
-	if x != nil {
-		return x.Drawn
-	}
-	return false
 }
 
 func (x *Attempt) GetReleased() bool {
@@ -1774,7 +1765,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"allowed_ms\x18\x05 \x01(\x03R\tallowedMs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06lapsed\x18\a \x01(\bR\x06lapsed\"\x9f\n" +
+	"\x06lapsed\x18\a \x01(\bR\x06lapsed\"\x89\n" +
 	"\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
@@ -1806,8 +1797,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\n" +
 	"allowed_ms\x18e \x01(\x03R\tallowedMs\x12\x12\n" +
 	"\x04late\x18f \x01(\bR\x04late\x12\x15\n" +
-	"\x05steps\x18\xbe\x01 \x01(\x04R\x05steps\x12\x14\n" +
-	"\x05drawn\x18g \x01(\bR\x05drawn\x12\x1a\n" +
+	"\x05steps\x18\xbe\x01 \x01(\x04R\x05steps\x12\x1a\n" +
 	"\breleased\x18= \x01(\bR\breleased\x12\x18\n" +
 	"\aexposed\x18> \x01(\bR\aexposed\x12\x16\n" +
 	"\x06listed\x18? \x01(\bR\x06listed\x12D\n" +
