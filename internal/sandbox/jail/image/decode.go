@@ -36,6 +36,7 @@ type decoded struct {
 	// rex has the bits W, R, X and B of a REX prefix, and 0x40 if there is one. Of a VEX prefix it has only R.
 	rex       byte
 	vex, evex bool
+	locked    bool
 }
 
 func (d decoded) reg() byte      { return d.modRM >> 3 & 7 }
@@ -69,6 +70,8 @@ func decode(code *[decodeBytes]byte) (d decoded) {
 			operandBytes = 2
 		case 0x67:
 			addressBytes = 4
+		case 0xf0:
+			d.locked = true
 		}
 	}
 	wide := d.rex&8 != 0

@@ -130,6 +130,10 @@ func (d decoded) flow() flow {
 	switch op := d.opcode; {
 	case d.length == 0:
 		return toParent
+	case d.locked: // a jump with that prefix faults, and its copy would not
+		if d.locked = false; d.flow() != toNext {
+			return toParent
+		}
 	case d.vex || d.evex || d.table > 1:
 	case d.table == 1 && op&0xf0 == 0x80 || d.table == 0 && op&0xf0 == 0x70:
 		return ifCondition

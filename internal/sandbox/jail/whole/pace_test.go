@@ -358,6 +358,7 @@ func FuzzTranslation(f *testing.F) {
 		"\x49\x8b\x2d\x00\x00\x00\x00\xc4\xc2\xd0\xf2\x35\x00\x00\x00\x00\x48\x01\xf0", // operands that are far from their copies
 		"\xf9\xeb\x00\x48\x11\xc0\x0f\xa2\x0f\x31\x9f\x0f\x05",                         // live flags, cpuid, rdtsc and a system call
 		"\x31\xc9\x48\x81\xc1\x01\x00\x00\x00\x83\xf9\x64\x72\xf4\x48\x8b\x01",         // a loop, and then a null pointer
+		"\xf0\x79\x00\x48\xff\x07",                                                     // a jump with a lock prefix, which is illegal
 	} {
 		f.Add([]byte(code), uint8(2))
 	}
