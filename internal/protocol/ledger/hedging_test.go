@@ -88,6 +88,15 @@ func TestALiarCannotLeaveALostGambleByAStagedDrift(t *testing.T) {
 	}
 }
 
+// The job may never be accepted, so the exposure cannot wait for that.
+func TestADriftThatADeliveryCouldMissExposesItsWorkerAtTheVerdict(t *testing.T) {
+	y := newYard(t)
+	job := y.play(Lasting, y.join("eve", "e", Player{Kind: Drift, Step: 200}), y.join("north", "n", truthful))
+	if a := job.Attempts[0]; job.Result != nil || a.VerdictKind != pb.VerdictKind_VERDICT_KIND_DRIFT || !a.Exposed {
+		t.Error(Describe(job))
+	}
+}
+
 // stateThatMakesDrift returns a false state with the fingerprint of the one before a step. From it,
 // the true sums are not the referee's, but are plausible, and lead to the true fingerprint.
 func stateThatMakesDrift(spec *pb.Spec, step int) []byte {
