@@ -33,12 +33,18 @@ var longScripts = []string{
 // TestMain puts this test binary on the PATH as twinstep.
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"twinstep": main}) }
 
-// TestScripts runs testdata/*.txtar. In each, $ADDRESS is free for a node, and
+// TestScripts runs testdata/*.txtar.
+func TestScripts(t *testing.T) {
+	params := scriptParams()
+	params.Dir = "testdata"
+	testscript.Run(t, params)
+}
+
+// In each script, $ADDRESS is free for a node, and
 // $STRANGER is the token of an unknown cluster at that address. $ROOT is the
 // repository, and $MODULES holds programs that are built as WebAssembly.
-func TestScripts(t *testing.T) {
-	testscript.Run(t, testscript.Params{
-		Dir:                 "testdata",
+func scriptParams() testscript.Params {
+	return testscript.Params{
 		RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {
 			if t := env.T().(testing.TB); slices.Contains(longScripts, path.Base(t.Name())) {
@@ -61,7 +67,7 @@ func TestScripts(t *testing.T) {
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits": exits, "until": until, "capture": capture, "write": write, "series": series, "accepted": accepted, "now": now, "rot": rot,
 		},
-	})
+	}
 }
 
 // condition answers a script's [thorough], [native] and [landlock].
