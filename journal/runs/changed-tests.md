@@ -215,3 +215,10 @@ These held rules that [have changed](../only-facts.md). None is a test of faults
 | test | change |
 | --- | --- |
 | the planted bug "let a faked drift expose nobody" | Two rules now expose a faked drift, so taking one away was no longer a bug. The bug is now planted in `expose`, which both call. The search still finds it, by the same check. |
+
+## The chaos drill took a refused drop for a done one
+
+`drill chaos` failed once in CI, at 83ecea6: the nodes never deleted the outputs of a night that the drill thought it had dropped. The record shows that the drop had been refused, as
+the documents say it must be, because a dispute had outlasted its batch by a second. The drill ignores such a refusal during faults, and wrongly ignored it in its last drop too.
+That drop is now tried again, in the middle of the same backup, until it succeeds, and the drill fails if it never does. Its faults, seed, limits and other assertions are the same.
+The refusal's message said to wait for the batch, which does not help with a dispute, and now says to try again.

@@ -22,7 +22,7 @@ func (s Operator) DropOutputs(ctx context.Context, req *pb.DropOutputsRequest) (
 		b = readBatch(s.Ledger, b.Name)
 	}
 	if b.DroppedMs == 0 {
-		return nil, apierror.Precondition("batch %q has jobs, late runs, disputes or recalls that have not ended; wait for it, or cancel it", b.Name)
+		return nil, apierror.Precondition("batch %q has jobs, late runs, disputes or recalls that have not ended. A dispute or a late run can outlast its batch: try again later, or cancel the batch", b.Name)
 	}
 	return &pb.DropOutputsResponse{Batch: publicBatch(b)}, nil
 }

@@ -61,7 +61,11 @@ func (s *season) dropDuringBackup(ctx context.Context, batches []*promise.Batch,
 		return fmt.Errorf("with no fault in force, a backup did not begin: %w", err)
 	}
 
-	if err := s.drop(ctx, batches); err != nil || !begun {
+	drop := s.drop
+	if calm {
+		drop = s.dropAll
+	}
+	if err := drop(ctx, batches); err != nil || !begun {
 		return err
 	}
 	if err := sleep(ctx, sweepTime); err != nil {

@@ -124,7 +124,7 @@ func (s *season) runLab(ctx context.Context, lab string, calm <-chan struct{}) e
 	return nil
 }
 
-// dropInCalm is a drop that neither a recall nor a fault can get in the way of. Once the backup has ended,
+// dropInCalm is a drop that no fault can get in the way of, so it must succeed. Once the backup has ended,
 // the unused outputs must be deleted, or the backup would prove nothing. The others must stay.
 func (s *season) dropInCalm(ctx context.Context, ended []*promise.Batch) error {
 	for _, b := range ended {
@@ -244,6 +244,15 @@ func (s *season) outputPaths(ctx context.Context, batch string, jobs []promise.J
 		}
 	}
 	return paths, nil
+}
+
+// dropAll tries until every batch is dropped. A dispute or a late run can outlast the wait for its
+// batch, and a cheat that is caught tonight has its results of last night recalled.
+func (s *season) dropAll(ctx context.Context, batches []*promise.Batch) error {
+	return s.until(ctx, "the cluster to drop batches that have ended", func() (int, error) {
+		err := s.drop(ctx, batches)
+		return len(slices.DeleteFunc(slices.Clone(batches), func(b *promise.Batch) bool { return b.Dropped })), err
+	})
 }
 
 // drop drops batches, apart from those that still have a dispute or a recall. It first makes their
