@@ -35,6 +35,9 @@ class History:
         # Every different line that was ever shown, and the last one of each job.
         self.results = distinct((call["batch"], line) for call in self.calls("results") for line in call["lines"])
         self.final = {(call["batch"], line["name"]): line for call in self.calls("results") for line in call["lines"]}
+        self.first_shown = {(call["batch"], line["name"]): call["time"]
+                            for call in reversed(self.calls("results")) for line in call["lines"]}
+        self.cancels = self.calls("cancel")
         self.verdicts = distinct(line for call in self.calls("verdicts") for line in call["lines"])
         self.faults = [verdict for verdict in self.verdicts if verdict["kind"] != "drift"]
         self.strangers = {verdict["worker"] for verdict in self.verdicts} - set(self.workers)
@@ -62,6 +65,13 @@ class History:
         lies = {self.workers.get(owner, {}).get("misbehave") for owner in owners}
         together = len({self.party(owner) for owner in owners}) > 1 and len(lies) == 1 and all(lies)
         return together or "parent" in self.truth[job] and self.colluded(tuple(self.truth[job]["parent"]))
+
+    def cancelled(self, batch, line):
+        """Whether the line says that the job was cancelled, and somebody had asked for that before it was first shown."""
+        if "cancel" not in line.get("reason", ""):
+            return False
+        return any(call["batch"] == batch and call.get("job", line["name"]) == line["name"]
+                   and call["began"] < self.first_shown[batch, line["name"]] for call in self.cancels)
 
     def is_wrong(self, job, line):
         truth = self.truth[job]
@@ -282,7 +292,7 @@ def p4_no_outcome_is_guessed(h):
         if line["outcome"] == "both-wrong":
             guilty = {v["attempt"] for v in h.faults if (v["batch"], v["job"]) == job}
             yield len(guilty) >= 2, f"{job} is both-wrong, with faults found in attempts {guilty}"
-        elif line["outcome"] == "unresolved" and not h.colluded(job):
+        elif line["outcome"] == "unresolved" and not h.colluded(job) and not h.cancelled(batch, line):
             yield "failed_step" in line and not h.is_wrong(job, line), f"{batch}: {line}, but natively {h.truth[job]}"
     for e in h.all("failed-files"):
         job = e["batch"], e["job"]
@@ -313,6 +323,113 @@ def p5_disputes_are_short(h):
             yield rounds <= most, f"{story['batch']}/{story['name']} has {steps} steps, and a dispute took {rounds} rounds"
 
 
+# Receipts of batches, and steering.
+
+@rule
+def a_batch_receipt_fits_only_the_real_files(h):
+    for call in h.calls("verify"):
+        if call["proof"] == "batch":
+            due = 1 if "forged" in call else 0 if call["whole"] else 3
+            yield call["status"] == due, f"{call['args']} ({call.get('forged', 'real files')}) got {call['status']}: {call['stderr']}"
+    for call in h.calls("receipt"):
+        if call.get("whole") and call["began"] > h.settled:
+            whole = all(line.get("outcome") == "accepted" and not line.get("alarm") for line in h.of_batch(call["batch"]))
+            yield call["status"] == (0 if whole else 3), f"receipt {call['batch']} got {call['status']}: {call['stderr']}"
+
+
+@rule
+def a_cancel_ends_what_it_names(h):
+    """That it ends nothing else is in p4_no_outcome_is_guessed."""
+    stories = {(line["batch"], line["name"]): line for call in h.calls("job") for line in call["lines"]}
+    for call in h.cancels:
+        for line in call["lines"]:
+            if "job" in call:
+                job = call["batch"], call["job"]
+                yield h.final.get(job, {}).get("outcome") == "unresolved", f"{job} was cancelled, and is {h.final.get(job)}"
+                if not line["attempts"] and job in stories:
+                    yield not stories[job]["attempts"], f"{job} was cancelled before it started, and a worker got it"
+            else:
+                yield sum(line[outcome] for outcome in ENDED) == line["jobs"], f"a cancelled batch has open jobs: {line}"
+
+
+@rule
+def a_cancel_ends_no_recheck(h):
+    if any(e["name"] == "doubts" for e in h.all("scenario")):
+        replies = [line for call in h.cancels for line in call["lines"]]
+        yield any(line["open_recalls"] + line["blocked_recalls"] for line in replies), "no recall was left after any cancel"
+        for job, line in h.final.items():
+            if job[0] in {reply["batch"] for reply in replies} and h.is_wrong(job, line):
+                yield line.get("alarm"), f"{job} is wrong, and got no alarm once its batch was cancelled: {line}"
+
+
+def statuses(h, call, until):
+    """Yields {batch: line} for each status that began after the call, and ended before its batch's next command of `until`."""
+    end = min((e["began"] for e in h.calls(*until)
+               if e["batch"] == call["batch"] and "job" not in e and e["began"] > call["time"]), default=math.inf)
+    for status in h.calls("status"):
+        if status["lines"] and call["time"] < status["began"] and status["time"] < end:
+            yield {line["batch"]: line for line in status["lines"]}
+
+
+@rule
+def a_paused_batch_starts_no_job(h):
+    for call in h.calls("pause"):
+        for paused in call["lines"]:
+            for status in statuses(h, call, ["resume", "cancel"]):
+                line = status[call["batch"]]
+                yield line["state"] == "paused" and line["started"] == paused["started"], f"it was {paused}, and then {line}"
+
+
+@rule
+def a_priority_lasts_and_counts(h):
+    """The documents promise no exact order. So the batch behind may start up to half of its jobs while the other has some left."""
+    for call in h.calls("resume"):
+        for resumed in call["lines"]:
+            for status in statuses(h, call, ["resume"]):
+                line = status[call["batch"]]
+                yield line["priority"] == call["priority"] and line["state"] != "paused", f"after {call['args']}: {line}"
+                ahead = status.get(call.get("behind"))
+                if ahead and ahead["state"] == "running" and ahead["started"] < ahead["jobs"]:
+                    yield line["started"] <= (resumed["started"] + line["jobs"]) / 2, f"{line} has overtaken {ahead}"
+
+
+@rule
+def logs_are_right_or_marked_unverified(h):
+    running = {e["logs_began"] for e in h.all("still-running")}
+    for call in h.calls("logs"):
+        job = call["batch"], call["job"]
+        line, native = h.final.get(job, {}), h.truth[job]["printed"]
+        if call["status"] != 0:
+            yield call["began"] < h.settled, f"with every node sound, {call['args']} failed: {call['stderr']}"
+        elif not h.colluded(job):
+            out, err = call["printed"]  # err also has twinstep's own remarks
+            marked = all(text.startswith("[unverified]") for text in out.splitlines()) \
+                and not set(err.splitlines()) & set(native[1].splitlines())
+            right = out == native[0] and native[1] in err
+            if call["began"] in running:
+                yield marked, f"{job} had not ended, and a line is not marked: {call['printed']}"
+            elif h.first_shown.get(job, math.inf) < call["began"] and ("sha256" in line or "failed_step" in line):
+                yield right, f"{job} printed {call['printed']}, but natively {native}"
+            else:
+                yield marked or right, f"{job} printed {call['printed']}, which is neither marked nor right"
+
+
+@rule
+def a_volunteers_pause_brings_no_blame(h):
+    paused = {call["worker"] for call in h.calls("worker") if call["args"][1] == "pause" and call["status"] == 0}
+    for name in paused:
+        yield all(verdict["worker"] != name for verdict in h.verdicts), f"{name} only paused, and has a verdict"
+    for line in distinct(line for call in h.calls("workers") for line in call["lines"] if line["name"] in paused):
+        yield line["state"] != "barred" and not line["faults"] and not line["drifts"], f"it only paused: {line}"
+
+
+@rule
+def a_long_run_resumes_after_a_kill(h):
+    """Other faults may take a run's disk, or outlast its lease. So it is enough that one resumes; all must end right."""
+    if any(e["name"] == "steering" for e in h.all("scenario")):
+        yield any(e["said"] for e in h.all("interrupted")), f"no killed run resumed: {h.all('interrupted')}"
+
+
 @rule
 def the_run_was_a_test(h):
     """A record proves nothing if the run stopped early, or if nothing happened in it."""
@@ -322,6 +439,12 @@ def the_run_was_a_test(h):
     yield len(h.all("start")) > len({e["name"] for e in h.all("start")}), "no process was ever restarted"
     if any(e["name"] == "colluders" for e in h.all("scenario")):
         yield any(line.get("alarm") for line in h.final.values()), "the colluders brought no alarm"
+    if any(e["name"] == "doubts" for e in h.all("scenario")):
+        yield any(call.get("forged") == "an output with an alarm" for call in h.calls("verify")), "no alarmed output was tried"
+    if any(e["name"] == "steering" for e in h.all("scenario")):
+        yield any("[unverified]" in call["printed"][0] for call in h.calls("logs")), "no live line was ever shown"
+        for command in ("pause", "resume", "cancel", "worker"):
+            yield any(call["status"] == 0 for call in h.calls(command)), f"{command} never worked"
     for e in h.all("exit"):
         yield e["status"] in (-9, -15), f"{e['name']} exited by itself at {e['time']}, with status {e['status']}"
 

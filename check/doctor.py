@@ -23,6 +23,13 @@ def of(events, kind, **wanted):
     return [e for e in events if e["event"] == kind and wanted.items() <= e.items()]
 
 
+def uncolluded(events):
+    """What colluders vouched for is excused by some rules, so a record of theirs has no room for those rules' flaws."""
+    if of(events, "scenario", name="colluders") + of(events, "scenario", name="doubts"):
+        raise IndexError
+    return events
+
+
 def change_all(found, **changes):
     found[0]  # raises IndexError if there is nothing to spoil
     for item in found:
@@ -51,6 +58,36 @@ def hide_alarms(events):
     change_all(lines(events, "results", alarm=True), alarm=False)
 
 
+def accept_a_cancelled_job(events):
+    cancel = [call for call in calls(events, "cancel") if "job" in call and call["status"] == 0][0]
+    for call in of(events, "call", batch=cancel["batch"]):
+        for line in call["lines"]:
+            if call["args"][0] == "results" and line["name"] == cancel["job"]:
+                line["outcome"] = "accepted"
+
+
+def cancel_other_jobs(events):
+    change_all([call for call in calls(events, "cancel") if "job" in call], job="j999")
+
+
+def give_up_recalls(events):
+    of(events, "scenario", name="doubts")[0]
+    hide_alarms(events)
+
+
+def overtake(events):
+    resume = [call for call in calls(events, "resume") if "behind" in call and call["lines"]][0]
+    resume["lines"][0]["started"] = 0
+    change_all(lines(events, "status", batch=resume["batch"]), started=39)
+    change_all(lines(events, "status", batch=resume["behind"]), started=1, state="running")
+
+
+def unmark_live_lines(events):
+    began = {e["logs_began"] for e in of(events, "still-running")}
+    call = [call for call in calls(events, "logs") if call["began"] in began and call["printed"][0]][0]
+    call["printed"][0] = call["printed"][0].replace("[unverified]", "")
+
+
 FLAWS = {
     check.p1_nothing_shown_changes_or_vanishes: {
         "a result changes": lambda e: lines(e, "results", outcome="accepted")[-1].update(sha256="0"),
@@ -74,7 +111,7 @@ FLAWS = {
         "an empty follower": lambda e: change_all(lines(e, "cluster", state="follower"), applied=1),
     },
     check.p2_accepted_results_are_right: {
-        "a wrong digest": lambda e: lines(e, "results", outcome="accepted")[-1].update(sha256="0"),
+        "a wrong digest": lambda e: lines(uncolluded(e), "results", outcome="accepted")[-1].update(sha256="0"),
         "a failed job is accepted": lambda e: change_all(of(e, "truth"), fails=True),
     },
     check.p2_two_parties_vouch: {
@@ -111,17 +148,48 @@ FLAWS = {
         "a job ends twice": lambda e: calls(e, "results")[-1]["lines"].append(lines(e, "results")[-1]),
     },
     check.p4_no_outcome_is_guessed: {
-        "a sound job is given up": lambda e: lines(e, "results", outcome="accepted")[-1].update(outcome="unresolved"),
+        "a sound job is given up": lambda e: lines(uncolluded(e), "results", outcome="accepted")[-1].update(outcome="unresolved"),
+        "a job that nobody named is cancelled": cancel_other_jobs,
         "both-wrong with no verdicts": lambda e: change_all(lines(e, "results"), outcome="both-wrong"),
-        "a failed job's files differ": lambda e: change_all(of(e, "failed-files"), sha256="0"),
+        "a failed job's files differ": lambda e: change_all(of(uncolluded(e), "failed-files"), sha256="0"),
     },
     check.wait_and_report_tell_the_truth: {
         "report says yes too soon": lambda e: lines(e, "report", answer="partly")[0].update(answer="yes"),
         "wait exits 0 too soon": lambda e: [c for c in calls(e, "wait") if c["lines"][-1]["unresolved"]][0].update(status=0),
     },
     check.p5_disputes_are_short: {
-        "a long dispute": lambda e: lines(e, "job")[0]["verdicts"][0].update(rounds=21),
+        "a long dispute": lambda e: [v for story in lines(e, "job") for v in story["verdicts"]][0].update(rounds=21),
         "a dispute that is short only beside the bound": lengthen_a_dispute_of_a_short_run,
+    },
+    check.a_batch_receipt_fits_only_the_real_files: {
+        "a batch's receipt fails": lambda e: of(e, "call", proof="batch", whole=True)[0].update(status=1),
+        "another executable passes": lambda e: of(e, "call", forged="--program")[0].update(status=0),
+        "another input passes": lambda e: of(e, "call", forged="--file")[0].update(status=0),
+        "an output with an alarm passes": lambda e: of(e, "call", forged="an output with an alarm")[0].update(status=3),
+    },
+    check.a_cancel_ends_what_it_names: {
+        "a cancelled job is accepted": accept_a_cancelled_job,
+        "a cancelled batch goes on": lambda e: lines(e, "cancel", state="stopped")[0].update(jobs=999),
+    },
+    check.a_cancel_ends_no_recheck: {
+        "a cancel gives up the recalls": give_up_recalls,
+    },
+    check.a_paused_batch_starts_no_job: {
+        "a job starts in a pause": lambda e: change_all(lines(e, "status", state="paused"), started=999),
+    },
+    check.a_priority_lasts_and_counts: {
+        "a priority is forgotten": lambda e: lines(e, "status", priority=2)[-1].update(priority=0),
+        "a lower priority goes first": overtake,
+    },
+    check.logs_are_right_or_marked_unverified: {
+        "a live line is not marked": unmark_live_lines,
+        "an ended job's log is wrong": lambda e: change_all(calls(uncolluded(e), "logs"), printed=["", ""]),
+    },
+    check.a_volunteers_pause_brings_no_blame: {
+        "a pause is a fault": lambda e: lines(e, "workers", name=calls(e, "worker")[0]["worker"])[-1].update(faults=1),
+    },
+    check.a_long_run_resumes_after_a_kill: {
+        "every killed run starts again": lambda e: change_all(of(e, "interrupted"), said=[]),
     },
     check.the_run_was_a_test: {
         "a node panics": lambda e: e.append({"event": "exit", "time": 0, "name": "node-1", "status": 2}),

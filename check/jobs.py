@@ -40,6 +40,7 @@ class Jobs:
                       "--file", self.forcing, "--file", self.folder / "params"],
             "relax": ["--file", self.forcing, "--", self.folder / "relax", 1, 90],
             "swarm": ["--", self.folder / "swarm", 1, 40, 4],
+            "beacon": [*small, "--", self.folder / "beacon", 1, 3],
         }
         if model in how:
             self.client.insist("program", "add", model, "--json", *how[model])
@@ -100,4 +101,5 @@ class Jobs:
             status = subprocess.run([program, *job["args"]], cwd=here, stdout=out, stderr=err).returncode
         for path in inputs:
             path.unlink()
-        return {"fails": status != 0, "sha256": digest(here), **truth}
+        printed = [(here / stream).read_text() for stream in ("stdout", "stderr")]
+        return {"fails": status != 0, "sha256": digest(here), "printed": printed, **truth}

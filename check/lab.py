@@ -22,6 +22,7 @@ class Lab:
         self.ended = {}         # name: how many of its jobs are known to have ended
         self.collected = set()  # batches that have been downloaded
         self.dropped = set()
+        self.kept = {}          # name: a folder with an early download of its outputs
         self.to_continue = []   # (batch, jobs) that later batches may start from
         self.pin = client.insist("checkpoint", "--json")["lines"][0]["ca"]
         for model in sorted(set(models)):
@@ -132,6 +133,58 @@ class Lab:
             self.client.call(*verify, offline=True, proof="receipt", spoilt=True, **about)
             shutil.rmtree(output) if output.is_dir() else output.unlink()
 
+    def read_logs(self, batch, job):
+        """Reads what a job prints. The results before and after tell whether it had ended."""
+        results = ["results", batch, "--json", "--timeout", "2s"]
+        self.client.call(*results, batch=batch)
+        reply = self.client.call("logs", batch, job, "--timeout", "2s", batch=batch, job=job)
+        after = self.client.call(*results, batch=batch)
+        if after["status"] == 0 and job not in [line["name"] for line in after["lines"]]:
+            self.client.record.add("still-running", batch=batch, job=job, logs_began=reply["began"])
+
+    def try_batch(self, batch, jobs, kept=None):
+        """Reads some logs of an ended batch, and tries its one receipt on the real files and on spoilt ones.
+
+        `kept` is a folder of outputs that were downloaded earlier. They may have got alarms since.
+        """
+        rng, here = random.Random(f"{self.seed} receipt {batch}"), self.folder / "whole" / batch
+        out, receipt = here / "out", here / "receipt"
+        shutil.rmtree(here, ignore_errors=True)
+        here.mkdir(parents=True)
+        lines = self.client.call("results", batch, "--json", "--out", out, batch=batch)["lines"]
+        issued = self.client.call("receipt", batch, save=receipt, batch=batch, whole=True)
+        after = self.client.insist("results", batch, "--json", batch=batch)["lines"]
+        sound = sorted(line["name"] for line in after if line["outcome"] == "accepted" and not line.get("alarm"))
+        executables = [job["name"] for job in jobs if job["program"] != "ocean"]
+        failed = [line["name"] for line in after if "failed_step" in line and line["name"] in executables]
+        for name in rng.sample(executables, min(2, len(executables))) + failed[:1]:
+            self.client.call("logs", batch, name, batch=batch, job=name)
+        if issued["status"] in (0, 3) and len(lines) == len(jobs) and sound and sound == sorted(p.name for p in out.glob("j*")):
+            def verify(*flags, **notes):
+                self.client.call("verify", receipt, "--ca", self.pin, *flags, offline=True, proof="batch", batch=batch, **notes)
+
+            real = {"--program": [self.folder / name for name in sorted({job["program"] for job in jobs} - {"ocean"})],
+                    "--file": [self.jobs.forcing] * any("files" in job for job in jobs)}
+            if len(executables) < len(jobs):  # the built-in model has no executable to name
+                real["--program"] = []
+            verify("--output", out, *[arg for flag, paths in real.items() for path in paths for arg in (flag, path)],
+                   whole=len(sound) == len(jobs))
+            for flag, paths in real.items():
+                for path in paths[:1]:
+                    spoil(shutil.copy(path, here / path.name), rng)
+                    verify(flag, here / path.name, *[arg for other in paths[1:] for arg in (flag, other)], forged=flag)
+            for line in after:
+                if kept and line.get("alarm") and (kept / line["name"]).exists():
+                    verify("--output", kept / line["name"], forged="an output with an alarm")
+            one = out / rng.choice(sound)
+            one.rename(here / one.name)
+            if len(sound) > 1:
+                verify("--output", out, forged="a missing output")
+            (here / one.name).rename(one)
+            spoil(one if one.is_file() else one / "stdout", rng)
+            verify("--output", out, forged="--output")
+        shutil.rmtree(here)
+
     def try_evidence(self, verdict):
         path = self.folder / f"{verdict['id']}.evidence"
         self.client.call("evidence", verdict["id"], save=path)
@@ -178,6 +231,9 @@ class Lab:
             self.client.insist("report", batch, "--json", batch=batch)
             if batch not in self.dropped:
                 self.collect(batch, rng)
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda batch: self.try_batch(batch, self.batches[batch][1], self.kept.get(batch)),
+                          set(self.batches) - self.dropped))
         for command in ["status", "workers", "checkpoint"]:
             self.client.insist(command, "--json")
         verdicts = self.client.insist("verdicts", "--json")["lines"]

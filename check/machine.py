@@ -1,14 +1,17 @@
 """One machine's part in a run on several machines. Somebody else brings the faults. See the README."""
 import argparse
 import fcntl
+import random
 import signal
 import sys
+import threading
 import time
 from pathlib import Path
 
 from cluster import Process, Worker
 from lab import Lab
 from record import Client, Record
+from steering import Steering, volunteer
 
 
 def parse():
@@ -36,8 +39,9 @@ def drive(args, client):
     client.record.add("scenario", name="several machines", seed=args.seed)
     try:
         lab = Lab(client, args.data / "lab", args.seed, args.models.split(","))
+        users = Steering(lab)
         print("The load has begun.", flush=True)
-        lab.work(args.seconds, lab.pardon, back_up)
+        lab.work(args.seconds, lab.pardon, back_up, users.steer, users.run_long_jobs)
         lab.finish()
     except TimeoutError as error:
         client.record.add("stuck", why=str(error))
@@ -58,6 +62,8 @@ def serve(args, client):
     try:
         for process in processes:
             process.start()
+        if kind := [process for process in processes if process.name.startswith("volunteer") and "--misbehave" not in process.command]:
+            volunteer(client, kind, random.Random(kind[0].name), threading.Event())
         while True:
             time.sleep(60)
     finally:

@@ -51,6 +51,8 @@ class Client:
             status, out, err = done.returncode, done.stdout, done.stderr
         except subprocess.TimeoutExpired as killed:
             status, out, err = None, b"", killed.stderr or b""
+        if args[0] == "logs":
+            notes["printed"] = [out.decode(errors="replace"), err.decode(errors="replace")]
         if save:
             save.write_bytes(out)
         lines = [json.loads(line) for line in out.splitlines()] if "--json" in args else []

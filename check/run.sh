@@ -9,7 +9,7 @@ set -eu
 kit=$(dirname "$(realpath "$0")") binary=$1 dir=$(realpath -m "$2") seed=1
 shift 2
 if [ "${1-}" = --seed ]; then seed=$2; shift 2; fi
-[ $# -gt 0 ] || set -- storm parties colluders restore commands
+[ $# -gt 0 ] || set -- storm parties colluders restore commands steering doubts
 
 umask 022
 ulimit -c 0 # some jobs crash on purpose

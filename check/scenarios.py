@@ -5,11 +5,13 @@
 import random
 import shutil
 import sys
+import time
 from pathlib import Path
 
 from cluster import Cluster, Worker
 from faults import Faults
-from lab import Lab
+from lab import DRAIN, Lab
+from steering import Steering, volunteer
 
 USUAL_MODELS = ["plume", "plume", "plume", "ocean"]
 
@@ -113,8 +115,54 @@ def commands(cluster, seed):
     lab.finish()
 
 
+def steering(cluster, seed):
+    """Users pause, cancel and read logs, volunteers take their machines back, and long runs are killed."""
+    cluster.add_workers(*[Worker(f"kind-{n}", party="home", invited=True) for n in range(2)])
+    volunteers = list(cluster.workers)
+    cluster.add_workers(*honest(5), *cheats(seed, 0.1, "lie", "flip", "fail"))
+    lab = Lab(cluster.client, cluster.folder / "lab", seed, USUAL_MODELS)
+    users = Steering(lab)
+    lab.work(60, lab.pardon, users.steer, *[lambda stop: users.run_long_jobs(stop, cluster.workers)] * 2,
+             lambda stop: volunteer(cluster.client, volunteers, random.Random(f"{seed} volunteers"), stop), *harm(cluster, seed))
+    lab.finish()
+
+
+def doubts(cluster, seed):
+    """Colluders get wrong results into three batches. One is cancelled before they are exposed, and two during the recalls.
+
+    Only one honest party is there until then, so that the recalls are slow.
+    """
+    cluster.add_workers(*[Worker(name, misbehave=f"lie:rate=0.4,seed={seed}") for name in ("bonnie", "clyde")])
+    client, lab, rng = cluster.client, Lab(cluster.client, cluster.folder / "lab", seed, ["ocean"]), random.Random(seed)
+    lab.jobs.add_program("plume")
+    for batch, size, command in [("ended", 25, None), ("early", 80, "cancel"), ("paused", 80, "pause")]:
+        lab.submit(batch, [lab.jobs.plume(rng) for _ in range(size)], rng)
+        deadline = time.time() + DRAIN
+        while len(client.insist("results", batch, "--json", batch=batch)["lines"]) < 25 and time.time() < deadline:
+            time.sleep(0.1)
+        if command:
+            client.call(command, batch, "--json", batch=batch)
+        lab.kept[batch] = lab.folder / "kept" / batch
+        client.call("results", batch, "--json", "--out", lab.kept[batch], batch=batch)
+    lab.collected.update(lab.batches)
+    lab.ended["paused"] = 80  # it must not count toward the backlog
+
+    def cancel_in_doubt(_):
+        deadline = time.time() + DRAIN
+        while time.time() < deadline and not any(line["batch"] in lab.kept and line["open_recalls"] + line["blocked_recalls"]
+                                                 for line in client.call("status", "--json")["lines"]):
+            time.sleep(0.1)
+        for batch in lab.kept:
+            client.insist("cancel", batch, "--json", batch=batch)
+        cluster.add_workers(*honest(5)[1:])
+
+    cluster.add_workers(*honest(1))
+    lab.work(30, cancel_in_doubt, *harm(cluster, seed))
+    lab.finish()
+
+
 SCENARIOS = {"storm": (storm, 3), "parties": (parties, 5), "colluders": (colluders, 3), "restore": (restore, 3),
-             "commands": (commands, 3)}
+             "commands": (commands, 3), "steering": (steering, 3), "doubts": (doubts, 3)}
 
 
 def main(binary, folder, seed, name):
