@@ -108,6 +108,13 @@ func (e explainer) answer() (Answer, string, Line) {
 				"Submit the same file again, or add the same program again, to upload it.",
 			Command: e.command("results"),
 		}
+	case b.Stopped != "" && e.OnTrustedReplay < b.Accepted:
+		// A lie whose check was called off is never exposed, so colluders who guess the moment can gamble for nothing.
+		return Partly, fmt.Sprintf("Partly. %s no result.", count(e.lost(), "job has", "jobs have")), Line{
+			Text: "The batch was stopped early, which called off the checks under way. Two parties agreed on each accepted result, but colluders who " +
+				"expected the stop had better odds than usual on the last ones. An audit settles that, and `" + e.command("retry") + "` runs the missing jobs.",
+			Command: e.command("audit"),
+		}
 	case e.lost() > 0:
 		next := Line{Text: fmt.Sprintf("The %s be used.", count(b.Accepted, "accepted result can", "accepted results can")), Command: e.command("retry")}
 		if b.Failed == e.lost() {

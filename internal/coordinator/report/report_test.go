@@ -117,3 +117,14 @@ func TestTwoVolunteersAreOneVoice(t *testing.T) {
 		t.Errorf("got %v", r)
 	}
 }
+
+func TestABatchThatWasStoppedEarlyIsToldToAuditUntilItHas(t *testing.T) {
+	r := &pb.BatchReport{Batch: &pb.Batch{Name: "mon", Jobs: 9, Accepted: 8, Unresolved: 1, Stopped: "its deadline passed"}}
+	if next := report.Explain(r).Next; next.Command != "twinstep audit mon" {
+		t.Errorf("before an audit, the advice is %+v", next)
+	}
+	r.OnTrustedReplay = 8
+	if next := report.Explain(r).Next; next.Command != "twinstep retry mon" {
+		t.Errorf("after an audit, the advice is %+v", next)
+	}
+}
