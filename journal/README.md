@@ -76,6 +76,8 @@ If you have ten minutes, read [the commitment](commitment.md), [the draw](draw.m
 | [Compare the jail with a run outside](comparing-outside.md) | No dispute can find a fault that every machine shares. |
 | [Experiments find the cause of a difference](jail-trial.md) | The old rule passed a heat of 0.39 for 21.83. |
 | [Zero freed memory and keep it](cost-of-real-programs.md) | NumPy took 13 s, against 31. |
+| [Two processes, so that most code runs without the fault on `rdtsc`](time-stamp-counter.md) | The fault slowed all code by up to a quarter. |
+| [Many system calls end a step](cost-of-system-calls.md) | SQLite's steps ran out of time, and were taken again in translation. |
 | [Ask for huge pages](huge-pages.md) | Only 1 or 2 points, but never slower. |
 | [Rewrite WebAssembly so that NaNs agree](nans.md) | It costs 8% of a step. Without it, x86 would blame ARM. |
 

@@ -45,7 +45,7 @@ the referee and not on an honest worker without faulting, who would then be blam
 | on `rdtsc` only, as now (e1db862) | 37 µs | 98 µs |
 | on neither | 18 µs | 84 µs |
 
-`rdtsc` still faults, since hostile code must not have a fine clock. Turning off the `SIGCHLD` that each stop sends made no difference that we could measure.
+`rdtsc` still faults, since hostile code must not have a fine clock. (It now [faults only where code could run it](time-stamp-counter.md).) Turning off the `SIGCHLD` that each stop sends made no difference that we could measure.
 
 ## Instructions that cannot be pinned
 

@@ -10,6 +10,7 @@ import argparse
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -125,6 +126,7 @@ def main():
     parser.add_argument("--step-function", action="store_true", help="the command is MODEL INPUT STEPS, and the model is linked with twinstep.c")
     parser.add_argument("command", nargs="+", help="after --")
     args = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that its cluster is stopped
     with tempfile.TemporaryDirectory() as folder, ExitStack() as stack:
         rounds = list(measure(args, Path(folder), stack))
     ratios = [worker / native for native, worker, _ in rounds]

@@ -222,3 +222,12 @@ These held rules that [have changed](../only-facts.md). None is a test of faults
 the documents say it must be, because a dispute had outlasted its batch by a second. The drill ignores such a refusal during faults, and wrongly ignored it in its last drop too.
 That drop is now tried again, in the middle of the same backup, until it succeeds, and the drill fails if it never does. Its faults, seed, limits and other assertions are the same.
 The refusal's message said to wait for the batch, which does not help with a dispute, and now says to try again.
+
+## Changed with the jail's twins, and not yet checked
+
+| test | change |
+| --- | --- |
+| `TestNothingPassesFromOneUseOfAProcessToTheNext` | A spare process is now [two](../time-stamp-counter.md). It kills each in turn, and also requires that the spare is replaced. |
+| `TestSeccompKillsACallThatPtraceLetsThrough`, `TestAProcessHasOnlyItsImage` | The same bodies run once for each twin. |
+| `corpus/roots.txt` | Twelve lines were pinned again: nine for the numbers of sites, two for [steps that end at calls](../cost-of-system-calls.md), and one for `mremap`. The comparisons with runs outside the jail are unchanged. |
+| `jailtest.Require` | It fails under `TWINSTEP_THOROUGH=1`, and no longer under `CI`, which nothing of ours set. The tests that need `objdump`, a small disk or huge pages now use it. |

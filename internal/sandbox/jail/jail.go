@@ -12,6 +12,8 @@
 //   - The kernel interrupts it as it uses processor time, and the parent ends it at
 //     its limit. It dies if the parent does.
 //   - Every instruction gives the same result on every machine, or fails the program.
+//   - It cannot read the processor's clock. To make that cheap, each [Process] is
+//     two of the host's (see twins_linux_amd64.go), and all of this holds for both.
 //
 // The packages below this one do the rest: image lays out an executable, kernel
 // answers its system calls, and whole makes a program of an unmodified executable.

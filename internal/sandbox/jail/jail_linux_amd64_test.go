@@ -109,7 +109,10 @@ func TestNoCallRunsThroughThe32BitGate(t *testing.T) {
 }
 
 func TestSeccompKillsACallThatPtraceLetsThrough(t *testing.T) {
-	p := start(t, syscallInstruction+trap)
+	inEachTwin(t, syscallInstruction+trap, expectSeccompToKill)
+}
+
+func expectSeccompToKill(t *testing.T, p *Process) {
 	aim(t, p)
 	if err := errors.Join(p.storeRegisters(), unix.PtraceCont(p.pid, 0)); err != nil {
 		t.Fatal(err)
@@ -125,8 +128,9 @@ func TestTheOldClockPageGivesNoTime(t *testing.T) {
 	expectFailure(t, p, "forbids")
 }
 
-func TestAProcessHasOnlyItsImage(t *testing.T) {
-	p := start(t, trap)
+func TestAProcessHasOnlyItsImage(t *testing.T) { inEachTwin(t, trap, expectOnlyItsImage) }
+
+func expectOnlyItsImage(t *testing.T, p *Process) {
 	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", p.pid))
 	if errors.Is(err, os.ErrPermission) {
 		t.Skip("only root can look into a jailed process")

@@ -18,6 +18,18 @@ const (
 // paddedTo fills code with nops up to a length.
 func paddedTo(length int, code string) string { return code + strings.Repeat(nop, length-len(code)) }
 
+// inEachTwin starts the code twice, and checks one process while its fast twin is to run, and one while its slow twin is.
+func inEachTwin(t *testing.T, code string, check func(*testing.T, *Process)) {
+	t.Run("fast", func(t *testing.T) { check(t, start(t, code)) })
+	t.Run("slow", func(t *testing.T) {
+		p := start(t, code)
+		if err := p.changeTwins(); err != nil {
+			t.Fatal(err)
+		}
+		check(t, p)
+	})
+}
+
 func TestNoHiddenInstructionReadsTheRealCounter(t *testing.T) {
 	// Each is tried in the middle of a page, and with each of its bytes as the first of the next page.
 	for _, hidden := range []string{rdtsc + nop + nop, "\x0f\x01\xf9" + nop} {
