@@ -7,31 +7,29 @@ did not run at first. GROMACS wants `rdtscp`. NumPy and cdo load a library whose
 
 ## The result
 
-This is processor time over that of a native run, at 3d69304, on a Zen 5 virtual machine with a load of 35 to 55 on 32 cores. The same native run varied by half from one minute to the next. So the native run and the jailed one
-ran **at the same time on one core**. They then share its cache too, and an idle machine may differ. We have not measured one.
+This is all the processor time that real workers used for a job, with checkpoints and delivery, over that of a native run. The native runs took 7 to 17 s, on a Zen 5 virtual machine with a load of 25 to 55 on 32 cores. The same run
+varied by half from one minute to the next. So the native run and the job ran **at the same time on the same cores**. They then share the cache too, and an idle machine may differ.
 
-The first figure is all that real workers used for a job, with checkpoints and delivery (median of 3 jobs, after the first). The second is only the jail, its steps, fingerprints and digests (median of 5, both started together).
-The native runs took 8 to 20 s. Figures in bold miss the target.
+Each figure is the median of three jobs, after the first. The later ones come from `deploy/measure/cost.py --together`, and the earlier ones from a script that was not kept, so a few points between the columns mean little. Figures in bold miss the target.
 
-| | on a worker | range | the jail alone | range | files that differ from a native run's, as the check said beforehand |
+| | at 3d69304 | at 83ecea6 | its range | the jailed process alone | files that differ from a native run's, as the check said beforehand |
 | --- | --- | --- | --- | --- | --- |
-| LAMMPS | **1.16** | 1.07 to 1.18 | 1.06 | 1.06 to 1.07 | times in its log |
-| GROMACS (`gmx_mpi`) | **1.55** | 1.48 to 1.55 | **1.34** | 1.28 to 1.46 | the trajectory, because of `rsqrtps`; times and the hardware in its log |
-| cdo | **1.21** | 1.19 to 1.48 | 1.06 | 0.89 to 1.22 | none |
-| NumPy | 0.96 | 0.72 to 1.20 | 0.77 | 0.75 to 0.83 | none |
-| SWM in C | **1.21** | 1.15 to 1.24 | 1.04 | 1.03 to 1.06 | printed times |
-| SWM in Fortran | **1.14** | 1.09 to 1.18 | **1.14** | 1.09 to 1.22 | printed times |
-| MITgcm's gyre, stripped | **1.16** | 1.12 to 1.54 | **1.13** | 1.12 to 1.14 | printed times |
-| miniWeather, linked to Open MPI | 1.06 | 1.04 to 1.06 | 1.03 | 1.00 to 1.03 | printed times |
-| OpenMP, four threads | 1.06 | 0.99 to 1.08 | 0.97 | 0.95 to 0.98 | none |
-| a model that runs until it converges | 1.04 | 1.03 to 1.04 | 1.02 | 1.02 to 1.03 | none |
+| LAMMPS | **1.16** | 1.03 | 1.02 to 1.03 | 1.00 | times in its log |
+| GROMACS (`gmx_mpi`) | **1.55** | **1.26** | 1.23 to 1.41 | 1.22 | the trajectory, because of `rsqrtps`; times and the hardware in its log |
+| cdo | **1.21** | 1.06 | 0.92 to 1.06 | 0.93 | none |
+| NumPy | 0.96 | 0.70 | 0.68 to 0.72 | 0.60 | none |
+| SWM in C | **1.21** | 1.02 | 1.01 to 1.03 | 0.99 | printed times |
+| SWM in Fortran | **1.14** | 1.00 | 0.98 to 1.08 | 0.97 | printed times |
+| MITgcm's gyre, stripped | **1.16** | 1.04 | 1.03 to 1.08 | 1.00 | printed times |
+| miniWeather, linked to Open MPI | 1.06 | 1.06 | 1.05 to 1.06 | 1.01 | printed times |
+| OpenMP, four threads | 1.06 | 0.94 | 0.88 to 0.97 | 0.90 | none |
+| a model that runs until it converges | 1.04 | 1.03 | 1.03 to 1.04 | 1.01 | none |
 
-So four of the ten meet the target on a worker, and seven do in the jail alone. We do not know why the columns differ. The workers' own processes took 1 to 3% of a run, apart from cdo's 7 to 9%, and the rest is in the
-jailed process. Two earlier rounds on workers, at earlier commits, gave 1.08 for LAMMPS, 1.09 and 1.14 for cdo, and 1.09 and 1.11 for SWM in C. Nor do we know why MITgcm and SWM in Fortran are slower. For SWM it is not the meters or the huge pages:
-without either it took as long. One build of it gave 1.00 on one core and 1.35 on another at the same moment, which suggests that the placement of its pages matters.
+For a long time we could not explain the first column. One build of SWM gave 1.00 on one core and 1.35 on another at the same moment, and we blamed the placement of its pages. The cause that we found is
+[the fault on `rdtsc`](time-stamp-counter.md), whose cost depends on what else the host's core is doing. GROMACS still misses the target, presumably for its `rsqrtps` (below). NumPy is faster in the jail because freed memory is kept.
 
-At the same commit, `TestRealPrograms` named a liar and a one-off flip at their steps in all ten, and verified the evidence with no token. CI runs it on the six that are Debian's or ours, and on a Fortran model with MPICH, in 80 to 100 s.
-Once, at 96d11e2 on four overloaded cores, it waited two minutes in vain for the verdict on NumPy's liar. We did not find out why. None of the 16 later runs did that, and none of 420 flipped bits made NumPy run long.
+At 3d69304, `TestRealPrograms` named a liar and a one-off flip at their steps in all ten, and verified the evidence with no token. CI runs it on the six that are Debian's or ours, and on a Fortran model with MPICH, in 80 to 100 s.
+Once, at 96d11e2 on four overloaded cores, it waited two minutes in vain for the verdict on NumPy's liar. We [did not find out why](cost-of-system-calls.md#a-wrong-guess). None of the 16 later runs did that, and none of 420 flipped bits made NumPy run long.
 
 ## Freed memory: zero it and keep it
 
@@ -64,8 +62,7 @@ The quick way can raise the flag for an inexact result, and follows the program'
 
 ## What we left
 
-- **A stop costs 26 µs on one core of this virtual machine, and 71 to 85 µs if the process and its parent are on different cores.** Half of the 26 is for making `rdtsc` fault. To pin the two together, the confined
-  child would need `sched_setaffinity`, which can reach any process of the same user. None of the ten makes enough calls to justify that. A program that makes a call every 100 µs will miss the target.
+- **Each system call stops the process.** [A program that makes one every 100 µs](cost-of-system-calls.md) will miss the target.
 - **Loading** takes about a second for each 100 MB of libraries, nearly all for decoding their instructions. A worker pays that once for each slot and program, and it is not in the table above.
 
 ## Helper commands
@@ -79,6 +76,6 @@ one line, but then a model whose `system("mv ...")` did nothing would be accepte
 We then tried about 30 more with `program check`, most of them only as far as a short trial. These run: SQLite (also with its write-ahead log), Perl, Ruby, Lua, Tcl, Bash, Octave, PARI, bc, gawk, jq, gnuplot, Graphviz, ngspice, ImageMagick, NCO
 with `--no_tmp_fl`, xz, zstd, sort, ripgrep (Rust), a Go program, parallel HDF5, and Python with SciPy, pandas, xarray, mpi4py and a pool of threads. They needed writable shared mappings, `epoll`, the renaming of directories,
 `link` followed by `unlink`, and a few calls that only ask. We did not hold them to the target, and short Python jobs miss it: with 1 to 1.4 s outside, mostly imports, they take two to three times as long.
-SQLite on a database of 3 million rows, with 138,000 stops, took ten times as long.
+SQLite on a database of 3 million rows, with 138,000 stops, took ten times as long, and [now takes twice as long](cost-of-system-calls.md).
 
 These do not run: R, which runs `sh` as it starts, and Python's `asyncio`, which wants `socketpair`. Matplotlib runs, but writes another list of fonts into the job's folder, which `program check` cannot explain.

@@ -16,7 +16,8 @@ its parent is on another core. So a step with 9,000 calls took 0.73 s, where 0.6
 | After many calls, end the step at the next meter (never committed). | It does nothing where there is no meter. |
 | **After many calls, end the step at a call** (b47074f) | 1,000 calls count as one shortest step. The next instruction must overwrite the flags, as at a meter, and in the C library it does. |
 
-Two pinned roots of automatic steps changed with it.
+Two pinned roots of automatic steps changed with it. At 83ecea6 SQLite takes 2.1 times as long as outside (2.05 to 2.26 in three jobs), on a worker whose cores were all busy. That also has
+[the cheaper stops of the fast twin](time-stamp-counter.md), and we did not separate the two.
 
 ## Two smaller causes
 

@@ -27,7 +27,7 @@ When the fast twin is refused a page, the registers move to the slow one, until 
 
 ## That was not enough
 
-We logged each move in the ten real programs. Seven moved again at almost every tick, because they often call something like `calloc` or `fwrite`, and one page in ten of the C library holds `0F 31`. Nearly all of
+We logged each move in the ten real programs. Seven of them moved again at almost every tick, because they often call something like `calloc` or `fwrite`, and one page in ten of the C library holds `0F 31`. Nearly all of
 those are a short jump over 15 bytes and then an `xor`:
 
 | | pages of code | a byte `0F`, then `xor` | in the distance of a call or a jump | in the distance of an operand |
@@ -41,11 +41,13 @@ So the loader now gives such an `xor` its other opcode, and leads such a jump th
 Now each of the ten uses the slow twin only while it starts. This step is only for speed: a mistake in it cannot let code read the clock. Nine pinned roots changed, because a state holds the number of
 the last approximate instruction, and the new sites shift those numbers.
 
-[The table of real programs](cost-of-real-programs.md#the-result) has the gain.
+[The table of real programs](cost-of-real-programs.md#the-result) has the gain. On a worker, the ocean model as a step function went from 1.24 times a bare run (1.17 to 1.32) to 1.10 (1.04 to 1.13) at 83ecea6,
+and its jailed process alone from 1.21 to 1.06. Those are medians of five jobs of 3.5 s, each beside a bare run, at a load of about 65 on 32 cores.
 
 ## What is worse
 
 - The fast twin is safe only if our list of the instructions that read the counter is complete. Before, the processor kept that list. A new instruction, or a new encoding of an old one, must be added to `mayReadCounter`.
+  Our first list lacked the way in which Intel's APX can write `rdtscp`, and an independent attack found that.
 - A start makes two processes. Each has its own page tables, and `top` shows the same memory under both.
 - A program that often runs a page with the bytes in an operand, or with `mfence`, is as slow as before. So is code on the stack, and all translation.
 - We have not measured an Intel processor, on which the fault may cost nothing.
