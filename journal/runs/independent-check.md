@@ -1,6 +1,6 @@
 # An independent check under faults
 
-The check ran several times, and this is its story in order. The last two sections are about the final code, and
+The check ran several times, and this is its story in order. [The latest check](final-check.md), on 3e35aad, has a file of its own, and
 [the promises](promises.md) lists what was checked, and how.
 
 An independent check, made from the documents and the binary alone, recorded what clients sent and got back while machines
