@@ -10,4 +10,4 @@
 | one instance for all of those inputs | not built | `twinstep.h` lets a program keep what follows from its input in globals, so the second input could get the first one's size. |
 | Start the batch before all sizes are known. | not built | A batch with a bad input would no longer be refused whole. |
 
-What is left is half for stopping the jailed process, and half for resetting it. If any of the 256 is refused, they are asked again one by one, so that the error names the job.
+On the VM that had taken 14 s, or one like it, `submit` took 2.1 s at 3e35aad. What is left is half for stopping the jailed process, and half for resetting it. If any of the 256 is refused, they are asked again one by one, so that the error names the job.

@@ -2,7 +2,46 @@
 
 These were once in [Performance](../../docs/performance.md), which has the present ones. Their limits are those of their day.
 
-## How they were taken
+## The first runs of a large executable, and of the C model in full
+
+These are from before one small change to the order of a batch's last jobs (`443238a`). **Most limits on speed are missed.** No run accepted an output that we found wrong, blamed an honest worker, or gave up a job.
+[The journal](full-size.md) says where the time goes.
+
+The machines were AMD EPYC VMs on shared hosts, whose speed moved by up to 40% during a run. The acceptance driver corrects for that with a small probe, which does not see the host's memory bandwidth. Its uncorrected ratio is in brackets.
+Where one VM is named, it also ran three coordinators and the client. The limits were set for 16 or 32 cores. We could run the full workloads only on 8, where the cheats and the coordinators weigh two to four times as much.
+
+| workload | commit | limit | ratio | |
+| --- | --- | --- | --- | --- |
+| `real_size` in full, on 8 cores: an executable with 100 MB, two cheats, 5% loss, a killed leader | `79725d2` | 1.20 | **1.22** (1.23), **1.22** (1.31) | Coordinators **2.7% and 2.4%**, for a limit of 1.5%. Stored 29 and 22 MB a job (limit 30). Written 16 and 13 MB a run (limit 250). |
+| the same, earlier | `36b4b62` | | 1.10 (1.48) | 2.3%. With steps named by hand, `990760a` had 1.28 (1.31) and 3.6%. |
+| 15% of it, on 32 cores | `79725d2` | | 1.36 (1.30) | 1.7%, 13 MB and 7 MB. That is only two jobs for each core. |
+| that model on 12 two-core VMs, 60 ms away at 20 Mbit/s: 96 runs of a minute | `9acb73e` | 1.30 | **1.43**, uncorrected | Bare runs were 25% slower just afterwards than before. It was 1.64 at `1fffd0c`. |
+| the same | `79725d2` | | no valid ratio | Two of the VMs were lost on the way. The batch ended after 714 s, and the 80 outputs that we could still compare were right. |
+| the same, where one of the 12 lies in half of its runs | `36b4b62` | | 1.93, uncorrected | All five disputes named their step, and no honest worker timed out. This was before [checks started sooner](../first-checks.md). |
+| the modelled night of such a model: 40,000 runs of 15 minutes, churn, attackers, 24 trusted cores | `43c44b8` | 1.10 | 1.08, 1.08, 1.07 | Three seeds of the simulator. It does not charge for the jail. |
+| MITgcm's gyre, 104 jobs on 8 cores | `43c44b8`, `79725d2` | 1.20 | **1.23, 1.26**, uncorrected | Bare runs were 1% and 17% slower afterwards. |
+| miniWeather, 104 jobs on 8 cores | `43c44b8` | 1.20 | 1.16, uncorrected | Its outputs were all alike, and matched 90 of the bare runs. The other 14 bare runs differed from those, and we did not find out how. |
+| `calm` in full, on 8 cores, with the C ocean model in the jail | `24737ae` | 1.10 | **1.21** (1.09) | Coordinators **2.0%**. |
+| 4% of it, on 32 cores | `36b4b62` | | 1.13 three times (1.08, 1.18, 1.05) | Coordinators 1.3 to 1.4%. |
+| `night` in full, on 8 cores | `24737ae` | 1.13 | **1.17** (0.87) | The last 1% took **15 s**, for a limit of 12. |
+| the night with faults on 100 one-core VMs: 5% packet loss, and a power cut on the leader | `7ae6359` | 1.20 | **1.42**, uncorrected | All 40,000 outputs were right. The longest pause in results was 0.9 s. The coordinators had two cores each. |
+| `boinc_long` on 12 cores, with `--both-at-once` | `9acb73e` | 1.11 | **1.12**, 1.06, **1.12** (1.11, 1.00, 1.62) | These ran beside the next row, on other cores of one VM. |
+| the same, paired blind | `9acb73e` | 1.25 | 1.22, 1.19, **1.32** (1.21, 1.16, 1.80) | The host slowed by a third or more in the last run. |
+
+Smaller runs on 8 cores had 1.13 and 1.31 for `calm` (8% and 4% of it), 1.19 for `night` (8%), and 1.75 for `real_size` (30%).
+
+`real_size` at 40% of its size, in turn with the version before on each of three 8-core VMs:
+
+| | ratio | uncorrected | coordinators | stored for a job | written for a run |
+| --- | --- | --- | --- | --- | --- |
+| `1fffd0c` | 2.70, 1.79, 1.70 | 2.36, 1.93, 1.50 | 15 to 20% | 199 to 240 MB | 704 to 837 MB |
+| `43c44b8` | 1.64, 1.58, 1.52 | 1.72, 1.31, 0.89 | 4.5 to 5.1% | 27 to 45 MB | 16 to 25 MB |
+
+The disk was full for a while in the run that had 2.70. [`deploy/measure`](../../deploy/measure/README.md) has the script for separate machines, which also timed MITgcm and miniWeather. For the simulator:
+
+    go test ./internal/testbed/sim -v -full -seed 1 -run 'Scenario/^executable-night'
+
+## How the rest were taken
 
 The figures below are from commit `790f358`, unless they name another, and so from earlier schedulers. Except on separate machines, each run had one VM with
 32 hardware threads of an AMD EPYC: three coordinators with real fsync, every worker, and the client, over loopback. Every accepted output was checked.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The work for large models had been tried in the simulator and in small batches. Now we ran the workloads in full, on real machines. [Performance](../../docs/performance.md#against-the-limits) has every figure.
+The work for large models had been tried in the simulator and in small batches. Now we ran the workloads in full, on real machines. [The earlier figures](earlier-figures.md#the-first-runs-of-a-large-executable-and-of-the-c-model-in-full) have every run.
 **No wrong output was accepted and nobody was wrongly blamed, but most limits on speed were missed.** This entry says where the time went, what we changed, and what we tried in vain.
 
 All machines were AMD EPYC VMs on shared hosts. The same bare run took from 0.14 to 0.45 s, depending on the VM and the minute. So we trust shares of a profile, and counts of runs, more than any one ratio.
@@ -84,6 +84,32 @@ The simulator has the same end: 1.022 for this batch with no overheads, 1.10 for
 A draw for many roots at once, without replacement, would keep each job's odds and level the last wave. We did not build it. It helps only when the last roots come together, and would need a new proof.
 
 A program with 270 MiB of libraries waits about 10 s for its first run, on busy cores. Most of that is the loader reading all of its code, once on a node and then once on the worker. We did not mend that.
+
+## On the final code
+
+All at 3e35aad, in one set of 142 VMs. [Performance](../../docs/performance.md#against-the-limits) has every ratio. We made each run once as planned, and repeated none.
+
+**The night on 100 VMs missed its limit by a hair:** 232.2 s, for an ideal of 192.8. It had been 1.42 uncorrected, and is now 1.21. The five cheats shared the cores of honest workers.
+
+| | of the ideal |
+| --- | --- |
+| `submit` (2.1 s), and the first result at 3.4 s | 2% |
+| the download of 40,000 small files, on two cores (6.5 s) | 3% |
+| time that the hosts took from the VMs | 3% |
+| the jail and the rest of a worker, going by the calm night's profile | 7% |
+| the tunnels, 197 drifts, 108 recalls, the cheats and the cut, by subtraction | 6% |
+
+The download is the easiest of these to shorten. [Small outputs are not fetched early](../early-download.md), and each costs a create and a rename under one lock.
+
+**With a liar among 12 machines**, the last run ended at 567 s and the last result came at 688. One job was accepted 124 s after its roots had agreed, and a node received 100 MB in that time. So we take it that the job was
+sampled: its worker replayed the run, and uploaded a state at 20 Mbit/s. That is 26 of the 48 points. It can happen to any batch whose last jobs are sampled, liar or not, and a job's story does not show it.
+Accepting first and sampling afterwards would hide the wait. We did not build that.
+
+**`boinc_long` on 8 cores missed both limits, in all six runs.** In the first one that paired as BOINC does, the jailed processes took 1.06 of the bare runs. About half of that is the fingerprints, and half the layout of the static build, which is
+as slow outside the jail. The rest of the workers took 3 points, idle slots 3, the driver's `status` 1.5, and the coordinators, the kernel and the host about 1 each. Blind pairing adds one wave to six: the last checks are drawn
+among half of the fleet, so one of them nearly always lands on a busy machine.
+
+In all 208 bare runs of miniWeather the output file was the same. We did not see the 14 differences of the earlier trial again, and still cannot explain them.
 
 ## The costs behind the runbook's sizing
 
