@@ -31,6 +31,24 @@ For a long time we could not explain the first column. One build of SWM gave 1.0
 At 3d69304, `TestRealPrograms` named a liar and a one-off flip at their steps in all ten, and verified the evidence with no token. CI runs it on the six that are Debian's or ours, and on a Fortran model with MPICH, in 80 to 100 s.
 Once, at 96d11e2 on four overloaded cores, it waited two minutes in vain for the verdict on NumPy's liar. We [did not find out why](cost-of-system-calls.md#a-wrong-guess). None of the 16 later runs did that, and none of 420 flipped bits made NumPy run long.
 
+### In turn, at 3e35aad
+
+We then ran `cost.py` without `--together`, with all ten side by side on three cores each of an otherwise idle VM. **By this method six miss the target.** The rounds differ by more than the misses, except for SWM in C, MITgcm and GROMACS,
+which are over it in every round. We do not know whether sharing a core hides a real cost, such as more use of the cache.
+
+| | median | each round | the jailed process alone |
+| --- | --- | --- | --- |
+| LAMMPS | **1.19** | 1.36, 0.74, 1.19 | 1.15 |
+| GROMACS | **1.66** | 1.69, 1.11, 1.66 | 1.56 |
+| cdo | 1.06 | 1.10, 0.90, 1.06 | 0.90 |
+| NumPy | 0.89 | 1.23, 0.87, 0.89 | 0.75 |
+| SWM in C | **1.14** | 1.20, 1.14, 1.11 | 1.10 |
+| SWM in Fortran | 1.07 | 0.87, 1.07, 1.11 | 1.04 |
+| MITgcm | **1.16** | 1.36, 1.16, 1.14 | 1.07 |
+| miniWeather | **1.12** | 0.96, 1.42, 1.12 | 1.06 |
+| OpenMP | 0.90 | 0.97, 0.79, 0.90 | 0.87 |
+| a model that runs until it converges | **1.101** | 1.10, 1.08, 1.23 | 1.07 |
+
 ## Freed memory: zero it and keep it
 
 NumPy takes a temporary array from the system and gives it back, several times in each pass of a loop. The jail returned those pages to the host, and a fault on shared memory is dear.
@@ -78,4 +96,4 @@ with `--no_tmp_fl`, xz, zstd, sort, ripgrep (Rust), a Go program, parallel HDF5,
 `link` followed by `unlink`, and a few calls that only ask. We did not hold them to the target, and short Python jobs miss it: with 1 to 1.4 s outside, mostly imports, they take two to three times as long.
 SQLite on a database of 3 million rows, with 138,000 stops, took ten times as long, and [now takes twice as long](cost-of-system-calls.md).
 
-These do not run: R, which runs `sh` as it starts, and Python's `asyncio`, which wants `socketpair`. Matplotlib runs, but writes another list of fonts into the job's folder, which `program check` cannot explain.
+R does not run, because it runs `sh` as it starts. Python's `asyncio` did not at first, for want of `socketpair`. Matplotlib runs, but writes another list of fonts into the job's folder, which `program check` cannot explain.

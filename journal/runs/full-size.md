@@ -129,3 +129,20 @@ With steps that twinstep chooses, such a model's step takes about a second. A sa
 - We started a second cluster on the ports of a running one, and threw that night's figure away.
 - Three VMs were taken away during the last runs. That ended one run of `real_size`, and left the last run on 12 machines with no valid ratio.
 - `night.py` measures a machine's speed only before the batch. When the hosts slow down afterwards, its ratio is too high, and we can only say so. [Now it has a probe](../drifting-hosts.md).
+
+### On one machine
+
+All at 3e35aad too, each on a new seed. Every workload of `accept` kept the promises, though `calm` and `night` ran only a twentieth of their jobs. The whole of `.ci/run` passed in a fresh clone, in 20.5 minutes beside other work.
+
+**`real_size` in full had 1.09** (raw 1.11), where 16fb52f had 1.23. Do not credit all of that to the code: the host was slower, and a bare run took 36 s.
+
+**`boinc_long` on 12 cores is worse than it was**: 1.22, 1.22 and 1.26 with both runs at once, against 1.12, 1.06 and 1.12 at 9acb73e. The two versions were not timed alternately, and this time the tests ran on four other cores.
+But the quiet 8-core VMs above missed as well. Each run now writes 131 MB of checkpoints, which is one suspect. We have not found the cause.
+
+**`small_batches` fails in a new way** (seed 14116). The coordinators now meet their limit, at 2.2%, but they ran 17 of the 3,218 jobs themselves, and the limit allows 3. The last 1% of the jobs took 62 s.
+At 443238a only the coordinators' time failed. We suspect [the new rule for runs of unknown length](../unknown-lengths.md) or [the fixes to the draw](second-attack.md), and have not looked. It was run once.
+
+**`calm` and `night` in full have no result.** We allowed each 900 s, and both were still using all 32 cores then. At 0.33 s a run or more, as that machine had, the bare runs alone need over 800 s. That was our mistake.
+
+**`go test ./...` passed in a fresh clone with only Go, but took 383 s** on two cores of a busy machine, from an empty build cache. The target is 300 s. A first try failed, because we had taken `grep` off its path, and one script calls it.
+The demo took 15 s on two cores.
