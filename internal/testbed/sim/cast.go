@@ -88,8 +88,6 @@ func simulate(seed uint64, story io.Writer, populate func(*draft)) (Tally, error
 	n := &draft{Night: newNight(seed, story), grace: grace, maxEntries: maxEntries}
 	populate(n)
 	n.log.elect()
-	n.After(n.weather.lasts+n.grace/4, func() { n.Every(time.Minute, n.followAdvice) })
-	n.After(n.weather.lasts+n.grace/2, n.withdrawHostile)
 	switch ended := n.Until(n.weather.lasts+n.grace, func() bool { return n.tooLong() || n.over() }); {
 	case n.err != nil:
 	case !ended:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -11,14 +12,8 @@ import (
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 )
 
-// Some jobs wait for the operator, by design. This file has all that the operator of a night of
-// faults does for them. A job that waits for anything else fails the night.
-
-// What the tally calls the nights that needed the operator.
-const (
-	adviceFollowed   = "nights in which advice was followed"
-	hostileWithdrawn = "nights in which hostile owners were withdrawn"
-)
+// This file has all that a simulated operator does. In a night of faults that is only resumeOwners.
+// The rest is for scenarios that test the advice of `status`.
 
 var advice = regexp.MustCompile("`twinstep owner add (\\S+) --slots ([01])`")
 
@@ -26,7 +21,6 @@ var advice = regexp.MustCompile("`twinstep owner add (\\S+) --slots ([01])`")
 func (n *Night) followAdvice() {
 	for _, reason := range n.waits() {
 		if found := advice.FindStringSubmatch(reason); found != nil {
-			n.tally[adviceFollowed] = 1
 			slots, _ := strconv.Atoi(found[2])
 			n.Declare(found[1], slots)
 		}
@@ -53,27 +47,17 @@ func (n *Night) waits() (reasons []string) {
 	return nil
 }
 
-// withdrawHostile withdraws the owners that have no honest machine, if hostile parties hold a quarter of
-// the weight. They can then win half of the draws, and keep a job from ending by failing each one.
-func (n *Night) withdrawHostile() {
-	if n.hostileShare() < 0.25 {
-		return
-	}
-	n.tally[hostileWithdrawn] = 1
-	for _, w := range n.Fleet {
-		if !slices.ContainsFunc(n.Fleet, func(other *Worker) bool { return other.Owner == w.Owner && !other.Hostile() }) {
-			n.Declare(w.Owner, 0)
-		}
-	}
-}
-
 // resumeOwners is the operator, who soon lets an owner work again after a wrong result
 // has suspended it. The owner may be one of the two honest ones, with a cheat in its midst.
+// An owner with no cheat must never need that.
 func (n *Night) resumeOwners(changes ledger.Changes) {
 	for _, id := range changes.Workers {
 		owner := n.log.ledger.Owner(n.log.ledger.Worker(id).Owner)
 		if n.unattended || owner.WrongResults == n.log.forgiven[owner.Name] {
 			continue
+		}
+		if !n.hasCheat(owner.Name) {
+			n.fail(fmt.Errorf("%s is suspended, and has only honest machines", owner.Name))
 		}
 		n.log.forgiven[owner.Name] = owner.WrongResults
 		n.tally["owners suspended for a wrong result"]++
@@ -85,4 +69,8 @@ func (n *Night) resumeOwners(changes ledger.Changes) {
 		}
 		n.After(5*time.Second, resume)
 	}
+}
+
+func (n *Night) hasCheat(owner string) bool {
+	return slices.ContainsFunc(n.Fleet, func(w *Worker) bool { return w.Owner == owner && w.Hostile() })
 }

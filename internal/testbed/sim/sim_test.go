@@ -71,10 +71,6 @@ func runSeeds(t *testing.T, name string, run func(uint64, io.Writer) (Tally, err
 	for _, name := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%10d %s", total[name], name)
 	}
-	// The operator could rescue a scheduler that gets stuck. About one night in fifty needs that by design.
-	if helped := total[adviceFollowed] + total[hostileWithdrawn]; uint64(helped) > 3+count/20 {
-		t.Errorf("%d of %d nights ended only with the operator's help", helped, count)
-	}
 	if len(failures) == 0 {
 		return
 	}

@@ -143,8 +143,7 @@ func (n *Night) checkUnattended() {
 		}
 	}
 	for _, w := range n.Fleet {
-		cheats := slices.ContainsFunc(n.Fleet, func(other *Worker) bool { return other.Owner == w.Owner && other.Hostile() })
-		if !cheats && n.Ledger().Owner(w.Owner).Suspended {
+		if !n.hasCheat(w.Owner) && n.Ledger().Owner(w.Owner).Suspended {
 			n.fail(fmt.Errorf("%s is suspended, and has only honest machines", w.Owner))
 		}
 	}
