@@ -158,7 +158,7 @@ func doubtfulSources(r ledger.Reader, last *ledgerpb.Batch) map[ledger.JobID]uin
 func Replayed(r ledger.Reader, job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 		agrees := a.SameOutput || bytes.Equal(a.Root, job.Result.Root)
-		return a.Owner == ledger.Referee && agrees && ledger.ReadWorker(r, a.Worker).Trusted
+		return a.Owner == ledger.Referee && agrees && ledger.TrustedWith(ledger.ReadWorker(r, a.Worker), job.Spec)
 	})
 }
 

@@ -4,11 +4,20 @@ import (
 	"slices"
 
 	"github.com/twinstep/twinstep/internal/protocol/platform"
+	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // Two honest workers agree on a wrong root if they differ from the referee in the same way. Where that is known to be
 // possible, their agreement is not enough, and the job gets a trusted replay.
+
+// TrustedWith reports whether a worker's run of a job is a trusted replay. One that has been seen to drift could
+// confirm the machines that drift as it does, so it replays only executables, which cannot drift. The coordinators'
+// own pool stays trusted, since its run is the referee's own.
+func TrustedWith(w *ledgerpb.Worker, spec *pb.Spec) bool {
+	return w.Trusted && (!w.SharesDrift || w.Owner == Referee || trace.Chunked(spec))
+}
 
 // mayErrAlike reports whether all of some attempts ran a build that does not decide, or are by workers that have
 // been seen to drift.
@@ -35,6 +44,10 @@ func (t *tx) noteSharedDrift(h Held) {
 		t.dirtyWorkers.add(w)
 	}
 	for _, w := range sharers {
+		if w.Trusted {
+			t.review(w.Id)
+		}
+		t.recallFrom(w.Latest, recalledOfFaulty, anyAge, (*ledgerpb.Attempt).GetEarlierOfWorker, t.voidReplay)
 		t.recallFrom(w.Latest, recalledOfParty, fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfWorker, func(earlier Held) bool {
 			job := earlier.Job
 			vouchers := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !holdsAccepted(job, a) })
@@ -47,4 +60,16 @@ func (t *tx) noteSharedDrift(h Held) {
 			return true
 		})
 	}
+}
+
+// voidReplay reports whether an accepted result rests on a replay by a worker that has since been seen to drift.
+// It then has the job wait for another, since the replay may have taken the place of an honest worker's root.
+func (t *tx) voidReplay(h Held) bool {
+	job := h.Job
+	if !trusted(h.Attempt) || !t.Worker(h.Worker).SharesDrift || trace.Chunked(job.Spec) || t.replayOf(job) != nil || !t.recallable(job) {
+		return false
+	}
+	job.NeedsReplay = true
+	t.openRecall(job)
+	return true
 }

@@ -77,11 +77,11 @@ func (t *tx) rosterChanged(record proto.Message) {
 func (t *tx) review(id uint32) {
 	w := t.Worker(id)
 	for _, h := range slices.Clone(w.Held) {
-		untrusted := trusted(h.Attempt) && !w.Trusted && Undecided(h.Job)
+		untrusted := trusted(h.Attempt) && !TrustedWith(w.Worker, h.Job.Spec) && Undecided(h.Job)
 		if h.State == Granted && (untrusted || w.Barred() || t.ShutOut(h.Job, w)) {
 			t.takeBack(h, cancelled)
 		} else if untrusted {
-			h.Owner, h.Party = w.Owner, w.Party()
+			h.Owner, h.Party = w.Owner, t.Owner(w.Owner).Party
 		}
 		t.reconsider(h.Job)
 	}

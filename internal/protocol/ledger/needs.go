@@ -102,7 +102,7 @@ func muchTried(job *ledgerpb.Job) bool {
 }
 
 func (l *Ledger) anyTrusted(job *ledgerpb.Job) bool {
-	return slices.ContainsFunc(l.Workers(), func(w *Worker) bool { return w.Trusted && l.MayWork(w) && !l.ShutOut(job, w) })
+	return slices.ContainsFunc(l.Workers(), func(w *Worker) bool { return TrustedWith(w.Worker, job.Spec) && l.MayWork(w) && !l.ShutOut(job, w) })
 }
 
 // vouchers returns the attempts that count in favour of their roots.
@@ -158,7 +158,7 @@ func (l *Ledger) hasFreePlace(job *ledgerpb.Job, w *Worker) bool {
 	case !Undecided(job) && len(l.stillChecked(job)) == 0, l.Parked(job.Spec), l.Barred(job, w.Party()):
 		return false
 	case w.Trusted:
-		return true
+		return TrustedWith(w.Worker, job.Spec)
 	}
 	return job.Result == nil && len(l.Checkable(job)) == 0 && l.takesRuns(job) && !l.leftOut(job, w.Party())
 }

@@ -305,7 +305,7 @@ func (s *Scheduler) canStart(w *worker, job *ledgerpb.Job) bool {
 
 // suits is canRun for a worker with no time limit.
 func (w *worker) suits(job *ledgerpb.Job) bool {
-	if w.Trusted && !platform.Decides(platform.Choose(w.capacity.GetPlatforms(), job.Spec), job.Spec) {
+	if w.Trusted && !(ledger.TrustedWith(w.Worker.Worker, job.Spec) && platform.Decides(platform.Choose(w.capacity.GetPlatforms(), job.Spec), job.Spec)) {
 		return false
 	}
 	return w.Admitted(job.Spec.Program) && platform.Runs(w.capacity.GetPlatforms(), job.Spec) &&

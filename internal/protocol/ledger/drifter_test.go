@@ -1,0 +1,100 @@
+package ledger_test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+var drifter = Player{Kind: Drift, Step: 200}
+
+// A slope is a yard with three machines that drift alike. The operator trusts one of them.
+type slope struct {
+	*yard
+	ada, bob, lab, north, pool *ledger.Worker
+}
+
+func newSlope(t *testing.T) slope {
+	s := slope{yard: newYard(t)}
+	s.ada, s.bob, s.lab = s.join("ada", "a", drifter), s.join("bob", "b", drifter), s.join("lab", "l", drifter)
+	s.north, s.pool = s.join("north", "n", truthful), s.join(ledger.Referee, "pool", truthful)
+	s.measure(s.lab, pb.Action_ACTION_TRUST)
+	return s
+}
+
+// seeDrift gets a worker a drift verdict, at a step that exposes nobody.
+func (s slope) seeDrift(w *ledger.Worker) {
+	s.Cast(s.Horizon(), earlyDrift(1))
+	if s.play(Lasting, w, s.north, s.pool); w.Drifts == 0 {
+		s.t.Fatal(Describe(s.job(s.jobs)))
+	}
+}
+
+func TestATrustedWorkerThatHasDriftedConfirmsNoOtherDrifters(t *testing.T) {
+	for _, trustedFirst := range []bool{true, false} {
+		s := newSlope(t)
+		if !trustedFirst {
+			s.measure(s.lab, pb.Action_ACTION_UNTRUST)
+		}
+		for _, w := range []*ledger.Worker{s.ada, s.bob, s.lab} {
+			s.seeDrift(w)
+		}
+		s.measure(s.lab, pb.Action_ACTION_TRUST)
+		job := s.Job(ledger.IDOf(s.play(Lasting, s.ada, s.bob)))
+		if s.Do(s.Grant(ledger.IDOf(job), s.lab.Id)); s.finish(job).Result != nil || !s.Needs(job).Replay {
+			t.Fatal("it must wait for another trusted worker:", Describe(job))
+		}
+		s.drain(s.pool, s.north)
+		if root, _ := Replay(job.Spec); !bytes.Equal(job.Result.GetRoot(), root) {
+			t.Error(Describe(job))
+		}
+	}
+}
+
+func TestAReplayThatIsUnderWayStopsCountingWhenItsWorkerIsSeenToDrift(t *testing.T) {
+	for _, committed := range []bool{false, true} {
+		s := newSlope(t)
+		job := s.open(&pb.BatchOptions{TrustedShare: 1}, Spec(Lasting, 99, 400))
+		s.finish(s.finish(job, s.ada), s.bob)
+		if replay := s.give(job, s.lab); committed {
+			s.Do(s.Run(replay))
+		}
+		if s.seeDrift(s.lab); s.finish(job).Result != nil || !s.Needs(job).Replay {
+			t.Error(committed, Describe(job))
+		}
+	}
+}
+
+func TestWhatATrustedWorkerConfirmedIsReplayedOnceItIsSeenToDrift(t *testing.T) {
+	s := newSlope(t)
+	s.play(Lasting, s.ada, s.lab) // it vouched
+	s.play(Lasting, s.ada, s.bob)
+	s.again(s.audit(2), s.lab) // it made an audit
+	s.pass(25 * time.Hour)
+	s.seeDrift(s.lab)
+	for batch := range uint32(2) {
+		if job := s.job(batch + 1); !ledger.Recalled(job) || !s.Needs(job).Replay {
+			t.Error(Describe(job))
+		}
+	}
+	if s.drain(s.pool); !s.job(1).Alarm || !s.job(2).Alarm {
+		t.Error(Describe(s.job(1)), Describe(s.job(2)))
+	}
+}
+
+func TestATrustedWorkerThatHasDriftedStillReplaysExecutables(t *testing.T) {
+	s := newSlope(t)
+	run := func(seed uint16) *ledgerpb.Job {
+		return s.finish(s.open(nil, AsExecutable(Spec(Lasting, seed, 70), nearBound, 70)), s.north, s.lab)
+	}
+	before := run(1)
+	s.seeDrift(s.lab)
+	if after := run(2); s.job(before.Batch).Recall != 0 || !ledger.Agreed(after) || after.Attempts[1].Owner != ledger.Referee {
+		t.Error(Describe(before), Describe(after))
+	}
+}
