@@ -12,15 +12,16 @@ const (
 	// keptPlaces in each line can be had only by a party that has no other answer there. Three
 	// leave one over when two parties collude.
 	keptPlaces = 3
-	// The time that a party has had of a line counts half as much after this long.
-	timeHalfLife = time.Hour
 
 	// nobody is the party of the node's own work, which may take any place.
 	nobody = ""
 )
 
 // A line shares the referee between parties. More colluders can take every place with answers that are slow to
-// examine. So a place that comes free goes to the party that has lately had the least of the line's time.
+// examine. So a place that comes free goes to the party that has kept others waiting the least.
+//
+// No party saves up credit: each counts as having had at least as much as the last to be seated. So a party waits only
+// until each of the others has had what it has taken from them since it was last seated, and one more answer.
 type line struct {
 	size int64
 
@@ -30,32 +31,44 @@ type line struct {
 	// The places that are taken beside their party's first, by their weight.
 	extra    map[int64]int64
 	arrivals uint64
+
+	level     float64 // the use of the last party to be seated
+	chargedAt time.Time
 }
 
 // A customer is what a line knows of one party.
 type customer struct {
 	waiting  []*ticket // oldest first
 	hasFirst bool
-	used     float64 // weight times seconds, as of usedAt
-	usedAt   time.Time
+	taken    int64
+	used     float64 // weight times the seconds for which another party has waited
 }
 
 // A ticket is a request for a place, and then that place.
 type ticket struct {
-	party    string
-	weight   int64
-	arrival  uint64
-	seated   chan struct{}
-	seatedAt time.Time
-	extra    bool
+	party   string
+	weight  int64
+	arrival uint64
+	seated  chan struct{}
+	extra   bool
 }
 
 func newLine(size int64) *line {
 	return &line{size: size, parties: map[string]*customer{}, extra: map[int64]int64{}}
 }
 
-func (c *customer) usedBy(now time.Time) float64 {
-	return c.used * math.Exp2(-float64(now.Sub(c.usedAt))/float64(timeHalfLife))
+// charge brings each party's use up to date. It comes before every change in who waits or is seated.
+func (l *line) charge() {
+	now, waiting := time.Now(), 0
+	for _, c := range l.parties {
+		waiting += min(len(c.waiting), 1)
+	}
+	for _, c := range l.parties {
+		if waiting > min(len(c.waiting), 1) {
+			c.used += float64(c.taken) * now.Sub(l.chargedAt).Seconds()
+		}
+	}
+	l.chargedAt = now
 }
 
 // enter waits until a party may take so much of the line.
@@ -64,6 +77,7 @@ func (l *line) enter(ctx context.Context, party string, weight int64) (leave fun
 		return nil, err
 	}
 	l.mu.Lock()
+	l.charge()
 	l.arrivals++
 	t := &ticket{party: party, weight: weight, arrival: l.arrivals, seated: make(chan struct{})}
 	if l.parties[party] == nil {
@@ -86,12 +100,13 @@ func (l *line) leave(t *ticket) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer l.seat()
-	c, now := l.parties[t.party], time.Now()
+	l.charge()
+	c := l.parties[t.party]
 	if i := slices.Index(c.waiting, t); i >= 0 {
 		c.waiting = slices.Delete(c.waiting, i, i+1)
 		return
 	}
-	c.used, c.usedAt = c.usedBy(now)+float64(t.weight)*now.Sub(t.seatedAt).Seconds(), now
+	c.taken -= t.weight
 	if l.taken -= t.weight; t.extra {
 		l.extra[t.weight]--
 	} else {
@@ -107,14 +122,16 @@ func (l *line) seat() {
 		if t.extra = c.hasFirst; t.extra {
 			l.extra[t.weight]++
 		}
-		c.hasFirst, l.taken, t.seatedAt = t.party != nobody, l.taken+t.weight, time.Now()
+		c.hasFirst, c.taken, l.taken = t.party != nobody, c.taken+t.weight, l.taken+t.weight
+		c.used = max(c.used, l.level)
+		l.level = c.used
 		close(t.seated)
 	}
 }
 
 // next returns the ticket that is to have the next place, or nil.
 func (l *line) next() (next *ticket) {
-	now, least := time.Now(), math.Inf(1)
+	least := math.Inf(1)
 	for _, c := range l.parties {
 		if len(c.waiting) == 0 {
 			continue
@@ -123,7 +140,7 @@ func (l *line) next() (next *ticket) {
 		if c.hasFirst && l.extra[t.weight] >= l.size/t.weight-keptPlaces {
 			continue
 		}
-		if used := c.usedBy(now); used < least || used == least && t.arrival < next.arrival {
+		if used := max(c.used, l.level); used < least || used == least && t.arrival < next.arrival {
 			next, least = t, used
 		}
 	}

@@ -151,3 +151,47 @@ func TestColludersWhoFillALineGetOnlyTheirShareOfItsTime(t *testing.T) {
 		})
 	}
 }
+
+// North has the line to itself, or shares it with south. Three others then keep it full with answers of 5 s.
+func TestAPartyThatHasUsedALineMuchIsNotStarvedByNewcomers(t *testing.T) {
+	for name, past := range map[string]struct {
+		parties []string
+		answers int
+		takes   time.Duration
+	}{
+		"many answers":   {[]string{"north"}, 3600, time.Second},
+		"one long":       {[]string{"north"}, 1, time.Hour},
+		"against others": {[]string{"north", "south", "east"}, 2400, time.Second},
+	} {
+		for _, memory := range []int64{0, 1 << 30} {
+			onCores(t, 2, func(t *testing.T, l lines) {
+				ctx, cancel := context.WithCancel(t.Context())
+				var honest, others sync.WaitGroup
+				defer others.Wait()
+				defer cancel()
+				answer := func(party string, times int, takes time.Duration) {
+					for range times {
+						if leave, err := l.toJudge(party, memory)(ctx); err == nil {
+							notify.Sleep(ctx, takes)
+							leave()
+						}
+					}
+				}
+				for _, party := range past.parties {
+					honest.Go(func() { answer(party, past.answers, past.takes) })
+				}
+				time.Sleep(time.Hour - time.Second)
+				for i := range 6 {
+					others.Go(func() { answer(fmt.Sprint("colluder", i%3), 2000, 5*time.Second) })
+				}
+				time.Sleep(2 * time.Second)
+				began := time.Now()
+				if answer("north", 1, time.Second); time.Since(began) > 30*time.Second {
+					t.Errorf("%s, %d bytes: an answer of a second took %v", name, memory, time.Since(began))
+				}
+				cancel()
+				honest.Wait()
+			})
+		}
+	}
+}
