@@ -1,8 +1,8 @@
-# Owners that lost a run start nothing while another machine repeats it
+# Owners that lost a run started nothing while another machine repeated it
 
 Ids: break-last-ledger-2, a twin of break-liveness-1
 
-State: open
+State: fixed
 
 Found by: an independent tester of the last fixes to scheduling
 
@@ -19,15 +19,22 @@ the trusted workers' backlog, though no replay can be asked for. By reading, tha
 
 ## Fix
 
-None was tried. A job should count only once a replay could be made.
+A job counts toward that backlog only once it has a root.
+
+That leaves a twin: long replays that really are due held the same owners back for hours, beside a batch that nobody else could run. So such an owner is now treated like a slow worker.
+A batch prefers others, and takes it once it has had no other for the time of a run.
+
+`status` now also explains a batch that has had no run for 20 s and has none of the earlier obstacles: it waits for trusted replays, for a drawn party, for a worker that lost a run,
+for workers that are busy with other batches, or for owners' budgets.
 
 ## Test
 
-The tester's script, which is expected to fail.
+`TestOwnersGoOnWhileAnotherRepeatsTheirLostRuns`, `TestOwnersThatCostReplaysStartJobsThatNobodyElseWill` and `TestABatchThatWaitsBesideAnotherIsToldWhy` in `internal/testbed/sim` fail without the fix.
+The tester's script passes.
 
 ## Cost
 
-None.
+An owner that loses runs is held back about one run time later.
 
 ## Attempt to break it
 

@@ -29,4 +29,4 @@ A replay for each job on which only such workers agree. The mark is for good, so
 ## Attempt to break it
 
 An independent tester, on 5b4fefd, reran the reproduction. Its 6 accepted outputs were true, and 3 jobs still waited for a worker that had passed its admission test.
-A trusted worker that is known to drift still confirms such a pair: [break-last-ledger-1](break-last-ledger-1-trusted-drifter.md).
+A trusted worker that is known to drift still confirmed such a pair: [break-last-ledger-1](break-last-ledger-1-trusted-drifter.md).

@@ -32,5 +32,5 @@ An owner that loses runs is held back a little less while draws are slow to come
 
 ## Attempt to break it
 
-An independent tester, on 5b4fefd, reran the reproduction, which passes. The owners are still held back for as long as another machine repeats their lost runs:
+An independent tester, on 5b4fefd, reran the reproduction, which passes. The owners were still held back for as long as another machine repeats their lost runs:
 [break-last-ledger-2](break-last-ledger-2-idle-during-a-repeat.md).

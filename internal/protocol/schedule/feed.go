@@ -164,9 +164,6 @@ func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker) bool {
 	if !slices.ContainsFunc(q.batch.Programs, w.Admitted) || w.BarredFrom(q.batch.Name) || w.awaitsChecks(q) && !q.batch.Options.GetBothAtOnce() {
 		return false
 	}
-	if s.costsReplays(w.owner) {
-		return false
-	}
 	// A young batch leaves room in the queues for its first checks, which give its first results.
 	if s.isYoung(q) && w.urgent >= urgentPerSlot*w.slots || q.keepsPlaceForCheck(w) {
 		return false
@@ -190,7 +187,7 @@ func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker) bool {
 
 // unwanted reports whether a batch had better wait for another worker. A first attempt has to leave the time for a second.
 func (s *Scheduler) unwanted(q *queue, w *worker) bool {
-	return s.now >= q.anyWorkerUntil && (s.resting(w, q) || len(q.timings) > 0 && !s.inTime(w, q.timings[0].job, s.backlog(q)-q.run))
+	return s.now >= q.anyWorkerUntil && (s.costsReplays(w.owner) || s.resting(w, q) || len(q.timings) > 0 && !s.inTime(w, q.timings[0].job, s.backlog(q)-q.run))
 }
 
 // resting reports whether w is suspect, and was given a job too lately to have another.

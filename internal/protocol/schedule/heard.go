@@ -73,7 +73,7 @@ func (s *Scheduler) replaysAreBehind() bool {
 }
 
 // costsReplays reports whether an owner has lately cost more replays than it has had results, while the trusted workers
-// are behind. It then starts no job, and its party ranks last if it has no other owner. That ends when they catch up.
+// are behind. It then starts only jobs that nobody else will, and its party ranks last if it has no other owner. That ends when they catch up.
 func (s *Scheduler) costsReplays(o *owner) bool {
 	return o.unheard+o.replayed > max(o.confirmed, leastLoad) && s.replaysAreBehind()
 }
@@ -158,7 +158,8 @@ func (s *Scheduler) checkDebts() {
 		}
 		if !s.replays.has(e.job) || s.canReplay(e.job) {
 			s.unheard.entries[i].since = s.now
-			s.owedReplays++
+			// No replay is asked for before a job has a root, so trusted workers could not catch up on it.
+			s.owedReplays += min(ledger.Commitments(e.job), 1)
 		} else if s.now-e.since > s.boundOnDebt(e.job)/2 && s.debtorsAreBusy(e.job) {
 			s.unheard.entries[i].since = s.now
 		} else if s.now-e.since > s.boundOnDebt(e.job) && !s.full() {

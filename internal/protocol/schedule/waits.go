@@ -29,10 +29,6 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 	if s.now < rollCall {
 		return reasons
 	}
-	replays := map[uint32]int{}
-	for _, e := range s.replays.entries {
-		replays[e.job.Batch]++
-	}
 	var ahead *queue // the first that can use every worker it is offered
 	for _, q := range slices.SortedFunc(maps.Values(s.queues), func(a, b *queue) int {
 		return cmp.Or(cmp.Compare(b.priority(), a.priority()), cmp.Compare(a.batch.Id, b.batch.Id))
@@ -41,8 +37,8 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 			continue
 		}
 		var reason string
-		switch next := s.nextJobs(store, q); {
-		case len(next) > 0:
+		next := s.nextJobs(store, q)
+		if len(next) > 0 {
 			reason = s.commonObstacle(q, next)
 			if reason == "" && ahead != nil && ahead.priority() > q.priority() {
 				reason = fmt.Sprintf("it is behind %s, which has a higher priority", nameFor(q.batch.Name, ahead.batch.Name))
@@ -53,16 +49,69 @@ func (s *Scheduler) Waits(store ledger.Reader) map[string]string {
 			if reason == "" && ahead == nil && !q.allStarted() {
 				ahead, reason = q, s.undersized(q)
 			}
-		case replays[q.batch.Id] == 1:
-			reason = "1 job is waiting for a trusted replay"
-		case replays[q.batch.Id] > 1:
-			reason = fmt.Sprintf("%d jobs are waiting for a trusted replay", replays[q.batch.Id])
+		}
+		still := reason == "" && s.now-q.grantedAt > absentAfter && !s.isRunning(q)
+		if len(next) == 0 || still {
+			reason = s.awaitedReplays(q)
+		}
+		if reason == "" && still {
+			reason = s.whyNothingRuns(q, next)
 		}
 		if reason != "" {
 			reasons[q.batch.Name] = reason
 		}
 	}
 	return reasons
+}
+
+// awaitedReplays says how many of a batch's jobs wait for a trusted worker, or returns "".
+func (s *Scheduler) awaitedReplays(q *queue) string {
+	var jobs int
+	var possible bool
+	for _, e := range slices.Concat(s.replays.entries, s.audits.entries) {
+		if e.job.Batch == q.batch.Id {
+			jobs++
+			possible = possible || s.canReplay(e.job)
+		}
+	}
+	reason := fmt.Sprintf("%d jobs are waiting for a trusted replay", jobs)
+	switch jobs {
+	case 0:
+		return ""
+	case 1:
+		reason = "1 job is waiting for a trusted replay"
+	}
+	if drifted := func(w *worker) bool { return w.SharesDrift && w.Owner != ledger.Referee }; !possible && slices.ContainsFunc(s.trusted, drifted) {
+		reason += ", which no trusted worker that is online can make: one that has drifted replays only executables"
+	}
+	return reason
+}
+
+// whyNothingRuns is for a batch that has long had no run, and has no other obstacle. It returns "" if only answers are awaited.
+func (s *Scheduler) whyNothingRuns(q *queue, next []*ledgerpb.Job) string {
+	for _, party := range slices.Sorted(maps.Keys(q.owed)) {
+		if slices.ContainsFunc(q.owed[party].debts, func(d debt) bool { return ledger.Owed(d.Draw) }) {
+			return "a party that was drawn to check it has yet to start its run"
+		}
+	}
+	if slices.ContainsFunc(s.unheard.entries, func(e waiting) bool { return e.job.Batch == q.batch.Id }) {
+		return "a worker that lost a run is being given the time to make it again, before a trusted worker does"
+	}
+	if len(next) == 0 {
+		return ""
+	}
+	idle := slices.DeleteFunc(slices.Clone(s.active), func(w *worker) bool {
+		return !s.working(w) || w.Trusted || w.queued >= w.usableSlots() || !s.fits(w, next[0])
+	})
+	switch {
+	case len(idle) == 0:
+		return "every worker that could run it is busy with other work"
+	case !slices.ContainsFunc(idle, (*worker).withinBudget):
+		return "the owners that have a free slot have used up their budgets, with other runs or with runs that they lost"
+	case len(q.undrawn.entries) > 0:
+		return "the parties that could check it are busy with other work"
+	}
+	return ""
 }
 
 // atAStand says why a batch that has the workers for its jobs has long been given none of them, or returns "".
@@ -76,7 +125,7 @@ func (s *Scheduler) atAStand(q *queue) string {
 	case !q.allStarted() && !slices.ContainsFunc(s.active, func(w *worker) bool { return s.working(w) && !w.Trusted && !w.awaitsChecks(q) }):
 		return "every owner has as many results waiting to be checked as its declared slots allow"
 	case len(q.untried.entries)+q.unstarted() > 0 && slices.ContainsFunc(s.active, func(w *worker) bool { return idle(w) && s.unwanted(q, w) }):
-		return "the workers that are idle are slow or have timed out of late, so it waits for a better one, for at most the time of a run"
+		return "the workers that are idle are slow, or have timed out or lost runs of late, so it waits for a better one, for at most the time of a run"
 	}
 	return ""
 }

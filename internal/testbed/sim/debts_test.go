@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -75,5 +76,75 @@ func TestALostRunIsReplayedAheadOfAnotherBatchsTrustedShare(t *testing.T) {
 	fleet[0].Down()
 	if n.Pass(5 * time.Minute); n.Took("urgent") == Forever {
 		t.Errorf("%d of 16 jobs are accepted, and status gives the reasons %q", ledger.ReadBatch(n.Store, "urgent").Accepted, n.waits())
+	}
+}
+
+// Two owners each lose a long run, and a third repeats both. No replay can be made before those runs have ended.
+func TestOwnersGoOnWhileAnotherRepeatsTheirLostRuns(t *testing.T) {
+	n := New(*seed)
+	n.AddTrusted(1)
+	id := ledger.JobID{Batch: n.Submit(Batch{Name: "large", Jobs: 2, Run: time.Hour, Steps: 50_000})}
+	tooLittle := resources.ToRun(ledger.ReadJob(n.Store, id).Spec, &pb.Capacity{DiskBytes: 1}).DiskBytes - 1
+	var large []*Worker
+	for _, owner := range []string{"ada", "bob"} {
+		large = append(large, n.Add(Machine{Owner: owner, Slots: 1}))
+		n.AddLimited(Machine{Owner: owner, Slots: 1}, Limits{DiskBytes: tooLittle})
+		n.Declare(owner, 4)
+	}
+	n.Pass(time.Minute)
+	for _, w := range large {
+		w.Down()
+	}
+	n.Add(Machine{Owner: "cyd", Slots: 2})
+	n.Declare("cyd", 2)
+	n.Pass(40 * time.Minute)
+	if running := n.Ledger().WorkerNamed("cyd", n.Fleet[len(n.Fleet)-1].name).Queue(); len(running) != 2 {
+		t.Fatalf("%d runs are being repeated", len(running))
+	}
+	n.Submit(Batch{Name: "small", Jobs: 4, Run: time.Second, Steps: 255})
+	if n.Pass(15 * time.Second); ledger.ReadBatch(n.Store, "small").Started == 0 {
+		t.Errorf("the second batch has started no job, and status gives the reasons %q", n.waits())
+	}
+	if n.Pass(4 * time.Minute); n.Took("small") == Forever {
+		t.Errorf("the second batch has not ended, and status gives the reasons %q", n.waits())
+	}
+}
+
+// Here the lost runs have been repeated, and the one trusted slot needs hours for the replays.
+func TestOwnersThatCostReplaysStartJobsThatNobodyElseWill(t *testing.T) {
+	n := New(*seed)
+	n.AddTrusted(1)
+	id := ledger.JobID{Batch: n.Submit(Batch{Name: "large", Jobs: 4, Run: time.Hour, Steps: 50_000})}
+	tooLittle := resources.ToRun(ledger.ReadJob(n.Store, id).Spec, &pb.Capacity{DiskBytes: 1}).DiskBytes - 1
+	var large []*Worker
+	for _, owner := range []string{"ada", "bob"} {
+		large = append(large, n.Add(Machine{Owner: owner, Slots: 2}))
+		n.AddLimited(Machine{Owner: owner, Slots: 1}, Limits{DiskBytes: tooLittle})
+		n.Declare(owner, 8)
+	}
+	n.Pass(time.Minute)
+	for _, w := range large {
+		w.Down()
+	}
+	third := n.Add(Machine{Owner: "cyd", Slots: 4})
+	n.Declare("cyd", 4)
+	n.Pass(110 * time.Minute)
+	third.Down()
+	n.Pass(2 * time.Minute)
+	n.Submit(Batch{Name: "small", Jobs: 4, Run: time.Second, Steps: 255})
+	if n.Pass(4 * time.Minute); n.Took("small") == Forever {
+		t.Errorf("the second batch has started %d jobs, and status gives the reasons %q", ledger.ReadBatch(n.Store, "small").Started, n.waits())
+	}
+}
+
+func TestABatchThatWaitsBesideAnotherIsToldWhy(t *testing.T) {
+	n := New(*seed)
+	n.AddMany(2, Machine{})
+	n.Submit(Batch{Name: "long", Jobs: 2, Run: time.Hour})
+	n.Pass(time.Minute)
+	n.Submit(Batch{Name: "next", Jobs: 20, Run: time.Minute})
+	n.Pass(10 * time.Minute)
+	if got := n.Scheduler().Waits(n.Store)["next"]; !strings.Contains(got, "with other work") {
+		t.Errorf("it has started %d jobs, and the reason is %q", ledger.ReadBatch(n.Store, "next").Started, got)
 	}
 }
