@@ -56,6 +56,8 @@ type capturing struct {
 	withheld, withheldSettings []string
 	// tookInput says that our own standard input has been read.
 	tookInput bool
+	// knowsJobs says that all jobs are given files as the trial is, and that one which needs more gets a trial of its own.
+	knowsJobs bool
 }
 
 func (c *capturing) addFlags(command *cobra.Command) {
@@ -345,11 +347,15 @@ func (c *executableCheck) captureOnce(ctx context.Context, patience time.Duratio
 		return job.ForProgram(), err
 	}
 	defer terminal.EraseProgress()
-	seen, err := whole.Capture(ctx, c.recorder, newJob, roomy.MemoryBytes, patience, func(ran time.Duration) {
+	tick := func(ran time.Duration) {
 		if terminal.Animated() {
 			terminal.DrawProgress(uint32(ran.Seconds()), uint32(min(patience, time.Hour).Seconds()), "trial: "+terminal.Brief(ran))
 		}
-	})
+	}
+	seen, err := whole.Capture(ctx, c.recorder, newJob, roomy.MemoryBytes, patience, tick)
+	if err == nil && (!c.knowsJobs || len(c.paths) > 0) {
+		err = whole.TimeTrial{Recorder: c.recorder, Seen: seen, NewJob: newJob, MemoryBytes: roomy.MemoryBytes, Tick: tick, ForAnyJob: !c.knowsJobs}.Run(ctx)
+	}
 	if _, isRefusal := errors.AsType[*home.Refusal](err); err != nil && !isRefusal && ctx.Err() == nil {
 		err = cli.Exit(fmt.Errorf("in its trial in the jail, %w", err), cli.ExitFailed,
 			"If it needs a variable of your environment, such as HOME, name that with --env. docs/port-your-model.md has the other reasons, and what to do.")

@@ -1,7 +1,7 @@
 # A member uses the lab's cache, if the file that it replaces is behind a link, or was not replaced in the trial
 
 Ids: break-final-1
-State: open
+State: fixed
 Found by: an independent tester, who tried to break the fix of break-labs-3
 
 ## How it showed
@@ -25,16 +25,17 @@ Any other input keeps its own time, as it has since the fix of jail-5.
 
 ## Fix
 
-None was tried, for want of time. Until there is one, keep no cache in the folder that was made from a file which members bring.
+The rule of [times-1](times-1-given-cache-seems-fresh.md#fix). `Tree.TimeOf` follows the lab's links, and counts a file as replacing unless the tree knows that the lab has none there, or the same.
+All three cases are in doubt, as times-1 is, so member 2 now fails by name. It does not print `co2=2`, which the first script asked for.
 
 ## Test
 
-`check/bugs/break-final-1.sh`, which is expected to fail.
+The script `times_in_doubt` has the three cases.
 
 ## Cost
 
-None.
+That of times-1.
 
 ## Attempt to break it
 
-There is no fix to break.
+Not yet made.

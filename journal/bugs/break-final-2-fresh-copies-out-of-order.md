@@ -1,7 +1,7 @@
 # An older input overtakes a newer one that is a copy of the lab's
 
 Ids: break-final-2
-State: open
+State: fixed
 Found by: an independent tester, who tried to break the fix of break-labs-3
 
 ## How it showed
@@ -21,16 +21,16 @@ So the inputs do not keep their order, though the documents say that they do.
 
 ## Fix
 
-None was tried, for want of time.
+There are no fresh copies any more: see [times-1](times-1-given-cache-seems-fresh.md#fix). Two files of one `--file` are never in doubt, since one copy would bring both.
 
 ## Test
 
-`check/bugs/break-final-2.sh`, which is expected to fail.
+The script `times_beyond_doubt`. Without the fix: ``no match for `^new$` ``.
 
 ## Cost
 
-None.
+That of times-1.
 
 ## Attempt to break it
 
-There is no fix to break.
+Not yet made.

@@ -1,7 +1,7 @@
 # `exec` refuses a sound model, because its inputs are dated in the future outside the jail
 
 Ids: break-final-3
-State: open
+State: fixed
 Found by: an independent tester, who tried to break the fix of break-labs-3
 
 ## How it showed
@@ -20,16 +20,16 @@ Fresh copies are dated a second apart, from the trial onwards. The jail's clock 
 
 ## Fix
 
-None was tried, for want of time. Until there is one, remove from the folder the files that `--file` replaces.
+There are no fresh copies any more: see [times-1](times-1-given-cache-seems-fresh.md#fix).
 
 ## Test
 
-`check/bugs/break-final-3.sh`, which is expected to fail.
+The script `times_beyond_doubt`, with 120 files.
 
 ## Cost
 
-None.
+That of times-1.
 
 ## Attempt to break it
 
-There is no fix to break.
+Not yet made.

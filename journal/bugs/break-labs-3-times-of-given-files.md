@@ -23,6 +23,8 @@ time is a fresh copy, and so is every newer input. They keep their order, in who
 output that is taken from the cluster never counts as replacing, and a file with the time of the lab's is judged as in jail-1. A trial
 records the lab's replaced files before its first call, so that no time changes while it runs. The run outside the jail uses the same rule.
 
+That rule has since been replaced by the one of [times-1](times-1-given-cache-seems-fresh.md#fix).
+
 ## Test
 
 The script `replaced_in_order` has both cases. Without the fix: ``no match for `^new$` ``. `TestWhatAJobWritesIsNewerThanItsFreshCopies`; without the fix,

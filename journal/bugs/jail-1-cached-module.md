@@ -17,6 +17,7 @@ outside the jail made the same guess.
 
 A given file has its own time (see jail-5). If it is alike to the lab's file in size and whole seconds, but has other contents, it gets
 the time of a fresh copy. The trial records the digest of the lab's file for that. Both runs use `Tree.TimeOf`.
+Since [times-1](times-1-given-cache-seems-fresh.md#fix), such a file is one second newer instead.
 
 ## Test
 

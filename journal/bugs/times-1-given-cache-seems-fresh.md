@@ -1,7 +1,7 @@
 # A stale cache that a job is given can seem newer than the lab's namelist
 
 Ids: times-1
-State: open
+State: fixed
 Found by: the developer who fixed break-labs-3, trying the reverse of its second case
 
 ## How it showed
@@ -14,25 +14,44 @@ treated so since the fix of break-jail-1.
 
 ## Cause
 
-An input that replaces a file of the lab's is a fresh copy, and so are all newer inputs.
+An input that replaced a file of the lab's was a fresh copy, and so were all newer inputs.
 
 ## Fix
 
-No rule for the times can cure both this and break-labs-3. In each, a given file replaces one of the lab's, and another of the lab's is newer than both. Only
-the model knows which is made from which. The rule that was kept gives the answer that 7d183a9 gave. A refusal would turn away every lab that has run its
-model at home. An option with which the lab says what it means was not tried.
+No rule that only assigns times can cure both this and break-labs-3. In each, a given file replaces one of the lab's, and another of the lab's is newer than both. Only
+the model knows which is made from which. Three such rules were tried (jail-5, break-jail-1, break-labs-3), and each moved the bug.
+
+The rule now has two parts.
+
+1. **Every file has its own time.** Nothing is dated anew, but for the one second of jail-1.
+2. **A job fails by name if it learns that a replacing file is no newer than another of the lab's,** unless a trial has shown that the order of those two makes no difference
+   (`home/doubt.go`). The reason names both files, and both ways out: `touch` the given file, or `--hide` the one that it replaces.
+
+The kernel sees that a program asks for a time, but not what it does with it, and Fortran and Python ask for that of nearly every file. So the trial is repeated (`whole/times.go`): once with
+the given files older than all the lab's, and once newer. If both passes open, read and write the same, the files that they asked about are cleared. Jobs of `program add` may replace any file, so
+it has two more passes, in which every two files change places. A member of `exec` that asks about a file which is not cleared gets a trial of its own.
+
+`fstat` counts only if some two passes have differed, since glibc calls it for every file. A module of Python is not taken for a cache.
+What the trial cannot show is [times-2](times-2-only-a-later-member-compares.md).
 
 ## Test
 
-`check/bugs/times-1.sh`, which is expected to fail.
+The script `times_in_doubt`. Without the fix: `got exit status 0, want exit status 1`. `times_beyond_doubt` has what must not be refused. A Fortran model, and one in Python with its caches and a replaced
+`params.py`, were run by hand with members' files that were three hours old, and each member had its own answer. The reproductions of jail-1 and jail-5 pass.
 
 ## Cost
 
-None.
+- The cases of break-jail-1 and break-labs-3 with a cache are refused until the lab touches its members' files. They had the right answer, by a guess.
+- A trial that asks about two of the lab's or the job's files runs two more times, and up to four for `program add`. For a long model each takes `--trial-time`. An `exec` with no `--file` has none.
+- A job of a batch file is refused, though it compares nothing, if it asks by name about an older replacing file and a file that the trial never asked about. Names that differ only in digits count as one.
+  So is one whose model heeds any times, if the trial of `program add` was given no file.
+- A state holds up to 260 names and times. The commitment's format is 5.
 
 ## Attempt to break it
 
-There is no fix to break. An independent tester checked the argument above, and ran the case on 61f3788, 634636b and 7d183a9.
+The fix above: Not yet made.
+
+Before it, an independent tester checked the argument of its first paragraph, and ran the case on 61f3788, 634636b and 7d183a9.
 
 - **It holds for rules that only assign times.** This case and the second of the script `replaced_in_order` both have a given file of 5 hours, a replaced one of 9, and a third of 1. They need opposite answers.
 - **It does not show that no fix is possible.** A refusal could be far narrower: only where the two datings order the files that a job looks at differently. That was not tried, nor was the option.

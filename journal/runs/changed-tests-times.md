@@ -9,3 +9,15 @@
 It is as strict: it still requires one exact time, and the other three cases are the same. But the old line was not simply wrong. It pinned what `cp -a` does, which is the right answer
 in [times-1](../bugs/times-1-given-cache-seems-fresh.md), and the new one pins `cp -r`. The change follows from that choice, and the test of times-1 keeps the other side.
 The two new tests were read, and not run. Neither seems to depend on the machine's speed.
+
+# Tests that changed with the fix of times-1
+
+Nobody has checked these yet.
+
+| test | change | why |
+| --- | --- | --- |
+| `TestAGivenFileIsNotTakenForTheLabsOwn` | A file that is a minute older than the lab's has its own time again. One that could be mistaken for the lab's is a second newer. Each is still one exact time. | There are no fresh copies. |
+| `TestWhatAJobWritesIsNewerThanItsFreshCopies` | It has another name, and its inputs need not be later than the trial. Their order, and that of the new file, are checked as before. | The same. |
+| the scripts `replaced_file` and `replaced_in_order` | Each must first be refused by name. After a `touch`, it must have the answer that it had. | The case cannot be told from that of times-1, which needs the opposite answer. |
+| `check/bugs/times-1.sh`, `break-final-1.sh` | Their cases are in the script `times_in_doubt`, which requires a refusal by name where they required one of the two answers. | The same. |
+| `check/bugs/break-final-2.sh`, `break-final-3.sh` | Their cases are in `times_beyond_doubt`, with the same answers. | They are fixed. |

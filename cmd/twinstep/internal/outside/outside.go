@@ -17,7 +17,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/storage/hostpath"
 )
@@ -85,11 +84,6 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 // setTimes gives the copies in a folder the times that they have in the jail, and returns them by path.
 func (j Job) setTimes(folder string) (map[string]fs.FileInfo, error) {
 	tree, copies := j.Home, map[string]fs.FileInfo{}
-	inputs, err := j.inputsIn(folder)
-	if err != nil {
-		return nil, err
-	}
-	fresh := tree.FreshCopies(inputs)
 	return copies, filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.Type() == fs.ModeSymlink {
 			return err
@@ -97,7 +91,8 @@ func (j Job) setTimes(folder string) (map[string]fs.FileInfo, error) {
 		name := tree.Folder + path[len(folder):]
 		changed := time.Unix(0, tree.Began)
 		if input := j.sourceOf(path[len(folder):]); input != "" {
-			changed = time.Unix(0, tree.TimeOf(name, home.DescribeFile(input), fresh))
+			nanoseconds, _ := tree.TimeOf(name, home.DescribeFile(input))
+			changed = time.Unix(0, nanoseconds)
 		} else if e := tree.Entries[name]; e != nil {
 			changed = time.Unix(0, e.Time)
 		}
@@ -107,19 +102,6 @@ func (j Job) setTimes(folder string) (map[string]fs.FileInfo, error) {
 		copies[path], err = os.Lstat(path)
 		return err
 	})
-}
-
-// inputsIn returns the files in dir that are copies of inputs, with the times of the originals.
-func (j Job) inputsIn(dir string) (inputs []folder.Input, err error) {
-	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			if source, err := os.Stat(j.sourceOf(path[len(dir):])); err == nil {
-				inputs = append(inputs, folder.Input{Name: path[len(dir)+1:], Time: source.ModTime().UnixNano()})
-			}
-		}
-		return err
-	})
-	return inputs, err
 }
 
 // sourceOf returns the path of the input that the job has under a name, which begins with a slash, or "".

@@ -164,7 +164,8 @@ type Info struct {
 	Given bool
 	// ID is zero unless [Folder.SetID] has set it.
 	ID uint64
-	// Contents is set for a file that the job was given.
+	// Contents and Mount, which is the bit of its input, are set for a file that the job was given.
+	Mount    uint64
 	Contents chunk.Ref
 }
 
@@ -174,39 +175,11 @@ func (f *Folder) Stat(name string) (Info, error) {
 	if err != nil {
 		return Info{}, err
 	}
-	info := Info{Size: e.contents.Size(), Dir: e.kind == directory, Time: e.time, Given: mount != 0 || name == ".", ID: e.id}
+	info := Info{Size: e.contents.Size(), Dir: e.kind == directory, Time: e.time, Given: mount != 0 || name == ".", ID: e.id, Mount: mount}
 	if mount != 0 {
 		info.Contents, _ = e.contents.Save(false) // an input has no changes, so this cannot fail
 	}
 	return info, nil
-}
-
-// An Input is a file that a job was given.
-type Input struct {
-	Name string
-	Time int64
-	// IsOutput says that it is an earlier job's.
-	IsOutput bool
-}
-
-// Inputs returns the files that the job was given, whatever it has done to them since.
-func (f *Folder) Inputs() (inputs []Input, err error) {
-	for _, m := range f.mounts {
-		entries, err := m.all()
-		if err != nil {
-			return nil, err
-		}
-		for _, e := range entries {
-			if name, ok := rebase(e.name, m.From, m.Name); ok && e.kind == file {
-				if seen, mount, err := f.input(name); err != nil {
-					return nil, err
-				} else if seen != nil && mount == m.bit {
-					inputs = append(inputs, Input{name, seen.time, IsRank(e.time)})
-				}
-			}
-		}
-	}
-	return inputs, nil
 }
 
 // NewestInput returns the latest time in the packs that the job was given, or zero. A rank counts from the epoch.

@@ -115,6 +115,8 @@ type Tree struct {
 	StackBytes uint64 `json:"stack_bytes,omitzero"`
 	// LeavesScratch says that the trial has ended with data in /tmp or /dev/shm.
 	LeavesScratch bool `json:"leaves_scratch,omitzero"`
+	// Times says whether the order of its files' times matters.
+	Times TimeTrials `json:"times,omitzero"`
 
 	recorder *Recorder // nil but in a trial
 }

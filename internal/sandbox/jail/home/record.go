@@ -261,7 +261,7 @@ func (r *Recorder) Anticipate() error {
 // Fortran looks at each file before it replaces it, so every member with an old output would fail. Therefore a name that
 // differs only in its digits from one that the trial has written gets an entry. That guesses at what jobs will ask, and never at the answer.
 func (r *Recorder) NoteUnsent(written []string) {
-	digits, outputs := regexp.MustCompile(`[0-9]+`), map[string]bool{}
+	outputs := map[string]bool{}
 	for _, name := range written {
 		for ; name != "."; name = path.Dir(name) {
 			outputs[digits.ReplaceAllString(path.Join(r.Folder, name), "0")] = true

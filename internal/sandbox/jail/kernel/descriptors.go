@@ -171,7 +171,7 @@ func (k *Kernel) onDescriptor(call string, a arguments) (uint64, error) {
 		}
 		return 0, k.resize(string(f.Name), a[1])
 	case "fstat":
-		return 0, k.describe(f, a[1])
+		return 0, k.describe(f, a[1], false)
 	case "fstatfs":
 		return 0, k.put(a[1], fileSystem)
 	case "fchdir":
@@ -305,6 +305,9 @@ func (k *Kernel) transferEach(f *openFile, write bool, vector, count uint64, off
 }
 
 func (k *Kernel) readAt(f *openFile, to []byte, offset uint64) (uint64, error) {
+	if k.Trial != nil {
+		k.Trial.Use(string(f.Name))
+	}
 	switch f.Kind {
 	case regular:
 		name, size := string(f.Name), uint64(len(to))
@@ -403,14 +406,14 @@ func (k *Kernel) seek(f *openFile, offset uint64, whence uint32) (uint64, error)
 	return offset, nil
 }
 
-func (k *Kernel) describe(f *openFile, to uint64) error {
+func (k *Kernel) describe(f *openFile, to uint64, byName bool) error {
 	// Libraries size their buffers by the block size, and every call costs a stop.
 	const blockBytes, sectorBytes = 16 * image.PageBytes, 512
 	size, err := k.size(f)
 	if err != nil {
 		return err
 	}
-	changed, err := k.timeOf(f)
+	changed, err := k.timeOf(f, byName)
 	if err != nil {
 		return err
 	}

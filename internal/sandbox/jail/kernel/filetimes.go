@@ -4,7 +4,6 @@ import (
 	"path"
 	"time"
 
-	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
@@ -26,26 +25,10 @@ func (k *Kernel) beginAfterInputs() error {
 	if err != nil {
 		return err
 	}
-	copies, err := k.freshCopies()
-	for _, changed := range copies {
-		newest = max(newest, changed)
-	}
 	if ahead := newest - k.image.Clock.Date(0); ahead > 0 {
 		image.AddShift(k.memory, uint64(time.Duration(ahead).Truncate(time.Second)+time.Second))
 	}
-	return err
-}
-
-// freshCopies follows from the job's inputs and its program alone, so it is no part of the state.
-func (k *Kernel) freshCopies() (home.FreshCopies, error) {
-	if k.copiesOf != k.Files {
-		inputs, err := k.Files.Inputs()
-		if err != nil {
-			return nil, err
-		}
-		k.copies, k.copiesOf = k.Home.FreshCopies(inputs), k.Files
-	}
-	return k.copies, nil
+	return nil
 }
 
 // touchParent is for a path that has been made or removed. Python lists a directory again only if its time has changed.
@@ -60,35 +43,39 @@ func (k *Kernel) touchParent(abs string) error {
 }
 
 // timeOf gives a device, a pipe or a file of the system the time at which the job began.
-func (k *Kernel) timeOf(f *openFile) (timespec, error) {
-	nanoseconds := k.Home.Began
+func (k *Kernel) timeOf(f *openFile, byName bool) (timespec, error) {
+	l := home.Look{Path: []byte(k.pathOf(string(f.Name))), Time: k.Home.Began}
 	if e := k.Home.Entries[string(f.Name)]; e != nil {
-		nanoseconds = e.Time
+		if l.Time = e.Time; f.Kind == library {
+			l.Role = home.Labs
+		}
 	}
 	name, mayBeOwn := string(f.Name), f.Kind == regular
 	if f.Kind == directory {
 		name, mayBeOwn = k.folderName(name)
 	}
 	if name == "." && k.FolderTime != 0 {
-		nanoseconds = k.FolderTime
+		l.Time = k.FolderTime
 	} else if mayBeOwn {
-		if info, err := k.Files.Stat(name); err == nil {
-			if nanoseconds, err = k.timeOfOwn(name, info); err != nil {
-				return timespec{}, err
-			}
+		if info, err := k.Files.Stat(name); err == nil && info.Given {
+			l.Time, l.Role = k.Home.TimeOf(string(l.Path), info)
+			l.Mount = info.Mount
+		} else if err == nil {
+			l.Time = info.Time
 		}
 	}
-	t := time.Unix(0, nanoseconds)
-	return timespec{uint64(t.Unix()), uint64(t.Nanosecond())}, nil
-}
-
-func (k *Kernel) timeOfOwn(name string, info folder.Info) (int64, error) {
-	if !info.Given {
-		return info.Time, nil
+	var err error
+	switch {
+	case l.Role == 0 || f.Kind == library && !k.Home.MayBeData(string(l.Path)):
+	case k.Trial != nil:
+		l.Time = k.Trial.Look(l)
+	case byName || k.Home.Times.Heeded: // glibc calls fstat on every file that it reads
+		if k.Looks, err = k.Home.Remember(k.Looks, l); err != nil {
+			return timespec{}, failure("%v", err)
+		}
 	}
-	k.Home.Find(k.pathOf(name)) // so that a trial learns of the lab's file at that path
-	copies, err := k.freshCopies()
-	return k.Home.TimeOf(k.pathOf(name), info, copies), err
+	t := time.Unix(0, l.Time)
+	return timespec{uint64(t.Unix()), uint64(t.Nanosecond())}, nil
 }
 
 // keepTime is for a file that is about to be renamed. One that the job was given has a time that can depend on its name.
@@ -97,10 +84,7 @@ func (k *Kernel) keepTime(name string) error {
 	if err != nil || !info.Given {
 		return err
 	}
-	changed, err := k.timeOfOwn(name, info)
-	if err != nil {
-		return err
-	}
+	changed, _ := k.Home.TimeOf(k.pathOf(name), info)
 	return k.Files.SetTime(name, changed)
 }
 

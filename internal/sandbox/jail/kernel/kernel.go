@@ -47,6 +47,14 @@ type Config struct {
 	Home *home.Tree
 	// Print, unless it is nil, is told of each write to "stdout" or "stderr", as stream 1 or 2. It changes no state.
 	Print func(stream int, offset uint64, data []byte)
+	// Trial is nil but while a program is being captured.
+	Trial Trial
+}
+
+// A Trial is told of each path that the program opens or reads, and says which time a file is to have.
+type Trial interface {
+	Use(path string)
+	Look(home.Look) int64
 }
 
 // A Kernel serves one process.
@@ -58,9 +66,6 @@ type Kernel struct {
 	running *thread // whose call is being answered
 	// forbidden is what [Kernel.Forbidden] last returned, unless the tables of memory may have changed since.
 	forbidden []image.Span
-	// copies is what [Kernel.freshCopies] has found for a folder.
-	copies   home.FreshCopies
-	copiesOf *folder.Folder
 
 	// MostHeapBytes is the most of its heap that the program has had at once, since it started here.
 	MostHeapBytes uint64
@@ -89,6 +94,8 @@ type tables struct {
 	// Made counts the files and directories that it has made. FolderTime is when it last changed a name at the top of its folder.
 	Made       uint64 `json:",omitempty"`
 	FolderTime int64  `json:",omitempty"`
+	// Looks are what [home.Tree.Remember] has kept.
+	Looks []home.Look `json:",omitempty"`
 
 	EpollSets uint64 `json:",omitempty"` // how many there have been
 
@@ -246,9 +253,9 @@ func (k *Kernel) Save() []byte {
 func (k *Kernel) Restore(saved []byte) error {
 	var t tables
 	// A few bytes of JSON make a much larger record, so those are counted first.
-	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*(maxMapped+maxForbidden)+16*(maxDescriptors+maxThreads) ||
+	if len(saved) > MaxSavedBytes || bytes.Count(saved, []byte(",")) > 2*(maxMapped+maxForbidden)+16*(maxDescriptors+maxThreads+home.MaxLooks) ||
 		json.Unmarshal(saved, &t) != nil || !t.soundMemory(k.image.Heap) || !k.soundFiles(&t) || !t.soundPipes() ||
-		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal {
+		!t.soundThreads(k.image.Heap) || t.Actions == nil || len(t.Actions) > maxSignal || len(t.Looks) > home.MaxLooks {
 		return errors.New("the state's tables of memory, files and threads make no sense")
 	}
 	k.tables, k.forbidden = t, nil

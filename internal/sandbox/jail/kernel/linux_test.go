@@ -192,7 +192,7 @@ func TestAGivenFileIsNotTakenForTheLabsOwn(t *testing.T) {
 	for _, c := range []struct {
 		contents      string
 		changed, want uint64
-	}{{"home", labs, labs}, {"away", labs - 60, 1_800_000_000}, {"away", labs, 1_800_000_000}, {"away", 0, 1_800_000_000}} {
+	}{{"home", labs, labs}, {"away", labs - 60, labs - 60}, {"away", labs, labs + 1}, {"away", 0, 1_800_000_000}} {
 		k := capturedKernel(t, scratchTree)
 		give(k, "a", c.contents, int64(c.changed)*int64(time.Second))
 		if got := statOf(t, k, "stat", pathAddr("a")).Modified.Seconds; got != c.want {
@@ -313,7 +313,7 @@ func TestRareFlagsAreHeededOrFailTheJob(t *testing.T) {
 	}
 }
 
-func TestWhatAJobWritesIsNewerThanItsFreshCopies(t *testing.T) {
+func TestFilesThatReplaceTheLabsKeepTheirOrderBeforeWhatAJobWrites(t *testing.T) {
 	k, store := capturedKernel(t, scratchTree), chunk.Map{}
 	names, files, times := []string{"a", "b", "c"}, map[string]chunk.Ref{}, map[string]int64{}
 	for i, name := range names { // the lab has only the first
@@ -322,7 +322,7 @@ func TestWhatAJobWritesIsNewerThanItsFreshCopies(t *testing.T) {
 	k.Files = folder.New(store, []folder.Mount{{Name: ".", Root: must(folder.BuildWithTimes(store, files, nil, times)), From: "."}}, 1<<20)
 	k.Files.Clock = k.timeOfChange
 	call(k, "creat", at(k, "next"))
-	last := uint64(1_800_000_000 - 1)
+	last := uint64(1_600_000_000 - 1)
 	for _, name := range append(names, "next") {
 		changed := statOf(t, k, "stat", at(k, name)).Modified.Seconds
 		if changed <= last {

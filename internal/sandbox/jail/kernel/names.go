@@ -164,6 +164,9 @@ func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
 	if n, ok := descriptorAt(abs); ok {
 		return k.reopen(abs, n, flags)
 	}
+	if k.Trial != nil {
+		k.Trial.Use(abs)
+	}
 	if flags&noFollow != 0 && k.endsInLink(from, addr) {
 		return 0, tooManyLinks
 	}
@@ -245,13 +248,15 @@ func (k *Kernel) readlink(from, addr, to, size uint64) (uint64, error) {
 
 func (k *Kernel) stat(from, addr, to uint64, follow bool) error {
 	f, err := k.lookUp(from, addr, follow)
+	byName := true
 	if name, textErr := k.text(addr); name == "" && textErr == nil && uint32(from) != workingDirectory {
 		f, err = k.file(from) // this is how glibc does fstat
+		byName = false
 	}
 	if err != nil {
 		return err
 	}
-	return k.describe(f, to)
+	return k.describe(f, to, byName)
 }
 
 // access agrees with stat about what can be executed.
