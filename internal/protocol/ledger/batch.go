@@ -32,6 +32,18 @@ func Working(b *ledgerpb.Batch) bool { return Running(b) || b.OpenRecalls > 0 }
 // Batch returns a live batch, or nil.
 func (l *Ledger) Batch(id uint32) *Batch { return l.batches[id] }
 
+// batchOf returns the record of a job's batch. Apply also reads jobs of batches that have ended, which are not in
+// memory. Outside Apply it returns nil for those.
+func (l *Ledger) batchOf(job *ledgerpb.Job) *ledgerpb.Batch {
+	if b := l.batches[job.Batch]; b != nil {
+		return b.Batch
+	}
+	if l.applying == nil {
+		return nil
+	}
+	return ReadBatchByID(l.applying, job.Batch)
+}
+
 // Batches returns the live batches, oldest first.
 func (l *Ledger) Batches() []*Batch {
 	return slices.SortedFunc(maps.Values(l.batches), func(a, b *Batch) int { return cmp.Compare(a.Id, b.Id) })

@@ -21,7 +21,7 @@ func (l *Ledger) reachOfBlame(job *ledgerpb.Job, builds ...string) labs.Lab {
 	if job.Spec.Bundle == nil || trace.Chunked(job.Spec) || !slices.ContainsFunc(builds, isNative) {
 		return labs.All
 	}
-	return labs.Of(l.batches[job.Batch].Name)
+	return labs.Of(l.batchOf(job).GetName())
 }
 
 // suspend is for an owner that has vouched for a job's wrong result.
@@ -51,12 +51,12 @@ func (t *tx) convict(h Held, ruling *pb.Ruling) {
 
 // ShutOut reports whether a worker is barred from the jobs of this job's lab.
 func (l *Ledger) ShutOut(job *ledgerpb.Job, w *Worker) bool {
-	return w.BarredSomewhere() && w.BarredFrom(l.batches[job.Batch].Name)
+	return w.BarredSomewhere() && w.BarredFrom(l.batchOf(job).GetName())
 }
 
 // partyShutOut reports whether a party has a worker that is shut out of a job, and none that could run it instead.
 func (l *Ledger) partyShutOut(job *ledgerpb.Job, p *Party) bool {
-	batch := l.batches[job.Batch].Name
+	batch := l.batchOf(job).GetName()
 	return labs.Of(batch) != labs.All &&
 		!l.AnyMember(p, func(m *roster.Member) bool { return !m.BarredFrom(batch) && m.Hold != pb.Hold_HOLD_CONVICTED }) &&
 		l.AnyMember(p, func(m *roster.Member) bool { return m.BarredFrom(batch) })

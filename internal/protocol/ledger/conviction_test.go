@@ -131,3 +131,23 @@ func TestEnrollingAgainDoesNotWashAConvictionInOneLab(t *testing.T) {
 	y.measure(w, pb.Action_ACTION_REINSTATE)
 	y.want(y.enrol("north", "later", "another", w.Token), "")
 }
+
+// The ledger keeps only running batches in memory.
+func TestAConvictionInOneLabRecallsResultsOfBatchesThatHaveEnded(t *testing.T) {
+	y := newYard(t)
+	north, south := y.join("north", "n", truthful), y.join("south", "s", truthful)
+	y.finish(y.startIn("ice:", Platform, north, south))
+	y.finish(y.startIn("ocean:", Platform, north, south))
+	y.Cast(y.Horizon(), Player{Kind: Flip, Step: 5})
+	y.finish(y.startIn("ice:", Platform, north, south))
+	y.want(north, "lab-fault")
+
+	// With no third party the recalls are blocked, and their batches leave memory again.
+	east := y.join("east", "e", truthful)
+	y.drain(east, south)
+	for batch := range uint32(2) {
+		if job := y.job(batch + 1); job.Recall != pb.Recall_RECALL_CONFIRMED {
+			t.Errorf("it was not run again: %s", Describe(job))
+		}
+	}
+}

@@ -88,7 +88,9 @@ func (l *Ledger) Weights(job *ledgerpb.Job, checked *ledgerpb.Attempt) []uint64 
 }
 
 // DrawShare returns the share of the weight that a batch's draws are held among.
-func DrawShare(b *ledgerpb.Batch) float64 { return cmp.Or(b.Options.GetDrawShare(), draw.DefaultShare) }
+func DrawShare(b *ledgerpb.Batch) float64 {
+	return cmp.Or(b.GetOptions().GetDrawShare(), draw.DefaultShare)
+}
 
 // Shortlist returns the parties among which a job's next draw would be held, or false if there can be none with
 // this ranking. Parties that have failed the job go last, so they get it again only if too few others are
@@ -112,7 +114,7 @@ func (l *Ledger) Shortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking
 			}
 		}
 	}
-	share := DrawShare(l.batches[job.Batch].Batch)
+	share := DrawShare(l.batchOf(job))
 	list, ok := draw.Prepare(weights, ranking, share)
 	if !ok && l.replayOf(job) != nil {
 		// No lie can stand beside a trusted replay, so there are no odds to keep, and any party will do.
@@ -252,4 +254,4 @@ func withID(attempts []*ledgerpb.Attempt, id uint64) *ledgerpb.Attempt {
 	return nil
 }
 
-func (l *Ledger) options(job *ledgerpb.Job) *pb.BatchOptions { return l.batches[job.Batch].Options }
+func (l *Ledger) options(job *ledgerpb.Job) *pb.BatchOptions { return l.batchOf(job).GetOptions() }

@@ -35,6 +35,7 @@ type Ledger struct {
 	workers  []*Worker       // by id, from 1
 	lost     map[string]bool // blobs, by digest
 	logTail  logTail
+	applying Reader // the store, during Apply
 }
 
 // JobID places a job in its batch.
@@ -127,6 +128,8 @@ func (l *Ledger) Apply(w Writer, e Entry) Changes {
 	if slices.ContainsFunc(e.Proposal.Commands, wasAsked) {
 		w = watched
 	}
+	l.applying = w
+	defer func() { l.applying = nil }()
 	t := &tx{Ledger: l, store: w, nowMs: e.NowMs, rand: rand.New(rand.NewChaCha8(e.Seed)), lostOrFound: map[string]bool{}}
 	t.edit = roster.Editor{Roster: l.Roster, NowMs: e.NowMs, Changed: t.rosterChanged, Review: t.review}
 	for _, command := range e.Proposal.Commands {

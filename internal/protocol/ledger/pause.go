@@ -76,7 +76,7 @@ func untouched(job *ledgerpb.Job) bool { return job.Result == nil && len(job.Att
 
 // heldBack reports whether a pause keeps a job from its first run.
 func (l *Ledger) heldBack(job *ledgerpb.Job) bool {
-	return untouched(job) && l.batches[job.Batch].Paused != ""
+	return untouched(job) && l.batchOf(job).GetPaused() != ""
 }
 
 // setPriority changes a batch's priority, if one is given. Only the scheduler reads it, so

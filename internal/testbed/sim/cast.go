@@ -48,6 +48,20 @@ func RunExecutables(seed uint64, story io.Writer) (Tally, error) {
 	})
 }
 
+// RunInLabs is [Run] for native step functions that labs submit, so that a conviction reaches only one lab. One
+// batch comes after the faults, when the others may have ended.
+func RunInLabs(seed uint64, story io.Writer) (Tally, error) {
+	return simulate(seed, story, func(n *draft) {
+		n.inLabs = true
+		n.populate()
+		n.unsubmitted++
+		n.After(n.weather.lasts, func() {
+			n.unsubmitted--
+			n.order("last", 6)
+		})
+	})
+}
+
 // RunWithFrozenDisputes is [Run] for a night in which both sides of a dispute are paused as soon as it opens. A third
 // run can then agree with one of them while the other's root stands. By chance alone, that seldom comes about.
 func RunWithFrozenDisputes(seed uint64, story io.Writer) (Tally, error) {
@@ -79,6 +93,7 @@ type draft struct {
 	stepTime    time.Duration // at speed 1
 	unsubmitted int           // batches
 	toExit      bool          // its jobs are those of an executable
+	inLabs      bool          // they are those of labs' native step functions
 	// The night must end within these.
 	grace      time.Duration
 	maxEntries int
@@ -243,6 +258,12 @@ func (n *draft) order(name string, jobs int) {
 	options := &pb.BatchOptions{Priority: pick[int32](n, 0, 0, 1), TrustedShare: pick(n, 0, 0, 0, 0.3)}
 	if n.chance(0.05) {
 		options.DeadlineAfterMs = 1 + n.rand.Int64N(10_000)
+	}
+	if n.inLabs {
+		name = pick(n, "ice:", "ice:", "ocean:") + name
+		for _, spec := range specs {
+			spec.Bundle = &pb.Bundle{Platforms: []string{ledgertest.Platform}}
+		}
 	}
 	n.submitSoon(ledgertest.Stage(name, options, specs...))
 }

@@ -32,6 +32,10 @@ func TestThePromisesHoldForJobsThatRunToTheirExit(t *testing.T) {
 	runSeeds(t, "RunToTheirExit", RunExecutables, *seeds/4)
 }
 
+func TestThePromisesHoldForTheStepFunctionsOfLabs(t *testing.T) {
+	runSeeds(t, "OfLabs", RunInLabs, *seeds/2)
+}
+
 func TestThePromisesHoldThroughASiege(t *testing.T) { runSeeds(t, "Siege", Siege, *sieges) }
 
 func TestEveryJobEndsInANightWithNoOperator(t *testing.T) {
