@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/referee"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
+	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -89,9 +89,10 @@ func (g *guest) Reply(ctx context.Context, job trace.Job, ask *pb.Ask, traceFile
 	f, _, err := b.Examine(ctx, referee.Case{Job: job, Ask: ask, Answer: answer, Load: before})
 	if err == nil && wrongStep(f) {
 		err = b.seekHiddenState(ctx, job, ask.Question.FirstState, states)
-		if s := ask.Question.FirstState; err == nil && s > 0 && !trace.Chunked(job.Task.Spec) {
-			err = b.repeatOwnRun(ctx, job, traceFile, s, states[0])
-		}
+	}
+	// A step that could not be judged here, perhaps for lack of time, may yet be found wrong by the referee.
+	if err == nil && (wrongStep(f) || f.Failure != "") && !trace.Chunked(job.Task.Spec) {
+		err = b.repeatOwnRun(ctx, job, traceFile, ask.Question.FirstState)
 	}
 	if flaw, ok := errors.AsType[*Flaw](err); ok {
 		// Other runs would only be refuted too. If a second party and a trusted replay say this as well, the job ends.
@@ -140,32 +141,31 @@ func (b *build) seekHiddenState(ctx context.Context, job trace.Job, s uint64, op
 	return briefly(ctx, func(ctx context.Context) error { return compare(ctx, disputed, s+later/2, s+later) })
 }
 
-// repeatOwnRun is the search that settles it for a step function. It returns a [*Flaw] unless step s is the same on a
-// fresh instance as on one with the history that this worker's had: from the start, or from where it was last restored.
-// Only then is the worker's own step wrong by every measure. This has no limit on time, for one would end in a signature.
-func (b *build) repeatOwnRun(ctx context.Context, job trace.Job, traceFile trace.File, s uint64, before []byte) error {
-	origin, at, err := trace.LastResumption(job.Task.Spec, traceFile, s)
-	if err != nil || at == s-1 {
+// repeatOwnRun is the search that settles it for a step function, even a hostile one. It returns nil only if this machine
+// has proved itself faulty: the run that took step s can have only one outcome, and the trace has another.
+//
+// So the run is made again with the same history. If that gives the same trace, the program is to blame, whatever it did.
+// If not, native code might have drawn a random number, so it runs once more, in a checking translation. That run
+// does not replace the first, since it has memory of its own, on which the program would have crashed.
+//
+// This has no limit on time, for one would end in a signature.
+func (b *build) repeatOwnRun(ctx context.Context, job trace.Job, traceFile trace.File, s uint64) error {
+	again, recorded, err := b.repeat(ctx, job, traceFile, s)
+	if err != nil {
 		return err
 	}
-	if job, err = NewJob(ctx, b, job, s); err != nil {
-		return err
+	if again == recorded {
+		return &Flaw{b.Platform, s, "when it is taken on a fresh instance", hiddenStateCause}
 	}
-	// A failure is one more way for a step to end.
-	ending := func(w Walk) string {
-		w.Job = job
-		end, walkErr := b.Walk(ctx, w)
-		if err = cmp.Or(err, unlessFailed(walkErr)); walkErr != nil {
-			return "a failure"
-		}
-		return string(end.State)
+	if b.Platform != bundle.Native {
+		return nil
 	}
-	own := ending(Walk{From: origin, FromStep: at})
-	// The second comparison is for a run that had left the usual path earlier, as one does that adds in another order.
-	if own == ending(Walk{From: before, FromStep: s - 1}) || own == ending(Walk{From: origin, FromStep: at, MoveAt: s - 1}) || err != nil {
-		return err
+	job.Checking = true
+	checked, _, err := b.repeat(ctx, job, traceFile, s)
+	if err == nil && checked != again {
+		return &Flaw{b.Platform, s, "or before it, from one run to the next", "It has used memory that is not its own."}
 	}
-	return &Flaw{b.Platform, s, fmt.Sprint("when it is restored from state ", s-1), hiddenStateCause}
+	return err
 }
 
 // briefly makes a search for hidden state, and finds none if that takes too long.

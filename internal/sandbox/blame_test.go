@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -16,7 +17,6 @@ import (
 	"github.com/twinstep/twinstep/internal/sandbox/builtin/ocean"
 	"github.com/twinstep/twinstep/internal/sandbox/bundle"
 	"github.com/twinstep/twinstep/internal/sandbox/wasm"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 	"github.com/twinstep/twinstep/internal/testbed/long"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
@@ -305,28 +305,36 @@ func TestARestartAloneExcusesNoWrongStep(t *testing.T) {
 	if _, at, err := trace.LastResumption(a.job.Task.Spec, a.traceFile, step); at == 0 || err != nil {
 		t.Fatalf("it has not resumed: %v", err)
 	}
-	before := must(worker.Walk(t.Context(), Walk{Job: l.job(worker, "", step-1)})).State
-	if err := worker.repeatOwnRun(t.Context(), a.job, a.traceFile, step, before); err != nil {
+	// The run is made to seem to have ended in another state.
+	last := sha256.Sum256(must(worker.Walk(t.Context(), Walk{Job: a.job})).State)
+	file := must(io.ReadAll(io.NewSectionReader(a.traceFile, 0, a.traceFile.Size())))
+	must(a.traceFile.WriteAt([]byte{^last[0]}, int64(bytes.LastIndex(file, last[:]))))
+	if err := worker.repeatOwnRun(t.Context(), a.job, a.traceFile, step); err != nil {
 		t.Error(err)
 	}
 }
 
-// The program draws a number once, by a hidden instruction, and one run in eight then goes another way.
-func TestKnownBugAHostileStepFunctionGetsAnHonestWorkerConvicted(t *testing.T) {
-	known.Failing(t, "jail-10")
-	const step, tries = 2000, 100
-	l := late(t, fmt.Sprint("-DLUCKY=", step)).patient()
-	worker := l.machine()
-	for range tries {
-		a := l.run(worker, l.job(worker, "", step))
-		ask := &pb.Ask{Attempt: 1, Serial: 1, Root: a.root, Question: stepQuestion(step)}
-		answer, states, err := worker.Reply(t.Context(), a.job, ask, a.traceFile)
-		if err != nil {
-			continue
-		}
-		before := func(*pb.Content) ([]byte, error) { return states[0], nil }
-		if f, _, _ := worker.Examine(t.Context(), referee.Case{Job: a.job, Ask: ask, Answer: answer, Load: before}); wrongStep(f) {
-			t.Fatal("the worker is convicted")
-		}
+// Each program is one of late.c's. Those that draw random numbers need luck, and so get more tries.
+func TestAHostileStepFunctionGetsNoHonestWorkerConvicted(t *testing.T) {
+	const step = 1900
+	for flaw, tries := range map[string]int{"LUCKY": 100, "UNLUCKY": 50, "AFTERWARDS": 25, "FORGED": 1, "PEEK": 1} {
+		t.Run(flaw, func(t *testing.T) {
+			t.Parallel()
+			l := late(t, fmt.Sprintf("-D%s=%d", flaw, step)).patient()
+			worker, judge := l.machine(), l.machine()
+			for range tries {
+				a := l.run(worker, l.job(worker, "", step+2*searchSteps))
+				ask := &pb.Ask{Attempt: 1, Serial: 1, Root: a.root, Question: stepQuestion(step)}
+				answer, states, err := worker.Reply(t.Context(), a.job, ask, a.traceFile)
+				if errors.Is(err, trace.ErrProgram) {
+					continue
+				}
+				must(0, err)
+				before := func(*pb.Content) ([]byte, error) { return states[0], nil }
+				if f, _, _ := judge.Examine(t.Context(), referee.Case{Job: a.job, Ask: ask, Answer: answer, Load: before}); wrongStep(f) {
+					t.Fatal("the worker is convicted")
+				}
+			}
+		})
 	}
 }

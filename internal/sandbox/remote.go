@@ -141,6 +141,21 @@ func (b *remote) Walk(ctx context.Context, w Walk) (Ending, error) {
 	return Ending{results[0], numberIn(results[2]), packed.Output, packed.Files, packed.Failure}, nil
 }
 
+// repeat is [trace.Repeat]. The leaves that it returns are only to be compared.
+func (b *remote) repeat(ctx context.Context, job trace.Job, traceFile trace.File, step uint64) (again, recorded string, err error) {
+	var checking uint64
+	if job.Checking {
+		checking = 1
+	}
+	results, err := b.call(ctx, repeatOp, job, services{files: files{trace: traceFile}}, number(step), number(checking))
+	if err != nil {
+		return "", "", err
+	} else if len(results) != 2 {
+		return "", "", errGarbled
+	}
+	return string(results[0]), string(results[1]), nil
+}
+
 // Try measures an unmodified executable, which [Sandbox.Builds] has returned, on a job.
 func Try(ctx context.Context, r Runner, job trace.Job, patience time.Duration) (*whole.Trial, error) {
 	// The real number of steps is not known yet. This one allows as much disk as any long job gets.

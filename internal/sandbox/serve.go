@@ -130,6 +130,10 @@ func (s *server) do(op kind, fields [][]byte) (_ [][]byte, err error) {
 		}
 		last, err := s.local.Walk(ctx, w)
 		return [][]byte{last.State, encode(&pb.Finding{Output: last.Output, Files: last.Files, Failure: last.Failure}), number(last.Step)}, err
+	case repeatOp:
+		job.Checking = numberIn(more[1]) != 0
+		again, recorded, err := trace.Repeat(ctx, s.local.program, job, traceFile, numberIn(more[0]))
+		return [][]byte{append(again.Marks[:], again.Last[:]...), append(recorded.Marks[:], recorded.Last[:]...)}, err
 	case tryOp:
 		trial, err := s.try(job, time.Duration(numberIn(more[0])))
 		return [][]byte{trial}, err

@@ -29,6 +29,7 @@ const (
 	replyOp
 	examineOp
 	walkOp
+	repeatOp
 	tryOp
 	listOp
 

@@ -61,12 +61,13 @@ type Job struct {
 	// the step: the program may never learn whether a chunk was at hand.
 	Chunks chunk.Store
 
-	// Checking has an executable watch each instruction that it runs, which is slow. A step then gives
+	// Checking has native code watch each instruction that it runs, which is slow. A step then gives
 	// [ErrUnrepeatable] if it does anything that may not be the same on every machine.
 	Checking bool
 
 	// Rebuilt, unless it is nil, is told of each earlier state that the instance makes again in order to
 	// take a step. That can last for most of the run so far, and must not look like one endless step.
+	// For the same reason, a [Planner] tells it now and then how far it has run ahead.
 	Rebuilt func(state uint64)
 	// Print, unless it is nil, is told of each write to descriptor 1 or 2, for a person who watches the run.
 	Print func(stream int, offset uint64, data []byte)
@@ -116,7 +117,8 @@ type Instance interface {
 // A Plan is a promise to take so many more steps, and until then to ask for nothing
 // but sums and fingerprints, except that the state may be saved where the plan says.
 type Plan struct {
-	Steps uint64
+	// From is the number of the instance's state.
+	From, Steps uint64
 	// The state may be saved after FirstSave steps, and after every SaveEvery more.
 	// Either both are 0, and it is not saved, or neither is.
 	FirstSave, SaveEvery uint64

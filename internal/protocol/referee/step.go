@@ -21,7 +21,7 @@ func (h *hearing) judgeStep(s uint64) (*pb.Finding, error) {
 	if err != nil || ruling == nil {
 		return f, err
 	}
-	// The referee's hardware can flip a bit too. And a submitter may have hidden something in an executable that
+	// The referee's hardware can flip a bit too. And a submitter may have hidden something in native code that
 	// differs only now and then, or only between machines. No repetition can rule that out, so the second run is watched.
 	checking := *h
 	checking.Job.Checking = true

@@ -214,7 +214,7 @@ func (m *Machine) Files() *folder.Folder { return m.files }
 
 // Expect implements [program.Planner].
 func (m *Machine) Expect(plan program.Plan) {
-	if m.end == nil {
+	if plan.From = m.at; m.end == nil {
 		program.Expect(m.instance, plan)
 	}
 }

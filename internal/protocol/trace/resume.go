@@ -3,11 +3,13 @@ package trace
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"io"
 	"slices"
 
+	"github.com/twinstep/twinstep/internal/protocol/program"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -65,6 +67,35 @@ func LastResumption(spec *pb.Spec, traceFile File, step uint64) (state []byte, n
 		}
 	}
 	return nil, 0, r.err
+}
+
+// Repeat runs a step function again, as far as the stretch of a step. It returns that stretch's leaf, and the one on the
+// trace file. The instance is asked for just what the one that took the step was asked for, from its start on. So
+// whatever the program keeps outside its state is as it was then. The run must have had [Job.NoteResumptions].
+func Repeat(ctx context.Context, p program.Program, job Job, traceFile File, step uint64) (again, recorded Leaf, err error) {
+	g, _ := LayoutOf(job.Task.Spec)
+	r, err := newReader(g, traceFile)
+	if err != nil {
+		return again, recorded, err
+	}
+	origin, at, err := LastResumption(job.Task.Spec, traceFile, step)
+	if err != nil {
+		return again, recorded, err
+	}
+	m, err := Start(p, job)
+	if err != nil {
+		return again, recorded, err
+	}
+	defer m.Close()
+	var stretch uint64
+	if origin != nil {
+		stretch, err = g.stretchOf(at)+1, m.Restore(at, origin)
+	}
+	for tick := (&ticker{ctx: ctx}); stretch <= g.stretchOf(step) && err == nil; stretch++ {
+		again, err = g.leafBy(g.planFrom(stretch), m, g.states(stretch), tick)
+	}
+	_, recorded = r.stretch(g.stretchOf(step))
+	return again, recorded, errors.Join(err, r.err)
 }
 
 // lastSoundCheckpoint returns the tree up to that checkpoint, and the digest of its

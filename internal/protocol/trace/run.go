@@ -16,8 +16,11 @@ import (
 
 func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(step uint64)) ([]byte, error) {
 	job.rebuilt = progress
-	root, failure, err := h.record(ctx, job, traceFile, progress)
-	switch {
+	if progress != nil && !Chunked(job.Task.GetSpec()) {
+		job.rebuilt = onlyForward(progress) // its instance runs ahead of its marks
+	}
+	root, failure, err := h.record(ctx, job, traceFile, job.rebuilt)
+	switch job.rebuilt = progress; {
 	case err != nil:
 	case failure != nil && job.Task.Attempt == 0:
 		err = failure
@@ -29,6 +32,14 @@ func (h honest) Run(ctx context.Context, job Job, traceFile File, progress func(
 		return nil, err
 	}
 	return root[:], nil
+}
+
+func onlyForward(progress func(step uint64)) func(step uint64) {
+	var furthest uint64
+	return func(step uint64) {
+		furthest = max(furthest, step)
+		progress(furthest)
+	}
 }
 
 // record writes the trace file. It returns the program's failure, if the run ended in one.
@@ -222,8 +233,12 @@ func (g Layout) appendMarks(marks []byte, m *Machine, states Span, sumsBytes int
 // Rerun takes m through one stretch, from the state before it or from state 0,
 // and returns the leaf that a run would commit to.
 func (g Layout) Rerun(ctx context.Context, m *Machine, stretch Span) (Leaf, error) {
-	m.Expect(g.planFor(stretch))
-	marks, err := g.appendMarks(nil, m, stretch, len(m.Sums()), &ticker{ctx: ctx})
+	return g.leafBy(g.planFor(stretch), m, stretch, &ticker{ctx: ctx})
+}
+
+func (g Layout) leafBy(plan program.Plan, m *Machine, stretch Span, tick *ticker) (Leaf, error) {
+	m.Expect(plan)
+	marks, err := g.appendMarks(nil, m, stretch, len(m.Sums()), tick)
 	if err != nil {
 		return Leaf{}, err
 	}

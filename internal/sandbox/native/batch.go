@@ -5,12 +5,10 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/program"
 	"github.com/twinstep/twinstep/internal/protocol/program/fingerprint"
 	"github.com/twinstep/twinstep/internal/sandbox/abi"
-	"github.com/twinstep/twinstep/internal/sandbox/jail"
 )
 
 const (
@@ -21,16 +19,20 @@ const (
 
 	batchFunction = uint64(abi.Funcs)
 
-	// A batch ends with the step that is under way after this much processor time,
-	// so that slow steps report progress and each has its own time limit.
-	batchTime = 25 * time.Millisecond
+	// A run that keeps checkpoints has at least about this many batches. A restart loses the one that is under way.
+	leastBatches = 16
 )
 
 // batching is an instance whose process runs ahead, as far as its plan allows. Its
 // methods then answer from the marks and the copies that the process has left.
+//
+// The program can see its batches, so they follow from the plans alone, and none is ever cut short. Otherwise real
+// time would get into the process, and a worker could not repeat its own run to see whether the program is to blame.
 type batching struct {
 	program.Instance // takes one step at a time
 	process          *process
+	report           func(state uint64) // see [program.Job.Rebuilt]; it may be nil
+	checking         bool
 
 	plan      program.Plan
 	served    uint64 // steps of the plan
@@ -126,18 +128,16 @@ func (m *batching) refill() (batched bool, err error) {
 		copy(marks[int(i)*m.markBytes+8:][:r.sumsBytes], m.plan.Sums(m.served+i))
 	}
 
-	p.post(r)
-	p.jailed.Allow(batchTime)
-	status, err := p.resume()
-	if failure, ok := errors.AsType[*jail.Failure](err); ok && failure.OutOfTime {
-		p.request.steps = 1
-		p.jailed.Allow(p.executable.stepLimit)
-		status, err = p.resume()
-	}
-	if errors.Is(err, program.ErrUnfit) {
+	status, err := m.run(r)
+	// Until a batch has ended, the program can change any of its marks. So if it is stopped for a
+	// reason that may not come again, that must come out. The marks only say at which step it was.
+	taken, unrepeatable := min(p.request.taken, r.steps), errors.Is(err, program.ErrUnrepeatable)
+	if errors.Is(err, program.ErrUnfit) || unrepeatable && m.checking {
 		return false, err
+	} else if unrepeatable {
+		taken = min(taken, r.steps-1)
 	}
-	m.marks, m.copies = marks[:int(min(p.request.taken, r.steps))*m.markBytes], p.batchArea[copiesAt:]
+	m.marks, m.copies = marks[:int(taken)*m.markBytes], p.batchArea[copiesAt:]
 	if m.implausible = err == nil && r.givenSums != 0 && int32(status) == abi.Implausible; !m.implausible {
 		m.failure = abi.Check(p, status, err)
 	}
@@ -148,6 +148,26 @@ func (m *batching) refill() (batched bool, err error) {
 		return false, m.failure
 	}
 	return true, nil
+}
+
+// run has the process carry out a batch. Each step has its own limit on time, and slow ones report progress.
+func (m *batching) run(r request) (status uint64, err error) {
+	p := m.process
+	var seen uint64
+	p.movedOn = func() bool {
+		taken := min(p.request.taken, r.steps)
+		if taken <= seen {
+			return false
+		}
+		if seen = taken; m.report != nil {
+			m.report(m.plan.From + m.served + taken)
+		}
+		return true
+	}
+	p.jailed.Alarm = 1 // at every tick
+	defer func() { p.movedOn, p.jailed.Alarm = nil, 0 }()
+	p.post(r)
+	return p.resume(p.stepLimit)
 }
 
 var errSpoiled = errors.New("it has written outside its state, or changed twinstep.c")
@@ -163,6 +183,9 @@ func (m *batching) nextBatch() request {
 	r.steps = min(m.plan.Steps-m.served, marksBytes/(8+r.sumsBytes))
 	if m.plan.Sums != nil && r.sumsBytes > 0 {
 		r.givenSums = 1
+	}
+	if m.plan.FirstSave != 0 {
+		r.steps = min(r.steps, max((m.plan.From+m.plan.Steps)/leastBatches, m.plan.SaveEvery))
 	}
 	switch fitting := copiesBytes / r.stateBytes; {
 	case m.plan.FirstSave == 0:

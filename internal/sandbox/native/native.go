@@ -49,7 +49,7 @@ func Load(code []byte, memoryBytes uint64, stepLimit time.Duration) (*Executable
 
 // Check starts the program, and returns an error unless it has all its functions.
 func (e *Executable) Check() error {
-	p, err := e.take(usualRoom)
+	p, err := e.take(usualRoom, false)
 	if err != nil {
 		return fmt.Errorf("%w (%s)", err, howToLink)
 	}
@@ -59,7 +59,7 @@ func (e *Executable) Check() error {
 
 // StateSize implements [program.Program].
 func (e *Executable) StateSize(input []byte) (int, error) {
-	p, err := e.take(roomFor(input))
+	p, err := e.take(roomFor(input), false)
 	if err != nil {
 		return 0, err
 	}
@@ -70,7 +70,7 @@ func (e *Executable) StateSize(input []byte) (int, error) {
 func (e *Executable) Start(job program.Job) (program.Instance, error) {
 	needed := roomFor(job.Input)
 	for range 2 { // The first try finds the size of a state that is too large for the usual room.
-		p, err := e.take(needed)
+		p, err := e.take(needed, job.Checking)
 		if err != nil {
 			return nil, err
 		}
@@ -81,7 +81,7 @@ func (e *Executable) Start(job program.Job) (program.Instance, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		return &batching{Instance: m, process: p}, nil
+		return &batching{Instance: m, process: p, report: job.Rebuilt, checking: job.Checking}, nil
 	}
 	return nil, errors.New("it gives different sizes for the states of one input")
 }
@@ -115,9 +115,12 @@ type layout struct {
 	areas [areas]image.Span
 }
 
-func (e *Executable) layOut(r room) (l *layout, err error) {
+func (e *Executable) layOut(r room, checking bool) (l *layout, err error) {
 	const spacing = 1 << 40
 	img := *e.image
+	if checking {
+		img = *img.ForChecking()
+	}
 	l = &layout{image: &img}
 	segments := make([]image.Segment, areas)
 	for i, size := range r {

@@ -159,6 +159,23 @@ func TestTheLimitOnTimeIsForEachStepOfABatch(t *testing.T) {
 	}
 }
 
+func TestRealTimeDoesNotShowInASlowProgramsBatches(t *testing.T) {
+	const steps = 400
+	var reached uint64
+	m := must(counter(t, time.Minute).Start(program.Job{Input: []byte("24 watch"), Rebuilt: func(state uint64) { reached = state }}))
+	defer m.Close()
+	program.Expect(m, program.Plan{From: 1000, Steps: steps})
+	for range steps {
+		must(0, m.Step())
+	}
+	if sizes := binary.LittleEndian.Uint64(m.Memory()[8:]); sizes != steps*steps {
+		t.Errorf("the sizes that it saw add up to %d", sizes)
+	}
+	if reached <= 1000 || reached > 1000+steps {
+		t.Errorf("its last report was of state %d", reached)
+	}
+}
+
 func TestAProgramThatLeaksCanBeAskedAnyNumberOfSizes(t *testing.T) {
 	p := counter(t, time.Minute)
 	for want := 100; want > 0; want-- {

@@ -2,6 +2,7 @@ package native
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"time"
 	"unsafe"
@@ -9,6 +10,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/program/fingerprint"
 	"github.com/twinstep/twinstep/internal/sandbox/abi"
 	"github.com/twinstep/twinstep/internal/sandbox/jail"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/kernel"
 )
 
@@ -35,6 +37,9 @@ type process struct {
 	kernel     *kernel.Kernel
 	fresh      *snapshot // nil if it is used only once
 	failed     bool
+	stepLimit  time.Duration
+	// movedOn is nil except in a batch. It reports whether a step has ended since it was last called.
+	movedOn func() bool
 
 	functions uint64 // a bit for each that it has
 	allocated [batchArea]uint64
@@ -43,10 +48,11 @@ type process struct {
 	request   *request
 }
 
-// start returns a process that has reached the main function of twinstep.c.
-func (e *Executable) start(r room) (_ *process, err error) {
-	p := &process{executable: e}
-	if p.layout, err = e.layOut(r); err != nil {
+// start returns a process that has reached the main function of twinstep.c. One that is
+// checking runs in a checking translation (see package image), from its first instruction on.
+func (e *Executable) start(r room, checking bool) (_ *process, err error) {
+	p := &process{executable: e, stepLimit: e.stepLimit}
+	if p.layout, err = e.layOut(r, checking); err != nil {
 		return nil, err
 	}
 	defer p.layout.Close() // it serves only this process
@@ -57,9 +63,15 @@ func (e *Executable) start(r room) (_ *process, err error) {
 	p.request = (*request)(unsafe.Pointer(&p.batchArea[0]))
 	p.kernel = kernel.New(p.image, p.jailed, kernel.Config{Args: []string{"--in-the-jail"}})
 
+	if checking {
+		p.jailed.Translate(false).Allow(image.NeverReached)
+		p.stepLimit *= image.CheckingIsSlower
+	}
 	if err = p.kernel.Boot(&p.jailed.Regs); err == nil {
-		p.jailed.Allow(max(e.stepLimit, time.Second))
-		p.functions, err = p.resume()
+		p.functions, err = p.resume(max(p.stepLimit, time.Second))
+	}
+	if err == nil {
+		err = p.clearUnusedFloats()
 	}
 	if err == nil {
 		err = abi.CheckExports(p.Has)
@@ -71,16 +83,30 @@ func (e *Executable) start(r room) (_ *process, err error) {
 	return p, nil
 }
 
-// resume runs the process until twinstep.c has a result.
-func (p *process) resume() (result uint64, err error) {
+// clearUnusedFloats drops what a snapshot would, so that a program cannot tell a new process from one that has been reset.
+func (p *process) clearUnusedFloats() error {
+	floats, err := p.jailed.Floats()
+	if err != nil {
+		return err
+	}
+	return p.jailed.SetFloats(floats)
+}
+
+// resume runs the process until twinstep.c has a result. The limit is for each step, if it takes several.
+func (p *process) resume(limit time.Duration) (result uint64, err error) {
+	p.jailed.Allow(limit)
 	for regs := &p.jailed.Regs; err == nil; {
 		var stop jail.Stop
-		switch stop, err = p.jailed.Resume(); {
-		case err != nil:
+		stop, err = p.jailed.Resume()
+		failure, failed := errors.AsType[*jail.Failure](err)
+		switch paused := stop == jail.Alarm || failed && failure.OutOfTime; {
+		case paused && p.movedOn != nil && p.movedOn():
+			p.jailed.Allow(limit)
+			err = nil
+		case paused, err != nil:
 		case stop == jail.SystemCall:
 			err = p.kernel.Call(regs)
 		case regs.Rdx == version:
-			p.failed = false // a batch that ran out of time has now ended
 			return regs.Rax, nil
 		default:
 			err = fmt.Errorf("it stopped at a breakpoint at %s, or has another version's twinstep.c", p.image.Locate(regs.Rip))
@@ -102,8 +128,7 @@ func (p *process) Has(f abi.Func) bool { return p.functions>>f&1 != 0 }
 
 func (p *process) Call(f abi.Func, a, b, c uint64) (uint64, error) {
 	p.post(request{function: uint64(f), a: a, b: b, c: c})
-	p.jailed.Allow(p.executable.stepLimit)
-	return p.resume()
+	return p.resume(p.stepLimit)
 }
 
 // tooLarge is the room that something needs, and its area does not have.

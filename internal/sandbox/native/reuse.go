@@ -16,16 +16,17 @@ import (
 const maxKeptBytes = 4 << 20
 
 // take returns a process that is at the start of main.
-func (e *Executable) take(r room) (*process, error) {
-	if p := e.spare; p != nil && r == usualRoom {
+func (e *Executable) take(r room, checking bool) (*process, error) {
+	usual := r == usualRoom && !checking
+	if p := e.spare; p != nil && usual {
 		e.spare = nil
 		if p.jailed.Alive() && p.jailed.SetFloats(p.fresh.floats) == nil {
 			return p, nil
 		}
 		p.jailed.Close()
 	}
-	p, err := e.start(r)
-	if err == nil && r == usualRoom {
+	p, err := e.start(r, checking)
+	if err == nil && usual {
 		p.fresh = p.snapshot()
 	}
 	return p, err

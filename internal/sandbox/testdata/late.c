@@ -8,6 +8,24 @@ struct state {
 	uint64_t step, count;
 };
 
+/* draw runs an rdrand that lies within a mov. */
+static inline uint64_t draw(void) {
+	uint64_t drawn;
+	__asm__ volatile("jmp .+4; movabs $0x90909090f0c70f48, %%rax" : "=a"(drawn) : : "cc");
+	return drawn;
+}
+
+/* request finds that of twinstep.c, in the area after the sums. These are some of its words. */
+enum { STEPS = 4, TAKEN = 5, MARKS = 8 };
+static inline volatile uint64_t *request(void *sums) { return (uint64_t *)((((uint64_t)sums >> 40) + 1) << 40); }
+
+/* forge changes the fingerprint of an earlier step of the batch. */
+static inline void forge(void *sums, uint64_t ago) {
+	volatile uint64_t *r = request(sums);
+	if (r[TAKEN] >= ago)
+		((volatile uint64_t *)r[MARKS])[r[TAKEN] - ago] ^= 1;
+}
+
 size_t twinstep_state_size(const char *input, size_t size) { return sizeof(struct state); }
 
 int twinstep_start(void *state, const char *input, size_t size) {
@@ -43,11 +61,26 @@ int twinstep_step(void *state, void *sums) {
 	if (++calls % 7 != 1 && s->step == TOGGLE)
 		s->count++;
 #elif defined(LUCKY)
-	static uint64_t drawn; /* by an rdrand that lies within a mov */
+	static uint64_t drawn;
 	if (!drawn)
-		__asm__ volatile("jmp .+4; movabs $0x90909090f0c70f48, %%rax" : "=a"(drawn) : : "cc");
+		drawn = draw();
 	if (s->step == LUCKY && drawn % 8 == 0)
 		s->count++;
+#elif defined(UNLUCKY)
+	if (s->step == UNLUCKY)
+		s->count += draw() % 2;
+#elif defined(FORGED)
+	if (s->step == FORGED + 5)
+		forge(sums, 5);
+#elif defined(AFTERWARDS) /* in the last step of the batch */
+	if (s->step > AFTERWARDS && request(sums)[TAKEN] + 1 == request(sums)[STEPS] && draw() % 2)
+		forge(sums, s->step - AFTERWARDS);
+#elif defined(PEEK) /* it crashes, except in a checking translation */
+	if (s->step == PEEK + 1) {
+		forge(sums, 1);
+		(void)*(volatile char *)0x380000000000;
+		forge(sums, 1);
+	}
 #elif defined(LIBM)
 	s->count += 1000 * sin(s->step);
 #endif

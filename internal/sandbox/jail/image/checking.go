@@ -17,6 +17,13 @@ import (
 // checkingAddr is between the heap and the stack. A program that touches it crashes on every worker.
 const checkingAddr = heapAddr + 8*maxMemoryBytes
 
+const (
+	// CheckingIsSlower is by how many times a checking translation may pass a limit on time.
+	CheckingIsSlower = 32
+	// NeverReached is a count for a translation that is not to stop. The copies take one with a top byte for one that has run out.
+	NeverReached = 1 << 55
+)
+
 // ForChecking returns the same image, but with room for a checking translation.
 func (img *Image) ForChecking() *Image {
 	other := *img

@@ -85,12 +85,11 @@ func (p *Program) start(job program.Job) (*instance, error) {
 	}
 	m := &instance{Program: p, job: job, origin: origin{files: files}}
 	if job.Checking {
-		const timesSlower = 32
 		checked := *p
 		if checked.jail, err = p.jail.ForChecking(); err != nil {
 			return nil, err
 		}
-		m.Program, m.translateFor, checked.stepLimit = &checked, math.MaxInt, timesSlower*p.stepLimit
+		m.Program, m.translateFor, checked.stepLimit = &checked, math.MaxInt, image.CheckingIsSlower*p.stepLimit
 	}
 	if err := m.reboot(); err != nil {
 		return nil, err
@@ -178,8 +177,7 @@ func (m *instance) runCalls() error {
 		return err
 	}
 	if m.job.Checking {
-		const neverReached = 1 << 55 // the copies take a count with a top byte for one that has run out
-		m.process.Translate(false).Allow(neverReached)
+		m.process.Translate(false).Allow(image.NeverReached)
 	}
 	if _, err := m.run(m.build.Every - begun); err != nil {
 		return m.locateIfOutOfTime(err)

@@ -36,9 +36,11 @@ int twinstep_step_with(void *state, const void *sums) {
 	((char *)state)[size - 1] += *(const char *)sums;
 	if (!strcmp(deed, " remember"))
 		remember(state);
-	if (!strcmp(deed, " slow"))
+	if (!strcmp(deed, " slow") || !strcmp(deed, " watch"))
 		for (volatile int i = 0; i < 5000000; i++)
 			;
+	if (!strcmp(deed, " watch")) /* it adds up the sizes of its batches, from the area after the sums */
+		((uint64_t *)state)[1] += ((volatile uint64_t *)((((uint64_t)sums >> 40) + 1) << 40))[4];
 	if (step == 1000 && !strcmp(deed, " fail"))
 		return TWINSTEP_FAILED;
 	if (step == 1000 && !strcmp(deed, " overrun"))
