@@ -19,7 +19,8 @@ The loop has to be inside the process. We considered writing it there as machine
 The protocol's code still steps one state at a time. It first tells the instance which steps are coming (`program.Plan`), and the instance runs ahead that far. So cheats, replays and the referee share one loop.
 
 **What the process leaves is hostile.** Its counts are clamped before they index anything. Its fingerprints only ever point to a step, and the supervisor checks one in each stretch against
-its own, so a program that writes past its state fails with a clear reason. A batch that has run for 0.1 s is cut short after the step in hand, which gives each step its own time limit with no clock in the process.
+its own, so a program that writes past its state fails with a clear reason. The supervisor reads its count of steps at each tick, which gives each step its own time limit.
+At first it cut a slow batch short, but [a program could see that](bugs/jail-10-hidden-instruction.md).
 
 One rehearsal could not use batches: `--misbehave reorder` must see each step's terms. At two stops a step, the night's 200 drifting runs would have taken a tenth of the fleet. It now computes with
 the built-in ocean, which gives the same bits, and answers with the lab's build.

@@ -17,6 +17,9 @@ The fix of jail-10 caused it. A conviction in one lab did not note the key, and 
 
 Whoever enrols with that key is barred from the same labs. So is a new worker of an owner that has no machine left in a lab.
 
+That has gone again, with convictions in one lab. Since the second fix of [jail-10](jail-10-hidden-instruction.md), every conviction counts everywhere,
+and follows the key as before. `TestAConvictionReachesEveryLab` has replaced the test below, and the cost is gone.
+
 ## Test
 
 `TestEnrollingAgainDoesNotWashAConvictionInOneLab`. Without the fix: `renamed is "", want "lab-fault"`. The reproduction passes with either key.

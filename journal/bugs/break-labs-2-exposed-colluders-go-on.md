@@ -1,7 +1,7 @@
 # Colluders that one lab has exposed go on in the others
 
 Ids: break-labs-2
-State: open
+State: fixed
 Found by: an independent tester of the latest fixes
 
 ## How it showed
@@ -16,16 +16,23 @@ The fix of jail-10 confines a suspension to the lab whose native step function c
 
 ## Fix
 
-None was tried. The cluster cannot tell real colluders from two owners that such a program has framed, and to suspend both everywhere would
-bring jail-10 back. Their parties are in doubt in every lab, so their next results are recalled. Patient colluders who wait that out were not tried.
+None was tried at first, since to suspend both everywhere would have brought jail-10 back.
+
+A verdict on a native step function is sound now, and counts everywhere. A suspension cannot be made so. It comes after the pair's traces are gone, so nobody can
+repeat their runs. A checked replay would show that the program is deterministic from its start, but not that it does the same after a restart.
+
+So the suspension stays in its lab, and elsewhere no result rests on such an owner's word. A job that it vouches for gets a trusted replay before it is
+accepted, even if its partner was never exposed (`mayErrAlike`). A colluder is then convicted, and an owner that was framed keeps its work. Its workers also
+lose the operator's trust.
 
 ## Test
 
-The tester's script, which is expected to fail. A sample can catch the colluders first, and it then cannot tell.
+`TestColludersThatOneLabHasExposedGetNothingAcceptedInAnother`. Without the fix: `with south, no replay is awaited`. Also
+`TestAnOwnerThatOneLabHasSuspendedIsTrustedInNone`, which failed too, and `TestAnOwnerThatOneLabHasFramedStillGetsResultsAcceptedInAnother`. The tester's script passes.
 
 ## Cost
 
-None.
+A hostile submitter who has owners suspended in its own lab makes other labs' jobs wait for trusted replays, until the operator resumes those owners. It bars nobody there.
 
 ## Attempt to break it
 

@@ -1,7 +1,7 @@
 # A submitter could get any honest worker convicted
 
 Ids: jail-10
-State: fixed for executables; for native step functions it is open, but reaches only the submitter's lab
+State: fixed
 Found by: the review of 7d183a9, of the jail
 
 ## How it showed
@@ -21,21 +21,30 @@ instruction that is really reached and that pinning should have replaced, at `pu
 undefined just then, and at any use of the translator's usual memory. If it stops, or gives another state, nobody is blamed, and the
 worker earns no suspicion. The program can no longer write to the translator's code, so one step cannot spoil a later one.
 
-**Still open: native step functions.** Their memory outside the state lasts from step to step, and they compute their own fingerprints.
-So a hostile one can spoil a step that is clean in itself, and no check of that step can see it. Only resetting all other memory before
-each step would, and steps can take microseconds. That was not built.
+**Native step functions** were left open at first. Their memory outside the state lasts from step to step, and they compute their own fingerprints.
+So a hostile one can spoil a step that is clean in itself, and no check of that step can see it. Resetting all other memory before each step
+would, but steps can take microseconds. To repeat the worker's run was not enough either, since the process could see when a batch of steps was cut
+short, which depended on real time.
 
-Repeating the worker's whole run in a checking translation would not be enough either. The process can see when a batch of steps is cut
-short, and that depends on real time.
+So such a verdict was confined to the submitter's lab. That was no fix, and it brought [break-labs-1](break-labs-1-new-name-in-one-lab.md) and
+[break-labs-2](break-labs-2-exposed-colluders-go-on.md).
 
-**So such a verdict reaches only the submitter's lab** (`ledger/conviction.go`). The worker is barred from that lab's jobs, its word no
-longer counts there, and it is `limited`, with the reason `lab-fault`. Other labs keep it. A first form covered only convictions of
-ordinary workers. On the real programs two owners were then suspended, since both had drawn the same wrong root and an alarm followed.
-So a suspension, and a conviction of a node's own pool, are confined in the same way.
+**The second fix** asks what a verdict can rest on. The referee never has the worker's history, so only the worker can tell its own fault from the
+program's. It now signs an answer that convicts it only when it has proved its machine faulty: a computation that can have only one outcome has had two.
 
-Some effects still cross labs, because the fault may be real. The worker's latest results are recalled, its party can be in doubt, it
-earns suspicion, its count of faults is public, and it loses the operator's trust. In a small fleet those recalls can be blocked, so
-that another lab's `wait` exits 3. A batch that belongs to no lab convicts everywhere, as before.
+- Real time no longer reaches the process. The sizes of its batches follow from the job, and none is cut short. The supervisor only reads how far it has come.
+  A new process drops the same unused registers as one that is reset.
+- The worker repeats its run with the same batches, from where it began or last resumed (`trace.Repeat`). If the disputed stretch comes out as it
+  committed to it, it gives no answer. This compares marks too, and not only states, and it also holds for a module.
+- If it comes out otherwise, the worker runs it a third time in the checking translation, up to the end of that batch. Unless that finds nothing, and agrees
+  with the second run, it gives no answer. Both are needed, since a program can touch the translator's memory, where it would usually crash.
+- It does all this also if it could not judge its own step, as when that ran out of time.
+- The referee's second run of the step is a checking translation now, as for an executable. That covers a step which is itself random.
+
+A cheat gains nothing, since it could always refuse to answer. A conviction counts in every lab again, the node's own pool's too.
+
+The argument has one gap that we know of. The note that a run has resumed is not synced. A power cut that loses it, but keeps a later checkpoint, would
+have the run repeated with another history. A submitter cannot bring that about.
 
 The check does not follow the x87's condition codes, which `fetestexcept` reads while they are undefined. They can differ only between
 two kinds of processor (known-35).
@@ -47,18 +56,20 @@ two kinds of processor (known-35).
 step of its 36 programs in the checking translation too, and requires the same states. `TestRealPrograms` still names a lie and a flip
 in each. The reproduction prints `nobody was blamed`.
 
-`TestKnownBugAHostileStepFunctionGetsAnHonestWorkerConvicted` shows what is left.
-
-`TestAConvictionInALabsNativeStepFunctionReachesNoOtherLab` and the others in `ledger/conviction_test.go` are for the limit. Without
-it: `n is "convicted", want "lab-fault"`. In three runs on the real programs, the other lab's 40 jobs were all accepted.
+`TestAHostileStepFunctionGetsNoHonestWorkerConvicted` has five programs. They draw a number at the start, or in the step; forge an earlier fingerprint,
+always or by a draw at the batch's end; or forge it and then touch the translator's memory. Without the second fix, each gave `the worker is convicted`.
+`TestRealTimeDoesNotShowInASlowProgramsBatches` failed with `the sizes that it saw add up to 92292`. `TestAConvictionReachesEveryLab` is for the ledger.
 
 ## Cost
 
 The last round of a dispute on an executable is slower, for the referee and for the accused. A liar is not convicted for a step in
 which the program does one of these things.
 
-A real cheat that is caught in one lab's native step function goes on in each other lab until it is caught there, or is quarantined. So do
-[colluders that an audit has exposed](break-labs-2-exposed-colluders-go-on.md). A worker's and an owner's records have one more field.
+On a native step function, the accused's last answer takes up to about 3.5 times its run, where it took 1 or 2, and its deadline allows for 4. On a very busy
+machine, the checked run of the ocean took 1.9 times the plain one, and that of a step of 50 ns 2.5 times. A worker that declines to answer earns the suspicion of one timeout.
+A liar is not named if the program has done one of those things anywhere before the step.
+
+A run has about 16 batches or more, and a restart can lose one more sixteenth of it. The machine was too busy to measure what that costs. `ledger.StateVersion` rose.
 
 ## Attempt to break it
 
@@ -70,3 +81,5 @@ Another independent tester, on 4a34a63, reran that case, which passes, and set r
 [break-labs-1](break-labs-1-new-name-in-one-lab.md) and [break-labs-2](break-labs-2-exposed-colluders-go-on.md). No wrong result was accepted with an honest worker in its pair.
 Two more gaps were only read. Another lab's `report` does not name such a worker as convicted, so results that are too old to be recalled
 can get `yes`. And `twinstep owner` does not show a suspension in one lab.
+
+The second fix: Not yet made.

@@ -18,3 +18,15 @@ test. The recorded roots were not derived again. It found no unlisted change tha
 
 Later, `river.c` got a gap after its soil, for `built_on.txtar`. Another independent tester checked that on 813f32c: the old test was wrong,
 and the new one is as strict ([flaky-8](../bugs/flaky-8-lie-missed-the-output.md#attempt-to-break-it)).
+
+## With the second fix of jail-10
+
+| test | change | why |
+| --- | --- | --- |
+| `TestKnownBugAHostileStepFunctionGetsAnHonestWorkerConvicted` | It is the case `LUCKY` of `TestAHostileStepFunctionGetsNoHonestWorkerConvicted`. Its step is 1,900, in a longer run. | The bug is fixed. |
+| `TestARestartAloneExcusesNoWrongStep` | The resumed run's trace is spoiled before `repeatOwnRun` must find no excuse. | That now compares with the trace, and rightly excuses one that is as the program makes it. |
+| `TestAConvictionInALabsNativeStepFunctionReachesNoOtherLab`, `TestOneLabCannotTakeThePoolFromTheOthers` | Removed. The check of the weights has moved to the test of a suspension. | They pinned the confinement of a conviction, which has gone. |
+| `TestAnyOtherConvictionReachesEveryLab`, `TestAWorkerThatOneLabHasConvictedIsTrustedInNone`, `TestEnrollingAgainDoesNotWashAConvictionInOneLab` | They are one test, `TestAConvictionReachesEveryLab`, for every build. | The same. `enrol_test.go` has the other ways to enrol again. |
+| `TestAWrongResultOfALabsNativeStepFunctionSuspendsItsOwnersThereOnly` | Its first lines are a helper function. | Other tests share them. |
+| `check/bugs/break-labs-2.sh` | Removed, after it passed. | The bug is fixed, and has tests in the ledger. |
+| `TestAConvictionInOneLabRecallsResultsOfBatchesThatHaveEnded` | The worker must be `convicted`, and not `lab-fault`. | A conviction counts everywhere. |

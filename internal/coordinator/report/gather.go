@@ -171,7 +171,7 @@ func (g gatherer) worker(id uint32) *pb.WorkerReport {
 			g.voices[id] = owner.GetParty()
 		}
 		switch {
-		case record.Hold == pb.Hold_HOLD_CONVICTED, slices.Contains(record.BarredIn, string(g.lab)):
+		case record.Hold == pb.Hold_HOLD_CONVICTED:
 			w.Standing = "convicted"
 		case record.Hold == pb.Hold_HOLD_QUARANTINED:
 			w.Standing = "quarantined"

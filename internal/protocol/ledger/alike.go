@@ -20,12 +20,14 @@ func TrustedWith(w *ledgerpb.Worker, spec *pb.Spec) bool {
 }
 
 // mayErrAlike reports whether all of some attempts ran a build that does not decide, or are by workers that have
-// been seen to drift.
+// been seen to drift, or whether one is by an owner that another lab has suspended as a colluder.
 func (l *Ledger) mayErrAlike(job *ledgerpb.Job, attempts []*ledgerpb.Attempt) bool {
 	all := func(is func(*ledgerpb.Attempt) bool) bool {
 		return len(attempts) > 0 && count(attempts, is) == len(attempts) && !slices.ContainsFunc(attempts, trusted)
 	}
-	return all(func(a *ledgerpb.Attempt) bool { return !platform.Decides(a.Platform, job.Spec) }) ||
+	exposed := func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).BarredSomewhere() }
+	return slices.ContainsFunc(attempts, exposed) && !slices.ContainsFunc(attempts, trusted) ||
+		all(func(a *ledgerpb.Attempt) bool { return !platform.Decides(a.Platform, job.Spec) }) ||
 		all(func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).SharesDrift })
 }
 

@@ -11,41 +11,26 @@ import (
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A fault bars a worker from the whole cluster, with one exception. A submitter can write a native step function that makes
-// an honest worker's step look wrong, and no check of that step can tell. So such a verdict has effect only in the
-// submitter's lab, and so has a suspension. The worker's latest results are still recalled in every lab, since the fault may be real.
-
-// reachOfBlame returns the lab in which a wrong run of a job, on one of these builds, counts against a worker. That may be all.
-func (l *Ledger) reachOfBlame(job *ledgerpb.Job, builds ...string) labs.Lab {
-	isNative := func(build string) bool { return build != platform.Module }
-	if job.Spec.Bundle == nil || trace.Chunked(job.Spec) || !slices.ContainsFunc(builds, isNative) {
-		return labs.All
-	}
-	return labs.Of(l.batchOf(job).GetName())
-}
+// A verdict bars a worker from the whole cluster. A suspension rests on less: the referee has computed some steps
+// otherwise than an accepted root, whose traces are gone. Nobody can repeat those runs any more, so nobody can tell
+// colluders from two honest owners that a native step function has framed. Such a suspension bars an owner only from the
+// submitter's lab. In the others it still works, but no result rests on its word (see [Ledger.mayErrAlike]).
 
 // suspend is for an owner that has vouched for a job's wrong result.
 func (t *tx) suspend(owner *ledgerpb.Owner, job *ledgerpb.Job) {
-	if lab := t.reachOfBlame(job, job.Spec.Bundle.GetPlatforms()...); lab != labs.All {
+	isNative := func(build string) bool { return build != platform.Module }
+	lab := labs.Of(t.batchOf(job).GetName())
+	if lab != labs.All && !trace.Chunked(job.Spec) && slices.ContainsFunc(job.Spec.Bundle.GetPlatforms(), isNative) {
 		t.edit.SuspendIn(owner, lab)
 	} else {
 		t.setOwner(&ledgerpb.SetOwner{Name: owner.Name, Suspended: new(true)})
 	}
 }
 
-func (t *tx) convict(h Held, ruling *pb.Ruling) {
-	w, lab := t.Worker(h.Worker), labs.All
-	if ruling.Kind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP {
-		lab = t.reachOfBlame(h.Job, h.Platform)
-	}
-	first := w.Hold != pb.Hold_HOLD_CONVICTED && !slices.Contains(w.BarredIn, string(lab))
-	if lab == labs.All {
-		t.edit.Convict(w.Member)
-	} else {
-		t.edit.ConvictIn(w.Member, lab)
-	}
-	if first {
-		t.excuse(w, lab)
+func (t *tx) convict(w *Worker) {
+	first := w.Hold != pb.Hold_HOLD_CONVICTED
+	if t.edit.Convict(w.Member); first {
+		t.excuse(w)
 	}
 }
 

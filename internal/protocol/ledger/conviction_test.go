@@ -28,29 +28,19 @@ func (y *yard) startIn(prefix, build string, workers ...*ledger.Worker) *ledgerp
 	return y.Job(id)
 }
 
-func TestAConvictionInALabsNativeStepFunctionReachesNoOtherLab(t *testing.T) {
-	y := newYard(t)
-	framed, south := y.join("north", "n", Player{Kind: Lie, Step: 5}), y.join("south", "s", truthful)
-	ours, theirs := y.startIn("ice:", Platform, framed), y.startIn("ocean:", Platform, framed)
-	if y.finish(y.startIn("ice:", Platform, framed, south)); framed.Faults != 1 {
-		t.Fatalf("there was no verdict on %v", framed.Worker)
-	}
-	y.want(framed, "lab-fault")
-
-	if ours.Attempts[0].State == ledger.Granted || len(ledger.Debts(ours)) > 0 || len(y.startIn("ice:", Platform, framed).Attempts) > 0 {
-		t.Errorf("it still works for the lab that convicted it, or owes it a root: %s", Describe(ours))
-	}
-	if theirs.Attempts[0].State != ledger.Granted || len(ledger.Debts(theirs)) != 1 || len(y.startIn("ocean:", Platform, framed).Attempts) != 1 {
-		t.Errorf("the other lab has lost it, or need not hear it: %s", Describe(theirs))
-	}
-	north := slices.IndexFunc(y.Parties(), func(p *ledger.Party) bool { return p.Name == "north" })
-	if here, there := y.Weights(y.startIn("ice:", Platform), nil)[north], y.Weights(y.startIn("ocean:", Platform), nil)[north]; here != 0 || there == 0 {
-		t.Errorf("its party has the weight %d in that lab's draws, and %d in the other's", here, there)
-	}
-
-	y.measure(framed, pb.Action_ACTION_REINSTATE)
-	if y.want(framed, ""); len(y.startIn("ice:", Platform, framed).Attempts) != 1 {
-		t.Error("it is reinstated, and gets no job")
+func TestAConvictionReachesEveryLab(t *testing.T) {
+	for _, prefix := range []string{"ice:", ""} {
+		for _, build := range []string{platform.Module, Platform} {
+			y := newYard(t)
+			w := y.join("north", "n", liar)
+			y.measure(w, pb.Action_ACTION_TRUST)
+			y.finish(y.startIn(prefix, build, w, y.join("south", "s", truthful)))
+			y.want(w, "convicted")
+			if y.measure(w, pb.Action_ACTION_TRUST); w.Trusted || len(y.startIn("ocean:", Platform, w).Attempts) > 0 {
+				t.Errorf("it is trusted, or works for another lab: %v", w.Worker)
+			}
+			y.want(y.enrol("north", "renamed", "n", w.Token), "quarantined")
+		}
 	}
 }
 
@@ -64,72 +54,76 @@ func TestAConvictionInOneLabSilencesAWorkersWordThere(t *testing.T) {
 	}
 }
 
-func TestAnyOtherConvictionReachesEveryLab(t *testing.T) {
-	for prefix, build := range map[string]string{"ice:": platform.Module, "": Platform} {
-		y := newYard(t)
-		w := y.join("north", "n", liar)
-		y.finish(y.startIn(prefix, build, w, y.join("south", "s", truthful)))
-		y.want(w, "convicted")
-	}
+var unseen = Player{Kind: Lie, Step: 2500} // no check of a delivery looks there
+
+// longJobIn returns a new job of a native step function, in which that lie passes.
+func (y *yard) longJobIn(prefix string) *ledgerpb.Job {
+	y.jobs++
+	spec, id := Spec(Lasting, uint16(y.jobs), 5000), ledger.JobID{Batch: y.jobs}
+	spec.Bundle = &pb.Bundle{Platforms: []string{Platform}}
+	y.do(Stage(fmt.Sprint(prefix, "night", y.jobs), nil, spec))
+	y.Do(y.Grant(id, 0))
+	return y.Job(id)
 }
 
-func TestAWorkerThatOneLabHasConvictedIsTrustedInNone(t *testing.T) {
-	y := newYard(t)
-	w := y.join("north", "n", liar)
-	y.measure(w, pb.Action_ACTION_TRUST)
-	y.finish(y.startIn("ice:", Platform, w, y.join("south", "s", truthful)))
-	if y.measure(w, pb.Action_ACTION_TRUST); w.Faults != 1 || w.Trusted {
-		t.Errorf("it is %v", w.Worker)
+// exposeInIce has an audit in the lab "ice" find a wrong result of the owners north and south.
+func (y *yard) exposeInIce() (a, b, pool *ledger.Worker) {
+	a, b, pool = y.join("north", "a", unseen), y.join("south", "b", unseen), y.join(ledger.Referee, "pool", truthful)
+	id := ledger.IDOf(y.finish(y.longJobIn("ice:"), a, b))
+	y.do(&ledgerpb.Audit{Batch: id.Batch, Jobs: []uint32{0}})
+	if job := y.finish(y.Job(id), pool); !ledger.Alarmed(y.Store, id) {
+		y.t.Fatalf("there is no alarm on %s", Describe(job))
 	}
-}
-
-func TestOneLabCannotTakeThePoolFromTheOthers(t *testing.T) {
-	y := newYard(t)
-	pool := y.join(ledger.Referee, "pool", liar)
-	y.finish(y.startIn("ice:", Platform, pool, y.join("south", "s", truthful)))
-	if pool.Faults != 1 || !pool.Trusted || len(y.startIn("ice:", Platform, pool).Attempts) != 0 || len(y.startIn("ocean:", Platform, pool).Attempts) != 1 {
-		t.Errorf("it is %v", pool.Worker)
-	}
+	return a, b, pool
 }
 
 func TestAWrongResultOfALabsNativeStepFunctionSuspendsItsOwnersThereOnly(t *testing.T) {
 	y := newYard(t)
-	unseen := Player{Kind: Lie, Step: 2500} // no check of a delivery looks there
-	a, b, pool := y.join("north", "a", unseen), y.join("south", "b", unseen), y.join(ledger.Referee, "pool", truthful)
-	spec := Spec(Lasting, 1, 5000)
-	spec.Bundle, y.jobs = &pb.Bundle{Platforms: []string{Platform}}, 1
-	y.do(Stage("ice:night", nil, spec))
-	y.Do(y.Grant(theJob, 0))
-	y.finish(y.Job(theJob), a, b)
-	y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{0}})
-	if job := y.finish(y.Job(theJob), pool); !ledger.Alarmed(y.Store, theJob) {
-		t.Fatalf("there is no alarm on %s", Describe(job))
-	}
+	y.exposeInIce()
 	other := y.join("north", "other", truthful)
 	y.want(other, "lab-fault")
 	if len(y.startIn("ice:", Platform, other).Attempts) != 0 || len(y.startIn("ocean:", Platform, other).Attempts) != 1 {
 		t.Error("its owner is not suspended in that lab alone")
 	}
+	y.join("east", "e", truthful)
+	north := slices.IndexFunc(y.Parties(), func(p *ledger.Party) bool { return p.Name == "north" })
+	if here, there := y.Weights(y.startIn("ice:", Platform), nil)[north], y.Weights(y.startIn("ocean:", Platform), nil)[north]; here != 0 || there == 0 {
+		t.Errorf("its party has the weight %d in that lab's draws, and %d in the other's", here, there)
+	}
 	y.do(&ledgerpb.SetOwner{Name: "north", Suspended: new(false)})
 	y.want(other, "")
 }
 
-func TestEnrollingAgainDoesNotWashAConvictionInOneLab(t *testing.T) {
-	y := newYard(t)
-	w, spare, south := y.join("north", "n", liar), y.join("north", "spare", liar), y.join("south", "s", truthful)
-	y.finish(y.startIn("ice:", Platform, w, south))
-	y.want(y.enrol("north", "renamed", "n", w.Token), "lab-fault")
-	y.want(y.enrol("front", "moved", "n", y.joinToken("front")), "lab-fault")
-	y.want(y.enrol("north", "n", "wiped disk", w.Token), "lab-fault")
-
-	// An owner with no machine left in that lab gets none by adding one.
-	y.finish(y.startIn("ice:", Platform, spare, south))
-	fresh := y.enrol("north", "fresh", "unrelated", w.Token)
-	if len(y.startIn("ice:", Platform, fresh).Attempts) != 0 || len(y.startIn("ocean:", Platform, fresh).Attempts) != 1 {
-		t.Errorf("it is not barred in that lab alone: %v", fresh.Worker)
+func TestColludersThatOneLabHasExposedGetNothingAcceptedInAnother(t *testing.T) {
+	for _, partner := range []string{"south", "east"} { // the second has not been exposed
+		y := newYard(t)
+		a, _, pool := y.exposeInIce()
+		job := y.finish(y.longJobIn("ocean:"), a, y.join(partner, "partner", unseen))
+		if job.Result != nil || !y.Needs(job).Replay {
+			t.Fatalf("with %s, no replay is awaited for %s", partner, Describe(job))
+		}
+		y.finish(job, pool)
+		y.want(a, "convicted")
 	}
-	y.measure(w, pb.Action_ACTION_REINSTATE)
-	y.want(y.enrol("north", "later", "another", w.Token), "")
+}
+
+func TestAnOwnerThatOneLabHasFramedStillGetsResultsAcceptedInAnother(t *testing.T) {
+	y := newYard(t)
+	_, _, pool := y.exposeInIce()
+	job := y.finish(y.longJobIn("ocean:"), y.join("north", "c", truthful), y.join("south", "d", truthful))
+	if y.finish(job, pool); job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED {
+		t.Errorf("it is %s", Describe(job))
+	}
+}
+
+func TestAnOwnerThatOneLabHasSuspendedIsTrustedInNone(t *testing.T) {
+	y := newYard(t)
+	w := y.join("north", "trusted", truthful)
+	y.measure(w, pb.Action_ACTION_TRUST)
+	y.exposeInIce()
+	if y.measure(w, pb.Action_ACTION_TRUST); w.Trusted {
+		t.Errorf("it is %v", w.Worker)
+	}
 }
 
 // The ledger keeps only running batches in memory.
@@ -140,7 +134,7 @@ func TestAConvictionInOneLabRecallsResultsOfBatchesThatHaveEnded(t *testing.T) {
 	y.finish(y.startIn("ocean:", Platform, north, south))
 	y.Cast(y.Horizon(), Player{Kind: Flip, Step: 5})
 	y.finish(y.startIn("ice:", Platform, north, south))
-	y.want(north, "lab-fault")
+	y.want(north, "convicted")
 
 	// With no third party the recalls are blocked, and their batches leave memory again.
 	east := y.join("east", "e", truthful)

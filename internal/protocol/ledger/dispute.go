@@ -223,7 +223,7 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 		for _, state := range evidenceContent(ruling) {
 			t.useBlob(state, t.batches[h.Job.Batch].Name)
 		}
-		t.convict(h, ruling)
+		t.convict(t.Worker(h.Worker))
 	} else {
 		t.edit.Drifted(w.Member, h.Job.Spec.Program)
 		if !ruling.BuildsDiffer { // which is the program's doing

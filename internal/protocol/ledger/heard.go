@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/twinstep/twinstep/internal/protocol/labs"
 	"github.com/twinstep/twinstep/internal/protocol/roster"
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -105,15 +104,11 @@ func takeOver(job *ledgerpb.Job, a *ledgerpb.Attempt) {
 
 // excuse releases the debts of a worker that has just been convicted, and those of its party's draws if the party
 // has no other machine. Such a draw still counts as missed, or it would be a second gamble for nothing.
-// A conviction in one lab does that only for its jobs.
-func (t *tx) excuse(w *Worker, lab labs.Lab) {
+func (t *tx) excuse(w *Worker) {
 	p := t.PartyOf(w.Owner)
 	alone := p != nil && !t.AnyMember(p, func(m *roster.Member) bool { return m.Hold != pb.Hold_HOLD_CONVICTED })
 	var changed []*ledgerpb.Job
 	for _, job := range t.jobs {
-		if !lab.Reaches(t.batches[job.Batch].Name) {
-			continue
-		}
 		owed := false
 		for _, a := range job.Attempts {
 			if a.Worker == w.Id && a.KeyChanges == w.KeyChanges {

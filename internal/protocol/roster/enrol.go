@@ -107,8 +107,7 @@ func (e Editor) Enrol(c *ledgerpb.Enrol) (rekeyed bool) {
 		e.register(c.Owner, c.Owner)
 		m = e.addMember(&ledgerpb.Worker{
 			Id: uint32(len(e.members) + 1), Name: c.Name, Owner: c.Owner, EnrolledMs: e.NowMs, Trusted: c.Owner == Referee,
-			BarredIn: e.labsLost(c.Owner),
-			Removed:  true, // until the next line gives it a place
+			Removed: true, // until the next line gives it a place
 		})
 	}
 	e.setRemoved(m, false)
@@ -120,30 +119,11 @@ func (e Editor) Enrol(c *ledgerpb.Enrol) (rekeyed bool) {
 		m.KeyChanges++
 	}
 	// No verdict is about this worker, so it is quarantined and not convicted.
-	for _, other := range e.marked {
-		if !rekeyed || !m.resembles(other) {
-			continue
-		}
-		if other.detained() && !m.detained() {
-			m.Hold = pb.Hold_HOLD_QUARANTINED
-		}
-		m.BarredIn = slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.BarredIn, other.BarredIn))))
+	if rekeyed && !m.detained() && slices.ContainsFunc(e.marked, m.resembles) {
+		m.Hold = pb.Hold_HOLD_QUARANTINED
 	}
 	e.review(m)
 	return rekeyed
-}
-
-// labsLost returns the labs in which none of an owner's machines is left. A new one is barred there too,
-// or it would give the owner its weight back.
-func (r *Roster) labsLost(owner string) []string {
-	members := r.byOwner[owner]
-	i := slices.IndexFunc(members, func(m *Member) bool { return !m.detained() })
-	if i < 0 || owner == Referee {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(members[i].BarredIn), func(lab string) bool {
-		return slices.ContainsFunc(members, func(m *Member) bool { return !m.detained() && !slices.Contains(m.BarredIn, lab) })
-	})
 }
 
 // resembles reports whether m is probably a machine that is convicted or quarantined as

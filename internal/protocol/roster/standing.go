@@ -66,13 +66,12 @@ func (m *Member) whyBarred() string {
 // Barred reports whether that is the worker's state.
 func (m *Member) Barred() bool { return m.whyBarred() != "" }
 
-// BarredSomewhere reports whether a worker or its owner is barred from the jobs of any one lab.
-func (m *Member) BarredSomewhere() bool { return len(m.BarredIn)+len(m.owner.SuspendedIn) > 0 }
+// BarredSomewhere reports whether a worker's owner is suspended for the jobs of any one lab.
+func (m *Member) BarredSomewhere() bool { return len(m.owner.SuspendedIn) > 0 }
 
 // BarredFrom reports whether that is so for the lab of the batch with this full name.
 func (m *Member) BarredFrom(batch string) bool {
-	lab := string(labs.Of(batch))
-	return slices.Contains(m.BarredIn, lab) || slices.Contains(m.owner.SuspendedIn, lab)
+	return slices.Contains(m.owner.SuspendedIn, string(labs.Of(batch)))
 }
 
 // Revoked reports whether the token that a worker enrolled with is revoked.
@@ -119,23 +118,15 @@ func (e Editor) Convict(m *Member) {
 	}
 }
 
-// ConvictIn records a fault verdict that bars a worker from one lab's jobs. It is no longer trusted in any, because
-// the fault may be real, and a trusted worker overrules others. Only the coordinators' own pool stays so.
-func (e Editor) ConvictIn(m *Member, lab labs.Lab) {
-	m.Faults++
-	e.Changed(m.Worker)
-	if !slices.Contains(m.BarredIn, string(lab)) {
-		m.BarredIn, m.Trusted = append(m.BarredIn, string(lab)), m.Owner == Referee
-		e.markKey(m)
-		e.review(m)
-	}
-}
-
-// SuspendIn suspends an owner for one lab's jobs, until the operator resumes it.
+// SuspendIn suspends an owner for one lab's jobs, until the operator resumes it. Its workers are no longer
+// trusted in any, because it may really have colluded, and a trusted worker overrules others.
 func (e Editor) SuspendIn(owner *ledgerpb.Owner, lab labs.Lab) {
 	if !slices.Contains(owner.SuspendedIn, string(lab)) {
 		owner.SuspendedIn = append(owner.SuspendedIn, string(lab))
 		e.Changed(owner)
+		for _, m := range e.byOwner[owner.Name] {
+			m.Trusted = false
+		}
 		e.review(e.byOwner[owner.Name]...)
 	}
 }
@@ -147,15 +138,11 @@ func (e Editor) detain(m *Member, hold pb.Hold) {
 		m.Hold = hold
 	}
 	m.Trusted = m.Owner == Referee
-	e.markKey(m)
-	if !slices.ContainsFunc(e.byOwner[m.Owner], func(other *Member) bool { return !other.detained() }) {
-		e.withdraw(m.owner, true)
-	}
-}
-
-func (e Editor) markKey(m *Member) {
 	if len(m.HeldKey) == 0 && len(m.Key) > 0 {
 		m.HeldKey, e.marked = m.Key, append(e.marked, m)
+	}
+	if !slices.ContainsFunc(e.byOwner[m.Owner], func(other *Member) bool { return !other.detained() }) {
+		e.withdraw(m.owner, true)
 	}
 }
 
@@ -166,6 +153,6 @@ func (e Editor) pardon(m *Member) {
 	if m.detained() {
 		e.withdraw(m.owner, false)
 	}
-	m.Hold, m.SuspicionMilli, m.HeldKey, m.BarredIn = pb.Hold_HOLD_UNSPECIFIED, 0, nil, nil
+	m.Hold, m.SuspicionMilli, m.HeldKey = pb.Hold_HOLD_UNSPECIFIED, 0, nil
 	e.marked = slices.DeleteFunc(e.marked, func(other *Member) bool { return other == m })
 }

@@ -2,8 +2,10 @@ package trace
 
 import (
 	"math"
+	"slices"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/platform"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
@@ -122,7 +124,12 @@ func ReplayTime(spec *pb.Spec, q *pb.Question, run time.Duration) time.Duration 
 		replay := run/time.Duration(sh.legs()) + time.Duration(2*stretch*float64(run))
 		if q.Kind == pb.QuestionKind_QUESTION_KIND_STEP && spec.GetBundle() != nil {
 			// Before it convicts itself, a worker goes through its run again, to see whether the program is to blame.
-			replay += time.Duration(float64(run) * min(float64(q.FirstState)/float64(max(sh.steps, 1)), 1))
+			// Native code then runs once more in a checking translation, which took up to 2.5 times as long.
+			runs := 1.0
+			if slices.ContainsFunc(spec.Bundle.Platforms, func(build string) bool { return build != platform.Module }) {
+				runs += 3
+			}
+			replay += time.Duration(runs * float64(run) * min(float64(q.FirstState)/float64(max(sh.steps, 1)), 1))
 		}
 		return replay
 	}

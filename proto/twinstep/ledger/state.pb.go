@@ -1261,8 +1261,6 @@ type Worker struct {
 	KeyChanges uint32 `protobuf:"varint,150,opt,name=key_changes,json=keyChanges,proto3" json:"key_changes,omitempty"`
 	// It has committed a root that was ruled a drift, so it may share the next with another worker.
 	SharesDrift bool `protobuf:"varint,151,opt,name=shares_drift,json=sharesDrift,proto3" json:"shares_drift,omitempty"`
-	// The labs whose native step functions have convicted it. It is barred from their jobs only.
-	BarredIn []string `protobuf:"bytes,170,rep,name=barred_in,json=barredIn,proto3" json:"barred_in,omitempty"`
 	// Accepted jobs that it vouched for.
 	Vouched uint64 `protobuf:"varint,9,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	Faults  uint32 `protobuf:"varint,10,opt,name=faults,proto3" json:"faults,omitempty"`
@@ -1391,13 +1389,6 @@ func (x *Worker) GetSharesDrift() bool {
 		return x.SharesDrift
 	}
 	return false
-}
-
-func (x *Worker) GetBarredIn() []string {
-	if x != nil {
-		return x.BarredIn
-	}
-	return nil
 }
 
 func (x *Worker) GetVouched() uint64 {
@@ -2040,7 +2031,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\aexcused\x18\x97\x01 \x01(\bR\aexcused\x12 \n" +
 	"\vkey_changes\x18\x98\x01 \x01(\rR\n" +
 	"keyChangesB\x0f\n" +
-	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xc4\x05\n" +
+	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xa6\x05\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2054,8 +2045,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bheld_key\x18\x82\x01 \x01(\fR\aheldKey\x12 \n" +
 	"\vkey_changes\x18\x96\x01 \x01(\rR\n" +
 	"keyChanges\x12\"\n" +
-	"\fshares_drift\x18\x97\x01 \x01(\bR\vsharesDrift\x12\x1c\n" +
-	"\tbarred_in\x18\xaa\x01 \x03(\tR\bbarredIn\x12\x18\n" +
+	"\fshares_drift\x18\x97\x01 \x01(\bR\vsharesDrift\x12\x18\n" +
 	"\avouched\x18\t \x01(\x04R\avouched\x12\x16\n" +
 	"\x06faults\x18\n" +
 	" \x01(\rR\x06faults\x12\x16\n" +
