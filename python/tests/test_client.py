@@ -151,6 +151,14 @@ class Batches(Case):
         client.wait("rewritten", progress=False)
         self.assertEqual(len(set(dict(client.outputs("rewritten")).values())), 3)
 
+    def test_a_job_keeps_the_arguments_and_files_that_an_iterator_gave(self):
+        job = Job("m", "model", args=map(str, [560]), files=iter([rig.dir]))
+        for _ in range(2):
+            self.assertEqual((list(job.args), list(job.files)), (["560"], [rig.dir]))
+        shared = iter([rig.dir])
+        with self.assertRaisesRegex(twinstep.Invalid, "files of second"):
+            [Job(name, "model", files=shared) for name in ("first", "second")]
+
     def test_a_recalled_output_comes_with_a_warning(self):
         client = self.connect()
         self.run_batch(client, "doubted", ocean(1))

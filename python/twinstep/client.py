@@ -47,6 +47,13 @@ class Job:
     args: Sequence[str] = ()
     files: Sequence[Path | Output | File] = ()
 
+    def __post_init__(self):
+        for field in ("args", "files"):
+            if isinstance(given := getattr(self, field), Iterator):  # it can be read only once
+                if not (items := tuple(given)):
+                    raise Invalid(f"the {field} of {self.name} are an iterator that is empty, perhaps because another job has used it up: give a list")
+                object.__setattr__(self, field, items)
+
 
 @dataclass(frozen=True)
 class Batch:
