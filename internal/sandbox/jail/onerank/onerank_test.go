@@ -58,7 +58,7 @@ func withOurs(t *testing.T, executable string) string {
 func TestItAnswersAsTheRealLibrariesDo(t *testing.T) {
 	thorough(t)
 	const oneRank = "a job has one rank"
-	inC := map[string]string{"spawn": "called MPI_Comm_spawn,", "neighbour": oneRank, "grid": oneRank, "wait": "nobody has sent", "long": "longer than the buffer"}
+	inC := map[string]string{"spawn": "called MPI_Comm_spawn,", "neighbour": oneRank, "grid": oneRank, "wait": "nobody has sent", "unreceived": "nobody receives", "long": "longer than the buffer"}
 	inFortran := map[string]string{"merge": "(?i)called MPI_Intercomm_merge,"}
 	for _, mpi := range []string{"openmpi", "mpich"} {
 		fortran := []string{"mpif90." + mpi, "-fallow-argument-mismatch", "testdata/calls.F90"}

@@ -1,5 +1,5 @@
 /* Messages that our rank sends to itself, and collective calls. A send is done at once: its message
- * goes to a receive that is waiting, or is copied into a queue. */
+ * goes to a receive that is waiting, or is copied into a queue. Only a synchronous send is not done until its message is received. */
 #include "onerank.h"
 
 void set_status(MPI_Status *status, int source, int tag, MPI_Aint bytes) {
@@ -38,10 +38,10 @@ struct request {
 	MPI_Datatype type;
 	int rank, tag;
 	MPI_Comm comm;
-	bool persistent, freed;
+	bool persistent, synchronous, freed;
 	enum { INACTIVE, WAITING, DONE } state;
 	MPI_Status status;
-	struct request *next;
+	struct request *next, *sender; /* a message has a sender if that waits for it to be received */
 };
 static struct request *queued, *waiting; /* the oldest first */
 
@@ -64,13 +64,17 @@ static struct request *take(struct request **link) {
 
 static void free_request(struct request *r) { MPI_Type_free(&r->type), free(r); }
 
+static void complete(struct request *r) {
+	r->state = DONE;
+	if (r->freed) free_request(r);
+}
+
 static void deliver(struct request *message, struct request *receive) {
 	if (message->count > receive->count * type_of(receive->type)->size) stop("a message of %ld bytes is longer than the buffer that receives it", message->count);
 	unpack(message->buffer, message->count, receive->buffer, receive->type);
 	set_status(&receive->status, 0, message->tag, message->count);
-	receive->state = DONE;
-	free(message->buffer), free(message);
-	if (receive->freed) free_request(receive);
+	if (message->sender) complete(message->sender);
+	free(message->buffer), free(message), complete(receive);
 }
 
 static void start(struct request *r) {
@@ -86,6 +90,7 @@ static void start(struct request *r) {
 	struct request *message = duplicate(r, sizeof *r);
 	message->count *= type_of(r->type)->size;
 	pack(r->buffer, r->type, message->buffer = allocate(message->count), message->count);
+	if (r->synchronous) r->state = WAITING, message->sender = r;
 	other ? deliver(message, other) : append(&queued, message);
 }
 
@@ -103,19 +108,19 @@ int finished_request(MPI_Request *handle, const MPI_Status *status) {
 }
 
 #define MESSAGE int count, MPI_Datatype type, int rank, int tag, MPI_Comm comm
-#define POST(receives, persistent) post(request, (struct request){receives, (void *)buffer, count, type, rank, tag, comm, persistent})
-#define SEND(Send, send) \
-	CALL(I##send, (const void *buffer, MESSAGE, MPI_Request *request), POST(false, false)) \
-	CALL(Send##_init, (const void *buffer, MESSAGE, MPI_Request *request), POST(false, true)) \
-	CALL(Send, (const void *buffer, MESSAGE), MPI_Request sent, *request = &sent; POST(false, false); MPI_Request_free(request))
-SEND(Send, send)
-SEND(Bsend, bsend)
-SEND(Rsend, rsend)
-SEND(Ssend, ssend)
+#define POST(receives, persistent, synchronous) post(request, (struct request){receives, (void *)buffer, count, type, rank, tag, comm, persistent, synchronous})
+#define SEND(Send, send, synchronous) \
+	CALL(I##send, (const void *buffer, MESSAGE, MPI_Request *request), POST(false, false, synchronous)) \
+	CALL(Send##_init, (const void *buffer, MESSAGE, MPI_Request *request), POST(false, true, synchronous)) \
+	CALL(Send, (const void *buffer, MESSAGE), MPI_Request sent, *request = &sent; POST(false, false, synchronous); MPI_Wait(request, MPI_STATUS_IGNORE))
+SEND(Send, send, false)
+SEND(Bsend, bsend, false)
+SEND(Rsend, rsend, false)
+SEND(Ssend, ssend, true)
 
-CALL(Irecv, (void *buffer, MESSAGE, MPI_Request *request), POST(true, false))
-CALL(Recv_init, (void *buffer, MESSAGE, MPI_Request *request), POST(true, true))
-CALL(Recv, (void *buffer, MESSAGE, MPI_Status *status), MPI_Request received, *request = &received; POST(true, false); MPI_Wait(request, status))
+CALL(Irecv, (void *buffer, MESSAGE, MPI_Request *request), POST(true, false, false))
+CALL(Recv_init, (void *buffer, MESSAGE, MPI_Request *request), POST(true, true, false))
+CALL(Recv, (void *buffer, MESSAGE, MPI_Status *status), MPI_Request received, *request = &received; POST(true, false, false); MPI_Wait(request, status))
 CALL(Sendrecv, (const void *from, int n, MPI_Datatype from_type, int to_rank, int to_tag, void *buffer, MESSAGE, MPI_Status *status),
 	MPI_Send(from, n, from_type, to_rank, to_tag, comm), MPI_Recv(buffer, count, type, rank, tag, comm, status))
 CALL(Sendrecv_replace, (void *buffer, int count, MPI_Datatype type, int to_rank, int to_tag, int rank, int tag, MPI_Comm comm, MPI_Status *status),
@@ -129,7 +134,7 @@ CALL(Buffer_attach, (void *buffer, int bytes), attached = buffer, attached_bytes
 CALL(Buffer_detach, (void *buffer, int *bytes), *(void **)buffer = attached, *bytes = attached_bytes)
 
 static void expect(bool done) {
-	if (!done) stop("the program waits for a message that nobody has sent, and a job has only one rank: set the model up for one process");
+	if (!done) stop("the program waits for a message that nobody has sent, or that nobody receives, and a job has only one rank: set the model up for one process");
 }
 
 CALL(Iprobe, (int rank, int tag, MPI_Comm comm, int *found, MPI_Status *status),
@@ -160,6 +165,7 @@ CALL(Request_free, (MPI_Request *request),
 	if (r->state != WAITING) free_request(r))
 CALL(Cancel, (MPI_Request *request),
 	struct request *r = FIND(REQUEST, *request), **link = &waiting;
+	if (r->synchronous && r->state == WAITING) lacks("MPI_Cancel for a synchronous send");
 	while (*link && *link != r) link = &(*link)->next;
 	if (take(link)) r->state = DONE, CANCELLED(&r->status) |= 1)
 CALL(Request_get_status, (MPI_Request request, int *done, MPI_Status *status),

@@ -82,6 +82,12 @@ static void messages(void) {
 	MPI_Message matched;
 	MPI_Isend(from, 3, MPI_INT, 0, 9, W, r), MPI_Mprobe(0, MPI_ANY_TAG, W, &matched, s), MPI_Iprobe(0, 9, W, to + 3, s);
 	MPI_Mrecv(to, 3, MPI_INT, &matched, s), show_status("matched", s), show("matched", 4), MPI_Wait(r, s);
+
+	MPI_Issend(from, 2, MPI_INT, 0, 4, W, &r[0]), MPI_Ssend_init(from + 2, 1, MPI_INT, 0, 4, W, &r[1]), MPI_Start(&r[1]);
+	MPI_Issend(from + 3, 1, MPI_INT, 0, 4, W, &r[2]), MPI_Request_free(&r[2]);
+	MPI_Testany(2, r, &index, &done, s), printf("synchronous, and not received: %d\n", done);
+	MPI_Recv(to, 2, MPI_INT, 0, 4, W, s), MPI_Wait(&r[0], s), MPI_Test(&r[1], &done, s), printf("the second: %d\n", done);
+	MPI_Recv(to + 2, 1, MPI_INT, 0, 4, W, s), MPI_Wait(&r[1], s), MPI_Request_free(&r[1]), MPI_Recv(to + 3, 1, MPI_INT, 0, 4, W, s), show("synchronous", 5);
 	MPI_Comm_free(&other);
 }
 
@@ -201,6 +207,7 @@ int main(int argc, char **argv) {
 	case 'n': return MPI_Send(from, 1, MPI_INT, 1, 0, W);
 	case 'g': return MPI_Cart_create(W, 1, (int[]){4}, (int[]){1}, 0, &comm);
 	case 'w': return MPI_Recv(to, 1, MPI_INT, 0, 0, W, MPI_STATUS_IGNORE);
+	case 'u': return MPI_Ssend(from, 1, MPI_INT, 0, 0, W);
 	case 'l': return MPI_Sendrecv(from, 2, MPI_INT, 0, 0, to, 1, MPI_INT, 0, 0, W, MPI_STATUS_IGNORE);
 	}
 	collectives(), messages(), datatypes(), communicators(), files();
