@@ -154,6 +154,7 @@ func (c *executableCheck) captureCommand(ctx context.Context, command []string) 
 		}
 	}
 	c.recorder.NoteTrialsOwn(c.arguments, given)
+	c.recorder.NoteBelow()
 	c.recorder.InputWithheld = c.recorder.InputWithheld || c.seen.ReadInput && c.hasInput()
 	return nil
 }

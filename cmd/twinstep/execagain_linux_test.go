@@ -106,12 +106,27 @@ func TestKnownBugAnAlarmOnAnotherMembersOutputMissesJobsOfALargeNight(t *testing
 	}
 }
 
-func TestKnownBugAFolderInABatchFileHidesTheLabsOwn(t *testing.T) {
-	known.Failing(t, "clients-14")
+func TestAFolderInABatchFileDoesNotHideTheLabsOwn(t *testing.T) {
 	d := newDesk(t).staffed()
-	d.sh(0, "mkdir made case2; echo given >made/params; echo own >case2/more; twinstep program add gyre --jail-only -- ./model 1")
-	if d.start("twinstep sweep gyre '{2..2}' --as-file nml --arg 2 --arg case2/more --file case2=made | twinstep submit - --batch mon --out runs").status() == 0 {
-		d.has("runs/2/result.txt", "seed=2\nown\n")
+	d.sh(0, "mkdir -p made/deep case2/deep ../far; echo given >made/params; echo own | tee case2/more case2/deep/more ../far/more; ln -s ../far linked")
+	d.sh(0, "twinstep program add gyre --jail-only -- ./model 1; cc -o list -x c - <<<'int main(int n, char **arg) { return !opendir(arg[1]); }' -include dirent.h -D'opendir(d)=readdir(opendir(d))'")
+	d.sh(0, "twinstep program add list --jail-only -- ./list ../far")
+	for i, c := range []struct{ program, args, file, want string }{
+		{"gyre", "--arg 2 --arg case2/more", "case2=made", ""},
+		{"gyre", "--arg 2 --arg case2/deep/more", "case2=made", ""},
+		{"gyre", "--arg 2 --arg case2/more", "case2/params=made/params", ""},
+		{"gyre", "--arg 2 --arg linked/more", "linked=made", ""},
+		{"list", "--arg case2", "case2=made", ""},
+		{"gyre", "--arg 2 --arg case2/params --arg case2/absent --arg case2/deep/absent", "case2=made", "result.txt"},
+		{"list", "--arg case2", "case2=case2", "stdout"},
+		{"list", "--arg new", "new=made", "stdout"},
+	} {
+		line := fmt.Sprintf("twinstep sweep %s '{2..2}' --as-file nml %s --file %s | twinstep submit - --batch b%d --out ../runs%[4]d", c.program, c.args, c.file, i)
+		if c.want != "" {
+			d.sh(0, fmt.Sprintf("%s && test -e ../runs%d/2/%s", line, i, c.want))
+		} else if said := d.sh(3, line); !strings.Contains(said, "which its trial never did") {
+			t.Errorf("%v: it printed %s", c, said)
+		}
 	}
 }
 

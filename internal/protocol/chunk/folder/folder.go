@@ -202,6 +202,13 @@ func (f *Folder) NewestInput(epoch int64) (newest int64, err error) {
 // List returns the last elements of the names in a directory, sorted. It is the one
 // operation that reads the names of all files.
 func (f *Folder) List(dir string) ([]string, error) {
+	return f.list(dir, false)
+}
+
+// ListWithRemoved also returns the names of the inputs that the job has removed.
+func (f *Folder) ListWithRemoved(dir string) ([]string, error) { return f.list(dir, true) }
+
+func (f *Folder) list(dir string, withRemoved bool) ([]string, error) {
 	if err := f.isDir(dir); err != nil {
 		return nil, err
 	}
@@ -226,7 +233,7 @@ func (f *Folder) List(dir string) ([]string, error) {
 	}
 	var names []string
 	for _, name := range slices.Sorted(maps.Keys(inside)) {
-		if _, _, err := f.lookUp(name); err == nil {
+		if _, _, err := f.lookUp(name); err == nil || withRemoved && err == ErrNotExist {
 			names = append(names, path.Base(name))
 		} else if _, refused := errors.AsType[Error](err); !refused {
 			return nil, err

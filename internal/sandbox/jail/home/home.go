@@ -96,6 +96,8 @@ type Tree struct {
 	// Each path ends in a slash, unless it is that of a plain file.
 	// Every other path in Folder is taken as missing, because jobs choose names that the trial never used.
 	Unsent []uint32 `json:"unsent,omitzero"`
+	// Below continues Unsent into those directories. It is nil if each directory that a job is given has an entry. See below.go.
+	Below []uint32 `json:"below,omitzero"`
 	// AtHome has, in order, the checksums of the names in the lab's home directory that the program may look for. A job's home is its
 	// folder, where it must not be told that such a name is missing. This is empty if the job has the lab's own HOME.
 	AtHome []uint32 `json:"at_home,omitzero"`
@@ -188,7 +190,7 @@ func (t *Tree) IsReplaceable(name string) bool {
 	if parent := t.Entries[path.Dir(name)]; parent != nil && parent.Names != nil {
 		return parent.Names[path.Base(name)] == File
 	}
-	return !t.hasChecksum(name + "/")
+	return !t.hasChecksum(name+"/") && !t.isBelow(name+"/")
 }
 
 // Find returns what is at a clean absolute path. It follows no link.
@@ -209,6 +211,7 @@ func (t *Tree) Find(name string) (*Entry, error) {
 		return nil, LeftAtHome(path.Base(name))
 	}
 	switch parent := t.Entries[path.Dir(name)]; {
+	case parent == nil && t.mayBeBelow(name, "", "/"):
 	case parent == nil || parent.Kind != Directory: // the job has made that directory itself
 		return missing, nil
 	case parent.Names != nil && parent.kindOf(path.Base(name)) == 0 && !(Within(t.Folder, name) && t.hasChecksum(name+"/")): // see NoteAwaited

@@ -343,6 +343,11 @@ func (k *Kernel) contentsOf(abs string) (names []string, kinds map[string]home.K
 			}
 		}
 		dir, _ := k.folderName(abs)
+		if k.Home.MayHide(abs) {
+			if names, err = k.Files.ListWithRemoved(dir); err != nil || !k.Home.HasOnly(abs, names) {
+				return nil, nil, cmp.Or[error](err, home.Unasked(abs+"/"))
+			}
+		}
 		if names, err = k.Files.List(dir); err != nil {
 			return nil, nil, err
 		}
