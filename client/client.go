@@ -11,6 +11,7 @@
 package client
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"net"
@@ -45,6 +46,9 @@ type Client struct {
 	// Delayed, if set, is told once by each call that has been trying for a
 	// couple of seconds.
 	Delayed func(why error)
+
+	// BeforeSaving, if set, is called between each answer that names outputs and the saving of those. Its error ends the download.
+	BeforeSaving func(context.Context) error
 
 	token     identity.Token
 	transport *http.Transport

@@ -90,6 +90,9 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, save sa
 				err = checkNames(jobs)
 			}
 			if err == nil {
+				err = c.maySave(ctx)
+			}
+			if err == nil {
 				err = to.save(ctx, jobs, save)
 			}
 			if err == nil {
@@ -104,6 +107,13 @@ func (c *Client) download(ctx context.Context, batch string, to *Folder, save sa
 			yield(nil, &missing)
 		}
 	})
+}
+
+func (c *Client) maySave(ctx context.Context) error {
+	if c.BeforeSaving == nil {
+		return nil
+	}
+	return c.BeforeSaving(ctx)
 }
 
 // The coordinators check names too, but this disk is not theirs.

@@ -96,6 +96,9 @@ func (c *Client) readOutput(ctx context.Context, batch, job string, use func(*pb
 // If the output that it has saved is recalled, it returns an [*IncompleteError].
 func (c *Client) SaveOutput(ctx context.Context, batch, job, path string) error {
 	r, err := read(ctx, c, (*node).GetJob, &pb.GetJobRequest{Batch: batch, Job: job, Output: true})
+	if err == nil {
+		err = c.maySave(ctx)
+	}
 	if err != nil {
 		return err
 	}

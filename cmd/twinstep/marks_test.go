@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bufio"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -247,6 +249,34 @@ func TestNoOutputIsSavedAfterARestoreEvenIfTheNodeIsSlow(t *testing.T) {
 		if _, absent := os.Stat(filepath.Join(s.dir, args[0])); absent == nil || err == nil || !strings.Contains(output, "rewritten") {
 			t.Errorf("%s has saved an output, or not said why not (%v): %s", args[0], err, output)
 		}
+	}
+}
+
+func TestNoOutputIsSavedAfterARestoreWhileTheFolderWasAwaited(t *testing.T) {
+	s := newSite(t, 1)
+	node := s.Coordinators[0]
+	s.must(os.WriteFile(filepath.Join(s.dir, "jobs"), []byte(`{"name":"a","program":"ocean","steps":5,"input":"nx=4 ny=4 seed=1 wind=100"}`), 0o600))
+	s.twinstep("submit", "jobs", "--batch", "mon", "--wait")
+	s.twinstep("backup", "backup.tar")
+	s.twinstep("submit", "jobs", "--batch", "tue", "--wait")
+	s.twinstep("checkpoint")
+	unlock, err := lockFolder(filepath.Join(s.dir, "out"))
+	s.must(err)
+	results := s.command("results", "mon", "--out", "out")
+	said, err := results.StderrPipe()
+	s.must(err, results.Start())
+	lines := bufio.NewScanner(said)
+	for lines.Scan() && !strings.Contains(lines.Text(), "Waiting for") {
+	}
+	s.must(node.Wipe())
+	s.twinstep("restore", "backup.tar", "--data", node.Disk())
+	s.must(node.Start())
+	s.twinstep("token")
+	unlock()
+	output, _ := io.ReadAll(said)
+	err = results.Wait()
+	if _, absent := os.Stat(filepath.Join(s.dir, "out", "a")); absent == nil || err == nil || !strings.Contains(string(output), "rewritten") {
+		t.Errorf("it has saved an output, or not said why not (%v): %s", err, output)
 	}
 }
 

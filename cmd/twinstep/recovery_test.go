@@ -60,10 +60,14 @@ func (s *site) hire(name, misbehave string) *local.Process {
 
 // try runs a command as the operator, and returns all that it printed.
 func (s *site) try(args ...string) (string, error) {
+	output, err := s.command(args...).CombinedOutput()
+	return string(output), err
+}
+
+func (s *site) command(args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(s.t.Context(), "twinstep", args...)
 	cmd.Dir, cmd.Env = s.dir, append(os.Environ(), cli.TokenVariable+"="+s.Token, "XDG_STATE_HOME="+s.dir)
-	output, err := cmd.CombinedOutput()
-	return string(output), err
+	return cmd
 }
 
 // twinstep is try for a command that must succeed.

@@ -219,9 +219,6 @@ output that it saved is recalled, and so may yet prove wrong.`,
 		if err := show.Story(a.Out, args[0], r); err != nil || out == "" {
 			return err
 		}
-		if err := cli.BeforeSaving(ctx, c); err != nil {
-			return err
-		}
 		err = c.SaveOutput(ctx, args[0], args[1], hostpath.Clean(out))
 		if _, inDoubt := errors.AsType[*client.IncompleteError](err); inDoubt {
 			return cli.Exit(err, cli.ExitNotAccepted, fmt.Sprintf("`twinstep wait %s` says whether it can be used.", args[0]))

@@ -1,7 +1,7 @@
 # A restore that comes after the check of history does not stop a download
 
 Ids: replica-10
-State: open
+State: fixed
 Found by: an independent tester, who tried to break the fix of replica-8
 
 ## How it showed
@@ -16,16 +16,16 @@ does the same. A restore may have forgotten an alarm.
 
 ## Fix
 
-None was tried. The check belongs between each page of the listing and the saving of its outputs.
+History is checked between each page of the listing and the saving of its outputs, and after the answer for `job --out` (`Client.BeforeSaving`). So every output that is saved was named by the history that the user knows. Python did that already.
 
 ## Test
 
-`check/bugs/replica-10.sh`, which is expected to fail.
+`TestNoOutputIsSavedAfterARestoreWhileTheFolderWasAwaited`. Without the fix: `it has saved an output`. The tester's script prints `ok: nothing was saved`.
 
 ## Cost
 
-None.
+One more call for each page of a download.
 
 ## Attempt to break it
 
-There is no fix to break.
+Not yet made.

@@ -42,6 +42,7 @@ func (a *App) InsistOnHistory(command *cobra.Command) *cobra.Command {
 }
 
 func (a *App) watchHistory(command *cobra.Command, c *client.Client, run func() error) error {
+	c.BeforeSaving = func(ctx context.Context) error { return BeforeSaving(ctx, c) }
 	insists, watches := a.watching[command]
 	if !watches {
 		return run()
