@@ -173,12 +173,18 @@ func verifyReceipt(a *cli.App, file io.Reader, name string, held claims, checkCA
 
 // doubt says why files that all match a receipt still do not show what the reviewer has asked.
 func (c claims) doubt(r *receipt.Receipt, matches []receipt.Match) error {
+	// A job 2026 can write a forged folder for each of 0001 to 0030. Only the reviewer knows whose output a path was meant to be.
+	poser := slices.IndexFunc(matches, func(m receipt.Match) bool { return m.Resembles != "" && !slices.Contains(c.allowed, m.Jobs[0]) })
 	switch {
 	case r.Recalled != nil:
 		return cli.Exit(fmt.Errorf("the output of %s was being checked again when the receipt was issued, and may have proved wrong", r.Recalled[0]),
 			cli.ExitNotAccepted, "Ask the lab for a new receipt.")
 	case c.empty():
 		return cli.Exit(errors.New("no file was checked against the receipt"), cli.ExitBadInput, "Name yours with --output, --program or --file.")
+	case poser >= 0:
+		m := matches[poser]
+		return cli.Exit(fmt.Errorf("%s was written by the job %s, but could be taken for an output of the job %s", m.Path, m.Jobs[0], m.Resembles), cli.ExitBadInput,
+			fmt.Sprintf("If you mean to check the job %s alone, say so with --allow %s. Otherwise ask the lab for the folder of all outputs.", m.Jobs[0], show.ShellWord(m.Jobs[0])))
 	case c.programs == nil:
 		return nil
 	}

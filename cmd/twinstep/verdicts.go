@@ -117,7 +117,7 @@ the jail, where it can make no system call. --wasm-only refuses native code.`,
 	// Lets a receipt pass with a file or variable that the reviewer cannot check. It is off because either can forge an output, as LD_PRELOAD
 	// did. Turn it on for one that you know to be harmless. The gain was not measured. See
 	// journal/bugs/security-4-verify-passed-forgeries.md.
-	command.Flags().StringSliceVar(&held.allowed, "allow", nil, "with --program, take the jobs' variable, file or directory of this `NAME` on trust (repeatable)")
+	command.Flags().StringSliceVar(&held.allowed, "allow", nil, "with --program, take the jobs' variable, file or directory of this `NAME` on trust; or check the job NAME alone, though it holds the name of another (repeatable)")
 	// Gains output that a program can parse. It is off because people read the default; turn it on in scripts. The gain was not measured. No
 	// journal entry is about it.
 	command.Flags().BoolVar(&a.Out.JSON, "json", false, "print one JSON object")

@@ -117,6 +117,8 @@ type Match struct {
 	Is     string `json:"is"`
 	// Jobs are those that were given an input, or the one that made an output. A folder of all outputs has none.
 	Jobs []string `json:"-"`
+	// Resembles is another job, if the path holds its name, or goes through it, below the folder of the one that made the output.
+	Resembles string `json:"-"`
 }
 
 // started returns the statements that say what a job was to run.

@@ -46,7 +46,7 @@ func (r *Receipt) CheckOutput(path string) (Match, error) {
 	}
 	for _, e := range jobs {
 		if r.OneJob || strings.HasSuffix(whole, "/"+e.Job) && !looksLikeAllOutputs(path, e, jobs) {
-			return Match{Path: path, Is: e.describe(), Jobs: []string{e.Job}}, e.checkOutput(path)
+			return Match{Path: path, Is: e.describe(), Jobs: []string{e.Job}, Resembles: anotherJobAmong(namesIn(path), e, jobs)}, e.checkOutput(path)
 		}
 	}
 	return r.checkBatchFolder(path, jobs)
@@ -55,18 +55,33 @@ func (r *Receipt) CheckOutput(path string) (Match, error) {
 // looksLikeAllOutputs reports whether a folder that is named after a job holds something that is named after another.
 // A lab could call a job "outputs", and have it write a forged output for each of the others.
 func looksLikeAllOutputs(dir string, e Entry, jobs []Entry) bool {
-	inside, _ := os.ReadDir(dir)
-	names := map[string]bool{}
-	for _, entry := range inside {
-		names[strings.ToLower(entry.Name())] = true
-	}
+	names := namesIn(dir)
 	return slices.ContainsFunc(jobs, func(other Entry) bool {
 		return names[strings.ToLower(other.Job)] && !alike(e.Job, other.Job, len(jobs))
 	})
 }
 
-// alike reports whether a job is numbered in the same series as another, in a batch of this size. Nobody takes the folder 7 for
-// that of all outputs, though it holds a directory 1. But they may take "run" for that of run1, or 2026 for that of 1.
+// namesIn returns those of a directory, in lower case.
+func namesIn(dir string) map[string]bool {
+	inside, _ := os.ReadDir(dir)
+	names := map[string]bool{}
+	for _, entry := range inside {
+		names[strings.ToLower(entry.Name())] = true
+	}
+	return names
+}
+
+func anotherJobAmong(names map[string]bool, e Entry, jobs []Entry) string {
+	for _, other := range jobs {
+		if other.Job != e.Job && names[strings.ToLower(other.Job)] {
+			return other.Job
+		}
+	}
+	return ""
+}
+
+// alike reports whether a job is numbered in the same series as another, in a batch of this size. The job 7 may well
+// write a directory 1, so that is a match, though one that resembles the job 1. A job "run" has no reason to write run1.
 func alike(job, other string, size int) bool {
 	isNumbered := len(job) <= len(other)+len(strconv.Itoa(size))-1
 	return isNumbered && numbers.ReplaceAllString(job, "0") == numbers.ReplaceAllString(other, "0")
@@ -142,6 +157,9 @@ func (r *Receipt) checkOneFile(local, whole string, jobs []Entry) (Match, error)
 		if c.digest == match.SHA256 && c.Objection() == nil {
 			if match.Is, match.Jobs = c.describe(), []string{c.Job}; c.name != "" {
 				match.Is = fmt.Sprintf("the file %s in %s", c.name, match.Is)
+			}
+			if first, _, _ := strings.Cut(c.name, "/"); strings.HasSuffix(whole, "/"+c.name) {
+				match.Resembles = anotherJobAmong(map[string]bool{strings.ToLower(first): true}, c.Entry, jobs)
 			}
 			return match, nil
 		}
