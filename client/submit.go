@@ -41,6 +41,7 @@ type Job struct {
 	Files []File
 	// BuiltOn are jobs, as BATCH/JOB, whose outputs have gone into this one in some other way, such as with its
 	// program. It inherits their alarms and recalls, but cannot be retried on their new outputs.
+	// BATCH/ stands for all of a batch's jobs, though not for an alarm that one of them has already.
 	BuiltOn []string
 }
 

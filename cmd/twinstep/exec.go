@@ -53,6 +53,9 @@ type execution struct {
 	times   map[string][]byte
 	origins map[string][]origin
 	memos   map[string]*memo
+	// mixed says which of those directories hold the outputs of two runs. mixedInput is one whose members are inputs.
+	mixed      map[string]bool
+	mixedInput string
 	// guessed has, by member, the files of the program that it is likely to read.
 	guessed map[string][]string
 	// spentInputs says that an earlier run has saved outputs over its inputs. overtaken names another change since then.
@@ -70,7 +73,7 @@ type execution struct {
 
 func execCommand(a *cli.App) *cobra.Command {
 	e := &execution{
-		app: a, isMember: map[string]bool{}, read: map[string]digests.Files{}, origins: map[string][]origin{}, memos: map[string]*memo{},
+		app: a, isMember: map[string]bool{}, read: map[string]digests.Files{}, origins: map[string][]origin{}, memos: map[string]*memo{}, mixed: map[string]bool{},
 		guessed: map[string][]string{}, times: map[string][]byte{}, due: map[string]bool{}, announced: map[string]bool{}, shown: map[string]bool{},
 	}
 	e.cobra = &cobra.Command{

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
 	"github.com/twinstep/twinstep/internal/testbed/known"
 )
@@ -37,8 +38,14 @@ func TestNoCommandGoesOnFromHalfOfAnInterruptedRun(t *testing.T) {
 		if said := d.sh(3, execInto+"runs --trial-time 1m "+rest); !strings.Contains(said, "only some") {
 			t.Errorf("case %d printed %s", i, said)
 		}
+		for _, other := range []string{execInto + "../next " + rest, execInto + "../next -- ./model day 'runs/{1..2}/result.txt'"} {
+			if said := d.sh(3, other); !strings.Contains(said, "only some") {
+				t.Errorf("%s printed %s", other, said)
+			}
+		}
 		d.sh([]int{0, 3}[i], execInto+"runs "+rest) // it cannot tell what has changed in a whole folder
 		d.has("runs/2/result.txt", want)
+		d.sh(0, execInto+"../next "+rest+" && rm -r ../next")
 	}
 }
 
@@ -98,19 +105,45 @@ func TestEachMemberOfALargeNightIsBuiltOnItsOwnOutput(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnAlarmOnAnotherMembersOutputMissesJobsOfALargeNight(t *testing.T) {
-	known.Failing(t, "client-9")
+func TestEachMemberOfALargeNightIsBuiltOnEveryOutputThatItMayRead(t *testing.T) {
 	night := aLargeNight()
-	if len(night[0]) < len(night) {
-		t.Errorf("a job that may read %d outputs names %d", len(night), len(night[0]))
+	for i, sources := range night {
+		if len(sources) < len(night) && !slices.Contains(sources, "mon/") {
+			t.Fatalf("member %d may read %d outputs, and names %d", i, len(night), len(sources))
+		}
+	}
+}
+
+func TestAnAlarmReachesEveryJobThatIsBuiltOnAWholeBatch(t *testing.T) {
+	d := rigged(t, "", execInto+"runs"+inDays+"-- ./model '{1..2}'")
+	first := d.lastBatch().Name
+	d.sh(0, "twinstep program add gyre --jail-only -- ./model 1")
+	submit := func(batch string, source string, files ...client.File) error {
+		job := client.Job{Name: "a", Program: "gyre", Args: []string{"1"}, BuiltOn: []string{source}, Files: files}
+		_, err := d.Client.Submit(t.Context(), batch, []client.Job{job}, nil)
+		return err
+	}
+	if submit("none", "absent/") == nil || submit("mounted", first+"/", client.File{OutputOf: first + "/"}) == nil {
+		t.Error("a job may name a batch that is not there, or mount a whole one")
+	}
+	d.must(submit("tue", first+"/"), submit("wed", "tue/"))
+	d.sh(0, "twinstep wait tue && twinstep wait wed && twinstep report wed")
+	d.expose(first)
+	for _, batch := range []string{"tue", "wed"} {
+		if b, _ := d.Client.Batch(t.Context(), batch); b.GetAlarms() != 1 {
+			t.Errorf("%s got %d alarms", batch, b.GetAlarms())
+		}
+		if said := d.sh(1, "twinstep retry "+batch); !strings.Contains(said, "its own copy") {
+			t.Errorf("a retry printed %s", said)
+		}
 	}
 }
 
 func TestAFolderInABatchFileDoesNotHideTheLabsOwn(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.sh(0, "mkdir -p made/deep case2/deep ../far; echo given >made/params; echo own | tee case2/more case2/deep/more ../far/more; ln -s ../far linked")
-	d.sh(0, "twinstep program add gyre --jail-only -- ./model 1; cc -o list -x c - <<<'int main(int n, char **arg) { return !opendir(arg[1]); }' -include dirent.h -D'opendir(d)=readdir(opendir(d))'")
-	d.sh(0, "twinstep program add list --jail-only -- ./list ../far")
+	d.sh(0, `printf '#include <dirent.h>\nint main(int n, char **arg) { return !readdir(opendir(arg[1])); }' | cc -o list -x c -`)
+	d.sh(0, "twinstep program add gyre --jail-only -- ./model 1 && twinstep program add list --jail-only -- ./list ../far")
 	for i, c := range []struct{ program, args, file, want string }{
 		{"gyre", "--arg 2 --arg case2/more", "case2=made", ""},
 		{"gyre", "--arg 2 --arg case2/deep/more", "case2=made", ""},

@@ -117,6 +117,7 @@ func (e *execution) isHalfSaved(m *memo) bool {
 	}
 	defer clear(e.origins) // they are not this command's
 	defer clear(e.read)
+	defer func() { e.mixedInput = "" }()
 	replaced, left := false, false
 	for _, path := range e.inputsInDir(m.Basis) {
 		name, holds := e.nameInDir(resolved(path)), false
@@ -162,8 +163,25 @@ func (e *execution) refuseHalfSaved() error {
 	}) {
 		return nil
 	}
-	return cli.Exit(fmt.Errorf("it goes on from %s, where a run that was interrupted has replaced only some of the members", e.dir),
+	return halfReplaced(e.dir)
+}
+
+func halfReplaced(dir string) error {
+	return cli.Exit(fmt.Errorf("it goes on from %s, where a run that was interrupted has replaced only some of the members", dir),
 		cli.ExitNotAccepted, "First repeat that command, just as it was given.")
+}
+
+// isReplacing reports whether a run has begun to save its outputs, and some member may still have that of an earlier run.
+func (m *memo) isReplacing() bool {
+	if m == nil || !m.Saving {
+		return false
+	}
+	for name, batch := range m.Batches {
+		if saved := m.Folders[name].Batch; saved != "" && saved != batch {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *execution) lock() (err error) {

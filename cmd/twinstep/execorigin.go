@@ -52,11 +52,15 @@ func (e *execution) originOf(local string, files digests.Files) (o origin, ok bo
 	for below, dir := real, filepath.Dir(real); dir != below; below, dir = dir, filepath.Dir(dir) {
 		if _, looked := e.memos[dir]; !looked {
 			e.memos[dir] = readMemo(dir)
+			e.mixed[dir] = e.memos[dir].isReplacing()
 		}
 		if e.memos[dir] == nil {
 			continue
 		}
 		o = origin{job: filepath.Base(below), from: cmp.Or(strings.TrimPrefix(real[len(below):], "/"), "."), name: "."}
+		if _, isMember := e.memos[dir].Folders[o.job]; isMember && dir != e.realDir && e.mixed[dir] {
+			e.mixedInput = dir
+		}
 		saved, part := e.memos[dir].Folders[o.job], digests.Files{}
 		for name, digest := range saved.Files {
 			if o.from == "." || home.Within(o.from, name) {
@@ -95,7 +99,9 @@ func (e *execution) inputPath() string {
 // checkOrigins refuses inputs that have an alarm or, at the end, a recall. It returns the outputs that a job can name,
 // and whether the cluster still has each.
 func (e *execution) checkOrigins(ctx context.Context, c *client.Client, atEnd bool) (usable map[string]bool, err error) {
-	e.noteProgramOrigins()
+	if e.noteProgramOrigins(); e.mixedInput != "" && !atEnd {
+		return nil, halfReplaced(e.mixedInput)
+	}
 	given, usable := map[string]map[string]string{}, map[string]bool{} // paths, by batch and job
 	for local, origins := range e.origins {
 		for _, o := range origins {
@@ -138,7 +144,7 @@ type linker struct {
 	// plain has it send every file as it is, and only say what that was built on.
 	plain bool
 	// inProgram are the paths of the program's own files that have an origin. No job's file can take the place of those that are fixed.
-	inProgram, fixed []string
+	inProgram, fixed, fixedBatches []string
 	// builtOn are the outputs that the present job has in plain files. jobs counts those before it.
 	builtOn []string
 	jobs    int
@@ -162,7 +168,7 @@ func (e *execution) newLinker(usable map[string]bool, plain bool) *linker {
 }
 
 // inputsOf is for each job of a batch of this size in turn. Any of them may read any of the program's files. If
-// those pairs are too many, each job names its own, and some of the others, so that an alarm still reaches the batch.
+// those pairs are too many, each job names their whole batches. That covers only later alarms, so each output is still named by some job.
 func (l *linker) inputsOf(m ensemble.Member, size int) (files []client.File, builtOn []string) {
 	const maxPairs, maxPerJob = 100_000, 512
 	l.builtOn = nil
@@ -178,14 +184,39 @@ func (l *linker) inputsOf(m ensemble.Member, size int) (files []client.File, bui
 	for i := range count {
 		l.notePlain(l.fixed[(l.jobs*count+i)%len(l.fixed)])
 	}
-	if l.jobs++; count < len(l.fixed) {
-		l.unlinked = l.fixed[0]
-	}
+	l.jobs++
 	builtOn = slices.Compact(slices.Sorted(slices.Values(l.builtOn)))
-	if len(builtOn) > maxPerJob {
-		l.unlinked, builtOn = builtOn[maxPerJob], builtOn[:maxPerJob]
+	var whole []string
+	if count < len(l.fixed) {
+		whole = l.batchesOfFixed()
 	}
+	if len(builtOn) > maxPerJob {
+		whole, builtOn = batchesOf(slices.Concat(whole, builtOn[maxPerJob:])), builtOn[:maxPerJob]
+	}
+	builtOn = append(builtOn, whole...)
 	return files, builtOn
+}
+
+func (l *linker) batchesOfFixed() []string {
+	if l.fixedBatches == nil {
+		l.builtOn = nil
+		for _, local := range l.fixed {
+			l.notePlain(local)
+		}
+		l.fixedBatches = batchesOf(l.builtOn)
+	}
+	return l.fixedBatches
+}
+
+// batchesOf turns each BATCH/JOB into BATCH/. It never returns nil.
+func batchesOf(outputs []string) []string {
+	batches := []string{}
+	for _, output := range outputs {
+		batch, _, _ := strings.Cut(output, "/")
+		batches = append(batches, batch+"/")
+	}
+	slices.Sort(batches)
+	return slices.Compact(batches)
 }
 
 func (l *linker) notePlain(local string) {

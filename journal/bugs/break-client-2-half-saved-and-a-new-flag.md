@@ -1,7 +1,7 @@
 # One more flag put the members of an interrupted run a day apart
 
 Ids: break-client-2
-State: fixed in part; `check/bugs/break-client-2.sh` shows the rest
+State: fixed
 Found by: an independent tester of the fixes to the clients
 
 ## How it showed
@@ -17,11 +17,11 @@ Only the very same command finished the download. Any other threw the memo away,
 Another command exits 3 if it reads the members of a folder in which some inputs have been replaced, and others not yet. One that does not read them may still start afresh.
 The same command with the whole folder finishes the download, and exits 3, since it cannot tell what else has changed there.
 
-A command that saves in *another* folder is not checked. Like any reader, it should start only after an exit 0.
+At first a command that saves in *another* folder was not checked. It now reads the memo above each input, and exits 3 if that run has begun to save, and some member may still have an earlier run's output.
 
 ## Test
 
-`TestNoCommandGoesOnFromHalfOfAnInterruptedRun`. Without the fix: `exited 0, not 3`. The reproduction passes.
+`TestNoCommandGoesOnFromHalfOfAnInterruptedRun`. Without the fix: `exited 0, not 3`. The reproduction passes. The same test has the command that saves elsewhere, which exited 0 without the second fix.
 
 ## Cost
 
@@ -30,3 +30,5 @@ The first command must be repeated as it was. Its inputs in `--out` are read onc
 ## Attempt to break it
 
 An independent tester, on 4a34a63, read the fix and reran the reproduction, which passes. No new case was tried.
+
+The second fix: Not yet made.

@@ -1,7 +1,7 @@
 # The second night of `exec` was trusted although it was built on a wrong output
 
 Ids: client-9, known-4
-State: fixed, but for one case
+State: fixed
 Found by: the review of 7d183a9, the clients and the known limits
 
 ## How it showed
@@ -19,9 +19,8 @@ Night 2 was given `--file 'restart=runs/{..}/restart'`. When night 1 got alarms,
 
 Those of a dropped batch were [missed at first](operator-4-drop-cut-the-chain.md). So were those that the model opens outside its folder, which travel in the program.
 Each job now says that it was built on all of those, and `retry` refuses it after an alarm, since it would read the same copy. Past 100,000 such pairs, or 512 for a job, each job names the files that `exec` guesses to be its own, and some of the others.
-So an alarm on one output can miss a job that has read it, if it is another member's. That is open (`TestKnownBugAnAlarmOnAnotherMembersOutputMissesJobsOfALargeNight`).
-A full fix would let a whole batch name its sources once, which alarms, recalls, `report` and `retry` would all have to learn. It was not tried.
-`exec` then warns, and still asks about all of them each time that it runs.
+So at first an alarm on one output could miss a job that had read it, if it was another member's. Now each such job also names the whole batch, as `BATCH/`. The ledger lists it
+once for that batch, and alarms, recalls, `report` and `retry` follow that list too (`ledger.Walk`). It covers alarms that come later; the named outputs refuse the submission for one that came before.
 A copy elsewhere, or a folder that `results --out` saved, has no memo and is a plain input.
 
 ## Test
@@ -30,11 +29,18 @@ A copy elsewhere, or a folder that `results --out` saved, has no memo and is a p
 At first a job of a large night did not even name its own output: `TestEachMemberOfALargeNightIsBuiltOnItsOwnOutput` printed `member 1 is not built on its own`.
 The reproduction prints `the alarm was passed on`.
 
+Without whole batches, `TestEachMemberOfALargeNightIsBuiltOnEveryOutputThatItMayRead` printed `member 0 may read 1000 outputs, and names 100`. `TestAnAlarmReachesEveryJobThatIsBuiltOnAWholeBatch`
+follows an alarm through two such nights, and through `retry`. No test has a night of over 300 real jobs, or an alarm in the middle of a submission.
+
 ## Cost
 
 `exec` reads the list of results of each batch that its inputs came from, twice. The cluster keeps those outputs for as long as the later batch needs them.
 An alarm on one output in the program also marks members that never read it.
 
+In a large night, a later alarm or recall on any job of the earlier batch marks every member, even if the program does not hold that job's output. The ledger's rules have changed, and `copied` takes `BATCH/`.
+
 ## Attempt to break it
 
 An independent tester, on 03a9e80, reran the reproduction. An output that is the next night's standard input passed no alarm on: [break-client-4](break-client-4-input-from-last-night.md). The tester then made the change for large nights that is described above, which nobody has attacked.
+
+The second fix, of whole batches: Not yet made.

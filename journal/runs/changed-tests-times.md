@@ -21,3 +21,6 @@ Nobody has checked these yet.
 | the scripts `replaced_file` and `replaced_in_order` | Each must first be refused by name. After a `touch`, it must have the answer that it had. | The case cannot be told from that of times-1, which needs the opposite answer. |
 | `check/bugs/times-1.sh`, `break-final-1.sh` | Their cases are in the script `times_in_doubt`, which requires a refusal by name where they required one of the two answers. | The same. |
 | `check/bugs/break-final-2.sh`, `break-final-3.sh` | Their cases are in `times_beyond_doubt`, with the same answers. | They are fixed. |
+| `TestKnownBugAFolderInABatchFileHidesTheLabsOwn` | `TestAFolderInABatchFileDoesNotHideTheLabsOwn` has its case first, and requires a failure by name. | clients-14 is fixed. |
+| `TestKnownBugAnAlarmOnAnotherMembersOutputMissesJobsOfALargeNight` | Under a new name it checks every member, and accepts the whole batch in place of its 1,000 jobs. | client-9 is fixed that way. |
+| `check/bugs/break-client-2.sh`, `break-client-3.sh`, `replica-10.sh` | Each passes, and has given way to a test in `cmd/twinstep`. | They are fixed. |

@@ -196,7 +196,7 @@ func (c *fileChecker) checkCopied(job *pb.NewJob) (err error) {
 		if m.Pack != nil || !isFile && len(m.Name)+len(m.Root)+len(m.From) > 0 {
 			return errors.New("an item of copied has only an output_of, or else also a from, and the name and root of one uploaded file")
 		}
-		if c.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { _, _, err = c.findSource(r, m) }); err != nil {
+		if c.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { _, _, err = c.findSource(r, m, !isFile) }); err != nil {
 			return err
 		}
 	}
@@ -211,10 +211,11 @@ func indexOfCopy(files []*pb.Mount, copied *pb.Mount) int {
 }
 
 // findSource returns the job that a mount names, if anything may be built on it. It adds the lab to that name.
-func (c *fileChecker) findSource(r ledger.Reader, m *pb.Mount) (b *ledgerpb.Batch, job *ledgerpb.Job, err error) {
+func (c *fileChecker) findSource(r ledger.Reader, m *pb.Mount, mayBeBatch bool) (b *ledgerpb.Batch, job *ledgerpb.Job, err error) {
 	batch, name, _ := strings.Cut(m.OutputOf, "/")
 	m.OutputOf = c.lab.FullName(batch) + "/" + name
 	switch b, job = ledger.ReadSource(r, m); {
+	case mayBeBatch && ledger.IsWholeBatch(m) && b != nil && c.lab.Reaches(b.Name):
 	case job == nil || !c.lab.Reaches(b.Name):
 		err = fmt.Errorf("there is no job %.80q: write it as BATCH/JOB", m.OutputOf)
 	case job.Result.GetOutcome() != pb.Outcome_OUTCOME_ACCEPTED:
@@ -228,7 +229,7 @@ func (c *fileChecker) findSource(r ledger.Reader, m *pb.Mount) (b *ledgerpb.Batc
 }
 
 func (c *fileChecker) fillFromOutput(r ledger.Reader, m *pb.Mount) error {
-	b, job, err := c.findSource(r, m)
+	b, job, err := c.findSource(r, m, false)
 	if err != nil {
 		return err
 	} else if !c.repeat && b.DroppedMs != 0 {

@@ -87,13 +87,13 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 	// A call that is repeated must choose the same jobs, whatever they and later retries have made good since.
 	earlier := maps.Clone(retries)
 	earlier[b.Id] = slices.DeleteFunc(slices.Clone(retries[b.Id]), func(other *ledgerpb.Batch) bool { return made != nil && other.Id >= made.Id })
-	heirs := map[uint32]bool{}
+	heirs, walk := map[uint32]bool{}, ledger.Walk{}
 	for _, job := range ledger.ReadJobs(r, b, nil) {
 		if sound(job) {
 			continue
 		}
 		id := ledger.IDOf(job)
-		for _, user := range ledger.ReadUsers(r, id) {
+		for _, user := range walk.Users(r, id) {
 			heirs[user.Batch] = true
 		}
 		if _, again := replacement(r, earlier, b, job); sound(again) && (made == nil || ledger.ReadJobNamed(r, made, job.Name) == nil) {
@@ -105,7 +105,7 @@ func planRetry(r ledger.Reader, name string, b *ledgerpb.Batch, copies copies) (
 		// A copy of a wrong output gives way to that output, and so to its retry.
 		var copied []*pb.Mount
 		for _, c := range job.Copied {
-			if _, source := ledger.ReadSource(r, c); !source.GetAlarm() {
+			if batch, source := ledger.ReadSource(r, c); !source.GetAlarm() && !(job.Alarm && ledger.IsWholeBatch(c) && alarmedSince(r, batch, b.SubmittedMs)) {
 				copied = append(copied, c)
 			} else if i := indexOfCopy(job.Spec.Files, c); i >= 0 {
 				job.Spec.Files[i] = c
@@ -151,4 +151,13 @@ func replacement(r ledger.Reader, retries map[uint32][]*ledgerpb.Batch, b *ledge
 
 func sound(job *ledgerpb.Job) bool {
 	return job.Result.GetOutcome() == pb.Outcome_OUTCOME_ACCEPTED && !job.Alarm
+}
+
+func alarmedSince(r ledger.Reader, b *ledgerpb.Batch, ms int64) bool {
+	for _, alarm := range ledger.ReadAlarms(r, b, nil) {
+		if alarm.RaisedMs >= ms {
+			return true
+		}
+	}
+	return false
 }

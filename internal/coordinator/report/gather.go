@@ -110,7 +110,7 @@ func (a ancestry) builtOnDoubtful(job *ledgerpb.Job, generations uint32) (found 
 	for _, m := range slices.Concat(job.Spec.Files, job.Copied) {
 		switch _, known := a.doubtful[m.OutputOf]; {
 		case known || m.OutputOf == "":
-		case generations == 0 || len(a.doubtful) >= maxAncestors:
+		case generations == 0 || len(a.doubtful) >= maxAncestors || ledger.IsWholeBatch(m):
 			a.MoreAncestors = true
 		default:
 			_, source := ledger.ReadSource(a.store, m)
@@ -129,7 +129,7 @@ func (a ancestry) builtOnDoubtful(job *ledgerpb.Job, generations uint32) (found 
 // believed, down to all that was built on their doubtful results. For each such job, up to some batch, it returns
 // a batch in which the doubt began.
 func doubtfulSources(r ledger.Reader, last *ledgerpb.Batch) map[ledger.JobID]uint32 {
-	g, sources := newGatherer(r, last), map[ledger.JobID]uint32{}
+	g, sources, walk := newGatherer(r, last), map[ledger.JobID]uint32{}, ledger.Walk{}
 	var workers []*ledgerpb.Worker
 	for _, w := range ledger.ReadWorkers(r, nil) {
 		workers = append(workers, w)
@@ -142,10 +142,10 @@ func doubtfulSources(r ledger.Reader, last *ledgerpb.Batch) map[ledger.JobID]uin
 			if job.Batch >= last.Id || !g.noteAccepted(job) {
 				continue
 			}
-			for queue := ledger.ReadUsers(r, ledger.IDOf(job)); len(queue) > 0; queue = queue[1:] {
+			for queue := walk.Users(r, ledger.IDOf(job)); len(queue) > 0; queue = queue[1:] {
 				if _, seen := sources[queue[0]]; !seen && queue[0].Batch <= last.Id {
 					sources[queue[0]] = job.Batch
-					queue = append(queue, ledger.ReadUsers(r, queue[0])...)
+					queue = append(queue, walk.Users(r, queue[0])...)
 				}
 			}
 		}

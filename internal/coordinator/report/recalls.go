@@ -97,19 +97,20 @@ func holdOf(recall *ledgerpb.PendingRecall) Hold {
 // inheritedHolds passes each pending check down to all that was built on its job. The
 // recall of an output that is only lost is not passed down: nothing is known against it.
 func inheritedHolds(r ledger.Reader) map[uint32]BatchRecalls {
-	batches := map[uint32]BatchRecalls{}
+	batches, walks := map[uint32]BatchRecalls{}, map[Hold]ledger.Walk{Blocked: {}, Open: {}}
 	for source, recall := range ledger.ReadPendingRecalls(r, 0) {
 		if !recall.Checking {
 			continue
 		}
-		for queue := ledger.ReadUsers(r, source); len(queue) > 0; queue = queue[1:] {
+		walk := walks[holdOf(recall)]
+		for queue := walk.Users(r, source); len(queue) > 0; queue = queue[1:] {
 			id := queue[0]
 			if batches[id.Batch].Holds == nil {
 				batches[id.Batch] = BatchRecalls{Holds: map[uint32]Hold{}, sources: map[uint32]bool{}}
 			}
 			if in := batches[id.Batch]; in.Holds[id.Index] < holdOf(recall) {
 				in.Holds[id.Index], in.sources[source.Batch] = holdOf(recall), true
-				queue = append(queue, ledger.ReadUsers(r, id)...)
+				queue = append(queue, walk.Users(r, id)...)
 			}
 		}
 	}

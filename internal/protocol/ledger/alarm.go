@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 
@@ -44,6 +45,7 @@ func (t *tx) raiseAlarm(id JobID, alarm *pb.Alarm) {
 		id    JobID
 		alarm *pb.Alarm
 	}
+	walk := Walk{}
 	for queue := []pending{{id, alarm}}; len(queue) > 0; queue = queue[1:] {
 		id, alarm := queue[0].id, queue[0].alarm
 		job := t.findJob(id)
@@ -60,14 +62,36 @@ func (t *tx) raiseAlarm(id JobID, alarm *pb.Alarm) {
 		put(t.store, jobs.key().job(id), job)
 
 		source := b.Name + "/" + job.Name
-		for _, user := range ReadUsers(t.store, id) {
-			queue = append(queue, pending{user, &pb.Alarm{BuiltOn: source, Reason: "it was built on " + source + ", which has an alarm"}})
+		for _, user := range walk.Users(t.store, id) {
+			if !Alarmed(t.store, user) {
+				queue = append(queue, pending{user, &pb.Alarm{BuiltOn: source, Reason: "it was built on " + source + ", which has an alarm"}})
+			}
 		}
 	}
 }
 
-// ReadUsers returns the jobs that were given a job's output. The list outlives any drop.
-func ReadUsers(r Reader, id JobID) []JobID { return readJobIDs(r, users.key().job(id)) }
+// anyJob is the index under which those jobs are listed that may have any output of a batch.
+const anyJob = math.MaxUint32
+
+// IsWholeBatch reports whether an item of copied names all of a batch, as BATCH/.
+func IsWholeBatch(m *pb.Mount) bool {
+	_, job, found := strings.Cut(m.OutputOf, "/")
+	return found && job == ""
+}
+
+// A Walk goes from jobs to those that were built on them. It has the batches that it has been to.
+type Walk map[uint32]bool
+
+// Users returns the jobs that were given a job's output. The list outlives any drop.
+// Those that name its whole batch come only once in a walk, or two large nights would cost the product of their sizes.
+func (w Walk) Users(r Reader, id JobID) []JobID {
+	ids := readJobIDs(r, users.key().job(id))
+	if !w[id.Batch] {
+		w[id.Batch] = true
+		ids = append(ids, readJobIDs(r, users.key().job(JobID{id.Batch, anyJob}))...)
+	}
+	return ids
+}
 
 // ReadSource returns the job whose output a mount is, and its batch, or nil.
 func ReadSource(r Reader, m *pb.Mount) (*ledgerpb.Batch, *ledgerpb.Job) {
@@ -83,8 +107,12 @@ func ReadSource(r Reader, m *pb.Mount) (*ledgerpb.Batch, *ledgerpb.Job) {
 func (t *tx) sources(job *ledgerpb.StagedJob) (ids []JobID) {
 	for _, m := range slices.Concat(job.Spec.GetFiles(), job.Copied) {
 		if m.OutputOf != "" {
-			_, source := ReadSource(t.store, m)
-			ids = append(ids, JobID{source.GetBatch(), source.GetIndex()})
+			b, source := ReadSource(t.store, m)
+			id := JobID{source.GetBatch(), source.GetIndex()}
+			if IsWholeBatch(m) {
+				id = JobID{b.GetId(), anyJob}
+			}
+			ids = append(ids, id)
 		}
 	}
 	return ids

@@ -64,6 +64,10 @@ func (t *tx) stage(c *ledgerpb.Stage) {
 	if b == nil || c.First != b.Staged || len(c.Jobs) > int(b.Jobs-b.Staged) {
 		return
 	}
+	// An alarm that has come in the middle of the submission would miss the later jobs that name its batch.
+	if b.Alarms > 0 && slices.ContainsFunc(c.Jobs, func(job *ledgerpb.StagedJob) bool { return slices.ContainsFunc(job.Copied, IsWholeBatch) }) {
+		return
+	}
 	for _, staged := range c.Jobs {
 		job := &ledgerpb.Job{Batch: b.Id, Index: b.Staged, Name: staged.Name, Spec: staged.Spec, Copied: staged.Copied}
 		put(t.store, jobs.key().job(IDOf(job)), job)

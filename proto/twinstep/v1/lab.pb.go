@@ -100,6 +100,7 @@ type NewJob struct {
 	// and the output_of and from that it was copied from. Alarms and recalls are then passed on, also if that
 	// output has been dropped. Nobody checks a copy, so this is no part of the job's spec or its receipt.
 	// An item with only output_of is for a copy that is somewhere else, such as in the program.
+	// That may be BATCH/, for a job that inherits every recall and every later alarm of a batch.
 	Copied        []*Mount `protobuf:"bytes,8,rep,name=copied,proto3" json:"copied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
