@@ -56,6 +56,9 @@ func (j Job) Run(ctx context.Context, dir string) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
+	if command := j.Home.Args[0]; filepath.IsLocal(command) && j.sourceOf(filepath.Join("/", command)) != "" {
+		os.Chmod(filepath.Join(folder, command), 0o777) // the jail has found it to be a copy of the lab's
+	}
 	// This comes second, because an input that was copied through one of its links would change the lab's files.
 	if err := mirror(root, j.Home); err != nil {
 		return 0, err

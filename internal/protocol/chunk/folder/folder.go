@@ -45,6 +45,9 @@ const (
 	// MaxMounts bounds the inputs of a job. Its state has one bit for each.
 	MaxMounts = 64
 
+	// AsGiven before the name of an input is a second name for it, which still holds once the job has another file under the first.
+	AsGiven = "/given/"
+
 	// StateBytes is the size of what [Folder.Save] returns.
 	StateBytes = len(chunk.Digest{}) + 4*8
 
@@ -113,6 +116,9 @@ func (f *Folder) newEntry(name string, k kind) *entry {
 
 // input returns what the mounts have under a name, or nil, and the bit of the mount that has it.
 func (f *Folder) input(name string) (e *entry, mount uint64, err error) {
+	if given, ok := strings.CutPrefix(name, AsGiven); ok {
+		name = given
+	}
 	if isScratch(name) {
 		return nil, 0, nil
 	}

@@ -53,6 +53,12 @@ func (t *Tree) TimeOf(name string, given folder.Info) (int64, Role) {
 	return changed, Labs
 }
 
+// IsExecutable reports whether a given file is a copy of the program's executable, if that is known.
+func (t *Tree) IsExecutable(given folder.Info) bool {
+	e := t.Entries[t.Executable]
+	return e == nil || refOf(bytes.NewReader(e.Data)) == given.Contents
+}
+
 // labsAt returns what a path leads to on the lab's machine, whatever the trial was given there.
 func (t *Tree) labsAt(name string) (string, *Entry, error) {
 	find := func(name string) (*Entry, error) {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -28,10 +29,10 @@ func (k *Kernel) isScratchTop(abs string) bool {
 // own returns what the job's folder has at a path, or nil.
 func (k *Kernel) own(abs string) (*home.Entry, error) {
 	name, ok := k.folderName(abs)
-	if !ok || k.isStream(name) {
+	if !ok {
 		return nil, nil
 	}
-	switch info, err := k.Files.Stat(name); {
+	switch info, err := k.Files.Stat(k.ownName(name)); {
 	case err == folder.ErrNotExist || err == folder.ErrBadName:
 		return nil, nil
 	case err != nil:
@@ -59,6 +60,32 @@ func (k *Kernel) captured(abs string) (*home.Entry, error) {
 		return &home.Entry{Kind: home.Missing}, statErr
 	}
 	return e, err
+}
+
+// checkExecutable fails a job that was given another executable in the place of its program's, which is the one that runs.
+func (k *Kernel) checkExecutable() error {
+	paths := []string{k.Home.Executable}
+	if command := k.Home.Args[0]; strings.Contains(command, "/") {
+		if !path.IsAbs(command) {
+			command = k.Home.Folder + "/" + command
+		}
+		if abs, err := home.Follow(command, followLink, k.entry); err == nil {
+			paths = append(paths, abs)
+		}
+	}
+	for _, abs := range slices.Compact(paths) {
+		name, inFolder := k.folderName(abs)
+		if !inFolder {
+			continue
+		}
+		info, err := k.Files.Stat(name)
+		if _, refused := err.(folder.Error); err != nil && !refused {
+			return err
+		} else if err == nil && info.Given && !k.Home.IsExecutable(info) {
+			return failure("it was given another %.100q than its program's, and a job cannot bring its own executable: make a program, or an exec, of each build", name)
+		}
+	}
+	return nil
 }
 
 // entry returns what the program sees at a path.
@@ -355,7 +382,7 @@ func (k *Kernel) contentsOf(abs string) (names []string, kinds map[string]home.K
 	for _, name := range names {
 		if e, err := k.own(path.Join(abs, name)); err != nil {
 			return nil, nil, err
-		} else if e != nil {
+		} else if e != nil && !(abs == k.Home.Folder && k.isStream(name)) {
 			kinds[name] = e.Kind
 		}
 	}

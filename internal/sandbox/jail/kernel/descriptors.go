@@ -79,7 +79,7 @@ func (k *Kernel) createOutputs() error {
 	}
 	err := cmp.Or(k.beginAfterInputs(), k.Files.Create(stdoutName), k.Files.Create(stderrName), k.Files.Mkdir(scratchDirectory), k.Files.Mkdir(home.SharedMemory))
 	k.HasOutputs = true
-	return err
+	return cmp.Or(err, k.checkExecutable())
 }
 
 func (k *Kernel) file(descriptor uint64) (*openFile, error) {

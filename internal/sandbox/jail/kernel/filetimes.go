@@ -2,8 +2,10 @@ package kernel
 
 import (
 	"path"
+	"strings"
 	"time"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/image"
 )
@@ -58,6 +60,7 @@ func (k *Kernel) timeOf(f *openFile, byName bool) (timespec, error) {
 		l.Time = k.FolderTime
 	} else if mayBeOwn {
 		if info, err := k.Files.Stat(name); err == nil && info.Given {
+			l.Path = []byte(k.pathOf(strings.TrimPrefix(name, folder.AsGiven)))
 			l.Time, l.Role = k.Home.TimeOf(string(l.Path), info)
 			l.Mount = info.Mount
 		} else if err == nil {

@@ -187,13 +187,16 @@ func give(k *Kernel, name, contents string, changed int64) {
 	k.Files.Clock = k.timeOfChange
 }
 
+// withOtherExecutable lets a job replace the lab's "a".
+var withOtherExecutable = strings.NewReplacer(`"/lab/a", "args": ["./a"]`, `"/model", "args": ["model"]`, `"entries": {`, `"entries": {"/model": {"kind": 4, "sent": true},`).Replace(scratchTree)
+
 func TestAGivenFileIsNotTakenForTheLabsOwn(t *testing.T) {
 	const labs = 1_700_000_000
 	for _, c := range []struct {
 		contents      string
 		changed, want uint64
 	}{{"home", labs, labs}, {"away", labs - 60, labs - 60}, {"away", labs, labs + 1}, {"away", 0, 1_800_000_000}} {
-		k := capturedKernel(t, scratchTree)
+		k := capturedKernel(t, withOtherExecutable)
 		give(k, "a", c.contents, int64(c.changed)*int64(time.Second))
 		if got := statOf(t, k, "stat", pathAddr("a")).Modified.Seconds; got != c.want {
 			t.Errorf("%v has the time %d", c, got)
@@ -314,7 +317,7 @@ func TestRareFlagsAreHeededOrFailTheJob(t *testing.T) {
 }
 
 func TestFilesThatReplaceTheLabsKeepTheirOrderBeforeWhatAJobWrites(t *testing.T) {
-	k, store := capturedKernel(t, scratchTree), chunk.Map{}
+	k, store := capturedKernel(t, withOtherExecutable), chunk.Map{}
 	names, files, times := []string{"a", "b", "c"}, map[string]chunk.Ref{}, map[string]int64{}
 	for i, name := range names { // the lab has only the first
 		files[name], times[name] = chunk.Ref{}, int64(1_600_000_000+60*i)*int64(time.Second)

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
@@ -101,7 +102,7 @@ func (k *Kernel) find(abs string) (*openFile, error) {
 	case e != nil && e.Kind == home.Directory:
 		return &openFile{Kind: directory, Name: []byte(abs)}, nil
 	case e != nil:
-		return &openFile{Kind: regular, Name: []byte(name)}, nil
+		return &openFile{Kind: regular, Name: []byte(k.ownName(name))}, nil
 	}
 	switch e, err := k.captured(abs); {
 	case err != nil:
@@ -198,6 +199,9 @@ func (k *Kernel) open(from, addr, flags uint64) (uint64, error) {
 		return 0, denied
 	case changing && (f.Kind == regular || f.Kind == library) && flags&truncate != 0:
 		f, err = k.create(from, addr)
+	case changing && f.Kind == regular && strings.HasPrefix(string(f.Name), folder.AsGiven):
+		f.Name = f.Name[len(folder.AsGiven):]
+		err = k.displaceStream(string(f.Name))
 	}
 	if err != nil {
 		return 0, err

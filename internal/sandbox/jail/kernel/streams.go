@@ -3,10 +3,13 @@ package kernel
 import (
 	"cmp"
 	"slices"
+
+	"github.com/twinstep/twinstep/internal/protocol/chunk/folder"
 )
 
 // What a program prints is kept in its folder, as the outputs "stdout" and "stderr". At home it has no such files,
 // so it does not see these. It may make a file of its own under either name, if it prints nothing on that stream.
+// It can read a given file of either name. Every earlier output has both, so no listing shows them.
 
 const stdoutName, stderrName = "stdout", "stderr"
 
@@ -18,7 +21,15 @@ func (k *Kernel) isStream(name string) bool {
 	return i >= 0 && !k.Displaced[i]
 }
 
-// displaceStream frees a name that the program is about to use, if a stream has it.
+// ownName returns what the folder calls the file that the program sees under a name. It may have been given one with a stream's.
+func (k *Kernel) ownName(name string) string {
+	if k.isStream(name) {
+		return folder.AsGiven + name
+	}
+	return name
+}
+
+// displaceStream frees a name that the program is about to use, if a stream has it. A given file of that name moves there.
 func (k *Kernel) displaceStream(name string) error {
 	if !k.isStream(name) {
 		return nil
@@ -32,6 +43,9 @@ func (k *Kernel) displaceStream(name string) error {
 		}
 	}
 	k.Displaced[slices.Index(streamNames, name)] = true
+	if _, err := k.Files.Stat(folder.AsGiven + name); err != folder.ErrNotExist {
+		return cmp.Or(err, k.move(folder.AsGiven+name, name))
+	}
 	return k.Files.Remove(name)
 }
 

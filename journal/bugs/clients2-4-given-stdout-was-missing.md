@@ -1,0 +1,30 @@
+# A given file called `stdout` or `stderr` was silently missing
+
+Ids: clients2-4
+State: fixed
+Found by: an independent tester of the clients, on ace4183
+
+## How it showed
+
+A second step screened each member's saved folder. It was told that `stderr` did not exist, so a member with a warning there got `pass`, and at home `reject`. `exec` exited 0.
+
+## Cause
+
+The job's own streams took those two names, and the fix of jail-15 hid them.
+
+## Fix
+
+The program finds the given file under that name, and can read it while it prints. If it changes the file, that becomes its own, as if it had made it: it then fails by name if it also prints on that stream.
+Every earlier output has both names, so a listing still shows neither. That would bring jail-15 back for every chain of nights.
+
+## Test
+
+The script `given_names`. Without the fix: ``no match for `^10 layers, CFL$` ``. The tester's script prints `ok: reject`.
+
+## Cost
+
+A job that goes on from an output, and removes or opens for writing a file of either name, now meets last night's. States differ, within this round's format.
+
+## Attempt to break it
+
+Not yet made.
