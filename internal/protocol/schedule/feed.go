@@ -176,8 +176,15 @@ func (s *Scheduler) grantFirst(store ledger.Reader, q *queue, w *worker) bool {
 		return false
 	}
 	job := s.take(&q.untried, w)
-	if job == nil && s.ledger.MayStart(w.Party()) && !w.awaitsChecks(q) && len(q.untried.entries) <= maxSearch*max(s.slots, 1) {
-		job = s.start(store, q, w)
+	if job == nil && s.ledger.MayStart(w.Party()) && !w.awaitsChecks(q) {
+		// Anybody can bring a machine that fits no job, and it must not have a whole batch brought into memory.
+		crowded := len(q.untried.entries) > maxSearch*max(s.slots, 1)
+		if crowded || !q.mayStart() {
+			s.lookAhead(store, q, w)
+		}
+		if !crowded || q.passing() {
+			job = s.start(store, q, w)
+		}
 	}
 	if job != nil {
 		s.grant(q, job, w, q.urgent, longest)
@@ -251,6 +258,23 @@ func (s *Scheduler) start(store ledger.Reader, q *queue, w *worker) *ledgerpb.Jo
 		return nil
 	}
 	return job
+}
+
+// lookAhead is for a batch that stands still, and has started many jobs that nobody has taken. It looks
+// among those behind them for some that w could run, so that the batch may start its jobs up to there.
+func (s *Scheduler) lookAhead(store ledger.Reader, q *queue, w *worker) {
+	if len(q.passed.entries) == 0 || q.passing() || s.now >= q.anyWorkerUntil || s.now < q.lookAt {
+		return
+	}
+	q.lookAt = s.now + lookAheadEvery
+	if next := q.batch.Started + q.starting; q.looked < next || q.looked >= q.batch.Jobs {
+		q.looked = next
+	}
+	for end := min(q.looked+lookAheadJobs, q.batch.Jobs); q.looked < end; q.looked++ {
+		if s.canStart(w, ledger.ReadJob(store, ledger.JobID{Batch: q.batch.Id, Index: q.looked})) {
+			q.passUntil = q.looked + 1
+		}
+	}
 }
 
 // mayBegin reports whether w may take a job out of a pool. That depends on its party and its budgets only

@@ -151,6 +151,35 @@ func TestAJobIsGivenOnlyToMachinesThatHaveRoomForIt(t *testing.T) {
 	s.until(t, "night")
 }
 
+func TestJobsThatFitNobodyDoNotHoldUpThoseBehindThem(t *testing.T) {
+	for _, c := range []struct {
+		large, small int
+		options      *pb.BatchOptions
+	}{{200, 50, &pb.BatchOptions{}}, {200, 50, &pb.BatchOptions{BothAtOnce: true}}, {3000, 5, &pb.BatchOptions{}}, {3000, 0, &pb.BatchOptions{}}} {
+		var specs []*pb.Spec
+		for i := range c.large + c.small {
+			if specs = append(specs, ledgertest.Spec(ledgertest.Lasting, uint16(i), 10)); i < c.large {
+				specs[i].Files = []*pb.Mount{{Pack: &pb.Content{Sha256: make([]byte, 32), Size: 1 << 40}}}
+			}
+		}
+		s := newShift(t, ledgertest.Stage("night", c.options, specs...))
+		for range 2 {
+			w := s.Worker(s.hire(1))
+			s.stalling[w.Id] = func(p *ledgerpb.Heartbeat, _ []ledger.Held) {
+				p.Capacity.MemoryBytes, p.Capacity.DiskBytes = 1<<30, 1<<30
+				s.work(w)
+			}
+		}
+		s.withoutReplays()
+		s.pass(4 * time.Minute)
+		if b := ledger.ReadBatch(s.Store, "night"); int(b.Accepted) != c.small {
+			t.Errorf("%d of the %d small jobs behind %d large ones are accepted", b.Accepted, c.small, c.large)
+		} else if c.small == 0 && b.Started > 300 {
+			t.Errorf("%d jobs were brought into memory for nothing", b.Started)
+		}
+	}
+}
+
 // Otherwise each worker would begin another of the night's runs before its grant came.
 func TestASmallBatchIsNextOnEveryMachineBeforeAnyRunEnds(t *testing.T) {
 	s := newShift(t, blind(manyJobs("night", 2000)))

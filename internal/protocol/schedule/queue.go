@@ -27,6 +27,11 @@ type queue struct {
 
 	next *ledgerpb.Job // the latest that was read in order to start it. Idle workers that may not start it ask in every plan.
 
+	// The search for jobs behind those that fit nobody.
+	passed            pool // started for others to take, and still with no attempt
+	looked, passUntil uint32
+	lookAt            time.Duration
+
 	untried pool // jobs that may go to any party, since no root of theirs needs checking
 	undrawn pool
 	drawAt  time.Duration    // no draw is asked for before this
@@ -138,6 +143,7 @@ func (s *Scheduler) file(job *ledgerpb.Job) {
 	// who give jobs back, and so are always idle, could use up all of a job's attempts.
 	free := len(job.Attempts) == 0 || len(job.Attempts) == 1 && q.batch.Options.GetBothAtOnce()
 	q.untried.set(job, need.Runs > 0 && free, s.now)
+	q.passed.set(job, need.Runs > 0 && len(job.Attempts) == 0, s.now)
 	q.undrawn.set(job, need.Runs > 0 && !free, s.now)
 	for _, d := range job.Draws {
 		if !ledger.Owed(d) {
@@ -225,11 +231,17 @@ func (q *queue) mayStart() bool {
 		return false
 	}
 	open := int(b.Started+q.starting) - int(b.Accepted+b.BothWrong+b.Unresolved+b.OpenDisputes)
+	if q.passing() {
+		open -= len(q.passed.entries)
+	}
 	if q.run < briefRun && open >= maxOpenBriefJobs || b.Options.GetTrustedShare() > 0 && open >= maxOpenReplayedJobs {
 		return false
 	}
 	return q.unstarted() > 0
 }
+
+// passing reports whether a job that a worker could run is known to be among those that have not started.
+func (q *queue) passing() bool { return q.batch.Started+q.starting < q.passUntil }
 
 // waiting counts the batch's open jobs that lack a run.
 func (q *queue) waiting() int { return len(q.untried.entries) + len(q.undrawn.entries) + len(q.filed) }

@@ -46,6 +46,8 @@ const (
 	negligibleDelaysPerRun = 256
 	// A search among waiting jobs gives up after this many.
 	maxSearch = 64
+	// A batch whose next jobs fit nobody has this many of its later ones read, this often.
+	lookAheadJobs, lookAheadEvery = 1024, time.Second
 	// A plan holds up the log, so its work has limits. It offers one party's workers this many
 	// batches in vain, and begins no ranking for grants, or for draws, after so many visits to workers.
 	maxRefusals, maxVisits = 512, 50_000
