@@ -28,6 +28,8 @@ type File struct {
 
 	Path string
 	Data []byte
+	// Without, if set, is the path of a directory that is left out of the one at Path.
+	Without string
 	// OutputOf is an accepted job, as BATCH/JOB. Its output stays in the cluster.
 	// From picks one file or directory of that output. Together with Path, the two say what that is
 	// a copy of, so that alarms and recalls are passed on although the output has been dropped.
@@ -41,7 +43,7 @@ type packed struct {
 	uses  uint64
 }
 
-type packKey struct{ path, data string }
+type packKey struct{ path, data, without string }
 
 // mount returns the mount for a file of the job with this index.
 func (s *submission) mount(f File, index int) (*pb.Mount, error) {
@@ -49,12 +51,12 @@ func (s *submission) mount(f File, index int) (*pb.Mount, error) {
 		from := cmp.Or(f.From, ".")
 		return &pb.Mount{Name: cmp.Or(f.Name, from), OutputOf: f.OutputOf, From: from}, nil
 	}
-	key := packKey{f.Path, string(f.Data)}
+	key := packKey{f.Path, string(f.Data), f.Without}
 	p := s.packs[key]
 	if p == nil {
 		var err error
 		if p = (&packed{first: index}); f.Path != "" {
-			p.Input, err = spool.InputOfPath(f.Path)
+			p.Input, err = spool.InputWithout(f.Path, f.Without)
 		} else {
 			p.Input, err = spool.InputOfBytes(f.Data)
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
-	"github.com/twinstep/twinstep/internal/testbed/known"
 )
 
 func TestOutputsGoWhereALinkAndDotDotLead(t *testing.T) {
@@ -163,7 +162,8 @@ func TestAFolderInABatchFileDoesNotHideTheLabsOwn(t *testing.T) {
 	}
 }
 
-func TestKnownBugOutputsInsideAGivenFolderPreventACure(t *testing.T) {
-	known.Failing(t, "break-client-6")
-	newDesk(t).staffed().sh(0, "mkdir case; echo a >case/nml; "+execInto+"case/runs --file case -- ./model '{8..9}' nml")
+func TestOutputsInsideAGivenFolderDoNotPreventACure(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, "mkdir case; echo a >case/nml; "+execInto+"case/runs --file case -- ./model '{8..9}' nml runs/8/result.txt")
+	d.has("case/runs/9/result.txt", "seed=9\ntable\na\n")
 }

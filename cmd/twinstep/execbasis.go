@@ -214,7 +214,7 @@ func changedMeanwhile(what string) error {
 func (e *execution) givenAt(path string) (string, error) {
 	if e.read[path] == nil {
 		files, times := digests.Files{}, sha256.New()
-		if err := e.addGiven(files, times, ".", path, !e.isOurs(resolved(path))); err != nil {
+		if err := e.addGiven(files, times, ".", path, e.isNew || !e.isOurs(resolved(path))); err != nil {
 			return "", err
 		}
 		if e.read[path], e.times[path] = files, times.Sum(nil); e.origins[path] == nil {

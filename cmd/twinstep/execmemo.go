@@ -66,8 +66,8 @@ func readMemo(dir string) *memo {
 func (e *execution) recall() error {
 	e.memo = &memo{Command: e.digest(), Basis: newBasis(), Batches: map[string]string{}, Folders: map[string]savedOutput{}}
 	if _, err := os.Stat(e.dir); err != nil {
-		e.isNew = true
-		return nil // the trial is not to find a folder that a run at home would not
+		e.isNew, e.without = true, e.realDir // a later batch must be given what the first was
+		return nil                           // the trial is not to find a folder that a run at home would not
 	}
 	if err := e.lock(); err != nil {
 		return err

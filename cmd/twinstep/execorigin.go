@@ -245,7 +245,7 @@ func (l *linker) filesOf(m ensemble.Member) (files []client.File) {
 		}
 		links := l.links(name, f.Path)
 		if len(links) == 0 || l.origins[f.Path][0].name != "." {
-			files = append(files, client.File{Name: f.Name, Path: f.Path})
+			files = append(files, client.File{Name: f.Name, Path: f.Path, Without: l.without})
 		}
 		files = append(files, links...)
 	}

@@ -30,6 +30,8 @@ import (
 
 // A trial is a job that is given by flags, and run on this machine.
 type trial struct {
+	// without, if set, is a directory that is left out of those that the job is given.
+	without          string
 	limits           programLimits
 	programs         sandbox.Config
 	input, inputFile string
@@ -57,7 +59,7 @@ func (t *trial) job() (job trace.Job, disk *spool.Spool, err error) {
 	}
 	for _, flag := range t.paths {
 		f := batchfile.ParseFile(flag)
-		m, err := disk.Mount(f.Name, f.Path)
+		m, err := disk.MountWithout(f.Name, f.Path, t.without)
 		if err != nil {
 			return job, nil, cli.BadInput(err)
 		}

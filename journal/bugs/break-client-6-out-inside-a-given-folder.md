@@ -1,7 +1,7 @@
 # No member is cured if `--out` lies inside a folder that `--file` gives
 
 Ids: break-client-6
-State: open
+State: fixed
 Found by: an independent tester of the fixes to the clients
 
 ## How it showed
@@ -14,15 +14,16 @@ The first batch's outputs do change `case`, and since the fix of client-1 all me
 
 ## Fix
 
-None yet. The folder would have to be packed without `--out`, unless the lab means to continue from it. Until then, keep `--out` outside it, or name the missing file with `--include`.
+If `--out` was not there when the command began, it is left out of every directory that the jobs are given, in all batches. If it was there, the lab may mean to continue from it, so it is given as before.
+A cure then still exits 3 if the first batch has changed the folder, which is right, since the members would not all get the same.
 
 ## Test
 
-`TestKnownBugOutputsInsideAGivenFolderPreventACure`, which is expected to fail.
+`TestOutputsInsideAGivenFolderDoNotPreventACure`. Without the fix: `exited 3, not 0`. It also checks that the cured member does not see another's output.
 
 ## Cost
 
-None.
+None. Go has `File.Without`.
 
 ## Attempt to break it
 

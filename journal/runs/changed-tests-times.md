@@ -25,3 +25,4 @@ Nobody has checked these yet.
 | `TestKnownBugAnAlarmOnAnotherMembersOutputMissesJobsOfALargeNight` | Under a new name it checks every member, and accepts the whole batch in place of its 1,000 jobs. | client-9 is fixed that way. |
 | `check/bugs/break-client-2.sh`, `break-client-3.sh`, `replica-10.sh` | Each passes, and has given way to a test in `cmd/twinstep`. | They are fixed. |
 | the first two tests above | Their program's executable is no longer the file `a` that they replace. | That now fails a job (clients2-3). |
+| `TestKnownBugOutputsInsideAGivenFolderPreventACure` | Under a new name it also checks the cured member's result. | break-client-6 is fixed. |

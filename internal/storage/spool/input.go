@@ -46,6 +46,7 @@ type packer struct {
 	catalogue *pack.Catalogue
 	hash      io.Writer
 	entries   int
+	without   os.FileInfo // or nil
 }
 
 func build(name, from string, addFiles func(*packer) error) (*Input, error) {
@@ -77,9 +78,15 @@ func InputOfBytes(data []byte) (*Input, error) {
 }
 
 // InputOfPath returns the pack of a file or a directory. It follows symbolic links.
-func InputOfPath(local string) (*Input, error) {
+func InputOfPath(local string) (*Input, error) { return InputWithout(local, "") }
+
+// InputWithout is [InputOfPath] that leaves out the directory at another path, if that is inside.
+func InputWithout(local, without string) (*Input, error) {
 	if info, err := os.Stat(local); err == nil && info.IsDir() {
-		return build(".", ".", func(p *packer) error { return p.addPath(".", local) })
+		return build(".", ".", func(p *packer) error {
+			p.without, _ = os.Stat(without)
+			return p.addPath(".", local)
+		})
 	}
 	return build(filepath.Base(local), singleName, func(p *packer) error { return p.addPath(singleName, local) })
 }
@@ -98,7 +105,9 @@ func (p *packer) add(name string, where part, size int64, contents io.Reader) er
 
 func (p *packer) addPath(name, local string) error {
 	info, err := os.Stat(local)
-	if err == nil && p.from == singleName {
+	if err == nil && name != "." && os.SameFile(info, p.without) {
+		return nil
+	} else if err == nil && p.from == singleName {
 		p.changedNs = info.ModTime().UnixNano()
 	} else if err == nil {
 		p.catalogue.SetTime(name, info.ModTime()) // a model may go on from its newest restart file

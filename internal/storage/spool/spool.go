@@ -51,8 +51,11 @@ func (s *Spool) Open(c *pb.Content) (io.ReaderAt, error) {
 }
 
 // Mount adds one of the lab's files or directories, for a job that runs with no cluster. See [Input.Mount].
-func (s *Spool) Mount(name, local string) (*pb.Mount, error) {
-	p, err := InputOfPath(local)
+func (s *Spool) Mount(name, local string) (*pb.Mount, error) { return s.MountWithout(name, local, "") }
+
+// MountWithout leaves a directory out, as [InputWithout] does.
+func (s *Spool) MountWithout(name, local, without string) (*pb.Mount, error) {
+	p, err := InputWithout(local, without)
 	if err != nil {
 		return nil, err
 	}
