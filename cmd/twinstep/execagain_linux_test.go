@@ -8,6 +8,7 @@ import (
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/ensemble"
+	"github.com/twinstep/twinstep/internal/sandbox/jail/home"
 )
 
 func TestOutputsGoWhereALinkAndDotDotLead(t *testing.T) {
@@ -166,4 +167,37 @@ func TestOutputsInsideAGivenFolderDoNotPreventACure(t *testing.T) {
 	d := newDesk(t).staffed()
 	d.sh(0, "mkdir case; echo a >case/nml; "+execInto+"case/runs --file case -- ./model '{8..9}' nml runs/8/result.txt")
 	d.has("case/runs/9/result.txt", "seed=9\ntable\na\n")
+}
+
+func TestLastNightsOutputDoesNotCountAsReplacingItsCopyInTheFolder(t *testing.T) {
+	d := newDesk(t).staffed()
+	d.sh(0, `printf '#include <sys/stat.h>\n#include <stdio.h>\nint main(int n, char **arg) { struct stat s; return stat(arg[1], &s) || stat("nml", &s) || getc(fopen(arg[1], "r")) < 0; }' | cc -o asks -x c -`)
+	d.sh(0, execInto+"runs -- ./model '{1..2}'")
+	d.sh(0, "touch -d '1 hour' runs/*/result.txt nml; "+execInto+"../next -- ./asks 'runs/{1..2}/result.txt'")
+	if len(d.batches()) != 2 {
+		t.Errorf("two nights took %d batches", len(d.batches()))
+	}
+}
+
+func TestAMemberIsBuiltOnTheTriedMembersOutputThoughItHasItsOwn(t *testing.T) {
+	e := &execution{origins: map[string][]origin{"/lab/runs/1/restart": {{batch: "mon", job: "1", name: "."}}}}
+	e.recorder = &home.Recorder{Tree: &home.Tree{Folder: "/lab"}}
+	e.members, _ = ensemble.Of([]string{"{1..2}"}, nil)
+	second := e.members[1]
+	second.Files = []string{e.jobFile("/lab/runs/2/restart")}
+	l := &linker{execution: e, usable: map[string]bool{"mon/1": true}, inProgram: []string{"/lab/runs/1/restart"}}
+	files, builtOn := l.inputsOf(second, 2)
+	if !slices.Contains(builtOn, "mon/1") && !slices.ContainsFunc(files, func(f client.File) bool { return f.OutputOf == "mon/1" }) {
+		t.Errorf("it can read member 1's output in the program, but has %v, and is built on %q", files, builtOn)
+	}
+}
+
+func TestAJobThatWasGivenAFolderWithAWrongOutputIsNotRetriedOnIt(t *testing.T) {
+	d := rigged(t, "", execInto+"runs"+inDays+"-- ./model '{1..2}'")
+	first := d.lastBatch().Name
+	d.sh(0, execInto+"../sums --file last=runs -- ./model 0 last/1/soil.bin")
+	d.expose(first)
+	if said := d.sh(1, "twinstep retry "+d.lastBatch().Name); !strings.Contains(said, "its own copy") {
+		t.Errorf("a retry printed %s", said)
+	}
 }

@@ -235,6 +235,8 @@ func (l *linker) filesOf(m ensemble.Member) (files []client.File) {
 		theirs := l.jobFile(filepath.Join(l.recorder.Folder, l.members[0].Rename(name, m)))
 		if theirs == l.jobFile(local) || !slices.Contains(m.Files, theirs) {
 			files = append(files, l.links(name, local)...)
+		} else { // it is likely to read its own instead, but may read both
+			l.notePlain(local)
 		}
 	}
 	for _, flag := range m.Files {
@@ -243,9 +245,14 @@ func (l *linker) filesOf(m ensemble.Member) (files []client.File) {
 		if _, isFile := l.read[f.Path]["."]; isFile {
 			name = cmp.Or(name, filepath.Base(f.Path))
 		}
-		links := l.links(name, f.Path)
-		if len(links) == 0 || l.origins[f.Path][0].name != "." {
-			files = append(files, client.File{Name: f.Name, Path: f.Path, Without: l.without})
+		var links []client.File
+		if origins := l.origins[f.Path]; len(origins) > 0 && origins[0].name == "." {
+			links = l.links(name, f.Path)
+		} else { // a retry could not replace the outputs that are mixed into it
+			l.notePlain(f.Path)
+		}
+		if len(links) == 0 {
+			links = []client.File{{Name: f.Name, Path: f.Path, Without: l.without}}
 		}
 		files = append(files, links...)
 	}

@@ -32,6 +32,8 @@ the given files older than all the lab's, and once newer. If both passes open, r
 it has two more passes, in which every two files change places. A member of `exec` that asks about a file which is not cleared gets a trial of its own.
 
 `fstat` counts only if some two passes have differed, since glibc calls it for every file. A module of Python is not taken for a cache.
+An earlier output that a job takes from the cluster never counts as replacing. At first it did, and a night that read its own saved outputs failed until it was cured
+(`TestLastNightsOutputDoesNotCountAsReplacingItsCopyInTheFolder`).
 What the trial cannot show is [times-2](times-2-only-a-later-member-compares.md).
 
 ## Test

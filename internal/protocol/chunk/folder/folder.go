@@ -173,6 +173,8 @@ type Info struct {
 	// Contents and Mount, which is the bit of its input, are set for a file that the job was given.
 	Mount    uint64
 	Contents chunk.Ref
+	// IsOutput says that it was given as part of an earlier job's output.
+	IsOutput bool
 }
 
 // Stat describes what has this name.
@@ -184,8 +186,20 @@ func (f *Folder) Stat(name string) (Info, error) {
 	info := Info{Size: e.contents.Size(), Dir: e.kind == directory, Time: e.time, Given: mount != 0 || name == ".", ID: e.id, Mount: mount}
 	if mount != 0 {
 		info.Contents, _ = e.contents.Save(false) // an input has no changes, so this cannot fail
+		info.IsOutput = f.isOutput(name, mount)
 	}
 	return info, nil
+}
+
+// isOutput reports whether a mount has stored an input with a rank for its time.
+func (f *Folder) isOutput(name string, mount uint64) bool {
+	m := f.mounts[slices.IndexFunc(f.mounts, func(m mounted) bool { return m.bit == mount })]
+	theirs, inside := rebase(strings.TrimPrefix(name, AsGiven), m.Name, m.From)
+	if !inside || theirs == "." {
+		return false
+	}
+	e, _ := m.find(theirs) // it has just been found
+	return e != nil && IsRank(e.time)
 }
 
 // NewestInput returns the latest time in the packs that the job was given, or zero. A rank counts from the epoch.

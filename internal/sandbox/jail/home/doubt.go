@@ -21,7 +21,7 @@ type Role uint8
 // The roles. A file of the lab's is one even if it travels with the job.
 const (
 	Labs      Role = iota + 1
-	Added          // it is given at a path where the lab has no file
+	Added          // it is given at a path where the lab has no file, or is an earlier output
 	Replacing      // it is given in the place of another file, or of one that the tree knows nothing of
 )
 

@@ -30,6 +30,9 @@ func (t *Tree) TimeOf(name string, given folder.Info) (int64, Role) {
 		}
 		return changed, 0
 	}
+	if given.IsOutput { // it has the time of its job, and the lab's copy of it that of the download
+		return changed, Added
+	}
 	name, e, err := t.labsAt(name)
 	if _, unasked := err.(Unasked); unasked {
 		return changed, Replacing
