@@ -16,8 +16,10 @@ import (
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 
+	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/internal/coordinator/config"
 	"github.com/twinstep/twinstep/internal/storage/blob/s3"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 func TestASweepSparesASubmissionThatTheBucketTakesHoursFor(t *testing.T) {
@@ -58,5 +60,26 @@ func TestASweepSparesASubmissionThatTheBucketTakesHoursFor(t *testing.T) {
 		if r.blobFiles(digest) == nil && !slices.ContainsFunc(objects, func(o *gofakes3.Content) bool { return strings.Contains(o.Key, digest) }) {
 			t.Error("an input was swept before it could be named")
 		}
+	}
+}
+
+// The ledger gives a temporary program up a day after its last batch has ended and been dropped.
+// That may be during another submission, so the test deletes the object as the sweep then would.
+func TestASubmissionMakesItsTemporaryProgramDurableLikeAnInput(t *testing.T) {
+	backend := s3mem.New()
+	must(0, backend.CreateBucket("lab"))
+	store := httptest.NewServer(gofakes3.New(backend).Server())
+	t.Cleanup(store.Close)
+	r := newRig(t, 1, func(c *config.Config) { c.Bucket = &s3.Config{URL: store.URL + "/lab", Region: "here"} })
+	r.until("the node has filled the bucket", func() bool { return r.Nodes(r.ctx)[0].Status.GetState() == pb.NodeState_NODE_STATE_LEADER })
+	code := must(os.ReadFile("../sandbox/wasm/testdata/ocean.wasm"))
+	program := must(r.AddProgram(r.ctx, "mine", client.Program{Builds: map[string][]byte{"wasm": code}, StepLimit: time.Hour, Temporary: true}))
+	objects := func() []*gofakes3.Content {
+		return must(backend.ListBucket("lab", nil, gofakes3.ListBucketPage{})).Contents
+	}
+	must(backend.DeleteObject("lab", objects()[0].Key))
+	must(r.Submit(r.ctx, "night", []client.Job{{Name: "j", Program: program.Name, Steps: 9, Input: []byte("nx=2 ny=2 seed=0 wind=0")}}, nil))
+	if len(objects()) == 0 {
+		t.Error("the batch was confirmed without its program")
 	}
 }

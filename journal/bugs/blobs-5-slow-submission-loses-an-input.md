@@ -19,9 +19,12 @@ then on each had two hours, and a try may last that long for a submission of 230
 The node's sweeps spare all of a submission's inputs until the call ends (`blobsync.SpreadAll`). Without a bucket, it confirms them to the
 other nodes every half hour. With one, it does not count on an unnamed object that another node may delete, but stores its own.
 
-What is left, by reading: with a bucket, another node can still delete an object that such a submission counts on, if the last batch that
-named it gives it up in those hours, or if a sweep keeps that node's spare object in place of this one's. The jobs then wait, and the same
-`submit` brings the input back.
+That left two races with a bucket, which were later reproduced. Another node deleted the object that such a submission counted on, if the last batch that
+named it gave it up in those hours, or if a sweep kept that node's spare object in place of this one's. In the second fix, a submission that has taken half an hour logs
+a pin, as a backup does, so no node deletes a blob's last object. A pin can run out, so it also looks at the end whether each object is still there.
+
+A tester's lead showed a twin: a submission or a retry named its temporary program without storing it, though the last batch that had it may give it up meanwhile.
+That program is now stored and kept like an input.
 
 ## Test
 
@@ -30,16 +33,20 @@ Without the fix:
 - `TestASweepSparesASubmissionThatTheBucketTakesHoursFor`: `an input was swept before it could be named`
 - `TestAnotherNodeKeepsABlobThatIsStillToBeNamed`: `0 of 2 copies are left for the entry`
 - `TestALongSubmissionDoesNotCountOnAnObjectThatAnotherNodeMayDelete`: `the node of the first try has deleted the only object`
+- `TestNoNodeDeletesTheLastObjectThatASlowSubmissionCountsOn`, for both races: `the batch is confirmed, and the bucket lacks its first input`
+- `TestASubmissionMakesItsTemporaryProgramDurableLikeAnInput`: `the batch was confirmed without its program`. The test deletes the object itself, since the ledger takes a day to give it up.
 
 The tester's script prints `the bucket has the first input`.
 
 ## Cost
 
 A submission that is tried again at another node stores its inputs in the bucket again. Without a bucket, one that takes over half an hour
-has the nodes read its inputs again.
+has the nodes read its inputs again. With one, a drop frees nothing until such a submission has ended. Each `exec` has its program read once more.
 
 ## Attempt to break it
 
 An independent tester, on 36fe3e0, reran the script, which passed. On three nodes with a bucket, the node that was storing a slow submission was killed
 in one run, and frozen for 12 s in another. The first input then had two objects. Everything was aged by three hours, and a drop asked for a sweep.
 Both times the batch was confirmed with both inputs in the bucket. The renewal without a bucket, and what is left above, were only read.
+
+The second fix: Not yet made.

@@ -1,7 +1,7 @@
 # An output that the bucket refuses for ever is not computed again
 
 Ids: blobs-7
-State: open
+State: fixed
 Found by: an independent tester of the fixes to the blobs
 
 ## How it showed
@@ -11,20 +11,22 @@ and the control passed.
 
 ## Cause
 
-A node cannot tell such a refusal from wrong credentials, so it reports an outage, and does not call the blob lost.
+A node could not tell such a refusal from wrong credentials, so it reported an outage, and did not call the blob lost.
 
 ## Fix
 
-None was tried. The outage names the object's key. Once that object is deleted, the output is computed again, which the tester saw.
+After a 403, the node stores a small object, reads it back, and asks for the first again. If only that one is refused, it counts as rotten. The blob is then
+reported as lost after 30 s, and an output is computed again. Nothing is deleted for that, and a blob that can be read again is taken back.
 
 ## Test
 
-`check/bugs/blobs-7.sh`, which is expected to fail.
+`TestABlobIsLostIfItsObjectIsRefusedButNotIfEveryObjectIs` fails without the fix. The tester's script printed `the output has been computed again`, and has been removed.
 
 ## Cost
 
-None.
+Four more requests for each refused read. If a store refuses all its *old* objects, as after archiving them, every output that is asked for or scrubbed is computed again.
+A node that crashes during the probe leaves an object of 26 bytes.
 
 ## Attempt to break it
 
-There is no fix to break.
+Not yet made.

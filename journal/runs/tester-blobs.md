@@ -14,3 +14,5 @@ It found blobs-1 to blobs-4, and that the argument about buckets in known-46 was
 - Nothing refuses a submission whose small inputs do not fit in the ledger.
 - Uploads from before a restart cannot be evicted for two hours.
 - A submission is charged for what it decodes to only after it is decoded. Three labs took a node to 5,200 MiB with that (this one was run).
+
+The first lead was later reproduced and fixed, with [blobs-5](../bugs/blobs-5-slow-submission-loses-an-input.md).

@@ -56,7 +56,7 @@ func (s Lab) Submit(ctx context.Context, req *pb.SubmitRequest) (_ *pb.SubmitRes
 	// The batch may exist already, and be submitted again only to bring a lost input back.
 	var anyLost bool
 	if s.Ledger.View(func(_ *ledger.Ledger, r ledger.Reader) { anyLost = ledger.ReadLost(r) != nil }); anyLost {
-		release, err := s.spreadInputs(ctx, jobs)
+		release, err := s.spreadInputs(ctx, nil, jobs)
 		defer release()
 		if err != nil {
 			return nil, err
@@ -335,9 +335,13 @@ func putInOrder(jobs []*ledgerpb.StagedJob, digest []byte) {
 }
 
 // spreadInputs makes the inputs durable, and keeps them until release is called.
-func (s Lab) spreadInputs(ctx context.Context, jobs []*ledgerpb.StagedJob) (release func(), err error) {
+func (s Lab) spreadInputs(ctx context.Context, temporary []*pb.Program, jobs []*ledgerpb.StagedJob) (release func(), err error) {
 	var inputs []*pb.Content
 	var users []string
+	// A temporary program is like an input: the last batch that has it may give it up before this one is logged.
+	for _, p := range temporary {
+		inputs, users = append(inputs, &pb.Content{Sha256: p.Digest, Size: p.Bundle.GetSize()}), append(users, p.Name)
+	}
 	durable := map[blob.Digest]bool{}
 	for _, job := range jobs {
 		// An accepted output is durable already, and the ledger checks that it is still kept.
@@ -367,7 +371,7 @@ func (s Lab) spreadInputs(ctx context.Context, jobs []*ledgerpb.StagedJob) (rele
 // stage logs the jobs. If the node dies midway, nobody has seen the batch, and a
 // retry completes it.
 func (s Lab) stage(ctx context.Context, batch *ledgerpb.Batch, jobs []*ledgerpb.StagedJob, copies copies) error {
-	release, err := s.spreadInputs(ctx, jobs)
+	release, err := s.spreadInputs(ctx, batch.Temporary, jobs)
 	defer release()
 	if err != nil {
 		return err

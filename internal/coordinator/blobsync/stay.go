@@ -3,6 +3,7 @@ package blobsync
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/twinstep/twinstep/internal/notify"
 	"github.com/twinstep/twinstep/internal/protocol/content"
@@ -31,7 +32,10 @@ func (d *Syncer) SpreadAll(ctx context.Context, blobs []*pb.Content) (release fu
 	d.stays.Store(s, true)
 	ctx, cancel := context.WithCancel(ctx)
 	var renewing sync.WaitGroup
-	if !d.inBucket { // where only this process would delete an object that it has stored for them
+	began := time.Now()
+	if d.inBucket {
+		renewing.Go(func() { d.pinWhenSlow(ctx) })
+	} else {
 		renewing.Go(func() { d.renew(ctx, s) })
 	}
 	release = func() {
@@ -47,7 +51,29 @@ func (d *Syncer) SpreadAll(ctx context.Context, blobs []*pb.Content) (release fu
 		s.spread = append(s.spread, c)
 		s.mu.Unlock()
 	}
+	if d.inBucket && time.Since(began) > renewalGap { // the pin has run out if this node was frozen or cut off meanwhile
+		for i, c := range blobs {
+			has, err := d.cluster.HasObject(ctx, content.Digest(c))
+			if err == nil && !has {
+				err = d.Spread(ctx, c)
+			}
+			if err != nil {
+				return release, i, err
+			}
+		}
+	}
 	return release, 0, nil
+}
+
+// pinWhenSlow keeps every node from deleting any blob's last object, from [renewalGap] on and until ctx ends. By then no
+// object that the stay counts on is older than half of [OrphanAge], so any sweep that could take one knows of the pin.
+func (d *Syncer) pinWhenSlow(ctx context.Context) {
+	for wait := renewalGap; notify.Sleep(ctx, wait); wait = pinCheckGap {
+		if unpin, err := d.Pin(ctx, 0); err == nil {
+			<-ctx.Done()
+			unpin()
+		}
+	}
 }
 
 // renew keeps the other nodes' copies young, until ctx ends.

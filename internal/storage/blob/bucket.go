@@ -20,12 +20,15 @@ import (
 // durable, and is in every later List.
 type Bucket interface {
 	Put(ctx context.Context, key string, size int64, data io.ReaderAt) error
-	// Get returns an object's bytes from an offset on.
+	// Get returns an object's bytes from an offset on. If the store answers that it will not give them, the error is an [ErrRefused].
 	Get(ctx context.Context, key string, offset int64) (io.ReadCloser, error)
 	// List yields the objects whose keys start with prefix, in the order of their keys.
 	List(ctx context.Context, prefix string) iter.Seq2[Object, error]
 	Delete(ctx context.Context, key string) error
 }
+
+// ErrRefused may be about one object, or about the node's credentials.
+var ErrRefused = errors.New("the bucket refuses to give the object")
 
 // An Object is one copy of a blob in a bucket.
 //
@@ -190,6 +193,12 @@ func (c *Cluster) withdraw(ctx context.Context, d Digest, keep func(*draft) erro
 			return err
 		}
 		err := c.withdrawCopy(ctx, o, keep)
+		// If it is refused both before and after a new object was given, the fault is the object's, and it is as bad as a rotten one.
+		if errors.Is(err, ErrRefused) && c.givesNewObjects(ctx) {
+			if err = c.withdrawCopy(ctx, o, keep); errors.Is(err, ErrRefused) {
+				err = fmt.Errorf("%w: the bucket gives other objects, but not %s", transfer.ErrMismatch, o.Key)
+			}
+		}
 		if err == nil || errors.Is(err, ErrDisk) {
 			return err
 		}
@@ -199,6 +208,18 @@ func (c *Cluster) withdraw(ctx context.Context, d Digest, keep func(*draft) erro
 		}
 	}
 	return failure
+}
+
+// givesNewObjects stores a small object that is no blob, and reads it back.
+func (c *Cluster) givesNewObjects(ctx context.Context) bool {
+	text := rand.Text()
+	probe := Object{Key: "probe." + text, Size: int64(len(text))}
+	if c.bucket.Put(ctx, probe.Key, probe.Size, strings.NewReader(text)) != nil {
+		return false
+	}
+	defer c.bucket.Delete(ctx, probe.Key)
+	sound, _ := c.isSound(ctx, sha256.Sum256([]byte(text)), probe)
+	return sound
 }
 
 func (c *Cluster) withdrawCopy(ctx context.Context, o Object, keep func(*draft) error) error {

@@ -23,7 +23,7 @@ func (c *Cluster) FillBucket(ctx context.Context, named func(Digest) bool) error
 			if err := ctx.Err(); err != nil || !named(d) {
 				return err
 			}
-			if has, err := c.hasObject(ctx, d); has || err != nil {
+			if has, err := c.HasObject(ctx, d); has || err != nil {
 				return err
 			}
 			return c.putCopy(ctx, d)
@@ -32,7 +32,8 @@ func (c *Cluster) FillBucket(ctx context.Context, named func(Digest) bool) error
 	return group.Wait()
 }
 
-func (c *Cluster) hasObject(ctx context.Context, d Digest) (bool, error) {
+// HasObject reports whether the bucket lists an object of d in this history.
+func (c *Cluster) HasObject(ctx context.Context, d Digest) (bool, error) {
 	return c.bucketHas(ctx, d, func(Object) bool { return true })
 }
 
@@ -99,7 +100,7 @@ var errNowhere = errors.New("neither the bucket nor any node has the blob")
 // relay stores d in the bucket, from a peer or from another history's object. It keeps no
 // copy, since this node's disk may be much smaller than all that is to be moved.
 func (c *Cluster) relay(ctx context.Context, d Digest) error {
-	if has, err := c.hasObject(ctx, d); has || err != nil {
+	if has, err := c.HasObject(ctx, d); has || err != nil {
 		return err
 	}
 	if c.store.Has(d) { // it has come since FillBucket looked

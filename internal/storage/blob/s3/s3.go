@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -89,6 +90,9 @@ func (b *Bucket) Get(ctx context.Context, key string, offset int64) (io.ReadClos
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+key, options)
 	if err != nil {
 		cancel()
+		if minio.ToErrorResponse(err).StatusCode == http.StatusForbidden {
+			err = fmt.Errorf("%w: %w", blob.ErrRefused, err)
+		}
 		return nil, b.explain(err)
 	}
 	return download{body, cancel}, nil

@@ -392,3 +392,20 @@ func TestAnObjectThatCannotBeReadIsStoredAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestABlobIsLostIfItsObjectIsRefusedButNotIfEveryObjectIs(t *testing.T) {
+	s, data := newServer(t), noise(1, 40_000)
+	n := s.node("a")
+	check(t, n.spread(data))
+	s.refuseReads("")
+	if err := s.node("a").read(data); err == nil || errors.Is(err, blob.ErrLost) {
+		t.Errorf("with credentials that may read nothing: %v", err)
+	}
+	s.refuseReads(n.keys()[0])
+	if err := s.node("a").read(data); !errors.Is(err, blob.ErrLost) {
+		t.Errorf("with one object refused: %v", err)
+	}
+	if keys := n.keys(); len(keys) != 1 {
+		t.Errorf("the bucket has %v", keys)
+	}
+}
