@@ -45,18 +45,19 @@ func (a *App) ReadToken() (string, error) {
 // HasToken reports whether the flags or the environment name a token.
 func (a *App) HasToken() bool { return a.token+a.tokenFile+os.Getenv(TokenVariable) != "" }
 
-func (a *App) connect() (*client.Client, error) {
+// connect also returns the token as it was given.
+func (a *App) connect() (*client.Client, string, error) {
 	token, err := a.ReadToken()
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	c, err := client.New(withRememberedNodes(token))
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	c.Timeout = a.timeout
 	c.KeepMark(rememberedMark(c.Pin()))
-	return c, nil
+	return c, token, nil
 }
 
 // Remote makes command run against the cluster, and gives it the flags for that.
@@ -64,12 +65,12 @@ func (a *App) Remote(command *cobra.Command, run func(ctx context.Context, c *cl
 	a.AddTokenFlags(command)
 	command.Flags().DurationVar(&a.timeout, "timeout", client.DefaultTimeout, "keep trying this long while no coordinator can serve")
 	command.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := a.connect()
+		c, token, err := a.connect()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		defer rememberNodes(c)
+		defer rememberNodes(c, token)
 		defer rememberMark(c)
 		c.Delayed = func(why error) { terminal.Note("%v; still trying", why) }
 		return a.watchHistory(cmd, c, func() error { return run(cmd.Context(), c, args) })

@@ -21,7 +21,7 @@ const completionTimeout = time.Second
 // offer completes a word with what the cluster lists, if it answers promptly.
 func offer[T any](a *App, list func(*client.Client, context.Context) iter.Seq2[T, error], describe func(T) (word, about string)) cobra.CompletionFunc {
 	return func(cmd *cobra.Command, _ []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {
-		c, err := a.connect()
+		c, _, err := a.connect()
 		if err != nil {
 			return nil, cobra.ShellCompDirectiveNoFileComp
 		}

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,12 +14,24 @@ import (
 
 // Each user remembers the addresses of each cluster in a file. So a token from before
 // the cluster grew reaches the new nodes too, and never writes to an old copy of the first.
+//
+// A restored copy of the cluster has the same pin, so there is a file for each list of addresses that a token came with.
 
-const nodesSuffix = ".nodes"
+func nodesFile(token identity.Token) string {
+	return StateFile(token.Pin, fmt.Sprintf(".%.8x.nodes", sha256.Sum256([]byte(identity.FormatNodes(token.Nodes)))))
+}
 
-func rememberedNodes(cluster identity.Pin) []string {
-	text, _ := os.ReadFile(StateFile(cluster, nodesSuffix))
-	return identity.ParseNodes(string(text))
+func rememberedNodes(token identity.Token) []string {
+	text, err := os.ReadFile(nodesFile(token))
+	if err == nil {
+		return identity.ParseNodes(string(text))
+	}
+	// Earlier versions kept one file for all. It is this cluster's if it has one of the token's addresses.
+	text, _ = os.ReadFile(StateFile(token.Pin, ".nodes"))
+	if nodes := identity.ParseNodes(string(text)); slices.ContainsFunc(nodes, func(node string) bool { return slices.Contains(token.Nodes, node) }) {
+		return nodes
+	}
+	return nil
 }
 
 // withRememberedNodes returns the token with the remembered addresses, if those are more than its own.
@@ -26,15 +40,16 @@ func withRememberedNodes(text string) string {
 	if err != nil {
 		return text // for the client to refuse
 	}
-	if nodes := rememberedNodes(token.Pin); len(nodes) > len(token.Nodes) {
+	if nodes := rememberedNodes(token); len(nodes) > len(token.Nodes) {
 		token.Nodes = nodes
 	}
 	return token.String()
 }
 
 // rememberNodes saves what a client knows of the addresses. If it cannot, the token still works.
-func rememberNodes(c *client.Client) {
-	path, nodes, before := StateFile(c.Pin(), nodesSuffix), c.Addresses(), rememberedNodes(c.Pin())
+func rememberNodes(c *client.Client, text string) {
+	token, _ := identity.ParseToken(text) // as the client has
+	path, nodes, before := nodesFile(token), c.Addresses(), rememberedNodes(token)
 	if path == "" || len(nodes) < max(2, len(before)) || slices.Equal(nodes, before) {
 		return
 	}
