@@ -35,7 +35,9 @@ func initCommand(a *cli.App) *cobra.Command {
 		Short: "Write the configuration of a new cluster",
 		Long: `Makes a new cluster's CA, and writes node-1.conf, node-2.conf, ... and admin.token in
 DIR. All of them are secret. A cluster has 1, 3 or 5 nodes, and each may use its
-port and the nine after it.`,
+port and the nine after it.
+
+Start the nodes within a day. After that, they take empty disks for lost ones.`,
 		Example: `  twinstep init config --nodes localhost:7400
   twinstep init config --nodes a.lab.example:7400,b.lab.example:7400,c.lab.example:7400`,
 		Args: cli.Arguments("DIR"),
@@ -92,7 +94,11 @@ A node that starts must hear from a leader, or else from every other node, since
 of them may hold a confirmed write that it lacks. ` + "`twinstep cluster status`" + ` says whom
 it waits for. If those disks are gone for good, --lost lets it go on without them, and
 whatever only they held is lost. Read docs/recovery.md first, and never put --lost in
-a service file.`,
+a service file.
+
+A node notes what it has confirmed beside FILE or, if it cannot write there, in
+$XDG_STATE_HOME/twinstep or ~/.local/state/twinstep. If every disk is old or empty,
+the nodes see that from their notes, and wait. Keep that folder off the disk of DIR.`,
 		Example: `  twinstep coordinator --config config/node-1.conf --data /var/lib/twinstep`,
 		Args:    cli.Arguments(),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -105,7 +111,10 @@ a service file.`,
 					return cli.BadInput(fmt.Errorf("--lost: there is no node %d in a cluster of %d", node, len(cfg.Nodes)))
 				}
 			}
-			cfg.Lost, cfg.Programs = lost, programs
+			cfg.Lost, cfg.Programs, cfg.NoteFolders = lost, programs, []string{filepath.Dir(configFile)}
+			if path := cli.StateFile(cfg.CA.Pin(), ""); path != "" {
+				cfg.NoteFolders = append(cfg.NoteFolders, filepath.Dir(path))
+			}
 			ctx, stop := cli.Interruptible(cmd.Context())
 			defer stop()
 			context.AfterFunc(ctx, stop) // so that a second signal kills at once
@@ -121,7 +130,7 @@ a service file.`,
 			case errors.Is(err, replica.ErrBeyondRepair):
 				// With this status, a service manager does not keep starting the node.
 				return cli.Exit(err, cli.ExitBadInput, `See "A damaged ledger" in docs/recovery.md.`)
-			case errors.Is(err, config.ErrBad):
+			case errors.Is(err, config.ErrBad), errors.Is(err, replica.ErrLacksBucket):
 				return cli.BadInput(err)
 			case errors.Is(err, replica.ErrUnseated):
 				return cli.Exit(err, cli.ExitBadInput, "Leave this one off. If it is the right one, stop the other first, and then start this one.")

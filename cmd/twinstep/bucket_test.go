@@ -203,3 +203,16 @@ func TestANodeThatHadABucketDoesNotStartWithoutOne(t *testing.T) {
 	s.must(s.Reconfigure(node, bucket.use), node.Start())
 	s.checkPromises()
 }
+
+func TestANewMachineWhoseFileLacksTheBucketDoesNotJoin(t *testing.T) {
+	s := newSite(t, 3)
+	bucket, node := s.giveBucket(), s.Coordinators[0]
+	s.startEveryNode()
+	s.healthy()
+	s.must(node.Wipe(), s.Reconfigure(node, func(c *config.Config) { c.Bucket = nil }), node.Start())
+	if _, err := s.Healthy(t.Context()); err == nil || !strings.Contains(err.Error(), "exit status 2") || !strings.Contains(err.Error(), "has no bucket") {
+		t.Fatalf("the node ended with %v", err)
+	}
+	s.must(s.Reconfigure(node, bucket.use), node.Restart())
+	s.healthy()
+}

@@ -54,6 +54,8 @@ func TestAFullDiskStopsTheNodeWhichSaysWhyAndLosesNothingConfirmed(t *testing.T)
 	s.south.Kill()
 	s.Client.Close()
 	s.Client = s.stranger() // or it would show the node that its new disk is empty
+	s.Coordinators[0].Kill()
+	s.must(s.loseNotes()) // and so would these
 	logged := s.shrinkDisk("disk", "3m")
 
 	const maxBatches, jobs = 100, 2000

@@ -72,7 +72,7 @@ func grown(t *testing.T) (s *site, refreshed string, startCopy func()) {
 		p.Kill()
 	}
 	return s, refreshed, func() {
-		s.must(first.RollBack(), os.WriteFile(config, oldConfig, 0o600), first.Start())
+		s.must(first.RollBack(), os.WriteFile(config, oldConfig, 0o600), s.loseNotes(), first.Start())
 		_, err := s.stranger().Batch(t.Context(), "alone")
 		s.must(err)
 	}

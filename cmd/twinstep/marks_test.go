@@ -60,7 +60,7 @@ func rolledBack(t *testing.T) *site {
 func TestALoneNodeOnAnOldDiskStopsWhenAClientShowsItThat(t *testing.T) {
 	s := rolledBack(t)
 	node := s.Coordinators[0]
-	s.must(node.Start())
+	s.must(s.loseNotes(), node.Start())
 	if s.write(s.Client) == nil {
 		t.Fatal("it confirmed a write")
 	}
@@ -69,7 +69,7 @@ func TestALoneNodeOnAnOldDiskStopsWhenAClientShowsItThat(t *testing.T) {
 	s.awaitBehind("it is an old copy")
 
 	// The command line remembers over its runs. More writes do not hide that others are gone.
-	s.must(node.RollBack(), node.Start())
+	s.must(node.RollBack(), s.loseNotes(), node.Start())
 	for c, i := s.stranger(), 0; i < 3; i++ {
 		s.must(s.write(c))
 	}
@@ -88,9 +88,9 @@ func TestAWorkerStopsALoneNodeOnAnEmptyDiskAndGoesOnWithTheRightOne(t *testing.T
 	node := s.Coordinators[0]
 	s.must(node.CopyDisk(), node.Wipe())
 	s.north.Kill()
-	s.must(s.south.Restart(), node.Start()) // so the worker reads its mark from its disk
+	s.must(s.south.Restart(), s.loseNotes(), node.Start()) // so the worker reads its mark from its disk
 	s.awaitBehind("it was empty")
-	s.must(node.RollBack(), node.Start(), s.north.Start())
+	s.must(node.RollBack(), s.loseNotes(), node.Start(), s.north.Start())
 	s.run("tuesday", smallSide)
 	s.checkPromises()
 }
@@ -102,9 +102,9 @@ func TestOnlyTrueProofOfALossStopsALoneNode(t *testing.T) {
 	s.south.Kill()
 	node, own := s.Coordinators[0], s.Client.Mark()
 	node.Kill()
-	s.must(node.CopyDisk(), node.Wipe(), node.Start())
+	s.must(node.CopyDisk(), node.Wipe(), s.loseNotes(), node.Start())
 	wrongDisk := s.stranger()
-	s.must(s.write(wrongDisk), node.RollBack(), node.Start())
+	s.must(s.write(wrongDisk), node.RollBack(), s.loseNotes(), node.Start())
 
 	series, rest, _ := strings.Cut(own, ".")
 	_, signed, _ := strings.Cut(rest, ".")
@@ -136,6 +136,7 @@ func TestThreeNodesThatAllHaveOldOrEmptyDisksConfirmNothingUntilTheOperatorDecid
 			for _, node := range s.Coordinators {
 				s.must(spoil(node))
 			}
+			s.must(s.loseNotes())
 			for _, node := range s.Coordinators {
 				s.must(node.Start())
 			}
@@ -167,6 +168,7 @@ func TestNoMarkStopsARestoredCluster(t *testing.T) {
 		for _, node := range s.Coordinators {
 			s.must(node.Wipe())
 		}
+		s.must(s.loseNotes())
 	}
 	start := func() {
 		for _, node := range s.Coordinators {
@@ -186,10 +188,10 @@ func TestNoMarkStopsARestoredCluster(t *testing.T) {
 	s.must(s.write(holder), s.Check())
 }
 
-func TestKnownBugALoneNodeOnAnOldDiskConfirmsAWriteOfANewCaller(t *testing.T) {
+func TestKnownBugAnOldImageOfTheWholeMachineConfirmsAWriteOfANewCaller(t *testing.T) {
 	known.Failing(t, "known-44")
 	s := rolledBack(t)
-	s.must(s.Coordinators[0].Start())
+	s.must(s.loseNotes(), s.Coordinators[0].Start())
 	if s.write(s.stranger()) == nil {
 		t.Error("it confirmed a write on a disk that lacks a confirmed batch")
 	}
@@ -210,6 +212,7 @@ func TestARestoreKeepsWhatTheOperatorHasRevokedSince(t *testing.T) {
 		for _, node := range s.Coordinators {
 			s.must(node.Wipe())
 		}
+		s.must(s.loseNotes())
 		args := []string{"restore", "backup.tar", "--data", node.Disk()}
 		if elsewhere {
 			s.must(os.Rename(filepath.Join(s.dir, "twinstep", s.Client.Pin().String()+revokedSuffix), filepath.Join(s.dir, "copied")))
@@ -288,12 +291,12 @@ func TestARestoreHeedsEveryListOfItsOwnClusterAndNoOther(t *testing.T) {
 	for _, owner := range []string{"east", "west"} {
 		s.twinstep("token", "revoke", "--owner", owner)
 		s.must(os.Rename(own, filepath.Join(s.dir, owner+revokedSuffix)))
-		s.must(node.Wipe()) // so that no list repeats another
+		s.must(node.Wipe(), s.loseNotes()) // so that no list repeats another
 		s.twinstep("restore", "backup.tar", "--data", node.Disk())
 		s.must(node.Start())
 	}
 	s.twinstep("token", "revoke", "--owner", "far")
-	s.must(node.Wipe())
+	s.must(node.Wipe(), s.loseNotes())
 
 	list, err := os.ReadFile(own)
 	foreign := filepath.Join(s.dir, "foreign")
@@ -312,13 +315,13 @@ func TestARestoreHeedsEveryListOfItsOwnClusterAndNoOther(t *testing.T) {
 	}
 }
 
-// The token is revoked through the API, so the user who restores has no note of it.
-func TestKnownBugARestoreBringsARevokedTokenBack(t *testing.T) {
+// The token is revoked through the API, so the user who restores has no note of it either.
+func TestKnownBugARestoreOnNewMachinesBringsARevokedTokenBack(t *testing.T) {
 	known.Failing(t, "known-11")
 	s := newSite(t, 1)
 	token, node := s.joinToken("east"), s.Coordinators[0]
 	s.twinstep("backup", "backup.tar")
-	s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"), node.Wipe())
+	s.must(s.Client.RevokeOwnerTokens(t.Context(), "east"), node.Wipe(), s.loseNotes())
 	s.twinstep("restore", "backup.tar", "--data", node.Disk())
 	s.must(node.Start())
 	if _, err := s.try("verdicts", "--token", token); err == nil {

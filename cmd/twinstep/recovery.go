@@ -60,8 +60,9 @@ empty directories. Whatever happened after the backup is forgotten.
 If the cluster has a bucket, give --config. The blobs then go straight to the bucket,
 and need not fit in DIR.
 
-Tokens that this user has revoked since the backup stay revoked. If they were revoked on
-another machine, copy ~/.local/state/twinstep/PIN.revoked from there, and give --revoked.`,
+Tokens that were revoked since the backup stay revoked, if this user revoked them, or if
+any node's machine or the bucket is still the same. Otherwise copy
+~/.local/state/twinstep/PIN.revoked from the user who did, and give --revoked.`,
 		Example: `  twinstep restore twinstep-2027-01-04.tar --data /var/lib/twinstep`,
 		Args:    cli.Arguments("FILE"),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {

@@ -1,73 +1,50 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/twinstep/twinstep/client"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/cli"
 	"github.com/twinstep/twinstep/cmd/twinstep/internal/terminal"
+	"github.com/twinstep/twinstep/internal/coordinator/revoked"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/durable"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
-// A backup lacks the revocations that came after it. So whoever revokes a token keeps the records of
-// all tokens in a file, which holds no secret, and a restore ends those that the file shows as ended.
+// Whoever revokes a token keeps the records of all tokens in a file, in case every node's machine is lost too. See package revoked.
 
-const revokedSuffix = ".revoked"
+const revokedSuffix = revoked.Suffix
 
-// readTokens returns the cluster's pin, which is the file's first line, and the records after it.
-func readTokens(path string) (pin string, _ []*pb.Token, _ error) {
-	var kept pb.ListTokensResponse
+// readTokens returns the cluster's pin, and the records.
+func readTokens(path string) (pin string, tokens []*pb.Token, _ error) {
 	text, err := os.ReadFile(path)
-	pin, records, _ := strings.Cut(string(text), "\n")
 	if err == nil {
-		if err = protojson.Unmarshal([]byte(records), &kept); err != nil {
+		if pin, tokens, err = revoked.Parse(text); err != nil {
 			err = fmt.Errorf("%s is no list of revoked tokens: %w", path, err)
 		}
 	}
-	return strings.TrimSpace(pin), kept.Tokens, err
-}
-
-// tokenNotes has, by id, the record of each token that gives it the earliest end.
-type tokenNotes map[string]*pb.Token
-
-func (n tokenNotes) add(tokens ...*pb.Token) {
-	for _, t := range tokens {
-		old := n[t.Id]
-		if old == nil || !old.Revoked && (t.Revoked || t.ExpiresMs != 0 && (old.ExpiresMs == 0 || t.ExpiresMs < old.ExpiresMs)) {
-			n[t.Id] = t
-		}
-	}
-}
-
-func (n tokenNotes) sorted() []*pb.Token {
-	return slices.SortedFunc(maps.Values(n), func(a, b *pb.Token) int { return cmp.Compare(a.Id, b.Id) })
+	return pin, tokens, err
 }
 
 // rememberRevoked brings this user's file up to date. The revocation stands even if that fails.
 func rememberRevoked(ctx context.Context, c *client.Client, id string) {
 	if err := saveTokens(ctx, c, id); err != nil {
-		terminal.Note("Warning: the restore of an earlier backup would undo this, since it could not be noted here: %v. Make a backup now.", err)
+		terminal.Note("Warning: the restore of an earlier backup on new machines could undo this, since it could not be noted here: %v. Make a backup now.", err)
 	}
 }
 
-// saveTokens adds what the cluster lists to the file. If the caller has just revoked its own token, that has the id.
+// saveTokens adds what the cluster lists to the file. id is the token or the owner that was just revoked, which may be the caller's own.
 func saveTokens(ctx context.Context, c *client.Client, id string) error {
 	path := cli.StateFile(c.Pin(), revokedSuffix)
 	if path == "" {
@@ -85,8 +62,9 @@ func saveTokens(ctx context.Context, c *client.Client, id string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	byID := tokenNotes{}
-	byID.add(tokens...)
+	byID := revoked.List{}
+	byID.Add(tokens...)
+	listed := revoked.List{}
 	for t, err := range c.Tokens(ctx) {
 		if errors.Is(err, client.ErrDenied) && byID[id].GetRole() == pb.Role_ROLE_OPERATOR {
 			byID[id].Revoked = true
@@ -94,13 +72,19 @@ func saveTokens(ctx context.Context, c *client.Client, id string) error {
 		} else if err != nil {
 			return err
 		}
-		byID.add(t)
+		listed.Add(t)
 	}
-	text, err := protojson.Marshal(&pb.ListTokensResponse{Tokens: byID.sorted()})
+	for _, t := range listed {
+		// A volunteer is listed as revoked for as long as its invitation is, but another invitation brings it back.
+		if !listed[t.Invitation].GetRevoked() || t.Id == id || t.Holder == id {
+			byID.Add(t)
+		}
+	}
+	text, err := byID.Format(c.Pin())
 	if err != nil {
 		return err
 	}
-	return errors.Join(durable.Replace(path, fmt.Appendf(nil, "%s\n%s\n", c.Pin(), text), 0o600), durable.SyncDir(filepath.Dir(path)))
+	return errors.Join(durable.Replace(path, text, 0o600), durable.SyncDir(filepath.Dir(path)))
 }
 
 // revokeAgain ends the tokens that this user's own file, or any of the others, shows as ended. It returns a line for the operator.
@@ -110,7 +94,7 @@ func revokeAgain(w ledger.Writer, ca string, others []string) (string, error) {
 		return "", err
 	}
 	var read []string
-	notes := tokenNotes{}
+	notes := revoked.List{}
 	for i, path := range append([]string{cli.StateFile(pin, revokedSuffix)}, others...) {
 		of, tokens, err := readTokens(path)
 		switch {
@@ -121,14 +105,12 @@ func revokeAgain(w ledger.Writer, ca string, others []string) (string, error) {
 		case of != pin.String(): // its operators would be let in
 			return "", cli.BadInput(fmt.Errorf("%s is of another cluster than the backup, whose file is called %s%s", path, pin, revokedSuffix))
 		}
-		notes.add(tokens...)
+		notes.Add(tokens...)
 		read = append(read, path)
 	}
 	if read == nil {
-		return "This user has noted no revocations. Tokens that were revoked after the backup work again: see --revoked.", nil
+		return "This user has noted no revocations. The nodes will add those that their machines or the bucket have noted. If all of those are new, see --revoked.", nil
 	}
-	var seed [32]byte
-	rand.Read(seed[:])
-	ids := ledger.RevokeAgain(w, notes.sorted(), time.Now().UnixMilli(), seed)
+	ids := notes.Amend(w)
 	return fmt.Sprintf("Ended %s again, by the list in %s.", terminal.Count(len(ids), "token"), strings.Join(read, " and ")), nil
 }

@@ -101,7 +101,7 @@ revoked too, but one operator token that never expires must remain.`,
 		if *owner != "" {
 			err := c.RevokeOwnerTokens(ctx, *owner)
 			if err == nil {
-				rememberRevoked(ctx, c, "")
+				rememberRevoked(ctx, c, *owner)
 			}
 			return doneToOwner(a, *owner, "The tokens of %s are revoked.", err)
 		}

@@ -62,6 +62,7 @@ spec:
           image: registry.example/twinstep
           args: [coordinator, --config, /etc/twinstep/node-$(NODE).conf, --data, /data/node, --json]
           env:
+            - {name: XDG_STATE_HOME, value: /notes}
             - name: NODE
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
@@ -88,6 +89,7 @@ spec:
           volumeMounts:
             - {name: config, mountPath: /etc/twinstep, readOnly: true}
             - {name: data, mountPath: /data}
+            - {name: notes, mountPath: /notes}
       volumes:
         - name: config
           secret: {secretName: twinstep-nodes, defaultMode: 0440}
@@ -97,3 +99,9 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 100Gi}
+    # A node's notes show it when its data is old or gone. So leave this volume out of snapshots.
+    - metadata: {name: notes}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources:
+          requests: {storage: 1Gi}

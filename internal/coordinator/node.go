@@ -12,6 +12,7 @@
 //	leader    the scheduler, which runs only on the leader
 //	outage    what this node cannot do just now, through no fault of a worker
 //	mark      how nodes learn that all of their disks are old or empty
+//	revoked   how a revocation outlives a restore
 //	monitor   metrics, health checks and the event log
 //
 // Requests reach them through serve.go. They propose commands, and statemachine.go tells
@@ -41,6 +42,7 @@ import (
 	"github.com/twinstep/twinstep/internal/coordinator/mark"
 	"github.com/twinstep/twinstep/internal/coordinator/monitor"
 	"github.com/twinstep/twinstep/internal/coordinator/outage"
+	"github.com/twinstep/twinstep/internal/coordinator/revoked"
 	"github.com/twinstep/twinstep/internal/coordinator/verifier"
 	"github.com/twinstep/twinstep/internal/network/identity"
 	"github.com/twinstep/twinstep/internal/notify"
@@ -48,6 +50,7 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/trace"
 	"github.com/twinstep/twinstep/internal/sandbox"
 	"github.com/twinstep/twinstep/internal/storage/blob"
+	"github.com/twinstep/twinstep/internal/storage/offdisk"
 	"github.com/twinstep/twinstep/internal/storage/receipt"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	"github.com/twinstep/twinstep/internal/storage/replica/peer"
@@ -68,9 +71,12 @@ type node struct {
 	record *record
 
 	outages outage.Tracker
+	readyAt ledger.Progress // set before the record is ready
 
 	guard    *auth.Guard
 	marks    *mark.Keeper
+	notes    *offdisk.Notes
+	revoked  *revoked.Keeper
 	issuer   *receipt.Issuer
 	fleet    *fleet.Fleet
 	verifier *verifier.Verifier
@@ -87,6 +93,10 @@ func assemble(cfg *config.Config, dataDir string, programs *sandbox.Sandbox, pee
 	}
 	_, noLedger := os.Stat(filepath.Join(dataDir, ledgerDir))
 	if n.marks, err = mark.Open(cfg, dataDir, noLedger != nil, n.record); err != nil {
+		return nil, err
+	}
+	n.notes = findNotes(cfg, dataDir, log)
+	if n.revoked, err = revoked.Open(cfg, n.notes, n.record, log); err != nil {
 		return nil, err
 	}
 	if n.issuer, err = receipt.NewIssuer(cfg.CA); err != nil {
@@ -133,7 +143,8 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 	n.record.replica, err = replica.Open(replica.Config{
 		Cluster: cfg.CA.Pin().String(), Node: cfg.Node, Peers: cfg.ReplicaAddresses(), Moves: cfg.Moves, Dir: filepath.Join(dataDir, ledgerDir),
 		ServerTLS: peerServerTLS, ClientTLS: peerClientTLS, Log: log, Override: cfg.Lost, StateVersion: ledger.StateVersion,
-		OnDamage: cfg.OnDamage,
+		OnDamage: cfg.OnDamage, Notebook: n.notes, Founded: time.Now().After(cfg.FoundBy),
+		HasBucket: cfg.Bucket != nil, Kept: n.revoked.Text(), AmendRestored: n.revokeAgain,
 	}, (*stateMachine)(n))
 	if err != nil {
 		return err
@@ -149,7 +160,7 @@ func Run(ctx context.Context, cfg *config.Config, dataDir string, log *slog.Logg
 		n.fleet.DrainOutbox, n.leader.Dispatch, n.leader.ExpireWorkers, n.blobSync.TakeInventory, n.blobSync.TendPins, n.blobSync.ProbeBucket,
 		n.leader.PruneDropped, n.blobSync.ReportLosses, n.blobSync.Settle, n.monitor.LogEvents, n.monitor.TellReadiness,
 		func(ctx context.Context) { n.outages.Run(ctx, log) },
-		n.leader.RelayHeartbeats,
+		n.leader.RelayHeartbeats, n.keepNotes, n.keepShelved,
 		func(ctx context.Context) { n.leader.TimeBatches(ctx, n.verifier.Time) },
 		func(ctx context.Context) { n.verifier.SetTests(ctx, n.fleet.WakeAll) },
 	} {
@@ -196,7 +207,12 @@ func (n *node) watch(ctx context.Context) error {
 			missing, fetchedAt = now, time.Now()
 		}
 		if status.State != replica.Recovering && (!n.blobSync.Fetching() || time.Since(fetchedAt) > blobTimeout) {
+			if len(n.cfg.Lost) > 0 && (n.revoked.RevokeAgain(ctx) != nil || n.marks.NoteGivenUp(ctx) != nil) {
+				continue
+			}
 			n.log.Info("ready to serve", "applied", status.Applied, "missing_blobs", missing)
+			_ = n.record.replica.Note(false) // if it fails, so does each answer
+			n.readyAt = n.progress()
 			n.record.ready.Store(true)
 		}
 	}

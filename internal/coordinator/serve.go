@@ -106,7 +106,7 @@ func (n *node) procedures() http.Handler {
 	overview := api.Overview{Ledger: n.record, Leader: n.leader}
 
 	mux := http.NewServeMux()
-	small := connect.WithHandlerOptions(limit.Messages(maxRequestBytes, maxRequestNested), n.giveMarks(), n.finishCalls())
+	small := connect.WithHandlerOptions(limit.Messages(maxRequestBytes, maxRequestNested), n.noteAnswers(), n.giveMarks(), n.finishCalls())
 	handle := func(path string, h http.Handler) { mux.Handle(path, slowest.Requests(h)) }
 	labPath, labHandler := twinstepv1connect.NewLabServiceHandler(lab, small)
 	handle(labPath, labHandler)
@@ -115,7 +115,7 @@ func (n *node) procedures() http.Handler {
 	handle(twinstepv1connect.NewFleetServiceHandler(n.fleet, small))
 
 	// These hold a whole batch or program in memory.
-	_, submit := twinstepv1connect.NewLabServiceHandler(lab, limit.Messages(maxSubmitBytes, maxSubmitNested), n.giveMarks(), n.finishCalls())
+	_, submit := twinstepv1connect.NewLabServiceHandler(lab, limit.Messages(maxSubmitBytes, maxSubmitNested), n.noteAnswers(), n.giveMarks(), n.finishCalls())
 	handleInTurn := func(path string, h http.Handler) { mux.Handle(path, n.guard.InTurn(slowest.Requests(h))) }
 	handleInTurn(twinstepv1connect.LabServiceSubmitProcedure, submit)
 	handleInTurn(twinstepv1connect.LabServiceAddProgramProcedure, labHandler)

@@ -2,9 +2,11 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/twinstep/twinstep/internal/coordinator/revoked"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/replica"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -17,6 +19,7 @@ type stateMachine node
 func (m *stateMachine) Load(r replica.Reader) error {
 	m.record.ledger = ledger.Load(r)
 	m.leader.Resign()
+	m.revoked.Changed()
 	for c := range ledger.ReadBlobs(r) {
 		m.blobSync.Want(c)
 	}
@@ -41,6 +44,9 @@ func (m *stateMachine) Apply(w replica.Writer, e replica.Entry) []byte {
 		} else {
 			m.blobSync.Forget(c.Content)
 		}
+	}
+	if slices.ContainsFunc(proposal.Commands, revoked.Concerns) {
+		m.revoked.Changed()
 	}
 	m.fleet.Wake(changes.Workers)
 	m.leader.Notice(changes)

@@ -1,7 +1,7 @@
 # New machines whose files lack the bucket serve, and call the blobs lost
 
 Ids: blobs-9
-State: open
+State: fixed
 Found by: an independent tester, who tried to break the fix of blobs-6
 
 ## How it showed
@@ -16,16 +16,17 @@ The note of blobs-6 is on the old disk, and the ledger does not know that the cl
 
 ## Fix
 
-None was tried. The ledger could record the bucket, or the nodes could compare their files. A node without a bucket deletes no object.
+A node's report at the vote gate says whether its file has a bucket. A node on an empty disk whose own file has none exits with status 2 if another has one.
+A node with data is not stopped, since a cluster gets its bucket one node at a time.
 
 ## Test
 
-`check/bugs/blobs-9.sh`, which is expected to fail.
+`TestANewMachineWhoseFileLacksTheBucketDoesNotJoin` fails without the fix. The tester's script printed `this node's configuration has no bucket`, and has been removed.
 
 ## Cost
 
-None.
+One more field in a report.
 
 ## Attempt to break it
 
-There is no fix to break.
+Not yet made.

@@ -1,7 +1,7 @@
 # After a restore, an output that had an alarm was handed over with exit 0
 
 Ids: known-11, checker-3
-State: fixed for alarms, and for revocations that the operator has a note of; open for the others
+State: fixed for alarms, and for revocations of which any list is left; open if every machine is lost, and there is no bucket
 Found by: the review of 7d183a9, in its reading of the known limits
 
 ## How it showed
@@ -22,11 +22,16 @@ Python shares the command line's file, checks the proofs itself, and raises `Rew
 that `--revoked` names. It revokes again what the file shows as revoked, and closes invitations again, before any node can start. If that
 ends an operator's token, it also adds the file's newer operator tokens, or nobody could get in.
 
+That left a token valid if it was revoked through the API, or by another user, which broke row D55. So in a second fix the nodes keep such lists too
+(`internal/coordinator/revoked`). Each writes its own [off its disk](known-44-notes-off-the-disk.md) before it confirms a revocation, and copies it to the bucket, signed.
+The restored node gets every node's list with the reports at the vote gate, and reads the bucket's. It changes its ledger before Raft runs, so no node
+ever serves the token. A node that is started with `--lost` logs the revocations of its own list before it serves.
+
 ## What is left
 
-A token works again if `restore` is given no file that shows it as revoked: it was revoked through the API, or on a machine whose file was
-not copied. `restore` says when it has no file. After a lost majority, a revocation that only the lost disks held is gone too. Nothing that
-the nodes can read tells such a token from one that is still good. `TestKnownBugARestoreBringsARevokedTokenBack` shows it.
+If every node's machine is lost, there is no bucket, and `restore` is given no list, then the revocation is in nothing that still exists. The restored cluster is then, byte for byte, one
+in which the token was never revoked. `TestKnownBugARestoreOnNewMachinesBringsARevokedTokenBack` shows it. The bucket may lack a revocation that was made while it was down, or
+took over 2 s. After a lost majority, a node whose list lacks a revocation may serve that token until the one that has it is ready.
 
 Two other ways were weighed, and not built. Refusing every token after every restore would shut out every worker and volunteer, and the
 operator. Marks could carry the latest revocations, but only a few, and the token would work until the first such mark came.
@@ -35,11 +40,14 @@ operator. Marks could carry the latest revocations, but only a few, and the toke
 
 `receipts.txtar`, and `LostHistory` in Python. Without the fix, `results --out` went on to list and save the batch. The reproduction prints "results --out exits 1".
 `TestARestoreKeepsWhatTheOperatorHasRevokedSince` fails without the note of revocations. With it, the reproduction no longer says that the revoked token reads results.
+`TestATokenStaysRevokedThroughARestoreIfAnyMachineOrTheBucketIsLeft` and `TestATokenStaysRevokedWhenItsRevocationIsGivenUpWithADisk` fail without the second fix.
+`revoked_and_restored_elsewhere` now passes, as it was.
 
 ## Cost
 
 One more call for those commands, and for each page of results in Python. After a restore, an unattended night fails until its user accepts the new history.
 A new flag, a file for each operator, and up to two listings of the tokens for each `token revoke`. A token that the same user revoked in a rehearsal is also revoked by a later, real restore.
+So is one that was revoked in a rehearsal with the same bucket or notes. A revocation waits for two more fsyncs, and for up to 2 s for the bucket. A restored cluster does not start until its bucket answers.
 
 ## Attempt to break it
 
@@ -51,3 +59,7 @@ the node takes over a second to answer, `results --out` saves the files first, a
 The fix for revoked tokens came later, and is that tester's. Another independent tester, on 04b07e5, restored a backup on five nodes, and
 killed the restored one and one more. The token stayed revoked. But `--revoked` took another cluster's file, and let its operators in (replica-6),
 and it set aside every other file, the user's own included (replica-7).
+
+That list also revoked volunteers for good ([operator2-3](operator2-3-restore-revoked-volunteers.md)).
+
+The second fix: Not yet made.

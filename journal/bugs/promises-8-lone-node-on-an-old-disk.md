@@ -1,7 +1,7 @@
 # A lone node on an old or empty disk answered, and confirmed writes
 
 Ids: checker-2, promises-8, known-44, known-26
-State: fixed wherever the node can know; known-44 and known-26 stay open for the rest
+State: fixed wherever the node can know; [a second fix](known-44-notes-off-the-disk.md) has narrowed what is left
 Found by: the review of 7d183a9, in its check of the promises and its reading of the known limits
 
 ## How it showed
@@ -23,6 +23,8 @@ A restore or `--lost 1` begins a new era, in which older marks prove nothing. No
 directory cannot stop the true node. `internal/coordinator/mark` has the rules. The note of the last entry is now synced before the entry is confirmed.
 
 ## What is left
+
+This was written before [the nodes kept notes](known-44-notes-off-the-disk.md), which has the present state.
 
 A node whose disk and configuration were rolled back together is, bit for bit, a sound node of that earlier day. So is a caller who has seen nothing since.
 The sound node must serve that caller, so the copy does too. No fix can tell them apart. Ending old tokens when the cluster grows does not help,
@@ -53,3 +55,5 @@ stopped the real node. The node cannot tell that from having been moved, so this
 Its verdict on "What is left": for an old disk the argument holds, and no fix is possible. For an empty disk it does not show that. A
 cluster could refuse to be founded without a flag, at the price that one command no longer serves every start. What is exposed is a write
 with `admin.token` from a user who has no mark.
+
+The second fix: Not yet made.

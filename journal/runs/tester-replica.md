@@ -4,3 +4,5 @@ It was made on 03a9e80, on real processes. Each fix's file in journal/bugs says 
 It found replica-1 to replica-4, which are fixed in 4d4d8a1. On that code, 39 more faults lost none of 596 batches.
 
 Leads that were not followed: a backup whose bucket never answers, now that it sends empty pieces; five nodes under faults; a caller whose only mark is from before the cluster grew, which three nodes ignore.
+
+The mark from before the growth was later reproduced and fixed, as [operator2-1](../bugs/operator2-1-growth-from-the-wrong-disk.md).

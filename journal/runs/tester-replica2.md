@@ -6,3 +6,5 @@ It found replica-5 to replica-7, and reproduced replica-8. All four are fixed.
 
 Leads that were not followed: a second try that gets in between a refusal and its entry; a submission whose last answer is a failed precondition, which finishes no call; operator tokens
 from a rehearsal, which a later restore may add; a caller whose only mark is from before the cluster grew.
+
+The mark from before the growth was later reproduced and fixed, as [operator2-1](../bugs/operator2-1-growth-from-the-wrong-disk.md).

@@ -394,6 +394,8 @@ class LostHistory(Case):
             process.kill()
             process.wait()
         shutil.rmtree(self.rig.dir / "node-1")
+        for note in self.rig.dir.glob("keys/*.note"):  # so that only the client knows what is lost
+            note.unlink()
 
     def test_a_lone_node_on_an_empty_disk_confirms_nothing(self):
         self.stop()

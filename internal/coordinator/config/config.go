@@ -30,6 +30,8 @@ var ErrBad = errors.New("bad configuration")
 // A node serves its API on its port, and talks to other nodes on the next ones.
 const replicaPortOffset, portsPerNode = 1, 10
 
+const timeToFound = 24 * time.Hour
+
 // Config is one node's configuration file. It holds the CA's key: keep it secret.
 type Config struct {
 	// Node counts from 1, and Nodes lists the API addresses of all of them.
@@ -42,6 +44,10 @@ type Config struct {
 
 	// AdminDigest is the SHA-256 of the first operator token's secret, in hex.
 	AdminDigest string `json:"admin_digest"`
+
+	// FoundBy is when empty disks cease to found the cluster. On new machines nothing
+	// else tells its first start from the loss of every disk.
+	FoundBy time.Time `json:"found_by,omitzero"`
 
 	// ReplaySlots bounds the trusted replays that this node runs at once.
 	// Unset, it is one for every 8 cores.
@@ -63,6 +69,9 @@ type Config struct {
 	// Lost lists the nodes that the operator declares gone for good. It is an
 	// order for one start, and so never part of the file.
 	Lost []int `json:"-"`
+
+	// NoteFolders are where the node may keep what must outlive its disk, the best first.
+	NoteFolders []string `json:"-"`
 
 	// OnDamage, if set, is called when the node has found its ledger damaged. The next
 	// start rebuilds it, so OnDamage may start the process again.
@@ -87,10 +96,10 @@ func Init(dir string, nodes []string, edits ...func(*Config)) error {
 		return err
 	}
 	token := identity.Token{Nodes: nodes, Pin: ca.Pin(), Secret: identity.NewSecret()}
-	digest := token.Secret.Digest()
+	digest, foundBy := token.Secret.Digest(), time.Now().Add(timeToFound).UTC().Truncate(time.Second)
 	files := map[string][]byte{"admin.token": []byte(token.String() + "\n"), "ca.pem": ca.CertificatePEM()}
 	for i := range nodes {
-		cfg := Config{Node: i + 1, Nodes: nodes, AdminDigest: hex.EncodeToString(digest[:]), CA: ca}
+		cfg := Config{Node: i + 1, Nodes: nodes, AdminDigest: hex.EncodeToString(digest[:]), CA: ca, FoundBy: foundBy}
 		for _, edit := range edits {
 			edit(&cfg)
 		}

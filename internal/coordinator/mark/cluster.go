@@ -7,6 +7,8 @@ import (
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/replica"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // checkInCluster stops the node if the whole cluster lacks what a claim shows. Nothing is
@@ -18,6 +20,11 @@ func (k *Keeper) checkInCluster(ctx context.Context, c claim) error {
 	// This node may only lag. Once it has caught up, it has all that was committed when the mark was made.
 	if err := k.ledger.CatchUp(ctx); err != nil {
 		return err
+	}
+	if c.Era != "" {
+		if e := k.lastGivenUp(); e != nil && e.Subject != c.Era && c.BeganMs <= e.AtMs {
+			return nil // it is from before the cluster grew, and the operator gave that era up
+		}
 	}
 	why := k.clusterLacks(c)
 	k.mu.Lock()
@@ -45,4 +52,31 @@ func (k *Keeper) clusterLacks(c claim) (why string) {
 		}
 	})
 	return why
+}
+
+const gaveUp = "give up lost data"
+
+// NoteGivenUp is for a start with --lost, before the node serves. A lone node's log does not count those, so
+// it puts the new era in the ledger's history. Nodes that join it later then know which marks are void.
+func (k *Keeper) NoteGivenUp(ctx context.Context) error {
+	if !k.lone() {
+		return nil
+	}
+	// The history takes only commands that write something. A pin that ends at once does, and leaves nothing.
+	return k.ledger.ProposeNow(ctx, &ledgerpb.Command{
+		Asked: &pb.HistoryEntry{Holder: "--lost", Action: gaveUp, Subject: k.era.ID},
+		Kind:  &ledgerpb.Command_Pin{Pin: &ledgerpb.Pin{Node: 1}},
+	})
+}
+
+// findGivenUp returns the last such entry, or nil. A cluster that has grown adds none.
+func (k *Keeper) findGivenUp() (last *pb.HistoryEntry) {
+	k.ledger.View(func(_ *ledger.Ledger, r ledger.Reader) {
+		for _, e := range ledger.ReadHistory(r, nil) {
+			if e.Action == gaveUp {
+				last = e
+			}
+		}
+	})
+	return last
 }

@@ -28,6 +28,8 @@ import (
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	"github.com/twinstep/twinstep/internal/storage/durable"
 	"github.com/twinstep/twinstep/internal/storage/replica"
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // ErrBehind is why a node stops, and does not start again, once it has seen proof of a loss.
@@ -55,7 +57,7 @@ type claim struct {
 	At      ledger.Progress `json:",omitzero"`
 	Digest  []byte          `json:",omitempty"`
 
-	// A cluster of several nodes has these in place of an era, and its BeganMs is when this node started.
+	// A cluster of several nodes goes by these. It has no era, and its BeganMs is when this node started.
 	History   string `json:",omitempty"`
 	Overrides uint64 `json:",omitempty"`
 	FirstMs   int64  `json:",omitempty"`
@@ -72,6 +74,7 @@ type Ledger interface {
 	CatchUp(context.Context) error
 	// Replayed returns once the ledger has all that is on the node's disk.
 	Replayed(context.Context) error
+	ProposeNow(context.Context, ...*ledgerpb.Command) error
 }
 
 // A Keeper makes and checks one node's marks. It is safe for concurrent use.
@@ -80,6 +83,8 @@ type Keeper struct {
 	ledger Ledger
 	key    []byte
 	path   string
+
+	lastGivenUp func() *pb.HistoryEntry // see [Keeper.NoteGivenUp]
 
 	mu        sync.Mutex
 	era       era
@@ -91,6 +96,7 @@ type Keeper struct {
 // Open reads the era of a data directory, or begins one. With empty, the directory has no ledger yet.
 func Open(cfg *config.Config, dataDir string, empty bool, l Ledger) (k *Keeper, err error) {
 	k = &Keeper{cfg: cfg, ledger: l, path: filepath.Join(dataDir, eraFile)}
+	k.lastGivenUp = sync.OnceValue(k.findGivenUp)
 	if k.key, err = cfg.CA.MarkKey(); err != nil {
 		return nil, err
 	}
@@ -143,8 +149,8 @@ func (k *Keeper) Latest() string {
 			return
 		}
 		c, series := claim{Era: k.era.ID, BeganMs: k.era.BeganMs, At: at, Digest: ledger.ReadDigestAt(r, at)}, k.era.ID
-		if !k.lone() {
-			c.History, c.Overrides, c.FirstMs, c.First = k.ledger.History(), overrides, ledger.ReadFirstMs(r), k.first()
+		if c.History, c.Overrides, c.FirstMs = k.ledger.History(), overrides, ledger.ReadFirstMs(r); !k.lone() {
+			c.First = k.first()
 			series = fmt.Sprintf("%.8s-%d", c.History, overrides)
 		}
 		// A ledger that has confirmed nothing may be on the wrong disks, and its mark would displace the proof.

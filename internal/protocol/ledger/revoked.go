@@ -9,17 +9,29 @@ import (
 )
 
 // RevokeAgain gives a restored ledger the revocations that came after its backup, and returns the ids of the tokens
-// that it has ended. It learns them from later records of the tokens, which an operator has kept.
+// that it has ended. It learns them from later records of the tokens, which were kept outside the ledger.
 func RevokeAgain(w Writer, later []*pb.Token, nowMs int64, seed [32]byte) (ids []string) {
 	l := Load(w)
-	var commands []*ledgerpb.Command
+	commands := l.ToRevokeAgain(later, nowMs)
+	if commands != nil {
+		l.Apply(w, Entry{NowMs: nowMs, Seed: seed, Proposal: &ledgerpb.Proposal{Commands: commands}})
+	}
+	for _, c := range commands {
+		if t := l.TokenByID(c.GetRevokeTokens().GetId()); t != nil && (t.Revoked || roster.Expired(t, nowMs)) {
+			ids = append(ids, t.Id)
+		}
+	}
+	return ids
+}
+
+// ToRevokeAgain returns the commands of [RevokeAgain].
+func (l *Ledger) ToRevokeAgain(later []*pb.Token, nowMs int64) (commands []*ledgerpb.Command) {
 	add := func(t *pb.Token) {
 		commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_AddToken{AddToken: t}})
 	}
 	revoke := func(action string, c *ledgerpb.RevokeTokens) {
 		entry := &pb.HistoryEntry{Holder: "restore", Action: action, Subject: c.Id}
 		commands = append(commands, &ledgerpb.Command{Asked: entry, Kind: &ledgerpb.Command_RevokeTokens{RevokeTokens: c}})
-		ids = append(ids, c.Id)
 	}
 	// The first operator token is valid without a record, so it is ended even if the ledger lacks it.
 	revived := func(t *pb.Token) bool {
@@ -41,8 +53,5 @@ func RevokeAgain(w Writer, later []*pb.Token, nowMs int64, seed [32]byte) (ids [
 			revoke("close invitation", &ledgerpb.RevokeTokens{Id: t.Id, KeepVolunteers: true})
 		}
 	}
-	if commands != nil {
-		l.Apply(w, Entry{NowMs: nowMs, Seed: seed, Proposal: &ledgerpb.Proposal{Commands: commands}})
-	}
-	return slices.DeleteFunc(ids, func(id string) bool { t := l.TokenByID(id); return !t.GetRevoked() && !roster.Expired(t, nowMs) })
+	return commands
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -55,6 +56,28 @@ func Amend(dir string, change func(Writer)) error {
 	return errors.Join(disk.Guard(func() error {
 		return errors.Join(disk.State.Update(disk.State.Applied(), func(w *store.Writer) { change(w) }), disk.State.Flush())
 	}), disk.Close())
+}
+
+// amendRestored runs at the gate. Only this node can be the first leader, so all others get the state as it leaves it.
+// After a crash it runs again, until the log has been used.
+func (r *Replica) amendRestored(reports map[int]report) error {
+	if !reports[r.cfg.Node].Restored || r.cfg.AmendRestored == nil {
+		return nil
+	}
+	var kept [][]byte
+	for _, report := range reports {
+		kept = append(kept, report.Kept)
+	}
+	change, err := r.cfg.AmendRestored(r.ctx, kept)
+	if err != nil {
+		return err
+	}
+	r.applying.Lock()
+	defer r.applying.Unlock()
+	if r.unreadable = r.disk.State.Update(r.disk.State.Applied(), func(w *store.Writer) { change(w) }); r.unreadable != nil {
+		return r.unreadable
+	}
+	return cmp.Or(r.disk.State.Flush(), r.load())
 }
 
 // HistoryIn returns the history of a directory that no node is using.

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -98,6 +100,8 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 	// The nodes that a cluster is growing by have had nothing to lose.
 	empty = slices.DeleteFunc(empty, func(node int) bool { return node > members })
 	majorityLost, commitLost := len(empty) > members/2, !r.floor.Last.Reaches(r.committed)
+	noted, elsewhere := weighNotes(r.history, reports)
+	notedLost := elsewhere || !r.floor.Last.Reaches(noted)
 	switch {
 	case len(otherSize) > 0: // they may be serving, so no override passes them
 		return ruling{waitingFor: slices.Concat(otherSize, silent), why: "the cluster is growing; restart each old node on its own disk, with its new configuration"}
@@ -111,12 +115,17 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 		return ruling{waitingFor: empty, why: "a majority have lost their disks, and confirmed writes may be gone; bring one of those disks back, or declare them lost"}
 	case commitLost && len(override) == 0:
 		return ruling{waitingFor: behind(self, reports, r.committed), why: "a confirmed write is on no disk, so a majority are old or empty; bring a newer disk back, or declare the bad ones lost"}
+	case notedLost && len(override) <= nodes/2:
+		return ruling{waitingFor: slices.Sorted(maps.Keys(reports)), why: whyNoted(r.history, nodes)}
 	case r.history == "" && self != 1:
 		return ruling{waitingFor: []int{1}, why: "it founds a new cluster"}
 	}
 	growing := 0 < members && members < nodes
 	r.givesUp = majorityLost || commitLost
-	// If every disk is old or empty, no report shows the loss that the operator is giving up. A lone
+	if nodes > 1 || reports[self].Noted.Nodes == 1 {
+		r.floor.Term = max(r.floor.Term, noted.Term) // so that a log that is given up never reaches a later note
+	}
+	// If every disk is old or empty, no report may show the loss that the operator is giving up. A lone
 	// node is not lifted: it may be a copy from before the cluster grew, and must stay below that one's terms.
 	if r.overridden = r.givesUp || len(silent) > 0; r.overridden || nodes > 1 && len(override) > nodes/2 {
 		r.floor.Term += overrideTerms
@@ -126,7 +135,16 @@ func judge(self, nodes int, reports map[int]report, override []int) ruling {
 	if commitLost {
 		r.committed = store.Position{}
 	}
+	r.givesUp = r.givesUp || notedLost
 	return r
+}
+
+func whyNoted(history string, nodes int) string {
+	why := "the cluster has confirmed writes that are on no disk, so the disks are old"
+	if history == "" {
+		why = "every disk is empty, but the cluster has run before, or its files are over a day old"
+	}
+	return why + "; start on the right disks, or restore a backup; to give up what is missing, start every node once with --lost " + "1,2,3,4,5"[:2*nodes-1]
 }
 
 // behind lists the nodes that know nothing of a committed entry. One of them had it.
@@ -164,7 +182,7 @@ func (r *Replica) passGate() error {
 		}
 		fresh := r.poll(r.ctx)
 		maps.Copy(reports, fresh) // any report made since this start will do
-		if err := r.refuseIfStranger(fresh); err != nil {
+		if err := cmp.Or(r.refuseIfStranger(fresh), r.refuseWithoutBucket(fresh)); err != nil {
 			return err
 		}
 		verdict := judge(r.cfg.Node, len(r.cfg.Peers), reports, r.cfg.Override)
@@ -181,8 +199,10 @@ func (r *Replica) passGate() error {
 			if !r.takeSeat(claim) {
 				continue
 			}
-			r.enter(verdict)
-			return nil
+			if err := r.amendRestored(reports); err != nil {
+				return err
+			}
+			return r.enter(verdict)
 		}
 		if warning := fmt.Sprintf("waiting for nodes %v: %s", verdict.waitingFor, verdict.why); warning != warned && time.Since(started) > gateWarnAfter {
 			r.cfg.Log.Warn(warning)
@@ -210,6 +230,20 @@ func (r *Replica) refuseIfStranger(reports map[int]report) error {
 	return nil
 }
 
+// ErrLacksBucket is why a node on an empty disk stops, if its configuration is from before the cluster had a bucket.
+var ErrLacksBucket = errors.New("this node's configuration has no bucket")
+
+// refuseWithoutBucket keeps new machines from taking for lost all that only the bucket has. A node with
+// data may go on, since the nodes get their bucket one at a time.
+func (r *Replica) refuseWithoutBucket(reports map[int]report) error {
+	for node, report := range reports {
+		if report.HasBucket && !r.cfg.HasBucket && r.History() == "" {
+			return fmt.Errorf(`%w, but node %d keeps its blobs in one: copy the "bucket" of that node's file`, ErrLacksBucket, node)
+		}
+	}
+	return nil
+}
+
 // askLeaderForFloor has a leader commit a barrier. This node takes no part in
 // Raft yet, so a majority of the others vouch that the barrier follows all that
 // was ever committed.
@@ -231,7 +265,7 @@ func (r *Replica) askLeaderForFloor(reports map[int]report) (ruling, bool) {
 	return ruling{}, false
 }
 
-func (r *Replica) enter(verdict ruling) {
+func (r *Replica) enter(verdict ruling) error {
 	id := r.afterRuling(verdict)
 	if id.History = verdict.history; id.History == "" {
 		id.History = rand.Text()
@@ -240,10 +274,14 @@ func (r *Replica) enter(verdict ruling) {
 	if verdict.overridden {
 		r.cfg.Log.Warn("override: going on without the data of some nodes; empty their disks before they return", "nodes", r.cfg.Override)
 	}
+	if err := r.noteRuling(verdict, id.History); err != nil {
+		return err
+	}
 	// The term goes first: once the history is set, others count on this disk.
 	r.disk.Log.RaiseTerm(verdict.floor.Term)
 	r.disk.Log.SetIdentity(id)
 	r.floor.Store(&verdict.floor)
+	return nil
 }
 
 // afterRuling returns the disk's identity, with what a ruling has shown it to lack. The

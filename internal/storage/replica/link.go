@@ -78,6 +78,11 @@ type report struct {
 	Refill    store.Position // see [store.Identity]; zero once the log has reached it
 	Committed store.Position // as far as it knows; its own log may not reach that
 
+	Noted     note   // off the disk
+	Founded   bool   // see [Config]
+	HasBucket bool   // likewise
+	Kept      []byte // likewise; only until its log is used
+
 	Voting     bool // it is past the gate, and Raft is running
 	Leading    bool
 	Standing   bool // for election
@@ -95,9 +100,13 @@ func (r *Replica) report() report {
 	if !own.Last.Reaches(id.Refill) {
 		own.Refill = id.Refill
 	}
+	own.Noted, own.Founded, own.HasBucket = r.noted(), r.cfg.Founded, r.cfg.HasBucket
 	own.WrittenBy = writtenBy(id, own.Last)
 	own.Used = own.Last.Index > id.Origin
 	own.Restored = id.Origin > 0 && !own.Used
+	if !own.Used {
+		own.Kept = r.cfg.Kept
+	}
 	if e != nil {
 		state := e.State()
 		own.Leading, own.Standing = state == raft.Leader, state == raft.Candidate

@@ -7,6 +7,7 @@
 //
 //   - gate.go keeps a node that returns with an old or empty disk from helping to
 //     elect a leader that lacks a confirmed write, which plain Raft would.
+//   - note.go lets the gate see that every disk is old or empty.
 //   - propose.go and commit.go are a write, and sync.go a linearizable read.
 //   - election.go follows the leader, and replaces a dead one at once.
 //   - slow.go takes a node out of service while its disk is far slower than the others'.
@@ -57,6 +58,19 @@ type Config struct {
 	// only they held are lost. Never leave it in a configuration.
 	Override []int
 
+	// Notebook, if set, is where [Replica.Note] writes.
+	Notebook Notebook
+	// Founded says that empty disks are lost ones, whatever the notebook holds.
+	Founded bool
+
+	// HasBucket says that what the state names may be only in a bucket. An empty disk without that joins no node that has it.
+	HasBucket bool
+
+	// Kept is what this machine has to tell a restored ledger. A node that starts on a restored disk calls AmendRestored,
+	// if that is set, with the Kept of every node that is not lost. It makes the change before anything can read the state.
+	Kept          []byte
+	AmendRestored func(ctx context.Context, kept [][]byte) (change func(Writer), _ error)
+
 	// OnDamage, if set, is called once when the node finds its disk damaged, before
 	// anything else fails of it. The process should then end, or start again: the next
 	// Open rebuilds the disk from the other nodes.
@@ -106,6 +120,7 @@ type Replica struct {
 	installing sync.Mutex // held while a snapshot comes in, or Raft starts or stops
 
 	seat       seat
+	noting     noting
 	floor      atomic.Pointer[floor]  // nil until the gate has learnt it
 	ruling     atomic.Pointer[ruling] // the gate's latest
 	caughtUp   atomic.Bool
@@ -144,7 +159,7 @@ func open(cfg Config, m StateMachine, tuning tuning) (*Replica, error) {
 		proposals:  make(chan *proposal, maxBatchProposals),
 		committing: make(chan struct{}, forwarders*len(cfg.Peers)),
 	}
-	if err := disk.Guard(r.claimDisk); err != nil {
+	if err := cmp.Or(disk.Guard(r.claimDisk), r.loadNote()); err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
 	if err := r.load(); err != nil {

@@ -1,0 +1,105 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
+	"github.com/twinstep/twinstep/internal/coordinator/config"
+	"github.com/twinstep/twinstep/internal/notify"
+	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/storage/offdisk"
+	"github.com/twinstep/twinstep/internal/storage/replica"
+	api "github.com/twinstep/twinstep/proto/twinstep/v1/twinstepv1connect"
+)
+
+const (
+	noteGap = time.Second
+	// A revocation must not wait for a bucket that is down, so after this it is copied there in the background.
+	shelvePatience = 2 * time.Second
+)
+
+// findNotes needs dataDir to exist.
+func findNotes(cfg *config.Config, dataDir string, log *slog.Logger) *offdisk.Notes {
+	notes := offdisk.Find(cfg.NoteFolders, dataDir, fmt.Sprintf("node-%d.%.16s", cfg.Node, cfg.CA.Pin().String()))
+	if notes.Path() == "" {
+		log.Warn("this node can write nothing outside its data directory, so it cannot notice if every disk is old; set XDG_STATE_HOME", "tried", cfg.NoteFolders)
+	} else {
+		log.Info("noting what is confirmed", "in", notes.Path())
+	}
+	return notes
+}
+
+func (n *node) progress() (at ledger.Progress) {
+	n.record.View(func(_ *ledger.Ledger, r ledger.Reader) { at = ledger.ReadProgress(r) })
+	return at
+}
+
+// note puts what this node has applied in its notes. wrote says that a caller is about to be told of a write.
+func (n *node) note(wrote bool) error {
+	if !n.record.Ready() {
+		return nil // it has shown nobody anything
+	}
+	return errors.Join(n.record.replica.Note(wrote || n.progress() != n.readyAt), n.revoked.Save())
+}
+
+// noteAnswers holds each answer back until the notes cover all that it shows.
+func (n *node) noteAnswers() connect.HandlerOption {
+	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			response, err := next(ctx, request)
+			procedure := request.Spec().Procedure
+			if err != nil || procedure == api.OperatorServiceGetNodeProcedure {
+				return response, err
+			}
+			if err := n.note(isWrite(procedure)); err != nil {
+				return nil, apierror.Unavailable("node %d: %w", n.cfg.Node, err)
+			}
+			if procedure == api.OperatorServiceRevokeTokensProcedure {
+				ctx, cancel := context.WithTimeout(ctx, shelvePatience)
+				defer cancel()
+				_ = n.revoked.Shelve(ctx)
+			}
+			return response, nil
+		}
+	}))
+}
+
+func isWrite(procedure string) bool {
+	return mustFinish(procedure, nil) || procedure == api.LabServiceSubmitProcedure || procedure == api.LabServiceAddProgramProcedure
+}
+
+// keepNotes also notes what other nodes have confirmed, so that the notes of any one machine are enough.
+func (n *node) keepNotes(ctx context.Context) {
+	for failing := false; notify.Sleep(ctx, noteGap); {
+		err := n.note(false)
+		if err != nil && !failing {
+			n.log.Error("this node answers no call until it can write its notes", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+// keepShelved keeps the bucket's list of revoked tokens up to date. The probe of the bucket tells of an outage.
+func (n *node) keepShelved(ctx context.Context) {
+	for notify.Sleep(ctx, noteGap) {
+		if n.record.Ready() && n.revoked.Shelve(ctx) != nil {
+			notify.Sleep(ctx, 10*noteGap)
+		}
+	}
+}
+
+// revokeAgain is how a restored ledger learns of the revocations that came after its backup.
+func (n *node) revokeAgain(ctx context.Context, lists [][]byte) (func(replica.Writer), error) {
+	list, err := n.revoked.Gather(ctx, lists)
+	return func(w replica.Writer) {
+		if ids := list.Amend(w); ids != nil {
+			n.log.Warn("ended again the tokens that were revoked after the backup", "ids", ids)
+		}
+	}, err
+}

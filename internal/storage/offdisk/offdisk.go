@@ -1,0 +1,133 @@
+// Package offdisk keeps a node's small notes outside its data directory, where they
+// outlive a disk that is emptied, left unmounted or put back from a copy.
+package offdisk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/twinstep/twinstep/internal/storage/durable"
+)
+
+// A disk writes a sector whole or not at all.
+const sectorBytes = 512
+
+const noteSuffix = ".note"
+
+// Notes are one node's files. They are written in one folder, and looked for
+// in all, since the node may have been run by another user before.
+type Notes struct {
+	own   string // a path without its suffix, or "" if no folder can be written
+	paths []string
+}
+
+// Find takes the first of the folders that can be written and is not in dataDir.
+func Find(folders []string, dataDir, name string) *Notes {
+	n := new(Notes)
+	for _, folder := range folders {
+		if inside(folder, dataDir) {
+			continue
+		}
+		path := filepath.Join(folder, name)
+		if n.paths = append(n.paths, path); n.own == "" && reserve(path+noteSuffix) == nil {
+			n.own = path
+		}
+	}
+	return n
+}
+
+// inside goes by what the folders are, since links give them many names.
+func inside(folder, dataDir string) bool {
+	data, err := os.Stat(dataDir)
+	folder, _ = filepath.Abs(folder)
+	for ; err == nil; folder = filepath.Dir(folder) {
+		if real, err := filepath.EvalSymlinks(folder); err == nil {
+			folder = real
+		}
+		if info, err := os.Stat(folder); err == nil && os.SameFile(info, data) {
+			return true
+		}
+		if folder == filepath.Dir(folder) {
+			break
+		}
+	}
+	return false
+}
+
+// reserve gives a note its room, so that a disk that fills up later cannot refuse it.
+func reserve(path string) error {
+	folder := filepath.Dir(path)
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	info, err := f.Stat()
+	if err = errors.Join(err, f.Close()); err != nil || info.Size() > 0 {
+		return err
+	}
+	_ = durable.SyncDir(filepath.Dir(folder)) // in case the folder is new; it need not be ours to read
+	return errors.Join(overwrite(path, nil), durable.SyncDir(folder))
+}
+
+func overwrite(path string, text []byte) error {
+	if len(text) >= sectorBytes {
+		return fmt.Errorf("%d bytes do not fit in %s", len(text), path)
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(f, "%-*s\n", sectorBytes-1, text)
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+// Path returns the file that [Notes.Write] writes, or "" if there is none.
+func (n *Notes) Path() string {
+	if n.own == "" {
+		return ""
+	}
+	return n.own + noteSuffix
+}
+
+// Read returns what Write was last given, or nil.
+func (n *Notes) Read() ([]byte, error) { return n.ReadFile(noteSuffix) }
+
+// Write durably replaces the note, which is short. It costs one fsync.
+func (n *Notes) Write(text []byte) error {
+	if n.own == "" {
+		return nil
+	}
+	return overwrite(n.Path(), text)
+}
+
+// ReadFile returns the newest file that has this suffix and is not blank, or nil.
+func (n *Notes) ReadFile(suffix string) (newest []byte, _ error) {
+	var written time.Time
+	for _, path := range n.paths {
+		text, err := os.ReadFile(path + suffix)
+		if err != nil && path == n.own && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		info, err := os.Stat(path + suffix)
+		if text = bytes.TrimSpace(text); err == nil && len(text) > 0 && (newest == nil || info.ModTime().After(written)) {
+			newest, written = text, info.ModTime()
+		}
+	}
+	return newest, nil
+}
+
+// WriteFile durably replaces the file that has this suffix.
+func (n *Notes) WriteFile(suffix string, text []byte) error {
+	if n.own == "" {
+		return nil
+	}
+	return errors.Join(durable.Replace(n.own+suffix, text, 0o600), durable.SyncDir(filepath.Dir(n.own)))
+}

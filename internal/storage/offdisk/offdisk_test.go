@@ -1,0 +1,36 @@
+package offdisk
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestANoteIsKeptInTheFirstFolderThatOutlivesTheDisk(t *testing.T) {
+	root := t.TempDir()
+	data, blocked, beside, home := filepath.Join(root, "data"), filepath.Join(root, "file"), filepath.Join(root, "keys"), filepath.Join(root, "home", "state")
+	if err := errors.Join(os.Mkdir(data, 0o700), os.WriteFile(blocked, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	link := filepath.Join(root, "link")
+	if os.Symlink(data, link) != nil {
+		link = data
+	}
+	useless := []string{data, filepath.Join(link, "new", "keys"), blocked}
+	if n := Find(useless, data, "n"); n.Path() != "" || n.Write([]byte("a")) != nil {
+		t.Errorf("it writes to %q", n.Path())
+	}
+	n := Find(append(useless, home), data, "n")
+	if text, err := n.Read(); text != nil || err != nil || filepath.Dir(n.Path()) != home {
+		t.Fatalf("%s has %q, %v", n.Path(), text, err)
+	}
+	if err := errors.Join(n.Write([]byte("a long one")), n.Write([]byte("short"))); err != nil {
+		t.Fatal(err)
+	}
+
+	// A better folder can now be written, and has no note yet.
+	if text, err := Find([]string{beside, home}, data, "n").Read(); string(text) != "short" || err != nil {
+		t.Errorf("it reads %q, %v", text, err)
+	}
+}

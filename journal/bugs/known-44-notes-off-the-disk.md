@@ -1,0 +1,52 @@
+# Nodes that all had old or empty disks served a caller who had no mark
+
+Ids: known-44, known-26, checker-2
+State: fixed unless the machines' notes are lost or rolled back too
+Found by: the review of 7d183a9, in its reading of the known limits; and the independent check of the promises
+
+## How it showed
+
+Every node came back with an old disk. A caller who had never used the cluster was shown the old state, and had new writes confirmed. That broke rows B1, B15,
+B16, D1 and D39, in `all_disks_old_one` and `all_disks_old_three`. Empty disks founded a new cluster, and a copy of a lone node from before its cluster grew served as the whole.
+
+## Cause
+
+All that a node knew was on its disk. The earlier fixes, [promises-8](promises-8-lone-node-on-an-old-disk.md) and [core-5](core-5-every-disk-old-or-empty.md), only asked the callers.
+
+## Fix
+
+A node notes its ledger's history and last applied entry in a file outside its data directory. It does so before each answer, and every second, so one machine's note is
+enough. The file is beside the configuration, or else in the user's state folder. At the vote gate the notes travel with the reports, and the nodes wait for the operator if:
+
+- no log reaches a note. That covers the copy from before the growth too.
+- every disk is empty, and a node has a note, or `init` was over a day ago. The second needs no note, so it covers new machines.
+- a disk is from before a restore, and something has been written to the restored ledger. Until then, a rehearsal can be taken back.
+
+`--lost` with a majority overrules all three. The code is in `internal/storage/replica/note.go`.
+
+Two other designs were weighed, and not built. A flag or a file that founding uses up would also close the first day. But a service file and a Kubernetes secret
+would keep it for ever, and one command would no longer serve every start. A note in the bucket would outlive the machines. But it proves something only if it is stored before the answer,
+so every write would wait for the bucket, and none could be made while that is down.
+
+## What is left
+
+If the disks *and* the notes of all nodes are rolled back together, and the caller has no mark, then every byte that the nodes can read is as it was in a sound
+cluster on that earlier day. That cluster had to serve, so this one does. The same holds for old disks in new machines, which look like disks that were moved, and for new machines on the first day, which look like
+the first start. No fix can tell these apart without a witness outside the machines. The first caller with a mark still stops such a cluster.
+A node with no folder to write in has no note, and says so.
+
+## Test
+
+`cmd/twinstep/notes_test.go`. With the gate ignoring the notes, its four tests of the rules above fail with `a node serves from the wrong disk`. Both scenarios now pass, as they were.
+`TestKnownBugAnOldImageOfTheWholeMachine...` and `TestKnownBugACopyOfTheLoneNode...` remove the notes, and show what is left.
+
+## Cost
+
+An answer that shows a new entry waits for one more fsync, which callers share. That was not measured. A node that cannot write its note answers no call.
+A cluster must be started within a day of `init`, and one with older files, or with none of this version, takes `--lost` to be founded. So does starting afresh with the same files, and going back
+to the real disks after a rehearsal that used their files and wrote something. Older builds refuse the configuration's new field, `found_by`.
+The service has a second state folder, and the StatefulSet a second volume, for which an existing one must be made again.
+
+## Attempt to break it
+
+Not yet made.

@@ -1,0 +1,14 @@
+# Tests that the nodes' notes changed
+
+A node's [notes](../bugs/known-44-notes-off-the-disk.md) now stop it before a caller's mark can, and keep revocations before an operator's list is needed. The tests of marks and of those lists
+would no longer reach their case. So each removes the notes where it swaps a disk, and asserts all that it did before. `notes_test.go` has the same faults with the notes in place.
+
+| test | change |
+| --- | --- |
+| In `marks_test.go`: `TestALoneNodeOnAnOldDisk...`, `TestAWorkerStopsALoneNode...`, `TestOnlyTrueProof...`, `TestThreeNodesThatAllHave...`, `TestNoMarkStops...`, `TestARestoreKeepsWhat...` and `TestARestoreHeedsEveryList...` | They remove the notes. |
+| The two tests that use `grown`, in `grow_test.go`; `LostHistory`, in Python | They remove the notes. |
+| `TestAFullDiskStopsTheNodeWhichSaysWhyAndLosesNothingConfirmed` | It starts afresh on an empty disk, and so removes the notes. |
+| The tests of known-44 and known-11 that are expected to fail | They remove the notes, and are renamed for what is left. |
+| `check/bugs/blobs-7.sh`, `blobs-9.sh` | Both passed, and ordinary tests have taken their place. |
+
+Nobody else has checked these changes yet.
