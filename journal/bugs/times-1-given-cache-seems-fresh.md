@@ -44,6 +44,8 @@ The script `times_in_doubt`. Without the fix: `got exit status 0, want exit stat
 ## Cost
 
 - The cases of break-jail-1 and break-labs-3 with a cache are refused until the lab touches its members' files. They had the right answer, by a guess.
+- Once a model has compared, or printed, the time of a given file, every replacing file that it opens must be newer than every file of the lab's that it opens. The passes do not say which two mattered.
+  At first a copy that kept a given file's time, as `shutil.copy2` makes, counted too.
 - A trial that asks about two of the lab's or the job's files runs two more times, and up to four for `program add`. For a long model each takes `--trial-time`. An `exec` with no `--file` has none.
 - A job of a batch file is refused, though it compares nothing, if it asks by name about an older replacing file and a file that the trial never asked about. Names that differ only in digits count as one.
   So is one whose model heeds any times, if the trial of `program add` was given no file.

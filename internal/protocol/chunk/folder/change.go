@@ -74,7 +74,11 @@ func (f *Folder) touch(e *entry) {
 
 // SetTime gives a file or a directory another time. An input then counts as changed.
 func (f *Folder) SetTime(name string, time int64) error {
-	return f.relabel(name, uint64(time), func(e *entry) { e.time = time })
+	label := uint64(time)
+	if f.Untimed {
+		label = 0
+	}
+	return f.relabel(name, label, func(e *entry) { e.time = time })
 }
 
 // SetID gives a file or a directory a number that it keeps when it is changed or renamed. An input then counts as changed.

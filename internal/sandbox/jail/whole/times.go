@@ -140,6 +140,7 @@ func (t TimeTrial) bothWays(ctx context.Context, date func(first bool, l home.Lo
 		if err != nil {
 			return nil, false, err
 		}
+		job.Files.Untimed = true // a copy that keeps its time is no choice, and no output has the time
 		// What it reads only in such a pass must not travel.
 		scratch := t.Recorder.Scratch()
 		scratch.Changed = false
