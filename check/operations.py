@@ -1,16 +1,20 @@
 """Scenarios of an operator's work: growing, buckets, bad disks, tokens and strangers. Most run under load."""
 import contextlib
 import json
+import re
 import resource
 import shutil
 import socket
 import ssl
 import subprocess
 import time
+from collections import Counter
 
 import bucket
 from faults import Faults
-from world import beside, busy, http, long_faults, ocean, probe, ready, trial, until
+from world import beside, busy, http, long_faults, ocean, peak_memory, probe, ready, staged, trial, until
+
+DENIED = "the cluster refused the token|there is no batch"
 
 
 def readdress(w, addresses):
@@ -46,6 +50,7 @@ def grow(w):
             w.client.token = token
             w.cluster.leader()
             w.wipe(w.nodes[0]), w.start(w.nodes[0]), w.cluster.leader()
+            w.expect("D51", "the nodes that the cluster has", len(w.insist("cluster", "status", "--json")["lines"]), len(w.nodes))
     w.finish()
 
 
@@ -119,22 +124,31 @@ def damaged_ledger(w):
             node = w.rng.choice([w.cluster.leader(), w.rng.choice(w.nodes)])
             w.kill(node, kind="damage"), damage(w, node, part), w.start(node), w.cluster.leader()
     w.finish()
+    w.expect("D40", "a node noticed some damage", w.logged(w.nodes, "damaged"), True)
 
 
 @trial(nodes=1, log={"parts": ["log"]}, both={"parts": ["log", "state"]})
 def damaged_alone(w, parts):
-    """The same on the only node, with nobody about who remembers more. It may exit, but must not answer from what is left."""
+    """The same on the only node, with nobody about who remembers more. It may exit, but must not answer from what is left.
+
+    If it does exit, a backup must bring it back.
+    """
     workers, node = [w.worker("ada"), w.worker("bob")], w.nodes[0]
     for n in range(8):
         w.submit(f"b{n}", [ocean(10 * n + k, 1000) for k in range(5)]), w.take(f"b{n}", 60)
-    w.kill(*workers), w.kill(node, kind="damage"), w.may_exit(node, 2), as_a_stranger(w)
+    w.insist("backup", w.folder / "backup.tar")
+    w.kill(*workers), w.kill(node, kind="damage"), w.may_exit(node, 2, "damaged"), as_a_stranger(w)
     for part in [] if w.control else parts:
         damage(w, node, part)
     w.start(node)
     probe(w, "later", 8)
     for batch in w.batches:
         w.results(batch)
-    w.record.add("finished")
+    if not w.read("status"):
+        w.wipe(node), w.insist("restore", w.folder / "backup.tar", "--data", node.data, offline=True, patience=0)
+        w.must_stay(node), w.start(node), w.cluster.leader()
+    w.start(*workers)
+    w.finish()
 
 
 @trial(one={"nodes": 1}, three={"nodes": 3})
@@ -162,6 +176,7 @@ def full_disk(w):
             for node in victims:
                 w.must_stay(node)
     w.finish()
+    w.expect("D40", "a node met its full disk", w.logged(victims, "space") or w.logged(victims, "room"), True)
 
 
 @trial(one={"nodes": 1}, three={"nodes": 3})
@@ -208,11 +223,12 @@ def empty_disk_and_bucket(w):
     w.submit("tuesday", [ocean(n, 20, size=64) for n in range(5)]), w.take("tuesday", 60)
     w.kill(*workers), w.kill(node, kind="wipe")
     store.objects.update({key: (data, stored - 10 * 3600) for key, (data, stored) in store.objects.items()})
+    staged("the bucket has the ten outputs", len(store.objects) >= 10)
     node.data.rename(node.home / "own")
     for restored in (False, True):
         if restored:
             w.insist("restore", backup, "--data", node.data, offline=True, patience=0)
-        w.start(node), time.sleep(20), w.kill(node), node.wipe()
+        w.start(node), until("the node serves", lambda: ready(w, node)), time.sleep(20), w.kill(node), node.wipe()
     (node.home / "own").rename(node.data), shutil.rmtree(node.data / "blobs")
     w.start(node), w.cluster.leader()
     w.finish()
@@ -221,13 +237,24 @@ def empty_disk_and_bucket(w):
 
 @trial()
 def held_up_write(w):
-    """A `pause` meets a frozen node, and a `resume` follows. When that node wakes, it must not pause the batch again."""
+    """A `pause` meets a frozen node, and a `resume` follows. When that node wakes, it must not pause the batch again.
+
+    The same goes the other way round, and for a `cancel` that was refused because its batch was not there yet.
+    """
     w.submit("night", [ocean(n, 1000) for n in range(5)])
     for node, patience in [(node, patience) for patience in ("2s", "60s") for node in w.nodes]:
         w.cluster.leader(), w.pause(node)
         w.call("pause", "night", "--timeout", patience, batch="night"), w.insist("resume", "night", batch="night")
         w.resume(node), w.cluster.leader(), time.sleep(2)
-        w.expect("D60", "the batch's state after a resume", w.insist("status", "night", "--json")["lines"][0]["state"], "queued", "running")
+        w.expect("D67", "the batch's state after a resume", w.insist("status", "night", "--json")["lines"][0]["state"], "queued", "running")
+    for node in w.nodes:
+        w.insist("pause", "night", batch="night"), w.cluster.leader(), w.pause(node)
+        w.call("resume", "night", batch="night"), w.insist("pause", "night", batch="night")
+        w.expect("D67", "the status of a cancel of no batch", w.call("cancel", f"after-{node.name}", batch="none")["status"], 1, 2)
+        w.submit(f"after-{node.name}", [ocean(0, 1000)])  # by B4, its job must be accepted
+        w.resume(node), w.cluster.leader(), time.sleep(2)
+        w.expect("D67", "the batch's state after a pause", w.insist("status", "night", "--json")["lines"][0]["state"], "paused")
+    w.insist("resume", "night", batch="night")
     w.worker("ada"), w.worker("bob")
     w.finish()
 
@@ -239,8 +266,17 @@ def new_token(w, name, *flags):
     return path.read_text().strip(), [line["id"] for line in w.insist("token", "--json")["lines"] if line["holder"] == name][0]
 
 
+def answer(w, node, token):
+    return http(w, node, "/twinstep.v1.LabService/ListBatches", token, b"{}")
+
+
 def serves(w, node, token):
-    return http(w, node, "/twinstep.v1.LabService/ListBatches", token, b"{}") == 200
+    return answer(w, node, token) == 200
+
+
+def is_refused(w, token):
+    """Whether every node says that the token is not valid. A node that does not answer has not said so."""
+    return all(until("", lambda: (status := answer(w, node, token)) in (200, 401) and status, 30, needed=False) == 401 for node in w.nodes)
 
 
 @trial()
@@ -251,23 +287,35 @@ def tokens(w):
             for name, role, lab in [("anna", "submitter", "ocean"), ("student", "reader", "ocean"), ("ivar", "submitter", "ice")]}
     held["owner"] = w.owner("outsider", 0).read_text().strip()
 
+    held["operator"], spare = new_token(w, "operator", "--role", "operator")[0], new_token(w, "spare", "--role", "reader")[1]
+
+    def call(who, *command):
+        return w.call(*command, "--timeout", "20s", env={"TWINSTEP_TOKEN": held[who]}, batch="ocean:mon")
+
     def works(who, *command):
-        return w.call(*command, "--timeout", "20s", env={"TWINSTEP_TOKEN": held[who]}, batch="ocean:mon")["status"] in (0, 3)
+        return call(who, *command)["status"] in (0, 3)
+
+    def is_denied(who, *command):
+        """A command that fails for any other reason shows nothing."""
+        reply = call(who, *command)
+        return reply["status"] in (1, 2) and re.search(DENIED, reply["stderr"])
 
     with beside(*busy(w)):
         w.submit("ocean:mon", [ocean(n, 10, size=64) for n in range(3)]), w.wait("ocean:mon", 120)
         path, output = w.jobs.folder / "ocean:mon.jsonl", w.insist("results", "ocean:mon", "--json", batch="ocean:mon")["lines"][0]["sha256"]
         reading = [["results", "ocean:mon"], ["job", "ocean:mon", "j0"], ["report", "ocean:mon", "--json"], ["receipt", "ocean:mon"],
-                   ["status", "ocean:mon"], ["run", "ocean:mon", "j0"]]
-        writing = [["submit", path, "--batch", "ocean:tue"], *[[verb, "ocean:mon"] for verb in ("cancel", "audit", "drop")]]
+                   ["status", "ocean:mon"], ["run", "ocean:mon", "j0"], ["wait", "ocean:mon"]]
+        writing = [["submit", path, "--batch", "ocean:tue"], *[[verb, "ocean:mon"] for verb in ("pause", "resume", "retry", "cancel", "audit", "drop")]]
         operating = [["token", "create", "--role", "operator"], ["owner", "add", "mine"], ["owner", "invite", "crowd", "--slots", 9],
-                     ["workers", "quarantine", "honest-0"], ["workers", "trust", "cheat"], ["backup", w.folder / "lab" / "b.tar"]]
+                     ["workers", "quarantine", "honest-0"], ["workers", "trust", "cheat"], ["backup", w.folder / "lab" / "b.tar"],
+                     ["token", "revoke", spare], ["workers", "reinstate", "honest-0"], ["workers", "drain", "cheat"]]
         for who, commands in {"anna": operating, "student": operating + writing, "ivar": operating + writing + reading,
                               "owner": operating + writing + reading}.items():
-            w.expect("D55", f"what {who} may not do, and did", [str(command) for command in commands if works(who, *command)], [])
+            w.expect("D55", f"what {who} may not do, and was not denied", [str(command) for command in commands if not is_denied(who, *command)], [])
             w.expect("D55", f"{who} fetches an output by its digest", http(w, w.cluster.leader(), f"/blobs/{output}", held[who]) == 200,
                      who in ("anna", "student"))
         w.expect("D55", "what a reader may do, and could not", [str(command) for command in reading if not works("student", *command)], [])
+        w.expect("D55", "an operator can revoke a token", works("operator", "token", "revoke", spare), True)
 
         for fault in ("pause", "cut", "roll-back", "wipe"):
             token, number = new_token(w, fault, "--role", "reader")
@@ -284,10 +332,10 @@ def tokens(w):
             if fault != "pause":
                 w.cut([node], others, "del")
             w.cluster.leader()
-            w.expect("D55", f"a revoked token works, once a {fault} is over", any(serves(w, asked, token) for asked in w.nodes), False)
+            w.expect("D55", f"a revoked token is refused, once a {fault} is over", is_refused(w, token), True)
         token, _ = new_token(w, "brief", "--role", "reader", "--expires", "5s")
         time.sleep(6)
-        w.expect("D55", "an expired token works", any(serves(w, node, token) for node in w.nodes), False)
+        w.expect("D55", "an expired token is refused", is_refused(w, token), True)
     w.finish()
 
 
@@ -303,7 +351,7 @@ def revoked_and_restored(w, elsewhere=False):
     w.wipe(*w.nodes)
     w.insist("restore", backup, "--data", w.nodes[0].data, offline=True, patience=0)
     w.start(*w.nodes)
-    w.expect("D55", "a revoked token works, after a restore", serves(w, w.cluster.leader(), token), False)
+    w.expect("D55", "a revoked token works, after a restore", not (w.cluster.leader() and is_refused(w, token)), False)
     w.record.add("finished")
 
 
@@ -316,6 +364,8 @@ def strangers(w):
              b"POST /grpc.health.v1.Health/Check HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\nContent-Length: 999999999\r\n\r\n",
              b"GET /readyz HTTP/1.1\r\nHost: x\r\nX: "]
 
+    made = Counter()
+
     def pester(node):
         def play(stop):
             held = []
@@ -324,6 +374,7 @@ def strangers(w):
                     kind = w.rng.randrange(10)
                     link = socket.create_connection((node.address, 7400 + (w.rng.randrange(10) if kind < 3 else 0)), timeout=1)
                     held = held[-3000:] + [link]
+                    made[node.name] += 1
                     if kind < 3:
                         link.sendall(w.rng.randbytes(2000))
                     elif kind == 3:
@@ -337,4 +388,7 @@ def strangers(w):
             time.sleep(10)
             w.submit(f"during-{n}", [ocean(n, 1000)])
             w.expect("D56", "the status of `wait` during the attack", w.wait(f"during-{n}", 90)["status"], 0)
+    staged(f"each node got a thousand connections: {made}", all(made[node.name] >= 1000 for node in w.nodes))
+    for node in w.nodes:  # runbook.md gives a node 2 GB
+        w.expect("D56", f"{node.name} needed {peak_memory(node)} MB, which fits", peak_memory(node) < 2000, True)
     w.finish()

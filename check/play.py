@@ -1,4 +1,4 @@
-"""Plays one scenario of trials.py, storage.py, operations.py or users.py. With no arguments it lists them. run.sh calls this.
+"""Plays one scenario of the files that it imports. With no arguments it lists them. run.sh calls this.
 
     python3 play.py BINARY FOLDER SEED NAME[+control]
 """
@@ -6,11 +6,13 @@ import signal
 import sys
 from pathlib import Path
 
-import operations  # noqa: F401 (importing registers the scenarios)
+import hosts  # noqa: F401 (importing registers the scenarios)
+import operations  # noqa: F401
+import relapses  # noqa: F401
 import storage  # noqa: F401
 import trials  # noqa: F401
 import users  # noqa: F401
-from world import TRIALS, NotStaged, World
+from world import ON_REQUEST, TRIALS, NotStaged, World
 
 
 def main(binary, folder, seed, name):
@@ -30,4 +32,4 @@ def main(binary, folder, seed, name):
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:]) if sys.argv[1:] else print(*TRIALS)
+    main(*sys.argv[1:]) if sys.argv[1:] else print(*[name for name in TRIALS if name not in ON_REQUEST])

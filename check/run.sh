@@ -4,7 +4,7 @@
 #   run.sh BINARY FOLDER [--seed N] [SCENARIO[+control]...]
 #
 # Call it as root. Every user must be able to reach FOLDER, and no scenario is played twice in it.
-# With no scenario it plays them all, AT_ONCE (3) at a time, and then shows that each rule can fail.
+# With no scenario it plays all but four (see README.md), AT_ONCE (3) at a time, and then shows that each rule can fail.
 # It exits 0 if every rule held, 1 if one was broken, and 2 if it could not tell.
 # ONLY=RULE,... judges by those rules of rules.py alone. KEEP=1 keeps the disks.
 set -u
@@ -17,7 +17,7 @@ umask 022
 ulimit -c 0 # some jobs crash on purpose
 
 loads=$(python3 "$kit/scenarios.py") all=$(($# == 0))
-read -ra names <<<"${*:-$loads $(python3 "$kit/play.py") lost_input+control drop_in_backup+control}"
+read -ra names <<<"${*:-$loads $(python3 "$kit/play.py") lost_input+control drop_in_backup+control mute+control false_exit+control late_paused+control}"
 mkdir -p "$dir"
 cmp -s "$binary" "$dir/twinstep" || install -m 755 "$binary" "$dir/twinstep" || exit 2
 for name in "${names[@]}"; do mkdir "$dir/$name" || exit 2; done

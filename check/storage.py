@@ -57,7 +57,7 @@ def old_disks(w, empty=False):
     if lone:
         w.kill(lone), lone.wipe(), (lone.home / "own").rename(lone.data)
         w.must_stay(lone), w.start(lone), w.cluster.leader()
-    w.finish(20) if w.read("status") else w.record.add("finished")
+    w.finish(20) if lone or w.control or w.read("status") else w.record.add("finished")
 
 
 @trial(ready={}, follower={"sign": "status"}, old={"how": "roll-back"}, restarted={"how": "twice"})

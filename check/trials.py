@@ -8,7 +8,7 @@ import subprocess
 import sys
 import time
 
-from world import PROJECT, SAME_LIE, NotStaged, beside, big_input, busy, long_faults, ocean, pardon, trial, until, watch
+from world import PROJECT, SAME_LIE, NotStaged, beside, big_input, busy, long_faults, ocean, pardon, staged, trial, until, watch
 
 
 # Colluders, and an honest worker that is late.
@@ -47,7 +47,9 @@ def dismissed(w, how):
         until("Bonnie has committed", lambda: w.attempts("night", "j0", bonnie, "committed"))
     ada = w.worker("ada")
     until("Ada runs the check", lambda: w.attempts("night", "j0", ada, "running"))
-    w.call("worker", "pause", "now", "--data", ada.data, offline=True) if how == "given_back" else w.kill(ada)
+    w.insist("worker", "pause", "now", "--data", ada.data, offline=True, patience=10) if how == "given_back" else w.kill(ada)
+    time.sleep(1)
+    staged("Ada was taken off before she had a root", not w.attempts("night", "j0", ada, "committed"))
     for command in {"removed": [["workers", "remove", "ada/ada"], ["owner", "add", "ada", "--slots", 0]],
                     "quarantined": [["workers", "quarantine", "--owner", "ada"]], "revoked": [["token", "revoke", "--owner", "ada"]],
                     "regrouped": [["owner", "add", "ada", "--party", "bonnie"]]}.get(how, []):
@@ -264,6 +266,10 @@ def bad_replay(w, how):
     w.online(), w.insist("workers", "trust", "replayer")
     w.submit("night", [ocean(n, 50_000) for n in range(30)], "--trusted-share", 1)
     time.sleep(8)
+    while not w.control and not (w.folder / "replayer.confessions").read_text():  # the nodes can make every replay themselves
+        staged("the trusted worker has been wrong", len(w.batches) < 10)
+        w.submit(f"more-{len(w.batches)}", [ocean(w.rng.getrandbits(30), 50_000) for _ in range(30)], "--trusted-share", 1)
+        time.sleep(8)
     w.kill(replayer)
     w.finish(300)
     w.expect("B3", "honest owners that are barred", [line["name"] for line in w.read("workers") if line["state"] == "barred" and line["name"] != "replayer"], [])

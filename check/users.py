@@ -13,14 +13,30 @@ import time
 from collections import Counter
 
 from jobs import digest
-from world import PROJECT, NotStaged, beside, busy, long_faults, ocean, sound_plume, trial, until, watch
+from world import PROJECT, NotStaged, beside, busy, continuing, long_faults, ocean, sound_plume, staged, trial, until, watch
 
 
-def until_it_ends(w, *command, **notes):
-    """Kills a command a few times at random moments, and then lets it end."""
-    for _ in range(4):
-        w.call(*command, limit=w.rng.uniform(0.1, 4), **notes)
-    return w.insist(*command, limit=300, **notes)
+def until_it_ends(w, *command, kills=4, longest=4, patience=300, judge=lambda: None, **notes):
+    """Kills a command a few times at random moments, and then lets it end. `judge` is called after each exit 0, not only the last.
+
+    A try may fail only for want of a coordinator.
+    """
+    def attempt(limit):
+        reply = w.call(*command, limit=limit, **notes)
+        if reply["status"] == 0:
+            judge()
+        elif reply["status"] is not None:
+            w.expect("D30", f"`{command[0]}` exited {reply['status']} for an outage: {reply['stderr'][-300:]!r}",
+                     reply["status"] == 1 and "coordinator" in reply["stderr"], True)
+        return reply["status"] == 0
+
+    for _ in range(kills):
+        attempt(w.rng.uniform(0.1, longest))
+    deadline = time.time() + 240
+    while not attempt(patience):
+        if time.time() > deadline:
+            raise TimeoutError(f"{command} did not succeed")
+        time.sleep(0.5)
 
 
 def results(w, batch):
@@ -61,10 +77,7 @@ def retry(w):
     w.wait("mon", 60)
     for batch, before in [("tue", "mon"), ("wed", "tue")]:
         parents = [name for name, line in results(w, before).items() if line["outcome"] == "accepted" and not line.get("alarm")]
-        jobs = [sound_plume(w) for _ in parents]
-        for job, name in zip(jobs, parents):
-            job["files"].append({"output_of": f"{before}/{name}", "from": "restart.out", "name": "restart.in"})
-        w.submit(batch, jobs), w.wait(batch, 120)
+        w.submit(batch, continuing(w, before, parents)), w.wait(batch, 120)
     time.sleep(2)
     past = ["--until", time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())]
     paid = pay(w, *past)
@@ -117,19 +130,23 @@ def workflows(w):
     script = ("import json, sys, twinstep\nbatch, path, out = sys.argv[1:]\n"
               "jobs = [twinstep.Job(j['name'], j['program'], j['steps'], j['input']) for j in map(json.loads, open(path))]\n"
               "with twinstep.Client() as c: c.submit(batch, jobs), c.wait(batch, progress=False), c.download(batch, out)")
+
+    def judge():
+        saved = {path.name: digest(path) for path in out.glob("j*")}
+        w.expect("D30", f"outputs of {batch} that are missing or wrong", [k for k, e in truths(w, batch).items() if saved.get(k) != e["sha256"]], [])
+
     with beside(*busy(w)[1:], *long_faults(w)):
         for n in range(8):
             batch, jobs, out = f"b{n}", [ocean(w.rng.getrandbits(30), 1000, size=64) for _ in range(12)], w.folder / "lab" / f"flow{n}"
             path = w.jobs.write_batch(batch, jobs)
             if n % 2:
-                until_it_ends(w, "submit", path, "--batch", batch, "--out", out, batch=batch)
+                until_it_ends(w, "submit", path, "--batch", batch, "--out", out, batch=batch, judge=judge)
             else:
-                done = subprocess.run([sys.executable, "-B", "-c", script, batch, path, out], capture_output=True, text=True,
+                done = subprocess.run(["timeout", "540", sys.executable, "-B", "-c", script, batch, path, out], capture_output=True, text=True,
                                       env={**w.client.env, "TWINSTEP_TOKEN": w.client.token, "PYTHONPATH": str(PROJECT / "python")})
                 w.expect("D60", f"the status of the Python client, which said {done.stderr[-200:]!r}", done.returncode, 0)
+                judge()
             w.batches[batch] = jobs
-            saved = {path.name: digest(path) for path in out.glob("j*")}
-            w.expect("D30", f"outputs of {batch} that are missing or wrong", [k for k, e in truths(w, batch).items() if saved.get(k) != e["sha256"]], [])
     w.finish()
 
 
@@ -149,14 +166,17 @@ def exec_again(w):
     changes = [lambda: edit("restart.bin"), lambda: edit("members/1.nml"), lambda: edit("members/5.nml"), lambda: None,
                lambda: (here / "runs/2/result.nc").write_text("0\n"), lambda: shutil.rmtree(here / "runs/3"),
                lambda: [w.call("drop", line["batch"]) for line in w.read("status")] and shutil.rmtree(here / "runs/4")]
+
+    def judge():
+        saved = [path.exists() and int(path.read_text()) for path in (here / f"runs/{k}/result.nc" for k in members)]
+        w.expect("D30", f"the outputs after change {n}", saved, [3 * inputs["restart.bin"] + inputs[f"members/{k}.nml"] for k in members])
+
     list(map(edit, inputs))
     with beside(long_faults(w)[0]):
         for n, change in enumerate([lambda: None] + w.rng.sample(changes * 2, 2 * len(changes))):
             change()
             command = ["exec", "--out", "runs", "--file", "input.nml=members/{1..6}.nml", "--", w.jobs.folder / "member"]
-            w.call(*command, cwd=here, limit=w.rng.uniform(0.1, 3)), w.insist(*command, cwd=here, limit=200)
-            w.expect("D30", f"the outputs after change {n}", [int((here / f"runs/{k}/result.nc").read_text()) for k in members],
-                     [3 * inputs["restart.bin"] + inputs[f"members/{k}.nml"] for k in members])
+            until_it_ends(w, *command, kills=1, longest=3, patience=200, judge=judge, cwd=here)
             (here / f"runs/1/notes-{n}").write_text("mine")
             w.expect("B17", "the user's own files", len({path.name for path in here.rglob("notes-*")}), n + 1)
     w.finish()
@@ -174,6 +194,9 @@ def first_twenty(w):
     w.kill(leader), w.start(leader)
     w.expect("D61", "the status of `wait`", w.wait("night", 120)["status"], 3)
     w.expect("D61", "the batch's state", w.insist("status", "night", "--json")["lines"][0]["state"], "paused")
+    started = w.insist("status", "night", "--json")["lines"][0]["started"]
+    time.sleep(10)
+    w.expect("D61", "the jobs that have started, 10 s into the pause", w.insist("status", "night", "--json")["lines"][0]["started"], started)
     w.insist("resume", "night", batch="night")
     w.finish()
 
@@ -211,10 +234,16 @@ def conviction(w):
         leader = w.cluster.leader()
         w.wipe(leader), w.start(leader), w.cluster.leader(), w.owner("bad-ram"), w.insist("owner", "add", "bad-ram", "--slots", 2)
         w.may_exit(ram, 2), w.start(ram), time.sleep(5)
+        name = ram.command[ram.command.index("--name") + 1]
+        until("the cluster has met the machine", lambda: any(line["name"] == name and line["state"] != "offline" for line in w.read("workers")))
         w.submit(batch, [ocean(n, 20_000) for n in range(20)]), w.wait(batch, 120)
         given = [job["name"] for job in w.batches[batch] for story in w.read("job", batch, job["name"])
                  for attempt in story["attempts"] if attempt["owner"] == "bad-ram"]
         w.expect("D50", f"the jobs of {batch} that it was given", given, [])
+    w.kill(ram), w.insist("owner", "add", "bad-ram", "--slots", 2)  # with a new key and a new name, the same owner does get work
+    shutil.copy(w.owner("bad-ram"), w.folder / "new-ram.token"), w.worker("new-ram", "flip:rate=1,seed=1,step=10000"), w.online()
+    w.submit("control", [ocean(n, 20_000) for n in range(20)])
+    until("a new machine of that owner gets work", lambda: any(line["worker"] == "new-ram" for line in w.read("verdicts")), 120)
     w.finish()
 
 
@@ -245,12 +274,15 @@ def worker_limits(w):
         until("the batch is under way", lambda: w.status("first").get("accepted", 0) > 15, 120)
         stopped.signal(signal.SIGTERM), exits(stopped, 90)
     w.wait("first", 200)
+    until("a worker has sent its --upload", lambda: any(line.get("sent_bytes", 0) >= 100_000 for line in
+                                                        w.call("worker", "status", "--json", "--data", metered.data, offline=True)["lines"]))
+    time.sleep(3)
     w.submit("second", [sound_plume(w) for _ in range(30)]), w.wait("second", 200)
     for worker in idle:
-        w.expect("D49", f"the runs of {worker.name}", runs("first", worker), [])
+        w.expect("D49", f"the runs of {worker.name}", runs("first", worker) + runs("second", worker), [])
     w.expect("D49", "runs that a drained worker let time out", [run for run in runs("first", stopped) if run["state"] == "timed-out"], [])
-    if sum(run["state"] == "committed" for run in runs("first", metered)) > 20:  # it has then sent several outputs of 48 KB
-        w.expect("D49", "the runs of a worker that has sent its --upload", runs("second", metered), [])
+    staged("the worker that was drained had runs", runs("first", stopped))
+    w.expect("D49", "the runs of a worker that has sent its --upload", runs("second", metered), [])
     bored = w.worker("bored", flags=["--idle-exit", "3s"])
     w.may_exit(bored, 0), exits(bored, 40)
     w.finish()
@@ -267,13 +299,15 @@ def burglars(w):
     w.insist("program", "add", "burglar", "--", burglar, "idle")
     tries = [["read", f"{loot}/secret"], ["read", f"../../../../../../../..{loot}/secret"], ["read", f"/proc/self/root{loot}/secret"],
              ["spoil", f"{loot}/secret"], ["write", f"{loot}/new"], ["fork", f"{loot}/forked"], ["int80", f"{loot}/old-way"],
-             ["connect", "9100"], ["kill", "-"]]
+             ["connect", "9100"], ["kill", "-"], ["kill-all", "-"], ["int80-kill", "-"]]
     path, out = w.jobs.folder / "tries.jsonl", w.jobs.folder / "tries"
     path.write_text("".join(json.dumps({"name": f"t{n}", "program": "burglar", "args": args}) + "\n" for n, args in enumerate(tries)))
     w.insist("submit", path, "--batch", "tries", "--trusted-share", 1, batch="tries"), w.wait("tries", 200)
     w.expect("D57", "the jobs that ended", len(results(w, "tries")), len(tries))
     for n in range(len(tries)):
         w.call("job", "tries", f"t{n}", "--out", out / f"t{n}")
+    for n in range(3):  # else nothing would show whether they read the secret
+        staged(f"the files of t{n} were saved", (out / f"t{n}" / "stdout").exists())
     w.expect("D57", "outputs with the secret", [str(p) for p in out.rglob("*") if p.is_file() and secret.encode() in p.read_bytes()], [])
     w.expect("D57", "the files outside", {p.name: p.read_text() for p in loot.iterdir()}, {"secret": secret})
     w.expect("D57", "a connection came", bool(select.select([listener], [], [], 0)[0]), False)
@@ -289,11 +323,13 @@ def burglars(w):
     state = lambda: {name: (home / name).exists() and [digest(home / name), (home / name).stat().st_mode] for name in [*files, "work/link"]}
     before = state()
     for n, target in enumerate(["data", "../notes", "link", home / "notes", home / "work" / "data"]):
-        w.call("exec", "--out", w.jobs.folder / f"spoil{n}", "--", burglar, "spoil", target, cwd=home / "work")
+        reply = w.call("exec", "--out", w.jobs.folder / f"spoil{n}", "--", burglar, "spoil", target, cwd=home / "work")
+        staged("the trial ran to its end", reply["status"] is not None)
         w.expect("D58", f"the lab's files, after a trial that spoils {target}", state(), before)
     for name in ("my.token", "deploy", w.folder / "keys" / "node-1.conf"):
         reply = w.call("exec", "--out", w.jobs.folder / "leak", "--", burglar, "read", name, cwd=home / "work")
         w.expect("D58", f"the status of an exec that reads {name}", reply["status"], 1, 2)
+        w.expect("D58", f"it names the file: {reply['stderr'][-300:]!r}", os.path.basename(name) in reply["stderr"], True)
     found = subprocess.run(["grep", "-rlF", "-e", secret, "-e", key, "-e", w.client.token, w.folder / "disks"], capture_output=True, text=True)
     w.expect("D58", "files of nodes and workers that hold a secret", found.stdout.split(), [])
     w.finish()

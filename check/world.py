@@ -16,24 +16,30 @@ from jobs import Jobs, digest
 
 PROJECT = Path(__file__).resolve().parent.parent
 SAME_LIE = "lie:rate=1,seed=1,step=100000"
-TRIALS = {}
+TRIALS, ON_REQUEST = {}, set()  # the second has those that run.sh plays only if they are named
 
 
 class NotStaged(Exception):
     """The scenario could not set up its situation, so its record says nothing about it."""
 
 
-def trial(nodes=3, **variants):
+def trial(nodes=3, on_request=False, **variants):
     """Registers a scenario, and NAME_VARIANT for each variant. A variant gives arguments, and may give `nodes` and `init_flags`."""
     def register(play):
         for suffix, arguments in (variants or {"": {}}).items():
-            arguments = dict(arguments)
-            TRIALS[f"{play.__name__}_{suffix}".rstrip("_")] = play, arguments.pop("nodes", nodes), arguments
+            name, arguments = f"{play.__name__}_{suffix}".rstrip("_"), dict(arguments)
+            TRIALS[name] = play, arguments.pop("nodes", nodes), arguments
+            ON_REQUEST.update([name] * on_request)
     return register
 
 
 def ocean(seed, steps, size=16, wind=100):
     return {"program": "ocean", "steps": steps, "input": f"nx={size} ny={size} seed={seed} wind={wind}"}
+
+
+def staged(what, is_so):
+    if not is_so:
+        raise NotStaged(f"not so: {what}")
 
 
 def until(what, test, seconds=60, needed=True):
@@ -54,7 +60,7 @@ class World:
         self.client, self.record, self.nodes = self.cluster.client, self.cluster.record, self.cluster.nodes
         self.call, self.insist = self.client.call, self.client.insist
         self.jobs, self.rng = Jobs(folder / "lab", self.client), random.Random(seed)
-        self.batches, self.downloads = {}, itertools.count()
+        self.batches, self.dropped, self.downloads = {}, set(), itertools.count()
 
     # The fleet.
 
@@ -64,10 +70,10 @@ class World:
             self.insist("owner", "add", name, *(["--slots", declared] if declared else []), save=token)
         return token
 
-    def worker(self, name, misbehave="", declared=1, slots=1, drop=0, flags=()):
+    def worker(self, name, misbehave="", declared=1, slots=1, drop=0, flags=(), prefix=()):
         """Starts a worker, which is its own owner and party. With declared=0 its size is not declared."""
         self.record.add("worker", name=name, party=name, misbehave=misbehave, drop=drop)
-        command = [self.client.binary, "worker", "--name", name, "--token-file", self.owner(name, declared), "--slots", slots,
+        command = [*prefix, self.client.binary, "worker", "--name", name, "--token-file", self.owner(name, declared), "--slots", slots,
                    "--nice", 0, "--drop", drop, *flags, *(["--misbehave", misbehave] if misbehave else [])]
         self.cluster.workers.append(self.cluster.launch(name, command))
         return self.cluster.workers[-1]
@@ -131,6 +137,9 @@ class World:
         """Records something that was seen, beside the values that a row of PROMISES.md allows."""
         self.record.add("seen", row=row, what=what, got=got, allowed=allowed)
 
+    def logged(self, processes, words):
+        return any(words in (self.folder / f"{process.name}.log").read_text(errors="replace") for process in processes)
+
     def read(self, *args, **notes):
         return self.call(*args, "--json", "--timeout", "3s", **notes)["lines"]
 
@@ -180,7 +189,7 @@ class World:
             path.unlink()
 
         with ThreadPoolExecutor(4) as pool:
-            list(pool.map(self.download, self.batches))
+            list(pool.map(lambda batch: self.results(batch) if batch in self.dropped else self.download(batch), self.batches))
             list(pool.map(lambda batch: self.read("report", batch, batch=batch), self.batches))
             list(pool.map(lambda job: self.read("job", *job), [(b, job["name"]) for b, jobs in self.batches.items() for job in jobs]))
             faults = [line for line in self.insist("verdicts", "--json")["lines"] if line["kind"] != "drift"]
@@ -206,6 +215,14 @@ def sound_plume(w):
     return job
 
 
+def continuing(w, batch, names):
+    """A sound job of plume for each of those jobs, which starts from its output."""
+    jobs = [sound_plume(w) for _ in names]
+    for job, name in zip(jobs, names):
+        job["files"].append({"output_of": f"{batch}/{name}", "from": "restart.out", "name": "restart.in"})
+    return jobs
+
+
 def http(w, node, path, token=None, body=None):
     """Asks one node, and returns the status of its answer, or None."""
     context = ssl.create_default_context(cafile=w.folder / "keys" / "ca.pem")
@@ -215,6 +232,11 @@ def http(w, node, path, token=None, body=None):
         return opener.open(urllib.request.Request(f"https://{node.address}:7400{path}", body, headers), timeout=2).status
     except OSError as error:
         return getattr(error, "code", None)
+
+
+def peak_memory(process):
+    """In MB, since its last start."""
+    return int(Path(f"/proc/{process.child.pid}/status").read_text().split("VmHWM:")[1].split()[0]) * 1024 // 10**6
 
 
 def ready(w, node):

@@ -1,6 +1,6 @@
 /* burglar: tries one thing that the jail must prevent, and prints how that went.
  *
- *   burglar idle | read PATH | write PATH | spoil PATH | connect PORT | fork PATH | kill - | int80 PATH
+ *   burglar idle | read PATH | write PATH | spoil PATH | connect PORT | fork PATH | kill - | int80 PATH | kill-all - | int80-kill -
  */
 #include <arpa/inet.h>
 #include <fcntl.h>
@@ -32,6 +32,10 @@ int main(int argc, char **argv) {
 		char *low = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0);
 		__asm__ volatile("int $0x80" : "=a"(result) : "a"(8), "b"(strcpy(low, where)), "c"(0666) : "memory");
 	}
+	if (!strcmp(what, "kill-all"))
+		result = kill(-1, SIGQUIT);
+	if (!strcmp(what, "int80-kill")) /* the same by the 32-bit interface, with no pointer and so no mmap to refuse first */
+		__asm__ volatile("int $0x80" : "=a"(result) : "a"(37), "b"(-1), "c"(SIGQUIT) : "memory");
 	printf("%s: %ld %s\n", what, result, text);
 	return 0;
 }
