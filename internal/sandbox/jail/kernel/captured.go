@@ -124,10 +124,26 @@ func (k *Kernel) behindLink(abs string) string {
 	}
 	theirs := path.Join(dir, path.Base(abs))
 	own, _ := k.own(abs)
+	if written, _ := k.own(theirs); own == nil && written != nil {
+		return theirs
+	}
 	if e, err := k.captured(theirs); own != nil || k.Home.Entries[dir] != nil && err == nil && e.Kind == home.Missing {
 		return abs
 	}
 	return theirs
+}
+
+// follow is [home.Follow] on what the program sees. It fails a job that leaves such a directory by "..", if that leads elsewhere at home.
+func (k *Kernel) follow(name string, last bool) (string, error) {
+	var previous string
+	return home.Follow(name, last, func(abs string) (*home.Entry, error) {
+		left := previous
+		if previous = abs; abs != left && abs == path.Dir(left) && path.Dir(k.labsDirectory(left)) != abs {
+			name, _ := k.folderName(left)
+			return nil, failure(`it left %.100q by "..", but was given files there, and the lab's is a link: give it the path that the link leads to`, name)
+		}
+		return k.entry(abs)
+	})
 }
 
 // orFree is for a path that the program is about to create or remove, or is making sure is free. A job names its
@@ -363,10 +379,21 @@ func (k *Kernel) contentsOf(abs string) (names []string, kinds map[string]home.K
 	maps.Copy(kinds, captured)
 	if own != nil { // or else it has hidden nothing here
 		for _, name := range slices.Sorted(maps.Keys(kinds)) {
-			if _, err := k.Files.Stat(hidingMark(path.Join(abs, name))); err == nil {
+			if _, err := k.Files.Stat(hidingMark(path.Join(dir, name))); err == nil {
 				delete(kinds, name)
 			} else if err != folder.ErrNotExist {
 				return nil, nil, err
+			}
+		}
+		if theirs, _ := k.folderName(dir); dir != abs {
+			written, err := k.Files.List(theirs)
+			if _, refused := err.(folder.Error); err != nil && !refused {
+				return nil, nil, err
+			}
+			for _, name := range written {
+				if e, _ := k.own(path.Join(dir, name)); e != nil && !k.isStream(path.Join(theirs, name)) {
+					kinds[name] = e.Kind
+				}
 			}
 		}
 		dir, _ := k.folderName(abs)

@@ -50,7 +50,7 @@ func (k *Kernel) resolve(from, addr uint64, follow bool) (string, error) {
 		}
 		name = "/" + string(f.Name) + "/" + name
 	}
-	if name, err = home.Follow(name, follow, k.entry); name == ownExecutable && follow {
+	if name, err = k.follow(name, follow); name == ownExecutable && follow {
 		name = k.Home.Executable
 	} else if err == nil && !follow {
 		name = k.behindLink(name)
