@@ -2,7 +2,7 @@
 
 Ids: known-29
 
-State: fixed in part
+State: fixed, but for a liar that feigns a drift
 
 Found by: the review of 7d183a9, the known limits
 
@@ -16,25 +16,37 @@ Every exposure had the same reach: a day, and 256 results. That suits a drift, w
 
 ## Fix
 
-Where drift is ruled out, the worker's latest 4,096 results are recalled, however old. That is after a fault verdict, after any exposure in an executable, and when its owner is suspended for a wrong result.
+**The first fix** recalled the worker's latest 4,096 results, however old, where drift is ruled out. That is after a fault verdict, after any exposure in an executable, and when its owner is suspended for a wrong result.
+One entry opens all the recalls on every node, so there had to be a limit. Having `wait` exit 3 for the rest was rejected: any liar in a recall could then fail a night that nobody attends.
 
-**Still open:**
+**The second fix** closes three gaps that the first left.
 
-- Results beyond those 4,096. One entry opens all the recalls on every node, so with no limit one worker could stall the cluster. A search that goes on in later entries was not made.
-- A conviction for a lie in a recall or a late run starts no recalls, or parties could take turns to keep a batch from ending.
-- In a step function, a liar that keeps silent or feigns a drift keeps the short reach. It looks like an honest drifter, and a longer reach would make [protocol-6](protocol-6-left-open.md) worse.
+- Results beyond those 4,096 are a **backlog** (`ledger/backlog.go`). The leader takes up 4,096 more whenever fewer than that are pending. Meanwhile each batch that is old enough to have such a result,
+  or is built on others, counts one open recall more, so `wait` waits. If blocked recalls keep the backlog from moving, `wait` exits 3. To reinstate the convicted worker gives its backlog up.
+- A conviction for a lie that came after acceptance makes all of its worker's results a backlog, which starts once no batch has other work, or after an hour.
+  A party could spend one worker after another on that, to keep a batch from ending. So after two such convictions within 2,500 results it ranks last for recalls.
+  The first attempt opened those recalls at once, and ranked a party last after one conviction. The night of the scenario `bad-hardware` then took 1.85 times as long as a sound one, where the limit is 1.4.
+  With the recalls put off it took 1.64 times. With the present rule it takes 1.24, as before the fix.
+- An exposed attempt of a step function that never gets a verdict has the long reach too, once its trace goes. Silence gains a liar nothing.
 
-`report` says `check-first` in the first two cases. Having `wait` exit 3 for that was considered and not tried: any liar in a recall could then fail a night that nobody attends.
+**Still open:** a liar in a step function that feigns a drift keeps the short reach. Its attempt, its answers and its verdict can be byte for byte those of an honest drifter, so no rule can tell the two apart.
+The long reach for both would run again all that an honest machine ever did, for one drift after the first stretch. That is [protocol-6](protocol-6-left-open.md) at its worst, and was not tried.
 
 ## Test
 
-`TestAConvictionRecallsAColludersLieFromLongAgo`, `TestASuspensionRecallsAColludersLieFromLongAgo` and `TestASilentLiarInAnExecutableHasItsOlderResultsRecalled` in `internal/protocol/ledger` fail without the fix. `TestKnownBugASilentColludersOlderLieIsNotRecalled` shows the last case that is left.
+In `internal/protocol/ledger`, `TestAConvictionRecallsAColludersLieFromLongAgo`, `TestASuspensionRecallsAColludersLieFromLongAgo` and `TestASilentLiarInAnExecutableHasItsOlderResultsRecalled` fail without the first fix.
+`TestAConvictionRecallsALieBehindAnyNumberOfHonestResults`, `TestABacklogBehindBlockedRecallsIsBlockedUntilItsWorkerIsReinstated`, `TestAConvictionInARecallRecallsItsWorkersResults` and `TestASilentColludersOlderLieIsRecalled`
+each failed with their part of the second taken out. No backlog was tried on real processes. `TestKnownBugAFeignedDriftHidesAnOlderLie` shows what is left.
 
 ## Cost
 
-One flipped bit can now have 4,096 results run again, where it was 256. Batches that ended long ago, and all that was built on them, are not whole until those runs are made.
+One flipped bit can now have all of its machine's results run again, where it was 256. Batches that ended long ago are not whole until those runs are made, or the operator reinstates the machine.
+While there is a backlog, that goes for every batch that is built on others, even if none of its ancestors is in it. A drifter that is switched off before its verdict costs as many runs.
+The ledger has a new command, `RecallMore`, and new fields.
 
 ## Attempt to break it
 
 An independent tester, on 5b4fefd, read the change and ran its tests. On real processes, a worker with 400 results flipped a bit and was convicted, and a third owner then ran all 400 again.
 Results that are over a day old were not tried there.
+
+The second fix: Not yet made.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -26,6 +27,8 @@ const (
 	Blocked
 	Open
 )
+
+const noJob = math.MaxUint32
 
 // Recalls answers for any batch of one snapshot.
 type Recalls struct {
@@ -67,6 +70,10 @@ func (x *Recalls) In(b *ledgerpb.Batch) BatchRecalls {
 				in.Holds[job.Index] = Open
 			}
 		}
+	}
+	// Which jobs a backlog will reach is not known yet, so it counts as one recall more.
+	if reaches, blocked := ledger.ReadBacklog(x.store, b); reaches {
+		in.Holds[noJob] = holdOf(&ledgerpb.PendingRecall{Blocked: blocked})
 	}
 	if b.DroppedMs == 0 {
 		in.Lost = x.lost()[b.Id]

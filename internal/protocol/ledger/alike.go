@@ -49,7 +49,9 @@ func (t *tx) noteSharedDrift(h Held) {
 		if w.Trusted {
 			t.review(w.Id)
 		}
-		t.recallFrom(w.Latest, recalledOfFaulty, anyAge, (*ledgerpb.Attempt).GetEarlierOfWorker, t.voidReplay)
+		if w.Replayed {
+			t.recallReplays(w)
+		}
 		t.recallFrom(w.Latest, recalledOfParty, fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfWorker, func(earlier Held) bool {
 			job := earlier.Job
 			vouchers := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !holdsAccepted(job, a) })

@@ -160,15 +160,23 @@ func TestASilentLiarInAnExecutableHasItsOlderResultsRecalled(t *testing.T) {
 	}
 }
 
-// In a step function, a liar that keeps silent cannot be told from a drifter that was switched off.
-func TestKnownBugASilentColludersOlderLieIsNotRecalled(t *testing.T) {
+func TestASilentColludersOlderLieIsRecalled(t *testing.T) {
+	wantOlderLieRecalled(t, Mute)
+}
+
+// A liar that feigns a drift cannot be told from an honest drifter.
+func TestKnownBugAFeignedDriftHidesAnOlderLie(t *testing.T) {
 	known.Failing(t, "known-29")
+	wantOlderLieRecalled(t, Drift)
+}
+
+func wantOlderLieRecalled(t *testing.T, kind string) {
 	m := newMill(t, 2)
 	eve := m.join("eve", "e", colluder)
 	won := m.finish(m.begin(eve), m.join("mal", "m", colluder))
 	m.pass(25 * time.Hour)
-	m.Cast(m.Horizon(), Player{Kind: Mute, Step: 200})
-	if m.work(eve, 1); !ledger.Recalled(ledger.ReadJob(m.Store, ledger.IDOf(won))) {
+	m.Cast(m.Horizon(), Player{Kind: kind, Step: 200})
+	if m.finish(m.work(eve, 1), m.join(ledger.Referee, "pool", truthful)); !ledger.Recalled(ledger.ReadJob(m.Store, ledger.IDOf(won))) {
 		t.Error(Describe(won))
 	}
 }

@@ -185,6 +185,9 @@ func (t *tx) freeTrace(c *ledgerpb.FreeTrace) {
 		if slices.Contains(sharersOfWrongRoots(h.Job), h.Attempt) { // which would otherwise be done as the job closes
 			t.warnOf([]*ledgerpb.Attempt{h.Attempt})
 		}
+		if unjudged(h.Attempt) {
+			t.recallOfUnjudged(h.Job, h.Attempt)
+		}
 		h.Released = true
 		t.release(h)
 		t.reconsider(h.Job)

@@ -237,8 +237,8 @@ func (t *tx) rule(h Held, ruling *pb.Ruling, rounds int) {
 	if isFault(ruling) || referee.MayMiss(h.Job.Spec, &pb.Steps{First: ruling.Step, Last: ruling.Step}) {
 		t.expose(h)
 	}
-	if isFault(ruling) && h.Exposed {
-		t.recallOfFaulty(w)
+	if isFault(ruling) {
+		t.recallOfConvict(h)
 	}
 	put(t.store, verdicts.key().u32(h.Job.Batch).u64(h.Verdict), &pb.Verdict{
 		Id: h.Verdict, Batch: t.batches[h.Job.Batch].Name, Job: h.Job.Name, Attempt: h.Id,

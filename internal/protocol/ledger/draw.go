@@ -103,6 +103,10 @@ func (l *Ledger) Shortlist(job *ledgerpb.Job, checked *ledgerpb.Attempt, ranking
 		ranking = slices.DeleteFunc(slices.Clone(ranking), func(i int) bool { return weights[i] == 0 || l.leftOut(job, l.Parties()[i].Name) })
 		slices.SortStableFunc(ranking, func(i, j int) int { return failed(i) - failed(j) })
 	}
+	if last := func(i int) bool { return lastForRecalls(l.Parties()[i]) }; job.Result != nil && slices.ContainsFunc(ranking, last) {
+		first := func(i int) bool { return !last(i) }
+		ranking = append(slices.DeleteFunc(slices.Clone(ranking), last), slices.DeleteFunc(slices.Clone(ranking), first)...)
+	}
 	if !bounded(job, checked) {
 		// The run will need a checker of its own, so this draw only spreads the work. It
 		// can leave out those that are offline, and those that have failed more than others.

@@ -29,10 +29,7 @@ const (
 	recalledOfWorker = 256
 	// A suspension recalls this many of its party's latest results.
 	recalledOfParty = 4096
-	// A worker that is proved to be at fault has this many recalled, however old. One entry opens them all on
-	// every node, so there has to be a limit.
-	recalledOfFaulty = 4096
-	// No other recall goes further back than this from when the wrong root was committed. It is not counted from when
+	// Neither goes further back than this from when the wrong root was committed. It is not counted from when
 	// that was found, because an honest check takes a whole run, which may be days.
 	recallWithinMs = 24 * 60 * 60 * 1000
 )
@@ -40,7 +37,7 @@ const (
 // expose is called when an attempt is found to be at fault, or wrong in steps that the checks before acceptance do
 // not re-run. Similar wrong results of its worker may have been accepted, so its latest results are recalled.
 func (t *tx) expose(h Held) {
-	// A false root that comes after acceptance cannot be accepted, so it starts no recalls.
+	// A false root that comes after acceptance cannot be accepted, so it starts no recalls without a conviction.
 	// Otherwise parties could take turns to lie in recalls or in late runs, and keep a batch from ending.
 	if h.Exposed || h.Job.Recall != pb.Recall_RECALL_UNSPECIFIED || Agreed(h.Job) && h.CommittedAt.GetStatements() > h.Job.GetOutcomeStatement() {
 		return
@@ -59,9 +56,33 @@ func (t *tx) expose(h Held) {
 	}
 }
 
-// recallOfFaulty follows the proof that a worker was wrong, where drift is no excuse. It may have won a gamble at any time.
-func (t *tx) recallOfFaulty(w *Worker) {
-	t.recallFrom(w.Latest, recalledOfFaulty, anyAge, (*ledgerpb.Attempt).GetEarlierOfWorker, anyVoucher)
+// recallOfConvict follows a fault verdict, even for a lie that came after acceptance and so exposed nobody. A party could
+// spend one worker after another on such lies, to keep a batch from ending. So after the second it ranks last for recalls.
+func (t *tx) recallOfConvict(h Held) {
+	w := t.Worker(h.Worker)
+	if h.Exposed {
+		t.recallOfFaulty(w)
+		return
+	}
+	t.recallLater(w)
+	if p := t.PartyOf(w.Owner); p != nil {
+		p.SpoiltRecalls = min(p.SpoiltRecalls, resultsPerGamble) + resultsPerGamble
+		t.dirtyParties.add(p)
+	}
+}
+
+func lastForRecalls(p *Party) bool { return p.SpoiltRecalls > resultsPerGamble }
+
+// unjudged reports whether an attempt is exposed, and its trace can still show whether that was a drift.
+func unjudged(a *ledgerpb.Attempt) bool { return a.Exposed && a.Verdict == 0 && !a.Released }
+
+// recallOfUnjudged is for such attempts when their traces go. Silence must not earn a liar the shorter recall of a drifter.
+func (t *tx) recallOfUnjudged(job *ledgerpb.Job, attempts ...*ledgerpb.Attempt) {
+	for _, a := range attempts {
+		if !trace.Chunked(job.Spec) { // for which expose has done it
+			t.recallOfFaulty(t.Worker(a.Worker))
+		}
+	}
 }
 
 // formerParties returns the registered parties that an owner has left. Its results stay in their lists.
@@ -122,6 +143,11 @@ func (t *tx) noteVoucher(job *ledgerpb.Job, a *ledgerpb.Attempt) {
 	}
 	a.Listed, a.EarlierOfWorker, a.EarlierOfParty = true, w.Latest, p.Latest
 	w.Latest = &ledgerpb.Voucher{Batch: job.Batch, Index: job.Index, Attempt: uint32(slices.Index(job.Attempts, a)), AtMs: t.nowMs, ListedAt: t.moment()}
+	if newest := newestBatch(a.EarlierOfWorker); newest > job.Batch {
+		w.Latest.NewerBatch = newest
+	}
+	w.Replayed = w.Replayed || trusted(a)
+	p.SpoiltRecalls -= min(p.SpoiltRecalls, 1)
 	if p.Latest = w.Latest; p.Doubt > 0 {
 		p.Doubt, p.DoubtHorizon = p.Doubt-1, t.Horizon()
 	}

@@ -216,7 +216,7 @@ func (t *tx) do(command *ledgerpb.Command) {
 	case *ledgerpb.Command_RevokeTokens:
 		t.edit.RevokeTokens(c.RevokeTokens)
 	case *ledgerpb.Command_TakeAction:
-		t.edit.TakeAction(c.TakeAction)
+		t.takeAction(c.TakeAction)
 	case *ledgerpb.Command_SetOwner:
 		t.setOwner(c.SetOwner)
 	case *ledgerpb.Command_SetInvited:
@@ -261,6 +261,8 @@ func (t *tx) do(command *ledgerpb.Command) {
 		t.lapse(c.Lapse)
 	case *ledgerpb.Command_Fade:
 		t.fade(c.Fade)
+	case *ledgerpb.Command_RecallMore:
+		t.recallMore()
 	}
 }
 

@@ -57,9 +57,11 @@ func (t *tx) settle(job *ledgerpb.Job) {
 		t.judgeInAbsence(job)
 	} else if !t.hearLateRoots(job) && idle(job) && len(t.stillChecked(job)) == 0 {
 		sharers := sharersOfWrongRoots(job)
+		escaped := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !unjudged(a) })
 		t.credit(job)
 		t.close(job)
 		t.warnOf(sharers)
+		t.recallOfUnjudged(job, escaped...)
 	}
 }
 

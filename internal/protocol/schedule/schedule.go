@@ -36,6 +36,8 @@ type Scheduler struct {
 	sweptAt  time.Duration
 	fadedAt  time.Duration
 	upsetAt  time.Duration // when a node was last found to have gone
+	// When it last looked for a backlog of recalls.
+	recalledAt time.Duration
 	// When someone was last found waiting for the log, and the time between commits that they can afford.
 	rushedAt, rushInterval time.Duration
 
@@ -112,6 +114,11 @@ func (s *Scheduler) Plan(store ledger.Reader, elapsed time.Duration, wallMs int6
 
 	if s.now-s.sweptAt >= s.sweepInterval() {
 		s.sweep(queues)
+	}
+	if s.now-s.recalledAt >= backlogInterval {
+		if s.recalledAt = s.now; s.ledger.MayRecallMore(store) {
+			s.propose(&ledgerpb.Command{Kind: &ledgerpb.Command_RecallMore{RecallMore: &ledgerpb.RecallMore{}}})
+		}
 	}
 	for _, w := range s.staleWorkers {
 		if w.stale {

@@ -198,3 +198,6 @@ const (
 	// Most workers find another node within this time.
 	usualReconnection = 5 * time.Second
 )
+
+// backlogInterval is the least time between two parts of a backlog of recalls. Each reads thousands of records on every node.
+const backlogInterval = time.Second

@@ -194,6 +194,7 @@ type Command struct {
 	//	*Command_Age
 	//	*Command_Bypass
 	//	*Command_Fade
+	//	*Command_RecallMore
 	//	*Command_Tick
 	//	*Command_HoldDraws
 	//	*Command_Miss
@@ -511,6 +512,15 @@ func (x *Command) GetFade() *Fade {
 	return nil
 }
 
+func (x *Command) GetRecallMore() *RecallMore {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RecallMore); ok {
+			return x.RecallMore
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetTick() *Tick {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Tick); ok {
@@ -699,6 +709,10 @@ type Command_Fade struct {
 	Fade *Fade `protobuf:"bytes,51,opt,name=fade,proto3,oneof"`
 }
 
+type Command_RecallMore struct {
+	RecallMore *RecallMore `protobuf:"bytes,190,opt,name=recall_more,json=recallMore,proto3,oneof"`
+}
+
 type Command_Tick struct {
 	Tick *Tick `protobuf:"bytes,100,opt,name=tick,proto3,oneof"`
 }
@@ -784,6 +798,8 @@ func (*Command_Age) isCommand_Kind() {}
 func (*Command_Bypass) isCommand_Kind() {}
 
 func (*Command_Fade) isCommand_Kind() {}
+
+func (*Command_RecallMore) isCommand_Kind() {}
 
 func (*Command_Tick) isCommand_Kind() {}
 
@@ -2840,6 +2856,43 @@ func (x *Silence) GetSerial() uint32 {
 	return 0
 }
 
+// RecallMore takes up the next part of a backlog, if there is room for it.
+type RecallMore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallMore) Reset() {
+	*x = RecallMore{}
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallMore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallMore) ProtoMessage() {}
+
+func (x *RecallMore) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallMore.ProtoReflect.Descriptor instead.
+func (*RecallMore) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
+}
+
 // Fade lowers all suspicion, because time has passed.
 type Fade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2851,7 +2904,7 @@ type Fade struct {
 
 func (x *Fade) Reset() {
 	*x = Fade{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2916,7 @@ func (x *Fade) String() string {
 func (*Fade) ProtoMessage() {}
 
 func (x *Fade) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[37]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2929,7 @@ func (x *Fade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fade.ProtoReflect.Descriptor instead.
 func (*Fade) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{37}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Fade) GetAfter() uint64 {
@@ -2897,7 +2950,7 @@ type Bypass struct {
 
 func (x *Bypass) Reset() {
 	*x = Bypass{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2909,7 +2962,7 @@ func (x *Bypass) String() string {
 func (*Bypass) ProtoMessage() {}
 
 func (x *Bypass) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[38]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2922,7 +2975,7 @@ func (x *Bypass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bypass.ProtoReflect.Descriptor instead.
 func (*Bypass) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{38}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Bypass) GetAttempt() uint64 {
@@ -2949,6 +3002,8 @@ type Counters struct {
 	// Not an id: the time of the latest Tick.
 	ClockMs int64  `protobuf:"varint,100,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	History uint64 `protobuf:"varint,70,opt,name=history,proto3" json:"history,omitempty"`
+	// Not ids either. A worker has one at most.
+	Backlogs []*Backlog `protobuf:"bytes,190,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
 	// The size of the receipt log.
 	Statements    int64 `protobuf:"varint,80,opt,name=statements,proto3" json:"statements,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2957,7 +3012,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3024,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[39]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3037,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{39}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Counters) GetBatch() uint32 {
@@ -3027,6 +3082,13 @@ func (x *Counters) GetHistory() uint64 {
 	return 0
 }
 
+func (x *Counters) GetBacklogs() []*Backlog {
+	if x != nil {
+		return x.Backlogs
+	}
+	return nil
+}
+
 func (x *Counters) GetStatements() int64 {
 	if x != nil {
 		return x.Statements
@@ -3047,7 +3109,7 @@ type BlobUse struct {
 
 func (x *BlobUse) Reset() {
 	*x = BlobUse{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3121,7 @@ func (x *BlobUse) String() string {
 func (*BlobUse) ProtoMessage() {}
 
 func (x *BlobUse) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[40]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3134,7 @@ func (x *BlobUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobUse.ProtoReflect.Descriptor instead.
 func (*BlobUse) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{40}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BlobUse) GetSize() uint64 {
@@ -3106,7 +3168,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3180,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_commands_proto_msgTypes[41]
+	mi := &file_twinstep_ledger_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3193,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{41}
+	return file_twinstep_ledger_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Versions) GetPrograms() []*v1.Program {
@@ -3154,7 +3216,7 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x10\n" +
 	"\x03try\x18\x02 \x01(\fR\x03try\x12\x1a\n" +
-	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\x9f\x0f\n" +
+	"\bfinishes\x18\x03 \x01(\bR\bfinishes\"\xe0\x0f\n" +
 	"\aCommand\x12/\n" +
 	"\x05asked\x18F \x01(\v2\x19.twinstep.v1.HistoryEntryR\x05asked\x12.\n" +
 	"\x05stage\x18\x01 \x01(\v2\x16.twinstep.ledger.StageH\x00R\x05stage\x12+\n" +
@@ -3190,7 +3252,9 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\adiscard\x18\x17 \x01(\v2\x18.twinstep.ledger.DiscardH\x00R\adiscard\x12(\n" +
 	"\x03age\x18\x18 \x01(\v2\x14.twinstep.ledger.AgeH\x00R\x03age\x121\n" +
 	"\x06bypass\x18\x19 \x01(\v2\x17.twinstep.ledger.BypassH\x00R\x06bypass\x12+\n" +
-	"\x04fade\x183 \x01(\v2\x15.twinstep.ledger.FadeH\x00R\x04fade\x12+\n" +
+	"\x04fade\x183 \x01(\v2\x15.twinstep.ledger.FadeH\x00R\x04fade\x12?\n" +
+	"\vrecall_more\x18\xbe\x01 \x01(\v2\x1b.twinstep.ledger.RecallMoreH\x00R\n" +
+	"recallMore\x12+\n" +
 	"\x04tick\x18d \x01(\v2\x15.twinstep.ledger.TickH\x00R\x04tick\x12;\n" +
 	"\n" +
 	"hold_draws\x18e \x01(\v2\x1a.twinstep.ledger.HoldDrawsH\x00R\tholdDraws\x12+\n" +
@@ -3345,19 +3409,22 @@ const file_twinstep_ledger_commands_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\";\n" +
 	"\aSilence\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\"\x1c\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\"\f\n" +
+	"\n" +
+	"RecallMore\"\x1c\n" +
 	"\x04Fade\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\":\n" +
 	"\x06Bypass\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\rR\x06serial\"\xbf\x01\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\"\xf6\x01\n" +
 	"\bCounters\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x18\n" +
 	"\averdict\x18\x04 \x01(\x04R\averdict\x12\x14\n" +
 	"\x05fades\x18\x14 \x01(\x04R\x05fades\x12\x19\n" +
 	"\bclock_ms\x18d \x01(\x03R\aclockMs\x12\x18\n" +
-	"\ahistory\x18F \x01(\x04R\ahistory\x12\x1e\n" +
+	"\ahistory\x18F \x01(\x04R\ahistory\x125\n" +
+	"\bbacklogs\x18\xbe\x01 \x03(\v2\x18.twinstep.ledger.BacklogR\bbacklogs\x12\x1e\n" +
 	"\n" +
 	"statements\x18P \x01(\x03R\n" +
 	"statements\"E\n" +
@@ -3380,7 +3447,7 @@ func file_twinstep_ledger_commands_proto_rawDescGZIP() []byte {
 	return file_twinstep_ledger_commands_proto_rawDescData
 }
 
-var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_twinstep_ledger_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Proposal)(nil),        // 0: twinstep.ledger.Proposal
 	(*Call)(nil),            // 1: twinstep.ledger.Call
@@ -3419,29 +3486,31 @@ var file_twinstep_ledger_commands_proto_goTypes = []any{
 	(*Lapse)(nil),           // 34: twinstep.ledger.Lapse
 	(*Revoke)(nil),          // 35: twinstep.ledger.Revoke
 	(*Silence)(nil),         // 36: twinstep.ledger.Silence
-	(*Fade)(nil),            // 37: twinstep.ledger.Fade
-	(*Bypass)(nil),          // 38: twinstep.ledger.Bypass
-	(*Counters)(nil),        // 39: twinstep.ledger.Counters
-	(*BlobUse)(nil),         // 40: twinstep.ledger.BlobUse
-	(*Versions)(nil),        // 41: twinstep.ledger.Versions
-	(*v1.HistoryEntry)(nil), // 42: twinstep.v1.HistoryEntry
-	(*v1.Token)(nil),        // 43: twinstep.v1.Token
-	(*v1.Program)(nil),      // 44: twinstep.v1.Program
-	(*Batch)(nil),           // 45: twinstep.ledger.Batch
-	(*v1.Spec)(nil),         // 46: twinstep.v1.Spec
-	(*v1.Mount)(nil),        // 47: twinstep.v1.Mount
-	(v1.Action)(0),          // 48: twinstep.v1.Action
-	(*v1.Finding)(nil),      // 49: twinstep.v1.Finding
+	(*RecallMore)(nil),      // 37: twinstep.ledger.RecallMore
+	(*Fade)(nil),            // 38: twinstep.ledger.Fade
+	(*Bypass)(nil),          // 39: twinstep.ledger.Bypass
+	(*Counters)(nil),        // 40: twinstep.ledger.Counters
+	(*BlobUse)(nil),         // 41: twinstep.ledger.BlobUse
+	(*Versions)(nil),        // 42: twinstep.ledger.Versions
+	(*v1.HistoryEntry)(nil), // 43: twinstep.v1.HistoryEntry
+	(*v1.Token)(nil),        // 44: twinstep.v1.Token
+	(*v1.Program)(nil),      // 45: twinstep.v1.Program
+	(*Batch)(nil),           // 46: twinstep.ledger.Batch
+	(*v1.Spec)(nil),         // 47: twinstep.v1.Spec
+	(*v1.Mount)(nil),        // 48: twinstep.v1.Mount
+	(v1.Action)(0),          // 49: twinstep.v1.Action
+	(*v1.Finding)(nil),      // 50: twinstep.v1.Finding
+	(*Backlog)(nil),         // 51: twinstep.ledger.Backlog
 }
 var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	2,  // 0: twinstep.ledger.Proposal.commands:type_name -> twinstep.ledger.Command
 	1,  // 1: twinstep.ledger.Proposal.call:type_name -> twinstep.ledger.Call
-	42, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
+	43, // 2: twinstep.ledger.Command.asked:type_name -> twinstep.v1.HistoryEntry
 	3,  // 3: twinstep.ledger.Command.stage:type_name -> twinstep.ledger.Stage
 	5,  // 4: twinstep.ledger.Command.stop:type_name -> twinstep.ledger.Stop
 	6,  // 5: twinstep.ledger.Command.cancel_job:type_name -> twinstep.ledger.CancelJob
 	8,  // 6: twinstep.ledger.Command.pause:type_name -> twinstep.ledger.Pause
-	43, // 7: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
+	44, // 7: twinstep.ledger.Command.add_token:type_name -> twinstep.v1.Token
 	15, // 8: twinstep.ledger.Command.revoke_tokens:type_name -> twinstep.ledger.RevokeTokens
 	16, // 9: twinstep.ledger.Command.take_action:type_name -> twinstep.ledger.TakeAction
 	17, // 10: twinstep.ledger.Command.set_owner:type_name -> twinstep.ledger.SetOwner
@@ -3449,7 +3518,7 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	9,  // 12: twinstep.ledger.Command.drop:type_name -> twinstep.ledger.Drop
 	10, // 13: twinstep.ledger.Command.pin:type_name -> twinstep.ledger.Pin
 	11, // 14: twinstep.ledger.Command.audit:type_name -> twinstep.ledger.Audit
-	44, // 15: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
+	45, // 15: twinstep.ledger.Command.add_program:type_name -> twinstep.v1.Program
 	22, // 16: twinstep.ledger.Command.remove:type_name -> twinstep.ledger.Remove
 	19, // 17: twinstep.ledger.Command.enrol:type_name -> twinstep.ledger.Enrol
 	20, // 18: twinstep.ledger.Command.volunteer:type_name -> twinstep.ledger.Volunteer
@@ -3464,28 +3533,30 @@ var file_twinstep_ledger_commands_proto_depIdxs = []int32{
 	36, // 27: twinstep.ledger.Command.silence:type_name -> twinstep.ledger.Silence
 	14, // 28: twinstep.ledger.Command.discard:type_name -> twinstep.ledger.Discard
 	13, // 29: twinstep.ledger.Command.age:type_name -> twinstep.ledger.Age
-	38, // 30: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
-	37, // 31: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
-	28, // 32: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
-	29, // 33: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
-	31, // 34: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
-	34, // 35: twinstep.ledger.Command.lapse:type_name -> twinstep.ledger.Lapse
-	32, // 36: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
-	7,  // 37: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
-	33, // 38: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
-	45, // 39: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
-	4,  // 40: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
-	46, // 41: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
-	47, // 42: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
-	48, // 43: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
-	49, // 44: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
-	30, // 45: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
-	44, // 46: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	39, // 30: twinstep.ledger.Command.bypass:type_name -> twinstep.ledger.Bypass
+	38, // 31: twinstep.ledger.Command.fade:type_name -> twinstep.ledger.Fade
+	37, // 32: twinstep.ledger.Command.recall_more:type_name -> twinstep.ledger.RecallMore
+	28, // 33: twinstep.ledger.Command.tick:type_name -> twinstep.ledger.Tick
+	29, // 34: twinstep.ledger.Command.hold_draws:type_name -> twinstep.ledger.HoldDraws
+	31, // 35: twinstep.ledger.Command.miss:type_name -> twinstep.ledger.Miss
+	34, // 36: twinstep.ledger.Command.lapse:type_name -> twinstep.ledger.Lapse
+	32, // 37: twinstep.ledger.Command.hasten:type_name -> twinstep.ledger.Hasten
+	7,  // 38: twinstep.ledger.Command.give_up:type_name -> twinstep.ledger.GiveUp
+	33, // 39: twinstep.ledger.Command.free_trace:type_name -> twinstep.ledger.FreeTrace
+	46, // 40: twinstep.ledger.Stage.batch:type_name -> twinstep.ledger.Batch
+	4,  // 41: twinstep.ledger.Stage.jobs:type_name -> twinstep.ledger.StagedJob
+	47, // 42: twinstep.ledger.StagedJob.spec:type_name -> twinstep.v1.Spec
+	48, // 43: twinstep.ledger.StagedJob.copied:type_name -> twinstep.v1.Mount
+	49, // 44: twinstep.ledger.TakeAction.action:type_name -> twinstep.v1.Action
+	50, // 45: twinstep.ledger.Answered.finding:type_name -> twinstep.v1.Finding
+	30, // 46: twinstep.ledger.HoldDraws.jobs:type_name -> twinstep.ledger.DrawFor
+	51, // 47: twinstep.ledger.Counters.backlogs:type_name -> twinstep.ledger.Backlog
+	45, // 48: twinstep.ledger.Versions.programs:type_name -> twinstep.v1.Program
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_commands_proto_init() }
@@ -3524,6 +3595,7 @@ func file_twinstep_ledger_commands_proto_init() {
 		(*Command_Age)(nil),
 		(*Command_Bypass)(nil),
 		(*Command_Fade)(nil),
+		(*Command_RecallMore)(nil),
 		(*Command_Tick)(nil),
 		(*Command_HoldDraws)(nil),
 		(*Command_Miss)(nil),
@@ -3540,7 +3612,7 @@ func file_twinstep_ledger_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_commands_proto_rawDesc), len(file_twinstep_ledger_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

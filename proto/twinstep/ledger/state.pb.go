@@ -1261,6 +1261,8 @@ type Worker struct {
 	KeyChanges uint32 `protobuf:"varint,150,opt,name=key_changes,json=keyChanges,proto3" json:"key_changes,omitempty"`
 	// It has committed a root that was ruled a drift, so it may share the next with another worker.
 	SharesDrift bool `protobuf:"varint,151,opt,name=shares_drift,json=sharesDrift,proto3" json:"shares_drift,omitempty"`
+	// An accepted result rests on a trusted replay of its.
+	Replayed bool `protobuf:"varint,190,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	// Accepted jobs that it vouched for.
 	Vouched uint64 `protobuf:"varint,9,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	Faults  uint32 `protobuf:"varint,10,opt,name=faults,proto3" json:"faults,omitempty"`
@@ -1387,6 +1389,13 @@ func (x *Worker) GetKeyChanges() uint32 {
 func (x *Worker) GetSharesDrift() bool {
 	if x != nil {
 		return x.SharesDrift
+	}
+	return false
+}
+
+func (x *Worker) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
 	}
 	return false
 }
@@ -1616,7 +1625,9 @@ type Party struct {
 	// Its attempts below this id were granted before its latest doubt ended.
 	DoubtHorizon uint64 `protobuf:"varint,7,opt,name=doubt_horizon,json=doubtHorizon,proto3" json:"doubt_horizon,omitempty"`
 	// What it owes for trusted replays of jobs that it gave back, counted in results.
-	ReplayDebt    uint32 `protobuf:"varint,140,opt,name=replay_debt,json=replayDebt,proto3" json:"replay_debt,omitempty"`
+	ReplayDebt uint32 `protobuf:"varint,140,opt,name=replay_debt,json=replayDebt,proto3" json:"replay_debt,omitempty"`
+	// What it owes for workers that were convicted in recalls, counted in results. It ranks last for recalls while that is for more than one.
+	SpoiltRecalls uint32 `protobuf:"varint,190,opt,name=spoilt_recalls,json=spoiltRecalls,proto3" json:"spoilt_recalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1707,14 +1718,23 @@ func (x *Party) GetReplayDebt() uint32 {
 	return 0
 }
 
+func (x *Party) GetSpoiltRecalls() uint32 {
+	if x != nil {
+		return x.SpoiltRecalls
+	}
+	return 0
+}
+
 // Voucher names an attempt on which an accepted result rests, by its place in its job.
 type Voucher struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Batch         uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	Index         uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	AtMs          int64                  `protobuf:"varint,4,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
-	ListedAt      *Moment                `protobuf:"bytes,5,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Batch    uint32                 `protobuf:"varint,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Index    uint32                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Attempt  uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	AtMs     int64                  `protobuf:"varint,4,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`
+	ListedAt *Moment                `protobuf:"bytes,5,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"`
+	// The highest batch among its worker's earlier vouchers, if that is above its own.
+	NewerBatch    uint32 `protobuf:"varint,6,opt,name=newer_batch,json=newerBatch,proto3" json:"newer_batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1784,6 +1804,85 @@ func (x *Voucher) GetListedAt() *Moment {
 	return nil
 }
 
+func (x *Voucher) GetNewerBatch() uint32 {
+	if x != nil {
+		return x.NewerBatch
+	}
+	return 0
+}
+
+// Backlog is the part of a worker's results that is still to be recalled.
+type Backlog struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	// The latest of them.
+	Next *Voucher `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// Only those that it vouched for as a trusted worker, before it was seen to drift.
+	OnlyReplays bool `protobuf:"varint,3,opt,name=only_replays,json=onlyReplays,proto3" json:"only_replays,omitempty"`
+	// Until this time by the cluster's clock, it waits while any batch has other work.
+	YieldsUntilMs int64 `protobuf:"varint,4,opt,name=yields_until_ms,json=yieldsUntilMs,proto3" json:"yields_until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Backlog) Reset() {
+	*x = Backlog{}
+	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Backlog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Backlog) ProtoMessage() {}
+
+func (x *Backlog) ProtoReflect() protoreflect.Message {
+	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Backlog) GetWorker() uint32 {
+	if x != nil {
+		return x.Worker
+	}
+	return 0
+}
+
+func (x *Backlog) GetNext() *Voucher {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *Backlog) GetOnlyReplays() bool {
+	if x != nil {
+		return x.OnlyReplays
+	}
+	return false
+}
+
+func (x *Backlog) GetYieldsUntilMs() int64 {
+	if x != nil {
+		return x.YieldsUntilMs
+	}
+	return 0
+}
+
 // Moment dates an event with no wall clock, since those may leap or go back.
 type Moment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1797,7 +1896,7 @@ type Moment struct {
 
 func (x *Moment) Reset() {
 	*x = Moment{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1908,7 @@ func (x *Moment) String() string {
 func (*Moment) ProtoMessage() {}
 
 func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[9]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1921,7 @@ func (x *Moment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moment.ProtoReflect.Descriptor instead.
 func (*Moment) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{9}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Moment) GetStatements() int64 {
@@ -1850,7 +1949,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1961,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_twinstep_ledger_state_proto_msgTypes[10]
+	mi := &file_twinstep_ledger_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1974,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{10}
+	return file_twinstep_ledger_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Milestone) GetAtMs() int64 {
@@ -2031,7 +2130,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\aexcused\x18\x97\x01 \x01(\bR\aexcused\x12 \n" +
 	"\vkey_changes\x18\x98\x01 \x01(\rR\n" +
 	"keyChangesB\x0f\n" +
-	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xa6\x05\n" +
+	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xc3\x05\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2045,7 +2144,8 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\bheld_key\x18\x82\x01 \x01(\fR\aheldKey\x12 \n" +
 	"\vkey_changes\x18\x96\x01 \x01(\rR\n" +
 	"keyChanges\x12\"\n" +
-	"\fshares_drift\x18\x97\x01 \x01(\bR\vsharesDrift\x12\x18\n" +
+	"\fshares_drift\x18\x97\x01 \x01(\bR\vsharesDrift\x12\x1b\n" +
+	"\breplayed\x18\xbe\x01 \x01(\bR\breplayed\x12\x18\n" +
 	"\avouched\x18\t \x01(\x04R\avouched\x12\x16\n" +
 	"\x06faults\x18\n" +
 	" \x01(\rR\x06faults\x12\x16\n" +
@@ -2073,7 +2173,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"maxWorkers\x12\x14\n" +
 	"\x05slots\x18( \x01(\rR\x05slots\x12#\n" +
 	"\rwrong_results\x18< \x01(\rR\fwrongResults\x12,\n" +
-	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRoots\"\x94\x02\n" +
+	"\x12shared_wrong_roots\x18= \x01(\rR\x10sharedWrongRoots\"\xbc\x02\n" +
 	"\x05Party\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\ainvited\x18\x02 \x01(\bR\ainvited\x12\x14\n" +
@@ -2085,13 +2185,21 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\x06latest\x18\x06 \x01(\v2\x18.twinstep.ledger.VoucherR\x06latest\x12#\n" +
 	"\rdoubt_horizon\x18\a \x01(\x04R\fdoubtHorizon\x12 \n" +
 	"\vreplay_debt\x18\x8c\x01 \x01(\rR\n" +
-	"replayDebt\"\x9a\x01\n" +
+	"replayDebt\x12&\n" +
+	"\x0espoilt_recalls\x18\xbe\x01 \x01(\rR\rspoiltRecalls\"\xbb\x01\n" +
 	"\aVoucher\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\rR\x05batch\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x13\n" +
 	"\x05at_ms\x18\x04 \x01(\x03R\x04atMs\x124\n" +
-	"\tlisted_at\x18\x05 \x01(\v2\x17.twinstep.ledger.MomentR\blistedAt\"C\n" +
+	"\tlisted_at\x18\x05 \x01(\v2\x17.twinstep.ledger.MomentR\blistedAt\x12\x1f\n" +
+	"\vnewer_batch\x18\x06 \x01(\rR\n" +
+	"newerBatch\"\x9a\x01\n" +
+	"\aBacklog\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\rR\x06worker\x12,\n" +
+	"\x04next\x18\x02 \x01(\v2\x18.twinstep.ledger.VoucherR\x04next\x12!\n" +
+	"\fonly_replays\x18\x03 \x01(\bR\vonlyReplays\x12&\n" +
+	"\x0fyields_until_ms\x18\x04 \x01(\x03R\ryieldsUntilMs\"C\n" +
 	"\x06Moment\x12\x1e\n" +
 	"\n" +
 	"statements\x18\x01 \x01(\x03R\n" +
@@ -2120,7 +2228,7 @@ func file_twinstep_ledger_state_proto_rawDescGZIP() []byte {
 }
 
 var file_twinstep_ledger_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_twinstep_ledger_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_twinstep_ledger_state_proto_goTypes = []any{
 	(Purpose)(0),            // 0: twinstep.ledger.Purpose
 	(*Batch)(nil),           // 1: twinstep.ledger.Batch
@@ -2132,56 +2240,58 @@ var file_twinstep_ledger_state_proto_goTypes = []any{
 	(*Owner)(nil),           // 7: twinstep.ledger.Owner
 	(*Party)(nil),           // 8: twinstep.ledger.Party
 	(*Voucher)(nil),         // 9: twinstep.ledger.Voucher
-	(*Moment)(nil),          // 10: twinstep.ledger.Moment
-	(*Milestone)(nil),       // 11: twinstep.ledger.Milestone
-	(*v1.BatchOptions)(nil), // 12: twinstep.v1.BatchOptions
-	(*v1.Program)(nil),      // 13: twinstep.v1.Program
-	(*v1.Odds)(nil),         // 14: twinstep.v1.Odds
-	(*v1.Spec)(nil),         // 15: twinstep.v1.Spec
-	(*v1.Dispute)(nil),      // 16: twinstep.v1.Dispute
-	(*v1.Result)(nil),       // 17: twinstep.v1.Result
-	(v1.Recall)(0),          // 18: twinstep.v1.Recall
-	(*v1.Mount)(nil),        // 19: twinstep.v1.Mount
-	(v1.AttemptState)(0),    // 20: twinstep.v1.AttemptState
-	(*v1.Question)(nil),     // 21: twinstep.v1.Question
-	(*v1.Finding)(nil),      // 22: twinstep.v1.Finding
-	(*v1.Steps)(nil),        // 23: twinstep.v1.Steps
-	(v1.VerdictKind)(0),     // 24: twinstep.v1.VerdictKind
-	(v1.Hold)(0),            // 25: twinstep.v1.Hold
-	(*v1.Admission)(nil),    // 26: twinstep.v1.Admission
+	(*Backlog)(nil),         // 10: twinstep.ledger.Backlog
+	(*Moment)(nil),          // 11: twinstep.ledger.Moment
+	(*Milestone)(nil),       // 12: twinstep.ledger.Milestone
+	(*v1.BatchOptions)(nil), // 13: twinstep.v1.BatchOptions
+	(*v1.Program)(nil),      // 14: twinstep.v1.Program
+	(*v1.Odds)(nil),         // 15: twinstep.v1.Odds
+	(*v1.Spec)(nil),         // 16: twinstep.v1.Spec
+	(*v1.Dispute)(nil),      // 17: twinstep.v1.Dispute
+	(*v1.Result)(nil),       // 18: twinstep.v1.Result
+	(v1.Recall)(0),          // 19: twinstep.v1.Recall
+	(*v1.Mount)(nil),        // 20: twinstep.v1.Mount
+	(v1.AttemptState)(0),    // 21: twinstep.v1.AttemptState
+	(*v1.Question)(nil),     // 22: twinstep.v1.Question
+	(*v1.Finding)(nil),      // 23: twinstep.v1.Finding
+	(*v1.Steps)(nil),        // 24: twinstep.v1.Steps
+	(v1.VerdictKind)(0),     // 25: twinstep.v1.VerdictKind
+	(v1.Hold)(0),            // 26: twinstep.v1.Hold
+	(*v1.Admission)(nil),    // 27: twinstep.v1.Admission
 }
 var file_twinstep_ledger_state_proto_depIdxs = []int32{
-	12, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
-	13, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
-	14, // 2: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
-	15, // 3: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
+	13, // 0: twinstep.ledger.Batch.options:type_name -> twinstep.v1.BatchOptions
+	14, // 1: twinstep.ledger.Batch.temporary:type_name -> twinstep.v1.Program
+	15, // 2: twinstep.ledger.Batch.odds:type_name -> twinstep.v1.Odds
+	16, // 3: twinstep.ledger.Job.spec:type_name -> twinstep.v1.Spec
 	5,  // 4: twinstep.ledger.Job.attempts:type_name -> twinstep.ledger.Attempt
-	16, // 5: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
+	17, // 5: twinstep.ledger.Job.disputes:type_name -> twinstep.v1.Dispute
 	4,  // 6: twinstep.ledger.Job.draws:type_name -> twinstep.ledger.Draw
-	17, // 7: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
-	18, // 8: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
-	19, // 9: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
-	20, // 10: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
-	21, // 11: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
+	18, // 7: twinstep.ledger.Job.result:type_name -> twinstep.v1.Result
+	19, // 8: twinstep.ledger.Job.recall:type_name -> twinstep.v1.Recall
+	20, // 9: twinstep.ledger.Job.copied:type_name -> twinstep.v1.Mount
+	21, // 10: twinstep.ledger.Attempt.state:type_name -> twinstep.v1.AttemptState
+	22, // 11: twinstep.ledger.Attempt.question:type_name -> twinstep.v1.Question
 	0,  // 12: twinstep.ledger.Attempt.purpose:type_name -> twinstep.ledger.Purpose
-	22, // 13: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
-	21, // 14: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
-	23, // 15: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
-	24, // 16: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
+	23, // 13: twinstep.ledger.Attempt.finding:type_name -> twinstep.v1.Finding
+	22, // 14: twinstep.ledger.Attempt.put_aside:type_name -> twinstep.v1.Question
+	24, // 15: twinstep.ledger.Attempt.refuted:type_name -> twinstep.v1.Steps
+	25, // 16: twinstep.ledger.Attempt.verdict_kind:type_name -> twinstep.v1.VerdictKind
 	9,  // 17: twinstep.ledger.Attempt.earlier_of_worker:type_name -> twinstep.ledger.Voucher
 	9,  // 18: twinstep.ledger.Attempt.earlier_of_party:type_name -> twinstep.ledger.Voucher
-	10, // 19: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
-	25, // 20: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
-	26, // 21: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
+	11, // 19: twinstep.ledger.Attempt.committed_at:type_name -> twinstep.ledger.Moment
+	26, // 20: twinstep.ledger.Worker.hold:type_name -> twinstep.v1.Hold
+	27, // 21: twinstep.ledger.Worker.admissions:type_name -> twinstep.v1.Admission
 	9,  // 22: twinstep.ledger.Worker.latest:type_name -> twinstep.ledger.Voucher
 	9,  // 23: twinstep.ledger.Party.unsearched:type_name -> twinstep.ledger.Voucher
 	9,  // 24: twinstep.ledger.Party.latest:type_name -> twinstep.ledger.Voucher
-	10, // 25: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	11, // 25: twinstep.ledger.Voucher.listed_at:type_name -> twinstep.ledger.Moment
+	9,  // 26: twinstep.ledger.Backlog.next:type_name -> twinstep.ledger.Voucher
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_twinstep_ledger_state_proto_init() }
@@ -2198,7 +2308,7 @@ func file_twinstep_ledger_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_twinstep_ledger_state_proto_rawDesc), len(file_twinstep_ledger_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"slices"
+
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// Some findings recall all of a worker's results, however old. Every node holds an open recall in memory, so they are
+// not all opened at once. The rest is a backlog, which the leader takes up whenever few recalls are pending.
+// No batch that may rest on a backlog is whole.
+
+const (
+	// One entry reads this many of a worker's results. The next part waits until fewer recalls than this are pending.
+	recalledAtOnce = 4096
+	// A recall that another recall has caused waits until no batch has other work, for at most this long.
+	longestYieldMs = 60 * 60 * 1000
+)
+
+// recallOfFaulty follows the proof that a worker was wrong, where no verdict has called it drift. It may have won a gamble at any time.
+func (t *tx) recallOfFaulty(w *Worker) { t.recallAll(&ledgerpb.Backlog{Worker: w.Id, Next: w.Latest}) }
+
+// recallLater is recallOfFaulty for a lie that could not have been accepted. On bad hardware each wave of recalls
+// would start the next. So this one lets other work go first, which also gives the operator time to reinstate the worker.
+func (t *tx) recallLater(w *Worker) {
+	b := &ledgerpb.Backlog{Worker: w.Id, Next: w.Latest, YieldsUntilMs: t.ClockMs() + longestYieldMs}
+	if earlier := t.takeBacklog(w.Id); earlier != nil {
+		b.YieldsUntilMs = earlier.YieldsUntilMs
+	}
+	if b.Next != nil {
+		t.counters.Backlogs = append(t.counters.Backlogs, b)
+	}
+}
+
+// recallReplays follows the finding that a worker drifts.
+func (t *tx) recallReplays(w *Worker) {
+	t.recallAll(&ledgerpb.Backlog{Worker: w.Id, Next: w.Latest, OnlyReplays: true})
+}
+
+// recallAll recalls the next part of a backlog, which takes the place of any other of its worker.
+func (t *tx) recallAll(b *ledgerpb.Backlog) {
+	if earlier := t.takeBacklog(b.Worker); earlier != nil {
+		b.OnlyReplays = b.OnlyReplays && earlier.OnlyReplays
+	}
+	b.Next = t.recallFrom(b.Next, recalledAtOnce, anyAge, (*ledgerpb.Attempt).GetEarlierOfWorker, func(h Held) bool {
+		return t.voidReplay(h) || !b.OnlyReplays
+	})
+	if b.YieldsUntilMs = 0; b.Next != nil {
+		t.counters.Backlogs = append(t.counters.Backlogs, b)
+	}
+}
+
+func (t *tx) takeBacklog(worker uint32) (b *ledgerpb.Backlog) {
+	if i := slices.IndexFunc(t.counters.Backlogs, func(b *ledgerpb.Backlog) bool { return b.Worker == worker }); i >= 0 {
+		b = t.counters.Backlogs[i]
+		t.counters.Backlogs = slices.Delete(t.counters.Backlogs, i, i+1)
+	}
+	return b
+}
+
+func (t *tx) recallMore() {
+	if t.MayRecallMore(t.store) {
+		t.recallAll(t.dueBacklog())
+	}
+}
+
+// MayRecallMore reports whether there is a backlog, and room for its next part.
+func (l *Ledger) MayRecallMore(r Reader) bool {
+	return l.dueBacklog() != nil && !manyRecalls(r, func(*ledgerpb.PendingRecall) bool { return true })
+}
+
+func (l *Ledger) dueBacklog() *ledgerpb.Backlog {
+	for _, b := range l.counters.Backlogs {
+		if l.ClockMs() >= b.YieldsUntilMs || !slices.ContainsFunc(l.Batches(), func(b *Batch) bool { return Working(b.Batch) }) {
+			return b
+		}
+	}
+	return nil
+}
+
+func manyRecalls(r Reader, counts func(*ledgerpb.PendingRecall) bool) bool {
+	n := 0
+	for _, recall := range ReadPendingRecalls(r, 0) {
+		if counts(recall) {
+			if n++; n >= recalledAtOnce {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// takeAction gives up the backlog of a convicted worker that the operator reinstates, and so believes again. Otherwise
+// one flipped bit could hold up a chain of nights until a year's results had been run again.
+func (t *tx) takeAction(c *ledgerpb.TakeAction) {
+	w := t.Worker(c.Worker)
+	convicted := func() bool { return w != nil && w.Hold == pb.Hold_HOLD_CONVICTED }
+	was := convicted()
+	if t.edit.TakeAction(c); was && !convicted() {
+		if b := t.takeBacklog(w.Id); b != nil && w.SharesDrift {
+			b.OnlyReplays, t.counters.Backlogs = true, append(t.counters.Backlogs, b)
+		}
+	}
+}
+
+// ReadBacklog reports whether a batch may have results that a backlog has yet to recall, or be built on some. If so,
+// it also reports whether blocked recalls keep the backlog from moving.
+func ReadBacklog(r Reader, batch *ledgerpb.Batch) (reaches, blocked bool) {
+	reaches = batch.Accepted > 0 && slices.ContainsFunc(get[ledgerpb.Counters](r, counters.key()).GetBacklogs(), func(b *ledgerpb.Backlog) bool {
+		return batch.BuiltOnOthers || batch.Id <= newestBatch(b.Next)
+	})
+	return reaches, reaches && manyRecalls(r, (*ledgerpb.PendingRecall).GetBlocked)
+}
+
+// newestBatch returns the highest id among the batches of a voucher and of its worker's earlier ones.
+func newestBatch(v *ledgerpb.Voucher) uint32 { return max(v.GetBatch(), v.GetNewerBatch()) }
