@@ -158,7 +158,7 @@ func doubtfulSources(r ledger.Reader, last *ledgerpb.Batch) map[ledger.JobID]uin
 func Replayed(r ledger.Reader, job *ledgerpb.Job) bool {
 	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
 		agrees := a.SameOutput || bytes.Equal(a.Root, job.Result.Root)
-		return a.Owner == ledger.Referee && agrees && ledger.TrustedWith(ledger.ReadWorker(r, a.Worker), job.Spec)
+		return a.Owner == ledger.Referee && agrees && ledger.StillTrusted(ledger.ReadWorker(r, a.Worker), job, a)
 	})
 }
 
@@ -252,7 +252,7 @@ func (g gatherer) noteAccepted(job *ledgerpb.Job) (doubtful bool) {
 	case job.Alarm:
 	case Replayed(g.store, job):
 		g.OnTrustedReplay++
-	case job.Recall == pb.Recall_RECALL_CONFIRMED, job.Recall == pb.Recall_RECALL_REFUTED, len(believed) > 2:
+	case g.confirmed(job), len(believed) > 2:
 		g.OnThreeOwners++
 	default:
 		g.OnTwoOwners++
@@ -267,6 +267,14 @@ func (g gatherer) noteAccepted(job *ledgerpb.Job) (doubtful bool) {
 		}
 	}
 	return doubtful
+}
+
+// confirmed reports whether a job's recall has ended, on the word of a worker that is still believed.
+func (g gatherer) confirmed(job *ledgerpb.Job) bool {
+	return (job.Recall == pb.Recall_RECALL_CONFIRMED || job.Recall == pb.Recall_RECALL_REFUTED) && slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
+		agrees := a.Root != nil && a.Refuted == nil && a.Verdict == 0 && (job.Recall == pb.Recall_RECALL_REFUTED || bytes.Equal(a.Root, job.Result.Root))
+		return a.VouchedAs == "" && agrees && g.worker(a.Worker).Standing == "" && ledger.MayConfirm(ledger.ReadWorker(g.store, a.Worker), job, a)
+	})
 }
 
 func (g gatherer) noteShortfall(job *ledgerpb.Job) {

@@ -186,7 +186,7 @@ func (t *tx) freeTrace(c *ledgerpb.FreeTrace) {
 			t.warnOf([]*ledgerpb.Attempt{h.Attempt})
 		}
 		if unjudged(h.Attempt) {
-			t.recallOfUnjudged(h.Job, h.Attempt)
+			t.recallOfUnjudged(h.Attempt)
 		}
 		h.Released = true
 		t.release(h)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
-	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
 )
 
 // Some findings recall all of a worker's results, however old. Every node holds an open recall in memory, so they are
@@ -91,16 +90,11 @@ func manyRecalls(r Reader, counts func(*ledgerpb.PendingRecall) bool) bool {
 	return false
 }
 
-// takeAction gives up the backlog of a convicted worker that the operator reinstates, and so believes again. Otherwise
+// giveUpBacklog is for a convicted worker that the operator reinstates, and so believes again. Otherwise
 // one flipped bit could hold up a chain of nights until a year's results had been run again.
-func (t *tx) takeAction(c *ledgerpb.TakeAction) {
-	w := t.Worker(c.Worker)
-	convicted := func() bool { return w != nil && w.Hold == pb.Hold_HOLD_CONVICTED }
-	was := convicted()
-	if t.edit.TakeAction(c); was && !convicted() {
-		if b := t.takeBacklog(w.Id); b != nil && w.SharesDrift {
-			b.OnlyReplays, t.counters.Backlogs = true, append(t.counters.Backlogs, b)
-		}
+func (t *tx) giveUpBacklog(w *Worker) {
+	if b := t.takeBacklog(w.Id); b != nil && w.SharesDrift && w.Replayed {
+		b.OnlyReplays, t.counters.Backlogs = true, append(t.counters.Backlogs, b)
 	}
 }
 

@@ -44,6 +44,7 @@ func (t *tx) expose(h Held) {
 	}
 	h.Exposed = true
 	w := t.Worker(h.Worker)
+	t.raise(w, &w.ConfirmsFrom, t.Horizon())
 	t.recallFrom(w.Latest, recalledOfWorker, fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfWorker, anyVoucher)
 	if trace.Chunked(h.Job.Spec) { // an executable cannot drift, so this needs no verdict
 		t.recallOfFaulty(w)
@@ -77,11 +78,12 @@ func lastForRecalls(p *Party) bool { return p.SpoiltRecalls > resultsPerGamble }
 func unjudged(a *ledgerpb.Attempt) bool { return a.Exposed && a.Verdict == 0 && !a.Released }
 
 // recallOfUnjudged is for such attempts when their traces go. Silence must not earn a liar the shorter recall of a drifter.
-func (t *tx) recallOfUnjudged(job *ledgerpb.Job, attempts ...*ledgerpb.Attempt) {
+// Such a worker is not barred, so it must also be kept from ending recalls.
+func (t *tx) recallOfUnjudged(attempts ...*ledgerpb.Attempt) {
 	for _, a := range attempts {
-		if !trace.Chunked(job.Spec) { // for which expose has done it
-			t.recallOfFaulty(t.Worker(a.Worker))
-		}
+		w := t.Worker(a.Worker)
+		t.raise(w, &w.ConfirmsFrom, noAttempt)
+		t.recallOfFaulty(w)
 	}
 }
 

@@ -76,11 +76,16 @@ func (t *tx) rosterChanged(record proto.Message) {
 // replays.
 func (t *tx) review(id uint32) {
 	w := t.Worker(id)
+	if w.Barred() {
+		if w.VouchesFromKey = w.KeyChanges; w.Trusted {
+			t.raise(w, &w.ReplaysFrom, t.Horizon())
+		}
+	}
 	for _, h := range slices.Clone(w.Held) {
-		untrusted := trusted(h.Attempt) && !TrustedWith(w.Worker, h.Job.Spec) && Undecided(h.Job)
+		untrusted := trusted(h.Attempt) && !StillTrusted(w.Worker, h.Job, h.Attempt) && Undecided(h.Job)
 		if h.State == Granted && (untrusted || w.Barred() || t.ShutOut(h.Job, w)) {
 			t.takeBack(h, cancelled)
-		} else if untrusted {
+		} else if untrusted && w.Owner != Referee {
 			h.Owner, h.Party = w.Owner, t.Owner(w.Owner).Party
 		}
 		t.reconsider(h.Job)
@@ -90,10 +95,16 @@ func (t *tx) review(id uint32) {
 
 // enrol keeps a worker's new key from speaking for the old one's attempts. Otherwise a
 // thief with the join token could sign a bad proof for an honest root, which would
-// frame its worker and clear the way for a false one. The roots stand.
+// frame its worker and clear the way for a false one. The roots stand. If the worker was
+// barred, the old key may be the thief's, so they do not vouch again.
 func (t *tx) enrol(c *ledgerpb.Enrol) {
+	w := t.WorkerNamed(c.Owner, c.Name)
+	wasBarred := w != nil && w.Barred()
 	if rekeyed := t.edit.Enrol(c); !rekeyed {
 		return
+	}
+	if wasBarred {
+		w.VouchesFromKey = w.KeyChanges
 	}
 	for _, h := range slices.Clone(t.WorkerNamed(c.Owner, c.Name).Held) {
 		switch {

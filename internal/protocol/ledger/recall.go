@@ -73,7 +73,7 @@ func (t *tx) recallable(job *ledgerpb.Job) bool {
 func (t *tx) openRecall(job *ledgerpb.Job) {
 	t.reopen(job)
 	for _, a := range job.Attempts {
-		if w := t.Worker(a.Worker); trusted(a) && !TrustedWith(w.Worker, job.Spec) {
+		if w := t.Worker(a.Worker); trusted(a) && !StillTrusted(w.Worker, job, a) {
 			a.Owner = w.Owner // or it would overrule the new run
 		}
 	}

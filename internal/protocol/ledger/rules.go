@@ -61,7 +61,7 @@ func (t *tx) settle(job *ledgerpb.Job) {
 		t.credit(job)
 		t.close(job)
 		t.warnOf(sharers)
-		t.recallOfUnjudged(job, escaped...)
+		t.recallOfUnjudged(escaped...)
 	}
 }
 
@@ -87,7 +87,7 @@ func stands(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 // worker's attempt does not, though it still blocks every other root.
 func (l *Ledger) vouches(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	w := l.Worker(a.Worker)
-	return stands(job, a) && !w.Barred() && !l.ShutOut(job, w)
+	return stands(job, a) && !w.Barred() && !l.ShutOut(job, w) && !w.disowned(job, a)
 }
 
 // agreement returns the attempts on whose word a job may be accepted, or nil. At least two must agree, and no other

@@ -1263,6 +1263,11 @@ type Worker struct {
 	SharesDrift bool `protobuf:"varint,151,opt,name=shares_drift,json=sharesDrift,proto3" json:"shares_drift,omitempty"`
 	// An accepted result rests on a trusted replay of its.
 	Replayed bool `protobuf:"varint,190,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// Its attempts with fewer key changes than this cannot vouch.
+	VouchesFromKey uint32 `protobuf:"varint,191,opt,name=vouches_from_key,json=vouchesFromKey,proto3" json:"vouches_from_key,omitempty"`
+	// Its attempts below these ids cannot count as trusted replays, or end recalls.
+	ReplaysFrom  uint64 `protobuf:"varint,192,opt,name=replays_from,json=replaysFrom,proto3" json:"replays_from,omitempty"`
+	ConfirmsFrom uint64 `protobuf:"varint,193,opt,name=confirms_from,json=confirmsFrom,proto3" json:"confirms_from,omitempty"`
 	// Accepted jobs that it vouched for.
 	Vouched uint64 `protobuf:"varint,9,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	Faults  uint32 `protobuf:"varint,10,opt,name=faults,proto3" json:"faults,omitempty"`
@@ -1398,6 +1403,27 @@ func (x *Worker) GetReplayed() bool {
 		return x.Replayed
 	}
 	return false
+}
+
+func (x *Worker) GetVouchesFromKey() uint32 {
+	if x != nil {
+		return x.VouchesFromKey
+	}
+	return 0
+}
+
+func (x *Worker) GetReplaysFrom() uint64 {
+	if x != nil {
+		return x.ReplaysFrom
+	}
+	return 0
+}
+
+func (x *Worker) GetConfirmsFrom() uint64 {
+	if x != nil {
+		return x.ConfirmsFrom
+	}
+	return 0
 }
 
 func (x *Worker) GetVouched() uint64 {
@@ -2130,7 +2156,7 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\aexcused\x18\x97\x01 \x01(\bR\aexcused\x12 \n" +
 	"\vkey_changes\x18\x98\x01 \x01(\rR\n" +
 	"keyChangesB\x0f\n" +
-	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xc3\x05\n" +
+	"\r_stretch_drawJ\x04\b\x13\x10\x14\"\xb8\x06\n" +
 	"\x06Worker\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -2145,7 +2171,10 @@ const file_twinstep_ledger_state_proto_rawDesc = "" +
 	"\vkey_changes\x18\x96\x01 \x01(\rR\n" +
 	"keyChanges\x12\"\n" +
 	"\fshares_drift\x18\x97\x01 \x01(\bR\vsharesDrift\x12\x1b\n" +
-	"\breplayed\x18\xbe\x01 \x01(\bR\breplayed\x12\x18\n" +
+	"\breplayed\x18\xbe\x01 \x01(\bR\breplayed\x12)\n" +
+	"\x10vouches_from_key\x18\xbf\x01 \x01(\rR\x0evouchesFromKey\x12\"\n" +
+	"\freplays_from\x18\xc0\x01 \x01(\x04R\vreplaysFrom\x12$\n" +
+	"\rconfirms_from\x18\xc1\x01 \x01(\x04R\fconfirmsFrom\x12\x18\n" +
 	"\avouched\x18\t \x01(\x04R\avouched\x12\x16\n" +
 	"\x06faults\x18\n" +
 	" \x01(\rR\x06faults\x12\x16\n" +

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"math"
+
+	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
+	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
+)
+
+// A worker's standing can come back, but that must not bring back its word on what it ran before. So its record has
+// three horizons. An attempt from before one has lost one kind of credit for good. Its root still blocks every other.
+//
+//	vouches_from_key  to vouch                the worker has been barred since, and that key may be a thief's
+//	replays_from      to be a trusted replay  the worker has been barred or untrusted since
+//	confirms_from     to end a recall         the worker has been exposed since
+
+// noAttempt is a horizon above every attempt, past or future.
+const noAttempt = math.MaxUint64
+
+// StillTrusted reports whether an attempt by this worker was a trusted replay, and still counts as one.
+func StillTrusted(w *ledgerpb.Worker, job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
+	return trusted(a) && a.Id >= w.ReplaysFrom && TrustedWith(w, job.Spec)
+}
+
+// MayConfirm reports whether an attempt by this worker can end a recall, as far as these horizons go.
+func MayConfirm(w *ledgerpb.Worker, job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
+	return StillTrusted(w, job, a) || !trusted(a) && a.Id >= w.ConfirmsFrom && a.KeyChanges >= w.VouchesFromKey
+}
+
+// disowned reports whether an attempt no longer speaks for its worker. A replay that has lost its trust counts as its
+// owner's run, but the pool has no other owner. Its replay must not keep another pool from a recall.
+func (w *Worker) disowned(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
+	return a.KeyChanges < w.VouchesFromKey || trusted(a) && a.Id < w.ReplaysFrom && w.Owner == Referee && job.Result != nil
+}
+
+func (t *tx) raise(w *Worker, horizon *uint64, to uint64) {
+	if *horizon < to {
+		*horizon = to
+		t.dirtyWorkers.add(w)
+	}
+}
+
+// takeAction does to a worker what the operator has asked for.
+func (t *tx) takeAction(c *ledgerpb.TakeAction) {
+	w := t.Worker(c.Worker)
+	if w == nil {
+		return
+	}
+	wasTrusted, wasConvicted := w.Trusted, w.Hold == pb.Hold_HOLD_CONVICTED
+	if t.edit.TakeAction(c); w.Trusted && !wasTrusted {
+		t.raise(w, &w.ReplaysFrom, t.Horizon())
+	}
+	if c.Action == pb.Action_ACTION_REINSTATE && w.Faults == c.Faults {
+		w.ConfirmsFrom = min(w.ConfirmsFrom, t.Horizon())
+		if wasConvicted {
+			t.giveUpBacklog(w)
+		}
+	}
+}

@@ -1,0 +1,31 @@
+# An audit took the old word of a trusted machine that had been barred
+
+Ids: operator2-4
+
+State: fixed
+
+Found by: an independent tester of the operator's commands
+
+## How it showed
+
+A trusted machine with altered software confirmed six wrong results. The operator suspended its owner, or revoked its token, or installed it afresh and trusted it again. A second audit then ran nothing and exited 0.
+
+## Cause
+
+A replay counted whenever its worker was marked as trusted *now*. A suspension and a revocation leave that mark, and a new mark brought all the old replays back.
+
+## Fix
+
+A replay counts only if its worker has been trusted, and not barred, ever since it was granted (`StillTrusted`). That holds for a node's own pool too, in audits and recalls. In a job with no outcome yet, the replay of a pool that has been reinstated still counts.
+
+## Test
+
+`TestAnAuditDoesNotTakeTheOldWordOfATrustedWorkerThatHasBeenBarred` in `internal/protocol/ledger` fails without the fix, in all four of its forms. The tester's script passes.
+
+## Cost
+
+After any such gap in its trust, an audit makes a machine's earlier replays again.
+
+## Attempt to break it
+
+Not yet made.
