@@ -23,8 +23,9 @@ func auditCommand(a *cli.App) *cobra.Command {
 		Use:   "audit [BATCH [JOB]]",
 		Short: "Replay accepted jobs on trusted workers",
 		Long: `Recalls the accepted jobs that meet all that you specify, for a trusted replay each, and
-exits 1 if any replay differs. That means that two parties colluded, and suspends the owners
-who vouched. If the output differs too, the job gets an alarm. No result is rewritten.
+exits 1 if any replay differs. That means that two parties colluded or drifted alike, and
+suspends the owners who vouched unless drift may explain it. If the output differs too, the
+job gets an alarm. No result is rewritten.
 It also exits 1 if it ends before every replay has run.
 
 An audit uses trusted workers when nothing else needs them, and carries on if you stop
@@ -72,7 +73,7 @@ func auditError(audit *pb.AuditResponse) error {
 		return alarmed(audit.Alarms, cli.ExitFailed, "`twinstep alarms` names the jobs and who vouched, and `twinstep retry BATCH` runs them again.")
 	case audit.WrongTraces > 0:
 		return cli.Exit(fmt.Errorf("%s went wrong on the way to the right output", terminal.Count(audit.WrongTraces, "accepted run")), cli.ExitFailed,
-			"Those who vouched are suspended, and `twinstep owner` names them.")
+			"Those who vouched are suspended or in doubt, and `twinstep owner` names them.")
 	case audit.Confirmed < audit.Jobs:
 		return cli.Exit(fmt.Errorf("%d of %s not replayed", audit.Jobs-audit.Confirmed, terminal.Count(audit.Jobs, "job")), cli.ExitFailed,
 			"Their batch was cancelled, or their recalls are blocked: `twinstep status` says which. To check them, start another audit.")

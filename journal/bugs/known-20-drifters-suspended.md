@@ -2,7 +2,7 @@
 
 Ids: known-20
 
-State: fixed in part. Drifters that were never in a dispute are still suspended
+State: fixed, but for a drifter that is convicted before any drift is seen
 
 Found by: the review of 7d183a9, the known limits
 
@@ -16,17 +16,31 @@ Every owner that held a refuted accepted root was suspended, whatever could expl
 
 ## Fix
 
-Nobody is suspended if the program is a step function, one of the root's holders has a `drift` verdict or is about to be judged, and none has a fault. The first form lacked "about to be judged", and the reproduction still showed in 3 runs of 9. The results are recalled all the same. The step itself cannot be judged, since the traces are gone by then. So two drifters that have never been in any dispute are still suspended if an audit finds their root.
+**The first fix.** Nobody is suspended if the program is a step function, one of the root's holders has a `drift` verdict or is about to be judged, and none has a fault. The first form lacked "about to be judged", and the reproduction still showed in 3 runs of 9. The results are recalled all the same. The step itself cannot be judged, since the traces are gone by then. So two drifters that have never been in any dispute were still suspended if an audit finds their root.
+
+**The second fix** turns the burden round. In a step function, an owner is suspended only if a verdict finds a wrong step in that very root, or if its own machine has had a fault and none of the holders
+has been seen to drift. So no owner is suspended for its partner's fault, which a cheat could have staged.
+
+What takes the suspension's place blames nobody. The machine is marked as one that drifts, all its results are recalled, and its party is in doubt. While that lasts, a job on which only such
+owners agree needs a trusted replay, which convicts real colluders.
+
+**Still open:** a machine that drifted with another, and then flips a bit before either has had a drift verdict. The ledger then has exactly what it has on a colluder that won one gamble and lost the next.
+To tell them apart, the holders would have to run the job again, as for checker-1. That was not built.
 
 ## Test
 
-`TestMachinesThatAreKnownToDriftAreNotSuspendedForASharedRoot` and `TestDriftersAreNotSuspendedJustBeforeTheirFirstVerdict` in `internal/protocol/ledger` fail without the fix. The reproduction passes. `TestKnownBugAnAuditSuspendsDriftersThatWereNeverInADispute` shows the rest.
+In `internal/protocol/ledger`, `TestMachinesThatAreKnownToDriftAreNotSuspendedForASharedRoot` and `TestDriftersAreNotSuspendedJustBeforeTheirFirstVerdict` fail without the first fix. The reproduction passed with it.
+`TestAnAuditSuspendsNoDriftersThatWereNeverInADispute`, `TestADriftersOwnerIsNotSuspendedForItsPartnersFault` and `TestADrifterThatFlipsABitIsNotSuspendedOnceEitherHasBeenSeenToDrift` fail without the second.
+Three tests beside them guard what still stops colluders. `TestKnownBugADrifterThatFlipsABitFirstIsSuspended` shows the rest.
 
 ## Cost
 
-Colluders who have staged a drift are put in doubt, and are not suspended.
+Colluders in a step function are put in doubt, and are not suspended, until a machine of theirs has a fault. They keep their weight, and can be the accomplice of a party that has not been exposed.
+They could have that before, by staging a drift. [Some tests changed](../runs/changed-tests-ledger.md#the-second-fix-of-known-20).
 
 ## Attempt to break it
 
 An independent tester, on 7214b2c, reran the reproduction, which passes, and audited the first output of two drifters on real processes. Both honest owners were suspended, with no verdict. The file said so under the state "fixed", with no test and no known issue. It now has both.
 No fix was tried. One would have the holders run the job again, so that the step can be judged before anybody is suspended.
+
+The second fix: Not yet made.

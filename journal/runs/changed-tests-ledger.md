@@ -76,3 +76,17 @@ Another independent tester read these changes on 5b4fefd.
 | `invitation_test.go` | It reverses the rule for a name, as known-28 requires. The rule for a key is still tested. |
 
 This check did not cover the transcripts other than `colluding`, the Python test, `TestAnAcceptedJobThatFailsOnATrustedReplay...` or `drill disputes`.
+
+## The second fix of known-20
+
+Nobody else has checked these yet. Each required that an owner be suspended for a step function's root, with no fault of its own.
+
+| test | change |
+| --- | --- |
+| `TestAnAuditRaisesOneAlarmForAWrongResultAndRewritesNothing`, `audit.txtar` | They want both owners in doubt or counted as wrong, and not suspended. The new `TestAnAuditOfAnExecutableSuspendsBothOwners` wants the suspension. |
+| `TestColludersFalseFailureIsRecalledAndGetsAnAlarm`, `recall.txtar`, the transcript `recalling` | They want the convicted colluder's owner suspended, and its partner counted as wrong. |
+| `TestAnOwnerThatWasResumedIsSuspendedAgainByItsNextWrongResult`, `exposeInIce` | The workers first get a fault, and are reinstated. What the tests want is the same. |
+
+## The second fix of known-29
+
+`TestKnownBugASilentColludersOlderLieIsNotRecalled` is now an ordinary test. A trusted replay ends its last job, since the recall comes when that job closes.

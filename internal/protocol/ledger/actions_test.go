@@ -200,7 +200,7 @@ func TestAnAuditRaisesOneAlarmForAWrongResultAndRewritesNothing(t *testing.T) {
 		t.Fatalf("the alarms are %v", alarms)
 	}
 	before, after := ledger.ReadJob(store, ledger.JobID{Batch: 1}), ledger.ReadJob(y.Store, ledger.JobID{Batch: 1})
-	if !proto.Equal(before.Result, after.Result) || !after.Alarm || y.MayWork(a) || y.MayWork(b) ||
+	if !proto.Equal(before.Result, after.Result) || !after.Alarm || !a.SharesDrift || !b.SharesDrift || !y.PartyOf("bonnie").InDoubt() || !y.PartyOf("clyde").InDoubt() ||
 		!bytes.Equal(ledger.ReadOutput(store, before), ledger.ReadOutput(y.Store, after)) || a.Faults > 0 {
 		t.Errorf("the job went from %v to %v", before, after)
 	}

@@ -20,7 +20,7 @@ func TrustedWith(w *ledgerpb.Worker, spec *pb.Spec) bool {
 }
 
 // mayErrAlike reports whether all of some attempts ran a build that does not decide, or are by workers that have
-// been seen to drift, or whether one is by an owner that another lab has suspended as a colluder.
+// been seen to drift, or by owners that have lately held a wrong result, or whether one is by an owner that another lab has suspended as a colluder.
 func (l *Ledger) mayErrAlike(job *ledgerpb.Job, attempts []*ledgerpb.Attempt) bool {
 	all := func(is func(*ledgerpb.Attempt) bool) bool {
 		return len(attempts) > 0 && count(attempts, is) == len(attempts) && !slices.ContainsFunc(attempts, trusted)
@@ -28,7 +28,8 @@ func (l *Ledger) mayErrAlike(job *ledgerpb.Job, attempts []*ledgerpb.Attempt) bo
 	exposed := func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).BarredSomewhere() }
 	return slices.ContainsFunc(attempts, exposed) && !slices.ContainsFunc(attempts, trusted) ||
 		all(func(a *ledgerpb.Attempt) bool { return !platform.Decides(a.Platform, job.Spec) }) ||
-		all(func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).SharesDrift })
+		all(func(a *ledgerpb.Attempt) bool { return l.Worker(a.Worker).SharesDrift }) ||
+		all(func(a *ledgerpb.Attempt) bool { return l.mayHaveColluded(l.Owner(a.Owner)) })
 }
 
 // noteSharedDrift follows a drift verdict. Its worker, and any that had the same root, may drift like any other that
@@ -42,16 +43,9 @@ func (t *tx) noteSharedDrift(h Held) {
 	}
 	sharers = slices.DeleteFunc(sharers, func(w *Worker) bool { return w.SharesDrift })
 	for _, w := range sharers {
-		w.SharesDrift = true
-		t.dirtyWorkers.add(w)
+		t.markDrifter(w)
 	}
 	for _, w := range sharers {
-		if w.Trusted {
-			t.review(w.Id)
-		}
-		if w.Replayed {
-			t.recallReplays(w)
-		}
 		t.recallFrom(w.Latest, recalledOfParty, fromADayBefore(h.Attempt), (*ledgerpb.Attempt).GetEarlierOfWorker, func(earlier Held) bool {
 			job := earlier.Job
 			vouchers := slices.DeleteFunc(slices.Clone(job.Attempts), func(a *ledgerpb.Attempt) bool { return !holdsAccepted(job, a) })
@@ -63,6 +57,21 @@ func (t *tx) noteSharedDrift(h Held) {
 			}
 			return true
 		})
+	}
+}
+
+// markDrifter records for good that a worker may drift, and takes back the trust in its replays of step functions.
+func (t *tx) markDrifter(w *Worker) {
+	if w.SharesDrift {
+		return
+	}
+	w.SharesDrift = true
+	t.dirtyWorkers.add(w)
+	if w.Trusted {
+		t.review(w.Id)
+	}
+	if w.Replayed {
+		t.recallReplays(w)
 	}
 }
 

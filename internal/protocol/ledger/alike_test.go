@@ -255,8 +255,7 @@ func TestWorkersThatWereSeenToDriftApartAreNotEnough(t *testing.T) {
 	}
 }
 
-func TestKnownBugAnAuditSuspendsDriftersThatWereNeverInADispute(t *testing.T) {
-	known.Failing(t, "known-20")
+func TestAnAuditSuspendsNoDriftersThatWereNeverInADispute(t *testing.T) {
 	y := newYard(t)
 	y.play(Lasting, y.join("ada", "a", Player{Kind: Drift, Step: 200}), y.join("bob", "b", Player{Kind: Drift, Step: 200}))
 	y.do(&ledgerpb.Audit{Batch: 1, Jobs: []uint32{0}})

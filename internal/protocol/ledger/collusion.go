@@ -12,7 +12,8 @@ import (
 
 // suspendVoucher suspends the owner of an attempt whose root was accepted and is wrong, until the operator decides.
 // Stopping only the worker would let the owner go on with its other workers. If the root may be a drift that two
-// honest machines share, nobody is suspended, and the results are recalled all the same.
+// honest machines share, the owner is not suspended. The results are recalled all the same, and no more are accepted on
+// the word of such workers or owners alone (alike.go).
 func (t *tx) suspendVoucher(h Held) {
 	owner := t.Owner(t.Worker(h.Worker).Owner)
 	if owner.Name == Referee {
@@ -23,10 +24,12 @@ func (t *tx) suspendVoucher(h Held) {
 	if owner.Suspended && owner.WrongResults > 1 {
 		return
 	}
-	if !t.mayBeSharedDrift(h.Job) {
+	if t.mayBeSharedDrift(h) {
+		t.markDrifter(t.Worker(h.Worker))
+	} else {
 		t.suspend(owner, h.Job)
-		t.recallOfFaulty(t.Worker(h.Worker))
 	}
+	t.recallOfFaulty(t.Worker(h.Worker))
 	// Every accepted result has at least one voucher from a party that is not invited. Searching the lists of those
 	// parties finds all the wrong results, so the results of an invited party need no search.
 	if p := t.PartyOf(owner.Name); !p.Invited {
@@ -38,18 +41,30 @@ func (t *tx) suspendVoucher(h Held) {
 	}
 }
 
-// mayBeSharedDrift reports whether drift could explain why a job's accepted root is wrong. The traces are gone by
-// now, so the step cannot be judged. It goes by the verdicts that its holders have had: one of them has been ruled
-// to drift or is about to be judged, and none has been found at fault.
-func (l *Ledger) mayBeSharedDrift(job *ledgerpb.Job) (may bool) {
-	for _, id := range Vouchers(job) {
-		w := l.Worker(id)
-		if w.Faults > 0 {
-			return false
-		}
-		may = may || w.Drifts > 0 || slices.ContainsFunc(w.Held, awaitsVerdict)
+// mayBeSharedDrift reports whether an attempt's wrong root, which was accepted, must be taken for an honest drift. The
+// traces are usually gone by now, so the step cannot be judged. In a step function it then must, unless that very worker has
+// been found at fault, and none of the root's holders has been ruled to drift or is about to be judged.
+func (l *Ledger) mayBeSharedDrift(h Held) bool {
+	drifts := func(id uint32) bool {
+		return l.Worker(id).Drifts > 0 || slices.ContainsFunc(l.Worker(id).Held, awaitsVerdict)
 	}
-	return may && !trace.Chunked(job.Spec)
+	return !trace.Chunked(h.Job.Spec) && !hasWrongStep(h.Job) && (l.Worker(h.Worker).Faults == 0 || slices.ContainsFunc(Vouchers(h.Job), drifts))
+}
+
+// hasWrongStep reports whether a verdict has found a step of a job's accepted root that no drift explains.
+func hasWrongStep(job *ledgerpb.Job) bool {
+	return slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool {
+		return holdsAccepted(job, a) && a.VerdictKind == pb.VerdictKind_VERDICT_KIND_WRONG_STEP
+	})
+}
+
+// suspendSpared follows such a verdict, for the holders that were given the benefit of the doubt.
+func (t *tx) suspendSpared(job *ledgerpb.Job) {
+	for _, a := range job.Attempts {
+		if owner := t.Owner(t.Worker(a.Worker).Owner); holdsAccepted(job, a) && a.Refuted != nil && owner.Name != Referee {
+			t.suspend(owner, job)
+		}
+	}
 }
 
 // awaitsVerdict reports whether an attempt is refuted, and its worker is still there to be judged at the step.
@@ -65,10 +80,11 @@ func (l *Ledger) heldWrongResult(owner *ledgerpb.Owner) bool {
 // restsOnColluders reports whether every owner that vouched for a job has held a
 // wrong result, or is a volunteer, whose name proves nothing. Such a job may well be wrong.
 func (l *Ledger) restsOnColluders(job *ledgerpb.Job) bool {
-	return !slices.ContainsFunc(job.Result.Owners, func(name string) bool {
-		owner := l.Owner(name)
-		return !l.heldWrongResult(owner) && !l.Invited(owner.GetParty())
-	})
+	return !slices.ContainsFunc(job.Result.Owners, func(name string) bool { return !l.mayHaveColluded(l.Owner(name)) })
+}
+
+func (l *Ledger) mayHaveColluded(owner *ledgerpb.Owner) bool {
+	return l.heldWrongResult(owner) || l.Invited(owner.GetParty())
 }
 
 // sharersOfWrongRoots returns the attempts of a closing job that committed the same wrong root as another owner.

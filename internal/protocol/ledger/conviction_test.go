@@ -69,6 +69,11 @@ func (y *yard) longJobIn(prefix string) *ledgerpb.Job {
 // exposeInIce has an audit in the lab "ice" find a wrong result of the owners north and south.
 func (y *yard) exposeInIce() (a, b, pool *ledger.Worker) {
 	a, b, pool = y.join("north", "a", unseen), y.join("south", "b", unseen), y.join(ledger.Referee, "pool", truthful)
+	y.convictAndReinstate(a)
+	y.convictAndReinstate(b)
+	for _, w := range []*ledger.Worker{a, b} {
+		y.do(&ledgerpb.SetOwner{Name: w.Owner, Suspended: new(false)}) // which ends the doubt
+	}
 	id := ledger.IDOf(y.finish(y.longJobIn("ice:"), a, b))
 	y.do(&ledgerpb.Audit{Batch: id.Batch, Jobs: []uint32{0}})
 	if job := y.finish(y.Job(id), pool); !ledger.Alarmed(y.Store, id) {

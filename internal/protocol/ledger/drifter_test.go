@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
+	"github.com/twinstep/twinstep/internal/testbed/known"
 	. "github.com/twinstep/twinstep/internal/testbed/ledgertest"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -96,5 +97,73 @@ func TestATrustedWorkerThatHasDriftedStillReplaysExecutables(t *testing.T) {
 	s.seeDrift(s.lab)
 	if after := run(2); s.job(before.Batch).Recall != 0 || !ledger.Agreed(after) || after.Attempts[1].Owner != ledger.Referee {
 		t.Error(Describe(before), Describe(after))
+	}
+}
+
+// convictAndReinstate puts a fault on a worker's record.
+func (y *yard) convictAndReinstate(w *ledger.Worker) {
+	y.Cast(y.Horizon(), Player{Kind: Flip, Step: 200})
+	y.play(Lasting, w, y.join("witness", w.Name, truthful), y.join("second-witness", w.Name, truthful))
+	y.want(w, "convicted")
+	y.measure(w, pb.Action_ACTION_REINSTATE)
+}
+
+func TestADriftersOwnerIsNotSuspendedForItsPartnersFault(t *testing.T) {
+	s := newSlope(t)
+	s.play(Lasting, s.ada, s.bob)
+	s.convictAndReinstate(s.ada)
+	if !s.again(1, s.north).Alarm || s.Owner("bob").Suspended {
+		t.Error(Describe(s.job(1)), s.Owner("bob"))
+	}
+}
+
+func TestADrifterThatFlipsABitIsNotSuspendedOnceEitherHasBeenSeenToDrift(t *testing.T) {
+	s := newSlope(t)
+	s.play(Lasting, s.ada, s.bob)
+	s.seeDrift(s.bob)
+	s.convictAndReinstate(s.ada)
+	if !s.again(1, s.north).Alarm || s.Owner("ada").Suspended {
+		t.Error(Describe(s.job(1)), s.Owner("ada"))
+	}
+}
+
+func TestKnownBugADrifterThatFlipsABitFirstIsSuspended(t *testing.T) {
+	known.Failing(t, "known-20")
+	s := newSlope(t)
+	s.play(Lasting, s.ada, s.bob)
+	s.convictAndReinstate(s.ada)
+	if s.again(1, s.north); s.Owner("ada").Suspended {
+		t.Error(Describe(s.job(1)))
+	}
+}
+
+func TestOwnersThatAreSparedGetNoMoreAcceptedTogetherWithoutAReplay(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.again(p.audit(1), p.pool)
+	fresh := []*ledger.Worker{p.join("bonnie", "fresh", colluder), p.join("clyde", "fresh", colluder)}
+	job := p.play(Lasting, fresh...)
+	if job.Result != nil {
+		t.Fatal(Describe(job))
+	}
+	if p.again(job.Batch, p.pool); fresh[0].Faults+fresh[1].Faults != 2 {
+		t.Error(Describe(p.job(job.Batch)))
+	}
+}
+
+func TestOwnersAreSuspendedOnceAVerdictShowsThatTheirRootWasNoDrift(t *testing.T) {
+	m := newMill(t, 2)
+	m.expose("eve", Lie)
+	job := m.finish(m.begin(m.join("eve", "e", colluder)), m.join("mal", "m", colluder)) // it is recalled at once, so the traces are kept
+	if m.finish(job, m.south); !job.Alarm || !m.Owner("eve").Suspended || !m.Owner("mal").Suspended {
+		t.Error(Describe(job))
+	}
+}
+
+func TestAnAuditOfAnExecutableSuspendsBothOwners(t *testing.T) {
+	y, cheat := newYard(t), Player{Kind: Lie, Step: 20}
+	a, b := y.join("bonnie", "b", cheat), y.join("clyde", "c", cheat)
+	y.finish(y.open(nil, AsExecutable(Spec(Lasting, 2, 70), nearBound, 70)), a, b)
+	if job := y.again(y.audit(1), y.join(ledger.Referee, "pool", truthful)); !job.Alarm || y.MayWork(a) || y.MayWork(b) || a.Faults+b.Faults > 0 {
+		t.Error(Describe(job))
 	}
 }

@@ -225,7 +225,10 @@ func TestWithNoOtherOwnerATrustedReplayChecksProvenColludersResults(t *testing.T
 
 func TestAnOwnerThatWasResumedIsSuspendedAgainByItsNextWrongResult(t *testing.T) {
 	p := newPlot(t, Lasting)
-	p.again(p.audit(1), p.pool)
+	p.convictAndReinstate(p.clyde)
+	if p.again(p.audit(1), p.pool); !p.Owner("clyde").Suspended {
+		t.Fatalf("it is %v", p.Owner("clyde"))
+	}
 	p.do(&ledgerpb.SetOwner{Name: "clyde", Suspended: new(false)})
 	if p.again(2, p.pool); !p.Owner("clyde").Suspended {
 		t.Errorf("it is %v", p.Owner("clyde"))

@@ -24,7 +24,7 @@ export async function alarms(query) {
         ["Raised", (m) => clock(m.raisedMs), ".number.wide"],
       ], "There are no alarms."),
       pager("alarms", query, found.nextPage),
-      h(".foot", h("p", "An alarm means that two owners agreed on a wrong run. Both are suspended until the operator decides. ",
+      h(".foot", h("p", "An alarm means that two owners agreed on a wrong run. Both are in doubt, and are suspended unless drift may explain it. ",
         "The result is never rewritten: ", h("code", "twinstep retry"), " runs the job again."))),
   ];
 }
