@@ -28,4 +28,4 @@ An alarm after a replay takes one more question, and the referee re-runs one sec
 
 ## Attempt to break it
 
-An independent tester, on 7214b2c, reran the reproduction, which passes, and read the change. Only read: a machine with a lasting fault that twice replays a job and twice falls silent is still taken at its word, since the two replays may be by one worker.
+An independent tester, on 7214b2c, reran the reproduction, which passes, and read the change. Only read: a machine with a lasting fault that twice replays a job and twice falls silent is still taken at its word, since the two replays may be by one worker. That became [core2-6](core2-6-silent-replays.md), whose fix took the rule away.

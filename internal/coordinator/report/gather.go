@@ -175,7 +175,7 @@ func (g gatherer) worker(id uint32) *pb.WorkerReport {
 			w.Standing = "convicted"
 		case record.Hold == pb.Hold_HOLD_QUARANTINED:
 			w.Standing = "quarantined"
-		case owner.GetSuspended() && owner.WrongResults > 0, slices.Contains(owner.GetSuspendedIn(), string(g.lab)):
+		case owner.GetSuspended(), slices.Contains(owner.GetSuspendedIn(), string(g.lab)):
 			w.Standing = "suspended"
 		}
 		g.workers[id] = w

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"slices"
 
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
 	pb "github.com/twinstep/twinstep/proto/twinstep/v1"
@@ -49,7 +50,7 @@ func (t *tx) recall(job *ledgerpb.Job) {
 func (t *tx) audit(c *ledgerpb.Audit) {
 	for _, index := range c.Jobs {
 		job := t.findJob(JobID{c.Batch, index})
-		if !t.recallable(job) || t.replayOf(job) != nil {
+		if !t.recallable(job) || slices.ContainsFunc(job.Attempts, func(a *ledgerpb.Attempt) bool { return t.replays(job, a) && !failedAsWitness(job, a) }) {
 			continue
 		}
 		if !job.Audited || !c.Unasked && (job.Recall == recallBlocked || job.AuditUnasked) {

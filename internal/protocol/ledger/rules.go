@@ -79,7 +79,7 @@ func stands(job *ledgerpb.Job, a *ledgerpb.Attempt) bool {
 	}
 	return trusted(a) || !slices.ContainsFunc(job.Attempts, func(replay *ledgerpb.Attempt) bool {
 		// A replay may have flipped a bit. If it cannot be questioned, the other root is the witness against it.
-		return trusted(replay) && stands(job, replay) && differ(a, replay) && (!replay.Silent || job.Result != nil)
+		return trusted(replay) && stands(job, replay) && differ(a, replay) && (!replay.Silent || holdsAccepted(job, replay))
 	})
 }
 

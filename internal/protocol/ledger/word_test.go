@@ -114,3 +114,32 @@ func TestAThiefsRootDoesNotCountAgainOnceTheRealMachineIsBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAReportDoubtsTheResultsOfAnOwnerThatTheOperatorHasSuspended(t *testing.T) {
+	p := newPlot(t, Lasting)
+	p.do(&ledgerpb.SetOwner{Name: "bonnie", Suspended: new(true)})
+	if r := report.Gather(p.Store, ledger.ReadBatchByID(p.Store, 1)); r.Doubtful != 1 {
+		t.Error(r)
+	}
+}
+
+func TestReplaysThatNeverAnswerRefuteNoAcceptedRoot(t *testing.T) {
+	for silent := 1; silent <= 4; silent++ {
+		y := newYard(t)
+		bad, pool := y.join(ledger.Referee, "bad", Player{Kind: Mute, Step: 200}), y.join(ledger.Referee, "pool", truthful)
+		y.play(Lasting, y.join("ada", "a", truthful), y.join("bob", "b", truthful))
+		y.audit(1)
+		for range silent {
+			if job := y.Job(theJob); job != nil && y.Needs(job).Replay {
+				y.finish(job, bad)
+			}
+		}
+		if job := y.job(1); job.Attempts[0].Refuted != nil || job.Recall != pb.Recall_RECALL_OPEN && job.Recall != pb.Recall_RECALL_BLOCKED {
+			t.Fatal(silent, Describe(job))
+		}
+		y.audit(1)
+		if y.drain(pool); y.job(1).Recall != pb.Recall_RECALL_CONFIRMED || y.Owner("ada").WrongResults > 0 {
+			t.Error(silent, Describe(y.job(1)))
+		}
+	}
+}

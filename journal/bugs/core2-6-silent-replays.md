@@ -1,0 +1,34 @@
+# Two replays that never answered refuted a true result
+
+Ids: core2-6, a twin of protocol-1
+
+State: fixed
+
+Found by: an independent tester of the core
+
+## How it showed
+
+A true result was audited. A trusted machine with a lasting fault gave a wrong root twice, and never answered. The accepted root was then refuted for good, and its two honest owners were suspended.
+
+## Cause
+
+After two replays had failed as witnesses, a third was not awaited: their word was taken. And in a job with an outcome, a silent replay still overruled other roots, so no sound run could be the witness against it.
+
+## Fix
+
+Silence refutes nothing. A silent replay overrules other roots only if it has the accepted one, which also ends the twin in a job that was stopped. Another run is the witness against it.
+After three such replays a recall gets no more. It goes to a third party or is blocked, and a new audit tries again.
+
+One replay is still taken at its word if the accepted root's outline has gone with a dropped batch. The tester only read that case, and nothing was tried for it.
+
+## Test
+
+`TestReplaysThatNeverAnswerRefuteNoAcceptedRoot` in `internal/protocol/ledger` fails without the fix. The twin has no test of its own.
+
+## Cost
+
+A wrong result whose true replays all fail to answer gets no alarm until some run answers. Its batch is not whole meanwhile.
+
+## Attempt to break it
+
+Not yet made.
