@@ -22,7 +22,7 @@ Every owner that held a refuted accepted root was suspended, whatever could expl
 has been seen to drift. So no owner is suspended for its partner's fault, which a cheat could have staged.
 
 What takes the suspension's place blames nobody. The machine is marked as one that drifts, all its results are recalled, and its party is in doubt. While that lasts, a job on which only such
-owners agree needs a trusted replay, which convicts real colluders.
+owners agree needs a trusted replay, which convicts real colluders. Nor does such an owner's run end a recall. The first form lacked that, and the reproduction of core2-5 showed it.
 
 **Still open:** a machine that drifted with another, and then flips a bit before either has had a drift verdict. The ledger then has exactly what it has on a colluder that won one gamble and lost the next.
 To tell them apart, the holders would have to run the job again, as for checker-1. That was not built.
@@ -31,7 +31,7 @@ To tell them apart, the holders would have to run the job again, as for checker-
 
 In `internal/protocol/ledger`, `TestMachinesThatAreKnownToDriftAreNotSuspendedForASharedRoot` and `TestDriftersAreNotSuspendedJustBeforeTheirFirstVerdict` fail without the first fix. The reproduction passed with it.
 `TestAnAuditSuspendsNoDriftersThatWereNeverInADispute`, `TestADriftersOwnerIsNotSuspendedForItsPartnersFault` and `TestADrifterThatFlipsABitIsNotSuspendedOnceEitherHasBeenSeenToDrift` fail without the second.
-Three tests beside them guard what still stops colluders. `TestKnownBugADrifterThatFlipsABitFirstIsSuspended` shows the rest.
+Four tests beside them guard what still stops colluders. `TestKnownBugADrifterThatFlipsABitFirstIsSuspended` shows the rest.
 
 ## Cost
 

@@ -167,3 +167,21 @@ func TestAnAuditOfAnExecutableSuspendsBothOwners(t *testing.T) {
 		t.Error(Describe(job))
 	}
 }
+
+func TestAnOwnerThatIsSparedClearsNoRecall(t *testing.T) {
+	for _, before := range []bool{false, true} { // whether it has confirmed the result before it is found out
+		p := newPlot(t, Lasting)
+		hidden := p.play(Lasting, p.join("ada", "a", colluder), p.join("cyd", "c", colluder)).Batch
+		p.play(Lasting, p.WorkerNamed("ada", "a"), p.north, p.pool)
+		confirm := func() { p.again(hidden, p.join("clyde", "other", colluder)) }
+		if before {
+			confirm()
+		}
+		if p.again(p.audit(1), p.pool); !before {
+			confirm()
+		}
+		if job := p.job(hidden); len(job.Attempts) != 3 || !ledger.Recalled(job) || !p.again(hidden, p.north).Alarm {
+			t.Error(before, Describe(p.job(hidden)))
+		}
+	}
+}
