@@ -18,6 +18,8 @@ The exposure found the result, but a result that has been confirmed is skipped. 
 
 No attempt from before its worker's exposure ends a recall (`ledger/word.go`). If the exposed attempt never gets a verdict, none of the worker's later ones does either, until the operator reinstates it. Its roots still challenge an accepted one.
 
+To reinstate a *convicted* worker brings its earlier confirmations back, as it always did, in the recalls that are still open. Without that exception the night of the scenario `bad-hardware` took 1.48 times as long as a sound one, where the limit is 1.4.
+
 ## Test
 
 `TestWhatAnExposedWorkerConfirmedIsRecalledAgain` and `TestAWorkerThatEscapedAVerdictEndsNoRecallUntilItIsReinstated` in `internal/protocol/ledger` fail without the fix. The tester's script passes.

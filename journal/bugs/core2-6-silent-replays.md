@@ -24,6 +24,7 @@ One replay is still taken at its word if the accepted root's outline has gone wi
 ## Test
 
 `TestReplaysThatNeverAnswerRefuteNoAcceptedRoot` in `internal/protocol/ledger` fails without the fix. The twin has no test of its own.
+The tester's script waited for a refutation or a suspension, and neither comes now. It was mended to go on after three silent replays, and to require that `wait` exits 0. It passes.
 
 ## Cost
 

@@ -29,7 +29,7 @@ To tell them apart, the holders would have to run the job again, as for checker-
 
 ## Test
 
-In `internal/protocol/ledger`, `TestMachinesThatAreKnownToDriftAreNotSuspendedForASharedRoot` and `TestDriftersAreNotSuspendedJustBeforeTheirFirstVerdict` fail without the first fix. The reproduction passed with it.
+In `internal/protocol/ledger`, `TestMachinesThatAreKnownToDriftAreNotSuspendedForASharedRoot` and `TestDriftersAreNotSuspendedJustBeforeTheirFirstVerdict` fail without the first fix. The reproduction passes.
 `TestAnAuditSuspendsNoDriftersThatWereNeverInADispute`, `TestADriftersOwnerIsNotSuspendedForItsPartnersFault` and `TestADrifterThatFlipsABitIsNotSuspendedOnceEitherHasBeenSeenToDrift` fail without the second.
 Four tests beside them guard what still stops colluders. `TestKnownBugADrifterThatFlipsABitFirstIsSuspended` shows the rest.
 

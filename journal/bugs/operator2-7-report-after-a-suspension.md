@@ -22,7 +22,7 @@ The tester also noted that `check-first` ends when the operator reinstates a mac
 
 ## Test
 
-`TestAReportDoubtsTheResultsOfAnOwnerThatTheOperatorHasSuspended` in `internal/protocol/ledger` fails without the fix.
+`TestAReportDoubtsTheResultsOfAnOwnerThatTheOperatorHasSuspended` in `internal/protocol/ledger` fails without the fix. The tester's script passes.
 
 ## Cost
 

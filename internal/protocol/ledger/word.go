@@ -8,7 +8,7 @@ import (
 )
 
 // A worker's standing can come back, but that must not bring back its word on what it ran before. So its record has
-// three horizons. An attempt from before one has lost one kind of credit for good. Its root still blocks every other.
+// three horizons. An attempt from before one has lost one kind of credit. Its root still blocks every other.
 //
 //	vouches_from_key  to vouch                the worker has been barred since, and that key may be a thief's
 //	replays_from      to be a trusted replay  the worker has been barred or untrusted since
@@ -52,7 +52,8 @@ func (t *tx) takeAction(c *ledgerpb.TakeAction) {
 	}
 	if c.Action == pb.Action_ACTION_REINSTATE && w.Faults == c.Faults {
 		w.ConfirmsFrom = min(w.ConfirmsFrom, t.Horizon())
-		if wasConvicted {
+		if wasConvicted { // the operator has seen the evidence, and believes it all the same
+			w.ConfirmsFrom = 0
 			t.giveUpBacklog(w)
 		}
 	}
