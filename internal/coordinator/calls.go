@@ -1,11 +1,13 @@
 package coordinator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
 	"connectrpc.com/connect"
 
+	"github.com/twinstep/twinstep/internal/coordinator/apierror"
 	"github.com/twinstep/twinstep/internal/coordinator/auth"
 	"github.com/twinstep/twinstep/internal/protocol/ledger"
 	ledgerpb "github.com/twinstep/twinstep/proto/twinstep/ledger"
@@ -17,12 +19,14 @@ import (
 func (n *node) finishCalls() connect.HandlerOption {
 	return connect.WithInterceptors(connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			response, err := next(ctx, request)
 			call := auth.CallOf(ctx)
 			if call == nil {
-				return response, err
+				return next(ctx, request)
 			}
-			if mustFinish(request.Spec().Procedure, err) && n.finisher(call) == nil {
+			wasOpen := n.finisher(call) == nil
+			response, err := next(ctx, request)
+			isLast := mustFinish(request.Spec().Procedure, err)
+			if isLast && n.finisher(call) == nil {
 				answer := &ledgerpb.Call{Id: call.Id, Try: []byte{0}, Finishes: true}
 				if err != nil {
 					answer.Try[0] = byte(connect.CodeOf(err))
@@ -31,8 +35,12 @@ func (n *node) finishCalls() connect.HandlerOption {
 					return nil, err
 				}
 			}
+			try := n.finisher(call)
+			if isLast && err != nil && wasOpen && len(try) > 1 && !bytes.Equal(try, call.Try) {
+				return nil, apierror.Unavailable("another try of this call has just taken effect") // and the next one will see that
+			}
 			// If the call has been refused, whatever this try wrote was void, though things may have changed since.
-			if try := n.finisher(call); len(try) == 1 && try[0] != 0 && connect.CodeOf(err) != connect.Code(try[0]) {
+			if len(try) == 1 && try[0] != 0 && connect.CodeOf(err) != connect.Code(try[0]) {
 				return nil, connect.NewError(connect.Code(try[0]), errors.New("an earlier try of this call was refused, so nothing was done; it may succeed if you ask again"))
 			}
 			return response, err

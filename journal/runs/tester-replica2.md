@@ -8,3 +8,4 @@ Leads that were not followed: a second try that gets in between a refusal and it
 from a rehearsal, which a later restore may add; a caller whose only mark is from before the cluster grew.
 
 The mark from before the growth was later reproduced and fixed, as [operator2-1](../bugs/operator2-1-growth-from-the-wrong-disk.md).
+So was the second try, as [replica-11](../bugs/replica-11-refusal-overtaken.md).
