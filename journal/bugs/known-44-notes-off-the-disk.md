@@ -39,6 +39,8 @@ A node with no folder to write in has no note, and says so.
 
 `cmd/twinstep/notes_test.go`. With the gate ignoring the notes, its four tests of the rules above fail with `a node serves from the wrong disk`. Both scenarios now pass, as they were.
 `TestKnownBugAnOldImageOfTheWholeMachine...` and `TestKnownBugACopyOfTheLoneNode...` remove the notes, and show what is left.
+The reproduction of known-2 writes to a restored ledger with the real configuration file, and then goes back to the real disk, which now waits. A copy of it that
+rehearses with a copy of that file passes, for a restored disk and for an empty one.
 
 ## Cost
 
